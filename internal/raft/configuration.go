@@ -1,0 +1,143 @@
+package raft
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"steadykv/internal/wire"
+)
+
+// Member is one server of a Configuration.
+type Member struct {
+	ID         uint64
+	Name       string
+	PeerURLs   []string
+	ClientURLs []string
+	// IsLearner marks a permanent learner, which is part of no quorum. A
+	// restarted voter that awaits promotion keeps IsLearner false.
+	IsLearner bool
+	// Incarnation is the process that the member's latest promotion entry
+	// named, or 0 if there was none.
+	Incarnation uint64
+}
+
+// Configuration is the cluster's membership. It is immutable and shared by pointer.
+type Configuration struct {
+	// Members is sorted by ID.
+	Members []Member
+	// RemovedIDs lists former members in order of removal. Their IDs are never reused.
+	RemovedIDs []uint64
+}
+
+// NewConfiguration returns the configuration that consists of members.
+func NewConfiguration(members []Member) *Configuration {
+	return &Configuration{Members: slices.SortedFunc(slices.Values(members), compareMemberIDs)}
+}
+
+func compareMemberIDs(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
+
+// FindMember returns the member with id, or nil. The configuration may be nil.
+func (c *Configuration) FindMember(id uint64) *Member {
+	if c == nil {
+		return nil
+	}
+	for i := range c.Members {
+		if c.Members[i].ID == id {
+			return &c.Members[i]
+		}
+	}
+	return nil
+}
+
+// IsVoter reports whether id is a member and not a permanent learner.
+func (c *Configuration) IsVoter(id uint64) bool {
+	member := c.FindMember(id)
+	return member != nil && !member.IsLearner
+}
+
+// IsRemoved reports whether id is a former member. The configuration may be nil.
+func (c *Configuration) IsRemoved(id uint64) bool {
+	return c != nil && slices.Contains(c.RemovedIDs, id)
+}
+
+// CountVoters returns the number of members that are not permanent learners.
+func (c *Configuration) CountVoters() int {
+	voterCount := 0
+	for i := range c.Members {
+		if !c.Members[i].IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// AppendConfiguration appends the encoding of configuration:
+//
+//	version byte | member count uvarint | members | removed count uvarint | removed IDs uint64
+//	member: ID uint64 | name | peer URLs | client URLs | is learner bool | incarnation uint64
+func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
+	destination = binary.AppendUvarint(append(destination, formatVersion), uint64(len(configuration.Members)))
+	for i := range configuration.Members {
+		destination = appendMember(destination, &configuration.Members[i])
+	}
+	return appendIDs(destination, configuration.RemovedIDs)
+}
+
+// DecodeConfiguration decodes the output of AppendConfiguration. The result
+// does not alias data.
+func DecodeConfiguration(data []byte) (*Configuration, error) {
+	reader := wire.NewReader(data)
+	configuration := readConfiguration(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode configuration: %w", err)
+	}
+	return configuration, nil
+}
+
+func readConfiguration(reader *wire.Reader) *Configuration {
+	readVersion(reader)
+	configuration := &Configuration{}
+	var previousID uint64
+	for range reader.Count() {
+		member := readMember(reader)
+		if member.ID <= previousID {
+			reader.Fail("member IDs are not positive and ascending")
+			break
+		}
+		previousID = member.ID
+		configuration.Members = append(configuration.Members, member)
+	}
+	configuration.RemovedIDs = readIDs(reader)
+	return configuration
+}
+
+func appendMember(destination []byte, member *Member) []byte {
+	destination = wire.AppendString(binary.LittleEndian.AppendUint64(destination, member.ID), member.Name)
+	destination = wire.AppendStrings(wire.AppendStrings(destination, member.PeerURLs), member.ClientURLs)
+	return binary.LittleEndian.AppendUint64(wire.AppendBool(destination, member.IsLearner), member.Incarnation)
+}
+
+func readMember(reader *wire.Reader) Member {
+	return Member{
+		ID: reader.Uint64(), Name: reader.Text(), PeerURLs: reader.Strings(), ClientURLs: reader.Strings(),
+		IsLearner: reader.Bool(), Incarnation: reader.Uint64(),
+	}
+}
+
+func appendIDs(destination []byte, ids []uint64) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(ids)))
+	for _, id := range ids {
+		destination = binary.LittleEndian.AppendUint64(destination, id)
+	}
+	return destination
+}
+
+func readIDs(reader *wire.Reader) []uint64 {
+	var ids []uint64
+	for range reader.Count() {
+		ids = append(ids, reader.Uint64())
+	}
+	return ids
+}

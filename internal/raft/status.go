@@ -1,0 +1,99 @@
+package raft
+
+import "time"
+
+// Role is a member's part in the current term.
+type Role uint8
+
+// The roles. A pre-candidate polls the voters without raising its term.
+const (
+	RoleFollower Role = iota
+	RolePreCandidate
+	RoleCandidate
+	RoleLeader
+)
+
+// String returns the role's name in lower case.
+func (r Role) String() string {
+	return [...]string{"follower", "pre-candidate", "candidate", "leader"}[r]
+}
+
+// LeaderChangeReason says why leadership last changed, as far as this member knows.
+type LeaderChangeReason uint8
+
+// The reasons for a leader change.
+const (
+	ReasonNone LeaderChangeReason = iota
+	ReasonStartup
+	ReasonElectionTimeout
+	ReasonHandoff
+	ReasonQuorumLost
+	ReasonNoCommitProgress
+	ReasonBufferFull
+	ReasonLeaderRemoved
+	reasonCount
+)
+
+// String returns a stable code for logs, metrics and status.
+func (r LeaderChangeReason) String() string {
+	return [...]string{
+		"none", "startup", "election_timeout", "handoff", "quorum_lost", "no_commit_progress",
+		"unsynced_buffer_full", "leader_removed",
+	}[r]
+}
+
+// Status is a copy of a core's state.
+type Status struct {
+	Role Role
+	Term uint64
+	// Leader is 0 while no leader is known.
+	Leader uint64
+	// LeaderCommitIndex is the highest commit index that a leader announced.
+	LeaderCommitIndex uint64
+	// LastLeaderContact is when the leader was last heard; on the leader, the current time.
+	LastLeaderContact  time.Duration
+	LeaderChangeReason LeaderChangeReason
+	// IsHandingOff is true while this leader appends nothing because of a handoff.
+	IsHandingOff bool
+
+	// FirstIndex is the oldest entry in memory.
+	FirstIndex    uint64
+	LastIndex     uint64
+	DurableIndex  uint64
+	CommitIndex   uint64
+	LogBytes      int
+	UnsyncedBytes int
+	// Configuration is the latest one in the log, which may be uncommitted.
+	Configuration *Configuration
+
+	// IsPromoted is true once this incarnation is a founder or is named by a
+	// committed promotion entry. Permanent learners are promoted in this sense too.
+	IsPromoted bool
+	DiskStatus DiskStatus
+	// NeedsOperator is true while there is no leader and a majority would
+	// elect one if AcceptUnverifiedDisks were called.
+	NeedsOperator bool
+	// IsRemoved is true once this member knows that its removal is committed.
+	IsRemoved bool
+
+	// NeedsSnapshot is true while the leader lacks the entries that this member
+	// needs. The member must import state at MinSnapshotIndex or later.
+	NeedsSnapshot    bool
+	MinSnapshotIndex uint64
+	IsImporting      bool
+}
+
+// Progress is the leader's view of one other member.
+type Progress struct {
+	ID uint64
+	// ReceivedIndex and DurableIndex are the ends of the prefix that is known
+	// to match the leader's log, in memory and on disk.
+	ReceivedIndex uint64
+	DurableIndex  uint64
+	InflightBytes int
+	// IsActive is true if the member answered within the election timeout.
+	IsActive      bool
+	IsPromoted    bool
+	DiskStatus    DiskStatus
+	NeedsSnapshot bool
+}
