@@ -1,0 +1,241 @@
+package lease
+
+import (
+	"container/heap"
+	"time"
+)
+
+// Status is what a Keeper knows about a lease ID.
+type Status uint8
+
+const (
+	// StatusUnknown means that the lease was never added, or was removed.
+	StatusUnknown Status = iota
+	// StatusLive means that the lease can be renewed.
+	StatusLive
+	// StatusExpiring means that TakeExpired returned the lease and its
+	// revocation is not applied yet. The expiry can still be lost with the
+	// term, so the caller must report neither a renewal nor "not found".
+	StatusExpiring
+)
+
+// Keeper holds the deadlines of leases on the leader. It is deterministic and
+// not safe for concurrent use. The now arguments must never decrease. The zero
+// value is empty.
+//
+// Leases with the same TTL expire in the order of their last renewal, so each
+// TTL has a queue, and a heap orders only the queues. A renewal takes constant
+// time for a fixed number of distinct TTLs.
+type Keeper struct {
+	timers map[int64]*timer // by lease ID
+	queues map[int64]*queue // by TTL; only queues that are not empty
+	heap   queueHeap
+	// expiring lists the timers that TakeExpired returned, and retries those
+	// that it must return again.
+	expiring, retries queue
+	// restartTime is the earliest time from which any TTL counts.
+	restartTime time.Duration
+}
+
+type timer struct {
+	lease          Lease
+	renewTime      time.Duration
+	queue          *queue
+	previous, next *timer
+}
+
+// Restart replaces all leases and starts each TTL in full at now. It forgets
+// which leases were expiring, so it is only for the start of a term, after an
+// entry of that term was applied. Within a term, use Extend.
+func (k *Keeper) Restart(now time.Duration, leases []Lease) {
+	*k = Keeper{timers: make(map[int64]*timer, len(leases)), queues: map[int64]*queue{}, restartTime: now}
+	timers := make([]timer, len(leases))
+	for index, lease := range leases {
+		timers[index].lease = lease
+		k.timers[lease.ID] = &timers[index]
+		k.start(now, &timers[index])
+	}
+}
+
+// StartTerm is Restart for a Keeper that received every Change while its member
+// was a follower. Its cost does not depend on the number of live leases.
+func (k *Keeper) StartTerm(now time.Duration) {
+	for _, list := range []*queue{&k.expiring, &k.retries} {
+		for list.head != nil {
+			expiring := list.head
+			k.unlink(expiring)
+			k.start(now, expiring)
+		}
+	}
+	k.Extend(now)
+}
+
+// Extend starts the TTL of every live lease again at now, after the leader was
+// paused or without a quorum. Expiring leases stay expiring, because their
+// expiry can still commit.
+func (k *Keeper) Extend(now time.Duration) {
+	k.restartTime = now
+	for _, queue := range k.heap {
+		queue.deadline = k.getDeadline(queue.head)
+	}
+	heap.Init(&k.heap)
+}
+
+// Apply calls Add or Remove for each of changes, in order.
+func (k *Keeper) Apply(now time.Duration, changes []Change) {
+	for _, change := range changes {
+		if change.IsRevoked {
+			k.Remove(change.ID)
+		} else {
+			k.Add(now, change.Lease)
+		}
+	}
+}
+
+// Add starts the TTL of lease at now. Adding the same grant again does nothing.
+func (k *Keeper) Add(now time.Duration, lease Lease) {
+	if existing := k.timers[lease.ID]; existing != nil && existing.lease == lease {
+		return
+	}
+	if k.timers == nil {
+		k.timers, k.queues = map[int64]*timer{}, map[int64]*queue{}
+	}
+	k.Remove(lease.ID)
+	added := &timer{lease: lease}
+	k.timers[lease.ID] = added
+	k.start(now, added)
+}
+
+// Remove forgets the lease with id, if it is known.
+func (k *Keeper) Remove(id int64) {
+	if removed := k.timers[id]; removed != nil {
+		k.unlink(removed)
+		delete(k.timers, id)
+	}
+}
+
+// Renew starts the TTL of a live lease again at now, and returns it in seconds.
+func (k *Keeper) Renew(now time.Duration, id int64) (ttl int64, status Status) {
+	renewed := k.timers[id]
+	if status = k.getStatus(renewed); status != StatusLive {
+		return 0, status
+	}
+	queue := renewed.queue
+	queue.remove(renewed)
+	renewed.renewTime = now
+	queue.push(renewed)
+	k.updateDeadline(queue)
+	return renewed.lease.TTL, StatusLive
+}
+
+// GetRemaining returns the time until the deadline of the lease with id, which
+// is 0 unless it is live, and its granted TTL in seconds.
+func (k *Keeper) GetRemaining(now time.Duration, id int64) (remaining time.Duration, ttl int64, status Status) {
+	found := k.timers[id]
+	switch status = k.getStatus(found); status {
+	case StatusLive:
+		return max(0, k.getDeadline(found)-now), found.lease.TTL, status
+	case StatusExpiring:
+		return 0, found.lease.TTL, status
+	default:
+		return 0, 0, status
+	}
+}
+
+// HasDue reports whether TakeExpired(now, 1) would return a lease.
+func (k *Keeper) HasDue(now time.Duration) bool {
+	return k.retries.head != nil || len(k.heap) > 0 && k.heap[0].deadline <= now
+}
+
+// TakeExpired marks at most limit leases whose deadline is at or before
+// roundStart as expiring, and returns them. roundStart is when a quorum round
+// that has since confirmed this leader began.
+func (k *Keeper) TakeExpired(roundStart time.Duration, limit int) []Lease {
+	var expired []Lease
+	for len(expired) < limit && k.HasDue(roundStart) {
+		due := k.retries.head
+		if due == nil {
+			due = k.heap[0].head
+		}
+		k.unlink(due)
+		k.expiring.push(due)
+		expired = append(expired, due.lease)
+	}
+	return expired
+}
+
+// RetryExpiry makes TakeExpired return leases again, after the proposal of
+// their expiry failed. They stay expiring.
+func (k *Keeper) RetryExpiry(leases []Lease) {
+	for _, lease := range leases {
+		if found := k.timers[lease.ID]; found != nil && found.lease == lease && found.queue == &k.expiring {
+			k.unlink(found)
+			k.retries.push(found)
+		}
+	}
+}
+
+// Len returns the number of live and expiring leases.
+func (k *Keeper) Len() int { return len(k.timers) }
+
+// CountOverdue returns the number of live leases whose last renewal known to
+// this Keeper is more than one TTL before now. They are live because StartTerm
+// or Extend moved their deadline. The cost is linear in the result.
+func (k *Keeper) CountOverdue(now time.Duration) int {
+	count := 0
+	for _, queue := range k.heap {
+		for current := queue.head; current != nil && current.renewTime+queue.getDuration() < now; current = current.next {
+			count++
+		}
+	}
+	return count
+}
+
+func (k *Keeper) getStatus(found *timer) Status {
+	switch {
+	case found == nil:
+		return StatusUnknown
+	case found.queue.ttl == 0:
+		return StatusExpiring
+	default:
+		return StatusLive
+	}
+}
+
+func (k *Keeper) getDeadline(live *timer) time.Duration {
+	return max(live.renewTime, k.restartTime) + live.queue.getDuration()
+}
+
+// start puts an unlinked timer at the end of the queue for its TTL.
+func (k *Keeper) start(now time.Duration, started *timer) {
+	started.renewTime = now
+	if existing := k.queues[started.lease.TTL]; existing != nil {
+		existing.push(started)
+		return
+	}
+	created := &queue{ttl: started.lease.TTL}
+	created.push(started)
+	created.deadline = k.getDeadline(started)
+	k.queues[created.ttl] = created
+	heap.Push(&k.heap, created)
+}
+
+func (k *Keeper) unlink(linked *timer) {
+	queue := linked.queue
+	queue.remove(linked)
+	switch {
+	case queue.ttl == 0:
+	case queue.head == nil:
+		heap.Remove(&k.heap, queue.heapIndex)
+		delete(k.queues, queue.ttl)
+	default:
+		k.updateDeadline(queue)
+	}
+}
+
+func (k *Keeper) updateDeadline(changed *queue) {
+	if deadline := k.getDeadline(changed.head); deadline != changed.deadline {
+		changed.deadline = deadline
+		heap.Fix(&k.heap, changed.heapIndex)
+	}
+}

@@ -1,0 +1,62 @@
+package lease
+
+import "time"
+
+// queue is a doubly linked list of timers in the order of their last renewal.
+type queue struct {
+	ttl        int64 // in seconds; 0 in the lists of expiring timers
+	head, tail *timer
+	deadline   time.Duration // of head
+	heapIndex  int
+}
+
+func (q *queue) getDuration() time.Duration { return time.Duration(q.ttl) * time.Second }
+
+func (q *queue) push(added *timer) {
+	added.queue, added.previous, added.next = q, q.tail, nil
+	if q.tail == nil {
+		q.head = added
+	} else {
+		q.tail.next = added
+	}
+	q.tail = added
+}
+
+func (q *queue) remove(removed *timer) {
+	if removed.previous == nil {
+		q.head = removed.next
+	} else {
+		removed.previous.next = removed.next
+	}
+	if removed.next == nil {
+		q.tail = removed.previous
+	} else {
+		removed.next.previous = removed.previous
+	}
+	removed.queue, removed.previous, removed.next = nil, nil, nil
+}
+
+// queueHeap implements heap.Interface, ordered by deadline.
+type queueHeap []*queue
+
+func (h queueHeap) Len() int           { return len(h) }
+func (h queueHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+
+func (h queueHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *queueHeap) Push(element any) {
+	added := element.(*queue)
+	added.heapIndex = len(*h)
+	*h = append(*h, added)
+}
+
+func (h *queueHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	removed := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	return removed
+}
