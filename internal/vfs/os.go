@@ -1,0 +1,133 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the operating system's file system.
+type OS struct{}
+
+// Open implements FS.
+func (OS) Open(path string, flags OpenFlags) (File, error) {
+	mode := os.O_RDWR
+	if flags&Create != 0 {
+		mode |= os.O_CREATE
+	}
+	file, err := os.OpenFile(path, mode, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	opened := &osFile{File: file}
+	if flags&Direct != 0 {
+		opened.directAlignment = enableDirectIO(file)
+	}
+	return opened, nil
+}
+
+// Remove implements FS.
+func (OS) Remove(path string) error { return os.Remove(path) }
+
+// Rename implements FS.
+func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// MakeDirectory implements FS.
+func (o OS) MakeDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := o.MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return o.SyncDirectory(parent)
+}
+
+// SyncDirectory implements FS.
+func (OS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// List implements FS.
+func (OS) List(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// Lock implements FS.
+func (OS) Lock(path string) (io.Closer, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, fmt.Errorf("lock %q: %w", path, err)
+	}
+	return directory, nil
+}
+
+type osFile struct {
+	*os.File
+	directAlignment int // 0 if the file uses the page cache
+}
+
+func (f *osFile) Alignment() int { return max(f.directAlignment, SectorBytes) }
+
+func (f *osFile) Sync() error { return syncData(f.File) }
+
+func (f *osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// ReadAt copies through an aligned buffer when a direct read is not aligned.
+func (f *osFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.directAlignment == 0 {
+		return f.File.ReadAt(destination, offset)
+	}
+	skipped := int(offset % int64(f.directAlignment))
+	if skipped == 0 && len(destination)%f.directAlignment == 0 && getMemoryAddress(destination)%BufferAlignment == 0 {
+		return f.readAligned(destination, offset)
+	}
+	buffer := NewAlignedBuffer(AlignUp(skipped+len(destination), f.directAlignment))
+	count, err := f.readAligned(buffer, offset-int64(skipped))
+	if count = copy(destination, buffer[min(skipped, count):count]); count == len(destination) {
+		err = nil
+	}
+	return count, err
+}
+
+// readAligned treats a short read that ends off a block boundary as the end of
+// the file: os.File.ReadAt continues after it, which direct I/O may reject.
+func (f *osFile) readAligned(destination []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(destination, offset)
+	if count%f.directAlignment != 0 && errors.Is(err, unix.EINVAL) {
+		err = io.EOF
+	}
+	return count, err
+}

@@ -1,0 +1,38 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// enableDirectIO sets O_DIRECT on file and returns its alignment, or 0 if the
+// file system has no direct I/O.
+func enableDirectIO(file *os.File) int {
+	descriptor := int(file.Fd())
+	alignment := BufferAlignment // kernels before 6.1 do not report it
+	var status unix.Statx_t
+	if unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && status.Mask&unix.STATX_DIOALIGN != 0 {
+		alignment = int(status.Dio_offset_align)
+	}
+	if alignment == 0 || alignment > BufferAlignment {
+		return 0
+	}
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		return 0
+	}
+	return max(alignment, SectorBytes)
+}
+
+func syncData(file *os.File) error {
+	for {
+		err := unix.Fdatasync(int(file.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: "fdatasync", Path: file.Name(), Err: err}
+		}
+	}
+}

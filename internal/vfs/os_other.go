@@ -1,0 +1,9 @@
+//go:build !linux
+
+package vfs
+
+import "os"
+
+func enableDirectIO(*os.File) int { return 0 }
+
+func syncData(file *os.File) error { return file.Sync() }
