@@ -1,0 +1,198 @@
+// Package config reads a member's settings from etcd's flags, ETCD_* variables
+// or configuration file, and builds its TLS configurations and logger.
+package config
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Config has the validated settings of one member.
+type Config struct {
+	Name            string
+	DataDirectory   string
+	MarkerDirectory string
+
+	ListenClientURLs     []url.URL
+	ListenClientHTTPURLs []url.URL
+	ListenMetricsURLs    []url.URL
+	ListenPeerURLs       []url.URL
+	AdvertiseClientURLs  []url.URL
+	AdvertisePeerURLs    []url.URL
+
+	// InitialCluster is in the order of first appearance and includes Name.
+	InitialCluster       []Peer
+	InitialClusterToken  string
+	JoinsExistingCluster bool
+
+	// HeartbeatInterval and ElectionTimeout are zero unless they were set.
+	HeartbeatInterval     time.Duration
+	ElectionTimeout       time.Duration
+	WatchProgressInterval time.Duration
+	QuotaBytes            int64
+	MaxLearners           int
+	// At most one of AutoCompactionPeriod and AutoCompactionRevisions is not zero.
+	AutoCompactionPeriod    time.Duration
+	AutoCompactionRevisions int64
+
+	MaxRequestBytes      int
+	MaxTxnOperations     int
+	MaxConcurrentStreams uint
+	MaxInflightRequests  int
+	MaxInflightBytes     int64
+	KeepaliveMinTime     time.Duration
+	KeepaliveInterval    time.Duration
+	KeepaliveTimeout     time.Duration
+
+	ClientTLS, PeerTLS TLS
+	AuthToken          string
+	AuthTokenTTL       time.Duration
+	BcryptCost         int
+	CORSOrigins        []string
+	AllowedHosts       []string
+
+	EnableGateway           bool
+	EnablePprof             bool
+	EnableLatencyHistograms bool
+	EnableFaultInjection    bool
+	DropUnsyncedWrites      bool
+
+	LogLevel   slog.Level
+	LogFormat  string
+	LogOutputs []string
+
+	// ShowVersion is set by --version. The other fields are then not validated.
+	ShowVersion bool
+	// Notices lists the settings that were accepted and have no effect.
+	Notices []Notice
+}
+
+// Peer is one member named by --initial-cluster.
+type Peer struct {
+	Name     string
+	PeerURLs []string
+}
+
+// Notice explains why a setting has no effect.
+type Notice struct {
+	Setting, Reason string
+}
+
+// parser holds a Config and the flag values from which validation derives its other fields.
+type parser struct {
+	Config
+	flags *flag.FlagSet
+
+	configFile          string
+	initialCluster      string
+	initialClusterState string
+	compactionMode      string
+	compactionRetention string
+	metricsLevel        string
+	logLevel            string
+	heartbeatMillis     uint
+	electionMillis      uint
+	tokenTTLSeconds     uint
+	cipherSuites        []string
+	minTLSVersion       string
+	maxTLSVersion       string
+}
+
+// Load parses arguments and environment, a list of NAME=VALUE. As in etcd,
+// --config-file replaces both. The error is flag.ErrHelp after --help.
+func Load(arguments, environment []string) (*Config, error) {
+	p := newParser()
+	if err := p.parseArguments(arguments); err != nil {
+		return nil, err
+	}
+	if p.ShowVersion {
+		return &p.Config, nil
+	}
+	if err := p.parseEnvironment(environment); err != nil {
+		return nil, err
+	}
+	if p.configFile != "" {
+		fileParser := newParser()
+		p.flags.Visit(func(f *flag.Flag) {
+			if f.Name != "config-file" {
+				fileParser.addNotice("--"+f.Name, "--config-file replaces all flags and ETCD_* variables")
+			}
+		})
+		if err := fileParser.parseFile(p.configFile); err != nil {
+			return nil, fmt.Errorf("--config-file %q: %w", p.configFile, err)
+		}
+		p = fileParser
+	}
+	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	return &p.Config, nil
+}
+
+// WriteUsage describes the flags that have an effect.
+func WriteUsage(output io.Writer) {
+	newParser().flags.VisitAll(func(f *flag.Flag) {
+		if _, isInert := f.Value.(*inertValue); isInert || f.Usage == "" {
+			return
+		}
+		fmt.Fprintf(output, "  --%s", f.Name)
+		if f.DefValue != "" && f.DefValue != "0" && f.DefValue != "false" {
+			fmt.Fprintf(output, " (default %s)", f.DefValue)
+		}
+		fmt.Fprintf(output, "\n        %s\n", f.Usage)
+	})
+}
+
+func (p *parser) addNotice(setting, reason string) {
+	p.Notices = append(p.Notices, Notice{Setting: setting, Reason: reason})
+}
+
+func (p *parser) parseArguments(arguments []string) error {
+	if err := p.flags.Parse(arguments); err != nil {
+		if name, isUnknown := strings.CutPrefix(err.Error(), "flag provided but not defined: -"); isUnknown {
+			return fmt.Errorf("unknown flag %q; see steadykv --help", "--"+name)
+		}
+		return err
+	}
+	if p.flags.NArg() > 0 {
+		return fmt.Errorf("unexpected argument %q; a boolean flag takes its value as --flag=false", p.flags.Arg(0))
+	}
+	return nil
+}
+
+// serviceLinkSuffixes end the variables that Kubernetes injects for a Service named etcd.
+var serviceLinkSuffixes = []string{"_SERVICE_HOST", "_PORT", "_TCP", "_TCP_ADDR", "_TCP_PROTO"}
+
+func (p *parser) parseEnvironment(environment []string) error {
+	var explicitFlags []string
+	p.flags.Visit(func(f *flag.Flag) { explicitFlags = append(explicitFlags, f.Name) })
+	var problems []error
+	for _, assignment := range environment {
+		variable, value, _ := strings.Cut(assignment, "=")
+		suffix, hasPrefix := strings.CutPrefix(variable, "ETCD_")
+		if !hasPrefix || value == "" {
+			continue
+		}
+		name := strings.ToLower(strings.ReplaceAll(suffix, "_", "-"))
+		switch {
+		case p.flags.Lookup(name) == nil || name == "version":
+			if !slices.ContainsFunc(serviceLinkSuffixes, func(s string) bool { return strings.HasSuffix(variable, s) }) {
+				p.addNotice(variable, "unknown environment variable")
+			}
+		case slices.Contains(explicitFlags, name):
+			problems = append(problems, fmt.Errorf("both --%s and %s are set; remove one", name, variable))
+		default:
+			if err := p.flags.Set(name, value); err != nil {
+				problems = append(problems, fmt.Errorf("invalid value %q for %s: %w", value, variable, err))
+			}
+		}
+	}
+	return errors.Join(problems...)
+}
