@@ -1,0 +1,177 @@
+package health
+
+import (
+	"math/bits"
+	"time"
+)
+
+// Loss is counted over two windows of probes: a short one that reacts quickly to
+// heavy loss, and a long one that separates 5% from a background of 1%.
+const (
+	shortWindow = iota
+	longWindow
+	windowCount
+
+	shortWindowProbes = 40
+	longWindowProbes  = 512
+)
+
+const (
+	// roundTripPeriod is half the span over which the minimum round trip is kept.
+	roundTripPeriod = 100 * time.Millisecond
+	// diskPeriod is half the span over which the longest and the slow syncs are kept.
+	diskPeriod = 5 * time.Second
+	// syncMeanWeight is the inverse weight of a sample in the mean sync duration.
+	syncMeanWeight = 16
+	// cpuWaitPeriod is the time constant of the scheduling delay average, and
+	// maxCPUSample limits the weight of one pause in it.
+	cpuWaitPeriod = time.Second
+	maxCPUSample  = 250 * time.Millisecond
+)
+
+// lossCount is the number of probes lost out of those expected.
+type lossCount struct{ lost, expected int }
+
+func (c *lossCount) add(other lossCount) {
+	c.lost += other.lost
+	c.expected += other.expected
+}
+
+func (c lossCount) getRate() float64 { return float64(c.lost) / float64(max(c.expected, 1)) }
+
+// sequenceWindow finds gaps in a peer's probe numbers. Unlike silence, gaps do
+// not appear when the sender or the receiver is descheduled.
+type sequenceWindow struct {
+	first, newest uint64
+	// lost has bit i set if probe newest-i is missing.
+	lost [longWindowProbes / 64]uint64
+}
+
+// add records the probe number sequence and reports whether it is the newest.
+func (w *sequenceWindow) add(sequence uint64) bool {
+	if sequence <= w.newest {
+		if offset := w.newest - sequence; offset < longWindowProbes {
+			w.lost[offset/64] &^= 1 << (offset % 64)
+		}
+		return false
+	}
+	if w.newest == 0 {
+		w.first, w.newest = sequence, sequence-1
+	}
+	for range min(sequence-w.newest, longWindowProbes) {
+		carry := uint64(1)
+		for i, word := range w.lost {
+			w.lost[i], carry = word<<1|carry, word>>63
+		}
+	}
+	w.lost[0] &^= 1
+	w.newest = sequence
+	return true
+}
+
+func (w *sequenceWindow) countLoss() (loss [windowCount]lossCount) {
+	if w.newest == 0 {
+		return loss
+	}
+	span := w.newest - w.first + 1
+	loss[shortWindow] = lossCount{bits.OnesCount64(w.lost[0] & (1<<shortWindowProbes - 1)), int(min(span, shortWindowProbes))}
+	loss[longWindow].expected = int(min(span, longWindowProbes))
+	for _, word := range w.lost {
+		loss[longWindow].lost += bits.OnesCount64(word)
+	}
+	return loss
+}
+
+// windowedMinimum is the smallest sample of the last one to two roundTripPeriods.
+// A minimum ignores the samples that scheduling delay inflated.
+type windowedMinimum struct {
+	hasSample         bool
+	periodStart       time.Duration
+	current, previous time.Duration
+}
+
+func (w *windowedMinimum) add(now, sample time.Duration) {
+	switch {
+	case !w.hasSample:
+		*w = windowedMinimum{true, now, sample, sample}
+	case now-w.periodStart >= roundTripPeriod:
+		*w = windowedMinimum{true, now, sample, w.current}
+	default:
+		w.current = min(w.current, sample)
+	}
+}
+
+func (w *windowedMinimum) get() time.Duration { return min(w.current, w.previous) }
+
+// Disk holds the measurements of a member's log disk.
+type Disk struct {
+	// PendingAge is how long the sync in flight has run, 0 if there is none.
+	PendingAge time.Duration
+	// PeakSync is the longest finished or running sync of the last 5 to 10 s.
+	PeakSync time.Duration
+	// MeanSync is a moving average of the finished syncs.
+	MeanSync time.Duration
+}
+
+// diskMeter times syncs. A stalled sync yields no sample, so it also tracks the
+// age of the one in flight.
+type diskMeter struct {
+	writeID, syncedID uint64
+	pendingSince      time.Duration // valid while syncedID < writeID
+	mean              time.Duration
+	periodStart       time.Duration
+	// Index 0 is the current diskPeriod, and index 1 the previous one.
+	peaks      [2]time.Duration
+	slowCounts [2]int
+	// hasSlowSync is set by a slow sync and cleared by the verdict update.
+	hasSlowSync bool
+}
+
+func (d *diskMeter) beginWrite(now time.Duration, writeID uint64) {
+	if d.syncedID >= d.writeID {
+		d.pendingSince = now
+	}
+	d.writeID = max(d.writeID, writeID)
+}
+
+// excludeDelay removes the time since tickDeadline from the sync in flight. The
+// caller was not running then, so it could not have seen the sync finish.
+func (d *diskMeter) excludeDelay(now, tickDeadline time.Duration) {
+	d.pendingSince += max(now-max(tickDeadline, d.pendingSince), 0)
+}
+
+func (d *diskMeter) finishSync(now time.Duration, writeID uint64, tickDeadline time.Duration) {
+	if writeID <= d.syncedID || d.syncedID >= d.writeID {
+		return
+	}
+	d.excludeDelay(now, tickDeadline)
+	duration := now - d.pendingSince
+	d.syncedID, d.pendingSince = writeID, now
+	d.mean += (duration - d.mean) / syncMeanWeight
+	d.peaks[0] = max(d.peaks[0], duration)
+	if duration >= slowSyncDuration {
+		d.slowCounts[0]++
+		d.hasSlowSync = true
+	}
+}
+
+func (d *diskMeter) measure(now time.Duration) Disk {
+	if now-d.periodStart >= diskPeriod {
+		d.periodStart = now
+		d.peaks = [2]time.Duration{0, d.peaks[0]}
+		d.slowCounts = [2]int{0, d.slowCounts[0]}
+	}
+	disk := Disk{MeanSync: d.mean}
+	if d.syncedID < d.writeID {
+		disk.PendingAge = now - d.pendingSince
+	}
+	disk.PeakSync = max(d.peaks[0], d.peaks[1], disk.PendingAge)
+	return disk
+}
+
+// updateCPUWait returns the moving average of the share of time by which ticks
+// were late, after a tick that came elapsed after the previous one.
+func updateCPUWait(average float64, elapsed, interval time.Duration) float64 {
+	sample := float64(max(elapsed-interval, 0)) / float64(elapsed)
+	return average + (sample-average)*float64(min(elapsed, maxCPUSample))/float64(cpuWaitPeriod)
+}

@@ -1,0 +1,247 @@
+// Package health detects gray failures of a member's disk, links and CPU, and
+// decides when a leader hands off.
+//
+// Members exchange probes that carry their own measurements, so each one holds
+// the matrix of the whole cluster. A member derives its own verdict from that
+// matrix, relative to the voters among its peers, and shares it in its probes.
+//
+// A Monitor is deterministic and not safe for concurrent use. It has no clock,
+// goroutine or I/O, and allocates only when the membership changes.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Defaults of Config.
+const (
+	DefaultProbeInterval = 10 * time.Millisecond
+	DefaultHealthyWindow = 10 * time.Second
+	DefaultHoldDown      = 10 * time.Second
+)
+
+// Config configures a Monitor. A zero duration selects its default.
+type Config struct {
+	// ID is the local member, and Incarnation differs in each of its starts.
+	ID, Incarnation uint64
+	// ProbeInterval is the period of probes and of verdict updates.
+	ProbeInterval time.Duration
+	// HealthyWindow is how long a condition must be absent before it clears.
+	HealthyWindow time.Duration
+	// HoldDown is the minimum time from a first handoff to the next one.
+	HoldDown time.Duration
+}
+
+// Member is one entry of the cluster's configuration.
+type Member struct {
+	ID        uint64
+	IsLearner bool
+}
+
+// Report is the state that a member publishes in its probes.
+type Report struct {
+	Term, LeaderID             uint64
+	AppliedIndex, DurableIndex uint64
+	Revision                   int64
+	// BufferFill is the used share, 0 to 1, of the buffer of unsynced entries.
+	BufferFill float64
+	// Mode is the serving mode, which this package does not interpret.
+	Mode uint8
+	// IsServing means that the member is current and answers clients itself.
+	IsServing bool
+	// IsPromoted means that the member has caught up since its start.
+	IsPromoted         bool
+	HasCompleteHistory bool
+	WantsDrain         bool
+	IsDiskFull         bool
+	CatchUp            CatchUp
+}
+
+// CatchUp is the progress of a state transfer.
+type CatchUp struct {
+	// Phase is 0 without a transfer. This package does not interpret it.
+	Phase                            uint8
+	TransferredBytes, RemainingBytes uint64
+	BytesPerSecond                   uint64
+}
+
+// peer is the local state about one other member.
+type peer struct {
+	Member
+	incarnation uint64
+	hasProbe    bool
+	// heardAt is the arrival time of the newest probe, or the time when the
+	// member was added. sentAt is the peer's timestamp in that probe.
+	heardAt, sentAt   time.Duration
+	received          sequenceWindow
+	roundTrip         windowedMinimum
+	unacknowledgedAge time.Duration
+	row               row
+}
+
+// Monitor measures the local member and holds the latest probe of each peer.
+type Monitor struct {
+	config     Config
+	peers      []*peer // voters first, then by ID
+	isLearner  bool
+	voterCount int
+
+	row        row
+	sequence   uint64
+	probedAt   time.Duration
+	disk       diskMeter
+	conditions [codeCount]conditionState
+	policy     policyState
+
+	buffer  []byte
+	decoded probe
+}
+
+// New returns a Monitor with no peers.
+func New(config Config, now time.Duration) *Monitor {
+	config.ProbeInterval = cmp.Or(config.ProbeInterval, DefaultProbeInterval)
+	config.HealthyWindow = cmp.Or(config.HealthyWindow, DefaultHealthyWindow)
+	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
+	return &Monitor{config: config, voterCount: 1, probedAt: now}
+}
+
+// SetMembers replaces the membership. It keeps the measurements of members that
+// remain. The local member counts as a learner if members omits it.
+func (m *Monitor) SetMembers(now time.Duration, members []Member) {
+	peers := make([]*peer, 0, len(members))
+	m.isLearner, m.voterCount = true, 0
+	for _, member := range members {
+		if !member.IsLearner {
+			m.voterCount++
+		}
+		if member.ID == m.config.ID {
+			m.isLearner = member.IsLearner
+			continue
+		}
+		p := m.findPeer(member.ID)
+		if p == nil {
+			p = &peer{heardAt: now}
+		}
+		p.Member = member
+		peers = append(peers, p)
+	}
+	slices.SortFunc(peers, func(a, b *peer) int {
+		switch {
+		case a.IsLearner == b.IsLearner:
+			return cmp.Compare(a.ID, b.ID)
+		case a.IsLearner:
+			return 1
+		}
+		return -1
+	})
+	m.peers = peers
+}
+
+func (m *Monitor) findPeer(id uint64) *peer {
+	for _, p := range m.peers {
+		if p.ID == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// ObserveWrite records that the write writeID was handed to the log writer.
+func (m *Monitor) ObserveWrite(now time.Duration, writeID uint64) {
+	m.disk.beginWrite(now, writeID)
+}
+
+// ObserveSynced records that every write up to writeID is durable.
+func (m *Monitor) ObserveSynced(now time.Duration, writeID uint64) {
+	m.disk.finishSync(now, writeID, m.probedAt+m.config.ProbeInterval)
+}
+
+// ObserveLink records the age of the oldest message that peerID has not
+// acknowledged, 0 if there is none. Call it for each peer before Tick.
+func (m *Monitor) ObserveLink(peerID uint64, unacknowledgedAge time.Duration) {
+	if p := m.findPeer(peerID); p != nil {
+		p.unacknowledgedAge = unacknowledgedAge
+	}
+}
+
+// Tick must be called at least once per ProbeInterval; a later call counts as
+// scheduling delay. When a probe is due, Tick updates the verdict and calls send
+// for each peer. The probe is at most MaxProbeBytes long and is valid only
+// during that call.
+func (m *Monitor) Tick(now time.Duration, report Report, send func(to uint64, probe []byte)) {
+	m.row.report = report
+	elapsed := now - m.probedAt
+	// The tolerance keeps a caller's jittery timer from skipping every other probe.
+	if elapsed < m.config.ProbeInterval*3/4 {
+		return
+	}
+	m.disk.excludeDelay(now, m.probedAt+m.config.ProbeInterval)
+	m.probedAt = now
+	m.row.cpuWait = updateCPUWait(m.row.cpuWait, elapsed, m.config.ProbeInterval)
+	m.row.disk = m.disk.measure(now)
+	m.row.links = m.row.links[:0]
+	for _, p := range m.peers[:min(len(m.peers), maxProbeLinks)] {
+		m.row.links = append(m.row.links, m.measureLink(now, p))
+	}
+	m.updateVerdict(now)
+
+	m.sequence++
+	m.buffer = appendProbeBody(m.buffer[:0], &probe{
+		incarnation: m.config.Incarnation, sequence: m.sequence, sentAt: now,
+		handoff: m.policy.last.shift(now), row: m.row,
+	})
+	bodyLength := len(m.buffer)
+	for _, p := range m.peers {
+		m.buffer = appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt)
+		send(p.ID, m.buffer)
+	}
+}
+
+func (m *Monitor) measureLink(now time.Duration, p *peer) link {
+	return link{
+		peerID:            p.ID,
+		isSilent:          !m.isHeard(now, p),
+		loss:              p.received.countLoss(),
+		roundTrip:         p.roundTrip.get(),
+		unacknowledgedAge: p.unacknowledgedAge,
+	}
+}
+
+// getSilenceTimeout returns the time without a probe after which a peer is silent.
+func (m *Monitor) getSilenceTimeout() time.Duration { return silenceProbes * m.config.ProbeInterval }
+
+func (m *Monitor) isHeard(now time.Duration, p *peer) bool {
+	return p.hasProbe && now-p.heardAt < m.getSilenceTimeout()
+}
+
+// HandleProbe processes a probe from the member from. It does not retain data,
+// and it ignores a probe from an unknown member.
+func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error {
+	p := m.findPeer(from)
+	if p == nil {
+		return nil
+	}
+	decoded := &m.decoded
+	if err := decodeProbe(data, decoded); err != nil {
+		return fmt.Errorf("probe from member %x: %w", from, err)
+	}
+	// An outage is reported as silence while it lasts, and not as loss afterwards.
+	if !m.isHeard(now, p) || p.incarnation != decoded.incarnation {
+		p.received, p.roundTrip = sequenceWindow{}, windowedMinimum{}
+	}
+	if !p.received.add(decoded.sequence) {
+		return nil
+	}
+	p.hasProbe, p.incarnation, p.heardAt, p.sentAt = true, decoded.incarnation, now, decoded.sentAt
+	if decoded.echoIncarnation == m.config.Incarnation {
+		p.roundTrip.add(now, max(now-decoded.echoTime, 0))
+	}
+	p.row, decoded.row = decoded.row, p.row
+	if decoded.handoff.term > m.policy.last.term {
+		m.policy.last = decoded.handoff.shift(now)
+	}
+	return nil
+}

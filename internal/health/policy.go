@@ -1,0 +1,161 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxHoldDownDoublings bounds the hold-down at 64 times Config.HoldDown.
+	maxHoldDownDoublings = 6
+	// repeatResetFactor times Config.HoldDown after a hold-down has ended, the
+	// next handoff counts as a first one again.
+	repeatResetFactor = 30
+	// retryInterval is the time before a leader repeats a handoff that did not
+	// end its term. It doubles up to maxRetryDoublings times, because each
+	// attempt interrupts appends.
+	retryInterval     = time.Second
+	maxRetryDoublings = 5
+	// handoffBufferFill is the Report.BufferFill that overrides the hold-down.
+	handoffBufferFill = 0.5
+)
+
+// handoffRecord is the cluster's latest handoff. Probes spread it, so that the
+// hold-down binds whichever member leads next.
+type handoffRecord struct {
+	// term is the term that the handoff ended, 0 before the first handoff.
+	term        uint64
+	repeatCount uint8
+	// time is the local time of the handoff, or its age inside a probe.
+	time time.Duration
+}
+
+// shift converts r.time from a local time to an age, or back.
+func (r handoffRecord) shift(now time.Duration) handoffRecord {
+	r.time = now - r.time
+	return r
+}
+
+type policyState struct {
+	last handoffRecord
+	// retryCount is the number of repeated attempts to end last.term.
+	retryCount int
+}
+
+// Handoff is a decision to give up leadership.
+type Handoff struct {
+	// Successors lists the eligible voters, healthiest first. It is never empty.
+	Successors []uint64
+	Reason     Verdict
+	// HoldDown is the time for which the next leader will not hand off.
+	HoldDown time.Duration
+}
+
+func (m *Monitor) getHoldDown() time.Duration {
+	return m.config.HoldDown << min(m.policy.last.repeatCount, maxHoldDownDoublings)
+}
+
+// GetHoldDownRemaining returns the time until a faulty leader may hand off again.
+func (m *Monitor) GetHoldDownRemaining(now time.Duration) time.Duration {
+	if m.policy.last.term == 0 {
+		return 0
+	}
+	return max(m.policy.last.time+m.getHoldDown()-now, 0)
+}
+
+// DecideHandoff reports whether the local member should hand off now. Call it
+// after each Tick while the member leads Report.Term, and act on a true result,
+// which starts the hold-down. If the term continues, a later call returns true again.
+func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
+	reason, report, last := m.row.verdict, &m.row.report, &m.policy.last
+	isFilling := report.BufferFill >= handoffBufferFill
+	isRetry := last.term == report.Term
+	maxSuccessorFill := handoffBufferFill / 2
+	switch {
+	case isRetry && now-last.time < retryInterval<<min(m.policy.retryCount, maxRetryDoublings):
+		return Handoff{}, false
+	case isFilling:
+		reason = Verdict{CodeBufferFilling, 0, report.BufferFill, handoffBufferFill, reason.conditions | 1<<CodeBufferFilling}
+		maxSuccessorFill = report.BufferFill / 2
+	case !m.hasCurrentFault(now), !isRetry && m.GetHoldDownRemaining(now) > 0:
+		return Handoff{}, false
+	}
+	successors := m.rankSuccessors(now, maxSuccessorFill)
+	if len(successors) == 0 {
+		return Handoff{}, false
+	}
+	switch {
+	case isRetry:
+		m.policy.retryCount++
+		last.time = now
+	case last.term != 0 && now-last.time < m.getHoldDown()+repeatResetFactor*m.config.HoldDown:
+		m.policy = policyState{last: handoffRecord{report.Term, min(last.repeatCount, maxHoldDownDoublings-1) + 1, now}}
+	default:
+		m.policy = policyState{last: handoffRecord{report.Term, 0, now}}
+	}
+	return Handoff{successors, reason, m.getHoldDown()}, true
+}
+
+// hasCurrentFault reports whether an active condition was measured in the last
+// tick. A verdict that only waits for its healthy window causes no handoff.
+func (m *Monitor) hasCurrentFault(now time.Duration) bool {
+	for code := range m.conditions {
+		if condition := &m.conditions[code]; condition.isActive && now-condition.exceededAt < m.config.ProbeInterval {
+			return true
+		}
+	}
+	return false
+}
+
+// RankSuccessors returns the voters that could take over, healthiest first.
+func (m *Monitor) RankSuccessors(now time.Duration) []uint64 {
+	return m.rankSuccessors(now, handoffBufferFill)
+}
+
+func (m *Monitor) rankSuccessors(now time.Duration, maxBufferFill float64) []uint64 {
+	var successors []uint64
+	for _, p := range m.peers {
+		report := &p.row.report
+		if m.isWitness(now, p) && now-p.heardAt < m.getSilenceTimeout()/2 && p.row.verdict.IsHealthy() &&
+			report.IsPromoted && report.IsServing && !report.WantsDrain && report.BufferFill <= maxBufferFill {
+			successors = append(successors, p.ID)
+		}
+	}
+	slices.SortStableFunc(successors, func(a, b uint64) int {
+		return cmp.Compare(m.computePenalty(m.findPeer(a)), m.computePenalty(m.findPeer(b)))
+	})
+	return successors
+}
+
+// computePenalty orders healthy peers. It is roughly the latency, in seconds, that
+// p would add as the leader, over its links to the voters other than this member.
+func (m *Monitor) computePenalty(p *peer) float64 {
+	const peakWeight, shareWeight, silentLinkPenalty = 0.1, 0.1, 1
+	r := &p.row
+	penalty := r.disk.MeanSync.Seconds() + peakWeight*r.disk.PeakSync.Seconds() + shareWeight*(r.cpuWait+r.report.BufferFill)
+	for _, l := range r.links {
+		other := m.findPeer(l.peerID)
+		if other == nil || other.IsLearner {
+			continue
+		}
+		if reverse := other.row.findLink(p.ID); l.isSilent || (reverse != nil && reverse.isSilent) {
+			penalty += silentLinkPenalty
+		}
+		penalty += l.roundTrip.Seconds() + shareWeight*l.loss[longWindow].getRate()
+	}
+	return penalty
+}
+
+// MayDrain reports whether the local member may move its clients away. Silent
+// members, and those that want to drain and have a lower ID, count as drained,
+// and the drained members must remain a minority.
+func (m *Monitor) MayDrain(now time.Duration) bool {
+	drainedCount := 1
+	for _, p := range m.peers {
+		if !m.isHeard(now, p) || (p.row.report.WantsDrain && p.ID < m.config.ID) {
+			drainedCount++
+		}
+	}
+	return 2*drainedCount < len(m.peers)+1
+}

@@ -1,0 +1,225 @@
+package health
+
+import (
+	"math"
+	"time"
+)
+
+// Thresholds; journal/health-verdicts.md has the measurements behind them.
+const (
+	// silenceProbes is the number of probe intervals without a probe after which
+	// a peer is silent.
+	silenceProbes = 40
+
+	slowSyncDuration    = 100 * time.Millisecond
+	minSlowSyncCount    = 3
+	stalledSyncDuration = 500 * time.Millisecond
+	hungSyncDuration    = 5 * time.Second
+	// A sync is abnormal only above these multiples of the peers' syncs.
+	peakSyncFactor = 3
+	meanSyncFactor = 20
+
+	minCPUWait    = 0.75
+	cpuWaitFactor = 5
+
+	// backgroundLoss is the loss rate that is always tolerated.
+	backgroundLoss = 0.01
+	lossFactor     = 2
+	// lossDeviations puts the loss threshold where a Poisson count exceeds it
+	// with a probability of about 1e-8.
+	lossDeviations = 5.5
+
+	minRoundTrip         = 50 * time.Millisecond
+	minUnacknowledgedAge = 100 * time.Millisecond
+	linkDelayFactor      = 4
+	// maxBacklogCPUWait is the scheduling delay above which a backlog says
+	// nothing about the link.
+	maxBacklogCPUWait = 0.25
+)
+
+// peerBaseline selects the second-worst value among three or more peers, so that
+// one faulty peer cannot mask a fault here, and the worst among fewer.
+type peerBaseline[T time.Duration | float64] struct {
+	count         int
+	worst, second T
+}
+
+func (b *peerBaseline[T]) add(value T) {
+	b.count++
+	b.worst, b.second = max(b.worst, value), max(b.second, min(b.worst, value))
+}
+
+func (b *peerBaseline[T]) get() T {
+	if b.count >= 3 {
+		return b.second
+	}
+	return b.worst
+}
+
+// pathLoss sums the loss of the local member's links in one direction.
+type pathLoss [windowCount]struct{ total, worst lossCount }
+
+func (p *pathLoss) add(loss [windowCount]lossCount) {
+	for window, count := range loss {
+		p[window].total.add(count)
+		if count.lost >= p[window].worst.lost {
+			p[window].worst = count
+		}
+	}
+}
+
+// evaluate discards the worst link, which one faulty peer or link explains, and
+// compares the loss on the others with backgroundRate.
+func (p *pathLoss) evaluate(backgroundRate float64) measurement {
+	for _, window := range p {
+		rest := lossCount{window.total.lost - window.worst.lost, window.total.expected - window.worst.expected}
+		if rest.expected == 0 {
+			continue
+		}
+		mean := float64(rest.expected) * max(backgroundLoss, lossFactor*backgroundRate)
+		threshold := (mean + lossDeviations*(math.Sqrt(mean)+1)) / float64(rest.expected)
+		if result := (measurement{rest.getRate(), threshold}); result.isExceeded() {
+			return result
+		}
+	}
+	return measurement{}
+}
+
+// slowLinks counts the local member's links on which a delay reaches its threshold.
+type slowLinks struct {
+	count    int
+	smallest measurement
+}
+
+func (s *slowLinks) add(value, threshold time.Duration) {
+	if current := compareDurations(value, threshold); current.isExceeded() {
+		if s.count++; s.count == 1 || current.value < s.smallest.value {
+			s.smallest = current
+		}
+	}
+}
+
+func (s *slowLinks) evaluate(minCount int) measurement {
+	if s.count < minCount {
+		return measurement{}
+	}
+	return s.smallest
+}
+
+// background summarizes the voters other than the local member, and the links
+// among them. It leaves out silent voters.
+type background struct {
+	voterCount         int
+	peakSync, meanSync peerBaseline[time.Duration]
+	cpuWait            peerBaseline[float64]
+	loss               [windowCount]lossCount
+	// roundTrip and unacknowledgedAge are means over the links.
+	roundTrip, unacknowledgedAge time.Duration
+}
+
+func (m *Monitor) isWitness(now time.Duration, p *peer) bool {
+	return p != nil && !p.IsLearner && m.isHeard(now, p)
+}
+
+func (m *Monitor) measureBackground(now time.Duration) (b background) {
+	var linkCount time.Duration
+	for _, p := range m.peers {
+		if !m.isWitness(now, p) {
+			continue
+		}
+		b.voterCount++
+		b.peakSync.add(p.row.disk.PeakSync)
+		b.meanSync.add(p.row.disk.MeanSync)
+		b.cpuWait.add(p.row.cpuWait)
+		for i := range p.row.links {
+			if l := &p.row.links[i]; !l.isSilent && m.isWitness(now, m.findPeer(l.peerID)) {
+				linkCount++
+				b.loss[shortWindow].add(l.loss[shortWindow])
+				b.loss[longWindow].add(l.loss[longWindow])
+				b.roundTrip += l.roundTrip
+				b.unacknowledgedAge += l.unacknowledgedAge
+			}
+		}
+	}
+	b.roundTrip /= max(linkCount, 1)
+	b.unacknowledgedAge /= max(linkCount, 1)
+	return b
+}
+
+// evaluateRules applies every rule to the local member's row and column of the matrix.
+func (m *Monitor) evaluateRules(now time.Duration) (results [codeCount]measurement) {
+	b := m.measureBackground(now)
+	if m.row.report.IsDiskFull {
+		results[CodeDiskFull] = measurement{1, 1}
+	}
+	m.evaluateDisk(&b, &results)
+	if b.voterCount > 0 {
+		results[CodeCPUStarved] = measurement{m.row.cpuWait, max(minCPUWait, cpuWaitFactor*b.cpuWait.get())}
+	}
+	m.evaluateLinks(now, &b, &results)
+	return results
+}
+
+func (m *Monitor) evaluateDisk(b *background, results *[codeCount]measurement) {
+	hasSlowSync := m.disk.hasSlowSync
+	m.disk.hasSlowSync = false
+	if b.voterCount == 0 && m.voterCount > 1 {
+		return
+	}
+	relative := max(peakSyncFactor*b.peakSync.get(), meanSyncFactor*b.meanSync.get())
+	results[CodeDiskHung] = compareDurations(m.row.disk.PendingAge, max(hungSyncDuration, relative))
+	if b.voterCount == 0 {
+		return
+	}
+	results[CodeDiskStalled] = compareDurations(m.row.disk.PendingAge, max(stalledSyncDuration, relative))
+	if hasSlowSync && m.disk.slowCounts[0]+m.disk.slowCounts[1] >= minSlowSyncCount {
+		results[CodeDiskSlow] = compareDurations(m.row.disk.PeakSync, max(slowSyncDuration, relative))
+	}
+}
+
+func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[codeCount]measurement) {
+	var sendLoss, receiveLoss pathLoss
+	var delayed, sendBacklog, receiveBacklog slowLinks
+	unreachedCount := 0
+	ageThreshold := minUnacknowledgedAge + linkDelayFactor*max(b.unacknowledgedAge, b.roundTrip)
+	for i := range m.row.links {
+		p, local := m.peers[i], &m.row.links[i]
+		if !m.isWitness(now, p) {
+			continue
+		}
+		receiveLoss.add(local.loss)
+		remote := p.row.findLink(m.config.ID)
+		if remote == nil {
+			continue
+		}
+		if remote.isSilent {
+			unreachedCount++
+			continue
+		}
+		sendLoss.add(remote.loss)
+		delayed.add(local.roundTrip, max(minRoundTrip, linkDelayFactor*b.roundTrip))
+		if max(m.row.cpuWait, p.row.cpuWait) < maxBacklogCPUWait {
+			sendBacklog.add(local.unacknowledgedAge, ageThreshold)
+			receiveBacklog.add(remote.unacknowledgedAge, ageThreshold)
+		}
+	}
+
+	peerVoterCount := m.voterCount
+	if !m.isLearner {
+		peerVoterCount--
+	}
+	// The loss of this many voters leaves no quorum.
+	quorumLossCount := float64(m.voterCount - m.voterCount/2)
+	results[CodeIsolated] = measurement{float64(peerVoterCount - b.voterCount), quorumLossCount}
+
+	// One link cannot tell which of its ends is at fault.
+	majorityCount := max(peerVoterCount/2+1, 2)
+	results[CodeSendBlocked] = measurement{float64(unreachedCount), float64(majorityCount)}
+	results[CodeLinkDelay] = delayed.evaluate(majorityCount)
+	results[CodeSendBacklog] = sendBacklog.evaluate(majorityCount)
+	results[CodeReceiveBacklog] = receiveBacklog.evaluate(majorityCount)
+
+	backgroundRate := max(b.loss[shortWindow].getRate(), b.loss[longWindow].getRate())
+	results[CodeSendLoss] = sendLoss.evaluate(backgroundRate)
+	results[CodeReceiveLoss] = receiveLoss.evaluate(backgroundRate)
+}

@@ -1,0 +1,66 @@
+package health
+
+import "time"
+
+// MemberStatus is what the local member knows about one member.
+type MemberStatus struct {
+	Member
+	// IsHeard is false for a silent peer, whose other fields are old or zero.
+	IsHeard bool
+	Report  Report
+	Verdict Verdict
+	Disk    Disk
+	// CPUWait is the recent share of time by which the member's ticks were late.
+	CPUWait float64
+	// Links is filled only by ListMembers.
+	Links []LinkStatus
+}
+
+// LinkStatus is what a member measures about its link to one peer.
+type LinkStatus struct {
+	PeerID   uint64
+	IsSilent bool
+	// ReceiveLoss is the share of the peer's last 512 probes that was lost.
+	ReceiveLoss                  float64
+	RoundTrip, UnacknowledgedAge time.Duration
+}
+
+func (r *row) getStatus(member Member) MemberStatus {
+	return MemberStatus{Member: member, IsHeard: true, Report: r.report, Verdict: r.verdict, Disk: r.disk, CPUWait: r.cpuWait}
+}
+
+func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
+	status := p.row.getStatus(p.Member)
+	if !m.isHeard(now, p) {
+		silence, timeout := now-p.heardAt, m.getSilenceTimeout()
+		status.IsHeard = false
+		status.Verdict = Verdict{CodeSilent, max(silence-timeout, 0), silence.Seconds(), timeout.Seconds(), 1 << CodeSilent}
+	}
+	return status
+}
+
+// GetPeer returns the status of the peer id without its links and without
+// allocating. It returns false if id is not a peer.
+func (m *Monitor) GetPeer(now time.Duration, id uint64) (MemberStatus, bool) {
+	p := m.findPeer(id)
+	if p == nil {
+		return MemberStatus{}, false
+	}
+	return m.getPeerStatus(now, p), true
+}
+
+// ListMembers returns a copy of the matrix: the local member, then its peers.
+func (m *Monitor) ListMembers(now time.Duration) []MemberStatus {
+	members := make([]MemberStatus, 0, len(m.peers)+1)
+	appendMember := func(status MemberStatus, links []link) {
+		for _, l := range links {
+			status.Links = append(status.Links, LinkStatus{l.peerID, l.isSilent, l.loss[longWindow].getRate(), l.roundTrip, l.unacknowledgedAge})
+		}
+		members = append(members, status)
+	}
+	appendMember(m.row.getStatus(Member{m.config.ID, m.isLearner}), m.row.links)
+	for _, p := range m.peers {
+		appendMember(m.getPeerStatus(now, p), p.row.links)
+	}
+	return members
+}
