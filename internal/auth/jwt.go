@@ -1,0 +1,116 @@
+package auth
+
+import (
+	"crypto"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// jwtSigner issues and verifies JSON Web Tokens with etcd's claims.
+type jwtSigner struct {
+	method jwt.SigningMethod
+	ttl    time.Duration
+	// privateKey is nil if the member only verifies tokens that are issued elsewhere.
+	privateKey crypto.PrivateKey
+	publicKey  crypto.PublicKey
+}
+
+type jwtClaims struct {
+	Username string `json:"username"`
+	Revision uint64 `json:"revision"`
+	jwt.RegisteredClaims
+}
+
+// newJWTSigner parses a comma-separated list of name=value options.
+func newJWTSigner(options string) (*jwtSigner, error) {
+	signer := &jwtSigner{ttl: DefaultTokenTTL}
+	var privateKeyFile, publicKeyFile []byte
+	for option := range strings.SplitSeq(options, ",") {
+		var err error
+		switch name, value, _ := strings.Cut(option, "="); name {
+		case "sign-method":
+			signer.method = jwt.GetSigningMethod(value)
+		case "priv-key":
+			privateKeyFile, err = os.ReadFile(value)
+		case "pub-key":
+			publicKeyFile, err = os.ReadFile(value)
+		case "ttl":
+			if signer.ttl, err = time.ParseDuration(value); err == nil && signer.ttl <= 0 {
+				err = errors.New("expected a positive duration")
+			}
+		default:
+			err = errors.New("expected sign-method, priv-key, pub-key or ttl")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("option %q: %w", option, err)
+		}
+	}
+	switch signer.method.(type) {
+	case *jwt.SigningMethodHMAC:
+		if len(privateKeyFile) == 0 {
+			return nil, errors.New("priv-key is missing or empty")
+		}
+		signer.privateKey, signer.publicKey = privateKeyFile, privateKeyFile
+		return signer, nil
+	case *jwt.SigningMethodRSA, *jwt.SigningMethodRSAPSS:
+		return signer, loadKeys(signer, privateKeyFile, publicKeyFile, jwt.ParseRSAPrivateKeyFromPEM, jwt.ParseRSAPublicKeyFromPEM)
+	case *jwt.SigningMethodECDSA:
+		return signer, loadKeys(signer, privateKeyFile, publicKeyFile, jwt.ParseECPrivateKeyFromPEM, jwt.ParseECPublicKeyFromPEM)
+	case *jwt.SigningMethodEd25519:
+		return signer, loadKeys(signer, privateKeyFile, publicKeyFile, jwt.ParseEdPrivateKeyFromPEM, jwt.ParseEdPublicKeyFromPEM)
+	default:
+		return nil, errors.New("sign-method is missing or is not one of HS*, RS*, PS*, ES* and EdDSA")
+	}
+}
+
+// loadKeys sets the keys of signer from the PEM files, of which one may be empty.
+func loadKeys[Private, Public any](signer *jwtSigner, privateKeyFile, publicKeyFile []byte,
+	parsePrivate func([]byte) (Private, error), parsePublic func([]byte) (Public, error),
+) (err error) {
+	if len(publicKeyFile) > 0 {
+		if signer.publicKey, err = parsePublic(publicKeyFile); err != nil {
+			return fmt.Errorf("pub-key: %w", err)
+		}
+	}
+	if len(privateKeyFile) > 0 {
+		if signer.privateKey, err = parsePrivate(privateKeyFile); err != nil {
+			return fmt.Errorf("priv-key: %w", err)
+		}
+		if signer.publicKey == nil {
+			signer.publicKey = signer.privateKey.(crypto.Signer).Public()
+		}
+		if token, err := signer.sign(Identity{}, time.Time{}); err != nil || signer.verify(token, time.Time{}) == nil {
+			return errors.New("priv-key does not match pub-key or sign-method")
+		}
+	}
+	if signer.publicKey == nil {
+		return errors.New("expected priv-key, pub-key or both")
+	}
+	return nil
+}
+
+func (s *jwtSigner) sign(identity Identity, now time.Time) (string, error) {
+	if s.privateKey == nil {
+		return "", rpctypes.ErrGRPCNotCapable
+	}
+	claims := jwtClaims{Username: identity.Name, Revision: identity.Revision}
+	claims.ExpiresAt = jwt.NewNumericDate(now.Add(s.ttl))
+	return jwt.NewWithClaims(s.method, claims).SignedString(s.privateKey)
+}
+
+// verify returns nil unless token is valid at now.
+func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
+	var claims jwtClaims
+	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return s.publicKey, nil },
+		jwt.WithValidMethods([]string{s.method.Alg()}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
+	if err != nil {
+		return nil
+	}
+	return &verifiedToken{identity: Identity{Name: claims.Username, Revision: claims.Revision}, expiry: claims.ExpiresAt.Time}
+}

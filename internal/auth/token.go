@@ -1,0 +1,182 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/wire"
+)
+
+const (
+	// DefaultTokenTTL is etcd's default for both kinds of token.
+	DefaultTokenTTL = 5 * time.Minute
+	// maxCachedTokens bounds each of the two generations of verified tokens.
+	maxCachedTokens    = 1 << 19
+	simpleTokenVersion = 1
+)
+
+// Identity is an authenticated caller.
+type Identity struct {
+	Name string
+	// Revision is the auth revision at which the credentials were checked.
+	Revision uint64
+}
+
+// FindUser returns the user of identity. It returns ErrGRPCInvalidAuthToken if
+// the user was deleted or got a new password after identity.Revision.
+func (s *State) FindUser(identity Identity) (*User, error) {
+	user := s.GetUser(identity.Name)
+	if user == nil || user.credentialRevision > identity.Revision {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return user, nil
+}
+
+// NewTokenKeyChange returns a SetTokenKey change with a random key.
+func NewTokenKeyChange() Change { return Change{Kind: SetTokenKey, Secret: []byte(rand.Text())} }
+
+// Tokens issues and verifies tokens. It is safe for concurrent use.
+//
+// A simple token is signed with the replicated token key, so it is valid on
+// every member without a log entry. As in etcd, each use extends it by its TTL
+// on the member that serves the request. It is the URL-safe base64 of:
+//
+//	version byte | user | auth revision uvarint | Unix expiry seconds varint | HMAC-SHA-256 of all that
+type Tokens struct {
+	ttl time.Duration
+	jwt *jwtSigner // nil for simple tokens
+
+	// Verified tokens move from previous to current when they are used, and
+	// previous is dropped after ttl, or when current is full.
+	mutex             sync.Mutex
+	current, previous map[string]*verifiedToken
+	rotationTime      time.Time
+}
+
+type verifiedToken struct {
+	identity Identity
+	expiry   time.Time
+	tokenKey []byte // that signed a simple token
+}
+
+// NewTokens parses options, the value of --auth-token: "simple", or "jwt" with
+// the options sign-method, priv-key, pub-key and ttl. simpleTTL is the value of
+// --auth-token-ttl. Zero values select the defaults.
+func NewTokens(options string, simpleTTL time.Duration) (*Tokens, error) {
+	switch kind, rest, _ := strings.Cut(options, ","); {
+	case kind == "jwt":
+		signer, err := newJWTSigner(rest)
+		if err != nil {
+			return nil, fmt.Errorf("--auth-token=%q: %w", options, err)
+		}
+		return &Tokens{ttl: signer.ttl, jwt: signer}, nil
+	case options != "simple" && options != "":
+		return nil, fmt.Errorf(`--auth-token=%q: expected "simple", or "jwt" with options`, options)
+	case simpleTTL <= 0:
+		return &Tokens{ttl: DefaultTokenTTL}, nil
+	default:
+		return &Tokens{ttl: simpleTTL}, nil
+	}
+}
+
+// NeedsTokenKey reports whether NewTokenKeyChange must be applied before Issue.
+func (t *Tokens) NeedsTokenKey(state *State) bool { return t.jwt == nil && len(state.tokenKey) == 0 }
+
+// Issue returns a token for identity.
+func (t *Tokens) Issue(state *State, identity Identity, now time.Time) (string, error) {
+	if t.jwt != nil {
+		return t.jwt.sign(identity, now)
+	}
+	if t.NeedsTokenKey(state) {
+		return "", rpctypes.ErrGRPCAuthNotEnabled
+	}
+	body := binary.AppendUvarint(wire.AppendString([]byte{simpleTokenVersion}, identity.Name), identity.Revision)
+	body = binary.AppendVarint(body, now.Add(t.ttl).Unix()+1)
+	return base64.RawURLEncoding.EncodeToString(append(body, computeSignature(state.tokenKey, body)...)), nil
+}
+
+// Verify checks the signature and the expiry of token. The caller then passes
+// the result to State.FindUser. The error is ErrGRPCInvalidAuthToken.
+func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, error) {
+	if identity, isValid := t.useCached(state, token, now); isValid {
+		return identity, nil
+	}
+	var verified *verifiedToken
+	if t.jwt != nil {
+		verified = t.jwt.verify(token, now)
+	} else {
+		verified = verifySimpleToken(state.tokenKey, token)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if verified == nil || !t.use(state, verified, now) {
+		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	t.current[token] = verified
+	return verified.identity, nil
+}
+
+func (t *Tokens) useCached(state *State, token string, now time.Time) (Identity, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current == nil || len(t.current) >= maxCachedTokens || now.Sub(t.rotationTime) > t.ttl {
+		t.current, t.previous, t.rotationTime = map[string]*verifiedToken{}, t.current, now
+	}
+	verified, isCurrent := t.current[token]
+	if !isCurrent {
+		verified = t.previous[token]
+	}
+	if verified == nil || !t.use(state, verified, now) {
+		return Identity{}, false
+	}
+	if !isCurrent {
+		t.current[token] = verified
+	}
+	return verified.identity, true
+}
+
+// use reports whether verified is still valid, and extends a simple token. It requires mutex.
+func (t *Tokens) use(state *State, verified *verifiedToken, now time.Time) bool {
+	if !now.Before(verified.expiry) {
+		return false
+	}
+	if t.jwt != nil {
+		return true
+	}
+	verified.expiry = now.Add(t.ttl)
+	return hmac.Equal(verified.tokenKey, state.tokenKey)
+}
+
+func computeSignature(key, body []byte) []byte {
+	signer := hmac.New(sha256.New, key)
+	signer.Write(body)
+	return signer.Sum(nil)
+}
+
+// verifySimpleToken returns nil unless key signed token.
+func verifySimpleToken(key []byte, token string) *verifiedToken {
+	decoded, err := base64.RawURLEncoding.Strict().DecodeString(token)
+	bodyLength := len(decoded) - sha256.Size
+	if err != nil || len(key) == 0 || bodyLength < 1 || decoded[0] != simpleTokenVersion ||
+		!hmac.Equal(decoded[bodyLength:], computeSignature(key, decoded[:bodyLength])) {
+		return nil
+	}
+	reader := wire.NewReader(decoded[1:bodyLength])
+	verified := &verifiedToken{
+		identity: Identity{Name: reader.Text(), Revision: reader.Uvarint()},
+		expiry:   time.Unix(reader.Varint(), 0), tokenKey: key,
+	}
+	if reader.Finish() != nil {
+		return nil
+	}
+	return verified
+}

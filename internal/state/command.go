@@ -1,0 +1,165 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/auth"
+	"steadykv/internal/lease"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/wire"
+)
+
+// Command is one encoded request to the state machine: a kind byte and the
+// payload that is listed with the kind. Lease IDs, member IDs and hashes take
+// 8 bytes, and other integers are varints.
+type Command []byte
+
+const (
+	kindTxn         byte = iota + 1 // mvcc.AppendTxn
+	kindCompact                     // revision
+	kindLeaseGrant                  // ID | TTL
+	kindLeaseRevoke                 // ID
+	kindLeaseExpiry                 // term | lease.AppendLeases
+	kindAlarm                       // active byte | member ID | type
+	kindAuth                        // auth.AppendChange
+	kindHashCheck                   // nothing
+	kindHashReport                  // index | hash
+	kindGuarded                     // auth revision | user | count | lease IDs | a command of another kind
+)
+
+// NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.
+func NewTxnCommand(request *pb.TxnRequest) Command {
+	return mvcc.AppendTxn([]byte{kindTxn}, request)
+}
+
+// NewPutCommand encodes a transaction whose only operation is the validated request.
+func NewPutCommand(request *pb.PutRequest) Command { return mvcc.AppendPut([]byte{kindTxn}, request) }
+
+// NewDeleteRangeCommand encodes a transaction whose only operation is the validated request.
+func NewDeleteRangeCommand(request *pb.DeleteRangeRequest) Command {
+	return mvcc.AppendDeleteRange([]byte{kindTxn}, request)
+}
+
+// NewCompactCommand discards the history before revision.
+func NewCompactCommand(revision int64) Command {
+	return binary.AppendVarint([]byte{kindCompact}, revision)
+}
+
+// NewLeaseGrantCommand grants a lease. The proposer chooses a nonzero id and
+// raises ttl, in seconds, to its minimum, which must be at least 1.
+func NewLeaseGrantCommand(id, ttl int64) Command {
+	return binary.AppendVarint(binary.LittleEndian.AppendUint64([]byte{kindLeaseGrant}, uint64(id)), ttl)
+}
+
+// NewLeaseRevokeCommand revokes the lease with id and deletes its keys.
+func NewLeaseRevokeCommand(id int64) Command {
+	return binary.LittleEndian.AppendUint64([]byte{kindLeaseRevoke}, uint64(id))
+}
+
+// NewLeaseExpiryCommand revokes each of leases that still has the same grant
+// index. It does nothing unless its entry is of term.
+func NewLeaseExpiryCommand(term uint64, leases []lease.Lease) Command {
+	return lease.AppendLeases(binary.AppendUvarint([]byte{kindLeaseExpiry}, term), leases)
+}
+
+// NewAlarmCommand raises alarm if isActive is true, and otherwise clears it.
+func NewAlarmCommand(alarm Alarm, isActive bool) Command {
+	return appendAlarm(wire.AppendBool([]byte{kindAlarm}, isActive), alarm)
+}
+
+// NewAuthCommand changes users, roles or whether auth is enabled.
+func NewAuthCommand(change auth.Change) Command {
+	return auth.AppendChange([]byte{kindAuth}, change)
+}
+
+// NewHashCheckCommand makes every member return its state hash in Outcome.Hash.
+func NewHashCheckCommand() Command { return Command{kindHashCheck} }
+
+// NewHashReportCommand publishes the proposing member's Outcome.Hash. Every
+// member compares it with its own and sets Outcome.Mismatch if they differ.
+func NewHashReportCommand(record HashRecord) Command {
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint([]byte{kindHashReport}, record.Index), record.Hash)
+}
+
+// Guard names the permission check that a request passed. While auth is
+// enabled, Apply rejects a client's command with ErrGRPCAuthOldRevision if it
+// has no Guard or if the user has lost access since the check. The command then
+// had no effect, and the caller checks and proposes again.
+type Guard struct {
+	User         string
+	AuthRevision uint64
+	// LeaseIDs are the leases that the command revokes or attaches keys to.
+	// Apply requires write permission for all their keys, which can change
+	// after the caller's check.
+	LeaseIDs []int64
+}
+
+// WithGuard returns a copy of c that is applied only if guard still holds.
+func (c Command) WithGuard(guard Guard) Command {
+	guarded := make([]byte, 0, 1+3*binary.MaxVarintLen64+len(guard.User)+8*len(guard.LeaseIDs)+len(c))
+	guarded = wire.AppendString(binary.AppendUvarint(append(guarded, kindGuarded), guard.AuthRevision), guard.User)
+	guarded = binary.AppendUvarint(guarded, uint64(len(guard.LeaseIDs)))
+	for _, id := range guard.LeaseIDs {
+		guarded = binary.LittleEndian.AppendUint64(guarded, uint64(id))
+	}
+	return append(guarded, c...)
+}
+
+const batchVersion = 1
+
+// BatchHeader identifies a batch of commands, so that a batch that is proposed
+// more than once is applied once.
+type BatchHeader struct {
+	Member uint64
+	// Incarnation is random for each start of Member, and not 0.
+	Incarnation uint64
+	// Sequence numbers the batches of Incarnation from 1.
+	Sequence uint64
+	// Floor says that every batch with a lower Sequence is finished or abandoned.
+	Floor uint64
+	// AppliedIndex is a recent applied index of Member, read before the batch
+	// was first proposed. The batch is dropped if an incarnation that was
+	// active after that index has been forgotten, as it may be a duplicate.
+	AppliedIndex uint64
+}
+
+// AppendBatch appends the Data of a raft.EntryCommand:
+//
+//	version byte | member 8 bytes | incarnation 8 bytes | sequence uvarint |
+//	floor uvarint | applied index uvarint | count uvarint | count * (length uvarint | command)
+func AppendBatch(destination []byte, header BatchHeader, commands []Command) []byte {
+	size := 1 + 16 + 4*binary.MaxVarintLen64
+	for _, command := range commands {
+		size += binary.MaxVarintLen32 + len(command)
+	}
+	destination = append(slices.Grow(destination, size), batchVersion)
+	destination = binary.LittleEndian.AppendUint64(destination, header.Member)
+	destination = binary.LittleEndian.AppendUint64(destination, header.Incarnation)
+	for _, field := range [...]uint64{header.Sequence, header.Floor, header.AppliedIndex, uint64(len(commands))} {
+		destination = binary.AppendUvarint(destination, field)
+	}
+	for _, command := range commands {
+		destination = wire.AppendBytes(destination, command)
+	}
+	return destination
+}
+
+// DecodeBatchHeader returns the header of data, which AppendBatch wrote.
+func DecodeBatchHeader(data []byte) (BatchHeader, error) {
+	reader := wire.NewReader(data)
+	header := readBatchHeader(reader)
+	return header, reader.Err()
+}
+
+func readBatchHeader(reader *wire.Reader) BatchHeader {
+	if reader.Byte() != batchVersion {
+		reader.Fail("unsupported batch version")
+	}
+	return BatchHeader{
+		Member: reader.Uint64(), Incarnation: reader.Uint64(),
+		Sequence: reader.Uvarint(), Floor: reader.Uvarint(), AppliedIndex: reader.Uvarint(),
+	}
+}
