@@ -1,0 +1,266 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"steadykv/internal/vfs"
+)
+
+const (
+	slotSuffix = ".segment"
+	// poolDivisor bounds the free files at one, plus one for this many segments.
+	poolDivisor = 16
+)
+
+// Segment describes a segment and the file that holds it.
+type Segment struct {
+	Number uint32
+	Slot   uint32
+	// FileBytes is the size of the file. A recycled one may exceed its contents.
+	FileBytes int64
+	// IsCold is true for a segment of relocated values, which is not replayed.
+	IsCold bool
+}
+
+type segment struct {
+	Segment
+	// isOpen is true while the file may still be written.
+	isOpen      bool
+	readerCount int
+}
+
+// freeFile is a file that holds no segment and whose name is durable.
+type freeFile struct {
+	slot      uint32
+	fileBytes int64
+}
+
+// segmentTable accounts for every file. Log.mutex guards it.
+type segmentTable struct {
+	segments map[uint32]*segment
+	// pool is sorted by size. The writer takes the largest file, because
+	// overwriting needs no metadata update.
+	pool []freeFile
+	// unusable files had a reader when they were freed, so they are only removed.
+	unusable     []freeFile
+	lastNumber   uint32
+	lastSlot     uint32
+	writtenBytes int64
+}
+
+func (t *segmentTable) allocateNumber() uint32 {
+	t.lastNumber++
+	return t.lastNumber
+}
+
+func (t *segmentTable) addToPool(file freeFile) {
+	index, _ := slices.BinarySearchFunc(t.pool, file.fileBytes, func(other freeFile, size int64) int {
+		return cmp.Compare(other.fileBytes, size)
+	})
+	t.pool = slices.Insert(t.pool, index, file)
+}
+
+func (t *segmentTable) recordWrite(target *segment, endAddress uint64, length int) {
+	target.FileBytes = max(target.FileBytes, getOffset(endAddress))
+	t.writtenBytes += int64(length)
+}
+
+func (l *Log) getSlotPath(slot uint32) string {
+	return filepath.Join(l.config.Directory, fmt.Sprintf("%08d%s", slot, slotSuffix))
+}
+
+func parseSlotName(name string) (uint32, bool) {
+	digits, ok := strings.CutSuffix(name, slotSuffix)
+	slot, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(slot), ok && err == nil
+}
+
+// createFile creates an empty file with a durable name.
+func (l *Log) createFile() (freeFile, error) {
+	l.mutex.Lock()
+	l.table.lastSlot++
+	slot := l.table.lastSlot
+	l.mutex.Unlock()
+	file, err := l.config.FS.Open(l.getSlotPath(slot), vfs.Create)
+	if err != nil {
+		return freeFile{}, err
+	}
+	if err := errors.Join(file.Close(), l.config.FS.SyncDirectory(l.config.Directory)); err != nil {
+		return freeFile{}, errors.Join(err, l.config.FS.Remove(l.getSlotPath(slot)))
+	}
+	return freeFile{slot: slot}, nil
+}
+
+// takeFile returns a file for a new segment. A cold segment gets a new one, as
+// it is off the commit path and often stays short.
+func (l *Log) takeFile(isCold bool) (freeFile, error) {
+	l.mutex.Lock()
+	if last := len(l.table.pool) - 1; last >= 0 && !isCold {
+		defer l.mutex.Unlock()
+		file := l.table.pool[last]
+		l.table.pool = l.table.pool[:last]
+		return file, nil
+	}
+	l.mutex.Unlock()
+	return l.createFile()
+}
+
+func (l *Log) beginSegment(writer *segmentWriter, description Segment) error {
+	free, err := l.takeFile(description.IsCold)
+	if err != nil {
+		return err
+	}
+	file, err := l.config.FS.Open(l.getSlotPath(free.slot), vfs.Direct)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
+		l.table.addToPool(free)
+		return err
+	}
+	description.Slot, description.FileBytes = free.slot, free.fileBytes
+	writer.file, writer.segment = file, &segment{Segment: description, isOpen: true}
+	l.table.segments[description.Number] = writer.segment
+	return nil
+}
+
+func (l *Log) sealSegment(writer *segmentWriter) {
+	if writer.segment == nil {
+		return
+	}
+	writer.file.Close() // what matters in it is synced
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	writer.segment.isOpen = false
+	writer.segment, writer.file = nil, nil
+}
+
+// AppendCold durably writes values to the cold segment and returns the address
+// of values[0]. Recovery keeps a cold segment only if Open is told about it.
+func (l *Log) AppendCold(values []byte) (uint64, error) {
+	writer := &l.cold
+	buffer := writer.getBuffer(vfs.AlignUp(frameHeaderBytes+len(values), l.config.Alignment))
+	if getOffset(writer.last.end)+int64(len(buffer)) > int64(l.config.SegmentBytes) {
+		l.sealSegment(writer)
+	}
+	if writer.segment == nil {
+		l.mutex.Lock()
+		number := l.table.allocateNumber()
+		l.mutex.Unlock()
+		if err := l.beginSegment(writer, Segment{Number: number, IsCold: true}); err != nil {
+			return 0, err
+		}
+		writer.last = link{end: getSegmentStart(number)}
+	}
+	address := writer.last.end
+	copy(buffer[frameHeaderBytes:], values)
+	header := frameHeader{runID: l.config.RunID, address: address, previous: link{end: coldPreviousEnd}}
+	written := finishFrame(buffer, len(values), header, l.config.Salt)
+	_, err := writer.file.WriteAt(buffer, getOffset(address))
+	if err == nil {
+		err = writer.file.Sync()
+	}
+	if err != nil {
+		return 0, fmt.Errorf("write a cold segment: %w", err)
+	}
+	writer.last = written
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.table.recordWrite(writer.segment, written.end, len(buffer))
+	return address + frameHeaderBytes, nil
+}
+
+// SealColdSegment ends AppendCold's use of segment number, if it is using it.
+func (l *Log) SealColdSegment(number uint32) {
+	if l.cold.segment != nil && l.cold.segment.Number == number {
+		l.sealSegment(&l.cold)
+	}
+}
+
+// ListSegments returns the segments that have a file, by number.
+func (l *Log) ListSegments() []Segment {
+	l.mutex.Lock()
+	segments := make([]Segment, 0, len(l.table.segments))
+	for _, segment := range l.table.segments {
+		segments = append(segments, segment.Segment)
+	}
+	l.mutex.Unlock()
+	slices.SortFunc(segments, func(a, b Segment) int { return cmp.Compare(a.Number, b.Number) })
+	return segments
+}
+
+// FreeSegment moves the file of a listed segment to the pool. No durable
+// checkpoint may need the segment, and the writer must have left it.
+func (l *Log) FreeSegment(number uint32) {
+	l.SealColdSegment(number)
+	l.mutex.Lock()
+	freed := l.table.segments[number]
+	delete(l.table.segments, number)
+	if file := (freeFile{freed.Slot, freed.FileBytes}); freed.readerCount > 0 {
+		l.table.unusable = append(l.table.unusable, file)
+	} else {
+		l.table.addToPool(file)
+	}
+	l.mutex.Unlock()
+	l.files.evict(number)
+}
+
+// AdjustPool creates or removes one free file, if that brings the pool closer to
+// its size. With needsSpace it removes every free file that occupies any.
+func (l *Log) AdjustPool(needsSpace bool) (didWork bool, err error) {
+	l.mutex.Lock()
+	table := &l.table
+	var excess []freeFile
+	switch last := len(table.pool) - 1; {
+	case len(table.unusable) > 0:
+		excess, table.unusable = append(excess, table.unusable[0]), table.unusable[1:]
+	case last > len(table.segments)/poolDivisor:
+		excess, table.pool = append(excess, table.pool[0]), table.pool[1:]
+	case last >= 0 && needsSpace && table.pool[last].fileBytes > 0:
+		excess, table.pool = append(excess, table.pool[last]), table.pool[:last]
+	}
+	isEmpty := len(table.pool) == 0
+	l.mutex.Unlock()
+	if len(excess) > 0 {
+		return true, l.config.FS.Remove(l.getSlotPath(excess[0].slot))
+	}
+	if !isEmpty || needsSpace {
+		return false, nil
+	}
+	file, err := l.createFile()
+	if err != nil {
+		return false, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	table.addToPool(file)
+	return true, nil
+}
+
+// Usage describes the log's files.
+type Usage struct {
+	SegmentCount int
+	SegmentBytes int64
+	FreeBytes    int64
+	// WrittenBytes counts the writes since Open.
+	WrittenBytes int64
+}
+
+// GetUsage returns the current sizes.
+func (l *Log) GetUsage() Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	usage := Usage{SegmentCount: len(l.table.segments), WrittenBytes: l.table.writtenBytes}
+	for _, segment := range l.table.segments {
+		usage.SegmentBytes += segment.FileBytes
+	}
+	for _, file := range slices.Concat(l.table.pool, l.table.unusable) {
+		usage.FreeBytes += file.fileBytes
+	}
+	return usage
+}
