@@ -7,6 +7,8 @@ type MemberStatus struct {
 	Member
 	// IsHeard is false for a silent peer, whose other fields are old or zero.
 	IsHeard bool
+	// Silence is the time since the peer's last probe, or since it was added.
+	Silence time.Duration
 	Report  Report
 	Verdict Verdict
 	Disk    Disk
@@ -31,8 +33,9 @@ func (r *row) getStatus(member Member) MemberStatus {
 
 func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
 	status := p.row.getStatus(p.Member)
+	status.Silence = now - p.heardAt
 	if !m.isHeard(now, p) {
-		silence, timeout := now-p.heardAt, m.getSilenceTimeout()
+		silence, timeout := status.Silence, m.getSilenceTimeout()
 		status.IsHeard = false
 		status.Verdict = Verdict{CodeSilent, max(silence-timeout, 0), silence.Seconds(), timeout.Seconds(), 1 << CodeSilent}
 	}

@@ -107,10 +107,15 @@ func (v Verdict) HasDiskFault() bool {
 // HasLoss reports whether the member loses packets in either direction.
 func (v Verdict) HasLoss() bool { return v.Has(CodeSendLoss) || v.Has(CodeReceiveLoss) }
 
+// HasSlowLinks reports whether the member's links have a long delay, or a backlog
+// that loss does not explain, as under a bandwidth cap.
+func (v Verdict) HasSlowLinks() bool {
+	return v.Has(CodeLinkDelay) || (!v.HasLoss() && (v.Has(CodeSendBacklog) || v.Has(CodeReceiveBacklog)))
+}
+
 // HasLinkFault reports whether any network condition is active.
 func (v Verdict) HasLinkFault() bool {
-	return v.HasLoss() || v.Has(CodeSilent) || v.Has(CodeIsolated) || v.Has(CodeSendBlocked) ||
-		v.Has(CodeLinkDelay) || v.Has(CodeSendBacklog) || v.Has(CodeReceiveBacklog)
+	return v.HasLoss() || v.HasSlowLinks() || v.Has(CodeSilent) || v.Has(CodeIsolated) || v.Has(CodeSendBlocked)
 }
 
 // String returns a text such as "disk_stalled pending=1.2s threshold=500ms".

@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"steadykv/internal/keyrange"
 )
 
 const unimplemented = "mvcc: not implemented"
@@ -180,7 +182,14 @@ type ChangeQuery struct {
 	// Select runs under the store's read lock, once per change in order, and
 	// must not retain key or call the store. Nil selects all, without PrevKv.
 	Select func(key []byte) (isSelected, needsPrevious bool)
+	// Ranges, if not empty, contain every key that Select accepts.
+	Ranges []keyrange.Range
+	// IncludesCompacted allows a read of compacted history that is not trimmed yet.
+	IncludesCompacted bool
 }
+
+// RetainHistory postpones the trimming of revisions from fromRevision on.
+func (s *Store) RetainHistory(fromRevision int64) {}
 
 // ReadChanges returns one event per selected change of the revisions
 // [query.FromRevision, nextRevision). It fails with ErrGRPCCompacted if

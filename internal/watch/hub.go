@@ -1,0 +1,300 @@
+// Package watch matches the changes of a store against watches and queues the
+// responses of each watch stream.
+//
+// A watcher is live or lagging. The dispatcher tails the store once for all live
+// watchers. A watcher lags if it starts in the past, if its stream's queue is
+// full, or if the store jumps over history; replay then reads history for all
+// lagging watchers of a stream in one scan, and makes them live again.
+//
+// Dispatch and Replay are bounded, deterministic steps, and only RunReplay has
+// goroutines. The lock order is Hub.mutex, Stream.mutex, replayQueue.mutex.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/mvcc"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxStreamBytes   = 16 << 20
+	DefaultMaxTotalBytes    = 1 << 30
+	DefaultMaxResponseBytes = 256 << 10
+	DefaultMaxFragmentBytes = 2 << 20
+	DefaultMaxStepChanges   = 2048
+	DefaultMaxStepBytes     = 1 << 20
+	DefaultReplayWorkers    = 4
+)
+
+const (
+	// maxStepMatches ends a step early, at the next revision, when events match
+	// many watchers each.
+	maxStepMatches = 1 << 16
+	// maxLockedWatchers bounds the watchers that are added to or removed from the
+	// live index in one critical section.
+	maxLockedWatchers = 2048
+)
+
+// Source is the part of *mvcc.Store that a Hub uses.
+type Source interface {
+	Revision() int64
+	CompactRevision() int64
+	ReadChanges(mvcc.ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error)
+	RetainHistory(fromRevision int64)
+}
+
+// Config configures a Hub. A zero limit selects its default.
+type Config struct {
+	Source Source
+	// FetchRemote passes request to ServeRemote on a peer that has complete
+	// history, and returns its answer. Replay calls it when Source reports
+	// mvcc.ErrHistoryUnavailable, and tries again after an error. It may be nil.
+	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
+	// OnReadError, if set, receives each error after which a read is tried again.
+	// It must not call the Hub.
+	OnReadError func(error)
+
+	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream
+	// and for all streams. A stream can exceed its share by one step.
+	MaxStreamBytes, MaxTotalBytes int
+	// MaxResponseBytes is the size at which a response takes no further revision.
+	MaxResponseBytes int
+	// MaxFragmentBytes is the size at which the response of a watch that allows
+	// fragments is split. etcd uses --max-request-bytes plus 512 KiB.
+	MaxFragmentBytes int
+	// MaxStepChanges and MaxStepBytes bound the history read by one step.
+	MaxStepChanges, MaxStepBytes int
+	// ReplayWorkers is the number of goroutines of RunReplay.
+	ReplayWorkers int
+}
+
+// Stats describes a Hub.
+type Stats struct {
+	Streams, Watchers, LaggingWatchers int64
+	QueuedBytes                        int64
+	// Revision is the last revision that was dispatched.
+	Revision int64
+	// Events counts the events queued for a watcher, and Demotions the times that
+	// a live watcher began to lag.
+	Events, Demotions int64
+}
+
+// match pairs a watcher with an event of the current step.
+type match struct {
+	watcher    *watcher
+	eventIndex int32
+	// next is the index of the stream's next match, 0 after its last one.
+	next int32
+}
+
+// Hub holds every watch of a member. Its methods are safe for concurrent use.
+type Hub struct {
+	config Config
+	// revision is the last revision whose events are in the queues of all live
+	// watchers. No later event is queued outside a dispatch step. It is written
+	// under mutex.
+	revision atomic.Int64
+
+	mutex   sync.Mutex
+	live    index
+	streams []*Stream
+	// progressWaiters are the streams with a progress request that waits for revision.
+	progressWaiters []*Stream
+	// Scratch space of a dispatch step.
+	buckets        []*bucket
+	matches        []match
+	matchedStreams []*Stream
+
+	replays replayQueue
+
+	streamCount, watcherCount, laggingCount atomic.Int64
+	queuedBytes, eventCount, demotionCount  atomic.Int64
+}
+
+// NewHub returns a Hub that dispatches the changes after Source's current revision.
+func NewHub(config Config) *Hub {
+	config.MaxStreamBytes = cmp.Or(config.MaxStreamBytes, DefaultMaxStreamBytes)
+	config.MaxTotalBytes = cmp.Or(config.MaxTotalBytes, DefaultMaxTotalBytes)
+	config.MaxResponseBytes = cmp.Or(config.MaxResponseBytes, DefaultMaxResponseBytes)
+	config.MaxFragmentBytes = cmp.Or(config.MaxFragmentBytes, DefaultMaxFragmentBytes)
+	config.MaxStepChanges = cmp.Or(config.MaxStepChanges, DefaultMaxStepChanges)
+	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
+	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
+	h := &Hub{config: config}
+	h.replays.pending = make(chan struct{}, 1)
+	h.advanceRevision(config.Source.Revision())
+	return h
+}
+
+// Stats returns the current counters without locking.
+func (h *Hub) Stats() Stats {
+	return Stats{
+		Streams: h.streamCount.Load(), Watchers: h.watcherCount.Load(), LaggingWatchers: h.laggingCount.Load(),
+		QueuedBytes: h.queuedBytes.Load(), Revision: h.revision.Load(),
+		Events: h.eventCount.Load(), Demotions: h.demotionCount.Load(),
+	}
+}
+
+// Dispatch queues one bounded batch of new changes for the live watchers, and
+// reports whether it advanced. Call it until it returns false after each apply
+// and after the end of an import, even if there is no watch: the store trims no
+// history that has not been dispatched.
+func (h *Hub) Dispatch() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	from, to := h.revision.Load()+1, h.config.Source.Revision()
+	if to < from {
+		return false
+	}
+	if h.live.isEmpty() {
+		h.advanceRevision(to)
+		return true
+	}
+	query := h.buildQuery(&h.live, from, to)
+	// A compaction that follows a write at once must not cancel a live watcher.
+	query.IncludesCompacted = true
+	events, next, err := h.config.Source.ReadChanges(query)
+	switch {
+	case err == nil:
+		h.advanceRevision(h.dispatchEvents(events, next) - 1)
+	case errors.Is(err, mvcc.ErrHistoryUnavailable), errors.Is(err, rpctypes.ErrGRPCCompacted):
+		// The store has jumped. Replay finds the history elsewhere, or cancels.
+		for _, s := range h.streams {
+			s.demoteAll(from, to)
+		}
+		h.advanceRevision(to)
+	default:
+		h.reportReadError(err)
+		return false
+	}
+	return true
+}
+
+func (h *Hub) buildQuery(watchers *index, from, to int64) mvcc.ChangeQuery {
+	return mvcc.ChangeQuery{
+		FromRevision: from, ToRevision: to, Select: watchers.selectKey,
+		MaxChanges: h.config.MaxStepChanges, MaxBytes: h.config.MaxStepBytes,
+	}
+}
+
+func (h *Hub) reportReadError(err error) {
+	if h.config.OnReadError != nil {
+		h.config.OnReadError(err)
+	}
+}
+
+// dispatchEvents queues events, which end before the revision next, and returns
+// the first revision that it did not handle. It groups the matches by stream
+// first, so that each stream is locked and woken once and sees whole revisions.
+func (h *Hub) dispatchEvents(events []*mvccpb.Event, next int64) int64 {
+	h.matches = append(h.matches[:0], match{}) // index 0 ends a list
+	for i, event := range events {
+		if len(h.matches) > maxStepMatches && isFirstOfRevision(events, i) {
+			next = event.Kv.ModRevision
+			break
+		}
+		h.buckets = h.live.appendMatches(h.buckets[:0], event.Kv.Key)
+		for _, b := range h.buckets {
+			for w := b.head; w != nil; w = w.next {
+				if w.accepts(event) {
+					h.addMatch(w, i)
+				}
+			}
+		}
+	}
+	batch := eventBatch{events: events}
+	for _, s := range h.matchedStreams {
+		s.enqueueMatches(&batch, next-1)
+	}
+	clear(h.matchedStreams)
+	clear(h.matches)
+	h.matchedStreams = h.matchedStreams[:0]
+	if cap(h.matches) > 4*maxStepMatches {
+		h.matches = nil
+	}
+	return next
+}
+
+func isFirstOfRevision(events []*mvccpb.Event, i int) bool {
+	return i == 0 || events[i].Kv.ModRevision != events[i-1].Kv.ModRevision
+}
+
+func (h *Hub) addMatch(w *watcher, eventIndex int) {
+	s, matchIndex := w.stream, int32(len(h.matches))
+	h.matches = append(h.matches, match{watcher: w, eventIndex: int32(eventIndex)})
+	if s.firstMatch == 0 {
+		s.firstMatch = matchIndex
+		h.matchedStreams = append(h.matchedStreams, s)
+	} else {
+		h.matches[s.lastMatch].next = matchIndex
+	}
+	s.lastMatch = matchIndex
+}
+
+// enqueueMatches queues the stream's matches of the step that ends at revision.
+// If the queue is full, the matched watchers begin to lag instead. The caller
+// holds Hub.mutex.
+func (s *Stream) enqueueMatches(batch *eventBatch, revision int64) {
+	matches, first := s.hub.matches, s.firstMatch
+	s.firstMatch = 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished {
+		return
+	}
+	s.dispatchedRevision = revision
+	isFull := s.queue.bytes > s.getQueueLimit()
+	for i := first; i != 0; i = matches[i].next {
+		w, eventIndex := matches[i].watcher, int(matches[i].eventIndex)
+		if !isFull {
+			s.enqueueEvent(w, batch.get(eventIndex, w.needsPrevious))
+		} else if w.state == stateLive {
+			s.demote(w, batch.events[eventIndex].Kv.ModRevision)
+		}
+	}
+	s.publishQueue()
+}
+
+// advanceRevision publishes the end of a step. The caller holds mutex.
+func (h *Hub) advanceRevision(revision int64) {
+	h.revision.Store(revision)
+	h.config.Source.RetainHistory(revision + 1)
+	waiters := h.progressWaiters
+	h.progressWaiters = h.progressWaiters[:0]
+	for _, s := range waiters {
+		s.mutex.Lock()
+		s.isProgressWaiter = false
+		s.answerProgress() // appends at most s itself, at or before its old index
+		s.mutex.Unlock()
+	}
+	clear(waiters[len(h.progressWaiters):])
+}
+
+// eventBatch shares the events of one step between watchers.
+type eventBatch struct {
+	events []*mvccpb.Event
+	// withoutPrevious holds copies without PrevKv, made on demand.
+	withoutPrevious []*mvccpb.Event
+}
+
+func (b *eventBatch) get(i int, needsPrevious bool) *mvccpb.Event {
+	event := b.events[i]
+	if needsPrevious || event.PrevKv == nil {
+		return event
+	}
+	if b.withoutPrevious == nil {
+		b.withoutPrevious = make([]*mvccpb.Event, len(b.events))
+	}
+	if b.withoutPrevious[i] == nil {
+		b.withoutPrevious[i] = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+	}
+	return b.withoutPrevious[i]
+}

@@ -1,0 +1,128 @@
+package watch
+
+// progressState is the part of a Stream that answers progress requests.
+//
+// A client resumes after a progress revision. It must therefore be at or above
+// every queued event and "created" revision, and below every event not yet queued.
+type progressState struct {
+	// requestCount requests are answered once no watcher lags and Hub.revision
+	// has reached minRevision.
+	requestCount int
+	minRevision  int64
+	// maxStart is the largest start revision of the active watchers, or only an
+	// upper bound of it if isMaxStartStale.
+	maxStart        int64
+	isMaxStartStale bool
+}
+
+// maxProgressRequests bounds the unanswered progress requests of a stream. The
+// answers are identical, so further requests are dropped.
+const maxProgressRequests = 16
+
+func (p *progressState) observeCreation(w *watcher, revision int64) {
+	p.minRevision = revision
+	p.maxStart = max(p.maxStart, w.startRevision)
+}
+
+func (p *progressState) observeEnd(w *watcher) {
+	p.isMaxStartStale = p.isMaxStartStale || w.startRevision == p.maxStart
+}
+
+// startsAfter reports whether an active watcher starts above revision. The caller
+// holds mutex.
+func (s *Stream) startsAfter(revision int64) bool {
+	p := &s.progress
+	if p.maxStart > revision && p.isMaxStartStale {
+		p.maxStart, p.isMaxStartStale = 0, false
+		for _, w := range s.watchers {
+			if w.state != stateEnded {
+				p.maxStart = max(p.maxStart, w.startRevision)
+			}
+		}
+	}
+	return p.maxStart > revision
+}
+
+// RequestProgress queues a progress response for the whole stream as soon as all
+// its watches have caught up with the store's current revision. Like etcd, it drops
+// the request if the stream has no watch or one that starts above that revision.
+func (s *Stream) RequestProgress() {
+	s.lockWithHub()
+	defer s.unlockWithHub()
+	s.progress.requestCount = min(s.progress.requestCount+1, maxProgressRequests)
+	s.progress.minRevision = s.hub.config.Source.Revision()
+	if s.startsAfter(s.progress.minRevision) {
+		s.progress.requestCount = 0
+	}
+	s.answerProgress()
+}
+
+// answerProgress answers the waiting requests if it can. It requires both locks.
+func (s *Stream) answerProgress() {
+	h, p := s.hub, &s.progress
+	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished {
+		return // the end of the replay calls it again
+	}
+	revision := h.revision.Load()
+	if revision < p.minRevision {
+		if !s.isProgressWaiter {
+			s.isProgressWaiter = true
+			h.progressWaiters = append(h.progressWaiters, s)
+		}
+		return
+	}
+	if s.activeCount > 0 && !s.startsAfter(revision) {
+		for range p.requestCount {
+			s.enqueueProgress(noWatchID, revision)
+		}
+	}
+	p.requestCount = 0
+}
+
+func (s *Stream) enqueueProgress(watchID, revision int64) {
+	s.enqueueControl(queuedResponse{kind: kindProgress, watchID: watchID, revision: revision})
+}
+
+// getLiveRevision returns the revision up to which the events of the live watchers
+// are queued. The caller holds mutex.
+func (s *Stream) getLiveRevision() int64 { return max(s.hub.revision.Load(), s.dispatchedRevision) }
+
+// NotifyIdle queues progress for each up-to-date watch that asked for
+// progress_notify and has had no event since the previous call.
+func (s *Stream) NotifyIdle() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queue.bytes > s.getQueueLimit() {
+		return
+	}
+	revision := s.getLiveRevision()
+	for _, w := range s.listWatchers(func(w *watcher) bool { return w.notifiesIdle && w.state == stateLive }) {
+		if !w.hasEvents && w.startRevision <= revision {
+			s.enqueueProgress(w.id, max(revision, w.nextRevision-1))
+		}
+		w.hasEvents = false
+	}
+}
+
+// Finish queues the progress from which the client can resume on another member.
+// The stream queues nothing afterwards, and Next returns what remains.
+func (s *Stream) Finish() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	revision := s.getLiveRevision()
+	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) {
+		s.enqueueProgress(noWatchID, revision)
+	} else {
+		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded }) {
+			switch {
+			case w.state == stateLive && w.startRevision <= revision:
+				s.enqueueProgress(w.id, max(revision, w.nextRevision-1))
+			case w.startRevision == 0 && w.lastSequence == 0:
+				// With nothing received, clientv3 would resume at the "created"
+				// revision and see a change that is older than the watch.
+				s.enqueueProgress(w.id, w.nextRevision-1)
+			}
+		}
+	}
+	s.isFinished = true
+}

@@ -1,0 +1,320 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/keyrange"
+	"steadykv/internal/mvcc"
+)
+
+const (
+	// replayQueueDivisor stops replay at this fraction of the stream's queue limit,
+	// which leaves the rest to the stream's live watchers.
+	replayQueueDivisor = 8
+	// maxReplayRanges bounds the ranges that a query lists. Beyond it, the store
+	// scans all changes, and a peer sends the changes of all keys.
+	maxReplayRanges = 1024
+	// replayRetryDelay is the pause of a RunReplay worker after a failed read.
+	replayRetryDelay = 20 * time.Millisecond
+)
+
+// replay is the shared cursor of a stream's lagging watchers.
+type replay struct {
+	// Guarded by Stream.mutex.
+	incoming         []*watcher
+	hasEndedWatchers bool
+	// isScheduled is true while the stream is in the replayQueue or in a step.
+	isScheduled bool
+
+	// Owned by the step, which reads history without a lock.
+	watchers []*watcher
+	index    index
+	// cursor is the next revision to read. A watcher continues at the larger of
+	// cursor and its nextRevision.
+	cursor int64
+}
+
+// replayQueue holds the streams that can take a replay step, in round-robin order.
+type replayQueue struct {
+	mutex   sync.Mutex
+	streams []*Stream
+	pending chan struct{}
+}
+
+func (q *replayQueue) signal() {
+	select {
+	case q.pending <- struct{}{}:
+	default:
+	}
+}
+
+func (q *replayQueue) push(s *Stream) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.streams = append(q.streams, s)
+	q.signal()
+}
+
+func (q *replayQueue) pop() *Stream {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.streams) == 0 {
+		return nil
+	}
+	s := q.streams[0]
+	q.streams[0], q.streams = nil, q.streams[1:]
+	if len(q.streams) > 0 {
+		q.signal()
+	}
+	return s
+}
+
+// RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.
+func (h *Hub) RunReplay(ctx context.Context) {
+	var workers sync.WaitGroup
+	for range h.config.ReplayWorkers {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				didWork, err := h.Replay(ctx)
+				if err != nil {
+					time.Sleep(replayRetryDelay)
+				} else if !didWork {
+					select {
+					case <-h.replays.pending:
+					case <-ctx.Done():
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// Replay takes one bounded step for the next stream with lagging watchers, and
+// reports whether there was one. It may block on the disk or on FetchRemote. After
+// an error the stream stays scheduled.
+func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
+	s := h.replays.pop()
+	if s == nil {
+		return false, nil
+	}
+	if err = s.stepReplay(ctx); err != nil {
+		h.reportReadError(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replay.isScheduled = false
+	if s.laggingCount == 0 {
+		s.replay = nil
+	}
+	s.scheduleReplay()
+	return true, err
+}
+
+// scheduleReplay requests a step if the queue has room. The caller holds mutex.
+func (s *Stream) scheduleReplay() {
+	if r := s.replay; r != nil && !r.isScheduled && !s.isFinished && s.queue.bytes <= s.getQueueLimit()/replayQueueDivisor {
+		r.isScheduled = true
+		s.hub.replays.push(s)
+	}
+}
+
+func (s *Stream) addLaggingCount(delta int) {
+	s.laggingCount += delta
+	s.hub.laggingCount.Add(int64(delta))
+}
+
+// addLagging passes w, which is in no index, to the replay. The caller holds mutex.
+func (s *Stream) addLagging(w *watcher) {
+	if s.replay == nil {
+		s.replay = &replay{}
+	}
+	w.state = stateLagging
+	s.replay.incoming = append(s.replay.incoming, w)
+	s.addLaggingCount(1)
+	s.scheduleReplay()
+}
+
+// demote makes the live watcher w lag from revision on. It requires both locks.
+func (s *Stream) demote(w *watcher, revision int64) {
+	s.hub.live.remove(w)
+	s.hub.demotionCount.Add(1)
+	w.nextRevision = max(w.nextRevision, revision)
+	s.addLagging(w)
+}
+
+// demoteAll makes the watchers lag that need a revision in [from, to], which the
+// dispatcher skips. The caller holds Hub.mutex.
+func (s *Stream) demoteAll(from, to int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished {
+		return
+	}
+	for _, w := range s.listWatchers(func(w *watcher) bool { return w.state == stateLive && w.nextRevision <= to }) {
+		s.demote(w, from)
+	}
+}
+
+// updateMembers adds the incoming watchers to the scan and drops the ended ones.
+// The caller holds Stream.mutex.
+func (r *replay) updateMembers() {
+	if len(r.incoming) == 0 && !r.hasEndedWatchers {
+		return
+	}
+	for _, w := range r.watchers {
+		w.nextRevision = max(w.nextRevision, r.cursor)
+	}
+	for _, w := range r.incoming {
+		r.index.insert(w, w.bucket.key, w.bucket.end)
+	}
+	r.cursor = math.MaxInt64
+	r.watchers = slices.DeleteFunc(append(r.watchers, r.incoming...), func(w *watcher) bool {
+		if w.state == stateEnded {
+			r.index.remove(w)
+			return true
+		}
+		r.cursor = min(r.cursor, w.nextRevision)
+		return false
+	})
+	r.incoming, r.hasEndedWatchers = nil, false
+}
+
+// listRanges returns the watched ranges, or nil if there may be too many.
+func (r *replay) listRanges() []keyrange.Range {
+	if len(r.watchers) > maxReplayRanges {
+		return nil
+	}
+	ranges := make([]keyrange.Range, 0, len(r.watchers))
+	for _, w := range r.watchers {
+		if w.bucket.head == w {
+			ranges = append(ranges, w.bucket.getRange())
+		}
+	}
+	return ranges
+}
+
+func (s *Stream) stepReplay(ctx context.Context) error {
+	h := s.hub
+	s.mutex.Lock()
+	r, isFinished := s.replay, s.isFinished
+	if !isFinished {
+		r.updateMembers()
+	}
+	s.mutex.Unlock()
+	if isFinished {
+		return nil
+	}
+
+	// Replay never passes the dispatcher, so Hub.revision is valid as progress.
+	if to := h.revision.Load(); r.cursor <= to {
+		page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to)
+		if errors.Is(err, mvcc.ErrHistoryUnavailable) && h.config.FetchRemote != nil {
+			page, err = h.readRemote(ctx, r, to)
+		}
+		if err != nil {
+			return fmt.Errorf("replay revisions %d to %d: %w", r.cursor, to, err)
+		}
+		if s.enqueuePage(r, page); r.cursor <= to {
+			return nil
+		}
+	}
+
+	// Under constant writes the dispatcher is always a little ahead, so the last
+	// few revisions are read while it waits. They are recent, and thus in memory.
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if to := h.revision.Load(); r.cursor <= to && to-r.cursor < int64(h.config.MaxStepChanges) {
+		if page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to); err == nil {
+			s.enqueuePage(r, page)
+		}
+	}
+	s.promoteWatchers(r)
+	return nil
+}
+
+// historyPage is the answer to one read of history.
+type historyPage struct {
+	events       []*mvccpb.Event
+	nextRevision int64
+	// compactRevision is nonzero if the read began below it and returned nothing.
+	compactRevision int64
+}
+
+func (h *Hub) readLocal(watchers *index, ranges []keyrange.Range, from, to int64) (historyPage, error) {
+	query := h.buildQuery(watchers, from, to)
+	query.Ranges = ranges
+	events, next, err := h.config.Source.ReadChanges(query)
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		if compactRevision := h.config.Source.CompactRevision(); from < compactRevision {
+			return historyPage{compactRevision: compactRevision}, nil
+		}
+	}
+	return historyPage{events: events, nextRevision: next}, err
+}
+
+// enqueuePage queues page for the watchers of r and advances its cursor.
+func (s *Stream) enqueuePage(r *replay, page historyPage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished {
+		return
+	}
+	if page.compactRevision != 0 {
+		for _, w := range r.watchers {
+			if w.state == stateLagging && w.nextRevision < page.compactRevision {
+				s.endCompacted(w, page.compactRevision)
+			}
+		}
+		r.updateMembers()
+		return
+	}
+	r.cursor = page.nextRevision
+	batch, matchCount := eventBatch{events: page.events}, 0
+	var buckets []*bucket
+	for i, event := range page.events {
+		if matchCount > maxStepMatches && isFirstOfRevision(page.events, i) {
+			r.cursor = event.Kv.ModRevision
+			break
+		}
+		buckets = r.index.appendMatches(buckets[:0], event.Kv.Key)
+		for _, b := range buckets {
+			for w := b.head; w != nil; w = w.next {
+				if matchCount++; w.state == stateLagging && w.accepts(event) {
+					s.enqueueEvent(w, batch.get(i, w.needsPrevious))
+				}
+			}
+		}
+	}
+	s.publishQueue()
+}
+
+// promoteWatchers makes the watchers of r live if its cursor has reached the
+// dispatcher. The caller holds Hub.mutex.
+func (s *Stream) promoteWatchers(r *replay) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished || r.cursor <= s.hub.revision.Load() {
+		return
+	}
+	remainingCount := max(len(r.watchers)-maxLockedWatchers, 0)
+	for _, w := range r.watchers[remainingCount:] {
+		r.index.remove(w)
+		if w.state == stateLagging {
+			w.state, w.nextRevision = stateLive, max(w.nextRevision, r.cursor)
+			s.hub.live.insert(w, w.bucket.key, w.bucket.end)
+			s.addLaggingCount(-1)
+		}
+	}
+	r.watchers = slices.Delete(r.watchers, remainingCount, len(r.watchers))
+	s.answerProgress()
+}
