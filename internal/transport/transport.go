@@ -1,32 +1,243 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
+const (
+	// maxUnlistedPeers bounds the links to members that are not in SetPeers.
+	maxUnlistedPeers = 64
+	// rejectionLogInterval limits the log lines that other hosts can cause.
+	rejectionLogInterval = 5 * time.Second
+)
+
+type identity struct {
+	id, clusterID uint64
+	handler       Handler
+}
+
 // Transport is one member's end of all peer links. It is safe for concurrent use.
-type Transport struct{}
+type Transport struct {
+	config     Config
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+	metrics    *metrics
+	shaper     *shaper
+	startTime  time.Time
+	ctx        context.Context
+	cancel     context.CancelFunc
+	tasks      sync.WaitGroup
+	listeners  []net.Listener
+	udpSockets []*udpSocket
+	identity   atomic.Pointer[identity]
+
+	// mutex is never held while another lock is taken, except the shaper's.
+	mutex    sync.RWMutex
+	peerURLs map[uint64][]string
+	removed  map[uint64]bool
+	links    map[uint64]*link
+	sessions map[uint64]*session // by local token
+	services map[Service]*serviceListener
+}
 
 // New binds the listeners of config and starts accepting connections.
-func New(config Config) (*Transport, error) { panic("unimplemented") }
+func New(config Config) (*Transport, error) {
+	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, DefaultMaxQueuedBytes)
+	t := &Transport{
+		config:     config,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		logLimiter: rate.Sometimes{Interval: rejectionLogInterval},
+		startTime:  time.Now(),
+		listeners:  slices.Clone(config.Listeners),
+		links:      map[uint64]*link{},
+		sessions:   map[uint64]*session{},
+		services:   map[Service]*serviceListener{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.shaper = &shaper{ctx: t.ctx}
+	serverTLS := slices.Repeat([]*tls.Config{config.ServerTLS}, len(t.listeners))
+	for _, listenURL := range config.ListenURLs {
+		listener, listenerTLS, err := listenTCP(listenURL, config.ServerTLS)
+		if err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+		t.listeners, serverTLS = append(t.listeners, listener), append(serverTLS, listenerTLS)
+	}
+	for _, listener := range t.listeners {
+		if config.DisableUDP {
+			break
+		}
+		if socket, err := listenUDP(getAddress(listener.Addr())); err != nil {
+			t.logger.Warn("cannot bind the peer port for UDP", "error", err)
+		} else {
+			t.udpSockets = append(t.udpSockets, socket)
+		}
+	}
+	t.metrics = newMetrics(config.Registerer)
+	if config.ID != 0 {
+		t.SetIdentity(config.ID, config.ClusterID, config.Handler)
+	}
+	for _, socket := range t.udpSockets {
+		t.tasks.Go(func() { t.runReceiver(socket) })
+	}
+	for index, listener := range t.listeners {
+		t.tasks.Go(func() { t.runAcceptor(listener, serverTLS[index]) })
+	}
+	return t, nil
+}
+
+// listenTCP binds listenURL, and returns serverTLS if its scheme is https.
+func listenTCP(listenURL string, serverTLS *tls.Config) (net.Listener, *tls.Config, error) {
+	parsed, err := parsePeerURL(listenURL)
+	if err != nil {
+		return nil, nil, err
+	}
+	if parsed.Scheme == "http" {
+		serverTLS = nil
+	} else if serverTLS == nil {
+		return nil, nil, fmt.Errorf("peer listen URL %q uses https, but no peer certificate is configured", listenURL)
+	}
+	listener, err := net.Listen("tcp", parsed.Host)
+	return listener, serverTLS, err
+}
+
+// getTime returns the monotonic time that channels use.
+func (t *Transport) getTime() time.Duration { return time.Since(t.startTime) }
 
 // Addresses returns the bound TCP addresses: those of Config.Listeners, then
 // those of Config.ListenURLs.
-func (t *Transport) Addresses() []net.Addr { panic("unimplemented") }
+func (t *Transport) Addresses() []net.Addr {
+	var addresses []net.Addr
+	for _, listener := range t.listeners {
+		addresses = append(addresses, listener.Addr())
+	}
+	return addresses
+}
 
 // SetIdentity starts sessions in a transport that was created without an ID.
-func (t *Transport) SetIdentity(id, clusterID uint64, handler Handler) { panic("unimplemented") }
+// Only the first identity takes effect.
+func (t *Transport) SetIdentity(id, clusterID uint64, handler Handler) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.identity.CompareAndSwap(nil, &identity{id: id, clusterID: clusterID, handler: handler})
+	t.updateLinks()
+}
 
 // SetPeers replaces the peer URLs by member ID. It does not block, and ignores
 // the local ID. A member of the same cluster that is not listed may still
 // connect, so that a member with an outdated configuration hears its leader.
-func (t *Transport) SetPeers(peerURLs map[uint64][]string) { panic("unimplemented") }
+func (t *Transport) SetPeers(peerURLs map[uint64][]string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.peerURLs = map[uint64][]string{}
+	for peer, urls := range peerURLs {
+		if len(urls) > 0 {
+			t.peerURLs[peer] = slices.Clone(urls)
+		}
+	}
+	t.updateLinks()
+}
 
 // SetRemoved replaces the IDs of removed members. Their sessions end, and their
 // connections are refused with RejectionRemoved.
-func (t *Transport) SetRemoved(ids []uint64) { panic("unimplemented") }
+func (t *Transport) SetRemoved(ids []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removed = map[uint64]bool{}
+	for _, id := range ids {
+		t.removed[id] = true
+	}
+	t.updateLinks()
+}
+
+// updateLinks applies peerURLs and removed. It requires t.mutex.
+func (t *Transport) updateLinks() {
+	identity := t.identity.Load()
+	if identity == nil || t.ctx.Err() != nil {
+		return
+	}
+	for peer, l := range t.links {
+		if t.peerURLs[peer] == nil {
+			l.urls.Store(nil)
+		}
+		if t.removed[peer] {
+			t.deleteLink(l)
+		}
+	}
+	for peer, urls := range t.peerURLs {
+		if peer != identity.id && !t.removed[peer] {
+			l := t.ensureLink(peer)
+			l.urls.Store(&urls)
+			notify(l.wake)
+		}
+	}
+}
+
+// ensureLink requires t.mutex, an identity and an open transport.
+func (t *Transport) ensureLink(peer uint64) *link {
+	l := t.links[peer]
+	if l == nil {
+		l = &link{
+			transport: t,
+			peer:      peer,
+			handler:   t.identity.Load().handler,
+			logger:    t.logger.With("peer", formatID(peer)),
+			metrics:   t.metrics.createLinkMetrics(peer),
+			wake:      make(chan struct{}, 1),
+		}
+		l.ctx, l.cancel = context.WithCancel(t.ctx)
+		t.links[peer] = l
+		t.tasks.Go(l.run)
+	}
+	return l
+}
+
+// deleteLink requires t.mutex.
+func (t *Transport) deleteLink(l *link) {
+	l.cancel()
+	delete(t.links, l.peer)
+	t.metrics.deleteLinkMetrics(l.peer)
+}
+
+func (t *Transport) getLink(peer uint64) *link {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.links[peer]
+}
+
+func (t *Transport) registerSession(s *session) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sessions[s.decoder.token] = s
+}
+
+// unregisterSession also forgets an unlisted peer that has gone silent.
+func (t *Transport) unregisterSession(s *session) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.sessions, s.decoder.token)
+	if l := s.link; t.links[l.peer] == l && l.urls.Load() == nil && l.getSession() == nil {
+		t.deleteLink(l)
+	}
+}
+
+func (t *Transport) findSession(token uint64) *session {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.sessions[token]
+}
 
 // Send queues one message, the concatenation of parts, on the sequenced channel.
 // Delivery is reliable and ordered while the session lasts. Send does not
@@ -34,36 +245,53 @@ func (t *Transport) SetRemoved(ids []uint64) { panic("unimplemented") }
 // message is empty or exceeds MaxMessageBytes. The bytes are retained and must not
 // change afterwards; they may be shared between peers. The parts slice itself
 // is not retained.
-func (t *Transport) Send(to uint64, parts ...[]byte) bool { panic("unimplemented") }
+func (t *Transport) Send(to uint64, parts ...[]byte) bool {
+	l := t.getLink(to)
+	if l == nil {
+		return false
+	}
+	if s := l.getSession(); s != nil && s.send(parts) {
+		return true
+	}
+	l.metrics.sentFailures.Inc()
+	return false
+}
 
 // SendDatagram sends up to MaxDatagramBytes unreliably, never behind sequenced
 // data. It does not block or retain message.
-func (t *Transport) SendDatagram(to uint64, message []byte) { panic("unimplemented") }
+func (t *Transport) SendDatagram(to uint64, message []byte) {
+	if l := t.getLink(to); l != nil {
+		if s := l.getSession(); s == nil || len(message) > MaxDatagramBytes || !s.sendDatagram(message) {
+			l.metrics.sentFailures.Inc()
+		}
+	}
+}
 
 // GetLinkStats describes the link to peer.
-func (t *Transport) GetLinkStats(peer uint64) LinkStats { panic("unimplemented") }
-
-// Listen returns the listener for service. Its connections come from members of
-// the same cluster.
-func (t *Transport) Listen(service Service) net.Listener { panic("unimplemented") }
-
-// Dial opens a connection to service on peer.
-func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (net.Conn, error) {
-	panic("unimplemented")
+func (t *Transport) GetLinkStats(peer uint64) LinkStats {
+	if l := t.getLink(peer); l != nil {
+		if s := l.getSession(); s != nil {
+			stats, _ := s.getStats()
+			return stats
+		}
+	}
+	return LinkStats{Mode: ModeDown}
 }
-
-// Query returns the result of Config.Discover on the member at peerURL.
-func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
-	panic("unimplemented")
-}
-
-// Query is Transport.Query for a caller that has no Transport.
-func Query(ctx context.Context, peerURL string, clientTLS *tls.Config) ([]byte, error) {
-	panic("unimplemented")
-}
-
-// SetFault replaces the injected link fault.
-func (t *Transport) SetFault(fault LinkFault) { panic("unimplemented") }
 
 // Close ends all sessions and connections. No Handler call follows its return.
-func (t *Transport) Close() error { panic("unimplemented") }
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	var err error
+	if t.ctx.Err() == nil {
+		t.cancel()
+		for _, listener := range t.listeners {
+			err = errors.Join(err, listener.Close())
+		}
+		for _, socket := range t.udpSockets {
+			err = errors.Join(err, socket.conn.Close())
+		}
+	}
+	t.mutex.Unlock()
+	t.tasks.Wait()
+	return err
+}

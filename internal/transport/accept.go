@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	// maxPendingHandshakes bounds the connections that are not yet authenticated.
+	// The oldest is closed for each further one, so idle ones cannot exclude a peer.
+	maxPendingHandshakes = 256
+	acceptRetryInterval  = 100 * time.Millisecond
+)
+
+// runAcceptor serves listener until it is closed. serverTLS may be nil.
+func (t *Transport) runAcceptor(listener net.Listener, serverTLS *tls.Config) {
+	var recent [maxPendingHandshakes]*peerSocket
+	for count := 0; ; count++ {
+		conn, err := listener.Accept()
+		if err != nil {
+			if t.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+				return
+			}
+			t.logLimiter.Do(func() { t.logger.Warn("cannot accept a peer connection", "error", err) })
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		socket := newPeerSocket(conn)
+		slot := &recent[count%maxPendingHandshakes]
+		if *slot != nil && !(*slot).isAuthenticated.Load() {
+			(*slot).Close()
+		}
+		*slot = socket
+		t.tasks.Go(func() { t.serveConnection(socket, serverTLS) })
+	}
+}
+
+func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
+	stream := net.Conn(socket)
+	if serverTLS != nil {
+		stream = tls.Server(socket, serverTLS)
+	}
+	err := runHandshake(t.ctx, socket, stream, func(socket *peerSocket, stream net.Conn) error {
+		err := t.acceptRequest(socket, stream)
+		var rejection Rejection
+		if errors.As(err, &rejection) {
+			// The dialer may be gone, and the rejection is the more useful error.
+			_ = writeResponse(stream, handshakeResponse{rejection: rejection})
+		}
+		return err
+	})
+	isRoutine := errors.Is(err, io.EOF) || errors.Is(err, RejectionUnavailable) || errors.Is(err, errBlocked)
+	if err != nil && !isRoutine && t.ctx.Err() == nil {
+		t.logLimiter.Do(func() {
+			t.logger.Warn("rejected a peer connection", "address", socket.RemoteAddr().String(), "reply", err)
+		})
+	}
+}
+
+// acceptRequest completes the handshake, or returns a Rejection unsent.
+func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn) error {
+	request, err := readRequest(stream)
+	if err != nil {
+		return err
+	}
+	if request.purpose == purposeQuery {
+		var answer []byte
+		if t.config.Discover != nil {
+			answer = t.config.Discover()
+		}
+		if answer == nil {
+			return RejectionUnavailable
+		}
+		defer socket.Close()
+		return writeResponse(stream, handshakeResponse{answer: answer})
+	}
+	if t.shaper.isBlocked(inbound, request.from) || t.shaper.isBlocked(outbound, request.from) {
+		return errBlocked
+	}
+	l, err := t.admitPeer(request)
+	if err != nil {
+		return err
+	}
+	socket.isAuthenticated.Store(true)
+	socket.shaper, socket.peer = t.shaper, request.from
+	if request.purpose == purposeSession {
+		return l.acceptSession(socket, stream, request)
+	}
+	return l.acceptService(socket, stream, Service(request.purpose))
+}
+
+// admitPeer checks the IDs in request, and returns the dialer's link.
+func (t *Transport) admitPeer(request handshakeRequest) (*link, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	identity := t.identity.Load()
+	switch {
+	case identity == nil || t.ctx.Err() != nil:
+		return nil, RejectionUnavailable
+	case request.clusterID != identity.clusterID:
+		return nil, RejectionCluster
+	case t.removed[request.from]:
+		return nil, RejectionRemoved
+	case request.to != identity.id || request.from == identity.id || request.from == 0:
+		return nil, RejectionMember
+	case t.links[request.from] == nil && len(t.links) >= len(t.peerURLs)+maxUnlistedPeers:
+		return nil, RejectionUnavailable
+	}
+	return t.ensureLink(request.from), nil
+}

@@ -1,0 +1,311 @@
+package transport
+
+import "time"
+
+const (
+	// keepaliveInterval is the silence after which a session sends a ping.
+	keepaliveInterval = 100 * time.Millisecond
+	// silenceTimeout is the silence after which a protocol counts as not working.
+	silenceTimeout = time.Second
+
+	// acknowledgementDelay is how long TCP data waits for a piggybacked
+	// acknowledgement before the sender requests one.
+	acknowledgementDelay = 10 * time.Millisecond
+	// maxUnreportedBytes is how much TCP data is acknowledged without a request.
+	maxUnreportedBytes = 1 << 20
+	// minProbeInterval is the resolution of Go's timers in an idle process.
+	minProbeInterval = time.Millisecond
+	// Pings back off only after this many, because loss is the usual cause.
+	probesBeforeBackoff = 8
+
+	// minLossForRedundancy is the loss rate from which packets are duplicated.
+	minLossForRedundancy = 0.02
+	// sparseQueueBytes is the queue size up to which new data is duplicated too.
+	sparseQueueBytes = 4 << 10
+	// maxFrameBytes bounds the data that a datagram can wait for on TCP.
+	maxFrameBytes = 128 << 10
+)
+
+// channel is the protocol state of one end of a session. It has no I/O, clock
+// or lock: the session passes in packets, frames and the time, and takes out
+// what to send. path.go decides between TCP and UDP.
+type channel struct {
+	queue      sendQueue
+	sendOffset uint64 // the first byte not yet sent on the current path
+	detector   lossDetector
+	path       pathSelector
+
+	segmentBytes  int      // the payload of a full data packet
+	repeated      *segment // the segment of which repeatCount more copies are due
+	repeatCount   int
+	retransmitted uint64
+
+	lastProgress  time.Duration // when queue.start last advanced, or the queue became non-empty
+	lastProbe     time.Duration // the last data packet, ping or acknowledgement of one
+	probeCount    int           // consecutive probe timeouts
+	nextKeepalive time.Duration
+	pingsDue      int
+
+	replay              replayWindow
+	largestReceivedAt   time.Duration
+	receivedOffset      uint64 // the reassembler's offset
+	reportedOffset      uint64 // the last receivedOffset sent
+	acknowledgementsDue int
+
+	isTCPPingDue, isTCPPongDue bool
+	tcpPingSentAt              time.Duration // never unless a pong is outstanding
+	tcpRoundTrip               time.Duration
+}
+
+func newChannel(now time.Duration, maxQueuedBytes int) *channel {
+	c := &channel{
+		queue:         sendQueue{maxBytes: maxQueuedBytes},
+		detector:      newLossDetector(),
+		path:          newPathSelector(now),
+		nextKeepalive: now,
+	}
+	c.attachConnection(now, minPacketBytes)
+	return c
+}
+
+// attachConnection starts over on a new TCP connection, whose maximum segment
+// size is also a safe size for UDP packets.
+func (c *channel) attachConnection(now time.Duration, maxSegmentSize int) {
+	c.segmentBytes = min(max(maxSegmentSize, minPacketBytes), maxPacketBytes) - dataOverheadBytes
+	c.tcpPingSentAt, c.isTCPPongDue, c.isTCPPingDue = never, false, true
+	c.path.lastHeard, c.path.lastFrame = now, now
+	if !c.path.isDegraded {
+		c.sendOffset = c.queue.start
+	}
+}
+
+func (c *channel) enqueue(now time.Duration, parts [][]byte) bool {
+	if c.queue.getSize() == 0 {
+		c.lastProgress = now
+	}
+	return c.queue.push(now, parts)
+}
+
+func (c *channel) acknowledgeOffset(now time.Duration, offset uint64) {
+	if offset > c.queue.start && offset <= c.queue.end {
+		c.queue.release(offset)
+		c.sendOffset = max(c.sendOffset, offset)
+		c.lastProgress, c.probeCount = now, 0
+	}
+}
+
+// handlePacket processes an authenticated packet, except for its payload. It
+// returns false, and changes nothing, if the packet is a replay.
+func (c *channel) handlePacket(now time.Duration, p *packet) bool {
+	if !c.replay.add(p.number) {
+		return false
+	}
+	if p.number == c.replay.largest {
+		c.largestReceivedAt = now
+	}
+	c.path.lastHeard = now
+	c.acknowledgeOffset(now, p.receivedOffset)
+	if c.detector.handleAcknowledgement(now, p) {
+		c.path.lastConfirmed = now
+		if c.path.isDegraded {
+			c.lastProbe, c.probeCount = now, 0
+		} else if c.isTCPDegraded(now) {
+			c.switchToUDP(now)
+		}
+	}
+	if p.kind == kindPing || p.kind == kindData {
+		c.acknowledgementsDue = c.getRedundancy()
+		if !c.path.isUDPConfirmed(now) {
+			c.pingsDue = 1
+		}
+	}
+	return true
+}
+
+// handleFrame processes a TCP frame, except for its payload.
+func (c *channel) handleFrame(now time.Duration, f *frame) {
+	c.path.lastHeard, c.path.lastFrame = now, now
+	c.acknowledgeOffset(now, f.receivedOffset)
+	if f.flags&flagPing != 0 {
+		c.isTCPPongDue = true
+	}
+	if f.flags&flagPong != 0 && c.tcpPingSentAt != never {
+		c.tcpRoundTrip, c.tcpPingSentAt = now-c.tcpPingSentAt, never
+		c.handleTCPPong(now)
+	}
+}
+
+// getRedundancy returns the number of copies of a latency-critical packet.
+func (c *channel) getRedundancy() int {
+	if c.detector.lossRate >= minLossForRedundancy {
+		return 2
+	}
+	return 1
+}
+
+// newPacket numbers a packet and fills in its acknowledgement fields.
+func (c *channel) newPacket(now time.Duration, kind packetKind, data *segment) packet {
+	c.reportedOffset = c.receivedOffset
+	c.acknowledgementsDue = max(c.acknowledgementsDue-1, 0)
+	return packet{
+		number:         c.detector.recordSend(now, data),
+		kind:           kind,
+		receivedOffset: c.receivedOffset,
+		largest:        c.replay.largest,
+		delay:          now - c.largestReceivedAt,
+		bitmap:         c.replay.getBitmap(),
+	}
+}
+
+// takePacket returns the next UDP packet that is due. For kindData, the payload
+// is length bytes of the queue at p.offset.
+func (c *channel) takePacket(now time.Duration) (p packet, length int, ok bool) {
+	if data := c.takeSegment(now); data != nil {
+		p = c.newPacket(now, kindData, data)
+		p.offset = max(data.offset, c.queue.start)
+		c.lastProbe = now
+		if c.detector.lossRate >= minLossForRedundancy {
+			// Pings after the last data reveal its loss without a timeout.
+			c.pingsDue = 2
+		}
+		return p, int(data.offset + uint64(data.length) - p.offset), true
+	}
+	if c.pingsDue > 0 {
+		c.pingsDue--
+		return c.newPacket(now, kindPing, nil), 0, true
+	}
+	if c.acknowledgementsDue > 0 {
+		return c.newPacket(now, kindAcknowledgement, nil), 0, true
+	}
+	return p, 0, false
+}
+
+// getUnsentBytes returns how much new data the receive window allows over UDP.
+func (c *channel) getUnsentBytes() int {
+	return int(min(c.queue.end, c.queue.start+receiveWindowBytes) - c.sendOffset)
+}
+
+// getSendTime returns when takeSegment next has a result, barring other events.
+func (c *channel) getSendTime() time.Duration {
+	if !c.path.isDegraded || c.getUnsentBytes() == 0 && c.detector.peekLostSegment(c.queue.start) == nil {
+		return never
+	}
+	return c.detector.congestion.getSendTime(c.detector.inFlightBytes, &c.detector.roundTrip)
+}
+
+func (c *channel) takeSegment(now time.Duration) *segment {
+	if !c.path.isDegraded {
+		return nil
+	}
+	if c.repeatCount > 0 {
+		c.repeatCount--
+		if c.repeated.offset+uint64(c.repeated.length) > c.queue.start {
+			return c.repeated
+		}
+	}
+	data := c.detector.peekLostSegment(c.queue.start)
+	if c.getSendTime() > now {
+		if data != nil || c.getUnsentBytes() > 0 {
+			c.detector.congestion.isLimited = true
+		}
+		return nil
+	}
+	if data != nil {
+		c.detector.lostSegments = c.detector.lostSegments[1:]
+		c.retransmitted++
+	} else {
+		data = &segment{offset: c.sendOffset, length: min(c.segmentBytes, c.getUnsentBytes())}
+		c.sendOffset += uint64(data.length)
+	}
+	data.attempts++
+	// A copy saves a round trip whenever it alone arrives. It is worth its
+	// bandwidth for small messages, and for the few segments that were lost twice.
+	if c.queue.getSize() <= sparseQueueBytes || data.attempts > 2 && c.getUnsentBytes() < c.detector.congestion.window {
+		c.repeated, c.repeatCount = data, c.getRedundancy()-1
+	}
+	return data
+}
+
+func (c *channel) hasFrame() bool {
+	return c.isTCPPingDue && c.tcpPingSentAt == never || c.isTCPPongDue ||
+		c.receivedOffset-c.reportedOffset >= maxUnreportedBytes ||
+		!c.path.isDegraded && c.sendOffset < c.queue.end
+}
+
+// takeFrame returns the next TCP frame, if hasFrame. Its payload is f.length
+// bytes of the queue at f.offset.
+func (c *channel) takeFrame(now time.Duration) frame {
+	f := frame{receivedOffset: c.receivedOffset}
+	c.reportedOffset = c.receivedOffset
+	if c.isTCPPingDue && c.tcpPingSentAt == never {
+		f.flags, c.tcpPingSentAt = flagPing, now
+	}
+	if c.isTCPPongDue {
+		f.flags |= flagPong
+	}
+	c.isTCPPingDue, c.isTCPPongDue = false, false
+	if !c.path.isDegraded {
+		f.offset, f.length = c.sendOffset, int(min(maxFrameBytes, c.queue.end-c.sendOffset))
+		c.sendOffset += uint64(f.length)
+	}
+	return f
+}
+
+// getProbeTime returns when to request an overdue acknowledgement.
+func (c *channel) getProbeTime() time.Duration {
+	if c.queue.getSize() == 0 {
+		return never
+	}
+	roundTrip := &c.detector.roundTrip
+	interval := max(minProbeInterval, roundTrip.smoothed+2*roundTrip.variation)
+	if c.probeCount > 0 {
+		interval = max(minProbeInterval, roundTrip.smoothed/4) << min(max(c.probeCount-probesBeforeBackoff, 0), 7)
+		interval = min(interval, keepaliveInterval)
+	}
+	if c.path.isDegraded {
+		return c.lastProbe + interval
+	}
+	return max(c.lastProbe+interval, c.lastProgress+acknowledgementDelay+roundTrip.base)
+}
+
+// getDeadline returns when tick or takePacket next has work.
+func (c *channel) getDeadline() time.Duration {
+	return min(c.nextKeepalive, c.getProbeTime(), c.detector.getLossTime(), c.getSendTime())
+}
+
+func (c *channel) tick(now time.Duration) {
+	c.detector.detectLosses(now)
+	if now >= c.getProbeTime() {
+		c.lastProbe = now
+		c.probeCount++
+		if c.path.isTCPOnly(now) {
+			c.isTCPPingDue = true
+		} else {
+			c.pingsDue = c.getRedundancy()
+		}
+	}
+	if now >= c.nextKeepalive {
+		c.nextKeepalive = now + keepaliveInterval
+		if now-c.path.lastConfirmed >= keepaliveInterval/2 {
+			c.pingsDue = max(c.pingsDue, c.getRedundancy())
+		}
+		c.reviewPath(now)
+	}
+}
+
+func (c *channel) getStats(now time.Duration) LinkStats {
+	stats := LinkStats{
+		Mode:                 ModeUDP,
+		IsDegraded:           c.path.isDegraded,
+		RoundTrip:            c.detector.roundTrip.smoothed,
+		OldestUnacknowledged: c.queue.getOldestAge(now),
+		QueuedBytes:          c.queue.getSize(),
+		RetransmittedPackets: c.retransmitted,
+	}
+	if now-c.path.lastHeard > silenceTimeout {
+		stats.Mode = ModeDown
+	} else if c.path.isTCPOnly(now) {
+		stats.Mode, stats.RoundTrip = ModeTCP, c.tcpRoundTrip
+	}
+	return stats
+}

@@ -1,0 +1,163 @@
+package transport
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	never = time.Duration(math.MaxInt64 / 2)
+
+	initialWindowBytes = 256 << 10
+	minWindowBytes     = 16 << 10
+	maxWindowBytes     = receiveWindowBytes / 2
+	// targetQueueDelay is the queue that the sender tolerates at a bottleneck.
+	targetQueueDelay = 5 * time.Millisecond
+	minRoundDuration = 2 * time.Millisecond
+	// drainInterval separates the rounds that empty the queue, so that an
+	// overestimate of the base round trip does not last.
+	drainInterval = 5 * time.Second
+
+	// Loss alone is taken for congestion only above the 30% that must not slow
+	// the channel. That covers policers and small buffers, which add no delay.
+	lossSampleSize       = 64
+	maxLossForGrowth     = 0.42
+	minLossForReduction  = 0.5
+	lossReductionFactor  = 0.7
+	pacingGain           = 1.25
+	minPacingBurstBytes  = 64 << 10
+	pacingBurstDuration  = 2 * time.Millisecond
+	maxUselessReductions = 2
+)
+
+// roundTripEstimator smooths samples as in RFC 6298.
+type roundTripEstimator struct {
+	latest, smoothed, variation time.Duration
+	base                        time.Duration // the round trip with empty queues
+}
+
+func (e *roundTripEstimator) addSample(sample time.Duration) {
+	sample = max(sample, time.Microsecond)
+	if e.smoothed == 0 {
+		e.smoothed, e.variation, e.base = sample, sample/2, sample
+	}
+	e.latest = sample
+	e.base = min(e.base, sample)
+	e.variation += ((e.smoothed - sample).Abs() - e.variation) / 4
+	e.smoothed += (sample - e.smoothed) / 8
+}
+
+// getDelayLimit returns the round trip above which the path counts as congested.
+func (e *roundTripEstimator) getDelayLimit() time.Duration {
+	return e.base + e.base/8 + targetQueueDelay
+}
+
+// congestionController sizes the UDP window from queueing delay. It adjusts the
+// window once per round, from the fastest packet sent since the last adjustment.
+type congestionController struct {
+	window int
+
+	roundStart    time.Duration
+	roundEnd      time.Duration // 0 until the round's first sample
+	roundMinimum  time.Duration
+	peakInFlight  int
+	isLimited     bool // the window or the pacer delayed data in this round
+	lastDrainTime time.Duration
+
+	// A reduction is useless if the round trip does not fall after it.
+	previousMinimum   time.Duration // of the previous round, if that reduced the window
+	uselessReductions int
+	unreducedWindow   int
+
+	resolvedCount, lostCount int
+	lossFraction             float64
+
+	pacingTime time.Duration // when the bytes sent so far are due at the pacing rate
+}
+
+// recordOutcome counts one data packet as delivered or lost.
+func (c *congestionController) recordOutcome(isLost bool) {
+	c.resolvedCount++
+	if isLost {
+		c.lostCount++
+	}
+}
+
+// addSample takes the round trip of a data packet that was sent at sentAt.
+func (c *congestionController) addSample(now, sentAt, sample time.Duration, roundTrip *roundTripEstimator) {
+	if sentAt < c.roundStart {
+		return
+	}
+	if c.roundEnd == 0 {
+		c.roundEnd, c.roundMinimum = now+max(minRoundDuration, roundTrip.base/4), sample
+	}
+	c.roundMinimum = min(c.roundMinimum, sample)
+	if now >= c.roundEnd {
+		c.adjustWindow(now, roundTrip)
+		c.window = min(max(c.window, minWindowBytes), maxWindowBytes)
+		c.roundStart, c.roundEnd, c.peakInFlight, c.isLimited = now, 0, 0, false
+	}
+}
+
+func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundTripEstimator) {
+	hasLossSample := c.resolvedCount >= lossSampleSize
+	if hasLossSample {
+		c.lossFraction = float64(c.lostCount) / float64(c.resolvedCount)
+		c.resolvedCount, c.lostCount = 0, 0
+	}
+	limit := roundTrip.getDelayLimit()
+	if c.roundMinimum > limit {
+		c.reduceForDelay(roundTrip)
+		return
+	}
+	c.previousMinimum = 0
+	switch {
+	case hasLossSample && c.lossFraction > minLossForReduction:
+		c.window = int(float64(min(c.window, c.peakInFlight)) * lossReductionFactor)
+	case !c.isLimited || c.lossFraction > maxLossForGrowth:
+	case c.roundMinimum < (roundTrip.base+limit)/2:
+		c.window *= 2
+	case now-c.lastDrainTime > drainInterval:
+		c.window, c.lastDrainTime = c.window/2, now
+	default:
+		c.window += c.window / 16
+	}
+}
+
+// reduceForDelay shrinks the window, unless that has proved not to help: then the
+// path has become longer, or the queue is another flow's, and the base is raised.
+func (c *congestionController) reduceForDelay(roundTrip *roundTripEstimator) {
+	switch {
+	case c.previousMinimum == 0:
+		c.unreducedWindow, c.uselessReductions = c.window, 0
+	case c.roundMinimum > c.previousMinimum-c.previousMinimum/16:
+		c.uselessReductions++
+	default:
+		c.unreducedWindow, c.uselessReductions = c.window, 0
+	}
+	if c.uselessReductions >= maxUselessReductions {
+		roundTrip.base = min(c.roundMinimum, c.previousMinimum)
+		c.window, c.previousMinimum = c.unreducedWindow, 0
+		return
+	}
+	factor := min(max(float64(roundTrip.getDelayLimit())/float64(c.roundMinimum), 0.5), 0.8)
+	c.window = int(float64(min(c.window, c.peakInFlight)) * factor)
+	c.previousMinimum = c.roundMinimum
+}
+
+func (c *congestionController) getPacingInterval(size int, roundTrip *roundTripEstimator) time.Duration {
+	return time.Duration(float64(roundTrip.base) * float64(size) / (pacingGain * float64(c.window)))
+}
+
+// getSendTime returns the earliest time for the next data packet.
+func (c *congestionController) getSendTime(inFlight int, roundTrip *roundTripEstimator) time.Duration {
+	if inFlight >= c.window {
+		return never
+	}
+	return c.pacingTime - max(pacingBurstDuration, c.getPacingInterval(minPacingBurstBytes, roundTrip))
+}
+
+func (c *congestionController) recordSend(now time.Duration, size, inFlight int, roundTrip *roundTripEstimator) {
+	c.pacingTime = max(c.pacingTime, now) + c.getPacingInterval(size, roundTrip)
+	c.peakInFlight = max(c.peakInFlight, inFlight)
+}

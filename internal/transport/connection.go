@@ -1,0 +1,198 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+
+	"steadykv/internal/wire"
+)
+
+// After the handshake, a session's TCP connection carries frames:
+//
+//	 0  flags            1
+//	 1  length           4
+//	 5  received offset  8  the sender has every channel byte below it
+//	13  offset           8  of the payload in the channel's stream
+//	21  payload
+const (
+	frameHeaderBytes = 21
+
+	flagPing     = 1 << 0 // requests a frame with flagPong
+	flagPong     = 1 << 1
+	flagDatagram = 1 << 2 // the payload is a datagram, and both offsets are 0
+
+	readBufferBytes = 2 * maxFrameBytes
+	// maxQueuedDatagramBytes bounds the datagrams that wait for the TCP writer.
+	// Further ones are dropped.
+	maxQueuedDatagramBytes = 64 << 10
+)
+
+type frame struct {
+	flags          byte
+	length         int
+	receivedOffset uint64
+	offset         uint64
+}
+
+func appendFrameHeader(buffer []byte, f *frame) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, f.flags), uint32(f.length))
+	buffer = binary.LittleEndian.AppendUint64(buffer, f.receivedOffset)
+	return binary.LittleEndian.AppendUint64(buffer, f.offset)
+}
+
+// readFrame returns the next frame. The payload is valid until the next read.
+func readFrame(source *bufio.Reader) (f frame, payload []byte, err error) {
+	header, err := source.Peek(frameHeaderBytes)
+	if err != nil {
+		return f, nil, err
+	}
+	reader := wire.NewReader(header)
+	f = frame{flags: reader.Byte(), length: int(reader.Uint32()), receivedOffset: reader.Uint64(), offset: reader.Uint64()}
+	if f.flags > flagPing|flagPong|flagDatagram || uint(f.length) > maxFrameBytes || f.offset >= maxOffset {
+		return f, nil, fmt.Errorf("%w: frame with flags %#x, length %d and offset %d", wire.ErrMalformed, f.flags, f.length, f.offset)
+	}
+	data, err := source.Peek(frameHeaderBytes + f.length)
+	if err != nil {
+		return f, nil, err
+	}
+	_, err = source.Discard(len(data))
+	return f, data[frameHeaderBytes:], err
+}
+
+// connection is the TCP connection of a session. Frames are written without
+// blocking by whichever goroutine has them ready. The writer goroutine takes
+// over only when the socket is full or more than one frame is waiting.
+type connection struct {
+	socket *peerSocket
+	stream net.Conn // socket, or TLS over it
+	wake   chan struct{}
+
+	// Guarded by the session's mutex.
+	isWriting bool   // a goroutine has the right to write
+	datagrams []byte // encoded frames
+
+	// Owned by the goroutine that has the right to write.
+	headers, joined []byte
+	buffers         [][]byte
+}
+
+// newConnection returns a connection whose writer goroutine has the right to
+// write. Writes to stream are buffered until that goroutine runs.
+func newConnection(socket *peerSocket, stream net.Conn) *connection {
+	socket.startBuffering()
+	c := &connection{socket: socket, stream: stream, wake: make(chan struct{}, 1), isWriting: true}
+	notify(c.wake)
+	return c
+}
+
+// writeBuffers writes c.buffers without blocking. It returns false if some
+// bytes remain for peerSocket.drain.
+func (c *connection) writeBuffers() bool {
+	defer clear(c.buffers)
+	if c.stream == net.Conn(c.socket) {
+		return c.socket.tryWrite(c.buffers)
+	}
+	c.joined = c.joined[:0]
+	for _, buffer := range c.buffers {
+		c.joined = append(c.joined, buffer...)
+	}
+	if _, err := c.stream.Write(c.joined); err != nil {
+		c.socket.Close()
+	}
+	return c.socket.tryWrite(nil)
+}
+
+// collectFrames moves the next frames into c.buffers, datagrams first. It
+// requires s.mutex and the right to write.
+func (s *session) collectFrames(c *connection) {
+	c.headers = append(c.headers[:0], c.datagrams...)
+	c.datagrams = c.datagrams[:0]
+	var f frame
+	if s.channel.hasFrame() {
+		f = s.channel.takeFrame(s.transport.getTime())
+		c.headers = appendFrameHeader(c.headers, &f)
+	}
+	c.buffers = s.channel.queue.appendRange(append(c.buffers[:0], c.headers), f.offset, f.length)
+	s.link.metrics.sentBytes.Add(float64(len(c.headers) + f.length))
+}
+
+// hasFrames requires s.mutex.
+func (s *session) hasFrames(c *connection) bool {
+	return c == s.connection && (len(c.datagrams) > 0 || s.channel.hasFrame())
+}
+
+// flushFrames writes what is due on TCP. It requires s.mutex, and releases it
+// during the system call.
+func (s *session) flushFrames() {
+	c := s.connection
+	if c == nil || c.isWriting || !s.hasFrames(c) {
+		return
+	}
+	c.isWriting = true
+	if s.channel.path.isDegraded || s.channel.queue.end-s.channel.sendOffset <= maxFrameBytes {
+		s.collectFrames(c)
+		s.mutex.Unlock()
+		isComplete := c.writeBuffers()
+		s.mutex.Lock()
+		if isComplete && !s.hasFrames(c) {
+			c.isWriting = false
+			return
+		}
+	}
+	notify(c.wake)
+}
+
+func (s *session) runWriter(c *connection) {
+	for {
+		select {
+		case <-c.wake:
+		case <-c.socket.closed:
+			return
+		}
+		for isWriting := true; isWriting; {
+			if c.socket.drain() != nil {
+				c.socket.Close()
+				return
+			}
+			s.mutex.Lock()
+			if isWriting = s.hasFrames(c); isWriting {
+				s.collectFrames(c)
+			}
+			c.isWriting = isWriting
+			s.mutex.Unlock()
+			if isWriting {
+				c.writeBuffers()
+			}
+		}
+	}
+}
+
+// readFrames processes frames until source fails.
+func (s *session) readFrames(source io.Reader) error {
+	reader := bufio.NewReaderSize(source, readBufferBytes)
+	for {
+		f, payload, err := readFrame(reader)
+		if err != nil {
+			return err
+		}
+		s.link.metrics.receivedBytes.Add(float64(frameHeaderBytes + f.length))
+		s.link.deliveryMutex.Lock()
+		s.deliverPayload(f.flags&flagDatagram != 0, f.offset, payload)
+		s.link.deliveryMutex.Unlock()
+
+		s.mutex.Lock()
+		s.channel.handleFrame(s.transport.getTime(), &f)
+		s.flushFrames()
+		s.mutex.Unlock()
+	}
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

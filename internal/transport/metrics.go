@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// reportInterval separates the updates of a link's sampled metrics.
+const reportInterval = time.Second
+
+// metrics keeps etcd's names and labels where etcd has the metric.
+type metrics struct {
+	roundTrip                              *prometheus.HistogramVec
+	sentBytes, receivedBytes, sentFailures *prometheus.CounterVec
+	retransmissions                        *prometheus.CounterVec
+	rejectedPackets                        prometheus.Counter
+}
+
+type linkMetrics struct {
+	roundTrip                              prometheus.Observer
+	sentBytes, receivedBytes, sentFailures prometheus.Counter
+	retransmissions                        prometheus.Counter
+}
+
+// newMetrics accepts a nil registerer.
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounters := func(name, label, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	return &metrics{
+		roundTrip: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "etcd_network_peer_round_trip_time_seconds",
+			Help:    "Smoothed round-trip time to a peer, sampled every second.",
+			Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
+		}, []string{"To"}),
+		sentBytes:     newCounters("etcd_network_peer_sent_bytes_total", "To", "Bytes sent to a peer."),
+		receivedBytes: newCounters("etcd_network_peer_received_bytes_total", "From", "Bytes received from a peer."),
+		sentFailures: newCounters("etcd_network_peer_sent_failures_total", "To",
+			"Messages refused because a peer had no session or a full queue."),
+		retransmissions: newCounters("steadykv_network_peer_retransmitted_packets_total", "To",
+			"UDP packets sent again after a loss."),
+		rejectedPackets: factory.NewCounter(prometheus.CounterOpts{
+			Name: "steadykv_network_peer_rejected_packets_total",
+			Help: "UDP packets ignored as stray, forged or replayed.",
+		}),
+	}
+}
+
+func (m *metrics) createLinkMetrics(peer uint64) linkMetrics {
+	label := formatID(peer)
+	return linkMetrics{
+		roundTrip:       m.roundTrip.WithLabelValues(label),
+		sentBytes:       m.sentBytes.WithLabelValues(label),
+		receivedBytes:   m.receivedBytes.WithLabelValues(label),
+		sentFailures:    m.sentFailures.WithLabelValues(label),
+		retransmissions: m.retransmissions.WithLabelValues(label),
+	}
+}
+
+func (m *metrics) deleteLinkMetrics(peer uint64) {
+	for _, vector := range []*prometheus.MetricVec{
+		m.roundTrip.MetricVec, m.sentBytes.MetricVec, m.receivedBytes.MetricVec, m.sentFailures.MetricVec, m.retransmissions.MetricVec,
+	} {
+		vector.DeleteLabelValues(formatID(peer))
+	}
+}
+
+// linkReporter turns a session's statistics into metrics and log lines.
+type linkReporter struct {
+	previous LinkStats
+	reportAt time.Duration
+}
+
+func (r *linkReporter) report(now time.Duration, l *link, stats LinkStats) {
+	if r.reportAt == 0 {
+		// The first interval gives UDP time to be confirmed.
+		r.previous.Mode, r.reportAt = ModeUDP, now+reportInterval
+	}
+	if now < r.reportAt {
+		return
+	}
+	if stats.Mode != ModeDown {
+		l.metrics.roundTrip.Observe(stats.RoundTrip.Seconds())
+	}
+	l.metrics.retransmissions.Add(float64(stats.RetransmittedPackets - r.previous.RetransmittedPackets))
+	if stats.Mode == ModeTCP && r.previous.Mode != ModeTCP {
+		l.logger.Warn("UDP does not reach a peer; using only TCP, which is slow under packet loss")
+	} else if stats.Mode != r.previous.Mode || stats.IsDegraded != r.previous.IsDegraded {
+		l.logger.Info("a peer link changed state", "mode", stats.Mode, "degraded", stats.IsDegraded,
+			"round_trip", stats.RoundTrip, "queued_bytes", stats.QueuedBytes)
+	}
+	r.previous, r.reportAt = stats, now+reportInterval
+}

@@ -1,0 +1,54 @@
+package transport
+
+import "time"
+
+const (
+	// backgroundQueueDelay is below targetQueueDelay, so that a background
+	// connection yields before the sequenced channel notices a queue.
+	backgroundQueueDelay = 2 * time.Millisecond
+	// minBackgroundRate, in bytes per second, keeps a transfer from starving.
+	minBackgroundRate     = 4 << 20
+	initialBackgroundRate = 32 << 20
+	minPacerInterval      = 5 * time.Millisecond
+)
+
+// tcpSample is the part of the kernel's connection state that the pacer uses.
+type tcpSample struct {
+	roundTrip, minRoundTrip time.Duration
+	acknowledgedBytes       uint64
+}
+
+// backgroundPacer gives a TCP connection low priority, in the manner of LEDBAT
+// (RFC 6817): it lowers the kernel's pacing rate while the path has a queue.
+type backgroundPacer struct {
+	rate       float64 // bytes per second
+	previous   tcpSample
+	lastUpdate time.Time
+}
+
+func (p *backgroundPacer) updateSocket(socket *peerSocket) {
+	elapsed := time.Since(p.lastUpdate)
+	if elapsed < max(minPacerInterval, p.previous.roundTrip) {
+		return
+	}
+	p.lastUpdate = time.Now()
+	socket.control(func(descriptor int) {
+		if sample, ok := sampleTCP(descriptor); ok {
+			p.updateRate(elapsed, sample)
+			setPacingRate(descriptor, p.rate)
+		}
+	})
+}
+
+func (p *backgroundPacer) updateRate(elapsed time.Duration, sample tcpSample) {
+	throughput := float64(sample.acknowledgedBytes-p.previous.acknowledgedBytes) / elapsed.Seconds()
+	p.previous = sample
+	switch {
+	case p.rate == 0:
+		p.rate = initialBackgroundRate
+	case sample.roundTrip > sample.minRoundTrip+sample.minRoundTrip/4+backgroundQueueDelay:
+		p.rate = max(p.rate*0.85, minBackgroundRate)
+	case throughput > p.rate/2:
+		p.rate *= 1.05
+	}
+}

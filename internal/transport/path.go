@@ -1,0 +1,130 @@
+package transport
+
+import "time"
+
+const (
+	// stallConfirmation is how long the peer must keep answering over UDP while
+	// TCP delivers nothing. A peer that was merely descheduled reads both sockets
+	// within that time, and moving to UDP would only cost it more CPU.
+	stallConfirmation = 4 * time.Millisecond
+	// queueConfirmation is how long a standing queue must last.
+	queueConfirmation = 50 * time.Millisecond
+	// minLossForUDP is the loss rate that moves the channel before TCP stalls.
+	minLossForUDP = 0.1
+	// maxLossForTCP is the loss rate that a quiet period may have.
+	maxLossForTCP = 0.002
+	// The quiet period doubles whenever TCP fails again within maxQuietPeriod.
+	minQuietPeriod = 2 * time.Second
+	maxQuietPeriod = 32 * time.Second
+)
+
+// pathSelector is the state behind the choice of protocol. The channel uses TCP,
+// which costs less CPU, until the link degrades.
+type pathSelector struct {
+	isDegraded bool // the channel uses UDP
+	alwaysUDP  bool
+
+	lastHeard     time.Duration // the last packet or frame
+	lastFrame     time.Duration
+	lastConfirmed time.Duration // the last evidence that UDP works both ways
+
+	stalledSince time.Duration // the first acknowledgement that showed the current stall
+	lastUnqueued time.Duration // the last round trip without a standing queue
+
+	returnedAt  time.Duration // the last switch to TCP
+	quietPeriod time.Duration
+	reviewAt    time.Duration // the end of the current quiet period
+	isQuiet     bool          // only a prompt TCP pong is still needed
+}
+
+func newPathSelector(now time.Duration) pathSelector {
+	return pathSelector{lastConfirmed: -never, stalledSince: -never, lastUnqueued: now, returnedAt: -never}
+}
+
+func (p *pathSelector) isUDPConfirmed(now time.Duration) bool {
+	return now-p.lastConfirmed < silenceTimeout
+}
+
+// isTCPOnly reports whether TCP works and UDP does not. When neither works,
+// UDP is preferred, because it recovers first and may still work one way.
+func (p *pathSelector) isTCPOnly(now time.Duration) bool {
+	return p.lastConfirmed == -never || !p.isUDPConfirmed(now) && now-p.lastFrame < silenceTimeout/2
+}
+
+// isTCPDegraded evaluates a new acknowledgement that arrived over UDP.
+func (c *channel) isTCPDegraded(now time.Duration) bool {
+	path, roundTrip := &c.path, &c.detector.roundTrip
+	if path.alwaysUDP || c.detector.lossRate >= minLossForUDP {
+		return true
+	}
+	// The acknowledged packet was sent this long after the oldest queued message.
+	lead := c.queue.getOldestAge(c.detector.largestSentAt)
+	if c.queue.getSize() == 0 || roundTrip.latest <= roundTrip.getDelayLimit()+targetQueueDelay {
+		path.lastUnqueued = now
+	}
+	if now-path.lastUnqueued >= queueConfirmation+roundTrip.base {
+		return true
+	}
+	if lead < acknowledgementDelay/2 || now-c.lastProgress < acknowledgementDelay {
+		return false
+	}
+	if path.stalledSince < c.lastProgress {
+		path.stalledSince = now
+	}
+	return c.detector.largestSentAt-path.stalledSince >= stallConfirmation
+}
+
+// switchToUDP sends everything unacknowledged again, over UDP.
+func (c *channel) switchToUDP(now time.Duration) {
+	path := &c.path
+	if now-path.returnedAt < maxQuietPeriod {
+		path.quietPeriod = min(2*path.quietPeriod, maxQuietPeriod)
+	} else {
+		path.quietPeriod = minQuietPeriod
+	}
+	path.isDegraded, c.sendOffset = true, c.queue.start
+	c.lastProbe, c.probeCount = now, 0
+	c.detector.congestion = congestionController{window: initialWindowBytes, roundStart: now, lastDrainTime: now}
+	c.startQuietPeriod(now)
+}
+
+func (c *channel) startQuietPeriod(now time.Duration) {
+	c.path.reviewAt, c.path.isQuiet = now+c.path.quietPeriod, false
+	c.detector.sentCount, c.detector.lostCount = 0, 0
+}
+
+// switchToTCP sends everything unacknowledged again, over TCP.
+func (c *channel) switchToTCP(now time.Duration) {
+	c.path.isDegraded, c.path.returnedAt, c.path.lastUnqueued = false, now, now
+	c.sendOffset, c.repeatCount, c.lastProgress = c.queue.start, 0, now
+	c.detector.abandonSegments()
+	c.detector.lossRate = 0
+}
+
+// reviewPath runs once per keepaliveInterval.
+func (c *channel) reviewPath(now time.Duration) {
+	path := &c.path
+	if now-path.lastConfirmed >= silenceTimeout/2 {
+		c.isTCPPingDue = true
+	}
+	switch {
+	case !path.isDegraded:
+	case path.isTCPOnly(now):
+		c.switchToTCP(now)
+	case now >= path.reviewAt && !path.alwaysUDP:
+		isQuiet := float64(c.detector.lostCount) <= maxLossForTCP*float64(c.detector.sentCount)
+		c.startQuietPeriod(now)
+		if isQuiet {
+			path.isQuiet, c.isTCPPingDue = true, true
+		}
+	}
+}
+
+// handleTCPPong returns to TCP after a quiet period, provided that the
+// connection has left its retransmission backoff and no backlog remains.
+func (c *channel) handleTCPPong(now time.Duration) {
+	limit := 2*c.detector.roundTrip.base + acknowledgementDelay
+	if c.path.isDegraded && c.path.isQuiet && c.tcpRoundTrip < limit && c.queue.getOldestAge(now) < limit {
+		c.switchToTCP(now)
+	}
+}

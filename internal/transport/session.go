@@ -1,0 +1,313 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// sessionTimeout is the silence after which a session and its queue are dropped.
+	sessionTimeout = time.Minute
+	// maxInlineUDPBytes is the most that Send encrypts and transmits over UDP
+	// itself. The session's goroutine takes more, so that peers proceed in parallel.
+	maxInlineUDPBytes = 8 << 10
+	// maxPacketsPerAcknowledgement keeps several acknowledgements within the
+	// range of one bitmap, so that losing some is harmless.
+	maxPacketsPerAcknowledgement = 32
+	keyExportLabel               = "EXPORTER-steadykv-datagram-v1"
+)
+
+var errSessionTimeout = fmt.Errorf("no traffic from the peer for %v", sessionTimeout)
+
+// session connects a channel to sockets, a timer and the Handler. It lasts until
+// either member restarts or sessionTimeout passes, and so outlives TCP
+// connections. Locks are taken in the order link.deliveryMutex, packetMutex, mutex.
+type session struct {
+	transport *Transport
+	link      *link
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	timer     *time.Timer
+	wake      chan struct{}
+
+	// Guarded by link.deliveryMutex.
+	decoder     packetCodec
+	reassembler reassembler
+
+	// packetMutex makes packets leave in the order of their numbers.
+	packetMutex sync.Mutex
+	encoder     packetCodec
+	batch       packetBatch
+	payload     [][]byte
+
+	mutex               sync.Mutex
+	channel             *channel
+	connection          *connection // nil while there is none
+	udpSocket           *udpSocket  // nil while there is no route for UDP
+	udpAddress          netip.AddrPort
+	timerDeadline       time.Duration
+	unacknowledgedCount int // packets received since the last flush
+}
+
+// newSession derives the packet keys from stream if that uses TLS.
+func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDialer bool) (*session, error) {
+	t := l.transport
+	s := &session{
+		transport: t,
+		link:      l,
+		wake:      make(chan struct{}, 1),
+		decoder:   packetCodec{token: localToken},
+		encoder:   packetCodec{token: remoteToken},
+		channel:   newChannel(t.getTime(), t.config.MaxQueuedBytes),
+	}
+	s.channel.path.alwaysUDP = t.config.alwaysUDP
+	if secured, ok := stream.(*tls.Conn); ok {
+		state := secured.ConnectionState()
+		keys, err := state.ExportKeyingMaterial(keyExportLabel, nil, 2*keyBytes)
+		if err != nil {
+			return nil, fmt.Errorf("export datagram keys: %w", err)
+		}
+		sendKey, receiveKey := keys[:keyBytes], keys[keyBytes:]
+		if !isDialer {
+			sendKey, receiveKey = receiveKey, sendKey
+		}
+		if err := errors.Join(s.encoder.setKey(sendKey), s.decoder.setKey(receiveKey)); err != nil {
+			return nil, err
+		}
+	}
+	s.reassembler.deliver = func(message []byte) { l.handler.HandleMessage(l.peer, message) }
+	s.timer = time.NewTimer(0)
+	s.ctx, s.cancel = context.WithCancelCause(l.ctx)
+	return s, nil
+}
+
+// attachConnection makes c the session's TCP connection.
+func (s *session) attachConnection(c *connection, isDialer bool) {
+	t := s.transport
+	s.mutex.Lock()
+	if s.connection != nil {
+		s.connection.socket.Close()
+	}
+	s.connection = c
+	s.channel.attachConnection(t.getTime(), c.socket.getMaxSegmentSize())
+	if isDialer {
+		// The acceptor learns the address from the first authenticated packet.
+		s.udpAddress = getAddress(c.socket.RemoteAddr())
+		s.udpSocket = t.selectUDPSocket(getAddress(c.socket.LocalAddr()).Addr())
+	}
+	s.mutex.Unlock()
+
+	t.tasks.Go(func() { s.runWriter(c) })
+	t.tasks.Go(func() {
+		defer context.AfterFunc(s.ctx, func() { c.socket.Close() })()
+		err := s.readFrames(c.stream)
+		c.socket.Close()
+		s.mutex.Lock()
+		isCurrent := s.connection == c
+		if isCurrent {
+			// The peer is down until a packet or a new connection shows otherwise.
+			s.connection = nil
+			s.channel.path.lastHeard = min(s.channel.path.lastHeard, t.getTime()-silenceTimeout)
+		}
+		s.mutex.Unlock()
+		if isCurrent && s.ctx.Err() == nil {
+			s.link.logger.Info("lost the connection to a peer", "error", err)
+			notify(s.link.wake)
+		}
+	})
+}
+
+// run drives the channel's timers until the session ends.
+func (s *session) run() {
+	defer s.timer.Stop()
+	var reporter linkReporter
+	for {
+		select {
+		case <-s.timer.C:
+		case <-s.wake:
+		case <-s.ctx.Done():
+			return
+		}
+		s.mutex.Lock()
+		now := s.transport.getTime()
+		if now >= s.timerDeadline {
+			s.timerDeadline = never
+		}
+		s.channel.tick(now)
+		s.flushFrames()
+		stats, silence := s.channel.getStats(now), now-s.channel.path.lastHeard
+		s.mutex.Unlock()
+		for s.flushPackets() {
+		}
+		reporter.report(now, s.link, stats)
+		if silence > sessionTimeout {
+			s.cancel(errSessionTimeout)
+		} else if stats.Mode == ModeDown {
+			notify(s.link.wake)
+		}
+	}
+}
+
+// armTimer requires s.mutex. It never postpones the timer: an early wake-up
+// every few milliseconds costs less than resetting it for every message.
+func (s *session) armTimer(now time.Duration) {
+	if deadline := s.channel.getDeadline(); deadline < s.timerDeadline {
+		s.timerDeadline = deadline
+		s.timer.Reset(deadline - now)
+	}
+}
+
+func (s *session) send(parts [][]byte) bool {
+	s.mutex.Lock()
+	now := s.transport.getTime()
+	if !s.channel.enqueue(now, parts) {
+		s.mutex.Unlock()
+		return false
+	}
+	if !s.channel.path.isDegraded {
+		s.armTimer(now)
+		s.flushFrames()
+		s.mutex.Unlock()
+		return true
+	}
+	isSmall := s.channel.getUnsentBytes() <= maxInlineUDPBytes
+	s.mutex.Unlock()
+	if !isSmall || s.flushPackets() {
+		notify(s.wake)
+	}
+	return true
+}
+
+func (s *session) sendDatagram(message []byte) bool {
+	s.packetMutex.Lock()
+	defer s.packetMutex.Unlock()
+	s.mutex.Lock()
+	now := s.transport.getTime()
+	if s.udpSocket == nil || s.channel.path.isTCPOnly(now) {
+		defer s.mutex.Unlock()
+		c := s.connection
+		if c == nil || len(c.datagrams) >= maxQueuedDatagramBytes {
+			return false
+		}
+		c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flagDatagram, length: len(message)}), message...)
+		s.flushFrames()
+		return true
+	}
+	p := s.channel.newPacket(now, kindDatagram, nil)
+	socket, address := s.udpSocket, s.udpAddress
+	s.mutex.Unlock()
+	s.batch.add(&s.encoder, &p, message)
+	s.transmitBatch(socket, address)
+	return true
+}
+
+// flushPackets transmits one batch of the UDP packets that are due, and reports
+// whether there may be more.
+func (s *session) flushPackets() (hasMore bool) {
+	s.packetMutex.Lock()
+	defer s.packetMutex.Unlock()
+	s.mutex.Lock()
+	now := s.transport.getTime()
+	for hasMore = true; hasMore && s.batch.hasSpace(s.channel.segmentBytes+dataOverheadBytes); {
+		var p packet
+		var length int
+		if p, length, hasMore = s.channel.takePacket(now); hasMore {
+			s.payload = s.channel.queue.appendRange(s.payload[:0], p.offset, length)
+			s.batch.add(&s.encoder, &p, s.payload...)
+			clear(s.payload)
+		}
+	}
+	s.unacknowledgedCount = 0
+	s.armTimer(now)
+	socket, address := s.udpSocket, s.udpAddress
+	s.mutex.Unlock()
+	s.transmitBatch(socket, address)
+	return hasMore
+}
+
+// transmitBatch requires s.packetMutex.
+func (s *session) transmitBatch(socket *udpSocket, address netip.AddrPort) {
+	if socket != nil && len(s.batch.sizes) > 0 {
+		s.link.metrics.sentBytes.Add(float64(len(s.batch.data)))
+		s.transport.shaper.sendBatch(s.link.peer, socket, address, &s.batch)
+	}
+	s.batch.reset()
+}
+
+// handlePacket processes data from source. If it returns true, the caller must
+// call respond, which it may postpone to the end of its batch.
+func (s *session) handlePacket(socket *udpSocket, source netip.AddrPort, data []byte) (needsResponse bool) {
+	s.link.deliveryMutex.Lock()
+	defer s.link.deliveryMutex.Unlock()
+	p, payload, ok := s.decoder.decodePacket(data)
+	if ok {
+		s.mutex.Lock()
+		if ok = s.channel.handlePacket(s.transport.getTime(), &p); ok {
+			s.unacknowledgedCount++
+			if p.number == s.channel.replay.largest {
+				s.udpSocket, s.udpAddress = socket, source
+			}
+		}
+		isOverdue := s.unacknowledgedCount >= maxPacketsPerAcknowledgement
+		s.mutex.Unlock()
+		if ok && isOverdue {
+			defer s.respond()
+		}
+	}
+	if !ok {
+		s.transport.metrics.rejectedPackets.Inc()
+		return false
+	}
+	s.link.metrics.receivedBytes.Add(float64(len(data)))
+	if p.kind == kindDatagram || p.kind == kindData {
+		s.deliverPayload(p.kind == kindDatagram, p.offset, payload)
+	}
+	return true
+}
+
+// respond transmits the acknowledgements and data that received packets made due.
+func (s *session) respond() {
+	if s.flushPackets() {
+		notify(s.wake)
+	}
+}
+
+// deliverPayload requires s.link.deliveryMutex.
+func (s *session) deliverPayload(isDatagram bool, offset uint64, payload []byte) {
+	if len(payload) == 0 || s.ctx.Err() != nil {
+		return
+	}
+	if isDatagram {
+		s.link.handler.HandleMessage(s.link.peer, slices.Clone(payload))
+		return
+	}
+	// Publishing the offset first lets the handler's reply acknowledge the message.
+	s.publishOffset(offset, offset+uint64(len(payload)))
+	if err := s.reassembler.add(offset, payload); err != nil {
+		s.cancel(err)
+	}
+	s.publishOffset(0, s.reassembler.offset)
+}
+
+// publishOffset records that the stream's range [start, end) has arrived.
+func (s *session) publishOffset(start, end uint64) {
+	s.mutex.Lock()
+	if start <= s.channel.receivedOffset {
+		s.channel.receivedOffset = max(s.channel.receivedOffset, end)
+	}
+	s.mutex.Unlock()
+}
+
+// getStats also reports whether the session has a TCP connection.
+func (s *session) getStats() (stats LinkStats, isConnected bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.channel.getStats(s.transport.getTime()), s.connection != nil
+}

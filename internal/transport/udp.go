@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	udpBufferBytes = 8 << 20
+	// A batch stays within the kernel's limits for one segmented send.
+	maxBatchBytes   = 65000
+	maxBatchPackets = 64
+	// One recvmmsg call fills up to receiveBatchSize buffers.
+	receiveBatchSize   = 32
+	receiveBufferBytes = 64 << 10
+	controlBufferBytes = 64
+)
+
+// packetBatch holds consecutive encoded packets for one destination.
+type packetBatch struct {
+	data  []byte
+	sizes []int
+}
+
+func (b *packetBatch) hasSpace(size int) bool {
+	return len(b.sizes) < maxBatchPackets && len(b.data)+size <= maxBatchBytes
+}
+
+func (b *packetBatch) add(encoder *packetCodec, p *packet, payload ...[]byte) {
+	start := len(b.data)
+	b.data = encoder.appendPacket(b.data, p, payload...)
+	b.sizes = append(b.sizes, len(b.data)-start)
+}
+
+func (b *packetBatch) reset() { b.data, b.sizes = b.data[:0], b.sizes[:0] }
+
+// udpSocket is the UDP side of one listener. All sessions share it.
+type udpSocket struct {
+	conn       *net.UDPConn
+	raw        syscall.RawConn
+	address    netip.Addr
+	canSegment atomic.Bool
+}
+
+func listenUDP(address netip.AddrPort) (*udpSocket, error) {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	socket := &udpSocket{conn: conn, address: getAddress(conn.LocalAddr()).Addr()}
+	// The system may grant less, which costs only retransmissions.
+	_, _ = conn.SetReadBuffer(udpBufferBytes), conn.SetWriteBuffer(udpBufferBytes)
+	if socket.raw, err = conn.SyscallConn(); err == nil {
+		err = socket.raw.Control(func(descriptor uintptr) { socket.canSegment.Store(configureUDP(int(descriptor))) })
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// selectUDPSocket returns the socket that best matches the local address of a
+// TCP connection, or nil if none can reach that connection's peer.
+func (t *Transport) selectUDPSocket(local netip.Addr) (best *udpSocket) {
+	for _, socket := range t.udpSockets {
+		isDualStack := socket.address == netip.IPv6Unspecified()
+		switch {
+		case socket.address.Is4() != local.Is4() && !isDualStack:
+		case socket.address == local || socket.address.IsUnspecified():
+			return socket
+		case socket.address.IsLoopback() == local.IsLoopback():
+			best = socket
+		}
+	}
+	return best
+}
+
+func (u *udpSocket) convertAddress(address netip.AddrPort) unix.Sockaddr {
+	if u.address.Is4() && address.Addr().Is4() {
+		return &unix.SockaddrInet4{Port: int(address.Port()), Addr: address.Addr().As4()}
+	}
+	converted := &unix.SockaddrInet6{Port: int(address.Port()), Addr: address.Addr().As16()}
+	if zone := address.Addr().Zone(); zone != "" {
+		if device, err := net.InterfaceByName(zone); err == nil {
+			converted.ZoneId = uint32(device.Index)
+		}
+	}
+	return converted
+}
+
+// sendBatch never blocks. A packet that the kernel refuses is lost like any other.
+func (u *udpSocket) sendBatch(address netip.AddrPort, batch *packetBatch) {
+	destination := u.convertAddress(address)
+	_ = u.raw.Control(func(descriptor uintptr) {
+		for data, sizes := batch.data, batch.sizes; len(sizes) > 0; {
+			// One call sends packets of equal size, and then one that may be shorter.
+			count, length := 1, sizes[0]
+			for u.canSegment.Load() && count < len(sizes) && sizes[count-1] == sizes[0] && sizes[count] <= sizes[0] {
+				count, length = count+1, length+sizes[count]
+			}
+			var control []byte
+			if count > 1 {
+				control = encodeSegmentSize(sizes[0])
+			}
+			_, err := unix.SendmsgN(int(descriptor), data[:length], control, destination, 0)
+			if count > 1 && (errors.Is(err, unix.EIO) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EMSGSIZE)) {
+				// The device lacks checksum offload, or the path MTU has shrunk.
+				u.canSegment.Store(false)
+				continue
+			}
+			data, sizes = data[length:], sizes[count:]
+		}
+	})
+}
+
+// runReceiver passes the packets of socket to their sessions until it is closed.
+func (t *Transport) runReceiver(socket *udpSocket) {
+	messages := make([]ipv4.Message, receiveBatchSize)
+	for index := range messages {
+		messages[index] = ipv4.Message{Buffers: [][]byte{make([]byte, receiveBufferBytes)}, OOB: make([]byte, controlBufferBytes)}
+	}
+	reader := ipv4.NewPacketConn(socket.conn) // ReadBatch works for IPv6 too.
+	var responders []*session
+	for t.ctx.Err() == nil {
+		count, err := reader.ReadBatch(messages, 0)
+		if err != nil {
+			continue
+		}
+		for _, message := range messages[:count] {
+			source, size := getAddress(message.Addr), decodeSegmentSize(message.OOB[:message.NN])
+			if size <= 0 {
+				size = receiveBufferBytes
+			}
+			for data := range slices.Chunk(message.Buffers[0][:message.N], size) {
+				s := t.findSession(readToken(data))
+				switch {
+				case s == nil:
+					t.metrics.rejectedPackets.Inc()
+				case t.shaper.isActive() && t.shaper.interceptPacket(s, socket, source, data):
+				case s.handlePacket(socket, source, data) && !slices.Contains(responders, s):
+					responders = append(responders, s)
+				}
+			}
+		}
+		for _, s := range responders {
+			s.respond()
+		}
+		clear(responders)
+		responders = responders[:0]
+	}
+}
