@@ -27,8 +27,11 @@ type Member struct {
 type Configuration struct {
 	// Members is sorted by ID.
 	Members []Member
-	// RemovedIDs lists former members in order of removal. Their IDs are never reused.
+	// RemovedIDs lists the latest maxRemovedIDs former members in order of removal.
 	RemovedIDs []uint64
+	// IsResizing announces that a cluster of two voters is about to gain or
+	// lose one. It suspends the two-voter exception of hasQuorum.
+	IsResizing bool
 }
 
 // NewConfiguration returns the configuration that consists of members.
@@ -37,6 +40,11 @@ func NewConfiguration(members []Member) *Configuration {
 }
 
 func compareMemberIDs(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
+
+// clone returns a copy whose members can be modified. URL slices stay shared.
+func (c *Configuration) clone() *Configuration {
+	return &Configuration{Members: slices.Clone(c.Members), RemovedIDs: slices.Clip(c.RemovedIDs), IsResizing: c.IsResizing}
+}
 
 // FindMember returns the member with id, or nil. The configuration may be nil.
 func (c *Configuration) FindMember(id uint64) *Member {
@@ -75,14 +83,14 @@ func (c *Configuration) CountVoters() int {
 
 // AppendConfiguration appends the encoding of configuration:
 //
-//	version byte | member count uvarint | members | removed count uvarint | removed IDs uint64
+//	version byte | member count uvarint | members | removed count uvarint | removed IDs uint64 | is resizing bool
 //	member: ID uint64 | name | peer URLs | client URLs | is learner bool | incarnation uint64
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
 	destination = binary.AppendUvarint(append(destination, formatVersion), uint64(len(configuration.Members)))
 	for i := range configuration.Members {
 		destination = appendMember(destination, &configuration.Members[i])
 	}
-	return appendIDs(destination, configuration.RemovedIDs)
+	return wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
 }
 
 // DecodeConfiguration decodes the output of AppendConfiguration. The result
@@ -110,6 +118,7 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 		configuration.Members = append(configuration.Members, member)
 	}
 	configuration.RemovedIDs = readIDs(reader)
+	configuration.IsResizing = reader.Bool()
 	return configuration
 }
 

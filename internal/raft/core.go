@@ -4,145 +4,246 @@
 package raft
 
 import (
-	"log/slog"
-	"math/rand/v2"
+	"cmp"
 	"time"
 )
 
-// Config holds a core's parameters. A zero duration or size selects the default.
-type Config struct {
-	ID uint64
-	// Incarnation identifies this process. It is random and not 0.
-	Incarnation uint64
-	// InitialConfiguration applies until the state machine or the log has one.
-	InitialConfiguration *Configuration
-	// IsFounder says that this very process formed the cluster, so that its
-	// empty disk is complete. It overrides Restored.DiskStatus.
-	IsFounder bool
-	Random    *rand.Rand
-	// Logger may be nil.
-	Logger *slog.Logger
-
-	// HeartbeatInterval defaults to 20 ms.
-	HeartbeatInterval time.Duration
-	// ElectionTimeout defaults to 200 ms. Each timeout is drawn from 1 to 1.5 times this value.
-	ElectionTimeout time.Duration
-	// MaxLogBytes bounds the entries kept in memory for followers. It defaults to 512 MiB.
-	MaxLogBytes int
-	// MaxUnsyncedBytes bounds the entries that await the local disk. It defaults to 256 MiB.
-	MaxUnsyncedBytes int
-	// MaxInflightBytes bounds the entries sent to one follower and not yet received. It defaults to 16 MiB.
-	MaxInflightBytes int
-	// MaxAppendBytes bounds the entries of one message, which holds at least one. It defaults to 1 MiB.
-	MaxAppendBytes int
-}
-
-// Restored is the state that storage recovered.
-type Restored struct {
-	HardState HardState
-	// DiskStatus is the restart marker's verdict. The core uses the less
-	// trusted of it and HardState.DiskStatus.
-	DiskStatus DiskStatus
-	Applied    Position
-	// Entries is contiguous and starts at or before Applied.Index+1. All of it is durable.
-	Entries     []*Entry
-	IsImporting bool
-}
-
-// Output is the work that the caller must do. Its slices are valid until the
-// next call of any method that changes the core; the entries stay valid.
-type Output struct {
-	// HardState, if not nil, and then Entries go to the log, in this order and
-	// after those of earlier outputs. Entries may overwrite a suffix.
-	HardState *HardState
-	Entries   []*Entry
-	// WriteID is 0 if there is nothing to write. Otherwise the caller passes
-	// it, or a later one, to ReportSynced once the write is durable.
-	WriteID uint64
-	// Messages are sent at once, without waiting for the write.
-	Messages []Message
-	// Committed entries are applied in order. They may not be durable locally yet.
-	Committed []*Entry
-}
-
 // Core is one member's consensus state. It is not safe for concurrent use.
-type Core struct{}
+type Core struct {
+	config Config
 
-// New returns a follower, or the leader of a one-member cluster.
-func New(config Config, restored Restored, now time.Duration) *Core { panic("not implemented") }
+	// now is the caller's latest time. clock follows it, but skips most of any
+	// interval in which this process did not run. All timers use clock.
+	now   time.Duration
+	clock time.Duration
+
+	hardState HardState
+	log       memoryLog
+	disk      diskState
+	// log.baseIndex <= deliveredIndex <= commitIndex <= log.getLastIndex().
+	commitIndex    uint64
+	deliveredIndex uint64
+	// replicatedIndex is an index that every member had on disk.
+	replicatedIndex uint64
+
+	// configurations holds the committed configuration and then each later one in the log.
+	configurations []indexedConfiguration
+	// voterCount, isVoter and peers are derived from configurations.
+	voterCount int
+	isVoter    bool
+	peers      []*peer
+
+	role              Role
+	leaderID          uint64
+	leaderCommitIndex uint64
+	lastLeaderContact time.Duration
+	changeReason      LeaderChangeReason
+	// round is the latest confirmation round. It ascends across terms.
+	round uint64
+
+	election electionState
+	follower followerState
+	leader   leaderState
+
+	isPromoted bool
+	// promotionIndex is the committed entry that names this incarnation, or 0.
+	promotionIndex uint64
+	// acceptDeadline ends the effect of AcceptUnverifiedDisks.
+	acceptDeadline time.Duration
+	needsOperator  bool
+	isDegraded     bool
+	isImporting    bool
+	isRemoved      bool
+
+	// messages is the next output; spareMessages is the previous one, for reuse.
+	messages      []Message
+	spareMessages []Message
+	ballots       []ballot
+}
+
+// New returns a follower. A sole voter campaigns at once and leads as soon as
+// its first write is synced.
+func New(config Config, restored Restored, now time.Duration) *Core {
+	c := &Core{config: config.withDefaults(), now: now, hardState: restored.HardState, isImporting: restored.IsImporting}
+	// The clock starts late enough for a zero timestamp to lie in the distant past.
+	c.clock = 1000 * c.config.ElectionTimeout
+	c.restoreLog(restored)
+	c.restoreDiskStatus(restored.DiskStatus)
+	if lastTerm := c.log.getLastTerm(); lastTerm > c.hardState.Term {
+		c.hardState.Term, c.hardState.Vote = lastTerm, 0
+	}
+	c.disk.markHardStateChanged()
+
+	c.election.reason = ReasonStartup
+	c.election.leaderContactTime = c.clock
+	if !c.isPromoted {
+		// A running leader gets time to make itself known.
+		c.election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
+	}
+	c.resetElectionTimer()
+	if c.voterCount == 1 && c.isVoter && c.canCampaign() {
+		c.startCampaign(false)
+	}
+	return c
+}
+
+func (c *Core) restoreLog(restored Restored) {
+	applied := restored.Applied
+	c.log.restore(applied, restored.Entries)
+	c.commitIndex, c.deliveredIndex = applied.Index, applied.Index
+	c.disk.writtenIndex, c.disk.durableIndex = c.log.getLastIndex(), c.log.getLastIndex()
+	configuration := cmp.Or(applied.Configuration, c.config.InitialConfiguration, &Configuration{})
+	c.configurations = []indexedConfiguration{{applied.Index, configuration}}
+	c.updatePeers()
+	for _, entry := range c.log.getEntries(applied.Index, c.log.getLastIndex()) {
+		c.trackConfiguration(entry)
+	}
+	c.isRemoved = configuration.IsRemoved(c.config.ID)
+}
+
+// advanceClock credits at most a quarter of an election timeout per call. After
+// a pause of this process, silence from peers is thus not taken as their failure.
+func (c *Core) advanceClock(now time.Duration) {
+	if now > c.now {
+		c.clock += min(now-c.now, max(c.config.ElectionTimeout/4, c.config.HeartbeatInterval))
+		c.now = now
+	}
+}
 
 // Tick advances time. Call it at least once per heartbeat interval; 5 to 10 ms is best.
-func (c *Core) Tick(now time.Duration) { panic("not implemented") }
-
-// Step handles a message from a peer. The core takes ownership of its entries.
-func (c *Core) Step(now time.Duration, message Message) { panic("not implemented") }
-
-// ReportSynced says that all writes up to writeID are durable.
-func (c *Core) ReportSynced(writeID uint64) { panic("not implemented") }
-
-// ReportLinkReset says that sequenced messages to peer may have been lost.
-func (c *Core) ReportLinkReset(peer uint64) { panic("not implemented") }
-
-// TakeOutput returns the work that has accumulated since the last call.
-func (c *Core) TakeOutput() Output { panic("not implemented") }
-
-// Status returns the current state without allocating.
-func (c *Core) Status() Status { panic("not implemented") }
-
-// AppendProgress appends the leader's view of each other member, in ID order.
-func (c *Core) AppendProgress(destination []Progress) []Progress { panic("not implemented") }
-
-// Propose appends a command entry. It returns ErrNotLeader, ErrBusy or nil.
-func (c *Core) Propose(data []byte) error { panic("not implemented") }
-
-// ProposeChange appends a configuration entry, unless the log already reflects change.
-func (c *Core) ProposeChange(change Change) error { panic("not implemented") }
-
-// RequestConfirmation returns a round that starts after this call, or 0 unless
-// this member leads. Rounds ascend over the life of a core, and a round is
-// confirmed only in the term that returned it: drop waiters when the term or role changes.
-func (c *Core) RequestConfirmation() (round uint64) { panic("not implemented") }
-
-// GetConfirmation returns the latest round in which a quorum confirmed this
-// leader, and an index that is at least every index committed before that round
-// started. Both are 0 until an entry of the leader's term is committed.
-func (c *Core) GetConfirmation() (round, index uint64) { panic("not implemented") }
-
-// StartHandoff passes leadership to the first of successors that can take it.
-// It reports whether a handoff is now in progress.
-func (c *Core) StartHandoff(now time.Duration, successors []uint64) bool { panic("not implemented") }
-
-// SetDegraded makes the member decline leadership, for a limited time per election.
-func (c *Core) SetDegraded(isDegraded bool) { panic("not implemented") }
-
-// BeginImport stops the member from campaigning, accepting entries and
-// outputting committed entries until FinishImport.
-func (c *Core) BeginImport() { panic("not implemented") }
-
-// FinishImport moves the log to position, where the state machine durably is.
-func (c *Core) FinishImport(position Position) { panic("not implemented") }
-
-// ObserveCommitted says that the entry with index and term is committed.
-func (c *Core) ObserveCommitted(index, term uint64) { panic("not implemented") }
-
-// AcceptUnverifiedDisks lets this member win one election with a bare
-// majority that includes unverified disks.
-func (c *Core) AcceptUnverifiedDisks() { panic("not implemented") }
-
-// Message is the unit of communication between cores.
-type Message struct {
-	From, To uint64
-	Entries  []*Entry
+func (c *Core) Tick(now time.Duration) {
+	c.advanceClock(now)
+	switch {
+	case c.isRemoved:
+	case c.role == RoleLeader:
+		c.tickLeader()
+	default:
+		c.tickElection()
+	}
 }
 
-// IsDatagram reports whether the message travels as a datagram and not on the sequenced channel.
-func (m *Message) IsDatagram() bool { panic("not implemented") }
+// Step handles a message from a peer. The core takes ownership of its entries.
+func (c *Core) Step(now time.Duration, message Message) {
+	c.advanceClock(now)
+	isForOtherIncarnation := message.ToIncarnation != 0 && message.ToIncarnation != c.config.Incarnation
+	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation {
+		return
+	}
+	switch message.Type {
+	case MessagePreVoteRequest:
+		c.handlePreVoteRequest(&message)
+	case MessagePreVoteResponse:
+		c.handlePreVoteResponse(&message)
+	case MessageVoteRequest:
+		c.handleVoteRequest(&message)
+	case MessageMembershipQuery:
+		c.notifyIfRemoved(message.From)
+	case MessageRemoved:
+		c.handleRemoved()
+	case MessageAcceptDisk:
+		c.acceptOwnDisk()
+	default:
+		if c.reconcileTerm(&message) {
+			c.handleCurrentTermMessage(&message)
+		}
+	}
+}
 
-// GetSizeBound returns an upper bound of the length of the message's encoding.
-func (m *Message) GetSizeBound() int { panic("not implemented") }
+// reconcileTerm adopts a higher term and reports whether message is of the current term.
+func (c *Core) reconcileTerm(message *Message) bool {
+	isResponse := message.Type == MessageHeartbeatResponse || message.Type == MessageAppendResponse
+	switch {
+	case message.Term > c.hardState.Term:
+		if c.role == RoleLeader && isResponse {
+			// The higher term may have no leader. Followers need not wait to find out.
+			c.resign(ReasonElectionTimeout)
+		}
+		c.enterTerm(message.Term)
+	case message.Term < c.hardState.Term:
+		// A term that is not durable has asked for no vote yet and must depose nobody.
+		if message.Type == MessageHeartbeat && c.disk.isHardStateSynced() {
+			c.send(Message{Type: MessageHeartbeatResponse, To: message.From})
+		}
+		return false
+	}
+	return true
+}
 
-// AppendMessage appends the encoding of message.
-func AppendMessage(destination []byte, message *Message) []byte { panic("not implemented") }
+func (c *Core) handleCurrentTermMessage(message *Message) {
+	if c.role == RoleLeader {
+		if message.Type == MessageAppendResponse || message.Type == MessageHeartbeatResponse {
+			c.handleResponse(message)
+		}
+		return
+	}
+	switch message.Type {
+	case MessageAppend:
+		c.handleAppend(message)
+	case MessageHeartbeat:
+		c.handleHeartbeat(message)
+	case MessageVoteResponse:
+		c.handleVoteResponse(message)
+	case MessageHandoff:
+		c.handleHandoff(message)
+	case MessageTail:
+		c.handleTail(message)
+	case MessageResign:
+		c.handleResign(message)
+	}
+}
 
-// DecodeMessage decodes the output of AppendMessage. Entry data aliases data.
-func DecodeMessage(data []byte) (Message, error) { panic("not implemented") }
+// enterTerm makes this member a follower with no leader and no vote in term.
+func (c *Core) enterTerm(term uint64) {
+	c.becomeFollower()
+	c.hardState.Term, c.hardState.Vote = term, 0
+	c.disk.markHardStateChanged()
+	c.follower = followerState{}
+	c.election.voteIncarnation, c.election.heldVote, c.election.hasDeferred = 0, nil, false
+}
+
+// becomeFollower ends any leadership or candidacy and forgets the leader.
+func (c *Core) becomeFollower() {
+	if c.role == RoleLeader {
+		c.leader = leaderState{}
+		c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
+		c.election.reason = ReasonElectionTimeout
+		c.isRemoved = c.getCommittedConfiguration().IsRemoved(c.config.ID)
+		c.resetElectionTimer()
+	}
+	c.role, c.leaderID = RoleFollower, 0
+	c.election.isPolling, c.election.isCampaigning = false, false
+}
+
+// appendToLog adds entry, which follows the last one.
+func (c *Core) appendToLog(entry *Entry) {
+	c.log.append(entry)
+	c.trackConfiguration(entry)
+}
+
+// truncateAfter drops the entries after index, which is at least commitIndex.
+func (c *Core) truncateAfter(index uint64) {
+	c.log.truncateAfter(index)
+	c.disk.truncateAfter(index)
+	for c.configurations[len(c.configurations)-1].index > index {
+		c.configurations = c.configurations[:len(c.configurations)-1]
+	}
+	c.updatePeers()
+}
+
+// commitTo raises the commit index to index, which is in the log.
+func (c *Core) commitTo(index uint64) {
+	if index <= c.commitIndex {
+		return
+	}
+	c.commitIndex = index
+	for len(c.configurations) > 1 && c.configurations[1].index <= index {
+		previous := c.getCommittedConfiguration()
+		c.configurations = c.configurations[1:]
+		c.handleConfigurationCommit(previous)
+	}
+}
+
+// drawDuration returns a random duration in [0, limit].
+func (c *Core) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.config.Random.Int64N(int64(limit) + 1))
+}

@@ -65,6 +65,9 @@ type Status struct {
 	UnsyncedBytes int
 	// Configuration is the latest one in the log, which may be uncommitted.
 	Configuration *Configuration
+	// CommittedConfiguration is the one at CommitIndex. The core exchanges
+	// messages with the members of both.
+	CommittedConfiguration *Configuration
 
 	// IsPromoted is true once this incarnation is a founder or is named by a
 	// committed promotion entry. Permanent learners are promoted in this sense too.
@@ -96,4 +99,46 @@ type Progress struct {
 	IsPromoted    bool
 	DiskStatus    DiskStatus
 	NeedsSnapshot bool
+}
+
+// Status returns the current state without allocating.
+func (c *Core) Status() Status {
+	status := Status{
+		Role: c.role, Term: c.hardState.Term, Leader: c.leaderID,
+		LeaderCommitIndex:  max(c.leaderCommitIndex, c.commitIndex),
+		LastLeaderContact:  c.lastLeaderContact,
+		LeaderChangeReason: c.changeReason,
+		IsHandingOff:       c.leader.handoff.isActive(),
+
+		FirstIndex: c.log.baseIndex + 1, LastIndex: c.log.getLastIndex(),
+		DurableIndex: c.disk.durableIndex, CommitIndex: c.commitIndex,
+		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(),
+		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),
+
+		IsPromoted: c.isPromoted, DiskStatus: c.hardState.DiskStatus,
+		NeedsOperator: c.needsOperator, IsRemoved: c.isRemoved,
+
+		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
+		IsImporting: c.isImporting,
+	}
+	if c.role == RoleLeader {
+		status.LastLeaderContact = c.now
+	}
+	return status
+}
+
+// AppendProgress appends the leader's view of each other member, in ID order.
+// It appends nothing on a member that does not lead.
+func (c *Core) AppendProgress(destination []Progress) []Progress {
+	if c.role != RoleLeader {
+		return destination
+	}
+	for _, peer := range c.peers {
+		destination = append(destination, Progress{
+			ID: peer.id, ReceivedIndex: peer.receivedIndex, DurableIndex: peer.durableIndex,
+			InflightBytes: c.getInflightBytes(peer), IsActive: c.isActive(peer), IsPromoted: c.isPeerPromoted(peer),
+			DiskStatus: peer.diskStatus, NeedsSnapshot: peer.flags.has(FlagNeedsSnapshot | FlagImporting),
+		})
+	}
+	return destination
 }

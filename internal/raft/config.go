@@ -1,0 +1,62 @@
+package raft
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+)
+
+// Config holds a core's parameters. A zero duration or size selects the default.
+type Config struct {
+	ID uint64
+	// Incarnation identifies this process. It is random and not 0.
+	Incarnation uint64
+	// InitialConfiguration applies until the state machine or the log has one.
+	InitialConfiguration *Configuration
+	// IsFounder says that this very process formed the cluster, so that its
+	// empty disk is complete. It overrides Restored.DiskStatus.
+	IsFounder bool
+	Random    *rand.Rand
+	// Logger may be nil.
+	Logger *slog.Logger
+
+	// HeartbeatInterval defaults to 20 ms.
+	HeartbeatInterval time.Duration
+	// ElectionTimeout defaults to 200 ms. Each timeout is drawn from 1 to 1.5 times this value.
+	ElectionTimeout time.Duration
+	// MaxLogBytes bounds the entries kept in memory for followers. It defaults to
+	// 512 MiB. Entries that every member has on disk are kept up to an eighth of it.
+	MaxLogBytes int
+	// MaxUnsyncedBytes bounds the entries that await the local disk. It defaults to 256 MiB.
+	MaxUnsyncedBytes int
+	// MaxInflightBytes bounds the entries sent to one follower and not yet received. It defaults to 16 MiB.
+	MaxInflightBytes int
+	// MaxAppendBytes bounds the entries of one message, which holds at least one. It defaults to 1 MiB.
+	MaxAppendBytes int
+}
+
+func (c Config) withDefaults() Config {
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 20*time.Millisecond)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 200*time.Millisecond)
+	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 512<<20)
+	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
+	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 16<<20)
+	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 1<<20)
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	return c
+}
+
+// Restored is the state that storage recovered.
+type Restored struct {
+	HardState HardState
+	// DiskStatus is the restart marker's verdict. The core uses the less
+	// trusted of it and HardState.DiskStatus.
+	DiskStatus DiskStatus
+	Applied    Position
+	// Entries is contiguous and starts at or before Applied.Index+1. All of it is durable.
+	Entries     []*Entry
+	IsImporting bool
+}

@@ -1,0 +1,297 @@
+package raft
+
+import (
+	"cmp"
+	"time"
+)
+
+// declineTimeouts is how many election timeouts an unhealthy member lets pass
+// without a leader before it campaigns, since it may be the only one that can win.
+const declineTimeouts = 4
+
+// electionState is the state of pre-votes (a poll) and votes (a campaign). A
+// campaign stays open during later polls, so votes from slow disks still count.
+type electionState struct {
+	deadline          time.Duration
+	leaderContactTime time.Duration
+	// refusalDeadline is the time until which pre-votes are refused.
+	refusalDeadline time.Duration
+	// demotionDeadline is the time until which a leader that stepped down for
+	// lack of progress regards itself as unhealthy.
+	demotionDeadline time.Duration
+	// hasDeferred is set once the member has postponed its own poll in favor of
+	// another's. It does so once per leader loss, in case the other cannot win.
+	hasDeferred bool
+	// reason is what this member announces if it wins.
+	reason LeaderChangeReason
+
+	isPolling bool
+	pollID    uint64
+	// isHandoff marks a poll or campaign that the leader asked for. Such a poll
+	// runs in the follower role and ends at handoffDeadline.
+	isHandoff       bool
+	handoffDeadline time.Duration
+	isCampaigning   bool
+	isOwnVoteSynced bool
+	nextRequestTime time.Duration
+
+	// voteIncarnation is the incarnation that received hardState.Vote, or 0 after
+	// a restart. Another incarnation may have forgotten that it led this term.
+	voteIncarnation uint64
+	// heldVote is a granted vote that awaits the sync of the hard state.
+	heldVote *Message
+}
+
+// voteRecord is a peer's answer to a poll or a campaign.
+type voteRecord struct {
+	isAnswered  bool
+	isGranted   bool
+	diskStatus  DiskStatus
+	flags       MessageFlags
+	incarnation uint64
+}
+
+func newVoteRecord(response *Message) voteRecord {
+	return voteRecord{
+		isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
+		diskStatus: response.DiskStatus, flags: response.Flags, incarnation: response.Incarnation,
+	}
+}
+
+// SetDegraded makes the member decline leadership, for a limited time per election.
+func (c *Core) SetDegraded(isDegraded bool) { c.isDegraded = isDegraded }
+
+func (c *Core) isUnhealthy() bool {
+	return c.isDegraded || c.isDiskStalled() || c.clock < c.election.demotionDeadline
+}
+
+func (c *Core) resetElectionTimer() {
+	c.election.deadline = c.clock + c.config.ElectionTimeout + c.drawDuration(c.config.ElectionTimeout/2)
+}
+
+// canCampaign includes a voter whose removal is uncommitted: its log may be
+// the only one that can win, although its own vote does not count.
+func (c *Core) canCampaign() bool {
+	isVoter := c.isVoter || c.getCommittedConfiguration().IsVoter(c.config.ID)
+	return isVoter && !c.isImporting && c.hardState.DiskStatus != DiskStale
+}
+
+// hasLiveLeader implements stickiness: a member that hears a leader helps no other to an election.
+func (c *Core) hasLiveLeader() bool {
+	return c.role == RoleLeader || (c.leaderID != 0 && c.clock-c.election.leaderContactTime < c.config.ElectionTimeout*3/4)
+}
+
+func (c *Core) tickElection() {
+	election := &c.election
+	if election.isPolling && election.isHandoff && c.clock >= election.handoffDeadline {
+		election.isPolling = false
+	}
+	if c.clock >= election.deadline {
+		c.handleElectionTimeout()
+	} else if c.clock >= election.nextRequestTime {
+		c.sendVoteRequests()
+	}
+}
+
+func (c *Core) handleElectionTimeout() {
+	c.resetElectionTimer()
+	if c.leaderID != 0 {
+		c.config.Logger.Info("leader is silent", "leader", formatID(c.leaderID), "term", c.hardState.Term,
+			"silence", c.now-c.lastLeaderContact)
+		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
+	}
+	c.updateNeedsOperator()
+	isDeclining := c.isUnhealthy() && c.clock-c.election.leaderContactTime < declineTimeouts*c.config.ElectionTimeout
+	switch {
+	case !c.canCampaign():
+		for _, peer := range c.peers {
+			c.send(Message{Type: MessageMembershipQuery, To: peer.id})
+		}
+	case c.disk.isHardStateSynced() && !isDeclining:
+		c.role = RolePreCandidate
+		c.startPoll(false)
+	}
+}
+
+func (c *Core) startPoll(isHandoff bool) {
+	c.election.isPolling, c.election.isHandoff = true, isHandoff
+	c.election.pollID++
+	for _, peer := range c.peers {
+		peer.preVote = voteRecord{}
+	}
+	c.sendVoteRequests()
+	c.evaluatePoll()
+}
+
+// sendVoteRequests asks each voter that has not granted the open poll or campaign.
+func (c *Core) sendVoteRequests() {
+	election := &c.election
+	election.nextRequestTime = c.clock + c.config.HeartbeatInterval
+	if election.isHandoff {
+		election.nextRequestTime = c.clock + c.config.HeartbeatInterval/4
+	}
+	request := Message{
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
+		Flags: FlagHandoff.when(election.isHandoff) | FlagTwoVoters.when(c.voterCount == 2),
+	}
+	for _, peer := range c.peers {
+		request.To = peer.id
+		if peer.isVoter && election.isPolling && !peer.preVote.isVerifiedGrant() {
+			request.Type = MessagePreVoteRequest
+			c.send(request)
+		}
+		if peer.isVoter && election.isCampaigning && election.isOwnVoteSynced && !peer.vote.isGranted {
+			request.Type = MessageVoteRequest
+			c.send(request)
+		}
+	}
+}
+
+func (r voteRecord) isVerifiedGrant() bool { return r.isGranted && r.diskStatus == DiskVerified }
+
+// compareLogs returns a positive value if the requester's log is more recent than this member's.
+func (c *Core) compareLogs(request *Message) int {
+	return cmp.Or(cmp.Compare(request.LogTerm, c.log.getLastTerm()), cmp.Compare(request.Index, c.log.getLastIndex()))
+}
+
+// isAcceptableCandidate applies the election restriction. A stale log says
+// nothing, and a stale member's vote matters only to hasTwoVoterQuorum.
+func (c *Core) isAcceptableCandidate(request *Message) bool {
+	if c.hardState.DiskStatus == DiskStale {
+		return request.Flags.has(FlagTwoVoters)
+	}
+	return c.compareLogs(request) >= 0
+}
+
+func (c *Core) handlePreVoteRequest(request *Message) {
+	if c.notifyIfRemoved(request.From) {
+		return
+	}
+	isHandoff := request.Flags.has(FlagHandoff) && request.Term == c.hardState.Term
+	if isHandoff {
+		c.assistSuccessor(request)
+	}
+	hasLeader := !isHandoff && c.hasLiveLeader()
+	// A grant promises a prompt vote, which needs a working disk.
+	canVote := c.disk.isHardStateSynced() && !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
+	isGranted := !hasLeader && canVote && request.Term >= c.hardState.Term && c.isAcceptableCandidate(request)
+	if isGranted && !isHandoff {
+		c.deferToCandidate(request)
+	}
+	c.send(Message{
+		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
+		Flags: FlagRejected.when(!isGranted) | FlagHasLeader.when(hasLeader),
+	})
+}
+
+// deferToCandidate postpones this member's own poll, which avoids most split
+// votes. Of two concurrent polls with equal logs, the lower ID proceeds.
+func (c *Core) deferToCandidate(request *Message) {
+	election := &c.election
+	if election.hasDeferred || (election.isPolling && c.compareLogs(request) <= 0 && request.From > c.config.ID) {
+		return
+	}
+	election.hasDeferred = true
+	deadline := c.clock + c.config.ElectionTimeout/2 + c.drawDuration(c.config.ElectionTimeout/4)
+	if election.isPolling {
+		c.role, election.isPolling, election.deadline = RoleFollower, false, deadline
+	}
+	election.deadline = max(election.deadline, deadline)
+}
+
+func (c *Core) handlePreVoteResponse(response *Message) {
+	peer := c.findPeer(response.From)
+	if peer == nil || !c.election.isPolling || response.Round != c.election.pollID {
+		return
+	}
+	if response.Term > c.hardState.Term {
+		c.enterTerm(response.Term)
+		c.election.deadline = min(c.election.deadline, c.clock+c.config.HeartbeatInterval+c.drawDuration(c.config.ElectionTimeout/2))
+		return
+	}
+	if response.DiskStatus == DiskUnverified && c.clock < c.acceptDeadline {
+		c.send(Message{Type: MessageAcceptDisk, To: response.From, ToIncarnation: response.Incarnation})
+	}
+	peer.preVote = newVoteRecord(response)
+	c.evaluatePoll()
+}
+
+func (c *Core) evaluatePoll() {
+	votes := c.countVoters(c.hardState.DiskStatus, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
+	if c.hasQuorum(votes) && c.canCampaign() {
+		c.startCampaign(c.election.isHandoff)
+	}
+}
+
+// startCampaign votes for this member in the next term. releaseVotes continues after the sync.
+func (c *Core) startCampaign(isHandoff bool) {
+	c.enterTerm(c.hardState.Term + 1)
+	c.role, c.hardState.Vote = RoleCandidate, c.config.ID
+	c.election.isCampaigning, c.election.isHandoff, c.election.isOwnVoteSynced = true, isHandoff, false
+	for _, peer := range c.peers {
+		peer.vote = voteRecord{}
+	}
+	c.resetElectionTimer()
+}
+
+func (c *Core) handleVoteRequest(request *Message) {
+	if c.notifyIfRemoved(request.From) || request.Term < c.hardState.Term {
+		return
+	}
+	if request.Term > c.hardState.Term {
+		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) {
+			return
+		}
+		c.enterTerm(request.Term)
+	}
+	isRepeated := c.hardState.Vote == request.From && c.election.voteIncarnation == request.Incarnation
+	isFirst := c.hardState.Vote == 0 && c.leaderID == 0
+	if (!isFirst && !isRepeated) || !c.isAcceptableCandidate(request) {
+		return
+	}
+	if isFirst {
+		c.becomeFollower()
+		c.hardState.Vote, c.election.voteIncarnation = request.From, request.Incarnation
+		c.disk.markHardStateChanged()
+		c.resetElectionTimer()
+	}
+	// The response is stamped now: it must carry the disk status under which the logs were compared.
+	response := c.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation})
+	if c.disk.isHardStateSynced() {
+		c.messages = append(c.messages, response)
+	} else {
+		c.election.heldVote = &response
+	}
+}
+
+// releaseVotes sends what waited for the sync of the hard state. Timers restart
+// here, so that an election can finish on disks slower than the election timeout.
+func (c *Core) releaseVotes() {
+	election := &c.election
+	if election.heldVote != nil {
+		c.messages = append(c.messages, *election.heldVote)
+		election.heldVote = nil
+		election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
+		c.resetElectionTimer()
+	}
+	if election.isCampaigning && !election.isOwnVoteSynced {
+		election.isOwnVoteSynced = true
+		c.resetElectionTimer()
+		c.sendVoteRequests()
+		c.evaluateCampaign()
+	}
+}
+
+func (c *Core) handleVoteResponse(response *Message) {
+	if peer := c.findPeer(response.From); peer != nil && c.election.isCampaigning && c.election.isOwnVoteSynced {
+		peer.vote = newVoteRecord(response)
+		c.evaluateCampaign()
+	}
+}
+
+func (c *Core) evaluateCampaign() {
+	votes := c.countVoters(c.hardState.DiskStatus, func(p *peer) (DiskStatus, bool) { return p.vote.diskStatus, p.vote.isGranted })
+	if c.hasQuorum(votes) {
+		c.becomeLeader()
+	}
+}

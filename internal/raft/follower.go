@@ -1,0 +1,178 @@
+package raft
+
+import "time"
+
+// followerState is a follower's relation to the leader of the current term.
+type followerState struct {
+	// receivedIndex ends the prefix that is known to match the leader's log.
+	receivedIndex uint64
+	round         uint64
+	// minSnapshotIndex is not 0 while the leader's log starts after this one ends.
+	minSnapshotIndex  uint64
+	hasLeaderResigned bool
+	hasLoggedConflict bool
+
+	// freezeDeadline is the time until which a handoff keeps the log unchanged.
+	freezeDeadline time.Duration
+	// sentTail identifies the latest request that was answered with a MessageTail.
+	sentTail tailRequest
+
+	// The remaining fields decide whether the next output has a response.
+	needsResponse        bool
+	reportedDurableIndex uint64
+	unreportedBytes      int
+	rejection            rejection
+}
+
+// rejection describes a refused append. Its epoch is 0 if there is none.
+type rejection struct {
+	epoch     uint64
+	hintIndex uint64
+	hintTerm  uint64
+}
+
+// followLeader handles what all messages from the leader have in common. It
+// reports whether the sender still leads.
+func (c *Core) followLeader(message *Message) bool {
+	if c.follower.hasLeaderResigned {
+		return false
+	}
+	if c.leaderID != message.From {
+		c.becomeFollower()
+		c.leaderID, c.changeReason = message.From, message.Reason
+		c.needsOperator, c.acceptDeadline, c.election.hasDeferred = false, 0, false
+		c.config.Logger.Info("following leader", "leader", formatID(c.leaderID), "term", message.Term, "reason", message.Reason.String())
+	}
+	c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
+	c.resetElectionTimer()
+	c.detectLostEntries(message.DurableIndex)
+	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)
+	c.replicatedIndex = message.ReplicatedIndex
+	if message.Round > c.follower.round {
+		c.follower.round = message.Round
+		c.follower.needsResponse = true
+	}
+	return true
+}
+
+func (c *Core) followCommit(commitIndex uint64) {
+	if !c.isImporting {
+		c.commitTo(min(commitIndex, c.follower.receivedIndex))
+	}
+}
+
+func (c *Core) handleHeartbeat(message *Message) {
+	if c.followLeader(message) {
+		c.followCommit(message.CommitIndex)
+		c.send(c.newResponse(MessageHeartbeatResponse, message.From))
+	}
+}
+
+func (c *Core) handleAppend(message *Message) {
+	if !c.followLeader(message) {
+		return
+	}
+	follower := &c.follower
+	follower.needsResponse = follower.needsResponse || message.Flags.has(FlagProbe)
+	if !c.isImporting && c.clock >= follower.freezeDeadline && !c.acceptEntries(message) {
+		c.rejectAppend(message)
+	}
+	c.followCommit(message.CommitIndex)
+}
+
+// acceptEntries merges the leader's entries in message into the log. It reports
+// whether the log has their predecessor. With a full buffer it drops the entries.
+func (c *Core) acceptEntries(message *Message) bool {
+	follower := &c.follower
+	if message.Index > follower.receivedIndex && !c.log.contains(message.Index, message.LogTerm) {
+		return false
+	}
+	if message.Index >= c.log.baseIndex && message.Index >= follower.minSnapshotIndex {
+		follower.minSnapshotIndex = 0
+	}
+	follower.receivedIndex = max(follower.receivedIndex, message.Index)
+	isFull := c.getUnsyncedBytes() >= c.config.MaxUnsyncedBytes
+	for _, entry := range message.Entries {
+		if entry.Index <= follower.receivedIndex {
+			continue
+		}
+		if !c.log.contains(entry.Index, entry.Term) {
+			if entry.Index <= c.commitIndex {
+				return false
+			}
+			if isFull {
+				break
+			}
+			if entry.Index <= c.log.getLastIndex() {
+				c.truncateAfter(entry.Index - 1)
+			}
+			c.appendToLog(entry)
+		}
+		follower.receivedIndex = entry.Index
+		follower.unreportedBytes += len(entry.Data) + entryOverheadBytes
+	}
+	return true
+}
+
+// rejectAppend prepares a rejection with the last entry that can match. The
+// leader verifies that hint, because a deposed one may lack committed entries.
+func (c *Core) rejectAppend(message *Message) {
+	follower := &c.follower
+	hintIndex := max(c.log.findLastPossibleMatch(message.Index, message.LogTerm), c.commitIndex)
+	if message.Epoch >= follower.rejection.epoch {
+		follower.rejection = rejection{message.Epoch, hintIndex, c.log.getTerm(hintIndex)}
+	}
+	if message.Flags.has(FlagLogStart) && message.Index > c.commitIndex {
+		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
+	}
+	if message.Index >= c.log.baseIndex && message.Index <= c.commitIndex && !follower.hasLoggedConflict {
+		follower.hasLoggedConflict = true
+		c.config.Logger.Error("leader's log conflicts with a committed entry; if this persists, wipe this member's data directory",
+			"leader", formatID(message.From), "term", message.Term, "index", message.Index, "commit_index", c.commitIndex)
+	}
+}
+
+// getAcknowledgedIndex returns the index that the leader may count toward a commit.
+func (c *Core) getAcknowledgedIndex() uint64 {
+	if !c.disk.isHardStateSynced() {
+		return c.follower.reportedDurableIndex
+	}
+	return min(c.follower.receivedIndex, c.disk.durableIndex)
+}
+
+func (c *Core) newResponse(messageType MessageType, leaderID uint64) Message {
+	return Message{
+		Type: messageType, To: leaderID, Round: c.follower.round,
+		ReceivedIndex: c.follower.receivedIndex, DurableIndex: c.getAcknowledgedIndex(),
+		WindowBytes: uint64(max(0, c.config.MaxUnsyncedBytes-c.getUnsyncedBytes())),
+	}
+}
+
+// sendAppendResponse sends at most one response per output. Receipt alone is
+// reported only when the leader's window would otherwise close.
+func (c *Core) sendAppendResponse() {
+	follower := &c.follower
+	isDue := follower.needsResponse || follower.rejection.epoch != 0 ||
+		c.getAcknowledgedIndex() > follower.reportedDurableIndex || follower.unreportedBytes > c.config.MaxInflightBytes/4
+	if c.leaderID == 0 || !isDue {
+		return
+	}
+	response := c.newResponse(MessageAppendResponse, c.leaderID)
+	if rejection := follower.rejection; rejection.epoch != 0 {
+		response.Flags, response.Epoch = FlagRejected, rejection.epoch
+		response.Index, response.LogTerm = rejection.hintIndex, rejection.hintTerm
+	}
+	c.send(response)
+	follower.needsResponse, follower.rejection = false, rejection{}
+	follower.reportedDurableIndex, follower.unreportedBytes = response.DurableIndex, 0
+}
+
+// handleResign starts an election without waiting for the timeout.
+func (c *Core) handleResign(message *Message) {
+	if c.follower.hasLeaderResigned {
+		return
+	}
+	c.follower.hasLeaderResigned = true
+	c.leaderID, c.election.reason = 0, message.Reason
+	c.election.deadline = c.clock + c.drawDuration(c.config.ElectionTimeout/4)
+}

@@ -1,0 +1,132 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// handoffCopies is the number of datagrams per transmission. At 30% loss,
+	// all three are lost in 2.7% of transmissions, and the next tick repeats them.
+	handoffCopies = 3
+	// maxHandoffAttempts bounds the successors tried, each for half an election timeout.
+	maxHandoffAttempts = 3
+)
+
+// handoffState is the leader's side of a handoff.
+type handoffState struct {
+	// successors[0] is being asked until deadline.
+	successors []uint64
+	deadline   time.Duration
+	reason     LeaderChangeReason
+}
+
+func (h *handoffState) isActive() bool { return len(h.successors) > 0 }
+
+// tailRequest is a successor's log position in one poll.
+type tailRequest struct {
+	successor, pollID, index uint64
+}
+
+// StartHandoff passes leadership to the first of successors that can take it,
+// or to the voter with the longest log if successors is empty. It reports
+// whether a handoff is now in progress. If none takes over within 1.5 election
+// timeouts, the leader resumes appending.
+func (c *Core) StartHandoff(now time.Duration, successors []uint64) bool {
+	c.advanceClock(now)
+	return c.role == RoleLeader && (c.leader.handoff.isActive() || c.startHandoff(successors, ReasonHandoff))
+}
+
+func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool {
+	if len(successors) == 0 {
+		byLogLength := func(a, b *peer) int { return cmp.Compare(b.durableIndex, a.durableIndex) }
+		for _, peer := range slices.SortedStableFunc(slices.Values(c.peers), byLogLength) {
+			successors = append(successors, peer.id)
+		}
+	}
+	successors = slices.DeleteFunc(slices.Clone(successors), func(id uint64) bool { return !c.canSucceed(c.findPeer(id)) })
+	if len(successors) == 0 {
+		return false
+	}
+	c.leader.handoff = handoffState{
+		successors: successors[:min(len(successors), maxHandoffAttempts)],
+		deadline:   c.clock + c.config.ElectionTimeout/2, reason: reason,
+	}
+	c.config.Logger.Info("handing off leadership", "term", c.hardState.Term, "successor", formatID(successors[0]),
+		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.commitIndex, "unsynced_bytes", c.getUnsyncedBytes())
+	c.sendHandoff()
+	return true
+}
+
+// canSucceed reports whether peer, which may be nil, would accept a handoff.
+func (c *Core) canSucceed(peer *peer) bool {
+	return peer != nil && peer.isVoter && c.isActive(peer) && peer.diskStatus == DiskVerified &&
+		peer.flags.has(FlagPromoted) && !peer.flags.has(FlagUnhealthy|FlagImporting|FlagNeedsSnapshot)
+}
+
+func (c *Core) sendHandoff() {
+	handoff := &c.leader.handoff
+	for range handoffCopies {
+		c.send(Message{Type: MessageHandoff, To: handoff.successors[0], Index: c.log.getLastIndex(), Reason: handoff.reason})
+	}
+}
+
+// tickHandoff repeats the request or moves to the next successor. After the
+// last one, a requested handoff ends and a self-demotion resigns.
+func (c *Core) tickHandoff() {
+	handoff := &c.leader.handoff
+	if successor := c.findPeer(handoff.successors[0]); c.clock >= handoff.deadline || !c.canSucceed(successor) {
+		handoff.successors, handoff.deadline = handoff.successors[1:], c.clock+c.config.ElectionTimeout/2
+	}
+	switch {
+	case handoff.isActive():
+		c.sendHandoff()
+	case handoff.reason == ReasonHandoff:
+		c.config.Logger.Warn("no successor took over; resuming as leader", "term", c.hardState.Term)
+		c.leader.progressTime = c.clock
+	default:
+		c.resign(handoff.reason)
+	}
+}
+
+// handleHandoff polls the voters before raising the term, so a successor that
+// cannot win disturbs nobody.
+func (c *Core) handleHandoff(message *Message) {
+	// The leader appends nothing during a handoff, so a longer log marks a delayed request.
+	isObsolete := message.From != c.leaderID || message.Index < c.follower.receivedIndex
+	if isObsolete || !c.isPromoted || !c.isVoter || !c.canCampaign() || c.isUnhealthy() {
+		return
+	}
+	c.election.handoffDeadline, c.election.reason = c.clock+c.config.ElectionTimeout/4, message.Reason
+	if !c.election.isPolling {
+		c.startPoll(true)
+	}
+}
+
+// assistSuccessor freezes this follower's log, so that its pre-vote still holds
+// when the vote request arrives, and sends the successor what it lacks. The
+// handoff thus needs neither the old leader's disk nor its sequenced channels.
+func (c *Core) assistSuccessor(request *Message) {
+	if c.role == RoleLeader {
+		return
+	}
+	follower := &c.follower
+	follower.freezeDeadline = c.clock + c.config.ElectionTimeout/4
+	tail := tailRequest{request.From, request.Round, request.Index}
+	if tail == follower.sentTail || request.Index >= follower.receivedIndex || !c.log.contains(request.Index, request.LogTerm) {
+		return
+	}
+	follower.sentTail = tail
+	entries := c.log.getBatch(request.Index, follower.receivedIndex, c.config.MaxAppendBytes)
+	c.send(Message{Type: MessageTail, To: request.From, Index: request.Index, LogTerm: request.LogTerm, Entries: slices.Clone(entries)})
+}
+
+func (c *Core) handleTail(message *Message) {
+	if !c.election.isPolling || !c.election.isHandoff {
+		return
+	}
+	if previous := c.follower.receivedIndex; c.acceptEntries(message) && c.follower.receivedIndex > previous {
+		c.sendVoteRequests()
+	}
+}

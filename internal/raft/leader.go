@@ -1,0 +1,196 @@
+package raft
+
+import (
+	"strconv"
+	"time"
+)
+
+// leaderState is the zero value on a member that does not lead.
+type leaderState struct {
+	// firstIndex is the first entry of this term.
+	firstIndex        uint64
+	startTime         time.Duration
+	nextHeartbeatTime time.Duration
+	// isRoundUnsent is true until an output carries Core.round.
+	isRoundUnsent  bool
+	confirmedRound uint64
+	// progressTime is the last time at which the commit index advanced, or at
+	// which no other leader could have done better.
+	progressTime time.Duration
+	// resizeDeadline is when an unused Configuration.IsResizing is withdrawn.
+	resizeDeadline time.Duration
+	handoff        handoffState
+}
+
+func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
+
+func (c *Core) becomeLeader() {
+	c.becomeFollower()
+	c.role, c.leaderID, c.changeReason, c.needsOperator = RoleLeader, c.config.ID, c.election.reason, false
+	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, confirmedRound: c.round}
+	for _, peer := range c.peers {
+		c.resetProgress(peer)
+		if vote := peer.vote; vote.isGranted {
+			peer.incarnation, peer.diskStatus, peer.flags = vote.incarnation, vote.diskStatus, vote.flags
+			peer.contactTime = c.clock
+		}
+	}
+	c.config.Logger.Info("became leader", "term", c.hardState.Term, "reason", c.changeReason.String(), "last_index", c.log.getLastIndex())
+
+	// Winning promotes the winner and its voters. The first entry of a new
+	// cluster gives the state machine the initial configuration.
+	if promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.diskStatus != DiskStale }); promoted != nil {
+		c.appendConfiguration(promoted)
+	} else if c.getConfiguration() == c.config.InitialConfiguration {
+		c.appendConfiguration(c.getConfiguration())
+	} else {
+		c.appendEntry(EntryNoop, nil)
+	}
+	c.sendHeartbeats()
+}
+
+func (c *Core) appendEntry(entryType EntryType, data []byte) {
+	c.appendToLog(&Entry{Index: c.log.getLastIndex() + 1, Term: c.hardState.Term, Type: entryType, Data: data})
+}
+
+// Propose appends a command entry. It returns ErrNotLeader, ErrBusy or nil.
+func (c *Core) Propose(data []byte) error {
+	if err := c.checkCanAppend(); err != nil {
+		return err
+	}
+	c.appendEntry(EntryCommand, data)
+	return nil
+}
+
+func (c *Core) checkCanAppend() error {
+	switch {
+	case c.role != RoleLeader:
+		return ErrNotLeader
+	case c.leader.handoff.isActive(), c.log.getBytesAfter(min(c.disk.durableIndex, c.commitIndex)) >= c.config.MaxUnsyncedBytes:
+		return ErrBusy
+	default:
+		return nil
+	}
+}
+
+// advanceLeaderCommit commits the highest entry of this term that is durable
+// on a quorum. The leader need not be part of that quorum.
+func (c *Core) advanceLeaderCommit() {
+	index := c.getQuorumValue(c.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
+	if index > c.commitIndex && index >= c.leader.firstIndex {
+		c.leader.progressTime = c.clock
+		c.commitTo(index)
+	}
+}
+
+// RequestConfirmation returns a round that starts after this call, or 0 unless
+// this member leads. Rounds ascend over the life of a core, and a round is
+// confirmed only in the term that returned it: drop waiters when the term or role changes.
+func (c *Core) RequestConfirmation() (round uint64) {
+	if c.role != RoleLeader {
+		return 0
+	}
+	if !c.leader.isRoundUnsent {
+		c.leader.isRoundUnsent = true
+		c.round++
+	}
+	return c.round
+}
+
+// GetConfirmation returns the latest round in which a quorum confirmed this
+// leader, and an index that is at least every index committed before that round
+// started. Both are 0 until an entry of the leader's term is committed.
+func (c *Core) GetConfirmation() (round, index uint64) {
+	leader := &c.leader
+	if c.role != RoleLeader || c.commitIndex < leader.firstIndex {
+		return 0, 0
+	}
+	if leader.confirmedRound < c.round {
+		leader.confirmedRound = max(leader.confirmedRound, c.getQuorumValue(c.round, func(p *peer) uint64 { return p.round }))
+	}
+	return leader.confirmedRound, c.commitIndex
+}
+
+func (c *Core) tickLeader() {
+	contactTime := time.Duration(c.getQuorumValue(uint64(c.clock), func(p *peer) uint64 { return uint64(p.contactTime) }))
+	if c.clock-contactTime > c.config.ElectionTimeout*5/4 {
+		c.resign(ReasonQuorumLost)
+		return
+	}
+	for _, peer := range c.peers {
+		c.tickProgress(peer)
+	}
+	if c.clock >= c.leader.nextHeartbeatTime {
+		c.sendHeartbeats()
+	}
+	if c.leader.handoff.isActive() {
+		c.tickHandoff()
+		return
+	}
+	c.maintainConfiguration()
+	if reason := c.findDemotionReason(); reason != ReasonNone {
+		c.election.demotionDeadline = c.clock + declineTimeouts*c.config.ElectionTimeout
+		if !c.startHandoff(nil, reason) {
+			c.resign(reason)
+		}
+	}
+}
+
+// findDemotionReason says why this leader must step down. Heartbeats do not
+// wait for the disk or the sequenced channel, so they do not prove it useful.
+func (c *Core) findDemotionReason() LeaderChangeReason {
+	if c.getCommittedConfiguration().IsRemoved(c.config.ID) {
+		return ReasonLeaderRemoved
+	}
+	if c.commitIndex == c.log.getLastIndex() {
+		c.leader.progressTime = c.clock
+	}
+	healthyCount := 0
+	for _, peer := range c.peers {
+		if c.canSucceed(peer) && peer.windowBytes > c.config.MaxUnsyncedBytes*3/4 {
+			healthyCount++
+		}
+	}
+	switch {
+	case healthyCount <= c.voterCount/2:
+		c.leader.progressTime = c.clock
+		return ReasonNone
+	case c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2:
+		return ReasonBufferFull
+	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout:
+		return ReasonNoCommitProgress
+	default:
+		return ReasonNone
+	}
+}
+
+func (c *Core) sendHeartbeats() {
+	// Keeping the phase prevents a tick period near the interval from halving the rate.
+	interval := c.config.HeartbeatInterval
+	c.leader.nextHeartbeatTime = max(c.leader.nextHeartbeatTime+interval, c.clock+interval/2)
+	c.replicatedIndex = c.disk.durableIndex
+	for _, peer := range c.peers {
+		c.replicatedIndex = min(c.replicatedIndex, peer.durableIndex)
+	}
+	for _, peer := range c.peers {
+		c.send(c.newLeaderMessage(MessageHeartbeat, peer))
+	}
+}
+
+func (c *Core) newLeaderMessage(messageType MessageType, peer *peer) Message {
+	return Message{
+		Type: messageType, To: peer.id, Reason: c.changeReason, Round: c.round,
+		CommitIndex: c.commitIndex, DurableIndex: peer.highestDurableIndex, ReplicatedIndex: c.replicatedIndex,
+	}
+}
+
+// resign steps down within the term and tells the followers.
+func (c *Core) resign(reason LeaderChangeReason) {
+	c.config.Logger.Warn("stepping down as leader", "term", c.hardState.Term, "reason", reason.String(),
+		"commit_index", c.commitIndex, "last_index", c.log.getLastIndex(), "unsynced_bytes", c.getUnsyncedBytes())
+	for _, peer := range c.peers {
+		c.send(Message{Type: MessageResign, To: peer.id, Reason: reason})
+	}
+	c.becomeFollower()
+	c.changeReason, c.election.reason = reason, reason
+}

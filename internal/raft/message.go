@@ -1,0 +1,219 @@
+package raft
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"steadykv/internal/wire"
+)
+
+// MessageType selects the meaning of a Message.
+type MessageType uint8
+
+const (
+	// MessageAppend carries the leader's Entries that follow (Index, LogTerm).
+	MessageAppend MessageType = iota + 1
+	// MessageAppendResponse reports a follower's progress. With FlagRejected,
+	// (Index, LogTerm) is its last entry that can match the leader's log.
+	MessageAppendResponse
+	// MessageTail passes the leader's entries from a follower to a handoff's successor.
+	MessageTail
+	// MessageHeartbeat is the first datagram type. It has no log position.
+	MessageHeartbeat
+	// MessageHeartbeatResponse repeats a follower's progress.
+	MessageHeartbeatResponse
+	// MessagePreVoteRequest asks whether the receiver would vote in the sender's
+	// next term. (Index, LogTerm) is the sender's last entry, and Round numbers the poll.
+	MessagePreVoteRequest
+	// MessagePreVoteResponse answers poll number Round.
+	MessagePreVoteResponse
+	// MessageVoteRequest asks for a vote. (Index, LogTerm) is the sender's last entry.
+	MessageVoteRequest
+	// MessageVoteResponse grants a vote. A refusal is not sent.
+	MessageVoteResponse
+	// MessageHandoff asks the receiver to succeed the leader, whose log ends at Index.
+	MessageHandoff
+	// MessageResign says that the leader of Term has stepped down.
+	MessageResign
+	// MessageMembershipQuery asks for MessageRemoved, if that applies.
+	MessageMembershipQuery
+	// MessageRemoved says that the receiver's removal is committed.
+	MessageRemoved
+	// MessageAcceptDisk passes on the operator's acceptance of an unverified disk.
+	MessageAcceptDisk
+	messageTypeCount
+)
+
+// MessageFlags is a set of boolean fields of a Message.
+type MessageFlags uint16
+
+const (
+	// FlagPromoted is the sender's Status.IsPromoted.
+	FlagPromoted MessageFlags = 1 << iota
+	// FlagImporting is the sender's Status.IsImporting.
+	FlagImporting
+	// FlagNeedsSnapshot is the sender's Status.NeedsSnapshot.
+	FlagNeedsSnapshot
+	// FlagUnhealthy says that the sender is degraded or that its disk is stalled.
+	FlagUnhealthy
+	// FlagRejected marks a refused append or pre-vote.
+	FlagRejected
+	// FlagHasLeader marks a pre-vote response from a member that hears a leader.
+	FlagHasLeader
+	// FlagHandoff marks a request for a vote or pre-vote that the leader asked for.
+	FlagHandoff
+	// FlagTwoVoters marks a request for a vote or pre-vote in a cluster of two voters.
+	FlagTwoVoters
+	// FlagProbe marks an append that needs an immediate response.
+	FlagProbe
+	// FlagLogStart marks an append before which the leader has no entries.
+	FlagLogStart
+)
+
+func (f MessageFlags) when(condition bool) MessageFlags {
+	if condition {
+		return f
+	}
+	return 0
+}
+
+// has reports whether any of flags is set.
+func (f MessageFlags) has(flags MessageFlags) bool { return f&flags != 0 }
+
+// Message is the unit of communication between cores. Any message may be lost,
+// duplicated, delayed or reordered.
+type Message struct {
+	Type       MessageType
+	DiskStatus DiskStatus
+	Reason     LeaderChangeReason
+	Flags      MessageFlags
+
+	From, To uint64
+	// Incarnation is the sender's. ToIncarnation, unless 0, restricts the
+	// message to that incarnation of the receiver.
+	Incarnation, ToIncarnation uint64
+	// Term is always the sender's current term.
+	Term uint64
+
+	Index, LogTerm uint64
+	CommitIndex    uint64
+	// ReceivedIndex ends the prefix of a follower's log that matches the leader's.
+	ReceivedIndex uint64
+	// DurableIndex is the durable part of that prefix. From the leader, it is the
+	// highest value that any incarnation of the receiver reported in this term.
+	DurableIndex uint64
+	// ReplicatedIndex is an index that every member has on disk.
+	ReplicatedIndex uint64
+	// Round is the leader's confirmation round, which followers echo.
+	Round uint64
+	// Epoch counts the leader's rewinds for this follower. A rejection echoes it.
+	Epoch uint64
+	// WindowBytes is the free space of a follower's buffer of unsynced entries.
+	WindowBytes uint64
+
+	Entries []*Entry
+}
+
+// IsDatagram reports whether the message travels as a datagram and not on the sequenced channel.
+func (m *Message) IsDatagram() bool { return m.Type >= MessageHeartbeat }
+
+func (m *Message) getIDFields() [4]*uint64 {
+	return [...]*uint64{&m.From, &m.To, &m.Incarnation, &m.ToIncarnation}
+}
+
+func (m *Message) getVarintFields() [10]*uint64 {
+	return [...]*uint64{
+		&m.Term, &m.Index, &m.LogTerm, &m.CommitIndex, &m.ReceivedIndex, &m.DurableIndex,
+		&m.ReplicatedIndex, &m.Round, &m.Epoch, &m.WindowBytes,
+	}
+}
+
+// GetSizeBound returns an upper bound of the length of the message's encoding.
+func (m *Message) GetSizeBound() int {
+	size := 4 + 4*8 + 12*binary.MaxVarintLen64
+	for _, entry := range m.Entries {
+		size += 1 + 2*binary.MaxVarintLen64 + len(entry.Data)
+	}
+	return size
+}
+
+// AppendMessage appends the encoding of message:
+//
+//	version byte | type byte | disk status byte | reason byte | flags uvarint
+//	From, To, Incarnation, ToIncarnation: uint64 each
+//	Term to WindowBytes in declaration order: uvarint each
+//	entry count uvarint | per entry: term uvarint | type byte | length uvarint | data
+//
+// Entry indexes are implicit: they follow Index.
+func AppendMessage(destination []byte, message *Message) []byte {
+	destination = append(destination, formatVersion, byte(message.Type), byte(message.DiskStatus), byte(message.Reason))
+	destination = binary.AppendUvarint(destination, uint64(message.Flags))
+	for _, field := range message.getIDFields() {
+		destination = binary.LittleEndian.AppendUint64(destination, *field)
+	}
+	for _, field := range message.getVarintFields() {
+		destination = binary.AppendUvarint(destination, *field)
+	}
+	destination = binary.AppendUvarint(destination, uint64(len(message.Entries)))
+	for _, entry := range message.Entries {
+		destination = append(binary.AppendUvarint(destination, entry.Term), byte(entry.Type))
+		destination = wire.AppendBytes(destination, entry.Data)
+	}
+	return destination
+}
+
+// DecodeMessage decodes the output of AppendMessage. Entry data aliases data.
+func DecodeMessage(data []byte) (Message, error) {
+	reader := wire.NewReader(data)
+	readVersion(reader)
+	message := Message{
+		Type: MessageType(reader.Byte()), DiskStatus: readDiskStatus(reader),
+		Reason: LeaderChangeReason(reader.Byte()), Flags: MessageFlags(reader.Uvarint()),
+	}
+	if message.Type == 0 || message.Type >= messageTypeCount || message.Reason >= reasonCount {
+		reader.Fail(fmt.Sprintf("unknown message type %d or reason %d", message.Type, message.Reason))
+	}
+	for _, field := range message.getIDFields() {
+		*field = reader.Uint64()
+	}
+	for _, field := range message.getVarintFields() {
+		if *field = reader.Uvarint(); *field > math.MaxInt64 {
+			reader.Fail("counter exceeds 63 bits")
+		}
+	}
+	message.Entries = readEntries(reader, &message)
+	if err := reader.Finish(); err != nil {
+		return Message{}, fmt.Errorf("decode consensus message: %w", err)
+	}
+	return message, nil
+}
+
+func readEntries(reader *wire.Reader, message *Message) []*Entry {
+	const minEncodedEntryBytes = 3
+	count := reader.Count()
+	if count > reader.Remaining()/minEncodedEntryBytes {
+		reader.Fail("entry count exceeds the remaining bytes")
+	}
+	if count == 0 || reader.Err() != nil {
+		return nil
+	}
+	values, entries := make([]Entry, count), make([]*Entry, count)
+	previousTerm := message.LogTerm
+	for i := range values {
+		entry := &values[i]
+		*entry = Entry{Index: message.Index + 1 + uint64(i), Term: reader.Uvarint(), Type: EntryType(reader.Byte()), Data: reader.Bytes()}
+		if entry.Term < previousTerm || entry.Term > message.Term || entry.Type > EntryConfiguration {
+			reader.Fail(fmt.Sprintf("entry %d has invalid term %d or type %d", entry.Index, entry.Term, entry.Type))
+		} else if entry.Type == EntryConfiguration {
+			if _, err := DecodeConfiguration(entry.Data); err != nil {
+				reader.Fail(err.Error())
+			}
+		}
+		if reader.Err() != nil {
+			return nil
+		}
+		previousTerm, entries[i] = entry.Term, entry
+	}
+	return entries
+}
