@@ -48,7 +48,8 @@ type Config struct {
 
 // Log is an open log. One goroutine at a time may call the writer's methods
 // (WriteBatch, SyncBatch), and one the maintenance methods (AppendCold,
-// SealColdSegment, FreeSegment, AdjustPool). The rest are safe from anywhere.
+// SyncCold, SealColdSegment, FreeSegment, AdjustPool). The rest are safe from
+// any goroutine.
 type Log struct {
 	config  Config
 	pending chan struct{}
@@ -76,6 +77,10 @@ type Log struct {
 	batchStart      time.Duration
 	isBatchInFlight bool
 	table           segmentTable
+	// coldValues is the payload of the next cold frame, which starts at
+	// coldValuesAddress. Only maintenance changes them.
+	coldValues        []byte
+	coldValuesAddress uint64
 }
 
 // segmentWriter is the state of the segment being written.

@@ -32,6 +32,11 @@ func (l *Log) ReadValue(address uint64, destination []byte) error {
 		copy(destination, data)
 		return nil
 	}
+	if offset := address - l.coldValuesAddress; offset < uint64(len(l.coldValues)) {
+		defer l.mutex.Unlock()
+		copy(destination, l.coldValues[offset:])
+		return nil
+	}
 	source := l.table.segments[GetSegmentNumber(address)]
 	if source == nil {
 		l.mutex.Unlock()

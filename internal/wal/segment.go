@@ -140,48 +140,6 @@ func (l *Log) sealSegment(writer *segmentWriter) {
 	writer.segment, writer.file = nil, nil
 }
 
-// AppendCold durably writes values to the cold segment and returns the address
-// of values[0]. Recovery keeps a cold segment only if Open is told about it.
-func (l *Log) AppendCold(values []byte) (uint64, error) {
-	writer := &l.cold
-	buffer := writer.getBuffer(vfs.AlignUp(frameHeaderBytes+len(values), l.config.Alignment))
-	if getOffset(writer.last.end)+int64(len(buffer)) > int64(l.config.SegmentBytes) {
-		l.sealSegment(writer)
-	}
-	if writer.segment == nil {
-		l.mutex.Lock()
-		number := l.table.allocateNumber()
-		l.mutex.Unlock()
-		if err := l.beginSegment(writer, Segment{Number: number, IsCold: true}); err != nil {
-			return 0, err
-		}
-		writer.last = link{end: getSegmentStart(number)}
-	}
-	address := writer.last.end
-	copy(buffer[frameHeaderBytes:], values)
-	header := frameHeader{runID: l.config.RunID, address: address, previous: link{end: coldPreviousEnd}}
-	written := finishFrame(buffer, len(values), header, l.config.Salt)
-	_, err := writer.file.WriteAt(buffer, getOffset(address))
-	if err == nil {
-		err = writer.file.Sync()
-	}
-	if err != nil {
-		return 0, fmt.Errorf("write a cold segment: %w", err)
-	}
-	writer.last = written
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.table.recordWrite(writer.segment, written.end, len(buffer))
-	return address + frameHeaderBytes, nil
-}
-
-// SealColdSegment ends AppendCold's use of segment number, if it is using it.
-func (l *Log) SealColdSegment(number uint32) {
-	if l.cold.segment != nil && l.cold.segment.Number == number {
-		l.sealSegment(&l.cold)
-	}
-}
-
 // ListSegments returns the segments that have a file, by number.
 func (l *Log) ListSegments() []Segment {
 	l.mutex.Lock()
@@ -263,4 +221,17 @@ func (l *Log) GetUsage() Usage {
 		usage.FreeBytes += file.fileBytes
 	}
 	return usage
+}
+
+// CountBytesAfter returns the size of the log segments after segment number. Each
+// counts as at least an eighth of a full one, as every restart adds a segment.
+func (l *Log) CountBytesAfter(number uint32) (total int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for next := number + 1; next <= l.table.lastNumber; next++ {
+		if segment := l.table.segments[next]; segment != nil && !segment.IsCold {
+			total += max(segment.FileBytes, int64(l.config.SegmentBytes/8))
+		}
+	}
+	return total
 }

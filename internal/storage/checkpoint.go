@@ -1,0 +1,211 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"steadykv/internal/state"
+	"steadykv/internal/vfs"
+	"steadykv/internal/wal"
+)
+
+// checkpointCause says why a checkpoint is written.
+type checkpointCause string
+
+const (
+	causeNone     checkpointCause = ""
+	causeLogSize  checkpointCause = "log size"
+	causeGarbage  checkpointCause = "garbage"
+	causeCleaning checkpointCause = "cleaning"
+	causeCreation checkpointCause = "creation"
+)
+
+// checkpoint is a checkpoint in progress. It scans the machine, waits until the
+// log is durable up to the capture, and is then published by a rename.
+type checkpoint struct {
+	cause    checkpointCause
+	started  time.Duration
+	manifest manifest
+	blocks   blockWriter
+	// scan is nil once the machine's chunks are all in blocks.
+	scan *state.CheckpointWriter
+	// usage has the segments that the checkpoint refers to.
+	usage map[uint32]*segmentUsage
+	// hasTransferred is true if catch-up ran since the previous checkpoint.
+	hasTransferred bool
+}
+
+// segmentUsage counts the live values in a segment.
+type segmentUsage struct{ valueCount, valueBytes int64 }
+
+func (c *checkpoint) countValue(address uint64, length int) {
+	number := wal.GetSegmentNumber(address)
+	usage := c.usage[number]
+	if usage == nil {
+		usage = &segmentUsage{}
+		c.usage[number] = usage
+	}
+	usage.valueCount++
+	usage.valueBytes += int64(length)
+}
+
+func (s *Storage) beginCheckpoint(cause checkpointCause) error {
+	if err := s.log.SyncCold(); err != nil {
+		return err
+	}
+	file, err := vfs.CreateEmpty(s.config.FS, s.directory.getPath(checkpointName+vfs.TemporarySuffix), vfs.Direct)
+	if err != nil {
+		return err
+	}
+	c := &checkpoint{
+		cause: cause, started: s.config.Now(), blocks: blockWriter{file: file, checksum: formatVersion},
+		usage: map[uint32]*segmentUsage{}, hasTransferred: s.maintenance.hasTransferred,
+	}
+	s.maintenance.checkpoint, s.maintenance.hasTransferred = c, false
+	if cause == causeGarbage {
+		s.log.StartSegment() // the segment in which replay starts cannot be freed
+	}
+	c.scan = s.machine.NewCheckpointWriter(c.countValue)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stageApplied(max(s.loggedApplied, c.scan.Position().Index))
+	capture := s.appendStaged()
+	c.manifest = manifest{consensus: s.consensus, replayStart: capture, captureAddress: capture.address}
+	if s.unapplied.discardThrough(c.scan.Position().Index); len(s.unapplied) > 0 {
+		c.manifest.replayStart = s.unapplied[0].recordLocation
+	}
+	return nil
+}
+
+// scanCheckpoint writes about Config.StepBytes of the machine's state.
+func (s *Storage) scanCheckpoint(shouldSync bool) error {
+	c := s.maintenance.checkpoint
+	for limit := len(c.blocks.unwritten) + s.config.StepBytes; c.scan != nil && len(c.blocks.unwritten) < limit; {
+		c.blocks.addBlock(func(destination []byte) []byte {
+			destination, isLast := c.scan.AppendChunk(destination)
+			if isLast {
+				c.scan.Close()
+				c.scan = nil
+			}
+			return destination
+		})
+	}
+	started := s.config.Now()
+	length, err := c.blocks.flush(false)
+	s.checkpointWrittenBytes.Add(int64(length))
+	if length > 0 && shouldSync {
+		err = c.blocks.file.Sync()
+	}
+	s.maintenance.writeDuration += s.config.Now() - started
+	return err
+}
+
+// finishCheckpointScan scans the rest of the checkpoint in progress, if any, at
+// full speed. A full disk abandons the checkpoint and is not an error.
+func (s *Storage) finishCheckpointScan() error {
+	for s.maintenance.checkpoint != nil && s.maintenance.checkpoint.scan != nil {
+		if err := s.scanCheckpoint(false); err != nil {
+			if err = s.abandonCheckpoint(err); !vfs.IsNoSpace(err) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// stepCheckpoint advances the checkpoint in progress, unless it waits for the log.
+func (s *Storage) stepCheckpoint() (didWork bool, err error) {
+	switch c := s.maintenance.checkpoint; {
+	case c.scan != nil:
+		err = s.scanCheckpoint(true)
+	case s.log.IsSynced(c.manifest.captureAddress):
+		err = s.publishCheckpoint()
+	default:
+		return false, nil
+	}
+	if err != nil {
+		return false, s.abandonCheckpoint(err)
+	}
+	return true, nil
+}
+
+// publishCheckpoint makes the checkpoint the one that recovery uses, and frees
+// the segments that only the previous one needed.
+func (s *Storage) publishCheckpoint() error {
+	c := s.maintenance.checkpoint
+	replaySegment := wal.GetSegmentNumber(c.manifest.replayStart.frameAddress)
+	var dead, cleanable []wal.Segment
+	for _, segment := range s.log.ListSegments() {
+		isLive := c.usage[segment.Number] != nil
+		isReplayed := !segment.IsCold && segment.Number >= replaySegment
+		if isLive || segment.Number == replaySegment {
+			c.manifest.segments = append(c.manifest.segments, segment)
+		}
+		if isLive && !isReplayed {
+			cleanable = append(cleanable, segment)
+		} else if !isReplayed {
+			dead = append(dead, segment)
+		}
+	}
+	c.blocks.addBlock(c.manifest.appendTo)
+	length, err := c.blocks.flush(true)
+	s.checkpointWrittenBytes.Add(int64(length))
+	if err != nil {
+		return err
+	}
+	if err := c.blocks.file.Sync(); err != nil {
+		return err
+	}
+	if err := vfs.PublishFile(s.config.FS, s.directory.getPath(checkpointName)); err != nil {
+		return err
+	}
+	s.closeCheckpoint()
+	for _, segment := range dead {
+		s.log.FreeSegment(segment.Number)
+	}
+	s.checkpointBytes.Store(c.blocks.writtenBytes)
+	s.checkpointCount.Add(1)
+	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()
+	s.maintenance.trimmedRevision = s.machine.Store().Stats().TrimmedRevision
+	s.maintenance.garbageBytes = s.estimateGarbageBytes()
+	s.maintenance.hasCleaned = false
+	s.config.Logger.Debug("wrote a checkpoint", "cause", string(c.cause), "bytes", c.blocks.writtenBytes,
+		"freed_segments", len(dead), "duration", s.config.Now()-c.started)
+	s.planCleaning(c, cleanable)
+	return nil
+}
+
+func (s *Storage) closeCheckpoint() {
+	if c := s.maintenance.checkpoint; c != nil {
+		if c.scan != nil {
+			c.scan.Close()
+		}
+		c.blocks.file.Close() // synced already, or abandoned
+		s.maintenance.checkpoint = nil
+	}
+}
+
+func (s *Storage) abandonCheckpoint(cause error) error {
+	s.maintenance.hasTransferred = s.maintenance.hasTransferred || s.maintenance.checkpoint.hasTransferred
+	s.closeCheckpoint()
+	err := vfs.RemoveIfPresent(s.config.FS, s.directory.getPath(checkpointName+vfs.TemporarySuffix))
+	return fmt.Errorf("write a checkpoint: %w", errors.Join(cause, err))
+}
+
+// writeCheckpointNow does the work of the writer too, so none may be running.
+func (s *Storage) writeCheckpointNow() error {
+	if err := s.beginCheckpoint(causeCreation); err != nil {
+		return err
+	}
+	if err := s.flushLog(); err != nil {
+		return err
+	}
+	for s.maintenance.checkpoint != nil {
+		if _, err := s.stepCheckpoint(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"steadykv/internal/state"
+	"steadykv/internal/vfs"
+	"steadykv/internal/wal"
+	"steadykv/internal/wire"
+)
+
+// A checkpoint file is the chunks of state.CheckpointWriter, then the manifest,
+// then zero padding. Each is a block:
+//
+//	length 4 bytes | CRC-32C 4 bytes | payload
+//
+// The CRC of a payload is seeded with that of the previous block, and the first
+// with the format version, so blocks cannot be dropped or reordered.
+const blockHeaderBytes = 8
+
+// manifest is the part of a checkpoint that describes the log. The zero value
+// stands for no checkpoint.
+type manifest struct {
+	consensus consensusState
+	// replayStart is the first unapplied entry, or else the record at captureAddress.
+	replayStart recordLocation
+	// captureAddress is that of a record that was appended after the capture.
+	captureAddress uint64
+	// segments hold the checkpoint's values and replayStart.
+	segments []wal.Segment
+}
+
+func (m manifest) getLogStart() wal.Start {
+	return wal.Start{FrameAddress: m.replayStart.frameAddress, SyncedAddress: m.captureAddress, Segments: m.segments}
+}
+
+// appendTo appends:
+//
+//	consensusState | replay frame address, replay address, capture address: 8 bytes each |
+//	count uvarint | count * (number 4 bytes | slot 4 bytes | is-cold byte)
+func (m manifest) appendTo(destination []byte) []byte {
+	destination = m.consensus.appendTo(destination)
+	for _, address := range []uint64{m.replayStart.frameAddress, m.replayStart.address, m.captureAddress} {
+		destination = binary.LittleEndian.AppendUint64(destination, address)
+	}
+	destination = binary.AppendUvarint(destination, uint64(len(m.segments)))
+	for _, segment := range m.segments {
+		destination = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(destination, segment.Number), segment.Slot)
+		destination = wire.AppendBool(destination, segment.IsCold)
+	}
+	return destination
+}
+
+func decodeManifest(data []byte) (manifest, error) {
+	reader := wire.NewReader(data)
+	decoded := manifest{
+		consensus:      readConsensusState(reader),
+		replayStart:    recordLocation{reader.Uint64(), reader.Uint64()},
+		captureAddress: reader.Uint64(),
+	}
+	for range reader.Count() {
+		decoded.segments = append(decoded.segments, wal.Segment{Number: reader.Uint32(), Slot: reader.Uint32(), IsCold: reader.Bool()})
+	}
+	return decoded, reader.Finish()
+}
+
+// blockWriter writes blocks to a direct file.
+type blockWriter struct {
+	file     vfs.File
+	checksum uint32
+	// unwritten belongs at writtenBytes.
+	unwritten    []byte
+	writtenBytes int64
+	buffer       []byte
+}
+
+// addBlock buffers the block whose payload appendPayload appends.
+func (w *blockWriter) addBlock(appendPayload func([]byte) []byte) {
+	start := len(w.unwritten)
+	w.unwritten = appendPayload(append(w.unwritten, make([]byte, blockHeaderBytes)...))
+	payload := w.unwritten[start+blockHeaderBytes:]
+	w.checksum = wal.Checksum(w.checksum, payload)
+	binary.LittleEndian.PutUint32(w.unwritten[start:], uint32(len(payload)))
+	binary.LittleEndian.PutUint32(w.unwritten[start+4:], w.checksum)
+}
+
+// flush writes the buffered bytes, except a partial page unless isLast.
+func (w *blockWriter) flush(isLast bool) (int, error) {
+	length := len(w.unwritten) &^ (vfs.BufferAlignment - 1)
+	if isLast {
+		length = vfs.AlignUp(len(w.unwritten), w.file.Alignment())
+	}
+	if length == 0 {
+		return 0, nil
+	}
+	if length > len(w.buffer) {
+		w.buffer = vfs.NewAlignedBuffer(2 * length)
+	}
+	count := copy(w.buffer[:length], w.unwritten)
+	clear(w.buffer[count:length])
+	if _, err := w.file.WriteAt(w.buffer[:length], w.writtenBytes); err != nil {
+		return 0, err
+	}
+	w.unwritten = append(w.unwritten[:0], w.unwritten[count:]...)
+	w.writtenBytes += int64(length)
+	return length, nil
+}
+
+type blockReader struct {
+	window   vfs.Window
+	checksum uint32
+	offset   int64
+}
+
+// readBlock returns the next payload, which is valid until the next call.
+func (r *blockReader) readBlock() ([]byte, error) {
+	block, err := r.window.Read(r.offset, blockHeaderBytes)
+	if block != nil {
+		block, err = r.window.Read(r.offset, blockHeaderBytes+int(binary.LittleEndian.Uint32(block)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if block == nil {
+		return nil, fmt.Errorf("%w: the block at offset %d is truncated", ErrCorrupt, r.offset)
+	}
+	payload := block[blockHeaderBytes:]
+	if r.checksum = wal.Checksum(r.checksum, payload); r.checksum != binary.LittleEndian.Uint32(block[4:]) {
+		return nil, fmt.Errorf("%w: the block at offset %d does not match its checksum", ErrCorrupt, r.offset)
+	}
+	r.offset += int64(len(block))
+	return payload, nil
+}
+
+// loadCheckpoint fills an empty machine from the file at path, if there is one.
+func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine) (loaded manifest, fileBytes int64, err error) {
+	file, err := fileSystem.Open(path, vfs.Direct)
+	if errors.Is(err, fs.ErrNotExist) {
+		return manifest{}, 0, nil
+	} else if err != nil {
+		return manifest{}, 0, err
+	}
+	defer file.Close()
+	if fileBytes, err = file.Size(); err == nil {
+		reader := &blockReader{checksum: formatVersion}
+		reader.window.Reset(file, fileBytes)
+		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader())
+	}
+	if err != nil {
+		return manifest{}, 0, fmt.Errorf("load %q: %w", path, err)
+	}
+	return loaded, fileBytes, nil
+}
+
+func loadBlocks(reader *blockReader, loader *state.CheckpointLoader) (manifest, error) {
+	for isLoaded := false; ; {
+		payload, err := reader.readBlock()
+		if err != nil {
+			return manifest{}, err
+		}
+		if isLoaded {
+			return decodeManifest(payload)
+		}
+		if isLoaded, err = loader.LoadChunk(payload); err != nil {
+			return manifest{}, err
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"steadykv/internal/state"
+	"steadykv/internal/vfs"
+)
+
+const (
+	defaultSegmentBytes      = 32 << 20
+	defaultMinReplayBytes    = 64 << 20
+	defaultStepBytes         = 1 << 20
+	defaultRestoredLogBytes  = 64 << 20
+	maxSupportedSegmentBytes = 1 << 30
+)
+
+// Config configures a Storage. Only Directory is required. A deterministic
+// caller also sets FS, RunID and Now.
+type Config struct {
+	// FS defaults to vfs.OS.
+	FS        vfs.FS
+	Directory string
+	// OpenMarker returns the restart marker of the member that identity
+	// describes, or nil if identity names no member yet. It is called by Open
+	// and WriteIdentity, and the Storage closes the result. Without a marker a
+	// disk is never verified.
+	OpenMarker func(identity []byte) (Marker, error)
+	// Machine configures the state machine. Open sets its Store.Values.
+	Machine state.Config
+	Logger  *slog.Logger
+	// RunID must differ at every Open, as an incarnation does. 0 draws one at random.
+	RunID uint64
+	// Now is a monotonic clock.
+	Now func() time.Duration
+
+	// SegmentBytes is the size of a log segment.
+	SegmentBytes int
+	// MinReplayBytes is the least growth of the log that causes a checkpoint.
+	MinReplayBytes int64
+	// StepBytes is how much of a checkpoint one Maintain call writes and syncs.
+	StepBytes int
+	// RestoredLogBytes bounds the applied entries in raft.Restored, with which
+	// a restarted leader can serve its followers.
+	RestoredLogBytes int
+}
+
+func (c Config) applyDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.OS{}
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Now == nil {
+		start := time.Now()
+		c.Now = func() time.Duration { return time.Since(start) }
+	}
+	for c.RunID == 0 {
+		c.RunID = rand.Uint64()
+	}
+	c.SegmentBytes = min(cmp.Or(c.SegmentBytes, defaultSegmentBytes), maxSupportedSegmentBytes)
+	c.MinReplayBytes = cmp.Or(c.MinReplayBytes, defaultMinReplayBytes)
+	c.StepBytes = cmp.Or(c.StepBytes, defaultStepBytes)
+	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, defaultRestoredLogBytes)
+	return c
+}

@@ -1,0 +1,189 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/vfs"
+)
+
+const (
+	// The log grows by replayFactor times a checkpoint's size before the next
+	// one. That trades restart time against a write amplification of 1/replayFactor.
+	replayFactor = 5
+	// Garbage causes a checkpoint at once if it exceeds garbageFactor times the
+	// checkpoint's size and 1/garbageDivisor of the segments, and otherwise
+	// garbageInterval after the previous checkpoint.
+	garbageFactor   = 4
+	garbageDivisor  = 16
+	garbageInterval = time.Minute
+
+	// idleInterval is how often RunMaintenance looks for a new compaction.
+	idleInterval = time.Second
+	// logWaitInterval is how often it checks a checkpoint that waits for the log.
+	logWaitInterval = 20 * time.Millisecond
+	// maxPause bounds the pause after a write, so that a slow disk still gets checkpoints.
+	maxPause = 20 * time.Millisecond
+	// minPause is the shortest pause that is worth a timer.
+	minPause = time.Millisecond
+	// noSpaceInterval is the delay of a retry on a full disk.
+	noSpaceInterval = 5 * time.Second
+)
+
+type maintenanceState struct {
+	checkpoint *checkpoint
+	relocator  *mvcc.Relocator
+	// hasCleaned and hasTransferred report events since the last checkpoint.
+	hasCleaned     bool
+	hasTransferred bool
+	// The next four describe the last checkpoint.
+	replaySegment   uint32
+	checkpointTime  time.Duration
+	trimmedRevision int64
+	garbageBytes    int64
+	// writeDuration is the time spent on writes that no pause has followed yet.
+	writeDuration time.Duration
+}
+
+// Maintain does one bounded step of background work and reports whether there
+// was any: sizing the pool of free files, checkpointing, trimming compacted
+// history, loading values after a restart, or cleaning. An error for which
+// vfs.IsNoSpace is true is temporary. One that matches ErrCorrupt calls for MarkCorrupt.
+func (s *Storage) Maintain() (didWork bool, err error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.log.Err(); err != nil {
+		return false, err
+	}
+	if didWork, err = s.stepMaintenance(); err == nil {
+		return didWork, nil
+	}
+	for isFreeing := vfs.IsNoSpace(err); isFreeing; {
+		var poolErr error
+		isFreeing, poolErr = s.log.AdjustPool(true)
+		err = errors.Join(err, poolErr)
+	}
+	return false, classifyError(err)
+}
+
+func (s *Storage) stepMaintenance() (bool, error) {
+	appliedIndex := s.machine.Applied().Index
+	s.mutex.Lock()
+	s.unapplied.discardThrough(appliedIndex)
+	s.mutex.Unlock()
+
+	started := s.config.Now()
+	// The writer creates a file itself if the disk is too full for a spare one.
+	if didWork, err := s.log.AdjustPool(false); !vfs.IsNoSpace(err) && (didWork || err != nil) {
+		s.maintenance.writeDuration += s.config.Now() - started
+		return true, err
+	}
+	if s.maintenance.checkpoint != nil {
+		return s.stepCheckpoint()
+	}
+	if s.isLogTooLong() {
+		return true, s.beginCheckpoint(causeLogSize)
+	}
+	store := s.machine.Store()
+	if store.TrimStep() {
+		return true, nil
+	}
+	if cause := s.getReclaimCause(); cause != causeNone {
+		return true, s.beginCheckpoint(cause)
+	}
+	// An import replaces values, and needs the disk more than reads do.
+	if !s.machine.IsImporting() {
+		if didWork, err := store.LoadValuesStep(); didWork || err != nil {
+			return true, err
+		}
+	}
+	if s.maintenance.relocator != nil {
+		return true, s.stepCleaning()
+	}
+	return false, nil
+}
+
+// getMinReclaimBytes returns the least garbage that is worth any work.
+func (s *Storage) getMinReclaimBytes() int64 { return int64(s.config.SegmentBytes / 4) }
+
+func (s *Storage) isLogTooLong() bool {
+	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
+	return replayBytes >= max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load())
+}
+
+func (s *Storage) estimateGarbageBytes() int64 {
+	return s.log.GetUsage().SegmentBytes - s.machine.Store().Stats().RetainedBytes
+}
+
+// getReclaimCause says whether a checkpoint would free enough segments.
+func (s *Storage) getReclaimCause() checkpointCause {
+	m := &s.maintenance
+	if m.hasCleaned {
+		return causeCleaning
+	}
+	if m.relocator != nil || !m.hasTransferred && m.trimmedRevision == s.machine.Store().Stats().TrimmedRevision {
+		return causeNone
+	}
+	requiredBytes := s.getMinReclaimBytes()
+	if s.config.Now()-m.checkpointTime < garbageInterval {
+		requiredBytes = max(requiredBytes, garbageFactor*s.checkpointBytes.Load(), s.log.GetUsage().SegmentBytes/garbageDivisor)
+	}
+	if s.estimateGarbageBytes()-m.garbageBytes < requiredBytes {
+		return causeNone
+	}
+	return causeGarbage
+}
+
+func (s *Storage) signalMaintenance() {
+	select {
+	case s.maintenanceSignal <- struct{}{}:
+	default:
+	}
+}
+
+// RunMaintenance calls Maintain in real time until ctx ends, when it returns nil,
+// or until an error other than a full disk. It pauses for as long as it has
+// written, so that the log has the disk to itself at least half of the time.
+func (s *Storage) RunMaintenance(ctx context.Context) error {
+	for ctx.Err() == nil {
+		didWork, err := s.Maintain()
+		var pause time.Duration
+		var signal <-chan struct{}
+		switch {
+		case vfs.IsNoSpace(err):
+			s.config.Logger.Warn("the disk is too full for maintenance", "error", err)
+			pause = noSpaceInterval
+		case err != nil:
+			return err
+		default:
+			pause, signal = s.takePause(didWork)
+		}
+		if pause > 0 {
+			select {
+			case <-time.After(pause):
+			case <-signal:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// takePause returns how long to wait after a step, and what ends the wait early.
+func (s *Storage) takePause(didWork bool) (time.Duration, <-chan struct{}) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	switch writeDuration := s.maintenance.writeDuration; {
+	case !didWork && s.maintenance.checkpoint != nil:
+		return logWaitInterval, s.maintenanceSignal
+	case !didWork:
+		return idleInterval, s.maintenanceSignal
+	case writeDuration < minPause:
+		return 0, nil
+	default:
+		s.maintenance.writeDuration = 0
+		return min(writeDuration, maxPause), nil
+	}
+}

@@ -1,0 +1,153 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/vfs"
+	"steadykv/internal/wal"
+)
+
+// Open locks config.Directory, creating it if needed, loads the checkpoint and
+// replays the log. Corrupt data is moved to a quarantine, after which the
+// directory opens empty and stale; see GetQuarantineReason. The error matches
+// vfs.ErrLocked, ErrEtcdDirectory or ErrNewerFormat where they apply.
+func Open(config Config) (*Storage, error) {
+	config = config.applyDefaults()
+	s := &Storage{
+		config:            config,
+		directory:         directory{config.FS, config.Directory},
+		maintenanceSignal: make(chan struct{}, 1),
+	}
+	if err := s.open(); err != nil {
+		s.CloseWithoutFlush()
+		return nil, fmt.Errorf("open data directory %q: %w", config.Directory, err)
+	}
+	return s, nil
+}
+
+func (s *Storage) open() (err error) {
+	started := s.config.Now()
+	if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
+		return err
+	}
+	if s.lock, err = s.config.FS.Lock(s.config.Directory); err != nil {
+		return err
+	}
+	if err := s.directory.prepare(); err != nil {
+		return err
+	}
+	end, err := s.recoverData()
+	if errors.Is(err, ErrCorrupt) {
+		if err := s.directory.markCorrupt(err.Error()); err != nil {
+			return err
+		}
+		s.closeData()
+		s.log = nil
+		end, err = s.recoverData()
+	}
+	if err != nil {
+		return err
+	}
+	if s.quarantineReason, err = s.directory.readQuarantineReason(); err != nil {
+		return err
+	}
+	if s.quarantineReason != "" {
+		s.config.Logger.Error("corrupt data is in quarantine", "directory", s.directory.getPath(quarantineName), "cause", s.quarantineReason)
+	}
+	s.beginRun(end)
+	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
+		"applied_index", s.restored.Applied.Index, "bytes", s.Stats().TotalBytes, "duration", s.config.Now()-started)
+	return nil
+}
+
+// recoverData builds the log and the machine from the directory.
+func (s *Storage) recoverData() (end wal.End, err error) {
+	if err := s.directory.finishQuarantine(); err != nil {
+		return end, fmt.Errorf("quarantine corrupt data: %w", err)
+	}
+	if s.identity, err = s.directory.readSmallFile(identityName); err != nil {
+		return end, err
+	}
+	salt, alignment, err := s.directory.loadFormat(uint32(s.config.RunID ^ s.config.RunID>>32))
+	if err != nil {
+		return end, err
+	}
+	s.log = wal.New(wal.Config{
+		FS: s.config.FS, Directory: s.directory.getPath(segmentsName), SegmentBytes: s.config.SegmentBytes,
+		Alignment: alignment, Salt: salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.signalMaintenance,
+	})
+	machineConfig := s.config.Machine
+	machineConfig.Store.Values = s.log
+	s.machine = state.NewMachine(machineConfig)
+	manifest, checkpointBytes, err := loadCheckpoint(s.config.FS, s.directory.getPath(checkpointName), s.machine)
+	if err != nil {
+		return end, err
+	}
+	replay := newReplay(s.machine, manifest, s.config)
+	if end, err = s.log.Recover(manifest.getLogStart(), replay.visitRecord); err != nil {
+		return end, err
+	}
+	s.checkpointBytes.Store(checkpointBytes)
+	s.consensus, s.unapplied = replay.consensus, replay.unapplied
+	s.restored = raft.Restored{
+		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), Entries: replay.entries, IsImporting: s.machine.IsImporting(),
+	}
+	s.maintenance = maintenanceState{
+		replaySegment:  wal.GetSegmentNumber(manifest.replayStart.frameAddress),
+		checkpointTime: s.config.Now(),
+		// An earlier run may have ended before it reclaimed what it had trimmed.
+		trimmedRevision: -1,
+		hasTransferred:  replay.hasTransferred,
+	}
+	return end, nil
+}
+
+// beginRun judges the disk and buffers the start record, which holds the verdict
+// so that nothing can become durable, or reach the marker, before it.
+func (s *Storage) beginRun(end wal.End) {
+	s.marker.replace(s.openMarker(s.identity))
+	marker := s.marker.load()
+	s.restored.DiskStatus = getDiskStatus(marker, end, s.consensus)
+	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker
+	s.stageRecord(s.consensus.appendTo([]byte{recordStart}), nil)
+	s.appendStaged()
+	s.signalMaintenance()
+}
+
+// Create makes a data directory, which must be missing or empty, from the state
+// that fill puts into an empty machine. The directory has no identity. Open
+// refuses it if Create did not finish.
+func Create(config Config, fill func(machine *state.Machine, writeValue mvcc.ValueWriter) error) error {
+	config = config.applyDefaults()
+	names, err := directory{config.FS, config.Directory}.listNames("")
+	if err != nil {
+		return err
+	}
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
+		return fmt.Errorf("data directory %q is not empty: it contains %q", config.Directory, names[0])
+	}
+	s, err := Open(config)
+	if err != nil {
+		return err
+	}
+	defer s.CloseWithoutFlush()
+	if err := s.directory.writeSmallFile(incompleteName, nil); err != nil {
+		return err
+	}
+	if err := fill(s.machine, s.log.AppendCold); err != nil {
+		return err
+	}
+	s.Append(&raft.HardState{Term: s.machine.Applied().Term}, nil, 0)
+	if err := s.writeCheckpointNow(); err != nil {
+		return err
+	}
+	if err := vfs.RemoveIfPresent(config.FS, s.directory.getPath(incompleteName)); err != nil {
+		return err
+	}
+	return config.FS.SyncDirectory(config.Directory)
+}

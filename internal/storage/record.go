@@ -1,0 +1,104 @@
+package storage
+
+import (
+	"encoding/binary"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/wire"
+)
+
+// The first byte of a log record's header is its type. The directory's format
+// version covers these layouts:
+//
+//	type        rest of the header                           data
+//	start       consensusState, written first by every run   none
+//	hard state  none                                         raft.AppendHardState
+//	entry       index uvarint | term uvarint | type byte     the entry's data
+//	applied     index uvarint                                none
+//	transfer    none                                         a catch-up record
+const (
+	recordStart byte = iota + 1
+	recordHardState
+	recordEntry
+	recordApplied
+	recordTransfer
+)
+
+func appendEntryHeader(destination []byte, entry *raft.Entry) []byte {
+	destination = binary.AppendUvarint(append(destination, recordEntry), entry.Index)
+	return append(binary.AppendUvarint(destination, entry.Term), byte(entry.Type))
+}
+
+func appendAppliedHeader(destination []byte, index uint64) []byte {
+	return binary.AppendUvarint(append(destination, recordApplied), index)
+}
+
+// consensusState is what the log says besides its entries.
+type consensusState struct {
+	hardState raft.HardState
+	// pendingStatus is Open's verdict, until a hard state includes it.
+	pendingStatus raft.DiskStatus
+	// startMarker is the marker's value when the last run began.
+	startMarker MarkerValue
+}
+
+func (c *consensusState) setHardState(hardState raft.HardState) {
+	c.hardState, c.pendingStatus = hardState, raft.DiskVerified
+}
+
+// appendTo appends:
+//
+//	length uvarint | raft.AppendHardState | status byte | run ID 8 bytes | address 8 bytes
+func (c consensusState) appendTo(destination []byte) []byte {
+	destination = append(wire.AppendBytes(destination, raft.AppendHardState(nil, c.hardState)), byte(c.pendingStatus))
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, c.startMarker.RunID), c.startMarker.Address)
+}
+
+func readConsensusState(reader *wire.Reader) consensusState {
+	hardState, err := raft.DecodeHardState(reader.Bytes())
+	if err != nil {
+		reader.Fail(err.Error())
+	}
+	return consensusState{hardState, raft.DiskStatus(reader.Byte()), MarkerValue{reader.Uint64(), reader.Uint64()}}
+}
+
+// recordLocation is where replay finds a record.
+type recordLocation struct {
+	frameAddress uint64
+	address      uint64
+}
+
+type entryLocation struct {
+	recordLocation
+	index, term uint64
+}
+
+// entryLocations locates a contiguous suffix of the log that includes every
+// unapplied entry, so that a checkpoint can say where replay starts.
+type entryLocations []entryLocation
+
+// add appends entry, and drops the entries that it overwrites.
+func (l *entryLocations) add(entry *raft.Entry, frameAddress uint64) {
+	kept := *l
+	for len(kept) > 0 && kept[len(kept)-1].index >= entry.Index {
+		kept = kept[:len(kept)-1]
+	}
+	*l = append(kept, entryLocation{recordLocation{frameAddress, entry.Address}, entry.Index, entry.Term})
+}
+
+func (l *entryLocations) discardThrough(index uint64) {
+	if locations := *l; len(locations) > 0 && locations[0].index <= index {
+		*l = locations[min(index+1-locations[0].index, uint64(len(locations))):]
+	}
+}
+
+// discardUnlessContains applies Raft's rule for an installed snapshot: the log
+// is kept only if it has the entry at position.
+func (l *entryLocations) discardUnlessContains(position raft.Position) {
+	if locations := *l; len(locations) > 0 {
+		offset := position.Index - locations[0].index
+		if offset >= uint64(len(locations)) || locations[offset].term != position.Term {
+			*l = nil
+		}
+	}
+}

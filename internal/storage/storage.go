@@ -1,0 +1,320 @@
+// Package storage is a member's data directory: the log, the checkpoints of the
+// state machine whose values live in that log, and recovery from both.
+// docs/storage.md describes the layout and the algorithms.
+//
+// Four kinds of caller may run concurrently. The consensus loop calls Append. One
+// writer calls WriteBatch and SyncBatch. Maintain and ApplyTransfer exclude each
+// other and wait for the disk. Everything else is safe from any goroutine.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/wal"
+)
+
+// ErrCorrupt is wrapped by errors that report damage to synced data.
+var ErrCorrupt = wal.ErrCorrupt
+
+// Storage is an open data directory and its state machine.
+type Storage struct {
+	config    Config
+	directory directory
+	lock      io.Closer
+	log       *wal.Log
+	machine   *state.Machine
+	marker    markerHolder
+	restored  raft.Restored
+
+	// mutex orders the appends to the log, and guards the fields below. It is
+	// never held across I/O.
+	mutex     sync.Mutex
+	consensus consensusState
+	unapplied entryLocations
+	// loggedApplied is the highest applied index that a record names.
+	loggedApplied uint64
+	// transferAddress is that of the last transfer record.
+	transferAddress  uint64
+	records          []wal.Record
+	headers          []byte
+	identity         []byte
+	quarantineReason string
+
+	// identityMutex serializes WriteIdentity.
+	identityMutex sync.Mutex
+
+	// maintenanceMutex guards maintenance. It is held across I/O.
+	maintenanceMutex  sync.Mutex
+	maintenance       maintenanceState
+	maintenanceSignal chan struct{}
+
+	checkpointBytes        atomic.Int64
+	checkpointCount        atomic.Int64
+	checkpointWrittenBytes atomic.Int64
+	relocatedBytes         atomic.Int64
+}
+
+// Machine returns the recovered state machine. Close closes it.
+func (s *Storage) Machine() *state.Machine { return s.machine }
+
+// TakeRestored returns what Open recovered for the consensus core. Call it once.
+func (s *Storage) TakeRestored() raft.Restored {
+	restored := s.restored
+	s.restored = raft.Restored{}
+	return restored
+}
+
+// Append buffers hardState, unless it is nil, and entries, which may overwrite a
+// suffix of the log. They become durable together. It sets each entry's Address,
+// which is readable at once, and never blocks; the caller bounds the unsynced
+// bytes. The machine's applied index is logged too, and recovery replays that far.
+//
+// The first hard state after Open must include raft.Restored.DiskStatus. Until
+// then the Storage itself remembers that status across restarts.
+func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64) {
+	if hardState == nil && len(entries) == 0 && writeID == 0 {
+		return
+	}
+	appliedIndex := s.machine.Applied().Index
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if appliedIndex > s.loggedApplied {
+		s.stageApplied(appliedIndex)
+	}
+	if hardState != nil {
+		s.consensus.setHardState(*hardState)
+		s.stageRecord(append(s.headers, recordHardState), raft.AppendHardState(nil, *hardState))
+	}
+	firstEntry := len(s.records)
+	for _, entry := range entries {
+		s.stageRecord(appendEntryHeader(s.headers, entry), entry.Data)
+	}
+	frameAddress := s.log.Append(s.records, writeID)
+	for index, entry := range entries {
+		entry.Address = s.records[firstEntry+index].Address
+		s.unapplied.add(entry, frameAddress)
+	}
+	s.clearStaged()
+}
+
+// stageRecord adds a record whose header was appended to s.headers, giving headers.
+func (s *Storage) stageRecord(headers, data []byte) {
+	s.records = append(s.records, wal.Record{Header: headers[len(s.headers):], Data: data})
+	s.headers = headers
+}
+
+func (s *Storage) stageApplied(index uint64) {
+	s.loggedApplied = max(s.loggedApplied, index)
+	s.stageRecord(appendAppliedHeader(s.headers, index), nil)
+}
+
+func (s *Storage) clearStaged() {
+	clear(s.records)
+	s.records, s.headers = s.records[:0], s.headers[:0]
+}
+
+// appendStaged appends the staged records and returns the location of the last.
+func (s *Storage) appendStaged() recordLocation {
+	defer s.clearStaged()
+	frameAddress := s.log.Append(s.records, 0)
+	return recordLocation{frameAddress, s.records[len(s.records)-1].Address}
+}
+
+// Pending receives a value when WriteBatch may have something to write. SyncBatch
+// signals it again if more is buffered. A failed WriteBatch does not.
+func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
+
+// WriteBatch writes the oldest buffered records and reports whether a batch
+// awaits SyncBatch. After an error for which vfs.IsNoSpace is true, nothing is
+// lost and it can be called again. Any other error is final.
+func (s *Storage) WriteBatch() (bool, error) { return s.log.WriteBatch() }
+
+// SyncBatch syncs the written batch, updates the marker and returns the batch's
+// highest write ID, or 0 if it has none. An error is final.
+func (s *Storage) SyncBatch() (writeID uint64, err error) {
+	return s.log.SyncBatch(func(syncedAddress uint64) {
+		s.marker.store(MarkerValue{RunID: s.config.RunID, Address: syncedAddress})
+	})
+}
+
+// flushLog writes and syncs until nothing is buffered.
+func (s *Storage) flushLog() error {
+	for {
+		if didWrite, err := s.WriteBatch(); !didWrite {
+			return err
+		}
+		if _, err := s.SyncBatch(); err != nil {
+			return err
+		}
+	}
+}
+
+// Activity describes the log writer: the age of the batch in flight, the last
+// durations and the unsynced bytes.
+type Activity = wal.Activity
+
+// GetActivity returns the writer's figures. It is cheap and never waits for I/O.
+func (s *Storage) GetActivity() Activity { return s.log.GetActivity() }
+
+// ApplyTransfer logs a catch-up record, which it retains, and applies it to the
+// machine. It first finishes the scan of any checkpoint in progress, so it may
+// wait for the disk. The caller bounds Activity.UnsyncedBytes.
+func (s *Storage) ApplyTransfer(record []byte) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.finishCheckpointScan(); err != nil {
+		return err
+	}
+	s.maintenance.hasTransferred = true
+	before := s.machine.Applied()
+	s.mutex.Lock()
+	s.stageApplied(before.Index)
+	s.stageRecord(append(s.headers, recordTransfer), record)
+	address := s.appendStaged().address
+	s.transferAddress = address
+	s.mutex.Unlock()
+	err := s.machine.ApplyTransfer(record, address)
+	if after := s.machine.Applied(); after.Index != before.Index {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.unapplied.discardUnlessContains(after)
+	}
+	return err
+}
+
+func (s *Storage) getTransferAddress() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.transferAddress
+}
+
+// IsTransferDurable reports whether every record of ApplyTransfer is durable.
+func (s *Storage) IsTransferDurable() bool { return s.log.IsSynced(s.getTransferAddress()) }
+
+// WaitTransferDurable blocks until the records of the earlier ApplyTransfer calls
+// are durable, the writer fails or ctx ends.
+func (s *Storage) WaitTransferDurable(ctx context.Context) error {
+	return s.log.WaitSynced(ctx, s.getTransferAddress())
+}
+
+// Stats describes the data directory.
+type Stats struct {
+	// TotalBytes is the size of the segments, the free files and the checkpoint.
+	TotalBytes int64
+	// InUseBytes is the part of TotalBytes that retained data needs.
+	InUseBytes      int64
+	CheckpointBytes int64
+	SegmentCount    int
+	// WrittenBytes, RelocatedBytes and CheckpointCount count since Open.
+	WrittenBytes    int64
+	RelocatedBytes  int64
+	CheckpointCount int64
+}
+
+// Stats returns the current sizes. It never waits for I/O, and takes time
+// proportional to the number of segments.
+func (s *Storage) Stats() Stats {
+	usage, checkpointBytes := s.log.GetUsage(), s.checkpointBytes.Load()
+	return Stats{
+		TotalBytes:      usage.SegmentBytes + usage.FreeBytes + checkpointBytes,
+		InUseBytes:      min(s.machine.Store().Stats().RetainedBytes, usage.SegmentBytes+checkpointBytes),
+		CheckpointBytes: checkpointBytes,
+		SegmentCount:    usage.SegmentCount,
+		WrittenBytes:    usage.WrittenBytes + s.checkpointWrittenBytes.Load(),
+		RelocatedBytes:  s.relocatedBytes.Load(),
+		CheckpointCount: s.checkpointCount.Load(),
+	}
+}
+
+// ReadIdentity returns what WriteIdentity last stored in this directory, or nil.
+// The caller must not modify it.
+func (s *Storage) ReadIdentity() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.identity
+}
+
+// WriteIdentity atomically and durably stores identity, which it retains, and
+// opens its marker. The identity survives the quarantine of a corrupt directory.
+func (s *Storage) WriteIdentity(identity []byte) error {
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	if err := s.directory.writeSmallFile(identityName, identity); err != nil {
+		return fmt.Errorf("write the identity: %w", err)
+	}
+	s.marker.replace(s.openMarker(identity))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.identity = identity
+	return nil
+}
+
+// MarkCorrupt makes the next Open quarantine the data, with reason as the cause.
+func (s *Storage) MarkCorrupt(reason string) error { return s.directory.markCorrupt(reason) }
+
+// GetQuarantineReason returns why data was moved to the quarantine subdirectory,
+// by this Open or an earlier one. It is empty if there is no such data.
+func (s *Storage) GetQuarantineReason() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.quarantineReason
+}
+
+// DiscardQuarantine deletes the quarantined data, if any.
+func (s *Storage) DiscardQuarantine() error {
+	if err := s.directory.discardQuarantine(); err != nil {
+		return fmt.Errorf("discard the quarantined data: %w", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.quarantineReason = ""
+	return nil
+}
+
+// Close writes what is buffered and then calls CloseWithoutFlush. The writer and
+// maintenance must have stopped.
+func (s *Storage) Close() error {
+	defer s.CloseWithoutFlush()
+	err := s.flushLog()
+	if err == nil {
+		// A separate last frame proves to recovery that all before it was synced.
+		s.mutex.Lock()
+		s.stageApplied(s.machine.Applied().Index)
+		s.appendStaged()
+		s.mutex.Unlock()
+		err = s.flushLog()
+	}
+	if errors.Is(err, wal.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// CloseWithoutFlush releases the files, the lock, the marker and the machine. It
+// writes nothing, so it leaves what a process crash leaves.
+func (s *Storage) CloseWithoutFlush() {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if s.lock == nil {
+		return
+	}
+	s.closeCheckpoint()
+	s.closeData()
+	s.marker.replace(nil)
+	s.lock.Close()
+	s.lock = nil
+}
+
+func (s *Storage) closeData() {
+	if s.log != nil {
+		s.machine.Close()
+		s.log.Close()
+	}
+}
