@@ -1,0 +1,124 @@
+// Package formation decides whether a member with a new data directory forms a
+// cluster or joins one. It has no I/O.
+//
+// Each initial member durably records a random nonce. Once it has seen every
+// nonce it records their hash as the tentative cluster ID, and once every member
+// reports that ID the cluster is formed. A wiped member has a new nonce, so it
+// can neither pass for a founder nor start a second cluster while any formed
+// member exists.
+package formation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/wire"
+)
+
+// ErrNotAdded means that a cluster answered, but does not list this member's
+// peer URLs. The answer may come from a member that lags.
+var ErrNotAdded = errors.New("this member is not part of the running cluster")
+
+// Peer is one member named by --initial-cluster.
+type Peer struct {
+	Name     string
+	PeerURLs []string
+}
+
+// NewIdentity returns the identity of a new directory for the member name of peers.
+func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (Identity, error) {
+	identity := Identity{Name: name, Nonce: nonce, StateDigest: stateDigest}
+	var members []raft.Member
+	for _, peer := range peers {
+		peerURLs := slices.Sorted(slices.Values(peer.PeerURLs))
+		id := xxhash.Sum64(wire.AppendStrings(wire.AppendString(nil, token), peerURLs)) | 1
+		if slices.ContainsFunc(members, func(other raft.Member) bool { return other.ID == id }) {
+			return Identity{}, fmt.Errorf("--initial-cluster lists the peer URLs %q twice", peerURLs)
+		}
+		members = append(members, raft.Member{ID: id, Name: peer.Name, PeerURLs: peerURLs})
+		if peer.Name == name {
+			identity.ID = id
+		}
+	}
+	if identity.ID == 0 {
+		return Identity{}, fmt.Errorf("--initial-cluster has no member with --name=%q", name)
+	}
+	identity.Position.Configuration = raft.NewConfiguration(members)
+	return identity, nil
+}
+
+// IsFounder reports whether the cluster was formed with this very directory.
+func (i Identity) IsFounder() bool { return slices.Contains(i.FounderNonces, i.Nonce) }
+
+// Advance returns the identity that follows own, given the other members'
+// answers. The caller makes it durable before it answers a query with it.
+// With joinsOnly the member never forms a cluster.
+func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error) {
+	var newest *Identity
+	for i := range answers {
+		if answers[i].IsFormed && (newest == nil || answers[i].Position.Index > newest.Position.Index) {
+			newest = &answers[i]
+		}
+	}
+	switch {
+	case newest != nil:
+		return joinCluster(own, *newest)
+	case joinsOnly:
+		return own, nil
+	}
+	return formCluster(own, answers)
+}
+
+func joinCluster(own, formed Identity) (Identity, error) {
+	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
+	member := FindByPeerURLs(formed.Position.Configuration, peerURLs)
+	if member == nil {
+		return own, fmt.Errorf("%w: cluster %x has no member with the peer URLs %q; run `etcdctl member add` first",
+			ErrNotAdded, formed.ClusterID, peerURLs)
+	}
+	if own.StateDigest != 0 && own.StateDigest != formed.StateDigest {
+		return own, fmt.Errorf("the data directory holds a restored backup, but the running cluster %x did not start from that backup; "+
+			"stop all members and restore each from the same file, or empty this directory", formed.ClusterID)
+	}
+	formed.Name, formed.ID, formed.Nonce = own.Name, member.ID, own.Nonce
+	return formed, nil
+}
+
+// FindByPeerURLs returns the member that has any of peerURLs, or nil.
+func FindByPeerURLs(configuration *raft.Configuration, peerURLs []string) *raft.Member {
+	for i, member := range configuration.Members {
+		if slices.ContainsFunc(member.PeerURLs, func(url string) bool { return slices.Contains(peerURLs, url) }) {
+			return &configuration.Members[i]
+		}
+	}
+	return nil
+}
+
+func formCluster(own Identity, answers []Identity) (Identity, error) {
+	members := own.Position.Configuration.Members
+	hasSameID := func(a, b raft.Member) bool { return a.ID == b.ID }
+	for _, answer := range answers {
+		if !slices.EqualFunc(answer.Position.Configuration.Members, members, hasSameID) {
+			return own, fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
+		}
+		if answer.StateDigest != own.StateDigest {
+			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file", answer.Name)
+		}
+	}
+	all := append([]Identity{own}, answers...)
+	var nonces []uint64
+	for _, member := range members {
+		index := slices.IndexFunc(all, func(identity Identity) bool { return identity.ID == member.ID })
+		if index < 0 {
+			return own, nil
+		}
+		nonces = append(nonces, all[index].Nonce)
+	}
+	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(appendUint64s(nil, nonces...))|1
+	own.IsFormed = !slices.ContainsFunc(answers, func(answer Identity) bool { return answer.ClusterID != own.ClusterID })
+	return own, nil
+}

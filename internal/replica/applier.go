@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"steadykv/internal/lease"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+)
+
+// maxUnappliedBytes bounds the committed entries that await the state machine.
+// Beyond it a follower drops appends and a leader appends nothing.
+const maxUnappliedBytes = 256 << 20
+
+type appliedProgress struct{ index, term uint64 }
+
+// applier is the state that Step and ApplyNext share.
+type applier struct {
+	wake signal
+	// queuedCount and queuedBytes include the entry that is being applied.
+	queuedCount, queuedBytes atomic.Int64
+	expiredLeaseCount        atomic.Uint64
+	// absorbed belongs to Step. It is the progress whose lease changes the keeper has.
+	absorbed appliedProgress
+
+	mutex    sync.Mutex
+	queue    []*raft.Entry
+	progress appliedProgress
+	// leaseChanges is emptied by every Step.
+	leaseChanges []lease.Change
+	// waiters are answered queries whose index is above progress.index.
+	waiters []*queryBatch
+	// stepIndex, if not 0, is the index whose application Step waits for.
+	stepIndex uint64
+}
+
+func (a *applier) isFull() bool     { return a.queuedBytes.Load() > maxUnappliedBytes }
+func (a *applier) hasBacklog() bool { return a.queuedCount.Load() > 0 }
+
+func (a *applier) enqueue(entries []*raft.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += len(entry.Data)
+	}
+	a.queuedCount.Add(int64(len(entries)))
+	a.queuedBytes.Add(int64(byteCount))
+	a.mutex.Lock()
+	a.queue = append(a.queue, entries...)
+	a.mutex.Unlock()
+	a.wake.notify()
+}
+
+// addWaiter returns false if the state machine has already reached waiter.index.
+func (a *applier) addWaiter(waiter *queryBatch) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if waiter.index <= a.progress.index {
+		return false
+	}
+	a.waiters = append(a.waiters, waiter)
+	return true
+}
+
+func (a *applier) removeWaiters(isSelected func(*queryBatch) bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.waiters = slices.DeleteFunc(a.waiters, isSelected)
+}
+
+// ApplyNeeded receives a value when ApplyNext has an entry to apply.
+func (r *Replica) ApplyNeeded() <-chan struct{} { return r.applier.wake }
+
+// ApplyNext applies one committed entry and answers the requests that waited for
+// it. The entry is nil if there was none. An error means that the local state is corrupt.
+func (r *Replica) ApplyNext() (*raft.Entry, state.Outcome, error) {
+	a := &r.applier
+	a.mutex.Lock()
+	if len(a.queue) == 0 {
+		a.mutex.Unlock()
+		return nil, state.Outcome{}, nil
+	}
+	entry := a.queue[0]
+	a.queue[0], a.queue = nil, a.queue[1:]
+	a.mutex.Unlock()
+
+	outcome, err := r.config.Machine.Apply(entry, r.config.Raft.Incarnation)
+	if err != nil {
+		return entry, outcome, fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err)
+	}
+	a.expiredLeaseCount.Add(uint64(outcome.ExpiredLeaseCount))
+	r.reportApplied(appliedProgress{entry.Index, entry.Term}, outcome.LeaseChanges)
+	if outcome.Sequence != 0 {
+		r.proposals.complete(outcome.Sequence, outcome.Results)
+	}
+	a.queuedBytes.Add(-int64(len(entry.Data)))
+	a.queuedCount.Add(-1)
+	return entry, outcome, nil
+}
+
+func (r *Replica) reportApplied(progress appliedProgress, leaseChanges []lease.Change) {
+	a := &r.applier
+	var ready []*queryBatch
+	a.mutex.Lock()
+	a.progress, a.leaseChanges = progress, append(a.leaseChanges, leaseChanges...)
+	a.waiters = slices.DeleteFunc(a.waiters, func(waiter *queryBatch) bool {
+		if waiter.index > progress.index {
+			return false
+		}
+		ready = append(ready, waiter)
+		return true
+	})
+	if a.stepIndex != 0 && a.stepIndex <= progress.index {
+		a.stepIndex = 0
+		r.inbox.wake.notify()
+	}
+	a.mutex.Unlock()
+	for _, waiter := range ready {
+		r.finishQueries(waiter, nil)
+	}
+}
+
+// requestStepAt makes StepNeeded fire once index is applied.
+func (r *Replica) requestStepAt(index uint64) {
+	a := &r.applier
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if index <= a.progress.index {
+		r.inbox.wake.notify()
+	} else if a.stepIndex == 0 || index < a.stepIndex {
+		a.stepIndex = index
+	}
+}
+
+// absorbApplied passes the applier's lease changes to the keeper.
+func (r *Replica) absorbApplied() {
+	a := &r.applier
+	a.mutex.Lock()
+	changes := a.leaseChanges
+	a.absorbed, a.leaseChanges = a.progress, nil
+	a.mutex.Unlock()
+	r.keeper.Apply(r.runningTime, changes)
+}

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/wire"
+)
+
+// A peer message, datagram or sequenced, is one or more frames:
+//
+//	version byte | kind byte | payload length uint32 | payload
+const (
+	frameVersion     = 1
+	frameHeaderBytes = 6
+	// maxCoalescedBytes is the size from which a sequenced message takes no more frames.
+	maxCoalescedBytes = 1 << 20
+)
+
+type frameKind byte
+
+const (
+	frameRaft     frameKind = iota + 1 // raft.AppendMessage
+	frameProbe                         // a health probe
+	frameProposal                      // state.AppendBatch
+	frameQuery                         // appendQueryRequest
+	frameAnswer                        // appendQueryResponse
+)
+
+// newFrame returns a frame header with capacity for payloadBytes. The caller
+// appends the payload and calls sealFrame.
+func newFrame(kind frameKind, payloadBytes int) []byte {
+	return append(make([]byte, 0, frameHeaderBytes+payloadBytes), frameVersion, byte(kind), 0, 0, 0, 0)
+}
+
+func sealFrame(frame []byte) []byte {
+	binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-frameHeaderBytes))
+	return frame
+}
+
+// receive handles each frame of message. It stops at the first malformed one.
+func (r *Replica) receive(from uint64, message []byte) error {
+	for reader := wire.NewReader(message); reader.Remaining() > 0; {
+		version, kind := reader.Byte(), frameKind(reader.Byte())
+		if version != frameVersion {
+			return fmt.Errorf("frame version %d, expected %d", version, frameVersion)
+		}
+		payload := reader.Raw(int(reader.Uint32()))
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if err := r.receiveFrame(from, kind, payload); err != nil {
+			return fmt.Errorf("frame of kind %d: %w", kind, err)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) error {
+	switch kind {
+	case frameRaft:
+		return r.receiveRaftMessage(from, payload)
+	case frameProbe:
+		return r.monitor.HandleProbe(r.now, from, payload)
+	case frameProposal:
+		return r.receiveProposal(payload)
+	case frameQuery:
+		return r.receiveQuery(from, payload)
+	case frameAnswer:
+		return r.receiveAnswer(payload)
+	}
+	return wire.ErrMalformed
+}
+
+func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
+	message, err := raft.DecodeMessage(payload)
+	if err != nil {
+		return err
+	}
+	if message.From != from || message.To != r.id {
+		return fmt.Errorf("message from %x to %x arrived on the link from %x to %x", message.From, message.To, from, r.id)
+	}
+	if len(message.Entries) > 0 && r.applier.isFull() {
+		return nil // The leader sends the entries again.
+	}
+	r.core.Step(r.now, message)
+	r.refreshStatus()
+	return nil
+}
+
+func (r *Replica) sendRaftMessage(message *raft.Message) {
+	frame := sealFrame(raft.AppendMessage(newFrame(frameRaft, message.GetSizeBound()), message))
+	if message.IsDatagram() {
+		r.config.Network.SendDatagram(message.To, frame)
+	} else {
+		r.outbox.add(r, message.To, frame)
+	}
+}
+
+func (r *Replica) sendProbe(to uint64, probe []byte) {
+	r.config.Network.SendDatagram(to, sealFrame(append(newFrame(frameProbe, len(probe)), probe...)))
+}
+
+// outbox joins the frames of one Step into one sequenced message for each peer.
+type outbox struct{ messages []outgoingMessage }
+
+type outgoingMessage struct {
+	to        uint64
+	frames    [][]byte
+	byteCount int
+}
+
+func (o *outbox) add(r *Replica, to uint64, frame []byte) {
+	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
+	if index < 0 {
+		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})
+	}
+	message := &o.messages[index]
+	message.frames, message.byteCount = append(message.frames, frame), message.byteCount+len(frame)
+	if message.byteCount >= maxCoalescedBytes {
+		message.send(r)
+	}
+}
+
+func (o *outbox) flush(r *Replica) {
+	for i := range o.messages {
+		if len(o.messages[i].frames) > 0 {
+			o.messages[i].send(r)
+		}
+	}
+}
+
+func (m *outgoingMessage) send(r *Replica) {
+	if !r.config.Network.Send(m.to, m.frames...) {
+		// Proposals and queries are sent again after the reset that follows a
+		// new session, or after resendInterval.
+		r.core.ReportLinkReset(m.to)
+	}
+	clear(m.frames)
+	m.frames, m.byteCount = m.frames[:0], 0
+}

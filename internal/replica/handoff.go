@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"steadykv/internal/health"
+)
+
+// updateHealth exchanges probes and hands off leadership when the verdict says so.
+func (r *Replica) updateHealth() {
+	for _, member := range r.status.Configuration.Members {
+		if member.ID != r.id {
+			r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
+		}
+	}
+	r.monitor.Tick(r.now, health.Report{
+		Term: r.status.Term, LeaderID: r.status.Leader, Revision: r.config.Machine.Store().Revision(),
+		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex, BufferFill: r.getBufferFill(),
+		Mode: uint8(r.serving.mode), IsServing: r.serving.mode <= ModeDeflectCalls && !r.environment.IsStopping,
+		IsPromoted: r.status.IsPromoted, HasCompleteHistory: r.environment.HasCompleteHistory,
+		WantsDrain: r.environment.WantsDrain, IsDiskFull: r.environment.IsDiskFull, CatchUp: r.environment.CatchUp,
+	}, r.sendProbe)
+	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
+	if !r.isLeader() || r.status.IsHandingOff {
+		return
+	}
+	if handoff, ok := r.monitor.DecideHandoff(r.now); ok {
+		r.startHandoff(handoff.Successors, handoff.Reason.String())
+	}
+}
+
+// HandOff passes leadership to successor, or to the healthiest peer if successor
+// is 0. It reports whether a handoff is in progress.
+func (r *Replica) HandOff(successor uint64, reason string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	successors := []uint64{successor}
+	if successor == 0 {
+		successors = r.monitor.RankSuccessors(r.now)
+	}
+	r.inbox.wake.notify()
+	return r.isLeader() && len(successors) > 0 && (r.status.IsHandingOff || r.startHandoff(successors, reason))
+}
+
+func (r *Replica) startHandoff(successors []uint64, reason string) bool {
+	if !r.core.StartHandoff(r.now, successors) {
+		return false
+	}
+	r.counters.Handoffs++
+	r.lastHandoff = &HandoffRecord{Term: r.status.Term, Time: r.now, Reason: reason}
+	r.logger.Warn("handing off leadership", "term", r.status.Term, "successor", FormatID(successors[0]), "reason", reason)
+	return true
+}

@@ -1,0 +1,231 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"steadykv/internal/lease"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+)
+
+const (
+	// maxBacklogBytes bounds the batches that the leader has received and cannot
+	// append yet, and maxLeaderQueries the queries that it has not answered.
+	// It drops what exceeds them, and the senders send it again.
+	maxBacklogBytes  = 256 << 20
+	maxLeaderQueries = 1 << 16
+	// maxExpiriesPerTick paces a mass expiry at 50,000 leases a second.
+	maxExpiriesPerTick = 500
+)
+
+// leadership is the state of a leader for one term.
+type leadership struct {
+	backlog      [][]byte
+	backlogBytes int
+	// queries is in order of arrival, and so of round.
+	queries []leaderQuery
+	changes []leaderQuery
+	// keepsLeases is set once an entry of this term is applied and every TTL is restarted.
+	keepsLeases bool
+	// expiry is the round that precedes the next expiry. It is nil between expiries.
+	expiry *expiryAttempt
+}
+
+type leaderQuery struct {
+	queryRequest
+	from  uint64
+	round uint64
+	// index is 0 until round is confirmed or the change is appended.
+	index uint64
+	// receivedAt limits how long the leader retries a change.
+	receivedAt time.Duration
+}
+
+type expiryAttempt struct {
+	round, index uint64
+	roundStart   time.Duration
+	// leases and result are set once the expiry is proposed.
+	leases []lease.Lease
+	result chan error
+}
+
+func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
+
+func (r *Replica) receiveProposal(payload []byte) error {
+	_, err := state.DecodeBatchHeader(payload)
+	if err == nil && r.isLeader() {
+		r.leadership.addToBacklog(payload)
+	}
+	return err
+}
+
+func (l *leadership) addToBacklog(data []byte) {
+	if l.backlogBytes < maxBacklogBytes {
+		l.backlog, l.backlogBytes = append(l.backlog, data), l.backlogBytes+len(data)
+	}
+}
+
+func (r *Replica) receiveQuery(from uint64, payload []byte) error {
+	request, err := decodeQueryRequest(payload)
+	if err == nil && r.isLeader() {
+		r.enqueueQuery(from, request)
+	}
+	return err
+}
+
+func (r *Replica) enqueueQuery(from uint64, request queryRequest) {
+	l := &r.leadership
+	received := leaderQuery{queryRequest: request, from: from, receivedAt: r.now}
+	switch {
+	case len(l.queries)+len(l.changes) >= maxLeaderQueries:
+	case request.kind != queryChange:
+		received.round = r.core.RequestConfirmation()
+		l.queries = append(l.queries, received)
+	case !slices.ContainsFunc(l.changes, func(other leaderQuery) bool { return other.id == request.id && other.from == from }):
+		l.changes = append(l.changes, received)
+	}
+}
+
+// serveAsLeader appends what the members have proposed.
+func (r *Replica) serveAsLeader(isTick bool) {
+	if !r.isLeader() {
+		return
+	}
+	l := &r.leadership
+	appendedCount := 0
+	for _, data := range l.backlog {
+		if r.applier.isFull() || r.core.Propose(data) != nil {
+			break
+		}
+		appendedCount, l.backlogBytes = appendedCount+1, l.backlogBytes-len(data)
+	}
+	l.backlog = slices.Delete(l.backlog, 0, appendedCount)
+	r.advanceChanges()
+	if !l.keepsLeases && r.applier.absorbed.term == r.status.Term {
+		l.keepsLeases = true
+		r.keeper.StartTerm(r.runningTime)
+	}
+	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.runningTime) {
+		l.expiry = &expiryAttempt{round: r.core.RequestConfirmation(), roundStart: r.runningTime}
+	}
+}
+
+// advanceChanges appends membership changes, and answers those that are committed.
+func (r *Replica) advanceChanges() {
+	l := &r.leadership
+	remaining := l.changes[:0]
+	for _, pending := range l.changes {
+		var refusal error
+		if pending.index == 0 {
+			if refusal = r.core.ProposeChange(*pending.change); refusal == nil {
+				pending.index = r.core.Status().LastIndex
+			} else if errors.Is(refusal, raft.ErrBusy) || errors.Is(refusal, raft.ErrNotLeader) {
+				refusal = nil
+			}
+		}
+		if refusal != nil || pending.index != 0 && pending.index <= r.core.Status().CommitIndex {
+			r.sendAnswer(pending.from, queryResponse{id: pending.id, index: pending.index, refusal: refusal})
+		} else if r.now-pending.receivedAt < r.config.RequestTimeout {
+			remaining = append(remaining, pending)
+		}
+	}
+	l.changes = remaining
+}
+
+// answerConfirmedQueries answers the queries whose round a quorum has confirmed.
+func (r *Replica) answerConfirmedQueries() {
+	l := &r.leadership
+	if !r.isLeader() || len(l.queries) == 0 && l.expiry == nil {
+		return
+	}
+	round, index := r.core.GetConfirmation()
+	remaining := l.queries[:0]
+	for _, pending := range l.queries {
+		if pending.index == 0 && pending.round <= round {
+			pending.index = index
+		}
+		if !r.answerQuery(pending) {
+			remaining = append(remaining, pending)
+		}
+	}
+	clear(l.queries[len(remaining):])
+	l.queries = remaining
+	if l.expiry != nil {
+		r.advanceExpiry(round, index)
+	}
+}
+
+// answerQuery returns false if pending must wait.
+func (r *Replica) answerQuery(pending leaderQuery) bool {
+	if pending.index == 0 || pending.kind != queryRead && !r.hasLeasesAsOf(pending.index) {
+		return false
+	}
+	answers := make([]Answer, len(pending.leaseIDs))
+	isComplete := true
+	for i, id := range pending.leaseIDs {
+		var status lease.Status
+		if pending.kind == queryRenewLease {
+			answers[i].TTL, status = r.keeper.Renew(r.runningTime, id)
+		} else {
+			answers[i].Remaining, answers[i].TTL, status = r.keeper.GetRemaining(r.runningTime, id)
+		}
+		// An expiry that is proposed can still be lost, so neither answer is true yet.
+		isComplete = isComplete && status != lease.StatusExpiring
+	}
+	if isComplete {
+		r.sendAnswer(pending.from, queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index), answers: answers})
+	}
+	return isComplete
+}
+
+// hasLeasesAsOf reports whether the keeper has every grant and revocation up to
+// index. If not, the applier requests a Step once it has applied index.
+func (r *Replica) hasLeasesAsOf(index uint64) bool {
+	if r.leadership.keepsLeases && r.applier.absorbed.index >= index {
+		return true
+	}
+	r.requestStepAt(index)
+	return false
+}
+
+// advanceExpiry expires the leases that were due when a now confirmed round
+// began. Renewals that arrived before that round have been applied to the keeper.
+func (r *Replica) advanceExpiry(confirmedRound, confirmedIndex uint64) {
+	attempt := r.leadership.expiry
+	if attempt.result != nil {
+		select {
+		case err := <-attempt.result:
+			if err != nil {
+				r.keeper.RetryExpiry(attempt.leases)
+			}
+			r.leadership.expiry = nil
+		default:
+		}
+		return
+	}
+	if attempt.index == 0 && attempt.round <= confirmedRound {
+		attempt.index = confirmedIndex
+	}
+	if attempt.index == 0 || !r.hasLeasesAsOf(attempt.index) {
+		return
+	}
+	if attempt.leases = r.keeper.TakeExpired(attempt.roundStart, maxExpiriesPerTick); len(attempt.leases) == 0 {
+		r.leadership.expiry = nil
+		return
+	}
+	attempt.result = make(chan error, 1)
+	r.Propose(state.NewLeaseExpiryCommand(r.status.Term, attempt.leases), func(result state.Result, err error) {
+		attempt.result <- errors.Join(err, result.Err)
+		r.inbox.wake.notify()
+	})
+}
+
+func (r *Replica) sendAnswer(to uint64, response queryResponse) {
+	if to == r.id {
+		r.handleAnswer(response)
+		return
+	}
+	r.outbox.add(r, to, sealFrame(appendQueryResponse(newFrame(frameAnswer, 24+4*len(response.answers)), response)))
+}

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"steadykv/internal/health"
+)
+
+// Mode says what a member does with client requests. The values are part of
+// the probe format.
+type Mode uint8
+
+const (
+	// ModeServe answers every request locally.
+	ModeServe Mode = iota
+	// ModeDeflectCalls can answer, but slowly, so calls of clients that have
+	// another endpoint are redirected. Streams stay.
+	ModeDeflectCalls
+	// ModeDeflectAll also ends the streams of those clients.
+	ModeDeflectAll
+	// ModeForward proxies requests to a peer, because the local disk has fallen
+	// too far behind while the links are healthy.
+	ModeForward
+	// ModeRedirect cannot answer: the member is cut off or catching up.
+	ModeRedirect
+)
+
+// String returns a stable name for logs and status.
+func (m Mode) String() string {
+	return [...]string{"serve", "deflect_calls", "deflect_all", "forward", "redirect"}[min(m, ModeRedirect)]
+}
+
+const (
+	// The lag, relative to most peers, from which each mode applies.
+	deflectCallsLag = 40 * time.Millisecond
+	deflectAllLag   = 500 * time.Millisecond
+	redirectLag     = 2 * time.Second
+	// recoveryDelay is how long a mode that lag caused outlasts it.
+	recoveryDelay = 500 * time.Millisecond
+	// maxLagSamples covers more than redirectLag at one sample a tick.
+	maxLagSamples = 512
+	// leaderlessTimeouts is the number of election timeouts for which requests
+	// wait for a leader before they are redirected.
+	leaderlessTimeouts = 5
+	// forwardBufferFill leaves room in the buffer of unsynced entries for the
+	// requests in flight to finish.
+	forwardBufferFill = 0.75
+)
+
+type modeState struct {
+	mode    Mode
+	changed chan struct{}
+}
+
+// lagSample says that most peers had applied index at a running time.
+type lagSample struct {
+	index uint64
+	time  time.Duration
+}
+
+type serving struct {
+	mode   Mode
+	reason string
+	// The times are running times.
+	leaderContactAt time.Duration
+	quorumHeardAt   time.Duration
+	lagModeUntil    [ModeRedirect + 1]time.Duration
+	lagSamples      []lagSample
+	lag             time.Duration
+	peerIndexes     []uint64
+}
+
+// GetMode returns the current mode and a channel that is closed when it changes.
+func (r *Replica) GetMode() (Mode, <-chan struct{}) {
+	current := r.published.mode.Load()
+	return current.mode, current.changed
+}
+
+func (r *Replica) updateMode() {
+	r.measureLag()
+	r.setMode(r.chooseMode())
+}
+
+func (r *Replica) setMode(mode Mode, reason string) {
+	r.serving.reason = reason
+	if mode == r.serving.mode {
+		return
+	}
+	r.logger.Info("serving mode changed", "mode", mode.String(), "reason", reason, "lag", r.serving.lag)
+	r.serving.mode = mode
+	close(r.published.mode.Swap(&modeState{mode, make(chan struct{})}).changed)
+}
+
+func (r *Replica) chooseMode() (Mode, string) {
+	s, verdict := &r.serving, r.monitor.GetVerdict()
+	leaderlessTimeout := leaderlessTimeouts * r.config.Raft.ElectionTimeout
+	lagMode := ModeRedirect
+	for lagMode > ModeServe && r.runningTime >= s.lagModeUntil[lagMode] {
+		lagMode--
+	}
+	isBehind := r.importState.isActive || !r.status.IsPromoted
+	switch {
+	case r.status.IsRemoved:
+		return ModeRedirect, "removed from the cluster"
+	case r.runningTime-s.quorumHeardAt > r.config.Raft.ElectionTimeout && r.runningTime-s.leaderContactAt > r.config.Raft.ElectionTimeout:
+		return ModeRedirect, "no contact with a quorum"
+	case r.runningTime-s.leaderContactAt > leaderlessTimeout:
+		return ModeRedirect, "no leader"
+	case r.status.Leader != 0 && r.config.Network.GetUnacknowledgedAge(r.status.Leader) > leaderlessTimeout && r.runningTime-s.leaderContactAt < r.config.Raft.ElectionTimeout:
+		return ModeRedirect, "the leader does not receive this member's messages"
+	case r.isDiskBehind(isBehind || lagMode != ModeServe) && r.selectForwardTarget(false) != 0:
+		return ModeForward, "the local disk is too far behind"
+	case isBehind:
+		return ModeRedirect, "catching up"
+	case lagMode == ModeRedirect || lagMode == ModeDeflectAll:
+		return lagMode, "lagging behind its peers"
+	case verdict.Has(health.CodeSendBlocked), !verdict.HasLoss() && (verdict.Has(health.CodeLinkDelay) || verdict.Has(health.CodeSendBacklog)):
+		return ModeDeflectAll, "slow peer links"
+	case lagMode == ModeDeflectCalls:
+		return lagMode, "lagging behind its peers"
+	}
+	return ModeServe, ""
+}
+
+// isDiskBehind reports whether the unsynced entries are about to stop replication
+// to this member, or did so and it has not recovered.
+func (r *Replica) isDiskBehind(isLagging bool) bool {
+	fill := r.getBufferFill()
+	return fill > forwardBufferFill || r.serving.mode == ModeForward && (isLagging || fill > forwardBufferFill/2)
+}
+
+func (r *Replica) getBufferFill() float64 {
+	return min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1)
+}
+
+// measureLag finds how long ago most peers applied what this member has not.
+// A delay that all members share is not lag, because no peer would serve better.
+func (r *Replica) measureLag() {
+	s, configuration := &r.serving, r.status.Configuration
+	s.peerIndexes = s.peerIndexes[:0]
+	for _, member := range configuration.Members {
+		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard && !member.IsLearner {
+			s.peerIndexes = append(s.peerIndexes, peer.Report.AppliedIndex)
+		}
+	}
+	quorum, heardCount := configuration.CountVoters()/2+1, len(s.peerIndexes)
+	if heardCount >= quorum || heardCount+1 == quorum && configuration.IsVoter(r.id) {
+		s.quorumHeardAt = r.runningTime
+	}
+	if heardCount > 0 && len(s.lagSamples) < maxLagSamples {
+		slices.Sort(s.peerIndexes)
+		s.lagSamples = append(s.lagSamples, lagSample{s.peerIndexes[max(heardCount-quorum, 0)], r.runningTime})
+	}
+	s.lagSamples = slices.DeleteFunc(s.lagSamples, func(sample lagSample) bool { return sample.index <= r.applier.absorbed.index })
+	s.lag = 0
+	if len(s.lagSamples) > 0 {
+		s.lag = r.runningTime - s.lagSamples[0].time
+	}
+	for mode, threshold := range [...]time.Duration{ModeDeflectCalls: deflectCallsLag, ModeDeflectAll: deflectAllLag, ModeRedirect: redirectLag} {
+		// Once a mode applies, it stays until the member is nearly current.
+		if threshold != 0 && (s.lag >= threshold || s.lag >= deflectCallsLag && r.runningTime < s.lagModeUntil[mode]) {
+			s.lagModeUntil[mode] = r.runningTime + recoveryDelay
+		}
+	}
+}

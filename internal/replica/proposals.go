@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/state"
+)
+
+const (
+	// maxBatchBytes is the size from which a batch takes no more commands.
+	maxBatchBytes = 256 << 10
+	// batchOverheadBytes bounds a batch's header, and commandOverheadBytes a command's length prefix.
+	batchOverheadBytes   = 64
+	commandOverheadBytes = 4
+	// resendInterval is how long a request waits before it is sent to the same
+	// leader again. The leader drops requests only when its queues are full.
+	resendInterval = 500 * time.Millisecond
+)
+
+type proposal struct {
+	command state.Command
+	done    func(state.Result, error)
+}
+
+// batch is the unit of replication and deduplication. It is one log entry.
+type batch struct {
+	sequence uint64
+	requests []proposal
+	// frame is nil until the batch is first sent. From then on it may commit.
+	frame             []byte
+	createdAt, sentAt time.Duration
+}
+
+// proposals holds this member's batches until they are applied.
+type proposals struct {
+	// unsent and nextSequence belong to Step.
+	unsent       []*batch
+	nextSequence uint64
+
+	// mutex guards sent, which the applier shares. It is in order of sequence.
+	mutex sync.Mutex
+	sent  []*batch
+	inbox *inbox
+}
+
+func (r *Replica) acceptProposals(requests []proposal) {
+	for len(requests) > 0 {
+		count, byteCount := 0, 0
+		for count < len(requests) && byteCount < maxBatchBytes {
+			byteCount += len(requests[count].command)
+			count++
+		}
+		r.proposals.unsent = append(r.proposals.unsent, &batch{requests: slices.Clone(requests[:count]), createdAt: r.now})
+		requests = requests[count:]
+	}
+}
+
+// sendProposals sends new batches to the leader, and sent ones again if they may be lost.
+func (r *Replica) sendProposals() {
+	p := &r.proposals
+	if r.serving.mode == ModeRedirect || r.importState.isActive {
+		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
+	}
+	if r.status.Leader == 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.sent) > 0 && r.needsResend(p.sent[0].sentAt) {
+		for _, pending := range p.sent {
+			r.sendBatch(pending)
+		}
+	}
+	for _, pending := range p.unsent {
+		pending.sequence = p.nextSequence
+		p.nextSequence++
+		p.sent = append(p.sent, pending)
+		pending.frame = r.encodeBatch(pending, p.sent[0].sequence)
+		r.sendBatch(pending)
+	}
+	clear(p.unsent)
+	p.unsent = p.unsent[:0]
+}
+
+// needsResend reports whether a request that was sent at sentAt may be lost. A
+// request is only slow while the link or this member's applier has a backlog.
+func (r *Replica) needsResend(sentAt time.Duration) bool {
+	return r.resendsAll || r.now-sentAt >= resendInterval && !r.applier.hasBacklog() &&
+		len(r.leadership.backlog) == 0 && r.config.Network.GetUnacknowledgedAge(r.status.Leader) < resendInterval/2
+}
+
+func (r *Replica) encodeBatch(pending *batch, floor uint64) []byte {
+	commands := make([]state.Command, len(pending.requests))
+	byteCount := batchOverheadBytes
+	for i, request := range pending.requests {
+		commands[i] = request.command
+		byteCount += commandOverheadBytes + len(request.command)
+	}
+	header := state.BatchHeader{
+		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: pending.sequence, Floor: floor,
+		AppliedIndex: r.applier.absorbed.index,
+	}
+	return sealFrame(state.AppendBatch(newFrame(frameProposal, byteCount), header, commands))
+}
+
+func (r *Replica) sendBatch(pending *batch) {
+	pending.sentAt = r.now
+	if r.isLeader() {
+		r.leadership.addToBacklog(pending.frame[frameHeaderBytes:])
+	} else {
+		r.outbox.add(r, r.status.Leader, pending.frame)
+	}
+}
+
+// complete delivers the results of the batch with sequence, unless it was abandoned.
+func (p *proposals) complete(sequence uint64, results []state.Result) {
+	p.mutex.Lock()
+	index := slices.IndexFunc(p.sent, func(pending *batch) bool { return pending.sequence == sequence })
+	if index < 0 {
+		p.mutex.Unlock()
+		return
+	}
+	finished := p.sent[index]
+	if index == 0 {
+		p.sent[0], p.sent = nil, p.sent[1:]
+	} else {
+		p.sent = slices.Delete(p.sent, index, index+1)
+	}
+	p.mutex.Unlock()
+	for i, request := range finished.requests {
+		p.inbox.finishProposal(request, results[i], nil)
+	}
+}
+
+func (p *proposals) failUnsent(isSelected func(*batch) bool, err error) {
+	p.unsent = p.failBatches(p.unsent, isSelected, err)
+}
+
+// failSent abandons batches whose outcome is unknown.
+func (p *proposals) failSent(isSelected func(*batch) bool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sent = p.failBatches(p.sent, isSelected, err)
+}
+
+func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, err error) []*batch {
+	return slices.DeleteFunc(batches, func(pending *batch) bool {
+		if !isSelected(pending) {
+			return false
+		}
+		for _, request := range pending.requests {
+			p.inbox.finishProposal(request, state.Result{}, err)
+		}
+		return true
+	})
+}
+
+// expireRequests ends the requests that are older than Config.RequestTimeout.
+func (r *Replica) expireRequests() {
+	cutoff := r.now - r.config.RequestTimeout
+	isExpired := func(pending *batch) bool { return pending.createdAt < cutoff }
+	r.proposals.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
+	r.proposals.failSent(isExpired, rpctypes.ErrGRPCTimeout)
+	r.failQueries(cutoff, rpctypes.ErrGRPCTimeout)
+}

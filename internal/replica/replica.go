@@ -1,0 +1,255 @@
+// Package replica joins the consensus core, the state machine, lease timing and
+// health into the logic of one member. It has no goroutine, clock or socket, so
+// a server and the simulator run the same code.
+//
+// Two callers drive a Replica: the consensus loop calls Step, and the applier
+// calls ApplyNext. Neither waits for the other or for the disk. All other
+// methods are safe from any goroutine. Callbacks run on one of the two callers,
+// or before the submitting method returns, and must not block.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/health"
+	"steadykv/internal/lease"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+)
+
+// TickInterval is the longest time that may pass between calls of Step.
+const TickInterval = 10 * time.Millisecond
+
+const (
+	defaultElectionTimeout = 200 * time.Millisecond
+	// defaultRequestTimeout is etcd's at its default election timeout.
+	defaultRequestTimeout = 7 * time.Second
+	// defaultMaxUnsyncedBytes holds a 1 s disk stall at five times the reference load.
+	defaultMaxUnsyncedBytes = 512 << 20
+	// maxStepGap is the most that the time between two steps adds to runningTime.
+	maxStepGap = 5 * TickInterval
+)
+
+// ErrRedirect makes clientv3 send a request again, to its next endpoint. It is
+// returned only for a request that can never take effect.
+var ErrRedirect = status.Error(codes.Unavailable, "there is no connection available")
+
+// Log is the durable log. Append does not block, and sets each entry's Address.
+type Log interface {
+	Append(hardState *raft.HardState, entries []*raft.Entry, commitHint, writeID uint64)
+}
+
+// Network connects the members. No method blocks.
+type Network interface {
+	// Send queues the concatenation of parts on the sequenced channel, and
+	// retains their bytes. It returns false if the message was dropped.
+	Send(to uint64, parts ...[]byte) bool
+	// SendDatagram does not retain message.
+	SendDatagram(to uint64, message []byte)
+	// GetUnacknowledgedAge returns the age of the oldest sequenced message that
+	// peer has not received, or 0.
+	GetUnacknowledgedAge(peer uint64) time.Duration
+	// SetConfiguration announces the membership whenever it changes.
+	SetConfiguration(configuration *raft.Configuration)
+}
+
+// Config holds the parameters of New. A zero duration or size selects the default.
+type Config struct {
+	// Raft.Logger must be set. Raft.Random is shared with the Replica.
+	Raft raft.Config
+	// Health.ID and Health.Incarnation are taken from Raft.
+	Health health.Config
+	// Name and ClientURLs are published in the configuration.
+	Name           string
+	ClientURLs     []string
+	RequestTimeout time.Duration
+
+	Log     Log
+	Machine *state.Machine
+	Network Network
+}
+
+// Replica is the logic of one member.
+type Replica struct {
+	config Config
+	id     uint64
+	logger *slog.Logger
+
+	inbox     inbox
+	applier   applier
+	proposals proposals
+	published published
+
+	// mutex guards the fields below. Step holds it throughout.
+	mutex   sync.Mutex
+	core    *raft.Core
+	monitor *health.Monitor
+	outbox  outbox
+	// status is the core's as of the last refreshStatus.
+	status raft.Status
+	// now is the time of the current or last Step. runningTime is the same
+	// without the periods in which the process did not run.
+	now, runningTime time.Duration
+	nextTickAt       time.Duration
+	// resendsAll is set when requests that were sent to the leader may be lost.
+	resendsAll  bool
+	queries     queries
+	leadership  leadership
+	keeper      lease.Keeper
+	serving     serving
+	importState importState
+	environment Environment
+	// isPublishing is set while this member's request to publish its name is pending.
+	isPublishing atomic.Bool
+	counters     Counters
+	lastHandoff  *HandoffRecord
+	stopError    error
+}
+
+// published has the values that request handlers read without a lock.
+type published struct {
+	term, leader atomic.Uint64
+	mode         atomic.Pointer[modeState]
+}
+
+// New returns a Replica that continues from restored.
+func New(config Config, restored raft.Restored, now time.Duration) *Replica {
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
+	config.Raft.ElectionTimeout = cmp.Or(config.Raft.ElectionTimeout, defaultElectionTimeout)
+	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
+	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
+	r := &Replica{
+		config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
+		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
+	}
+	r.inbox.wake, r.applier.wake, r.importState.changed = newSignal(), newSignal(), newSignal()
+	r.applier.progress = appliedProgress{index: restored.Applied.Index, term: restored.Applied.Term}
+	r.applier.absorbed = r.applier.progress
+	r.proposals.nextSequence, r.proposals.inbox = 1, &r.inbox
+	r.serving.mode = ModeRedirect
+	// A reply to a query of an earlier incarnation must match no query of this one.
+	r.queries.nextID = config.Raft.Random.Uint64()
+	r.keeper.Restart(0, config.Machine.Leases().List())
+	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
+	r.published.mode.Store(&modeState{mode: ModeRedirect, changed: make(chan struct{})})
+	r.refreshStatus()
+	r.updateMode()
+	return r
+}
+
+// signal wakes one waiting goroutine. Notifications coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// StepNeeded receives a value when Step has work to do before the next tick.
+func (r *Replica) StepNeeded() <-chan struct{} { return r.inbox.wake }
+
+// Step handles all pending input and sends the resulting messages and writes.
+func (r *Replica) Step(now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.stopError != nil {
+		return
+	}
+	r.advanceClock(now)
+	r.drainInbox()
+	r.absorbApplied()
+	// Ticks that are slightly early count, or every other one would be skipped.
+	isTick := now >= r.nextTickAt-TickInterval/4
+	if isTick {
+		r.nextTickAt = now + TickInterval
+		r.core.Tick(now)
+	}
+	r.refreshStatus()
+	if isTick {
+		r.updateMode()
+		r.expireRequests()
+		r.publishIdentity()
+		r.updateHealth()
+	}
+	r.updateImport()
+	r.sendProposals()
+	r.sendQueries()
+	r.resendsAll = false
+	r.serveAsLeader(isTick)
+	r.executeOutput()
+	r.answerConfirmedQueries()
+	r.outbox.flush(r)
+}
+
+func (r *Replica) advanceClock(now time.Duration) {
+	gap := now - r.now
+	r.now, r.runningTime = now, r.runningTime+min(gap, maxStepGap)
+	if gap > r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
+		r.keeper.Extend(r.runningTime)
+	}
+}
+
+// refreshStatus copies the core's status and reacts to what changed.
+func (r *Replica) refreshStatus() {
+	previous := r.status
+	r.status = r.core.Status()
+	if r.status.Configuration != previous.Configuration {
+		r.config.Network.SetConfiguration(r.status.Configuration)
+		var members []health.Member
+		for _, member := range r.status.Configuration.Members {
+			members = append(members, health.Member{ID: member.ID, IsLearner: member.IsLearner})
+		}
+		r.monitor.SetMembers(r.now, members)
+	}
+	if r.status.LastLeaderContact != previous.LastLeaderContact {
+		r.serving.leaderContactAt = r.runningTime
+	}
+	if r.status.Term == previous.Term && r.status.Leader == previous.Leader {
+		return
+	}
+	r.published.term.Store(r.status.Term)
+	r.published.leader.Store(r.status.Leader)
+	r.resendsAll, r.leadership = true, leadership{}
+	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
+		r.counters.lastLeaderTerm = r.status.Term
+		r.counters.LeaderChanges++
+	}
+}
+
+// executeOutput sends before it writes, and applies without waiting for the write.
+func (r *Replica) executeOutput() {
+	output := r.core.TakeOutput()
+	r.refreshStatus()
+	for i := range output.Messages {
+		r.sendRaftMessage(&output.Messages[i])
+	}
+	if output.WriteID != 0 {
+		r.config.Log.Append(output.HardState, output.Entries, r.status.CommitIndex, output.WriteID)
+		r.monitor.ObserveWrite(r.now, output.WriteID)
+	}
+	r.applier.enqueue(output.Committed)
+}
+
+// Stop ends all pending requests with err, and rejects later ones with ErrRedirect.
+func (r *Replica) Stop(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stopError = err
+	r.inbox.close()
+	r.drainInbox()
+	r.setMode(ModeRedirect, "stopped")
+	r.redirectQueries()
+	r.proposals.failUnsent(func(*batch) bool { return true }, ErrRedirect)
+	r.proposals.failSent(func(*batch) bool { return true }, err)
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"steadykv/internal/health"
+	"steadykv/internal/raft"
+)
+
+// Environment is what the member knows outside the Replica and shares with its peers.
+type Environment struct {
+	HasCompleteHistory bool
+	WantsDrain         bool
+	IsDiskFull         bool
+	// IsStopping keeps leadership and forwarded requests away from this member.
+	IsStopping bool
+	CatchUp    health.CatchUp
+}
+
+// Counters count events since the start of the process.
+type Counters struct {
+	LeaderChanges, Handoffs, ExpiredLeases uint64
+	lastLeaderTerm                         uint64
+}
+
+// HandoffRecord describes a handoff that this member started.
+type HandoffRecord struct {
+	Term   uint64
+	Time   time.Duration
+	Reason string
+}
+
+// Status is a copy of a Replica's state.
+type Status struct {
+	Raft raft.Status
+	// Progress is empty unless this member leads.
+	Progress     []raft.Progress
+	AppliedIndex uint64
+	Mode         Mode
+	ModeReason   string
+	Lag          time.Duration
+	// Members starts with this member.
+	Members          []health.MemberStatus
+	LastHandoff      *HandoffRecord
+	PendingProposals int64
+	// OverdueLeases counts leases that are live only because their TTL was restarted.
+	OverdueLeases int
+	Counters
+}
+
+// FormatID returns a member or cluster ID as etcd prints it.
+func FormatID(id uint64) string { return strconv.FormatUint(id, 16) }
+
+// GetTerm returns the current term without a lock.
+func (r *Replica) GetTerm() uint64 { return r.published.term.Load() }
+
+// GetLeader returns the leader's ID, or 0, without a lock.
+func (r *Replica) GetLeader() uint64 { return r.published.leader.Load() }
+
+// GetRaftStatus returns the core's status as of the last Step.
+func (r *Replica) GetRaftStatus() raft.Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status
+}
+
+// GetStatus returns the state as of the last Step.
+func (r *Replica) GetStatus() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	status := Status{
+		Raft: r.status, AppliedIndex: r.applier.absorbed.index, Mode: r.serving.mode, ModeReason: r.serving.reason,
+		Lag: r.serving.lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
+		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters,
+	}
+	status.ExpiredLeases = r.applier.expiredLeaseCount.Load()
+	if r.isLeader() {
+		status.Progress, status.OverdueLeases = r.core.AppendProgress(nil), r.keeper.CountOverdue(r.runningTime)
+	}
+	return status
+}
+
+// UpdateEnvironment calls update with the current Environment.
+func (r *Replica) UpdateEnvironment(update func(*Environment)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.environment)
+}
+
+// MayDrain reports whether this member may move its clients to the others.
+func (r *Replica) MayDrain() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.monitor.MayDrain(r.now)
+}
+
+// AcceptUnverifiedDisks lets a bare majority with unverified disks elect a leader.
+func (r *Replica) AcceptUnverifiedDisks() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.core.AcceptUnverifiedDisks()
+}
+
+// ListSources returns the peers that can serve state, best first: healthy before
+// faulty, and followers before the leader.
+func (r *Replica) ListSources(needsCompleteHistory bool) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var ids []uint64
+	for _, peer := range r.rankPeers(needsCompleteHistory) {
+		ids = append(ids, peer.ID)
+	}
+	return ids
+}
+
+// SelectForwardTarget returns the best peer that serves clients itself, or 0.
+func (r *Replica) SelectForwardTarget(needsCompleteHistory bool) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.selectForwardTarget(needsCompleteHistory)
+}
+
+func (r *Replica) selectForwardTarget(needsCompleteHistory bool) uint64 {
+	if peers := r.rankPeers(needsCompleteHistory); len(peers) > 0 && peers[0].Report.IsServing {
+		return peers[0].ID
+	}
+	return 0
+}
+
+func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
+	var peers []health.MemberStatus
+	for _, member := range r.status.Configuration.Members {
+		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard && (peer.Report.HasCompleteHistory || !needsCompleteHistory) {
+			peers = append(peers, peer)
+		}
+	}
+	getPenalty := func(peer health.MemberStatus) (penalty int) {
+		for _, isWorse := range [...]bool{!peer.Report.IsServing, !peer.Verdict.IsHealthy(), !peer.Report.HasCompleteHistory, peer.ID == r.status.Leader} {
+			if penalty *= 2; isWorse {
+				penalty++
+			}
+		}
+		return penalty
+	}
+	slices.SortStableFunc(peers, func(a, b health.MemberStatus) int { return cmp.Compare(getPenalty(a), getPenalty(b)) })
+	return peers
+}
