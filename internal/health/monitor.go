@@ -92,6 +92,7 @@ type Monitor struct {
 	row        row
 	sequence   uint64
 	probedAt   time.Duration
+	termStart  time.Duration
 	disk       diskMeter
 	conditions [codeCount]conditionState
 	policy     policyState
@@ -172,6 +173,9 @@ func (m *Monitor) ObserveLink(peerID uint64, unacknowledgedAge time.Duration) {
 // for each peer. The probe is at most MaxProbeBytes long and is valid only
 // during that call.
 func (m *Monitor) Tick(now time.Duration, report Report, send func(to uint64, probe []byte)) {
+	if report.Term != m.row.report.Term {
+		m.termStart = now
+	}
 	m.row.report = report
 	elapsed := now - m.probedAt
 	// The tolerance keeps a caller's jittery timer from skipping every other probe.

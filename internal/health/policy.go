@@ -80,6 +80,9 @@ func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
 		maxSuccessorFill = report.BufferFill / 2
 	case !m.hasCurrentFault(now), !isRetry && m.GetHoldDownRemaining(now) > 0:
 		return Handoff{}, false
+	case now-m.termStart < m.getSilenceTimeout():
+		// The probes that announce the previous leader's handoff may be in flight.
+		return Handoff{}, false
 	}
 	successors := m.rankSuccessors(now, maxSuccessorFill)
 	if len(successors) == 0 {

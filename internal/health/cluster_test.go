@@ -1,0 +1,188 @@
+package health
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// The simulation advances in steps of one millisecond.
+const step = time.Millisecond
+
+// fault describes what is wrong with one member. The zero value is healthy.
+type fault struct {
+	// getSyncDelay returns the extra duration of a sync that starts now.
+	getSyncDelay func(random *rand.Rand, now time.Duration) time.Duration
+	// getPause returns how long the process stops after a tick.
+	getPause                func(random *rand.Rand) time.Duration
+	sendLoss, receiveLoss   float64
+	blockedPeer             uint64 // receives nothing from the member
+	isBursty                bool   // loses everything for 50 ms of every 250 ms
+	sendDelay               time.Duration
+	sendLimit, receiveLimit bool // a cap at half of the member's traffic
+	isDiskFull, isDead      bool
+	bufferFill              float64
+	wantsDrain              bool
+}
+
+type packet struct {
+	from uint64
+	data []byte
+}
+
+type simulatedMember struct {
+	id                        uint64
+	monitor                   *Monitor
+	fault                     fault
+	faultStart                time.Duration
+	tickAt, resumeAt, syncEnd time.Duration
+	writeID                   uint64
+	inbox                     map[time.Duration][]packet // by arrival time
+	readAt                    time.Duration
+	// alarmAt is the time of the first verdict that was not healthy.
+	alarmAt time.Duration
+	alarm   Verdict
+}
+
+// cluster runs monitors under seeded faults. Member 1 leads at first, and a
+// handoff takes effect at once.
+type cluster struct {
+	t              testing.TB
+	random         *rand.Rand
+	now            time.Duration
+	members        []*simulatedMember // member i has the ID i+1
+	configuration  []Member
+	term, leaderID uint64
+	handoffs       []Handoff
+	handoffTimes   []time.Duration
+	ignoresHandoff bool
+}
+
+// newCluster returns a cluster that has run healthily for three seconds.
+func newCluster(t testing.TB, seed uint64, voterCount, learnerCount int) *cluster {
+	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), term: 1, leaderID: 1}
+	for i := range voterCount + learnerCount {
+		c.configuration = append(c.configuration, Member{ID: uint64(i + 1), IsLearner: i >= voterCount})
+	}
+	for _, member := range c.configuration {
+		c.members = append(c.members, &simulatedMember{id: member.ID, inbox: map[time.Duration][]packet{}})
+		c.restartMember(member.ID)
+	}
+	c.run(3 * time.Second)
+	return c
+}
+
+func (c *cluster) restartMember(id uint64) {
+	m := c.members[id-1]
+	m.monitor, m.fault = New(Config{ID: id, Incarnation: c.random.Uint64()}, c.now), fault{}
+	m.monitor.SetMembers(c.now, c.configuration)
+	m.tickAt = c.now + time.Duration(c.random.IntN(10))*step
+}
+
+func (c *cluster) setFault(id uint64, f fault) {
+	c.members[id-1].fault, c.members[id-1].faultStart = f, c.now
+}
+
+func (c *cluster) run(duration time.Duration) {
+	for end := c.now + duration; c.now < end; c.now += step {
+		for _, m := range c.members {
+			if !m.fault.isDead && c.now >= m.resumeAt {
+				c.runMember(m)
+			}
+		}
+	}
+}
+
+// runMember ticks before it reads, which is the worst order after a pause.
+func (c *cluster) runMember(m *simulatedMember) {
+	if c.now >= m.tickAt {
+		c.tickMember(m)
+	}
+	for ; m.readAt <= c.now; m.readAt += step {
+		for _, p := range m.inbox[m.readAt] {
+			if err := m.monitor.HandleProbe(c.now, p.from, p.data); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+		delete(m.inbox, m.readAt)
+	}
+	if c.now >= m.syncEnd {
+		m.monitor.ObserveSynced(c.now, m.writeID)
+		m.writeID++
+		m.monitor.ObserveWrite(c.now, m.writeID)
+		m.syncEnd = c.now + drawHealthySync(c.random)
+		if m.fault.getSyncDelay != nil {
+			m.syncEnd += m.fault.getSyncDelay(c.random, c.now-m.faultStart)
+		}
+	}
+}
+
+// drawHealthySync is log-normal with a median of 2 ms and a p99 of 8 ms.
+func drawHealthySync(random *rand.Rand) time.Duration {
+	return time.Duration(float64(2*time.Millisecond) * math.Exp(0.596*random.NormFloat64()))
+}
+
+func (c *cluster) tickMember(m *simulatedMember) {
+	for _, other := range c.members {
+		age := time.Duration(c.random.IntN(2000)) * time.Microsecond
+		age += min(m.fault.sendDelay+other.fault.sendDelay, c.now-max(m.faultStart, other.faultStart))
+		if m.fault.sendLimit {
+			age += (c.now - m.faultStart) / 2
+		}
+		if other.fault.receiveLimit || other.fault.isDead {
+			age += (c.now - other.faultStart) / 2
+		}
+		m.monitor.ObserveLink(other.id, age)
+	}
+	report := Report{
+		Term: c.term, LeaderID: c.leaderID, IsServing: true, IsPromoted: true,
+		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, WantsDrain: m.fault.wantsDrain,
+	}
+	m.monitor.Tick(c.now, report, func(to uint64, probe []byte) {
+		if receiver := c.members[to-1]; !c.isLost(m, receiver) {
+			arrival := c.now + step + m.fault.sendDelay
+			receiver.inbox[arrival] = append(receiver.inbox[arrival], packet{m.id, bytes.Clone(probe)})
+		}
+	})
+	if verdict := m.monitor.GetVerdict(); !verdict.IsHealthy() && m.alarm.IsHealthy() {
+		m.alarm, m.alarmAt = verdict, c.now
+	}
+	if m.id == c.leaderID {
+		if handoff, ok := m.monitor.DecideHandoff(c.now); ok {
+			c.handoffs, c.handoffTimes = append(c.handoffs, handoff), append(c.handoffTimes, c.now)
+			if !c.ignoresHandoff {
+				c.term, c.leaderID = c.term+1, handoff.Successors[0]
+			}
+		}
+	}
+	m.tickAt = c.now + DefaultProbeInterval
+	if m.fault.getPause != nil {
+		m.resumeAt = c.now + m.fault.getPause(c.random)
+	}
+}
+
+func (c *cluster) isLost(sender, receiver *simulatedMember) bool {
+	isInBurst := c.now%(250*time.Millisecond) < 50*time.Millisecond
+	return receiver.fault.isDead || sender.fault.blockedPeer == receiver.id ||
+		(isInBurst && (sender.fault.isBursty || receiver.fault.isBursty)) ||
+		c.random.Float64() < sender.fault.sendLoss || c.random.Float64() < receiver.fault.receiveLoss
+}
+
+func (c *cluster) expectHandoffs(expected int) {
+	c.t.Helper()
+	if len(c.handoffs) != expected {
+		c.t.Fatalf("handoffs=%v at %v, expected %d", c.handoffs, c.handoffTimes, expected)
+	}
+}
+
+// expectNoAlarm fails if a member other than exceptID was ever blamed.
+func (c *cluster) expectNoAlarm(exceptID uint64) {
+	c.t.Helper()
+	for _, m := range c.members {
+		if m.id != exceptID && !m.alarm.IsHealthy() {
+			c.t.Errorf("false alarm on member %d of %d at %v: %v", m.id, len(c.members), m.alarmAt, m.alarm)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestSuccessorsAreHealthyVotersBestFirst(t *testing.T) {
+	c := newCluster(t, 1, 7, 1)
+	c.setFault(2, delayEverySync(20*time.Millisecond))
+	c.setFault(3, fault{blockedPeer: 4})
+	c.setFault(5, delayEverySync(time.Hour))
+	c.setFault(6, fault{isDead: true})
+	c.run(2 * time.Second)
+	c.setFault(1, periodicStall)
+	c.run(time.Second)
+	c.expectHandoffs(1)
+	successors := c.handoffs[0].Successors
+	if len(successors) != 4 || !slices.Equal(successors[:2], []uint64{7, 2}) || successors[2]+successors[3] != 3+4 {
+		t.Errorf("successors=%v, expected 7, 2, then 3 and 4", successors)
+	}
+}
+
+func TestHoldDownGrowsAcrossLeaders(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	for faultyID := uint64(0); len(c.handoffs) < 4 && c.now < 2*time.Minute; c.run(100 * time.Millisecond) {
+		if faultyID != c.leaderID { // the fault follows the leader
+			c.setFault(max(faultyID, 1), fault{})
+			faultyID = c.leaderID
+			c.setFault(faultyID, fault{isDiskFull: true})
+		}
+	}
+	c.expectHandoffs(4)
+	for i := range 3 {
+		gap, expected := c.handoffTimes[i+1]-c.handoffTimes[i], DefaultHoldDown<<i
+		if gap < expected || gap > expected+100*time.Millisecond || c.handoffs[i].HoldDown != expected {
+			t.Errorf("handoff %d: holdDown=%v, next after %v, expected %v", i, c.handoffs[i].HoldDown, gap, expected)
+		}
+	}
+}
+
+func TestRecoveryMovesNothing(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(1, heavyLoss)
+	c.run(5 * time.Second)
+	c.setFault(1, fault{})
+	// A fault that ends during the hold-down causes no handoff afterwards.
+	c.setFault(c.leaderID, periodicStall)
+	c.run(2 * time.Second)
+	c.setFault(c.leaderID, fault{})
+	c.run(20 * time.Second)
+	c.expectHandoffs(1)
+	if verdict := c.members[0].monitor.GetVerdict(); !verdict.IsHealthy() {
+		t.Errorf("verdict=%q after recovery", verdict)
+	}
+}
+
+func TestFillingBufferOverridesHoldDown(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(1, fault{isDiskFull: true})
+	c.run(time.Second)
+	c.setFault(c.leaderID, fault{bufferFill: 0.6})
+	c.run(100 * time.Millisecond)
+	c.expectHandoffs(2)
+	if reason := c.handoffs[1].Reason.String(); reason != "buffer_filling fill=60.0% threshold=50.0%" {
+		t.Errorf("reason=%q", reason)
+	}
+	for _, fill := range []float64{0.4, 0.55, 0.9} {
+		for _, m := range c.members {
+			c.setFault(m.id, fault{bufferFill: fill})
+		}
+		c.run(time.Second)
+	}
+	c.expectHandoffs(2) // no successor is better when every buffer fills
+}
+
+func TestFailedHandoffIsRetriedWithBackoff(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	c.ignoresHandoff = true
+	c.setFault(1, fault{isDiskFull: true})
+	c.run(8 * time.Second)
+	c.expectHandoffs(4) // after 0, 1, 3 and 7 s
+	if holdDown := c.handoffs[3].HoldDown; holdDown != DefaultHoldDown {
+		t.Errorf("holdDown=%v after retries, expected %v", holdDown, DefaultHoldDown)
+	}
+}
+
+func TestOnlyMinorityMayDrain(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	expectDraining := func(expected ...uint64) {
+		t.Helper()
+		c.run(time.Second)
+		var actual []uint64
+		for _, m := range c.members {
+			if m.fault.wantsDrain && m.monitor.MayDrain(c.now) {
+				actual = append(actual, m.id)
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("draining=%v, expected %v", actual, expected)
+		}
+	}
+	for _, m := range c.members {
+		c.setFault(m.id, fault{wantsDrain: true})
+	}
+	expectDraining(1, 2)
+	c.setFault(5, fault{isDead: true})
+	expectDraining(1)
+}

@@ -1,0 +1,329 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// modelWatch checks one watch's responses against a linear scan of history.
+type modelWatch struct {
+	request *pb.WatchCreateRequest
+	// nextRevision is where clientv3 would resume.
+	nextRevision int64
+	fragments    []*mvccpb.Event
+	isCompacted  bool
+}
+
+func (w *modelWatch) scanHistory(source *fakeSource, to int64) []*mvccpb.Event {
+	source.mutex.RLock()
+	defer source.mutex.RUnlock()
+	var expected []*mvccpb.Event
+	for revision := w.nextRevision; revision <= to; revision++ {
+		for _, event := range source.revisions[revision] {
+			filter := pb.WatchCreateRequest_NOPUT
+			if event.Type == mvccpb.Event_DELETE {
+				filter = pb.WatchCreateRequest_NODELETE
+			}
+			if GetRange(w.request).Contains(event.Kv.Key) && !slices.Contains(w.request.Filters, filter) {
+				if !w.request.PrevKv {
+					event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+				}
+				expected = append(expected, event)
+			}
+		}
+	}
+	return expected
+}
+
+// advance checks that events are exactly the watch's changes up to revision.
+func (w *modelWatch) advance(source *fakeSource, events []*mvccpb.Event, revision int64) error {
+	expected := w.scanHistory(source, revision)
+	if revision < w.nextRevision-1 || !slices.EqualFunc(events, expected, func(a, b *mvccpb.Event) bool { return proto.Equal(a, b) }) {
+		return fmt.Errorf("watch %v at nextRevision=%d: revision=%d, events=%v, expected %v", w.request, w.nextRevision, revision, events, expected)
+	}
+	w.nextRevision = revision + 1
+	return nil
+}
+
+// modelClient is the client of one stream.
+type modelClient struct {
+	source   *fakeSource
+	stream   *Stream
+	creating []*pb.WatchCreateRequest
+	watches  map[int64]*modelWatch
+	response pb.WatchResponse
+	counts   map[string]int
+}
+
+func newModelClient(source *fakeSource, hub *Hub, counts map[string]int) *modelClient {
+	return &modelClient{source: source, stream: hub.NewStream(), watches: map[int64]*modelWatch{}, counts: counts}
+}
+
+func generateKey(random *rand.Rand) string { return string(rune('a' + random.IntN(12))) }
+
+func writeRandom(random *rand.Rand, source *fakeSource) {
+	keys := []string{generateKey(random), generateKey(random), generateKey(random)}[:1+random.IntN(3)]
+	var value []byte
+	if random.IntN(4) > 0 {
+		value = make([]byte, 1+random.IntN(200))
+	}
+	slices.Sort(keys)
+	source.write(value, slices.Compact(keys)...)
+}
+
+func (c *modelClient) createRandom(random *rand.Rand) {
+	request := &pb.WatchCreateRequest{
+		Key: []byte(generateKey(random)), RangeEnd: []byte([]string{"", "", "\x00", generateKey(random)}[random.IntN(4)]),
+		PrevKv: random.IntN(2) == 0, Fragment: random.IntN(2) == 0, ProgressNotify: random.IntN(2) == 0,
+	}
+	if random.IntN(2) == 0 {
+		request.StartRevision = max(c.source.Revision()+5-random.Int64N(40), 1)
+	}
+	if random.IntN(4) == 0 {
+		request.WatchId = random.Int64N(20)
+	}
+	if random.IntN(4) == 0 {
+		request.Filters = append(request.Filters, pb.WatchCreateRequest_FilterType(random.IntN(2)))
+	}
+	c.creating = append(c.creating, request)
+	c.stream.Create(request)
+}
+
+// sendRandom sends one random request.
+func (c *modelClient) sendRandom(random *rand.Rand) {
+	switch random.IntN(6) {
+	case 0, 1:
+		c.createRandom(random)
+	case 2:
+		if ids := slices.Sorted(maps.Keys(c.watches)); len(ids) > 0 {
+			c.stream.Cancel(ids[random.IntN(len(ids))])
+		}
+	case 3:
+		c.stream.NotifyIdle()
+	default:
+		c.stream.RequestProgress()
+	}
+}
+
+// receive checks one response and reports whether there was one.
+func (c *modelClient) receive(t *testing.T) bool {
+	if !c.stream.Next(&c.response) {
+		return false
+	}
+	if err := c.checkResponse(&c.response); err != nil {
+		t.Errorf("%v\nresponse: %v", err, &c.response)
+		return false
+	}
+	return true
+}
+
+func (c *modelClient) checkResponse(response *pb.WatchResponse) error {
+	w, revision := c.watches[response.WatchId], response.Header.Revision
+	switch {
+	case response.Created:
+		request := c.creating[0]
+		c.creating = c.creating[1:]
+		isValid := !GetRange(request).IsEmpty() && (request.WatchId == 0 || c.watches[request.WatchId] == nil)
+		if response.Canceled == isValid || w != nil {
+			return fmt.Errorf("wrong answer to %v", request)
+		}
+		if isValid {
+			w = &modelWatch{request: request, nextRevision: request.StartRevision}
+			if w.nextRevision == 0 {
+				w.nextRevision = revision + 1
+			}
+			c.watches[response.WatchId] = w
+		}
+	case response.WatchId == noWatchID:
+		c.counts["progress"]++
+		for _, w := range c.watches {
+			if !w.isCompacted {
+				if err := w.advance(c.source, nil, revision); err != nil {
+					return err
+				}
+			}
+		}
+	case w != nil && response.Canceled && response.CompactRevision == 0:
+		delete(c.watches, response.WatchId)
+	case w == nil || w.isCompacted:
+		return errors.New("response for an inactive watch")
+	case response.Canceled:
+		c.counts["compacted"]++
+		w.isCompacted = true
+		if w.nextRevision >= response.CompactRevision || response.CompactRevision > c.source.CompactRevision() {
+			return fmt.Errorf("false compaction at nextRevision=%d", w.nextRevision)
+		}
+	case response.Fragment:
+		c.counts["fragment"]++
+		w.fragments = append(w.fragments, response.Events...)
+		if !w.request.Fragment {
+			return errors.New("fragment was not requested")
+		}
+	default:
+		c.counts["events"] += len(response.Events)
+		events := append(w.fragments, response.Events...)
+		w.fragments = nil
+		return w.advance(c.source, events, revision)
+	}
+	return nil
+}
+
+// checkComplete requires that every watch has all its events, and then that a
+// progress request is answered.
+func (c *modelClient) checkComplete(t *testing.T) {
+	for runSteps(t, c.stream.hub); c.receive(t); runSteps(t, c.stream.hub) {
+	}
+	revision, activeCount, hasFutureStart := c.source.Revision(), 0, false
+	for _, w := range c.watches {
+		if w.isCompacted {
+			continue
+		}
+		activeCount++
+		hasFutureStart = hasFutureStart || w.request.StartRevision > revision
+		if missing := w.scanHistory(c.source, revision); len(missing) > 0 {
+			t.Errorf("watch %v misses %v", w.request, missing)
+		}
+	}
+	c.stream.RequestProgress()
+	if isAnswered, expected := c.receive(t), activeCount > 0 && !hasFutureStart; isAnswered != expected {
+		t.Errorf("progress answered=%t, expected %t", isAnswered, expected)
+	}
+}
+
+func checkEmpty(t *testing.T, hub *Hub) {
+	t.Helper()
+	if stats := hub.Stats(); stats.Streams+stats.Watchers != 0 || stats.LaggingWatchers != 0 || stats.QueuedBytes != 0 || !hub.live.isEmpty() {
+		t.Errorf("hub is not empty after every stream was closed: %+v", stats)
+	}
+}
+
+func newSmallHub(random *rand.Rand, source *fakeSource, fetch func(context.Context, []byte) ([]byte, error)) *Hub {
+	return NewHub(Config{
+		Source: source, FetchRemote: fetch, MaxStreamBytes: 500 << random.IntN(8), MaxTotalBytes: 20_000 << random.IntN(8),
+		MaxResponseBytes: 300 << random.IntN(5), MaxFragmentBytes: 400, MaxStepChanges: 1 + random.IntN(20), MaxStepBytes: 100 << random.IntN(5),
+	})
+}
+
+func runModel(t *testing.T, seed uint64, counts map[string]int) {
+	random, source := rand.New(rand.NewPCG(seed, 0)), newFakeSource()
+	fetch, isPeerDown := newRemoteFetcher(source), false
+	hub := newSmallHub(random, source, func(ctx context.Context, request []byte) ([]byte, error) {
+		if isPeerDown {
+			return nil, errors.New("peer is down")
+		}
+		counts["remote"]++
+		return fetch(ctx, request)
+	})
+	clients := []*modelClient{newModelClient(source, hub, counts), newModelClient(source, hub, counts), newModelClient(source, hub, counts)}
+	for range 600 {
+		clientIndex := random.IntN(len(clients))
+		client := clients[clientIndex]
+		switch choice := random.IntN(200); {
+		case choice < 40:
+			writeRandom(random, source)
+		case choice < 70:
+			hub.Dispatch()
+		case choice < 110:
+			if _, err := hub.Replay(t.Context()); err != nil && !isPeerDown {
+				t.Fatal(err)
+			}
+		case choice < 155:
+			for i := random.IntN(12); i >= 0 && client.receive(t); i-- {
+			}
+		case choice < 193:
+			client.sendRandom(random)
+		case choice < 195:
+			source.compact(source.Revision() - random.Int64N(30))
+		case choice < 197: // a catch-up skips history
+			for range random.IntN(20) {
+				writeRandom(random, source)
+			}
+			source.firstAvailable, source.trimRevision = source.Revision()+1, source.compactRevision
+		case choice < 199:
+			isPeerDown = random.IntN(3) == 0
+		default:
+			for client.stream.Finish(); client.receive(t); {
+			}
+			client.stream.Close()
+			clients[clientIndex] = newModelClient(source, hub, counts)
+		}
+	}
+	isPeerDown = false
+	for _, client := range clients {
+		client.checkComplete(t)
+		client.stream.Close()
+	}
+	counts["demotions"] += int(hub.Stats().Demotions)
+	checkEmpty(t, hub)
+}
+
+func TestRandomOperationsMatchLinearScan(t *testing.T) {
+	counts := map[string]int{}
+	for seed := range uint64(400) {
+		if runModel(t, seed, counts); t.Failed() {
+			t.Fatalf("seed=%d", seed)
+		}
+	}
+	t.Log(counts)
+	for _, name := range []string{"events", "progress", "compacted", "fragment", "remote", "demotions"} {
+		if counts[name] < 100 {
+			t.Errorf("only %d cases of %q were checked", counts[name], name)
+		}
+	}
+}
+
+// The writer, the dispatcher, the replay workers and the clients run at once, so
+// this also checks progress under heavy writes (etcd-io/etcd#15220) and compaction
+// past a saturated stream (etcd-io/etcd#17529).
+func TestConcurrentOperationsMatchLinearScan(t *testing.T) {
+	for seed := range uint64(8) {
+		random, source := rand.New(rand.NewPCG(seed, 0)), newFakeSource()
+		hub := newSmallHub(random, source, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		var background, foreground sync.WaitGroup
+		background.Go(func() { hub.RunReplay(ctx) })
+		writes := make(chan struct{})
+		background.Go(func() {
+			for range writes {
+				writeRandom(random, source)
+				if hub.Dispatch(); random.IntN(200) == 0 {
+					source.compact(source.Revision() - 20)
+				}
+			}
+		})
+		var clients []*modelClient
+		for i := range uint64(4) {
+			client, random := newModelClient(source, hub, map[string]int{}), rand.New(rand.NewPCG(seed, i+1))
+			clients = append(clients, client)
+			foreground.Go(func() {
+				for range 200 {
+					writes <- struct{}{}
+					client.sendRandom(random)
+					for i := random.IntN(60); i > 0 && client.receive(t); i-- {
+					}
+				}
+			})
+		}
+		foreground.Wait()
+		close(writes)
+		cancel()
+		background.Wait()
+		for _, client := range clients {
+			client.checkComplete(t)
+			client.stream.Close()
+		}
+		if checkEmpty(t, hub); t.Failed() {
+			t.Fatalf("seed=%d", seed)
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/keyrange"
+	"steadykv/internal/mvcc"
+)
+
+// fakeSource is a list of revisions with the error behavior of mvcc.Store.
+type fakeSource struct {
+	mutex     sync.RWMutex
+	revisions [][]*mvccpb.Event // indexed by revision; 0 and 1 are empty
+	current   map[string]*mvccpb.KeyValue
+	// History below firstAvailable is missing, and below trimRevision it is gone.
+	compactRevision, trimRevision, firstAvailable, retainedRevision int64
+	readCount                                                       int
+	readError                                                       error
+}
+
+func newFakeSource() *fakeSource {
+	return &fakeSource{revisions: make([][]*mvccpb.Event, 2), current: map[string]*mvccpb.KeyValue{}}
+}
+
+// write adds one revision that puts value, or deletes if value is nil.
+func (f *fakeSource) write(value []byte, keys ...string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	revision := int64(len(f.revisions))
+	var events []*mvccpb.Event
+	for _, key := range keys {
+		event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(key), Value: value, ModRevision: revision}, PrevKv: f.current[key]}
+		f.current[key] = event.Kv
+		if value == nil {
+			event.Type = mvccpb.Event_DELETE
+			delete(f.current, key)
+		}
+		events = append(events, event)
+	}
+	f.revisions = append(f.revisions, events)
+}
+
+// compact compacts at revision and trims as soon as RetainHistory allows it.
+func (f *fakeSource) compact(revision int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.compactRevision = max(f.compactRevision, revision)
+	if f.retainedRevision >= f.compactRevision {
+		f.trimRevision = f.compactRevision
+	}
+}
+
+func (f *fakeSource) Revision() int64 {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return int64(len(f.revisions) - 1)
+}
+
+func (f *fakeSource) CompactRevision() int64 {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.compactRevision
+}
+
+func (f *fakeSource) RetainHistory(fromRevision int64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.retainedRevision = fromRevision
+}
+
+func (f *fakeSource) ReadChanges(query mvcc.ChangeQuery) (events []*mvccpb.Event, next int64, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.readCount++
+	switch from := query.FromRevision; {
+	case f.readError != nil:
+		return nil, 0, f.readError
+	case from < f.trimRevision, from < f.compactRevision && !query.IncludesCompacted:
+		return nil, 0, rpctypes.ErrGRPCCompacted
+	case from < f.firstAvailable:
+		return nil, 0, mvcc.ErrHistoryUnavailable
+	}
+	changeCount, byteCount := 0, 0
+	for next = query.FromRevision; next <= query.ToRevision && changeCount < query.MaxChanges && byteCount < query.MaxBytes; next++ {
+		for _, event := range f.revisions[next] {
+			changeCount++
+			if len(query.Ranges) > 0 && !slices.ContainsFunc(query.Ranges, func(r keyrange.Range) bool { return r.Contains(event.Kv.Key) }) {
+				continue
+			}
+			if isSelected, needsPrevious := query.Select(event.Kv.Key); isSelected {
+				if !needsPrevious {
+					event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
+				}
+				events, byteCount = append(events, event), byteCount+len(event.Kv.Value)
+			}
+		}
+	}
+	return events, next, nil
+}
+
+// completeSource is a peer's view of a fakeSource: it misses no history.
+type completeSource struct{ *fakeSource }
+
+func (completeSource) RetainHistory(int64) {}
+
+func (c completeSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
+	c.mutex.RLock()
+	peer := &fakeSource{revisions: c.revisions, compactRevision: c.compactRevision}
+	c.mutex.RUnlock()
+	return peer.ReadChanges(query)
+}
+
+func newRemoteFetcher(source *fakeSource) func(context.Context, []byte) ([]byte, error) {
+	peer := NewHub(Config{Source: completeSource{source}, MaxStepChanges: 7})
+	return func(_ context.Context, request []byte) ([]byte, error) { return peer.ServeRemote(request) }
+}
+
+// runSteps calls Dispatch and Replay until neither has work.
+func runSteps(t testing.TB, hub *Hub) {
+	t.Helper()
+	for {
+		didReplay, err := hub.Replay(context.Background())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !hub.Dispatch() && !didReplay {
+			return
+		}
+	}
+}
+
+// receiveAll runs the hub and takes responses until none remains.
+func receiveAll(t testing.TB, stream *Stream) []*pb.WatchResponse {
+	t.Helper()
+	var responses []*pb.WatchResponse
+	for {
+		runSteps(t, stream.hub)
+		response := &pb.WatchResponse{}
+		if !stream.Next(response) {
+			return responses
+		}
+		responses = append(responses, response)
+	}
+}
