@@ -34,7 +34,7 @@ func newEnabledStore(t testing.TB) *Store {
 		Change{Kind: AddUser, User: Root}, Change{Kind: GrantRole, User: Root, Role: Root},
 		Change{Kind: AddUser, User: "agent"}, Change{Kind: AddRole, Role: "agent"}, Change{Kind: GrantRole, User: "agent", Role: "agent"},
 		Change{Kind: GrantPermission, Role: "agent", Permission: newPermission(authpb.Permission_READWRITE, "a", "b")},
-		Change{Kind: Enable}, NewTokenKeyChange())
+		Change{Kind: Enable}, Change{Kind: SetTokenKey, Secret: GenerateKey()})
 	return store
 }
 

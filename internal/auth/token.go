@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +32,12 @@ type Identity struct {
 	Revision uint64
 }
 
+// NewCertificateIdentity returns the identity of a client certificate, which no
+// password change invalidates.
+func NewCertificateIdentity(commonName string) Identity {
+	return Identity{Name: commonName, Revision: math.MaxUint64}
+}
+
 // FindUser returns the user of identity. It returns ErrGRPCInvalidAuthToken if
 // the user was deleted or got a new password after identity.Revision.
 func (s *State) FindUser(identity Identity) (*User, error) {
@@ -41,8 +48,8 @@ func (s *State) FindUser(identity Identity) (*User, error) {
 	return user, nil
 }
 
-// NewTokenKeyChange returns a SetTokenKey change with a random key.
-func NewTokenKeyChange() Change { return Change{Kind: SetTokenKey, Secret: []byte(rand.Text())} }
+// GenerateKey returns a random HMAC key.
+func GenerateKey() []byte { return []byte(rand.Text()) }
 
 // Tokens issues and verifies tokens. It is safe for concurrent use.
 //
@@ -88,8 +95,11 @@ func NewTokens(options string, simpleTTL time.Duration) (*Tokens, error) {
 	}
 }
 
-// NeedsTokenKey reports whether NewTokenKeyChange must be applied before Issue.
+// NeedsTokenKey reports whether SetTokenKey must be applied before Issue.
 func (t *Tokens) NeedsTokenKey(state *State) bool { return t.jwt == nil && len(state.tokenKey) == 0 }
+
+// HasFixedExpiry reports whether a token expires even while it is in use.
+func (t *Tokens) HasFixedExpiry() bool { return t.jwt != nil }
 
 // Issue returns a token for identity.
 func (t *Tokens) Issue(state *State, identity Identity, now time.Time) (string, error) {

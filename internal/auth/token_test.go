@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)
@@ -114,7 +115,7 @@ func TestSimpleTokenIsExtendedByUseAndEndsWithItsKey(t *testing.T) {
 			t.Fatalf("a token that is used every 50 s was rejected after %v", elapsed)
 		}
 	}
-	if applyChanges(t, store, Change{Kind: Disable}, Change{Kind: Enable}, NewTokenKeyChange()); isAccepted(tokens, store.Load(), token, elapsed) {
+	if applyChanges(t, store, Change{Kind: Disable}, Change{Kind: Enable}, Change{Kind: SetTokenKey, Secret: GenerateKey()}); isAccepted(tokens, store.Load(), token, elapsed) {
 		t.Fatal("a token was accepted after auth was disabled and enabled")
 	}
 }
@@ -128,4 +129,20 @@ func FuzzVerifyToken(f *testing.F) {
 			t.Fatalf("accepted token %q, which the cluster did not issue", token)
 		}
 	})
+}
+
+func TestVerifiedPasswordIsNotAcceptedAfterAChange(t *testing.T) {
+	passwords := NewPasswords(bcrypt.MinCost)
+	user := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "first"))}
+	for range 2 {
+		if passwords.Verify(t.Context(), user, "first") != nil || passwords.Verify(t.Context(), user, "second") == nil {
+			t.Fatal("rejected the right password or accepted a wrong one")
+		}
+	}
+	changed := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "second"))}
+	for _, other := range []*User{changed, {Name: "agent"}, nil} {
+		if err := passwords.Verify(t.Context(), other, "first"); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+			t.Errorf("Verify(%+v) = %v", other, err)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"unsafe"
 
@@ -143,6 +144,8 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 		result.Alarms = m.setAlarm(readAlarm(reader), isActive)
 	case kindAuth:
 		result.Err = m.auth.Apply(auth.ReadChange(reader))
+	case kindTokenKey:
+		result.Err = m.auth.Apply(auth.Change{Kind: auth.SetTokenKey, Secret: bytes.Clone(reader.Bytes())})
 	case kindHashCheck:
 		record := HashRecord{Index: current.entry.Index, Hash: m.computeHash()}
 		m.hashCheck, current.outcome.Hash = hashCheck{local: record, reports: map[uint64]uint64{}}, &record

@@ -28,6 +28,7 @@ const (
 	kindHashCheck                   // nothing
 	kindHashReport                  // index | hash
 	kindGuarded                     // auth revision | user | count | lease IDs | a command of another kind
+	kindTokenKey                    // key
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.
@@ -74,6 +75,10 @@ func NewAlarmCommand(alarm Alarm, isActive bool) Command {
 func NewAuthCommand(change auth.Change) Command {
 	return auth.AppendChange([]byte{kindAuth}, change)
 }
+
+// NewTokenKeyCommand makes key the key that signs simple tokens, if auth is
+// enabled and has none. It needs no Guard, because it precedes the first token.
+func NewTokenKeyCommand(key []byte) Command { return wire.AppendBytes([]byte{kindTokenKey}, key) }
 
 // NewHashCheckCommand makes every member return its state hash in Outcome.Hash.
 func NewHashCheckCommand() Command { return Command{kindHashCheck} }
