@@ -1,0 +1,76 @@
+// Command steadykv-bench measures an etcd-compatible cluster under open-loop
+// load and injected faults, and checks every answer.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"steadykv/internal/bench/testbed"
+)
+
+// garbageCollectionPercent trades memory for fewer collections, whose assists
+// would count as the server's latency. GOGC overrides it.
+const garbageCollectionPercent = 400
+
+func main() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err == nil {
+		return
+	}
+	if !errors.Is(err, errReportedByChild) {
+		fmt.Fprintln(os.Stderr, "steadykv-bench:", err)
+	}
+	os.Exit(1)
+}
+
+var errReportedByChild = errors.New("the process in the private network namespace failed")
+
+func runInPrivateNetwork(ctx context.Context) error {
+	err := testbed.RunInPrivateNetwork(ctx)
+	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit && exitError.Exited() {
+		return errReportedByChild
+	}
+	return err
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "steadykv-bench",
+		Short: "Measure an etcd-compatible cluster under load and faults, and check every answer",
+		Long: `Measure an etcd-compatible cluster under load and faults, and check every answer.
+
+Load is open loop: latency starts at the scheduled send time, and a failed request
+counts as infinitely slow. The defaults are the load of a platform with 40,000
+machines, which needs about 100 GB of memory for five local members; --scale
+reduces it. Progress goes to standard error and figures to standard output. The
+exit status is 1 if any answer was wrong.`,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	root.AddCommand(newRunCommand(), newLoadCommand(), newFaultsCommand(), newMaxRateCommand(),
+		&cobra.Command{
+			Use:                testbed.SyncFilterCommand + " SOCKET EXECUTABLE [ARGUMENT ...]",
+			Hidden:             true,
+			DisableFlagParsing: true,
+			Args:               cobra.MinimumNArgs(2),
+			RunE: func(_ *cobra.Command, arguments []string) error {
+				return testbed.ExecWithSyncFilter(arguments[0], arguments[1:])
+			},
+		})
+	return root
+}

@@ -1,0 +1,167 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"steadykv/internal/bench/latency"
+	"steadykv/internal/bench/payload"
+)
+
+// Result holds the figures of one phase. Latencies start at the scheduled send time.
+type Result struct {
+	Name             string    `json:"name"`
+	StartTime        time.Time `json:"start_time"`
+	Seconds          float64   `json:"seconds"`
+	OfferedWriteRate float64   `json:"offered_write_rate"`
+	// CommitRate counts the changes that were acknowledged during the measurement.
+	CommitRate float64 `json:"commit_rate"`
+
+	Writes         latency.Summary      `json:"writes"`
+	WorstSecondP99 latency.Milliseconds `json:"worst_second_p99_ms"`
+	// LongestCommitGap is the longest time without an acknowledged change.
+	LongestCommitGap latency.Milliseconds `json:"longest_commit_gap_ms"`
+	Reads            latency.Summary      `json:"reads"`
+	Lists            latency.Summary      `json:"lists"`
+	// WatchDelivery ends when a watch receives the event of a put.
+	WatchDelivery latency.Summary `json:"watch_delivery"`
+	Renewals      latency.Summary `json:"renewals"`
+
+	// The next three counts include the recovery after the measurement.
+	WatchStreamRestarts int64 `json:"watch_stream_restarts"`
+	// WatchResyncs counts watches that were canceled as compacted.
+	WatchResyncs int64 `json:"watch_resyncs"`
+	LostLeases   int64 `json:"lost_leases"`
+
+	LeaderChanges         []LeaderChange `json:"leader_changes"`
+	TermChanges           uint64         `json:"term_changes"`
+	RecoveryLeaderChanges int            `json:"recovery_leader_changes"`
+
+	WrongAnswers int64 `json:"wrong_answers"`
+	// Errors counts failed requests and streams by message.
+	Errors map[string]int64 `json:"errors,omitempty"`
+
+	// ServerCores and CPUPerWrite are sums over all members.
+	ServerCores float64              `json:"server_cores"`
+	CPUPerWrite latency.Milliseconds `json:"cpu_per_write_ms"`
+	MemberCores []float64            `json:"member_cores"`
+	// PeakResidentBytes and DirectoryBytes are those of the largest member. The
+	// peak covers the lifetime of the process.
+	PeakResidentBytes int64 `json:"peak_resident_bytes"`
+	DirectoryBytes    int64 `json:"directory_bytes"`
+	// DiskBytesPerUserByte is the mean over the members of written bytes divided by
+	// commits times the mean value size. It is 0 where it is not measured.
+	DiskBytesPerUserByte float64                 `json:"disk_bytes_per_user_byte"`
+	Compressibility      payload.Compressibility `json:"compressibility"`
+
+	GeneratorCores float64 `json:"generator_cores"`
+	// ScheduleLag is the generator's own share of each latency.
+	ScheduleLag latency.Summary `json:"schedule_lag"`
+
+	// WriteSeconds groups the writes by the second in which they were scheduled.
+	WriteSeconds []latency.Summary `json:"write_seconds"`
+	Resources    []ResourceSample  `json:"resources"`
+}
+
+// ResourceSample describes the progress interval that ends at Second.
+type ResourceSample struct {
+	Second            float64 `json:"second"`
+	ServerCores       float64 `json:"server_cores"`
+	GeneratorCores    float64 `json:"generator_cores"`
+	MaxResidentBytes  int64   `json:"max_resident_bytes"`
+	MaxDirectoryBytes int64   `json:"max_directory_bytes"`
+}
+
+func newResourceSample(start, end checkpoint) ResourceSample {
+	sample := ResourceSample{GeneratorCores: (end.generatorCPU - start.generatorCPU).Seconds() / end.time.Sub(start.time).Seconds()}
+	for i, usage := range end.usages {
+		sample.ServerCores += getMemberCores(start, end, i)
+		sample.MaxResidentBytes = max(sample.MaxResidentBytes, usage.ResidentBytes)
+		sample.MaxDirectoryBytes = max(sample.MaxDirectoryBytes, usage.DirectoryBytes)
+	}
+	return sample
+}
+
+// getMemberCores is 0 for a remote member whose counter was reset by a restart.
+func getMemberCores(start, end checkpoint, index int) float64 {
+	return max(end.usages[index].CPU-start.usages[index].CPU, 0).Seconds() / end.time.Sub(start.time).Seconds()
+}
+
+func (r *Result) addLatencies(m *measurement) {
+	r.StartTime, r.Seconds = m.startTime, time.Duration(m.endOffset.Load()).Seconds()
+	r.CommitRate = float64(m.commitCount.Load()) / r.Seconds
+	r.Writes, r.WriteSeconds = m.requests[requestWrite].Summarize()
+	for _, second := range r.WriteSeconds {
+		r.WorstSecondP99 = max(r.WorstSecondP99, second.P99)
+	}
+	r.LongestCommitGap = latency.FromDuration(time.Duration(m.longestCommitGap.Load()))
+	r.Reads, _ = m.requests[requestRead].Summarize()
+	r.Lists, _ = m.requests[requestList].Summarize()
+	r.WatchDelivery, r.Renewals, r.ScheduleLag = latency.Summarize(&m.watchDelivery), latency.Summarize(&m.renewals), latency.Summarize(&m.scheduleLag)
+}
+
+// addCounters follows addLatencies. verified is taken after the recovery.
+func (r *Result) addCounters(start, end, verified checkpoint, meanValueBytes int) {
+	r.WatchStreamRestarts = verified.watchStreamRestarts - start.watchStreamRestarts
+	r.WatchResyncs = verified.watchResyncs - start.watchResyncs
+	r.LostLeases = verified.lostLeases - start.lostLeases
+	r.LeaderChanges, r.TermChanges = end.leaderChanges[len(start.leaderChanges):], end.term-start.term
+	r.RecoveryLeaderChanges = len(verified.leaderChanges) - len(end.leaderChanges)
+
+	total := newResourceSample(start, end)
+	r.ServerCores, r.GeneratorCores, r.DirectoryBytes = total.ServerCores, total.GeneratorCores, total.MaxDirectoryBytes
+	var writtenBytes int64
+	for i, usage := range end.usages {
+		r.MemberCores = append(r.MemberCores, getMemberCores(start, end, i))
+		r.PeakResidentBytes = max(r.PeakResidentBytes, usage.PeakResidentBytes)
+		writtenBytes += usage.WrittenBytes - start.usages[i].WrittenBytes
+	}
+	if r.CommitRate > 0 {
+		r.CPUPerWrite = latency.Milliseconds(1000 * r.ServerCores / r.CommitRate)
+		r.DiskBytesPerUserByte = float64(writtenBytes) / float64(len(end.usages)) / (r.CommitRate * r.Seconds * float64(meanValueBytes))
+	}
+}
+
+// FormatBytes formats a size in decimal units, or "-" for an unmeasured 0.
+func FormatBytes(size int64) string {
+	switch {
+	case size == 0:
+		return "-"
+	case size < 1e9:
+		return fmt.Sprintf("%.1f MB", float64(size)/1e6)
+	}
+	return fmt.Sprintf("%.2f GB", float64(size)/1e9)
+}
+
+// Print writes the figures as text.
+func (r *Result) Print(output io.Writer) {
+	printLine := func(label, format string, values ...any) {
+		fmt.Fprintf(output, "  %-16s"+format+"\n", append([]any{label}, values...)...)
+	}
+	printLatency := func(label string, s latency.Summary) {
+		printLine(label, "p50 %s  p99 %s  p99.9 %s  max %s ms; %d of %d failed", s.P50, s.P99, s.P999, s.Max, s.FailedCount, s.Count)
+	}
+	fmt.Fprintf(output, "%s: %.0f s, %.0f writes/s offered, %.0f changes/s committed\n", r.Name, r.Seconds, r.OfferedWriteRate, r.CommitRate)
+	printLatency("writes", r.Writes)
+	printLine("", "worst one-second p99 %s ms; longest commit gap %s ms", r.WorstSecondP99, r.LongestCommitGap)
+	printLatency("reads", r.Reads)
+	printLatency("lists", r.Lists)
+	printLatency("watch delivery", r.WatchDelivery)
+	printLatency("lease renewals", r.Renewals)
+	printLine("streams", "%d watch stream restarts; %d watches resynchronized; %d leases lost", r.WatchStreamRestarts, r.WatchResyncs, r.LostLeases)
+	printLine("leadership", "%d leader changes; %d term changes; %d leader changes in recovery", len(r.LeaderChanges), r.TermChanges, r.RecoveryLeaderChanges)
+	printLine("server CPU", "%.3f ms per write; %.2f cores, by member %.2f", float64(r.CPUPerWrite), r.ServerCores, r.MemberCores)
+	printLine("largest member", "peak RSS %s; data directory %s", FormatBytes(r.PeakResidentBytes), FormatBytes(r.DirectoryBytes))
+	if r.DiskBytesPerUserByte > 0 {
+		printLine("disk", "%.2f bytes written per user byte on each member", r.DiskBytesPerUserByte)
+	}
+	printLine("values", "compress %.2fx with s2 and %.2fx with zstd", r.Compressibility.S2, r.Compressibility.Zstd)
+	printLine("generator", "%.2f cores; schedule lag p99 %s  max %s ms", r.GeneratorCores, r.ScheduleLag.P99, r.ScheduleLag.Max)
+	for _, message := range slices.Sorted(maps.Keys(r.Errors)) {
+		printLine("error", "%d x %q", r.Errors[message], message)
+	}
+	printLine("wrong answers", "%d", r.WrongAnswers)
+}

@@ -1,0 +1,257 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"steadykv/internal/bench/load"
+	"steadykv/internal/bench/testbed"
+	"steadykv/internal/transport"
+	"steadykv/internal/vfs"
+)
+
+const (
+	slowSyncDelay  = 300 * time.Millisecond
+	severeLoss     = 0.3
+	freezeDuration = 5 * time.Second
+	// rejoinInterval is the time that a rejoining member spends on each side.
+	rejoinInterval = 2 * time.Second
+)
+
+// allPeers is the member ID that stands for every peer in a transport.LinkFault.
+var allPeers = []uint64{0}
+
+// Scenario is one kind of fault.
+type Scenario struct {
+	Name        string
+	Description string
+	// IsClusterWide means that there is no single victim, and so no role.
+	IsClusterWide bool
+
+	// fault is set on the victims for the whole measurement, after adjust has
+	// filled in what depends on the cluster.
+	fault  testbed.Fault
+	adjust func(*injection, *transport.LinkFault)
+	// run, if set, replaces the plain injection of fault. Its context ends when
+	// the fault does.
+	run func(context.Context, *injection) error
+	// mechanism is set for a scenario that does not use the session's injector.
+	mechanism    string
+	needsTestbed bool
+	// cleanUp, if set, runs when the fault ends.
+	cleanUp func(context.Context, *injection) error
+}
+
+// injection is one use of a Scenario.
+type injection struct {
+	*Session
+	victims []int
+	leader  int
+	fault   testbed.Fault
+}
+
+func newDiskScenario(name, description string, fault vfs.DiskFault) Scenario {
+	return Scenario{Name: name, Description: description, fault: testbed.Fault{Disk: fault}}
+}
+
+func newLinkScenario(name, description string, fault transport.LinkFault) Scenario {
+	return Scenario{Name: name, Description: description, fault: testbed.Fault{Link: fault}}
+}
+
+// HealthyScenario is the name of the scenario without a fault.
+const HealthyScenario = "none"
+
+// ListScenarios returns all built-in scenarios.
+func ListScenarios() []Scenario {
+	bothWaysLoss := transport.LinkFault{LossIn: severeLoss, LossOut: severeLoss}
+	isolation := transport.LinkFault{BlockedIn: allPeers, BlockedOut: allPeers}
+	return []Scenario{
+		{Name: HealthyScenario, Description: "no fault", IsClusterWide: true, mechanism: "-"},
+		newDiskScenario("fsync-tail", "2% of syncs take 300 ms longer", vfs.DiskFault{TailProbability: 0.02, TailDelay: slowSyncDelay}),
+		newDiskScenario("fsync-slow", "every sync takes 300 ms longer", vfs.DiskFault{SyncDelay: slowSyncDelay}),
+		newDiskScenario("disk-stall", "the disk stalls for 1 s of every 3 s", vfs.DiskFault{StallDuration: time.Second, StallPeriod: 3 * time.Second}),
+		newDiskScenario("disk-hang", "the disk stops completely", vfs.DiskFault{Hang: true}),
+		newLinkScenario("loss", "30% loss each way on the peer link", bothWaysLoss),
+		newLinkScenario("loss-in", "30% inbound loss on the peer link", transport.LinkFault{LossIn: severeLoss}),
+		newLinkScenario("loss-out", "30% outbound loss on the peer link", transport.LinkFault{LossOut: severeLoss}),
+		newLinkScenario("loss-5", "5% loss each way on the peer link", transport.LinkFault{LossIn: 0.05, LossOut: 0.05}),
+		newLinkScenario("loss-burst", "30% loss each way on the peer link, in bursts of 10 packets",
+			transport.LinkFault{LossIn: severeLoss, LossOut: severeLoss, BurstLength: 10}),
+		{Name: "loss-client", Description: "30% loss each way on the peer link and the client link", fault: testbed.Fault{Link: bothWaysLoss, ClientLoss: severeLoss}},
+		newLinkScenario("delay", "200 ms outbound delay on the peer link", transport.LinkFault{Delay: 200 * time.Millisecond}),
+		{Name: "bandwidth", Description: "the peer link carries half of the compressed write traffic", adjust: limitBandwidth},
+		{Name: "kill", Description: "SIGKILL", mechanism: "signal", needsTestbed: true, run: killVictim},
+		{Name: "freeze", Description: "SIGSTOP for 5 s", mechanism: "signal", needsTestbed: true, run: freezeVictim},
+		newLinkScenario("isolate", "the peer link drops everything", isolation),
+		newLinkScenario("partition-in", "the peer link drops everything inbound", transport.LinkFault{BlockedIn: allPeers}),
+		newLinkScenario("partition-out", "the peer link drops everything outbound", transport.LinkFault{BlockedOut: allPeers}),
+		{Name: "partition-link", Description: "the link between the leader and one follower is cut", adjust: cutLeaderLink},
+		{Name: "rejoin", Description: "isolated for 2 s of every 4 s", fault: testbed.Fault{Link: isolation}, run: toggleFault},
+		{Name: "all-disks-slow", Description: "every sync of every member takes 100 ms longer", IsClusterWide: true,
+			fault: testbed.Fault{Disk: vfs.DiskFault{SyncDelay: 100 * time.Millisecond}}},
+		{Name: "all-links-loss", Description: "1% loss on every peer link", IsClusterWide: true,
+			fault: testbed.Fault{Link: transport.LinkFault{LossOut: 0.01}}},
+		{Name: "cpu-saturation", Description: "two busy processes per CPU", IsClusterWide: true, mechanism: "busy loops", needsTestbed: true, run: saturateCPUs},
+	}
+}
+
+// FindScenarios returns the scenarios with the given names, or all for "all".
+func FindScenarios(names []string) ([]Scenario, error) {
+	catalog := ListScenarios()
+	if slices.Contains(names, "all") {
+		return catalog, nil
+	}
+	var scenarios []Scenario
+	for _, name := range names {
+		index := slices.IndexFunc(catalog, func(s Scenario) bool { return s.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("unknown fault %q; the faults are:\n%s", name, DescribeScenarios())
+		}
+		scenarios = append(scenarios, catalog[index])
+	}
+	return scenarios, nil
+}
+
+// DescribeScenarios returns one line per built-in scenario.
+func DescribeScenarios() string {
+	var text strings.Builder
+	for _, s := range ListScenarios() {
+		fmt.Fprintf(&text, "  %-16s%s\n", s.Name, s.Description)
+	}
+	return text.String()
+}
+
+// NewCommandScenario returns a scenario that runs the shell command start at the
+// onset of the fault and stop, if not empty, at its end. Both get the variables
+// VICTIM_INDEX and VICTIM_ENDPOINT.
+func NewCommandScenario(start, stop string) Scenario {
+	runCommand := func(script string) func(context.Context, *injection) error {
+		return func(ctx context.Context, i *injection) error {
+			command := exec.CommandContext(ctx, "sh", "-c", script)
+			command.Env = append(os.Environ(), fmt.Sprintf("VICTIM_INDEX=%d", i.victims[0]), "VICTIM_ENDPOINT="+i.getEndpoints()[i.victims[0]])
+			command.Stdout, command.Stderr = os.Stderr, os.Stderr
+			if err := command.Run(); err != nil {
+				return fmt.Errorf("run %q: %w", script, err)
+			}
+			return nil
+		}
+	}
+	return Scenario{Name: "command", Description: start, mechanism: "command", run: runCommand(start), cleanUp: runCommand(stop)}
+}
+
+func (s Scenario) newInjection(ctx context.Context, session *Session, role Role) (*injection, error) {
+	i := &injection{Session: session, victims: session.getAllMembers(), fault: s.fault}
+	if !s.IsClusterWide {
+		victim, leader, err := session.selectVictim(ctx, role)
+		if err != nil {
+			return nil, err
+		}
+		i.victims, i.leader = []int{victim}, leader
+	}
+	if s.adjust != nil {
+		s.adjust(i, &i.fault.Link)
+	}
+	return i, nil
+}
+
+func (s Scenario) getMechanism(i *injection) (string, error) {
+	if s.needsTestbed && i.testbed == nil {
+		return "", fmt.Errorf("the fault needs members that the benchmark started: %w", errors.ErrUnsupported)
+	}
+	if s.mechanism != "" {
+		return s.mechanism, nil
+	}
+	return i.injector.GetMechanism(i.fault)
+}
+
+// UsesInjector reports whether the scenario needs testbed.Config.UseFaults.
+func (s Scenario) UsesInjector() bool { return s.mechanism == "" }
+
+func (s Scenario) inject(ctx context.Context, i *injection) error {
+	if s.run != nil {
+		return s.run(ctx, i)
+	}
+	if s.UsesInjector() {
+		return i.setFaults(ctx, i.victims, i.fault)
+	}
+	return nil
+}
+
+// restore ends the fault and waits until every member serves again.
+func (s Scenario) restore(ctx context.Context, i *injection) error {
+	if s.cleanUp != nil {
+		return s.cleanUp(ctx, i)
+	}
+	if i.testbed != nil {
+		if err := i.testbed.StartKilled(); err != nil {
+			return err
+		}
+	}
+	if s.UsesInjector() || i.target.Testbed.HasBaselineFsync {
+		if err := i.setFaults(ctx, i.victims, testbed.Fault{}); err != nil {
+			return err
+		}
+	}
+	if s.Name == HealthyScenario {
+		return nil
+	}
+	return i.waitUntilCaughtUp(ctx)
+}
+
+func limitBandwidth(i *injection, link *transport.LinkFault) {
+	config := i.Generator.GetConfig()
+	link.BytesPerSecond = max(int64(config.WriteRate*float64(config.Values.MeanBytes)/i.Generator.GetCompressibility().Zstd/2), 1)
+}
+
+func cutLeaderLink(i *injection, link *transport.LinkFault) {
+	other := i.leader
+	if other == i.victims[0] {
+		other = (other + 1) % len(i.getEndpoints())
+	}
+	link.BlockedIn = []uint64{i.Generator.GetMonitor().GetMemberIDs()[other]}
+	link.BlockedOut = link.BlockedIn
+}
+
+func killVictim(_ context.Context, i *injection) error {
+	i.testbed.Kill(i.victims[0])
+	return nil
+}
+
+func freezeVictim(ctx context.Context, i *injection) error {
+	member := i.testbed.Cluster.Members[i.victims[0]]
+	if err := member.Pause(); err != nil {
+		return err
+	}
+	_ = load.Sleep(ctx, freezeDuration) // A shorter measurement resumes the member earlier.
+	return member.Resume()
+}
+
+func toggleFault(ctx context.Context, i *injection) error {
+	for current, next := i.fault, (testbed.Fault{}); ; current, next = next, current {
+		if err := i.setFaults(context.WithoutCancel(ctx), i.victims, current); err != nil {
+			return err
+		}
+		if load.Sleep(ctx, rejoinInterval) != nil {
+			return nil
+		}
+	}
+}
+
+// saturateCPUs uses shells that exit by themselves if the benchmark dies.
+func saturateCPUs(ctx context.Context, _ *injection) error {
+	processCount := 2 * runtime.NumCPU()
+	err := load.RunParallel(ctx, processCount, processCount, func(ctx context.Context, _ int) error {
+		return exec.CommandContext(ctx, "sh", "-c", "while kill -0 $PPID; do :; done").Run()
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}

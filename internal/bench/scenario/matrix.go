@@ -1,0 +1,187 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"steadykv/internal/bench/load"
+)
+
+// Matrix runs every scenario on every role and target, RunCount times.
+type Matrix struct {
+	Targets   []Target
+	Scenarios []Scenario
+	Roles     []Role
+	RunCount  int
+	Timing
+	// Cooldown is the load after a fault has ended, during which leader changes
+	// are attributed to the recovery.
+	Cooldown time.Duration
+	// UseFreshClusters gives each run its own cluster and alternates the targets.
+	// Otherwise the runs of a target share one cluster and one preload.
+	UseFreshClusters bool
+	// If StartTime is set, the warm-up of run n starts at StartTime+n*RunInterval,
+	// which aligns generators on different machines.
+	StartTime   time.Time
+	RunInterval time.Duration
+	// Markers receives the lines VICTIM and READY when a measurement starts, and
+	// MARK when it has ended.
+	Markers io.Writer
+	// OnRun is called with all finished runs after each run.
+	OnRun func([]Run) error
+}
+
+// Run is one measurement of a Matrix.
+type Run struct {
+	Server    string `json:"server"`
+	Fault     string `json:"fault"`
+	Role      Role   `json:"role,omitempty"`
+	Victims   []int  `json:"victims,omitempty"`
+	Mechanism string `json:"mechanism"`
+	// Result is nil if Error is set. IsSkipped marks an unsupported fault.
+	Result    *load.Result `json:"result,omitempty"`
+	Error     string       `json:"error,omitempty"`
+	IsSkipped bool         `json:"skipped,omitempty"`
+}
+
+type matrixCell struct {
+	scenario Scenario
+	role     Role
+}
+
+func (m *Matrix) listCells() []matrixCell {
+	var cells []matrixCell
+	for range m.RunCount {
+		for _, scenario := range m.Scenarios {
+			roles := m.Roles
+			if scenario.IsClusterWide {
+				roles = []Role{""}
+			}
+			for _, role := range roles {
+				cells = append(cells, matrixCell{scenario, role})
+			}
+		}
+	}
+	return cells
+}
+
+// Run executes the matrix. After a run fails, the remaining ones continue on a
+// new cluster; the error covers all failures and wrong answers.
+func (m *Matrix) Run(ctx context.Context) ([]Run, error) {
+	var runs []Run
+	var err error
+	cells := m.listCells()
+	batchSize := len(cells)
+	if m.UseFreshClusters {
+		batchSize = 1
+	}
+	for ; len(cells) > 0; cells = cells[batchSize:] {
+		for _, target := range m.Targets {
+			for remaining := cells[:batchSize]; len(remaining) > 0; {
+				earlierCount := len(runs)
+				sessionErr := RunSession(ctx, target, func(ctx context.Context, session *Session) error {
+					return m.runCells(ctx, session, remaining, &runs)
+				})
+				if sessionErr != nil {
+					err = errors.Join(err, fmt.Errorf("%s: %w", target.Label, sessionErr))
+				}
+				if len(runs) == earlierCount || ctx.Err() != nil {
+					return runs, err
+				}
+				remaining = remaining[len(runs)-earlierCount:]
+			}
+		}
+	}
+	return runs, err
+}
+
+func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixCell, runs *[]Run) error {
+	for _, cell := range cells {
+		if !m.StartTime.IsZero() {
+			delay := time.Until(m.StartTime.Add(time.Duration(len(*runs)) * m.RunInterval))
+			session.Generator.Logf("the agreed start of the next run is in %s", delay.Round(time.Millisecond))
+			if err := load.Sleep(ctx, delay); err != nil {
+				return err
+			}
+		}
+		run := Run{Server: session.target.Label, Fault: cell.scenario.Name, Role: cell.role}
+		err := m.runCell(ctx, session, cell, &run)
+		if err != nil {
+			run.Error, run.IsSkipped = err.Error(), errors.Is(err, errors.ErrUnsupported)
+			session.Generator.Logf("%s %s: %v", run.Fault, run.Role, err)
+		}
+		if run.IsSkipped {
+			err = nil
+		}
+		*runs = append(*runs, run)
+		if err := errors.Join(err, m.OnRun(*runs)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Matrix) runCell(ctx context.Context, session *Session, cell matrixCell, run *Run) error {
+	scenario := cell.scenario
+	active, err := scenario.newInjection(ctx, session, cell.role)
+	if err == nil {
+		run.Mechanism, err = scenario.getMechanism(active)
+	}
+	if err == nil && session.target.UseSingleEndpoint && !scenario.IsClusterWide {
+		err = session.assignSingleEndpointRole(ctx, cell.role)
+	}
+	if err != nil {
+		return err
+	}
+
+	faultContext, cancelFault := context.WithCancel(ctx)
+	var injectors errgroup.Group
+	isInjected := false
+	endFault := func(ctx context.Context) error {
+		cancelFault()
+		if !isInjected {
+			return nil
+		}
+		isInjected = false
+		fmt.Fprintln(m.Markers, "MARK")
+		return errors.Join(injectors.Wait(), scenario.restore(ctx, active))
+	}
+	phase := session.NewPhase(formatFault(run.Fault, run.Role), m.Timing)
+	phase.OnEnd = endFault
+	if scenario.Name != HealthyScenario {
+		phase.Cooldown = m.Cooldown
+	}
+	phase.OnStart = func(ctx context.Context) error {
+		// The leader may have changed during the warm-up.
+		if active, err = scenario.newInjection(ctx, session, cell.role); err != nil {
+			return err
+		}
+		if !scenario.IsClusterWide {
+			run.Victims = active.victims
+			fmt.Fprintln(m.Markers, "VICTIM", active.victims[0], session.getEndpoints()[active.victims[0]])
+		}
+		fmt.Fprintln(m.Markers, "READY")
+		isInjected = true
+		injectors.Go(func() error { return scenario.inject(faultContext, active) })
+		return nil
+	}
+	run.Result, err = session.Generator.RunPhase(ctx, phase)
+
+	// An interrupted run must not leave its fault on an external cluster.
+	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+	defer cancel()
+	_ = endFault(cleanupContext) // Does nothing unless err is set.
+	return err
+}
+
+func formatFault(name string, role Role) string {
+	if role == "" {
+		return name
+	}
+	return name + "-" + string(role)
+}

@@ -1,0 +1,223 @@
+// Package scenario combines a cluster, a load generator and faults into
+// experiments, and formats their results.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/bench/load"
+	"steadykv/internal/bench/testbed"
+	"steadykv/internal/localcluster"
+)
+
+const (
+	processCheckInterval = 200 * time.Millisecond
+	// restartTimeout bounds the time until a started member accepts requests.
+	restartTimeout = 2 * time.Minute
+	// recoveryTimeout bounds the time until a member has caught up after a fault.
+	recoveryTimeout = 5 * time.Minute
+	probeTimeout    = time.Second
+)
+
+// Target is a cluster with a workload. If Load.Endpoints is empty, each session
+// starts the cluster that Testbed describes.
+type Target struct {
+	Label   string
+	Testbed testbed.Config
+	Load    load.Config
+	// UseSingleEndpoint sends all load to member 0, which is then every fault's victim.
+	UseSingleEndpoint bool
+}
+
+// Session is a cluster with a prepared data set.
+type Session struct {
+	Generator *load.Generator
+
+	target   Target
+	testbed  *testbed.Testbed // nil for an external cluster
+	injector testbed.Injector
+	// phaseCount is the number of phases that have started.
+	phaseCount int
+}
+
+// RunSession prepares target, calls run, reads all keys back and cleans up.
+func RunSession(ctx context.Context, target Target, run func(context.Context, *Session) error) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer func() {
+		if cause := context.Cause(ctx); err != nil && cause != nil && !errors.Is(err, cause) {
+			err = errors.Join(err, cause) // Requests report only "context canceled".
+		}
+	}()
+	s := &Session{target: target}
+	config := target.Load
+	s.injector = testbed.HTTPInjector{Client: load.NewHTTPClient(config.TLS), Endpoints: config.Endpoints, HasBaselineFsync: target.Testbed.HasBaselineFsync}
+	if len(config.Endpoints) == 0 {
+		server := target.Testbed.Server
+		fmt.Fprintf(config.Progress, "starting %d members: %v %s %v\n", target.Testbed.MemberCount, server.Environment, server.Binary, server.Arguments)
+		if s.testbed, err = testbed.Start(ctx, target.Testbed); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, s.testbed.Close()) }()
+		defer load.CallPeriodically(processCheckInterval, func() {
+			if err := s.testbed.CheckProcesses(); err != nil {
+				cancel(err)
+			}
+		})()
+		s.injector, config.Endpoints, config.GetUsage = s.testbed, s.testbed.Cluster.Endpoints(), s.getUsage
+		fmt.Fprintf(config.Progress, "endpoints: %v\n", config.Endpoints)
+	}
+	if target.UseSingleEndpoint {
+		config.SingleEndpoint = config.Endpoints[0]
+	}
+	if s.Generator, err = load.Start(ctx, config); err != nil {
+		return err
+	}
+	defer s.Generator.Close()
+	return s.runAndVerify(ctx, run)
+}
+
+func (s *Session) runAndVerify(ctx context.Context, run func(context.Context, *Session) error) error {
+	// The baseline starts after the preload, which it would only slow down.
+	if s.target.Testbed.HasBaselineFsync {
+		if err := s.setFaults(ctx, s.getAllMembers(), testbed.Fault{}); err != nil {
+			return err
+		}
+	}
+	if err := run(ctx, s); err != nil {
+		return errors.Join(err, s.Generator.GetWrongAnswers())
+	}
+	if err := s.Generator.VerifyKeys(ctx); err != nil || s.testbed != nil {
+		return err
+	}
+	return s.Generator.RevokeLeases(ctx)
+}
+
+func (s *Session) getUsage() []load.MemberUsage {
+	var usages []load.MemberUsage
+	for _, member := range s.testbed.Cluster.Members {
+		size, _ := member.GetDirectorySize() // An unreadable directory shows as unmeasured.
+		usages = append(usages, load.MemberUsage{Usage: member.GetUsage(), DirectoryBytes: size})
+	}
+	return usages
+}
+
+// Timing gives the lengths of a phase.
+type Timing struct {
+	// Warmup precedes a session's first phase. Later phases have a warm server and
+	// use at most maxLaterWarmup.
+	Warmup   time.Duration
+	Duration time.Duration
+}
+
+const maxLaterWarmup = 3 * time.Second
+
+// NewPhase returns the next phase of the session.
+func (s *Session) NewPhase(name string, timing Timing) load.Phase {
+	if s.phaseCount++; s.phaseCount > 1 {
+		timing.Warmup = min(timing.Warmup, maxLaterWarmup)
+	}
+	return load.Phase{Name: s.target.Label + " " + name, Warmup: timing.Warmup, Duration: timing.Duration}
+}
+
+func (s *Session) getEndpoints() []string { return s.Generator.GetConfig().Endpoints }
+
+func (s *Session) getAllMembers() []int {
+	indexes := make([]int, len(s.getEndpoints()))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	return indexes
+}
+
+// setFaults applies fault to the members concurrently. It retries for a member
+// that has just started.
+func (s *Session) setFaults(ctx context.Context, memberIndexes []int, fault testbed.Fault) error {
+	memberIDs := s.Generator.GetMonitor().GetMemberIDs()
+	return load.RunParallel(ctx, len(memberIndexes), len(memberIndexes), func(ctx context.Context, i int) error {
+		var err error
+		waitErr := load.WaitUntil(ctx, restartTimeout, "the member accepts the fault", func() bool {
+			err = s.injector.SetFault(ctx, memberIndexes[i], fault, memberIDs)
+			_, isNetworkError := errors.AsType[*net.OpError](err)
+			return !isNetworkError
+		})
+		return errors.Join(waitErr, err)
+	})
+}
+
+// Role selects the victim of a fault.
+type Role string
+
+// The roles of a victim.
+const (
+	RoleLeader   Role = "leader"
+	RoleFollower Role = "follower"
+)
+
+// selectVictim returns a member with the given role, and the leader.
+func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader int, err error) {
+	if leader, err = s.Generator.GetMonitor().WaitForLeader(ctx); err != nil || role == RoleLeader {
+		return leader, leader, err
+	}
+	if len(s.getEndpoints()) < 2 {
+		return 0, 0, errors.New("a cluster with one member has no follower")
+	}
+	if s.target.UseSingleEndpoint && leader != 0 {
+		return 0, leader, nil
+	}
+	return (leader + 1) % len(s.getEndpoints()), leader, nil
+}
+
+// assignSingleEndpointRole moves the leadership until member 0 has role.
+func (s *Session) assignSingleEndpointRole(ctx context.Context, role Role) error {
+	monitor := s.Generator.GetMonitor()
+	_, err := load.Retry(ctx, func(ctx context.Context) (struct{}, error) {
+		victim, leader, err := s.selectVictim(ctx, role)
+		if err != nil || victim == 0 {
+			return struct{}{}, err
+		}
+		successor := slices.IndexFunc(s.getAllMembers(), func(index int) bool { return index != leader })
+		moveErr := s.callMember(leader, func(client *clientv3.Client) error {
+			_, err := client.MoveLeader(ctx, monitor.GetMemberIDs()[successor])
+			return err
+		})
+		return struct{}{}, fmt.Errorf("member 0 is not yet a %s; MoveLeader returned %s", role, fmt.Sprint(moveErr))
+	})
+	return err
+}
+
+// callMember passes call a client that is connected to one member only.
+func (s *Session) callMember(index int, call func(*clientv3.Client) error) error {
+	client, err := load.NewClient(s.getEndpoints()[index:index+1], s.target.Load.TLS)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return call(client)
+}
+
+// waitUntilCaughtUp waits until every member passes /readyz, which includes a
+// linearizable read, so that the next phase starts on a healthy cluster.
+func (s *Session) waitUntilCaughtUp(ctx context.Context) error {
+	client := load.NewHTTPClient(s.target.Load.TLS)
+	for _, endpoint := range s.getEndpoints() {
+		var probeErr error
+		if err := load.WaitUntil(ctx, recoveryTimeout, endpoint+" is ready", func() bool {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			_, probeErr = localcluster.SendRequest(ctx, client, http.MethodGet, endpoint+"/readyz", nil)
+			return probeErr == nil
+		}); err != nil {
+			return errors.Join(err, probeErr)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,264 @@
+// Package testbed runs a cluster of any etcd-compatible server on one machine
+// and injects disk, network and process faults into it.
+//
+//	fault               steadykv                     other servers
+//	disk                built-in delay layer         seccomp delay of sync calls
+//	loss, partition     nftables, or else built-in   nftables
+//	bandwidth           tbf, or else built-in        tbf
+//	link delay          built-in                     unsupported
+//
+// nftables and tbf need network namespaces, and so root.
+package testbed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"steadykv/internal/localcluster"
+	"steadykv/internal/transport"
+)
+
+const (
+	readyTimeout      = 5 * time.Minute
+	crashLogTailBytes = 4 << 10
+)
+
+// SyncFilterCommand is the subcommand by which the testbed runs its own
+// executable in front of a server. The program must pass the remaining arguments
+// to ExecWithSyncFilter.
+const SyncFilterCommand = "exec-with-sync-filter"
+
+// Config describes a testbed.
+type Config struct {
+	Server      Server
+	MemberCount int
+	// DataRoot is the parent of the temporary data directory.
+	DataRoot string
+	// LogDirectory, if set, retains the members' logs.
+	LogDirectory string
+	// UseNamespaces gives each member a network namespace. The process must have
+	// been started by RunInPrivateNetwork.
+	UseNamespaces bool
+	// UseFaults prepares the members for SetFault.
+	UseFaults bool
+	// HasBaselineFsync adds the healthy fsync latency to every SetFault.
+	HasBaselineFsync bool
+}
+
+// Testbed is a running cluster.
+type Testbed struct {
+	Cluster *localcluster.Cluster
+
+	config      Config
+	directories []string
+	network     *network       // nil without namespaces
+	syncDelays  []*syncDelayer // empty for steadykv
+	builtIn     HTTPInjector
+
+	mutex sync.Mutex
+	// isKilled marks the members that are expected to be down.
+	isKilled []bool
+}
+
+// Start starts a cluster and waits until it serves.
+func Start(ctx context.Context, config Config) (*Testbed, error) {
+	t := &Testbed{config: config}
+	if err := t.start(ctx); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+func (t *Testbed) createDirectory(parent string) (string, error) {
+	directory, err := os.MkdirTemp(parent, "steadykv-bench-")
+	if err == nil {
+		t.directories = append(t.directories, directory)
+	}
+	return directory, err
+}
+
+func (t *Testbed) start(ctx context.Context) error {
+	server := t.config.Server
+	directory, err := t.createDirectory(t.config.DataRoot)
+	if err != nil {
+		return err
+	}
+	t.Cluster, err = localcluster.New(localcluster.Config{
+		Binary: server.Binary, MemberCount: t.config.MemberCount, Directory: directory,
+		Arguments: server.Arguments, Environment: append([]string{"NO_PROXY=*"}, server.Environment...),
+	})
+	if err != nil {
+		return err
+	}
+	if t.config.UseNamespaces {
+		if t.network, err = createNetwork(t.Cluster.Members); err != nil {
+			return err
+		}
+	}
+	if err := t.configureMembers(); err != nil {
+		return err
+	}
+	t.builtIn = HTTPInjector{&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, t.Cluster.Endpoints(), t.config.HasBaselineFsync}
+	t.isKilled = make([]bool, len(t.Cluster.Members))
+	for _, member := range t.Cluster.Members {
+		if err := member.Start(); err != nil {
+			return err
+		}
+	}
+	return t.WaitReady(ctx)
+}
+
+func (t *Testbed) configureMembers() error {
+	// Restart markers and the sockets of the sync delay need a short tmpfs path.
+	runtimeRoot := "/dev/shm"
+	if _, err := os.Stat(runtimeRoot); err != nil {
+		runtimeRoot = os.TempDir()
+	}
+	runtimeDirectory, err := t.createDirectory(runtimeRoot)
+	if err != nil {
+		return err
+	}
+	if t.config.LogDirectory != "" {
+		if err := os.MkdirAll(t.config.LogDirectory, 0o755); err != nil {
+			return err
+		}
+	}
+	server := t.config.Server
+	for _, member := range t.Cluster.Members {
+		member.InitialCluster = localcluster.FormatInitialCluster(t.Cluster.Members)
+		if t.config.LogDirectory != "" {
+			member.LogPath = filepath.Join(t.config.LogDirectory, server.Label+"-"+member.Name+".log")
+		}
+		if server.IsSteadykv {
+			member.Arguments = append(member.Arguments, "--marker-dir="+runtimeDirectory, fmt.Sprintf("--unsafe-fault-injection=%t", t.config.UseFaults))
+		} else if t.config.UseFaults {
+			delayer, err := startSyncDelayer(filepath.Join(runtimeDirectory, member.Name))
+			if err != nil {
+				return err
+			}
+			t.syncDelays = append(t.syncDelays, delayer)
+			member.CommandPrefix = append(member.CommandPrefix, delayer.commandPrefix...)
+		}
+	}
+	return nil
+}
+
+// WaitReady waits until every member serves.
+func (t *Testbed) WaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	return t.Cluster.WaitReady(ctx)
+}
+
+// Close kills the members and deletes their data.
+func (t *Testbed) Close() error {
+	if t.Cluster != nil {
+		t.Cluster.Close()
+	}
+	for _, delayer := range t.syncDelays {
+		delayer.close()
+	}
+	var err error
+	if t.network != nil {
+		err = t.network.close()
+	}
+	for _, directory := range t.directories {
+		err = errors.Join(err, os.RemoveAll(directory))
+	}
+	return err
+}
+
+// usesKernelShaping is false for a link delay, which would need netem.
+func (t *Testbed) usesKernelShaping(fault Fault) bool {
+	return t.network != nil && fault.Link.Delay == 0
+}
+
+// GetMechanism implements Injector.
+func (t *Testbed) GetMechanism(fault Fault) (string, error) {
+	isNetworkFault := fault.hasLinkFault() || fault.ClientLoss > 0
+	switch {
+	case t.usesKernelShaping(fault) && fault.Link.BytesPerSecond > 0:
+		return "tbf", nil
+	case t.usesKernelShaping(fault) && isNetworkFault:
+		return "nftables", nil
+	case t.config.Server.IsSteadykv:
+		return t.builtIn.GetMechanism(fault)
+	case fault.Link.Delay > 0:
+		return "", fmt.Errorf("link delay is built into steadykv only: %w", errors.ErrUnsupported)
+	case isNetworkFault:
+		return "", fmt.Errorf("network faults need network namespaces: %w", errors.ErrUnsupported)
+	}
+	return "seccomp", nil
+}
+
+// SetFault implements Injector. For a killed member it sets only what lies
+// outside the process.
+func (t *Testbed) SetFault(ctx context.Context, memberIndex int, fault Fault, memberIDs []uint64) error {
+	if _, err := t.GetMechanism(fault); err != nil {
+		return err
+	}
+	if t.usesKernelShaping(fault) {
+		if err := t.network.setFault(memberIndex, fault, memberIDs); err != nil {
+			return err
+		}
+		fault.Link = transport.LinkFault{}
+	}
+	if !t.config.Server.IsSteadykv {
+		t.syncDelays[memberIndex].setFault(fault.withBaseline(t.config.HasBaselineFsync).Disk)
+		return nil
+	}
+	if !t.Cluster.Members[memberIndex].IsRunning() {
+		return nil
+	}
+	return t.builtIn.SetFault(ctx, memberIndex, fault, memberIDs)
+}
+
+// Kill sends SIGKILL to a member and waits for its exit.
+func (t *Testbed) Kill(memberIndex int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isKilled[memberIndex] = true
+	t.Cluster.Members[memberIndex].Kill()
+}
+
+// StartKilled starts every member that Kill has stopped.
+func (t *Testbed) StartKilled() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for i, member := range t.Cluster.Members {
+		if t.isKilled[i] {
+			if err := member.Start(); err != nil {
+				return err
+			}
+			t.isKilled[i] = false
+		}
+	}
+	return nil
+}
+
+// CheckProcesses returns an error if a member has exited by itself.
+func (t *Testbed) CheckProcesses() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for i, member := range t.Cluster.Members {
+		if !t.isKilled[i] && !member.IsRunning() {
+			return fmt.Errorf("%s exited (%s); end of its log:\n%s", member.Name, fmt.Sprint(member.Wait()), member.ReadLogTail(crashLogTailBytes))
+		}
+	}
+	return nil
+}
+
+// GetReceivedPeerBytes returns the bytes that the peer link of a member has
+// carried towards it, including headers. It needs network namespaces.
+func (t *Testbed) GetReceivedPeerBytes(memberIndex int) (int64, error) {
+	if t.network == nil {
+		return 0, fmt.Errorf("link counters need network namespaces: %w", errors.ErrUnsupported)
+	}
+	return readSentBytes(formatPortName(peerLink, memberIndex))
+}
