@@ -155,13 +155,13 @@ type conditionState struct {
 	last                  measurement
 }
 
-func (c *conditionState) update(now time.Duration, current measurement, needsConfirmation bool, healthyWindow time.Duration) {
+func (c *conditionState) update(now time.Duration, current measurement, requiredCount int, healthyWindow time.Duration) {
 	if current.isExceeded() {
 		c.consecutiveCount++
 	} else {
 		c.consecutiveCount = 0
 	}
-	if c.consecutiveCount >= confirmationProbes || (c.consecutiveCount > 0 && !needsConfirmation) {
+	if c.consecutiveCount >= requiredCount {
 		if !c.isActive {
 			c.isActive, c.startedAt = true, now
 		}
@@ -181,8 +181,16 @@ func (m *Monitor) updateVerdict(now time.Duration) {
 			// nothing about this member's future.
 			healthyWindow = m.getSilenceTimeout()
 		}
+		requiredCount := 1
+		if codeDetails[code].needsConfirmation {
+			requiredCount = confirmationProbes
+		}
+		if code == CodeLinkDelay {
+			// If every link is slow, the peers' reports of that are delayed as well.
+			requiredCount += int(measurements[code].value / m.config.ProbeInterval.Seconds())
+		}
 		condition := &m.conditions[code]
-		condition.update(now, measurements[code], codeDetails[code].needsConfirmation, healthyWindow)
+		condition.update(now, measurements[code], requiredCount, healthyWindow)
 		if condition.isActive {
 			verdict = Verdict{code, now - condition.startedAt, condition.last.value, condition.last.threshold, verdict.conditions | 1<<code}
 		}
