@@ -171,9 +171,13 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	if isHandoff {
 		c.assistSuccessor(request)
 	}
+	if !c.disk.isHardStateSynced() {
+		// A response would spread a term that may never become durable. The request is repeated.
+		return
+	}
 	hasLeader := !isHandoff && c.hasLiveLeader()
 	// A grant promises a prompt vote, which needs a working disk.
-	canVote := c.disk.isHardStateSynced() && !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
+	canVote := !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
 	isGranted := !hasLeader && canVote && request.Term >= c.hardState.Term && c.isAcceptableCandidate(request)
 	if isGranted && !isHandoff {
 		c.deferToCandidate(request)

@@ -1,0 +1,92 @@
+package raft
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+// measureHandoff returns the time from StartHandoff to the first commit of the next term.
+func (c *testCluster) measureHandoff(leader, successor *testNode) time.Duration {
+	c.t.Helper()
+	term := leader.core.hardState.Term
+	if !leader.core.StartHandoff(c.now, []uint64{successor.id}) {
+		c.failf("the handoff to member %d did not start", successor.id)
+	}
+	if err := c.propose(leader, 0); !errors.Is(err, ErrBusy) {
+		c.failf("Propose during a handoff returned %v, expected ErrBusy", err)
+	}
+	gap := c.runUntil("the successor commits", time.Second, func() bool { return c.committed[len(c.committed)-1].Term > term })
+	c.runWithLoad(time.Second, 0)
+	c.expectLeader(successor, term+1)
+	return gap
+}
+
+// Links take 1 ms each way and syncs take 2 ms.
+func TestHandoffTakesOneTermAndUnder20Milliseconds(t *testing.T) {
+	faults := map[string]func(c *testCluster, leader, successor *testNode){
+		"healthy":   func(*testCluster, *testNode, *testNode) {},
+		"hung disk": func(_ *testCluster, leader, _ *testNode) { leader.isDiskHung = true },
+		"datagram loss": func(c *testCluster, leader, _ *testNode) {
+			c.block(func(m *Message) bool {
+				return m.IsDatagram() && (m.From == leader.id || m.To == leader.id) && c.random.IntN(100) < 30
+			})
+		},
+		"loss of any message": func(c *testCluster, leader, _ *testNode) {
+			c.block(func(m *Message) bool { return (m.From == leader.id || m.To == leader.id) && c.random.IntN(100) < 30 })
+		},
+		"capped links with the shortest log on the successor": func(c *testCluster, leader, successor *testNode) {
+			rates := map[uint64]int{}
+			for _, node := range c.nodes {
+				rates[node.id] = 300 + 50*int(node.id)
+			}
+			rates[successor.id] = 100
+			c.limitBandwidth(leader, rates)
+		},
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			var gaps []time.Duration
+			for seed := range uint64(40) {
+				c, leader := newRunningCluster(t, []int{3, 5}[seed%2], seed, Config{})
+				successor := c.getOtherNodes(leader)[0]
+				inject(c, leader, successor)
+				c.runWithLoad(150*time.Millisecond, 1000)
+				gaps = append(gaps, c.measureHandoff(leader, successor))
+			}
+			slices.Sort(gaps)
+			t.Logf("gap: median=%v p90=%v max=%v", gaps[20], gaps[36], gaps[39])
+			if gaps[36] >= 20*time.Millisecond {
+				t.Errorf("p90 gap=%v, expected under 20ms", gaps[36])
+			}
+		})
+	}
+}
+
+func TestHandoffSkipsUnusableSuccessors(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	term, others := leader.core.hardState.Term, c.getOtherNodes(leader)
+	others[0].core.SetDegraded(true)
+	c.runFor(50 * time.Millisecond)
+	if leader.core.StartHandoff(c.now, []uint64{others[0].id, leader.id, 99}) {
+		t.Error("a handoff started without an eligible successor")
+	}
+	others[1].isDiskHung = true
+	leader.core.StartHandoff(c.now, []uint64{others[0].id, others[1].id, others[2].id})
+	c.runFor(time.Second)
+	c.expectLeader(others[2], term+1)
+}
+
+func TestLeaderResumesAfterFailedHandoff(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	term, successor := leader.core.hardState.Term, c.getOtherNodes(leader)[0]
+	c.block(func(m *Message) bool { return m.Type == MessagePreVoteResponse })
+	leader.core.StartHandoff(c.now, []uint64{successor.id})
+	if gap := c.commitCommand(); gap > 250*time.Millisecond {
+		t.Errorf("gap=%v, expected at most 250ms", gap)
+	}
+	c.heal()
+	c.runFor(time.Second)
+	c.expectLeader(leader, term)
+}

@@ -1,0 +1,217 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestRestartedFollowerIsPromotedWithoutLeaderChange(t *testing.T) {
+	cases := []struct {
+		name           string
+		stop           func(*testCluster, *testNode)
+		expectedStatus DiskStatus
+	}{
+		{"process restart", func(c *testCluster, node *testNode) { c.crash(node) }, DiskVerified},
+		{"reboot", func(c *testCluster, node *testNode) { c.cutPower(node) }, DiskUnverified},
+		{"wipe", (*testCluster).wipe, DiskStale},
+	}
+	for _, test := range cases {
+		t.Run(test.name, func(t *testing.T) {
+			for _, voterCount := range []int{2, 3, 5} {
+				c, leader := newRunningCluster(t, voterCount, 1, Config{})
+				term, follower := leader.core.hardState.Term, c.getOtherNodes(leader)[0]
+				test.stop(c, follower)
+				c.runWithLoad(100*time.Millisecond, 0)
+				c.start(follower)
+				if status := follower.core.Status(); status.IsPromoted || status.DiskStatus != test.expectedStatus {
+					c.failf("expected an unpromoted member with a %v disk", test.expectedStatus)
+				}
+				c.waitUntilPromoted(follower)
+				c.expectLeader(leader, term)
+				if named := leader.core.getCommittedConfiguration().FindMember(follower.id).Incarnation; named != follower.core.config.Incarnation {
+					c.failf("promotion names incarnation %d", named)
+				}
+			}
+		})
+	}
+}
+
+func TestLostDiskCannotLoseAcknowledgedWrite(t *testing.T) {
+	for _, isWiped := range []bool{true, false} {
+		for _, voterCount := range []int{3, 5} {
+			c, leader := newRunningCluster(t, voterCount, 1, Config{})
+			others := c.getOtherNodes(leader)
+			victim, laggards := others[0], others[len(others)/2:]
+			holders := c.getOtherNodes(append(laggards, victim)...)
+			backup := victim.disk.clone()
+			c.isolate(laggards...)
+			c.commitCommand()
+
+			c.crash(holders...)
+			c.cutPower(victim)
+			if victim.disk = backup; isWiped {
+				c.wipe(victim)
+			}
+			c.heal()
+			// A second restart finds a marker, which must not make the disk verified.
+			for range 2 {
+				c.crash(victim)
+				c.start(victim)
+				c.expectNoLeader()
+			}
+			c.start(holders...)
+			c.waitUntilPromoted(c.nodes...)
+		}
+	}
+}
+
+func TestPromotionCommitsWithoutThePromotedMember(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	wiped, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	other.isDiskHung = true
+	c.wipe(wiped)
+	c.start(wiped)
+	commitCount := len(c.committed)
+	if c.runWithLoad(time.Second, 0); len(c.committed) != commitCount || wiped.core.Status().IsPromoted {
+		c.failf("a stale member's acknowledgements counted")
+	}
+	other.isDiskHung = false
+	c.waitUntilPromoted(wiped)
+}
+
+func TestDiskBehindItsAcknowledgementBecomesStale(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	follower := c.getOtherNodes(leader)[0]
+	backup := follower.disk.clone()
+	c.runWithLoad(50*time.Millisecond, 0)
+	c.crash(follower)
+	// The marker is rolled back too, as with a virtual machine's memory snapshot.
+	follower.disk, follower.marker = backup, backup.sequence
+	c.start(follower)
+	c.runUntil("the disk is stale", time.Second, func() bool { return follower.core.Status().DiskStatus == DiskStale })
+	c.waitUntilPromoted(follower)
+}
+
+func TestDelayedMessagesOfOldIncarnationAreHarmless(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	term, follower := leader.core.hardState.Term, c.getOtherNodes(leader)[0]
+	var recorded []Message
+	c.block(func(m *Message) bool {
+		if m.From == follower.id {
+			recorded = append(recorded, *m)
+		}
+		return false
+	})
+	c.runWithLoad(100*time.Millisecond, 0)
+	c.heal()
+	c.wipe(follower)
+	c.start(follower)
+	for _, message := range recorded {
+		leader.core.Step(c.now, message)
+		c.runWithLoad(3*time.Millisecond, 0)
+	}
+	c.waitUntilPromoted(follower)
+	c.runUntil("the follower is current", time.Second, func() bool { return follower.appliedIndex == leader.core.log.getLastIndex() })
+	c.expectLeader(leader, term)
+}
+
+func TestFullPowerLossRecoversByItself(t *testing.T) {
+	for voterCount, startedCount := range map[int]int{1: 1, 2: 2, 3: 3, 5: 4} {
+		for seed := range uint64(10) {
+			c, _ := newRunningCluster(t, voterCount, seed, Config{})
+			c.runWithLoad(20*time.Millisecond, 0)
+			c.cutPower(c.nodes...)
+			c.start(c.nodes[:startedCount]...)
+			c.waitUntilPromoted(c.nodes[:startedCount]...)
+			c.commitCommand()
+		}
+	}
+}
+
+func TestBareMajorityOfUnverifiedDisksNeedsOperator(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	survivors := append(c.getOtherNodes(leader)[:2], leader)
+	c.isolate(survivors[0])
+	c.commitCommand()
+	c.heal()
+	c.cutPower(c.nodes...)
+	c.start(survivors[:2]...)
+	if c.expectNoLeader(); survivors[0].core.Status().NeedsOperator {
+		c.failf("a minority asks for the operator's command")
+	}
+	c.start(survivors[2])
+	if c.expectNoLeader(); !survivors[0].core.Status().NeedsOperator {
+		c.failf("a bare majority does not ask for the operator's command")
+	}
+	// The command works on a member whose own log is too short to win.
+	survivors[0].core.AcceptUnverifiedDisks()
+	c.waitUntilPromoted(survivors...)
+	if survivors[0].core.Status().NeedsOperator {
+		c.failf("the request for the operator's command was not cleared")
+	}
+}
+
+func TestVerifiedBareMajorityRecoversByItself(t *testing.T) {
+	c, _ := newRunningCluster(t, 5, 1, Config{})
+	c.crash(c.nodes...)
+	c.start(c.nodes[:3]...)
+	c.waitUntilPromoted(c.nodes[:3]...)
+}
+
+func TestTwoVotersSurviveEitherWipeButNotBoth(t *testing.T) {
+	c, _ := newRunningCluster(t, 2, 1, Config{})
+	for range 2 {
+		leader := c.getLeader()
+		c.wipe(leader)
+		c.start(leader)
+		c.waitUntilPromoted(c.nodes...)
+	}
+	for _, node := range c.nodes {
+		c.wipe(node)
+	}
+	c.start(c.nodes...)
+	c.expectNoLeader()
+}
+
+func TestLeaderLearnsCommitIndexFromImporter(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 2000})
+	importer, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	c.isolate(importer)
+	c.runWithLoad(100*time.Millisecond, 100)
+	c.heal()
+	c.runUntil("a snapshot is needed", time.Second, func() bool { return importer.core.Status().NeedsSnapshot })
+
+	// The other follower stores the last entry but never hears of its commit.
+	commitIndex := leader.core.commitIndex
+	c.block(func(m *Message) bool { return m.To == other.id && m.CommitIndex > commitIndex })
+	c.commitCommand()
+	c.stepImport(importer, leader)
+	c.crash(leader)
+	c.heal()
+	c.runFor(2 * time.Second)
+	if c.getLeader() != other || other.appliedIndex >= importer.disk.observedIndex || !importer.core.Status().IsImporting {
+		c.failf("expected member %d to lead with the importer's vote and commit nothing", other.id)
+	}
+	c.stepImport(importer, other)
+	c.commitCommand()
+}
+
+func TestRestoreKeepsOnlyEntriesThatMatchAppliedPosition(t *testing.T) {
+	entries := []*Entry{{Index: 4, Term: 1}, {Index: 5, Term: 1}, {Index: 6, Term: 2}}
+	for _, test := range []struct {
+		applied  Position
+		expected []uint64
+	}{
+		{Position{Index: 3, Term: 1}, []uint64{3, 6}},
+		{Position{Index: 5, Term: 1}, []uint64{4, 6}},
+		{Position{Index: 5, Term: 3}, []uint64{5, 5}},
+		{Position{Index: 9, Term: 3}, []uint64{9, 9}},
+	} {
+		var log memoryLog
+		log.restore(test.applied, entries)
+		if actual := []uint64{log.baseIndex, log.getLastIndex()}; !slices.Equal(actual, test.expected) {
+			t.Errorf("applied=%+v: base and last index=%v, expected %v", test.applied, actual, test.expected)
+		}
+	}
+}
