@@ -36,7 +36,10 @@ func (s *syntheticSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, 
 	return s.selected, query.ToRevision + 1, nil
 }
 
-func formatKey(i int) []byte { return fmt.Appendf(nil, "/registry/pods/namespace/%07d/status", i) }
+// formatKey returns keys of 11 different lengths.
+func formatKey(i int) []byte {
+	return fmt.Appendf(nil, "/registry/pods/namespace/%0*d/status", 7+i%11, i)
+}
 
 // buildRequest returns a watch of the key i. Every tenth one is a prefix watch.
 func buildRequest(i int) *pb.WatchCreateRequest {

@@ -31,21 +31,24 @@ type rangeNode struct {
 	priority    uint64
 }
 
-// index finds the watchers of a key: single keys in a hash map, and ranges in an
-// interval tree. The zero value is empty.
+// index finds the watchers of a key: single keys and prefixes in hash maps, and
+// other ranges in an interval tree. The zero value is empty.
 type index struct {
 	keys      map[string]*bucket
+	prefixes  prefixTable
 	root      *rangeNode
 	nodeCount uint64 // nodes ever inserted, which seeds their priorities
 }
 
-func (x *index) isEmpty() bool { return len(x.keys) == 0 && x.root == nil }
+func (x *index) isEmpty() bool { return len(x.keys) == 0 && len(x.prefixes.buckets) == 0 && x.root == nil }
 
 // insert adds w, which must be in no index, as a watcher of key and end.
 func (x *index) insert(w *watcher, key, end string) {
 	var b *bucket
 	if end != "" {
-		x.root, b = x.insertRange(x.root, key, end)
+		if b = x.prefixes.insert(key, end); b == nil {
+			x.root, b = x.insertRange(x.root, key, end)
+		}
 	} else if b = x.keys[key]; b == nil {
 		if x.keys == nil {
 			x.keys = make(map[string]*bucket)
@@ -82,7 +85,7 @@ func (x *index) remove(w *watcher) {
 	case b.head != nil:
 	case b.end == "":
 		delete(x.keys, b.key)
-	default:
+	case !x.prefixes.remove(b):
 		x.root = removeRange(x.root, b.key, b.end)
 	}
 }
@@ -92,7 +95,7 @@ func (x *index) appendMatches(matches []*bucket, key []byte) []*bucket {
 	if b := x.keys[string(key)]; b != nil {
 		matches = append(matches, b)
 	}
-	return x.root.appendMatches(matches, key)
+	return x.root.appendMatches(x.prefixes.appendMatches(matches, key), key)
 }
 
 // selectKey implements mvcc.ChangeQuery.Select.

@@ -9,7 +9,7 @@ import (
 
 func TestIndexMatchesLinearScan(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	generate := func() string { return fmt.Sprintf("%x", random.IntN(4096)) }
+	generate := func() string { return fmt.Sprintf("%0*x", random.IntN(2*maxPrefixLengths), random.IntN(40)) }
 	var x index
 	var watchers []*watcher
 	for step := range 4000 {
@@ -19,10 +19,11 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 			watchers = slices.Delete(watchers, i, i+1)
 		} else {
 			w, key := &watcher{id: int64(step), needsPrevious: random.IntN(200) == 0}, generate()
-			x.insert(w, key, []string{"", key + "g", max(key+"0", generate()), unboundedEnd}[random.IntN(4)])
+			prefixEnd := key[:len(key)-1] + string(key[len(key)-1]+1)
+			x.insert(w, key, []string{"", prefixEnd, prefixEnd, max(key+"0", generate()), unboundedEnd}[random.IntN(5)])
 			watchers = append(watchers, w)
 		}
-		key := []byte(generate())
+		key := []byte(generate() + "x"[:random.IntN(2)])
 		var actual, expected []int64
 		expectsPrevious := false
 		for _, w := range watchers {
@@ -53,7 +54,7 @@ func measureHeight(n *rangeNode) int {
 func TestIndexStaysBalancedForSortedRanges(t *testing.T) {
 	var x index
 	for i := range 50_000 {
-		x.insert(&watcher{}, fmt.Sprintf("%06d/", i), fmt.Sprintf("%06d0", i))
+		x.insert(&watcher{}, fmt.Sprintf("%06d/", i), fmt.Sprintf("%06dz", i))
 	}
 	if height := measureHeight(x.root); height > 48 {
 		t.Errorf("height=%d, expected at most 48", height)
