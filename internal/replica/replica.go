@@ -43,7 +43,7 @@ var ErrRedirect = status.Error(codes.Unavailable, "there is no connection availa
 
 // Log is the durable log. Append does not block, and sets each entry's Address.
 type Log interface {
-	Append(hardState *raft.HardState, entries []*raft.Entry, commitHint, writeID uint64)
+	Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64)
 }
 
 // Network connects the members. No method blocks.
@@ -235,7 +235,7 @@ func (r *Replica) executeOutput() {
 		r.sendRaftMessage(&output.Messages[i])
 	}
 	if output.WriteID != 0 {
-		r.config.Log.Append(output.HardState, output.Entries, r.status.CommitIndex, output.WriteID)
+		r.config.Log.Append(output.HardState, output.Entries, output.WriteID)
 		r.monitor.ObserveWrite(r.now, output.WriteID)
 	}
 	r.applier.enqueue(output.Committed)

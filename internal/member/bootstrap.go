@@ -1,0 +1,232 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"steadykv/internal/formation"
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/storage"
+)
+
+const (
+	discoveryInterval = 25 * time.Millisecond
+	discoveryTimeout  = 2 * time.Second
+	// notAddedTimeout is how long a running cluster may deny this member, because
+	// the answers can come from members that have not seen its addition yet.
+	notAddedTimeout = 10 * time.Second
+	// waitLogInterval is the period of the log line that names the missing members.
+	waitLogInterval = 5 * time.Second
+)
+
+// run is the life of a member, from opening its directory until Stop.
+func (m *Member) run() {
+	defer m.transport.Close()
+	store, err := storage.Open(storage.Config{
+		FS: m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
+	})
+	if err != nil {
+		m.cancel(err)
+		return
+	}
+	n, err := m.prepareNode(store)
+	if err != nil {
+		m.cancel(err)
+		store.CloseWithoutFlush()
+		return
+	}
+	m.node.Store(n)
+	close(m.started)
+	n.run()
+}
+
+func (m *Member) openMarker(encodedIdentity []byte) (storage.Marker, error) {
+	identity, err := formation.DecodeIdentity(encodedIdentity)
+	if err != nil || !identity.IsFormed {
+		return nil, err
+	}
+	return storage.OpenFileMarker(m.config.MarkerDirectory, identity.ClusterID, identity.ID)
+}
+
+// prepareNode establishes the member's identity, forming or joining a cluster if necessary.
+func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
+	restored := store.TakeRestored()
+	var recorded formation.Identity
+	if encoded := store.ReadIdentity(); encoded != nil {
+		var err error
+		if recorded, err = formation.DecodeIdentity(encoded); err != nil {
+			return nil, fmt.Errorf("data directory %q: %w", m.config.DataDirectory, err)
+		}
+	}
+	if recorded.IsFormed {
+		m.identity.Store(&recorded)
+		n := newNode(m, store, recorded, restored, false)
+		return n, n.validateDirectory()
+	}
+	identity, err := m.formCluster(store, recorded)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case !identity.IsFounder():
+		restored.DiskStatus = raft.DiskStale
+	case identity.Nonce == recorded.Nonce:
+		// An earlier process drew the nonce, so the directory may be an old copy.
+		restored.DiskStatus = raft.DiskUnverified
+	default:
+		restored.DiskStatus = raft.DiskVerified
+	}
+	// The status precedes the identity, or a crash would leave a founder with an
+	// empty log, which is stale.
+	restored.HardState.DiskStatus = restored.DiskStatus
+	store.Append(&restored.HardState, nil, 0)
+	if _, err := store.WriteBatch(); err != nil {
+		return nil, err
+	}
+	if _, err := store.SyncBatch(); err != nil {
+		return nil, err
+	}
+	if err := m.recordIdentity(store, identity); err != nil {
+		return nil, err
+	}
+	m.config.Logger.Info("became a member of the cluster", "cluster_id", replica.FormatID(identity.ClusterID),
+		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsFounder())
+	return newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified), nil
+}
+
+// formCluster returns a formed identity, which is not recorded yet.
+func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
+	nonce := recorded.Nonce
+	if nonce == 0 {
+		nonce = rand.Uint64() | 1
+	}
+	identity, err := formation.NewIdentity(m.config.Name, m.config.InitialClusterToken, m.config.InitialCluster, nonce, store.Machine().Origin())
+	if err != nil {
+		return identity, err
+	}
+	if m.config.JoinsExistingCluster && len(m.config.InitialCluster) == 1 {
+		return identity, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
+	}
+	startedAt, loggedAt := time.Now(), time.Now()
+	for !identity.IsFormed {
+		if err := m.recordIdentity(store, identity); err != nil {
+			return identity, err
+		}
+		answers, failures := m.queryInitialPeers(m.ctx)
+		identity, err = formation.Advance(identity, answers, m.config.JoinsExistingCluster)
+		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
+			// The peers poll too, and should report the conflict before this member exits.
+			sleep(m.ctx, 10*discoveryInterval)
+			return identity, err
+		}
+		if time.Since(loggedAt) > waitLogInterval {
+			loggedAt = time.Now()
+			m.config.Logger.Warn("waiting for a running cluster, or for every initial member to start", "error", errors.Join(err, failures))
+		}
+		if !identity.IsFormed && !sleep(m.ctx, discoveryInterval) {
+			return identity, m.ctx.Err()
+		}
+	}
+	return identity, nil
+}
+
+// recordIdentity makes identity durable, and only then visible to peers.
+func (m *Member) recordIdentity(store *storage.Storage, identity formation.Identity) error {
+	if encoded := formation.AppendIdentity(nil, identity); !bytes.Equal(encoded, store.ReadIdentity()) {
+		if err := store.WriteIdentity(encoded); err != nil {
+			return err
+		}
+	}
+	m.identity.Store(&identity)
+	return nil
+}
+
+func (m *Member) answerDiscovery() []byte {
+	recorded := m.identity.Load()
+	if recorded == nil {
+		return nil
+	}
+	identity := *recorded
+	if n := m.node.Load(); n != nil {
+		if status := n.replica.GetRaftStatus(); status.LastIndex > identity.Position.Index {
+			identity.Position = raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
+		}
+	}
+	return formation.AppendIdentity(nil, identity)
+}
+
+// queryInitialPeers returns the identities of the other members of
+// --initial-cluster that answer, and the errors of those that do not.
+func (m *Member) queryInitialPeers(ctx context.Context) ([]formation.Identity, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	answers := make([]formation.Identity, len(m.config.InitialCluster))
+	failures := make([]error, len(answers))
+	var queries sync.WaitGroup
+	for i, peer := range m.config.InitialCluster {
+		if peer.Name != m.config.Name {
+			queries.Go(func() { answers[i], failures[i] = m.queryPeer(ctx, peer) })
+		}
+	}
+	queries.Wait()
+	return slices.DeleteFunc(answers, func(answer formation.Identity) bool { return answer.ID == 0 }), errors.Join(failures...)
+}
+
+func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.Identity, error) {
+	var err error
+	for _, url := range peer.PeerURLs {
+		var answer []byte
+		if answer, err = m.transport.Query(ctx, url); err == nil {
+			return formation.DecodeIdentity(answer)
+		}
+	}
+	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)
+}
+
+// validateDirectory refuses a directory that this member cannot safely run on.
+func (n *node) validateDirectory() error {
+	configuration := n.replica.GetRaftStatus().Configuration
+	if reason := n.storage.GetQuarantineReason(); reason != "" && configuration.CountVoters() == 1 && len(n.config.InitialCluster) == 1 {
+		return fmt.Errorf("data directory %q is corrupt and no other member can repair it; its files are in the quarantine subdirectory; "+
+			"restore a backup with `steadykv snapshot restore`: %s", n.config.DataDirectory, reason)
+	}
+	for _, other := range configuration.Members {
+		if other.Name == n.config.Name && other.ID != n.identity.ID && n.identity.Name != n.config.Name {
+			return fmt.Errorf("data directory %q belongs to member %q, not to --name=%q", n.config.DataDirectory, n.identity.Name, n.config.Name)
+		}
+	}
+	return nil
+}
+
+// detectForeignDirectory fails if, before this member has found a leader, most
+// of --initial-cluster reports a different cluster that includes its peer URLs.
+func (n *node) detectForeignDirectory(ctx context.Context) error {
+	var ownURLs []string
+	for _, peer := range n.config.InitialCluster {
+		if peer.Name == n.config.Name {
+			ownURLs = peer.PeerURLs
+		}
+	}
+	for n.replica.GetLeader() == 0 && ctx.Err() == nil {
+		answers, _ := n.queryInitialPeers(ctx)
+		counts := map[uint64]int{}
+		for _, answer := range answers {
+			if !answer.IsFormed || answer.ClusterID == n.identity.ClusterID || formation.FindByPeerURLs(answer.Position.Configuration, ownURLs) == nil {
+				continue
+			}
+			if counts[answer.ClusterID]++; counts[answer.ClusterID] > len(n.config.InitialCluster)/2 {
+				return fmt.Errorf("data directory %q belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; "+
+					"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, answer.ClusterID)
+			}
+		}
+		sleep(ctx, time.Second)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package member
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"steadykv/internal/formation"
+	"steadykv/internal/vfs"
+)
+
+// Config has the settings of one member. A zero duration or size selects the default.
+type Config struct {
+	Name string
+	// FS holds DataDirectory. MarkerDirectory is on the operating system's file system.
+	FS              vfs.FS
+	DataDirectory   string
+	MarkerDirectory string
+
+	// ListenPeerURLs are each bound for TCP and UDP.
+	ListenPeerURLs []string
+	// ClientURLs are the advertised client URLs.
+	ClientURLs []string
+	// PeerServerTLS and PeerClientTLS are both nil without peer TLS.
+	PeerServerTLS, PeerClientTLS *tls.Config
+
+	// InitialCluster includes this member under Name. It, InitialClusterToken and
+	// JoinsExistingCluster are used only until the data directory has an identity.
+	InitialCluster       []formation.Peer
+	InitialClusterToken  string
+	JoinsExistingCluster bool
+
+	HeartbeatInterval time.Duration
+	ElectionTimeout   time.Duration
+	QuotaBytes        int64
+	// MaxWatchFragmentBytes is the size at which a watch response may be fragmented.
+	MaxWatchFragmentBytes int
+	// AutoCompactionPeriod or AutoCompactionRevisions, if not zero, is the history to retain.
+	AutoCompactionPeriod    time.Duration
+	AutoCompactionRevisions int64
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}

@@ -1,0 +1,91 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/replica"
+	"steadykv/internal/state"
+)
+
+const (
+	housekeepingInterval = 100 * time.Millisecond
+	hashCheckInterval    = 5 * time.Second
+	// removalGracePeriod lets the answers to a member's own removal reach their clients.
+	removalGracePeriod = time.Second
+)
+
+// runHousekeeping does the periodic work that is not urgent.
+func (n *node) runHousekeeping(ctx context.Context) error {
+	compactor := newCompactor(n.config.AutoCompactionPeriod, n.config.AutoCompactionRevisions, n.config.QuotaBytes)
+	var hashCheckedAt time.Duration
+	var hashedRevision int64
+	removedCount := 0
+	for sleep(ctx, housekeepingInterval) {
+		status, store := n.replica.GetRaftStatus(), n.machine.Store()
+		if status.IsRemoved {
+			sleep(ctx, removalGracePeriod)
+			return ErrRemoved
+		}
+		// Only a committed removal may end a member's sessions.
+		if applied := n.machine.Applied().Configuration; applied != nil && len(applied.RemovedIDs) != removedCount {
+			removedCount = len(applied.RemovedIDs)
+			time.AfterFunc(removalGracePeriod, func() { n.network.removePeers(applied.RemovedIDs) })
+		}
+		hasCompleteHistory := store.HasCompleteHistory()
+		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.HasCompleteHistory = hasCompleteHistory })
+		// A leader elected without this member has every committed entry.
+		if status.Leader != 0 && n.storage.GetQuarantineReason() != "" {
+			if err := n.storage.DiscardQuarantine(); err != nil {
+				n.logger.Warn("cannot delete the quarantined data", "error", err)
+			}
+		}
+		now, revision, stats := n.getTime(), store.Revision(), store.Stats()
+		compactor.observe(now, revision)
+		if status.Leader != n.identity.ID {
+			continue
+		}
+		compactRevision := store.CompactRevision()
+		if target := compactor.chooseRevision(now, revision, compactRevision, stats); target > compactRevision {
+			n.logger.Info("compacting history", "revision", target, "retained_bytes", stats.RetainedBytes)
+			n.proposeInternal(ctx, state.NewCompactCommand(target))
+		} else if stats.RetainedBytes > n.config.QuotaBytes && stats.TrimmedRevision >= compactRevision && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
+			n.logger.Error("the store exceeds its quota; raising NOSPACE", "retained_bytes", stats.RetainedBytes, "quota_bytes", n.config.QuotaBytes)
+			n.proposeInternal(ctx, state.NewAlarmCommand(state.Alarm{MemberID: n.identity.ID, Type: pb.AlarmType_NOSPACE}, true))
+		}
+		if now-hashCheckedAt >= hashCheckInterval && revision != hashedRevision && len(status.Configuration.Members) > 1 {
+			hashCheckedAt, hashedRevision = now, revision
+			n.proposeInternal(ctx, state.NewHashCheckCommand())
+		}
+	}
+	return nil
+}
+
+// proposeInternal proposes a command that a later round repeats if it fails.
+func (n *node) proposeInternal(ctx context.Context, command state.Command) {
+	if _, err := n.Propose(ctx, command); err != nil && ctx.Err() == nil {
+		n.logger.Info("a maintenance command failed and will be repeated", "error", err)
+	}
+}
+
+// handleHashOutcome publishes this member's state hash, and returns an error if
+// a majority has reported another one.
+func (n *node) handleHashOutcome(outcome state.Outcome) error {
+	if outcome.Hash != nil {
+		n.replica.Propose(state.NewHashReportCommand(*outcome.Hash), func(state.Result, error) {})
+	}
+	mismatch := outcome.Mismatch
+	if mismatch == nil {
+		return nil
+	}
+	n.observations.hashMismatches.Inc()
+	n.logger.Error("a peer has a different state hash", "peer", replica.FormatID(mismatch.Member), "index", mismatch.Local.Index,
+		"local_hash", mismatch.Local.Hash, "peer_hash", mismatch.ReportedHash)
+	if mismatch.IsLocalOutvoted {
+		return repairError{fmt.Errorf("state hash at index %d is %x, but a majority has %x", mismatch.Local.Index, mismatch.Local.Hash, mismatch.ReportedHash)}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+// Package member runs one member of a cluster: it opens the data directory,
+// forms or joins the cluster, and drives a replica.Replica with goroutines,
+// sockets and a clock.
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+
+	"steadykv/internal/formation"
+	"steadykv/internal/replica"
+	"steadykv/internal/state"
+	"steadykv/internal/transport"
+	"steadykv/internal/watch"
+)
+
+// DefaultQuotaBytes is the default of Config.QuotaBytes.
+const DefaultQuotaBytes = 64 << 30
+
+// Mode says what the member does with client requests.
+type Mode = replica.Mode
+
+// The modes are described in package replica.
+const (
+	ModeServe        = replica.ModeServe
+	ModeDeflectCalls = replica.ModeDeflectCalls
+	ModeDeflectAll   = replica.ModeDeflectAll
+	ModeForward      = replica.ModeForward
+	ModeRedirect     = replica.ModeRedirect
+)
+
+var (
+	// ErrRedirect is returned only for a request that can never take effect.
+	ErrRedirect = replica.ErrRedirect
+	// ErrRestart is wrapped by Err when the member can repair itself from its
+	// peers. The caller calls Stop, and then Start with the same Config.
+	ErrRestart = errors.New("the member must restart to repair its data")
+	// ErrRemoved is returned by Err once the cluster has removed this member.
+	ErrRemoved = errors.New("this member was permanently removed from the cluster; delete its data directory before adding it again")
+)
+
+// Member is one running member. Its methods are safe for concurrent use.
+type Member struct {
+	config    Config
+	transport *transport.Transport
+	collector *collector
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	// finished is closed when run returns, and stopping by Stop.
+	finished, stopping chan struct{}
+
+	// identity is nil until the data directory is open.
+	identity atomic.Pointer[formation.Identity]
+	// node is nil until the member belongs to a cluster. started is closed then.
+	node    atomic.Pointer[node]
+	started chan struct{}
+}
+
+// Start binds the peer URLs and returns. The member then loads its data and forms
+// or joins its cluster in ModeRedirect, and reports a failure through Done.
+func Start(config Config) (*Member, error) {
+	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
+	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
+	var err error
+	m.transport, err = transport.New(transport.Config{
+		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS,
+		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	m.ctx, m.cancel = context.WithCancelCause(context.Background())
+	m.collector = newCollector(m)
+	config.Registerer.MustRegister(m.collector)
+	go func() {
+		defer close(m.finished)
+		m.run()
+	}()
+	return m, nil
+}
+
+// Done is closed when the member has failed or Stop was called.
+func (m *Member) Done() <-chan struct{} { return m.ctx.Done() }
+
+// Err returns the failure that closed Done, or nil.
+func (m *Member) Err() error {
+	if err := context.Cause(m.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Stop ends the member and releases its memory, so no call may be using Machine
+// or Watches. It must be called once, also after a failure.
+func (m *Member) Stop() {
+	m.cancel(nil)
+	close(m.stopping)
+	<-m.finished
+}
+
+// Started is closed once Machine, Watches and the IDs are available.
+func (m *Member) Started() <-chan struct{} { return m.started }
+
+// Machine returns the state machine, or nil before Started.
+func (m *Member) Machine() *state.Machine {
+	if n := m.node.Load(); n != nil {
+		return n.machine
+	}
+	return nil
+}
+
+// Watches returns the watch hub, or nil before Started.
+func (m *Member) Watches() *watch.Hub {
+	if n := m.node.Load(); n != nil {
+		return n.hub
+	}
+	return nil
+}
+
+// View is the member's identity and its view of the leadership.
+type View struct {
+	ID, ClusterID, Term uint64
+	// Leader is 0 while none is known.
+	Leader uint64
+}
+
+// GetView takes no lock. All fields are 0 before Started.
+func (m *Member) GetView() View {
+	if n := m.node.Load(); n != nil {
+		return View{n.identity.ID, n.identity.ClusterID, n.replica.GetTerm(), n.replica.GetLeader()}
+	}
+	return View{}
+}
+
+// GetMode returns the current mode and a channel that is closed when it may have
+// changed. It takes no lock, and returns ModeRedirect before Started.
+func (m *Member) GetMode() (Mode, <-chan struct{}) {
+	if n := m.node.Load(); n != nil {
+		return n.replica.GetMode()
+	}
+	return ModeRedirect, m.started
+}
+
+// ForwardListener accepts the connections on which peers proxy client calls.
+func (m *Member) ForwardListener() net.Listener { return m.transport.Listen(transport.ServiceForward) }
+
+// SelectForwardTarget returns the best peer that serves clients itself, or 0.
+func (m *Member) SelectForwardTarget(needsCompleteHistory bool) uint64 {
+	if n := m.node.Load(); n != nil {
+		return n.replica.SelectForwardTarget(needsCompleteHistory)
+	}
+	return 0
+}
+
+// DialForward connects to the ForwardListener of peer.
+func (m *Member) DialForward(ctx context.Context, peer uint64) (net.Conn, error) {
+	return m.transport.Dial(ctx, peer, transport.ServiceForward)
+}
+
+// SetWantsDrain tells the peers whether this member's client links are lossy.
+func (m *Member) SetWantsDrain(wantsDrain bool) {
+	if n := m.node.Load(); n != nil {
+		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.WantsDrain = wantsDrain })
+	}
+}
+
+// MayDrain reports whether this member may move its clients to the others.
+func (m *Member) MayDrain() bool {
+	n := m.node.Load()
+	return n != nil && n.replica.MayDrain()
+}
+
+// SetLinkFault replaces the injected fault of the peer links.
+func (m *Member) SetLinkFault(fault transport.LinkFault) { m.transport.SetFault(fault) }

@@ -1,0 +1,243 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/formation"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/state"
+	"steadykv/internal/storage"
+	"steadykv/internal/vfs"
+	"steadykv/internal/watch"
+)
+
+const (
+	// noSpaceRetryInterval is the period at which a write to a full disk is repeated.
+	noSpaceRetryInterval = 100 * time.Millisecond
+	// stopTimeout bounds how long Stop waits for a disk that hangs.
+	stopTimeout = 5 * time.Second
+)
+
+// node is a Member that belongs to a cluster. Its goroutines are listed in run.
+type node struct {
+	*Member
+	identity  formation.Identity
+	logger    *slog.Logger
+	startedAt time.Time
+
+	storage *storage.Storage
+	machine *state.Machine
+	replica *replica.Replica
+	hub     *watch.Hub
+	network *network
+
+	calls *sync.Pool
+	// dispatchNeeded holds a value when the store has changes that the hub has not seen.
+	dispatchNeeded      chan struct{}
+	failedProposalCount atomic.Uint64
+	observations        observations
+	catchUp             catchUp
+}
+
+func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isFounder bool) *node {
+	n := &node{
+		Member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
+		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
+	}
+	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}}
+	n.network.SetConfiguration(identity.Position.Configuration)
+	n.replica = replica.New(replica.Config{
+		Raft: raft.Config{
+			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
+		},
+		Name: m.config.Name, ClientURLs: m.config.ClientURLs, Log: store, Machine: n.machine, Network: n.network,
+	}, restored, 0)
+	n.hub = watch.NewHub(watch.Config{
+		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), OnReadError: m.ReportReadError,
+		MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
+	})
+	return n
+}
+
+func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
+
+// run starts the goroutines, and releases everything after Stop. The first error ends them all.
+func (n *node) run() {
+	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
+	var workers sync.WaitGroup
+	for _, work := range []func(context.Context) error{
+		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.storage.RunMaintenance,
+		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.runHousekeeping, n.detectForeignDirectory,
+	} {
+		workers.Go(func() {
+			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {
+				n.fail(err)
+			}
+		})
+	}
+	<-n.ctx.Done()
+	n.replica.Stop(rpctypes.ErrGRPCStopped)
+	<-n.stopping
+	n.transport.Close()
+	closed := make(chan error, 1)
+	go func() {
+		workers.Wait()
+		closed <- n.closeStorage()
+	}()
+	select {
+	case err := <-closed:
+		if err != nil {
+			n.logger.Error("cannot close the data directory", "error", err)
+		}
+	case <-time.After(stopTimeout):
+		n.logger.Error("the disk did not respond; stopping without closing the data directory", "timeout", stopTimeout)
+	}
+}
+
+// repairError is a failure after which the local data cannot be trusted.
+type repairError struct{ error }
+
+func (e repairError) Unwrap() []error { return []error{ErrRestart, e.error} }
+
+// fail stops the member. Damaged data makes it restart and catch up from its peers.
+func (n *node) fail(err error) {
+	if _, isCorrupt := errors.AsType[*mvcc.CorruptionError](err); isCorrupt || errors.Is(err, storage.ErrCorrupt) {
+		err = repairError{err}
+	}
+	if errors.Is(err, ErrRestart) && n.replica.GetRaftStatus().Configuration.CountVoters() == 1 && !n.Status().IsLearner {
+		// The only copy is worth more than an empty directory.
+		err = fmt.Errorf("the data is damaged and no other voter can repair it: %s", err.Error())
+	}
+	n.cancel(err)
+}
+
+// ReportReadError starts a repair if err says that a stored value is corrupt.
+func (m *Member) ReportReadError(err error) {
+	if _, isCorrupt := errors.AsType[*mvcc.CorruptionError](err); isCorrupt {
+		m.node.Load().fail(err)
+	}
+}
+
+func (n *node) closeStorage() error {
+	cause := n.Err()
+	if cause == nil {
+		return n.storage.Close()
+	}
+	defer n.storage.CloseWithoutFlush()
+	if errors.Is(cause, ErrRestart) {
+		return n.storage.MarkCorrupt(cause.Error())
+	}
+	return nil
+}
+
+func (n *node) runConsensus(ctx context.Context) error {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		n.replica.Step(n.getTime())
+		select {
+		case <-n.replica.StepNeeded():
+		case <-ticker.C:
+			if ctx.Err() != nil {
+				return nil
+			}
+		}
+	}
+}
+
+func (n *node) runApplier(ctx context.Context) error {
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		entry, outcome, err := n.replica.ApplyNext()
+		if err != nil {
+			return repairError{err}
+		}
+		if entry == nil {
+			waitForSignal(ctx, n.replica.ApplyNeeded())
+			continue
+		}
+		n.requestDispatch()
+		if time.Since(startedAt) > slowApplyThreshold {
+			n.observations.slowApplies.Inc()
+		}
+		if err := n.handleHashOutcome(outcome); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) requestDispatch() {
+	select {
+	case n.dispatchNeeded <- struct{}{}:
+	default:
+	}
+}
+
+func (n *node) runDispatcher(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if !n.hub.Dispatch() {
+			waitForSignal(ctx, n.dispatchNeeded)
+		}
+	}
+	return nil
+}
+
+func (n *node) runReplay(ctx context.Context) error {
+	n.hub.RunReplay(ctx)
+	return nil
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+}
+
+// runLogWriter is the group commit: each sync covers all that was appended before its write.
+func (n *node) runLogWriter(ctx context.Context) error {
+	isDiskFull := false
+	for ctx.Err() == nil {
+		hasBatch, err := n.storage.WriteBatch()
+		if isFull := vfs.IsNoSpace(err); isFull != isDiskFull {
+			isDiskFull = isFull
+			n.logger.Warn("free space of the data directory changed", "is_full", isFull, "directory", n.config.DataDirectory)
+			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
+		}
+		switch {
+		case isDiskFull:
+			sleep(ctx, noSpaceRetryInterval)
+		case err != nil:
+			return repairError{fmt.Errorf("write the log: %w", err)}
+		case !hasBatch:
+			waitForSignal(ctx, n.storage.Pending())
+		default:
+			writeID, err := n.storage.SyncBatch()
+			if err != nil {
+				return repairError{fmt.Errorf("sync the log: %w", err)}
+			}
+			n.replica.ReportSynced(writeID)
+			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())
+		}
+	}
+	return nil
+}
+
+func (n *node) getDiskUsage() (totalBytes, inUseBytes int64) {
+	stats := n.storage.Stats()
+	return stats.TotalBytes, stats.InUseBytes
+}

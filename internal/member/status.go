@@ -1,0 +1,127 @@
+package member
+
+import (
+	"fmt"
+	"time"
+
+	"steadykv/internal/health"
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/transport"
+)
+
+// Status is one member's view of itself and of the cluster.
+type Status struct {
+	Name      string `json:"name"`
+	ID        uint64 `json:"id"`
+	ClusterID uint64 `json:"cluster_id"`
+	// Phase is "loading", "forming" or "running". The fields below are set only in the last.
+	Phase      string `json:"phase"`
+	Mode       string `json:"mode"`
+	ModeReason string `json:"mode_reason,omitempty"`
+
+	Term               uint64 `json:"term"`
+	Leader             uint64 `json:"leader"`
+	LeaderChanges      uint64 `json:"leader_changes"`
+	LeaderChangeReason string `json:"leader_change_reason"`
+	// LastHandoff says why this member last gave up leadership.
+	LastHandoff *Handoff `json:"last_handoff,omitempty"`
+
+	// IsLearner is true for a permanent learner and for a voter that awaits promotion.
+	IsLearner     bool          `json:"is_learner"`
+	DiskStatus    string        `json:"disk_status"`
+	CommitIndex   uint64        `json:"commit_index"`
+	AppliedIndex  uint64        `json:"applied_index"`
+	DurableIndex  uint64        `json:"durable_index"`
+	Revision      int64         `json:"revision"`
+	Lag           time.Duration `json:"lag"`
+	UnsyncedBytes int           `json:"unsynced_bytes"`
+	DiskBytes     int64         `json:"disk_bytes"`
+	InUseBytes    int64         `json:"in_use_bytes"`
+	QuotaBytes    int64         `json:"quota_bytes"`
+	// CatchUp describes a state transfer to this member, if there is one.
+	CatchUp string `json:"catch_up,omitempty"`
+	// Errors lists what needs an operator's attention.
+	Errors []string `json:"errors,omitempty"`
+	// Members is in the order of the configuration and includes this member.
+	Members []MemberStatus `json:"members"`
+}
+
+// Handoff describes a transfer of leadership.
+type Handoff struct {
+	Term   uint64        `json:"term"`
+	Age    time.Duration `json:"age"`
+	Reason string        `json:"reason"`
+}
+
+// MemberStatus is what one member knows about another, mostly from its probes.
+type MemberStatus struct {
+	ID   uint64 `json:"id"`
+	Name string `json:"name"`
+	// Role is "leader", "follower", "learner" or "catching_up".
+	Role   string              `json:"role"`
+	Mode   string              `json:"mode"`
+	Health health.MemberStatus `json:"health"`
+	// Link is the link from the reporting member. It is nil for that member itself.
+	Link *transport.LinkStats `json:"link,omitempty"`
+}
+
+// Status returns the current state. It does not wait for the disk or for peers.
+func (m *Member) Status() Status {
+	status := Status{Name: m.config.Name, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: m.config.QuotaBytes}
+	n := m.node.Load()
+	if n == nil {
+		if m.identity.Load() != nil {
+			status.Phase = "forming"
+		}
+		return status
+	}
+	current := n.replica.GetStatus()
+	core := current.Raft
+	status.ID, status.ClusterID, status.Phase = n.identity.ID, n.identity.ClusterID, "running"
+	status.Mode, status.ModeReason, status.Lag = current.Mode.String(), current.ModeReason, current.Lag
+	status.Term, status.Leader = core.Term, core.Leader
+	status.LeaderChanges, status.LeaderChangeReason = current.LeaderChanges, core.LeaderChangeReason.String()
+	status.IsLearner, status.DiskStatus = !core.IsPromoted || !core.Configuration.IsVoter(status.ID), core.DiskStatus.String()
+	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
+	status.CommitIndex, status.DurableIndex = max(core.CommitIndex, status.AppliedIndex), core.DurableIndex
+	status.UnsyncedBytes = core.UnsyncedBytes
+	status.DiskBytes, status.InUseBytes = n.getDiskUsage()
+	status.CatchUp = n.describeCatchUp()
+	if handoff := current.LastHandoff; handoff != nil {
+		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
+	}
+	if core.NeedsOperator {
+		status.Errors = append(status.Errors, "no leader: too few members can verify their disks after a reboot; start more members, "+
+			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
+	}
+	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {
+		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", verdict))
+	}
+	for _, member := range core.Configuration.Members {
+		status.Members = append(status.Members, n.describeMember(member, &current))
+	}
+	return status
+}
+
+func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {
+	status := MemberStatus{ID: member.ID, Name: member.Name, Role: "follower"}
+	for _, known := range current.Members {
+		if known.ID == member.ID {
+			status.Health, status.Mode = known, Mode(known.Report.Mode).String()
+		}
+	}
+	switch {
+	case member.ID == current.Raft.Leader:
+		status.Role = "leader"
+	case member.IsLearner:
+		status.Role = "learner"
+	case status.Health.IsHeard && !status.Health.Report.IsPromoted:
+		status.Role = "catching_up"
+	}
+	if member.ID != n.identity.ID {
+		link := n.transport.GetLinkStats(member.ID)
+		status.Link = &link
+	}
+	return status
+}
