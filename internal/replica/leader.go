@@ -125,9 +125,17 @@ func (r *Replica) advanceChanges() {
 				refusal = nil
 			}
 		}
-		if refusal != nil || pending.index != 0 && pending.index <= r.core.Status().CommitIndex {
+		status := r.core.Status()
+		// A second voter cannot commit its own addition before it is started, and the
+		// operator starts it after the answer. No other leader can overwrite the entry.
+		addsSecondVoter := pending.change.Type == raft.ChangeAdd && status.Configuration.CountVoters() == 2 &&
+			status.Configuration.IsVoter(pending.change.Member.ID)
+		switch {
+		case refusal != nil || pending.index != 0 && pending.index <= status.CommitIndex:
 			r.sendAnswer(pending.from, queryResponse{id: pending.id, index: pending.index, refusal: refusal})
-		} else if r.now-pending.receivedAt < r.config.RequestTimeout {
+		case addsSecondVoter && pending.index != 0 && pending.index <= status.DurableIndex:
+			r.sendAnswer(pending.from, queryResponse{id: pending.id})
+		case r.now-pending.receivedAt < r.config.RequestTimeout:
 			remaining = append(remaining, pending)
 		}
 	}
