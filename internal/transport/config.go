@@ -116,6 +116,8 @@ const (
 	ServiceCatchUp Service = iota + 1
 	// ServiceForward carries proxied client calls.
 	ServiceForward
+	// ServiceHistory carries watch history that a member has not backfilled.
+	ServiceHistory
 )
 
 // Mode says which protocols a link can use.
