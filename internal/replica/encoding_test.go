@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+)
+
+type discardLog struct{}
+
+func (discardLog) Append(*raft.HardState, []*raft.Entry, uint64) {}
+
+type discardNetwork struct{}
+
+func (discardNetwork) Send(uint64, ...[]byte) bool               { return true }
+func (discardNetwork) SendDatagram(uint64, []byte)               {}
+func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
+func (discardNetwork) SetConfiguration(*raft.Configuration)      {}
+
+// Arbitrary bytes from a peer never crash a follower or reach its state machine without a commit.
+func FuzzHandleMessage(f *testing.F) {
+	f.Add(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &raft.Message{Type: raft.MessageHeartbeat, From: 2, To: 1, Term: 1})))
+	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
+	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
+	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		machine := state.NewMachine(state.Config{})
+		defer machine.Close()
+		r := New(Config{
+			Raft: raft.Config{
+				ID: 1, Incarnation: 1, IsFounder: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+				InitialConfiguration: raft.NewConfiguration([]raft.Member{{ID: 1}, {ID: 2}, {ID: 3}}),
+			},
+			Log: discardLog{}, Machine: machine, Network: discardNetwork{},
+		}, raft.Restored{}, 0)
+		r.HandleMessage(2, message)
+		r.Step(TickInterval)
+		if status := r.GetRaftStatus(); status.Role == raft.RoleLeader || status.CommitIndex > status.LastIndex {
+			t.Fatalf("status after one message: %+v", status)
+		}
+	})
+}
+
+func FuzzQueryEncodings(f *testing.F) {
+	f.Add(appendQueryRequest(nil, queryRequest{id: 1, kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}}))
+	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, answers: []Answer{{3, 4}}, refusal: raft.ErrQuorumLoss}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request, err := decodeQueryRequest(data); err == nil {
+			encoded := appendQueryRequest(nil, request)
+			if again, err := decodeQueryRequest(encoded); err != nil || !bytes.Equal(appendQueryRequest(nil, again), encoded) {
+				t.Fatalf("round trip of %+v: %+v, %v", request, again, err)
+			}
+		}
+		if response, err := decodeQueryResponse(data); err == nil {
+			encoded := appendQueryResponse(nil, response)
+			if again, err := decodeQueryResponse(encoded); err != nil || !bytes.Equal(appendQueryResponse(nil, again), encoded) {
+				t.Fatalf("round trip of %+v: %+v, %v", response, again, err)
+			}
+		}
+	})
+}
+
+func TestRefusalKeepsCauseAndText(t *testing.T) {
+	for _, cause := range refusalCauses {
+		refusal := fmt.Errorf("%w: 2 of 5 voters", cause)
+		response, err := decodeQueryResponse(appendQueryResponse(nil, queryResponse{refusal: refusal}))
+		if err != nil || !errors.Is(response.refusal, cause) || response.refusal.Error() != refusal.Error() {
+			t.Errorf("refusal=%v err=%v, expected %v", response.refusal, err, refusal)
+		}
+	}
+}
