@@ -67,7 +67,7 @@ var inertGroups = []inertGroup{
 	},
 	{
 		reason:     "list the members in --initial-cluster",
-		valueFlags: `discovery discovery-srv discovery-token discovery-endpoints discovery-config`,
+		valueFlags: `discovery discovery-srv discovery-token discovery-endpoints`,
 		isRefused:  true,
 	},
 	{reason: "there is no proxy mode", valueFlags: `proxy`, isRefused: true},

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,11 @@ const requestBytesLimit = 12 << 20
 // validate applies the defaults that depend on other flags and reports every problem.
 func (p *parser) validate() error {
 	if p.DataDirectory == "" {
-		p.DataDirectory = p.Name + ".etcd"
+		p.DataDirectory = p.Name + ".steadykv"
+		// Opening etcd's default directory explains the import, instead of starting empty beside it.
+		if _, err := os.Stat(p.Name + ".etcd"); err == nil {
+			p.DataDirectory = p.Name + ".etcd"
+		}
 	}
 	return errors.Join(
 		p.validateInertFlags(),

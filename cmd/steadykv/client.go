@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"steadykv/internal/config"
+	"steadykv/internal/member"
+)
+
+// maxResponseBytes bounds the body of a response from a member.
+const maxResponseBytes = 4 << 20
+
+// clientFlags has the flags with which a subcommand reaches members. Their
+// names and ETCDCTL_* variables are etcdctl's.
+type clientFlags struct {
+	endpoints                 []string
+	caFile, certFile, keyFile string
+	user                      string
+	timeout                   time.Duration
+}
+
+func (f *clientFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	endpoints := strings.Split(cmp.Or(os.Getenv("ETCDCTL_ENDPOINTS"), "127.0.0.1:2379"), ",")
+	flags.StringSliceVar(&f.endpoints, "endpoints", endpoints, "client URLs (ETCDCTL_ENDPOINTS)")
+	flags.StringVar(&f.caFile, "cacert", os.Getenv("ETCDCTL_CACERT"), "authorities that sign the members' certificates (ETCDCTL_CACERT)")
+	flags.StringVar(&f.certFile, "cert", os.Getenv("ETCDCTL_CERT"), "client certificate (ETCDCTL_CERT)")
+	flags.StringVar(&f.keyFile, "key", os.Getenv("ETCDCTL_KEY"), "private key of --cert (ETCDCTL_KEY)")
+	flags.DurationVar(&f.timeout, "command-timeout", 2*time.Second, "timeout of each request")
+}
+
+func (f *clientFlags) newHTTPClient() (*http.Client, error) {
+	clientTLS := &tls.Config{}
+	if f.caFile != "" {
+		authorities, err := config.ReadAuthorities(f.caFile)
+		if err != nil {
+			return nil, fmt.Errorf("--cacert: %w", err)
+		}
+		clientTLS.RootCAs = authorities
+	}
+	if f.certFile != "" || f.keyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+		if err != nil {
+			return nil, fmt.Errorf("--cert %q, --key %q: %w", f.certFile, f.keyFile, err)
+		}
+		clientTLS.Certificates = []tls.Certificate{certificate}
+	}
+	if len(f.endpoints) == 0 {
+		return nil, errors.New("--endpoints is empty")
+	}
+	return &http.Client{
+		Timeout:       f.timeout,
+		Transport:     &http.Transport{TLSClientConfig: clientTLS},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}, nil
+}
+
+// endpointStatus is the answer of one endpoint. Either Status or Error is set.
+type endpointStatus struct {
+	Endpoint string         `json:"endpoint"`
+	Status   *member.Status `json:"status,omitempty"`
+	Error    string         `json:"error,omitempty"`
+}
+
+// requestAll sends one request to each endpoint concurrently.
+func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, method, path string) []endpointStatus {
+	answers := make([]endpointStatus, len(f.endpoints))
+	var requests sync.WaitGroup
+	for i, endpoint := range f.endpoints {
+		requests.Go(func() {
+			status, err := f.requestStatus(ctx, client, method, f.completeURL(endpoint)+path)
+			answers[i] = endpointStatus{Endpoint: endpoint, Status: status}
+			if err != nil {
+				answers[i].Error = err.Error()
+			}
+		})
+	}
+	requests.Wait()
+	return answers
+}
+
+func (f *clientFlags) completeURL(endpoint string) string {
+	switch endpoint = strings.TrimSuffix(strings.TrimSpace(endpoint), "/"); {
+	case strings.Contains(endpoint, "://"):
+		return endpoint
+	case f.caFile != "" || f.certFile != "":
+		return "https://" + endpoint
+	default:
+		return "http://" + endpoint
+	}
+}
+
+func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, method, url string) (*member.Status, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	if name, password, _ := strings.Cut(f.user, ":"); name != "" {
+		request.SetBasicAuth(name, password)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s: %.200s", url, response.Status, strings.TrimSpace(string(body)))
+	}
+	var status member.Status
+	if err := json.Unmarshal(body, &status); err != nil {
+		return nil, fmt.Errorf("%s did not return a steadykv status: %w", url, err)
+	}
+	return &status, nil
+}
+
+// escapeText makes text from a member safe for a terminal and a table cell.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}

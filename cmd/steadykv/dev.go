@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"steadykv/internal/localcluster"
+)
+
+const (
+	devStartTimeout = time.Minute
+)
+
+func newDevCommand() *cobra.Command {
+	var memberCount int
+	command := &cobra.Command{
+		Use:   "dev [-- MEMBER_FLAGS]",
+		Short: "Run a temporary local cluster, one process per member",
+		Long:  "Run a cluster on loopback, one process per member, until Ctrl-C. Its data is then deleted.",
+		RunE: func(command *cobra.Command, memberFlags []string) error {
+			if memberCount < 1 || memberCount > 9 {
+				return fmt.Errorf("--members is %d, expected a value from 1 to 9", memberCount)
+			}
+			return runDevCluster(command.Context(), command.OutOrStdout(), memberCount, memberFlags)
+		},
+	}
+	command.Flags().IntVar(&memberCount, "members", 5, "number of members")
+	return command
+}
+
+func runDevCluster(ctx context.Context, output io.Writer, memberCount int, memberFlags []string) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp("", "steadykv-dev-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	arguments := []string{"--marker-dir", filepath.Join(directory, "markers"), "--log-format=console", "--unsafe-fault-injection"}
+	cluster, err := localcluster.Start(localcluster.Config{
+		Binary: binary, MemberCount: memberCount, Directory: directory, Arguments: append(arguments, memberFlags...),
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	if err := cluster.WaitReady(startCtx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	printDevInstructions(output, cluster)
+
+	exits := make(chan *localcluster.Member, memberCount)
+	for _, member := range cluster.Members {
+		go func() {
+			<-member.Exited()
+			exits <- member
+		}()
+	}
+	for range memberCount {
+		select {
+		case <-ctx.Done():
+			fmt.Fprintln(output, "\nStopping the members and deleting their data.")
+			return nil
+		case member := <-exits:
+			if ctx.Err() == nil {
+				fmt.Fprintf(output, "%s exited (%v); see %s\n", member.Name, member.Wait(), member.LogPath)
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return errors.New("all members have exited")
+}
+
+func printDevInstructions(output io.Writer, cluster *localcluster.Cluster) {
+	fmt.Fprintf(output, "A cluster of %d is ready. Ctrl-C stops it and deletes its data.\n\n", len(cluster.Members))
+	for _, member := range cluster.Members {
+		fmt.Fprintf(output, "  %s  %s  pid %d  log %s\n", member.Name, member.ClientURL, member.PID(), member.LogPath)
+	}
+	fmt.Fprintf(output, `
+In another terminal, write and read a key (the JSON API uses base64; this is hello=world):
+
+  curl %[1]s/v3/kv/put -d '{"key":"aGVsbG8=","value":"d29ybGQ="}'
+  curl %[1]s/v3/kv/range -d '{"key":"aGVsbG8="}'
+
+Or use etcdctl:
+
+  export ETCDCTL_ENDPOINTS=%[2]s
+  etcdctl put hello world
+
+Stall one member's disk for 1 s in every 3 s, and watch the cluster react:
+
+  curl -X PUT %[1]s/debug/faults -d '{"disk":{"stall_duration":1000000000,"stall_period":3000000000}}'
+  %[3]s status --endpoints %[1]s --watch
+`, cluster.Members[0].ClientURL, strings.Join(cluster.Endpoints(), ","), cluster.Members[0].Binary)
+}

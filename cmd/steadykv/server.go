@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"steadykv/internal/config"
+	"steadykv/internal/server"
+)
+
+// runServer runs one member in this process until ctx ends.
+func runServer(ctx context.Context, settings *config.Config) error {
+	logger, err := settings.OpenLogger()
+	if err != nil {
+		return err
+	}
+	tuneRuntime()
+	logger.Info("starting steadykv", "version", getVersion(), "name", settings.Name, "data_dir", settings.DataDirectory,
+		"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
+	for _, notice := range settings.Notices {
+		logger.Warn("setting has no effect", "setting", notice.Setting, "reason", notice.Reason)
+	}
+	notifySystemd := func(state string) {
+		if _, err := daemon.SdNotify(false, state); err != nil {
+			logger.Warn("cannot notify systemd", "state", state, "error", err)
+		}
+	}
+	context.AfterFunc(ctx, func() { notifySystemd(daemon.SdNotifyStopping) })
+	return server.Run(ctx, settings, logger, notifySystemd)
+}

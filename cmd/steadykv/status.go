@@ -1,0 +1,225 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"steadykv/internal/api"
+	"steadykv/internal/health"
+	"steadykv/internal/member"
+	"steadykv/internal/transport"
+)
+
+const (
+	statusWatchInterval = time.Second
+	clearScreen         = "\x1b[H\x1b[2J"
+)
+
+func newStatusCommand() *cobra.Command {
+	var flags clientFlags
+	var shouldWatch, isJSON bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show each member's role, lag, disk, links and catch-up progress",
+		Long: `Show each member's role, lag, disk, links and catch-up progress, and why leadership last
+moved. One endpoint describes the whole cluster; more add each member's own details.
+
+LAG is revisions behind the most advanced member. FSYNC is the mean and the recent peak.
+LOSS is the median over the member's links, inbound and outbound.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			client, err := flags.newHTTPClient()
+			if err != nil {
+				return err
+			}
+			ctx, output := command.Context(), command.OutOrStdout()
+			for {
+				answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+				if ctx.Err() != nil {
+					return nil
+				}
+				if err := printStatus(output, answers, isJSON, shouldWatch && isTerminal(output)); err != nil {
+					return err
+				}
+				if !shouldWatch {
+					if selectView(answers) == nil {
+						return errors.New("no endpoint answered; check --endpoints and the TLS flags")
+					}
+					return nil
+				}
+				select {
+				case <-ctx.Done():
+					return nil
+				case <-time.After(statusWatchInterval):
+				}
+			}
+		},
+	}
+	flags.register(command)
+	command.Flags().BoolVar(&shouldWatch, "watch", false, "refresh every second")
+	command.Flags().BoolVar(&isJSON, "json", false, "print each endpoint's full status as one line of JSON")
+	return command
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+func printStatus(output io.Writer, answers []endpointStatus, isJSON, shouldClear bool) error {
+	if isJSON {
+		return json.NewEncoder(output).Encode(answers)
+	}
+	var text strings.Builder
+	if shouldClear {
+		text.WriteString(clearScreen)
+	}
+	if view := selectView(answers); view != nil && len(view.Members) > 0 {
+		writeSummary(&text, view, answers)
+		writeMembers(&text, view)
+	}
+	writeNotes(&text, answers)
+	_, err := io.WriteString(output, text.String())
+	return err
+}
+
+// selectView returns the status of the endpoint with the most current view of the cluster, or nil.
+func selectView(answers []endpointStatus) *member.Status {
+	getRank := func(status *member.Status) int {
+		if status.Leader != 0 && status.Leader == status.ID {
+			return 2
+		}
+		return int(min(status.Leader, 1))
+	}
+	var best *member.Status
+	for _, answer := range answers {
+		if status := answer.Status; status != nil && (best == nil || cmp.Or(cmp.Compare(status.Term, best.Term), getRank(status)-getRank(best)) > 0) {
+			best = status
+		}
+	}
+	return best
+}
+
+func writeSummary(output io.Writer, view *member.Status, answers []endpointStatus) {
+	leader := "none"
+	for _, known := range view.Members {
+		if known.ID == view.Leader {
+			leader = cmp.Or(known.Name, fmt.Sprintf("%x", known.ID))
+		}
+	}
+	reason := view.LeaderChangeReason
+	for _, answer := range answers {
+		if status := answer.Status; status != nil && status.LastHandoff != nil && status.LastHandoff.Term+1 == view.Term {
+			reason = fmt.Sprintf("%s handed off %v ago: %s", status.Name, status.LastHandoff.Age.Round(time.Second), status.LastHandoff.Reason)
+		}
+	}
+	fmt.Fprintf(output, "cluster %x  term %d  revision %d  leader %s\nlast leader change: %s\n\n",
+		view.ClusterID, view.Term, view.Revision, escapeText(leader), escapeText(reason))
+}
+
+func writeMembers(output io.Writer, view *member.Status) {
+	var latestRevision int64
+	for _, known := range view.Members {
+		latestRevision = max(latestRevision, known.Health.Report.Revision)
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP")
+	byName := func(a, b member.MemberStatus) int { return cmp.Compare(a.Name, b.Name) }
+	for _, known := range slices.SortedFunc(slices.Values(view.Members), byName) {
+		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-"}
+		if known.Link != nil {
+			cells[7] = formatLink(known.Link)
+		}
+		if measured := known.Health; measured.IsHeard {
+			cells[3] = known.Mode
+			cells[4] = fmt.Sprint(latestRevision - measured.Report.Revision)
+			cells[5] = formatMillis(measured.Disk.MeanSync) + "/" + formatMillis(measured.Disk.PeakSync) + " ms"
+			cells[6] = formatLoss(view, known)
+			cells[8] = measured.Verdict.String()
+			cells[9] = formatCatchUp(measured.Report.CatchUp)
+		}
+		for i := range cells {
+			cells[i] = escapeText(cells[i])
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+	table.Flush()
+	fmt.Fprintln(output)
+}
+
+func formatMillis(duration time.Duration) string {
+	return fmt.Sprintf("%.1f", float64(duration)/float64(time.Millisecond))
+}
+
+func formatLink(link *transport.LinkStats) string {
+	return fmt.Sprintf("%v %s ms", link.Mode, formatMillis(link.RoundTrip))
+}
+
+// formatLoss uses lower medians, so that one lossy member does not appear in its peers' rows.
+func formatLoss(view *member.Status, subject member.MemberStatus) string {
+	var inbound, outbound []float64
+	for _, receiver := range view.Members {
+		for _, link := range receiver.Health.Links {
+			switch {
+			case !receiver.Health.IsHeard || link.IsSilent:
+			case receiver.ID == subject.ID:
+				inbound = append(inbound, link.ReceiveLoss)
+			case link.PeerID == subject.ID:
+				outbound = append(outbound, link.ReceiveLoss)
+			}
+		}
+	}
+	formatMedian := func(losses []float64) string {
+		if len(losses) == 0 {
+			return "-"
+		}
+		slices.Sort(losses)
+		return fmt.Sprintf("%.0f%%", 100*losses[(len(losses)-1)/2])
+	}
+	return formatMedian(inbound) + "/" + formatMedian(outbound)
+}
+
+func formatCatchUp(progress health.CatchUp) string {
+	if progress.Phase == 0 {
+		return "-"
+	}
+	const megabyte = 1e6
+	text := fmt.Sprintf("%.0f MB at %.1f MB/s", float64(progress.TransferredBytes)/megabyte, float64(progress.BytesPerSecond)/megabyte)
+	if progress.BytesPerSecond > 0 && progress.RemainingBytes > 0 {
+		text += fmt.Sprintf(", %v left", time.Duration(progress.RemainingBytes/progress.BytesPerSecond)*time.Second)
+	}
+	return text
+}
+
+// writeNotes prints what each endpoint says about itself, if it is not simply serving.
+func writeNotes(output io.Writer, answers []endpointStatus) {
+	for _, answer := range answers {
+		subject, notes := answer.Endpoint, []string{answer.Error}
+		if status := answer.Status; status != nil {
+			subject, notes = status.Name, append([]string{status.ModeReason, status.CatchUp}, status.Errors...)
+			if len(status.Members) == 0 {
+				notes = append(notes, status.Phase)
+			}
+		}
+		for _, note := range notes {
+			if note != "" {
+				fmt.Fprintf(output, "%s: %s\n", escapeText(subject), escapeText(note))
+			}
+		}
+	}
+}

@@ -1,0 +1,314 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/member"
+)
+
+// errNeedsPeer is returned by a handler that changed nothing and sent nothing,
+// and whose request another member may be able to serve.
+var errNeedsPeer = errors.New("request needs a peer")
+
+// origin is the kind of listener on which a call arrived.
+type origin uint8
+
+const (
+	originClient origin = iota
+	originGateway
+	originPeer
+)
+
+// routing says where a method may be served when the member is not in ModeServe.
+type routing uint8
+
+const (
+	// routeAnywhere calls can be forwarded or redirected.
+	routeAnywhere routing = iota
+	// routeWithoutRedirect calls are forwarded, because clients never retry them.
+	routeWithoutRedirect
+	// routeToThisMember calls are about this member, and are served in every mode.
+	routeToThisMember
+	// routeBestEffort calls are forwarded in ModeForward. In other modes their handler decides.
+	routeBestEffort
+)
+
+var routings = map[string]routing{
+	pb.KV_RangeStream_FullMethodName:         routeWithoutRedirect,
+	pb.Maintenance_Snapshot_FullMethodName:   routeWithoutRedirect,
+	pb.Maintenance_Status_FullMethodName:     routeToThisMember,
+	pb.Maintenance_Defragment_FullMethodName: routeToThisMember,
+	pb.Maintenance_Hash_FullMethodName:       routeToThisMember,
+	pb.Maintenance_HashKV_FullMethodName:     routeToThisMember,
+	pb.Maintenance_MoveLeader_FullMethodName: routeToThisMember,
+	pb.Cluster_MemberList_FullMethodName:     routeBestEffort,
+}
+
+// method is one gRPC method. Exactly one of unaryHandler and stream.Handler is set.
+type method struct {
+	serviceName, fullName string
+	service               any
+	unaryHandler          grpc.MethodHandler
+	stream                grpc.StreamDesc
+	routing               routing
+	counters              methodCounters
+}
+
+func listMethods(all services) []*method {
+	var methods []*method
+	add := func(description *grpc.ServiceDesc, service any) {
+		newMethod := func(stream grpc.StreamDesc, unaryHandler grpc.MethodHandler) *method {
+			fullName := "/" + description.ServiceName + "/" + stream.StreamName
+			return &method{
+				serviceName: description.ServiceName, fullName: fullName, service: service,
+				unaryHandler: unaryHandler, stream: stream, routing: routings[fullName],
+			}
+		}
+		for _, unary := range description.Methods {
+			methods = append(methods, newMethod(grpc.StreamDesc{StreamName: unary.MethodName}, unary.Handler))
+		}
+		for _, stream := range description.Streams {
+			methods = append(methods, newMethod(stream, nil))
+		}
+	}
+	add(&pb.KV_ServiceDesc, all.kv)
+	add(&pb.Watch_ServiceDesc, all.watch)
+	add(&pb.Lease_ServiceDesc, all.lease)
+	add(&pb.Cluster_ServiceDesc, all.cluster)
+	add(&pb.Maintenance_ServiceDesc, all.maintenance)
+	add(&pb.Auth_ServiceDesc, all.auth)
+	return methods
+}
+
+func (m *method) getLabels() []string {
+	kind := "unary"
+	switch {
+	case m.stream.ClientStreams:
+		kind = "bidi_stream"
+	case m.stream.ServerStreams:
+		kind = "server_stream"
+	}
+	return []string{kind, m.serviceName, m.stream.StreamName}
+}
+
+// describeServices returns the services with every handler behind the dispatcher.
+func (s *Server) describeServices(from origin) map[string]*grpc.ServiceDesc {
+	descriptions := make(map[string]*grpc.ServiceDesc)
+	for _, m := range s.methods {
+		if descriptions[m.serviceName] == nil {
+			descriptions[m.serviceName] = &grpc.ServiceDesc{ServiceName: m.serviceName}
+		}
+		stream := m.stream
+		stream.Handler = func(_ any, serverStream grpc.ServerStream) error {
+			return s.dispatch(m, from, serverStream)
+		}
+		descriptions[m.serviceName].Streams = append(descriptions[m.serviceName].Streams, stream)
+	}
+	return descriptions
+}
+
+// call is one gRPC call. As a grpc.ServerStream it counts messages, and yields
+// the request that the dispatcher has already received.
+type call struct {
+	grpc.ServerStream
+	server *Server
+	method *method
+	origin origin
+	ctx    context.Context
+	// connection is nil unless origin is originClient.
+	connection *connection
+	// request is the only request of a method without a client stream.
+	request encodedMessage
+}
+
+func (c *call) Context() context.Context { return c.ctx }
+
+func (c *call) RecvMsg(message any) error {
+	if !c.method.stream.ClientStreams {
+		return decodeRequest(c.request.data, message)
+	}
+	var encoded encodedMessage
+	if err := c.receiveEncoded(&encoded); err != nil {
+		return err
+	}
+	return decodeRequest(encoded.data, message)
+}
+
+func (c *call) receiveEncoded(message *encodedMessage) error {
+	if err := c.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	c.method.counters.receivedMessages.Add(1)
+	c.server.counters.receivedBytes.Add(uint64(len(message.data)))
+	return nil
+}
+
+func (c *call) SendMsg(message any) error {
+	c.method.counters.sentMessages.Add(1)
+	return c.ServerStream.SendMsg(message)
+}
+
+func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) error {
+	startTime := m.counters.start()
+	c := &call{ServerStream: stream, server: s, method: m, origin: from, ctx: stream.Context()}
+	if from == originClient {
+		c.connection = getConnection(c.ctx)
+	}
+	var err error
+	if m.stream.ClientStreams {
+		err = c.serveLongLived()
+	} else {
+		err = c.serveRequest()
+	}
+	code := codes.OK
+	if err != nil {
+		code, err = c.convertError(err)
+	}
+	m.counters.finish(startTime, code)
+	return err
+}
+
+// convertError returns the error for the client and the code for the metrics.
+// clientv3 repeats a call that ends in Canceled or DeadlineExceeded while its
+// own context is live, which could apply a write twice, so it gets neither.
+func (c *call) convertError(err error) (codes.Code, error) {
+	if errors.Is(err, member.ErrRedirect) {
+		c.server.counters.redirected.Add(1)
+	}
+	converted, isStatus := status.FromError(err)
+	if !isStatus {
+		converted = status.FromContextError(err)
+	}
+	switch code := converted.Code(); {
+	case errors.Is(c.ServerStream.Context().Err(), context.Canceled):
+		return codes.Canceled, rpctypes.ErrGRPCTimeout
+	case code == codes.Canceled || code == codes.DeadlineExceeded:
+		return codes.Unavailable, rpctypes.ErrGRPCTimeout
+	default:
+		return code, converted.Err()
+	}
+}
+
+// serveRequest serves a method with one request, within the in-flight limits.
+func (c *call) serveRequest() error {
+	s := c.server
+	requestCount := s.inflightRequests.Add(1)
+	defer s.inflightRequests.Add(-1)
+	isLimited := c.method.routing != routeToThisMember
+	if isLimited && requestCount > int64(s.config.MaxInflightRequests) {
+		return c.shed()
+	}
+	if err := c.receiveEncoded(&c.request); err != nil {
+		return err
+	}
+	size := len(c.request.data)
+	if size > s.config.MaxRequestBytes {
+		return rpctypes.ErrGRPCRequestTooLarge
+	}
+	totalBytes := s.inflightBytes.Add(int64(size))
+	defer s.inflightBytes.Add(-int64(size))
+	if isLimited && totalBytes > s.config.MaxInflightBytes {
+		return c.shed()
+	}
+	if c.connection != nil {
+		c.connection.lastCallTime.Store(s.frontend.coarseTime.Load())
+	}
+	return c.route()
+}
+
+func (c *call) shed() error {
+	c.server.counters.shed.Add(1)
+	return rpctypes.ErrGRPCRequestTooManyRequests
+}
+
+// serveLongLived serves a watch or keepalive stream. It is never shed, and the
+// supervisor can end it by canceling its context, after which it can still send.
+func (c *call) serveLongLived() error {
+	if values := metadata.ValueFromIncomingContext(c.ctx, rpctypes.MetadataClientAPIVersionKey); len(values) > 0 && !utf8.ValidString(values[0]) {
+		return rpctypes.ErrGRPCInvalidClientAPIVersion
+	}
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	defer cancel(nil)
+	c.ctx = ctx
+	// Registering before the mode is read leaves no gap in which a change is missed.
+	if !c.server.streams.add(c, cancel) {
+		return member.ErrRedirect
+	}
+	defer c.server.streams.remove(c)
+	if c.connection != nil && c.connection.generation.isDraining.Load() {
+		return member.ErrRedirect
+	}
+	err := c.route()
+	if cause := context.Cause(ctx); cause != nil {
+		return cause
+	}
+	return err
+}
+
+// route serves, forwards or redirects the call according to the member's mode.
+func (c *call) route() error {
+	s, routing := c.server, c.method.routing
+	if s.isLeaderless.Load() && s.member.GetView().Leader == 0 && requiresLeader(c.ctx) {
+		// `no leader` closes a client's watches, so a client first tries its other endpoints.
+		if c.shouldDeflect() {
+			return member.ErrRedirect
+		}
+		return rpctypes.ErrGRPCNoLeader
+	}
+	mode, _ := s.member.GetMode()
+	switch {
+	case mode == member.ModeServe || routing == routeToThisMember:
+	case mode == member.ModeForward || mode == member.ModeRedirect && routing == routeWithoutRedirect:
+		return c.forward()
+	case routing != routeAnywhere:
+	case mode == member.ModeRedirect:
+		return member.ErrRedirect
+	case (mode == member.ModeDeflectAll || !c.method.stream.ClientStreams) && c.shouldDeflect():
+		return member.ErrRedirect
+	}
+	err := c.serveLocally()
+	if errors.Is(err, errNeedsPeer) {
+		return c.forward()
+	}
+	return err
+}
+
+func (c *call) serveLocally() error {
+	m := c.method
+	if m.unaryHandler == nil {
+		return m.stream.Handler(m.service, c)
+	}
+	response, err := m.unaryHandler(m.service, c.ctx, c.RecvMsg, nil)
+	if err != nil {
+		return err
+	}
+	return c.SendMsg(response)
+}
+
+// canRedirect reports whether the caller is clientv3, which repeats a call
+// elsewhere after the redirect error, and may have another endpoint.
+func (c *call) canRedirect(now time.Time) bool {
+	return c.connection != nil && c.method.routing == routeAnywhere && !c.connection.retries.isSoleEndpoint(now) &&
+		len(metadata.ValueFromIncomingContext(c.ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
+}
+
+// shouldDeflect reports whether to redirect a call that this member could answer, but not well.
+func (c *call) shouldDeflect() bool {
+	now := time.Now()
+	return c.canRedirect(now) && c.connection.retries.shouldDeflect(now, c.method.fullName, c.request.data)
+}
+
+func requiresLeader(ctx context.Context) bool {
+	values := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
+	return len(values) > 0 && values[0] == rpctypes.MetadataHasLeader
+}

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"time"
+
+	"steadykv/internal/member"
+)
+
+const (
+	// goAwayTimeout is how long a GOAWAY may take. Until it arrives the client
+	// keeps sending its share of calls into the stalled connection.
+	goAwayTimeout = 600 * time.Millisecond
+	// recentCallWindow marks the clients that will send again, and so will
+	// notice a reset even if its first packet is lost.
+	recentCallWindow = 5 * time.Second
+	// drainTimeout is how long calls and the ends of streams may take after the GOAWAY.
+	drainTimeout = 5 * time.Second
+	// A drain lasts for minDrainDuration, doubled for each recent drain, and
+	// until the peer links have no loss. If they never had any, only returning
+	// clients can show a recovery, so the drain starts at blindDrainDuration.
+	minDrainDuration   = 5 * time.Second
+	blindDrainDuration = time.Minute
+	maxDrainDuration   = 10 * time.Minute
+	// drainRequestDelay lets the peers learn that this member wants to drain before it asks for permission.
+	drainRequestDelay = lossSampleInterval / 2
+)
+
+// drainPolicy decides when a member with lossy client links drains and when it returns.
+type drainPolicy struct {
+	wantsDrain, isDrained bool
+	// changeTime is when wantsDrain or isDrained last changed.
+	changeTime time.Time
+	duration   time.Duration
+	resumeTime time.Time
+}
+
+// drainInput is what the member knows at one step.
+type drainInput struct {
+	isLocalFault, hasPeerLoss, isPermitted bool
+}
+
+func (p *drainPolicy) update(now time.Time, input drainInput) {
+	switch elapsed := now.Sub(p.changeTime); {
+	case p.isDrained:
+		if !input.isPermitted || elapsed >= p.duration && !input.hasPeerLoss {
+			p.wantsDrain, p.isDrained, p.changeTime, p.resumeTime = false, false, now, now
+		}
+	case p.wantsDrain != input.isLocalFault:
+		p.wantsDrain, p.changeTime = input.isLocalFault, now
+	case p.wantsDrain && input.isPermitted && elapsed >= drainRequestDelay:
+		if now.Sub(p.resumeTime) > maxDrainDuration {
+			p.duration = 0
+		}
+		minimum := blindDrainDuration
+		if input.hasPeerLoss {
+			minimum = minDrainDuration
+		}
+		p.isDrained, p.changeTime, p.duration = true, now, min(max(2*p.duration, minimum), maxDrainDuration)
+	}
+}
+
+// drainer applies a drainPolicy to a Server. Only the supervisor uses it.
+type drainer struct {
+	server *Server
+	policy drainPolicy
+}
+
+// step samples the client links and acts. It reports whether there is anything to observe.
+func (d *drainer) step(now time.Time) (isActive bool) {
+	s, previous := d.server, d.policy
+	evidence := s.frontend.monitor.collectEvidence(now)
+	if evidence.lossyConnectionCount == 0 && !previous.wantsDrain {
+		return len(s.frontend.monitor.links) > 0
+	}
+	hasPeerLoss, isWidespread := summarizePeers(s.member.Status())
+	d.policy.update(now, drainInput{
+		isLocalFault: evidence.isLocalFault(hasPeerLoss),
+		hasPeerLoss:  hasPeerLoss,
+		isPermitted:  s.member.MayDrain() && (hasPeerLoss || !isWidespread),
+	})
+	if d.policy.wantsDrain != previous.wantsDrain {
+		s.member.SetWantsDrain(d.policy.wantsDrain)
+	}
+	switch {
+	case d.policy.isDrained && !previous.isDrained:
+		s.counters.drains.Add(1)
+		s.logger.Warn("draining clients because of packet loss",
+			"lossy_connections", evidence.lossyConnectionCount, "sampled_connections", evidence.connectionCount,
+			"lossy_networks", evidence.lossyNetworkCount, "sampled_networks", evidence.networkCount,
+			"peer_links_lossy", hasPeerLoss, "minimum_duration", d.policy.duration.String())
+		go closeStalledConnections(s.moveClients(), now)
+	case !d.policy.isDrained && previous.isDrained:
+		s.logger.Info("accepting clients again", "drained_for", now.Sub(previous.changeTime).String())
+		s.frontend.resume()
+	}
+	return true
+}
+
+// summarizePeers reports whether this member's peer links are lossy, and whether
+// most members want to drain, which means that the clients' networks are at fault.
+func summarizePeers(status member.Status) (hasPeerLoss, isWidespread bool) {
+	requestCount := 0
+	for _, known := range status.Members {
+		if known.ID == status.ID {
+			hasPeerLoss = known.Health.Verdict.HasLoss()
+		}
+		if known.Health.Report.WantsDrain {
+			requestCount++
+		}
+	}
+	return hasPeerLoss, 2*requestCount > len(status.Members)
+}
+
+// closeStalledConnections closes the connections of retired on which loss holds
+// back the GOAWAY or the ends of streams.
+func closeStalledConnections(retired *generation, drainTime time.Time) {
+	time.Sleep(goAwayTimeout)
+	for _, conn := range retired.listConnections() {
+		if conn.lastCallTime.Load() > drainTime.Add(-recentCallWindow).UnixNano() && !conn.hasReceivedGoAway() {
+			conn.reset()
+		}
+	}
+	select {
+	case <-retired.stopped:
+	case <-time.After(drainTimeout):
+		for _, conn := range retired.listConnections() {
+			conn.socket.Close()
+		}
+	}
+}

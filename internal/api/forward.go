@@ -1,0 +1,165 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/internal/member"
+)
+
+const (
+	// commonNameKey carries the name in the caller's verified certificate. It
+	// is read only on the gateway's pipe and on the forward listener.
+	commonNameKey = "steadykv-common-name-bin"
+	// forwardTimeout bounds a forwarded unary call whose peer stops answering.
+	// It exceeds the peer's own request timeout.
+	forwardTimeout = 10 * time.Second
+)
+
+// credentials is what a caller presented. Token is not verified yet.
+type credentials struct {
+	Token string
+	// CommonName is empty without --client-cert-auth.
+	CommonName string
+}
+
+// getCredentials returns the credentials of the original caller of a gRPC,
+// gateway or forwarded call.
+func (s *Server) getCredentials(ctx context.Context) credentials {
+	getFirst := func(key string) string {
+		if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
+			return values[0]
+		}
+		return ""
+	}
+	presented := credentials{Token: getFirst(rpctypes.TokenFieldNameGRPC)}
+	if presented.Token == "" {
+		presented.Token = getFirst(rpctypes.TokenFieldNameSwagger)
+	}
+	if !s.config.ClientTLS.RequireClientCert {
+		return presented
+	}
+	if conn := getConnection(ctx); conn != nil {
+		presented.CommonName = conn.getCommonName()
+	} else {
+		presented.CommonName = getFirst(commonNameKey)
+	}
+	return presented
+}
+
+// forwarder holds one gRPC connection to each peer that was a forwarding target.
+type forwarder struct {
+	member *member.Member
+
+	mutex sync.Mutex
+	peers map[uint64]*grpc.ClientConn
+}
+
+// getPeer returns a connection to the best peer that serves clients itself. Peers
+// with complete history rank first.
+func (f *forwarder) getPeer() (*grpc.ClientConn, error) {
+	id := f.member.SelectForwardTarget(false)
+	if id == 0 {
+		return nil, member.ErrRedirect
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.peers[id] == nil {
+		peer, err := newInternalClient(func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) })
+		if err != nil {
+			return nil, err
+		}
+		f.peers[id] = peer
+	}
+	return f.peers[id], nil
+}
+
+func (f *forwarder) close() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, peer := range f.peers {
+		peer.Close()
+	}
+}
+
+// dialPeer returns a shared connection to a healthy peer, and a context in which
+// calls on it have the credentials of the caller in ctx.
+func (s *Server) dialPeer(ctx context.Context) (context.Context, *grpc.ClientConn, error) {
+	peer, err := s.forwarder.getPeer()
+	if err != nil {
+		return nil, nil, err
+	}
+	presented, outgoing := s.getCredentials(ctx), metadata.MD{}
+	if presented.Token != "" {
+		outgoing.Set(rpctypes.TokenFieldNameGRPC, presented.Token)
+	}
+	if presented.CommonName != "" {
+		outgoing.Set(commonNameKey, presented.CommonName)
+	}
+	return metadata.NewOutgoingContext(ctx, outgoing), peer, nil
+}
+
+// forward proxies the call to a peer without decoding it. A call is forwarded at most once.
+func (c *call) forward() error {
+	if c.origin == originPeer {
+		return member.ErrRedirect
+	}
+	ctx, peer, err := c.server.dialPeer(c.ctx)
+	if err != nil {
+		return err
+	}
+	var cancel context.CancelFunc
+	if c.method.unaryHandler != nil {
+		ctx, cancel = context.WithTimeout(ctx, forwardTimeout)
+	} else {
+		ctx, cancel = context.WithCancel(ctx)
+	}
+	defer cancel()
+	upstream, err := peer.NewStream(ctx, &c.method.stream, c.method.fullName)
+	if err != nil {
+		// No request was sent, so it cannot commit.
+		return member.ErrRedirect
+	}
+	c.server.counters.forwarded.Add(1)
+	if c.method.stream.ClientStreams {
+		go c.forwardRequests(upstream, cancel)
+	} else {
+		// RecvMsg reports a failure of SendMsg with its status.
+		_ = upstream.SendMsg(&c.request)
+	}
+	for {
+		var response encodedMessage
+		if err := upstream.RecvMsg(&response); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := c.SendMsg(&response); err != nil || c.method.unaryHandler != nil {
+			return err
+		}
+	}
+}
+
+func (c *call) forwardRequests(upstream grpc.ClientStream, cancel context.CancelFunc) {
+	for {
+		var request encodedMessage
+		if err := c.receiveEncoded(&request); errors.Is(err, io.EOF) {
+			_ = upstream.CloseSend()
+			return
+		} else if err != nil {
+			cancel()
+			return
+		}
+		if upstream.SendMsg(&request) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,365 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/url"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"steadykv/internal/config"
+)
+
+const (
+	// handshakeTimeout bounds the time from accepting a connection to knowing its protocol.
+	handshakeTimeout = 30 * time.Second
+	// holdDuration is how long a new connection waits during a drain. It is below
+	// gRPC's connect timeout of 20 s, which would start the client's backoff.
+	holdDuration      = 10 * time.Second
+	tcpKeepalive      = 30 * time.Second
+	acceptRetryDelay  = 50 * time.Millisecond
+	frameHeaderBytes  = 9
+	maxSettingsBytes  = 1024
+	warningsPerSecond = 1
+)
+
+// portKind selects the protocols of a listener.
+type portKind uint8
+
+const (
+	portShared portKind = iota
+	portGRPC
+	portHTTP
+	portMetrics
+)
+
+// generation is one grpc.Server and its connections. gRPC can send GOAWAY only
+// to all connections of a server, so each drain retires a generation.
+type generation struct {
+	server     *grpc.Server
+	queue      *connectionQueue
+	isDraining atomic.Bool
+	// stopped is closed when a drain has finished.
+	stopped chan struct{}
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+func (g *generation) remove(conn *connection) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.connections, conn)
+}
+
+func (g *generation) listConnections() []*connection {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Keys(g.connections))
+}
+
+// frontend accepts client connections, completes TLS, and passes each one to
+// gRPC or to HTTP according to its first bytes.
+type frontend struct {
+	logger        *slog.Logger
+	newGRPCServer func() *grpc.Server
+	monitor       *lossMonitor
+	httpQueue     *connectionQueue
+	metricsQueue  *connectionQueue
+	listeners     []net.Listener
+	// handshakeSlots bounds the processors that TLS handshakes occupy, so that
+	// a fleet that reconnects at once cannot delay heartbeats.
+	handshakeSlots chan struct{}
+	warningLimiter *rate.Limiter
+	// coarseTime is the Unix time in nanoseconds of the supervisor's latest step.
+	coarseTime atomic.Int64
+	// ctx ends when the frontend closes.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex sync.Mutex
+	// current is nil during a drain. resumed is closed when the drain ends.
+	current *generation
+	resumed chan struct{}
+	// generations holds those that may still have connections.
+	generations []*generation
+}
+
+func newFrontend(logger *slog.Logger, newGRPCServer func() *grpc.Server) *frontend {
+	f := &frontend{
+		logger:         logger,
+		newGRPCServer:  newGRPCServer,
+		monitor:        newLossMonitor(),
+		httpQueue:      newConnectionQueue(),
+		metricsQueue:   newConnectionQueue(),
+		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
+		resumed:        make(chan struct{}),
+	}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	return f
+}
+
+// listen binds each of urls and starts to accept connections.
+func (f *frontend) listen(urls []url.URL, kind portKind, serverTLS *tls.Config) error {
+	for _, u := range urls {
+		var portTLS *tls.Config
+		if config.UsesTLS(u) {
+			// gRPC clients offer only h2. HTTP clients also offer HTTP/1.1, so
+			// preferring it separates them without parsing HTTP/2 requests.
+			portTLS = serverTLS.Clone()
+			portTLS.NextProtos = map[portKind][]string{
+				portShared: {"http/1.1", "h2"}, portGRPC: {"h2"}, portHTTP: {"http/1.1"}, portMetrics: {"http/1.1"},
+			}[kind]
+		}
+		network, address := config.GetAddress(u)
+		if network == "unix" {
+			removeStaleSocket(address)
+		}
+		listener, err := (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: configureListener}).Listen(f.ctx, network, address)
+		if err != nil {
+			return fmt.Errorf("listen on %s: %w", u.String(), err)
+		}
+		f.listeners = append(f.listeners, listener)
+		go f.acceptConnections(listener, kind, portTLS)
+	}
+	return nil
+}
+
+// removeStaleSocket removes the socket file at path unless a process listens on it.
+func removeStaleSocket(path string) {
+	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != os.ModeSocket {
+		return
+	}
+	if conn, err := net.Dial("unix", path); err == nil {
+		conn.Close()
+		return
+	}
+	os.Remove(path)
+}
+
+func (f *frontend) acceptConnections(listener net.Listener, kind portKind, portTLS *tls.Config) {
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			f.logWarning("cannot accept a client connection", listener.Addr(), err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		go func() {
+			if err := f.routeConnection(conn, kind, portTLS); err != nil {
+				conn.Close()
+				f.logWarning("rejected a client connection", conn.RemoteAddr(), err)
+			}
+		}()
+	}
+}
+
+func (f *frontend) logWarning(message string, address net.Addr, err error) {
+	if !errors.Is(err, io.EOF) && f.ctx.Err() == nil && f.warningLimiter.Allow() {
+		f.logger.Warn(message, "address", address.String(), "error", err)
+	}
+}
+
+func (f *frontend) routeConnection(accepted net.Conn, kind portKind, portTLS *tls.Config) error {
+	defer context.AfterFunc(f.ctx, func() { accepted.Close() })()
+	socket, err := newSocket(accepted)
+	if err != nil {
+		return err
+	}
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	conn := &connection{Conn: socket, socket: socket}
+	if portTLS != nil {
+		if err := f.startTLS(conn, portTLS); err != nil {
+			return fmt.Errorf("TLS handshake: %w", err)
+		}
+	}
+	var isGRPC bool
+	if conn.prefix, isGRPC, err = readPreface(conn.Conn); err != nil {
+		return err
+	}
+	if err := socket.SetDeadline(time.Time{}); err != nil {
+		return err
+	}
+	switch {
+	case isGRPC && (kind == portShared || kind == portGRPC):
+		return f.serveGRPC(conn)
+	case isGRPC:
+		return errors.New("this port serves only HTTP/1.1")
+	case kind == portGRPC:
+		return errors.New("this port serves only gRPC, because --listen-client-http-urls is set")
+	case portTLS == nil && conn.prefix[0] == tlsHandshakeRecord:
+		return errors.New("the client uses TLS, but this URL has the scheme http")
+	case kind == portMetrics:
+		f.metricsQueue.offer(conn)
+	default:
+		f.httpQueue.offer(conn)
+	}
+	return nil
+}
+
+// tlsHandshakeRecord is the first byte that a TLS client sends.
+const tlsHandshakeRecord = 0x16
+
+func (f *frontend) startTLS(conn *connection, portTLS *tls.Config) error {
+	secured := tls.Server(conn.socket, portTLS)
+	f.handshakeSlots <- struct{}{}
+	conn.socket.handshakeSlots = f.handshakeSlots
+	err := secured.Handshake()
+	conn.socket.handshakeSlots = nil
+	<-f.handshakeSlots
+	state := secured.ConnectionState()
+	conn.Conn, conn.tlsState = secured, &state
+	return err
+}
+
+// readPreface reads until the protocol is known and returns the bytes that it
+// consumed. For HTTP/2 they include the SETTINGS frame, so that gRPC's handshake,
+// which a GOAWAY to all connections waits for, never waits for a client.
+func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
+	const methodBytes = len("PRI ")
+	prefix = make([]byte, len(http2.ClientPreface)+frameHeaderBytes)
+	if _, err := io.ReadFull(reader, prefix[:methodBytes]); err != nil || string(prefix[:methodBytes]) != http2.ClientPreface[:methodBytes] {
+		return prefix[:methodBytes], false, err
+	}
+	if _, err := io.ReadFull(reader, prefix[methodBytes:]); err != nil {
+		return nil, false, err
+	}
+	header, _ := http2.ReadFrameHeader(bytes.NewReader(prefix[len(http2.ClientPreface):]))
+	if header.Type != http2.FrameSettings || header.Length > maxSettingsBytes {
+		return nil, false, fmt.Errorf("first HTTP/2 frame is %v with %d bytes, expected SETTINGS", header.Type, header.Length)
+	}
+	settings := make([]byte, header.Length)
+	_, err = io.ReadFull(reader, settings)
+	return append(prefix, settings...), true, err
+}
+
+// serveGRPC gives conn to the current generation. During a drain it holds conn instead.
+func (f *frontend) serveGRPC(conn *connection) error {
+	var holdTimeout <-chan time.Time
+	for {
+		f.mutex.Lock()
+		current, resumed := f.current, f.resumed
+		f.mutex.Unlock()
+		if current != nil {
+			conn.generation, conn.monitor = current, f.monitor
+			current.mutex.Lock()
+			current.connections[conn] = struct{}{}
+			current.mutex.Unlock()
+			current.queue.offer(conn)
+			return nil
+		}
+		if holdTimeout == nil {
+			holdTimeout = time.After(holdDuration)
+		}
+		select {
+		case <-resumed:
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		case <-holdTimeout:
+			return dismissConnection(conn)
+		}
+	}
+}
+
+// dismissConnection completes the HTTP/2 handshake and sends a GOAWAY that
+// accepts no call. The client counts a success and reconnects without backoff.
+func dismissConnection(conn *connection) error {
+	var frames bytes.Buffer
+	framer := http2.NewFramer(&frames, nil)
+	err := errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeNo, nil), conn.SetDeadline(time.Now().Add(handshakeTimeout)))
+	if err != nil {
+		return err
+	}
+	if _, err := conn.Write(frames.Bytes()); err != nil {
+		return err
+	}
+	// Closing before the client does could reset the connection and discard the GOAWAY.
+	_, _ = io.Copy(io.Discard, conn)
+	conn.Close()
+	return nil
+}
+
+// resume starts a generation, which receives the held connections and new ones.
+func (f *frontend) resume() {
+	next := &generation{
+		server: f.newGRPCServer(), queue: newConnectionQueue(),
+		stopped: make(chan struct{}), connections: make(map[*connection]struct{}),
+	}
+	go func() { _ = next.server.Serve(next.queue) }()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.current = next
+	f.generations = append(f.generations, next)
+	close(f.resumed)
+}
+
+// startDrain sends GOAWAY on every gRPC connection and holds new ones until
+// resume. It returns the retired generation, or nil during a drain.
+func (f *frontend) startDrain() *generation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	retired := f.current
+	if retired == nil {
+		return nil
+	}
+	f.current, f.resumed = nil, make(chan struct{})
+	retired.isDraining.Store(true)
+	go func() {
+		retired.server.GracefulStop()
+		close(retired.stopped)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.generations = slices.DeleteFunc(f.generations, func(g *generation) bool { return g == retired })
+	}()
+	return retired
+}
+
+func (f *frontend) listGenerations() []*generation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Clone(f.generations)
+}
+
+func (f *frontend) countConnections() int {
+	count := 0
+	for _, g := range f.listGenerations() {
+		g.mutex.Lock()
+		count += len(g.connections)
+		g.mutex.Unlock()
+	}
+	return count
+}
+
+// close closes the listeners and all gRPC connections, and waits for their handlers.
+func (f *frontend) close() {
+	f.cancel()
+	for _, listener := range f.listeners {
+		listener.Close()
+	}
+	f.httpQueue.Close()
+	f.metricsQueue.Close()
+	for _, g := range f.listGenerations() {
+		g.server.Stop()
+	}
+}

@@ -1,0 +1,180 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/state"
+)
+
+// propose commits command and returns its result. Every write passes through it.
+func (s *Server) propose(ctx context.Context, command state.Command) (state.Result, error) {
+	return s.member.Propose(ctx, command)
+}
+
+type kvService struct {
+	pb.UnimplementedKVServer
+	*Server
+}
+
+// waitForStore returns the key store once it reflects every acknowledged write.
+// Serializable reads wait too.
+func (s *Server) waitForStore(ctx context.Context) (*mvcc.Store, error) {
+	if err := s.member.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	machine := s.member.Machine()
+	if machine.HasAlarm(pb.AlarmType_CORRUPT) {
+		return nil, rpctypes.ErrGRPCCorrupt
+	}
+	return machine.Store(), nil
+}
+
+// isLocalReadFailure reports whether err is particular to this member's copy of the data.
+func (s *Server) isLocalReadFailure(err error) bool {
+	if corruption, isCorrupt := errors.AsType[*mvcc.CorruptionError](err); isCorrupt {
+		s.member.ReportReadError(corruption)
+		return true
+	}
+	return errors.Is(err, mvcc.ErrHistoryUnavailable)
+}
+
+func (s *Server) convertReadError(err error) error {
+	if s.isLocalReadFailure(err) {
+		return errNeedsPeer
+	}
+	return err
+}
+
+func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if err := mvcc.ValidateRange(request); err != nil {
+		return nil, err
+	}
+	store, err := s.waitForStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := store.Range(request)
+	if err != nil {
+		return nil, s.convertReadError(err)
+	}
+	s.fillHeader(response.Header)
+	return response, nil
+}
+
+func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStreamingServer[pb.RangeStreamResponse]) error {
+	if err := mvcc.ValidateRangeStream(request); err != nil {
+		return err
+	}
+	store, err := s.waitForStore(stream.Context())
+	if err != nil {
+		return err
+	}
+	hasSent := false
+	err = store.RangeStream(request, func(chunk *pb.RangeResponse) error {
+		if chunk.Header != nil {
+			s.fillHeader(chunk.Header)
+		}
+		hasSent = true
+		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
+	})
+	switch {
+	case !s.isLocalReadFailure(err):
+		return err
+	case hasSent:
+		return status.Error(codes.Unavailable, err.Error())
+	default:
+		return errNeedsPeer
+	}
+}
+
+// write commits a transaction. No error after the commit may look retryable.
+func (s kvService) write(ctx context.Context, command state.Command) (*pb.TxnResponse, error) {
+	result, err := s.propose(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	response, err := result.Txn.Response()
+	if s.isLocalReadFailure(err) {
+		return nil, status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is unreadable: %v", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.fillHeader(response.Header)
+	return response, nil
+}
+
+func (s kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+	if err := mvcc.ValidatePut(request); err != nil {
+		return nil, err
+	}
+	txn, err := s.write(ctx, state.NewPutCommand(request))
+	if err != nil {
+		return nil, err
+	}
+	response := txn.Responses[0].GetResponsePut()
+	response.Header = txn.Header
+	return response, nil
+}
+
+func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	if err := mvcc.ValidateDeleteRange(request); err != nil {
+		return nil, err
+	}
+	txn, err := s.write(ctx, state.NewDeleteRangeCommand(request))
+	if err != nil {
+		return nil, err
+	}
+	response := txn.Responses[0].GetResponseDeleteRange()
+	response.Header = txn.Header
+	return response, nil
+}
+
+func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if err := mvcc.ValidateTxn(request, s.config.MaxTxnOperations); err != nil {
+		return nil, err
+	}
+	if !mvcc.IsReadOnly(request) {
+		if readsHistory(request) && !s.member.Machine().Store().HasCompleteHistory() {
+			return nil, errNeedsPeer
+		}
+		return s.write(ctx, state.NewTxnCommand(request))
+	}
+	store, err := s.waitForStore(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, err := store.ReadTxn(request)
+	if err != nil {
+		return nil, s.convertReadError(err)
+	}
+	s.fillHeader(response.Header)
+	return response, nil
+}
+
+// readsHistory reports whether request has a Range at an explicit revision.
+func readsHistory(request *pb.TxnRequest) bool {
+	isHistorical := func(operation *pb.RequestOp) bool {
+		nested := operation.GetRequestTxn()
+		return operation.GetRequestRange().GetRevision() > 0 || nested != nil && readsHistory(nested)
+	}
+	return slices.ContainsFunc(request.Success, isHistorical) || slices.ContainsFunc(request.Failure, isHistorical)
+}
+
+// Compact does not wait for the physical removal, which no request can observe.
+func (s kvService) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	result, err := s.propose(ctx, state.NewCompactCommand(request.Revision))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CompactionResponse{Header: s.newHeader(result.Revision)}, nil
+}

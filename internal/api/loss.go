@@ -1,0 +1,169 @@
+package api
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// lossSampleInterval is the period at which active connections are sampled.
+	lossSampleInterval = 50 * time.Millisecond
+	// maxSampledConnections bounds the system calls of one period.
+	maxSampledConnections = 64
+	// A connection leaves the sample after maxSampleAge, or after maxSampleIdleTime without traffic or loss.
+	maxSampleAge      = 5 * time.Second
+	maxSampleIdleTime = 400 * time.Millisecond
+	// lossEvidenceLifetime covers retransmission timeouts of the client, during which this side sees nothing.
+	lossEvidenceLifetime = 1500 * time.Millisecond
+	// minStallDuration exceeds the 40 ms by which Linux delays an acknowledgement.
+	minStallDuration = 80 * time.Millisecond
+	// A period is lossy if one segment in lossySegmentRatio was retransmitted or arrived after a gap.
+	lossySegmentRatio = 16
+	// minLossyPeriods consecutive periods with traffic make a connection lossy.
+	minLossyPeriods = 2
+	// minLossyNetworks is the number of client networks that prove, without other evidence, that the loss is local.
+	minLossyNetworks = 3
+)
+
+// linkSample is what TCP_INFO says about one connection. The counts wrap around.
+type linkSample struct {
+	segmentCount, lossCount uint32
+	acknowledgedBytes       uint64
+	// isStalled means that sent data is overdue for an acknowledgement.
+	isStalled bool
+}
+
+// linkHistory judges one connection from consecutive samples.
+type linkHistory struct {
+	network                         netip.Prefix
+	previous                        linkSample
+	startTime, activeTime, lossTime time.Time
+	lossyPeriods                    int
+}
+
+func (h *linkHistory) observe(now time.Time, sample linkSample) {
+	segments, losses := sample.segmentCount-h.previous.segmentCount, sample.lossCount-h.previous.lossCount
+	h.previous = sample
+	switch {
+	case sample.isStalled || losses > 0 && losses*lossySegmentRatio >= segments:
+		h.lossyPeriods++
+		h.activeTime, h.lossTime = now, now
+	case segments >= lossySegmentRatio:
+		h.lossyPeriods, h.activeTime = 0, now
+	case segments > 0:
+		h.activeTime = now
+	}
+	if now.Sub(h.lossTime) > lossEvidenceLifetime {
+		h.lossyPeriods = 0
+	}
+}
+
+func (h *linkHistory) isExpired(now time.Time) bool {
+	isIdle := now.Sub(h.activeTime) > maxSampleIdleTime
+	return h.lossyPeriods == 0 && (isIdle || now.Sub(h.startTime) > maxSampleAge) || now.Sub(h.startTime) > 2*maxSampleAge
+}
+
+// lossEvidence summarizes the sampled connections. A network is an IPv4 /24 or an IPv6 /64.
+type lossEvidence struct {
+	connectionCount, lossyConnectionCount int
+	networkCount, lossyNetworkCount       int
+}
+
+func summarizeLinks(links []sampledLink) lossEvidence {
+	evidence := lossEvidence{connectionCount: len(links)}
+	if !slices.ContainsFunc(links, sampledLink.isLossy) {
+		return evidence
+	}
+	// A connection with little traffic often escapes loss, so a third makes its network lossy.
+	balances := make(map[netip.Prefix]int)
+	for _, link := range links {
+		balances[link.network]--
+		if link.isLossy() {
+			evidence.lossyConnectionCount++
+			balances[link.network] += 3
+		}
+	}
+	evidence.networkCount = len(balances)
+	for _, balance := range balances {
+		if balance >= 0 {
+			evidence.lossyNetworkCount++
+		}
+	}
+	return evidence
+}
+
+// isLocalFault reports whether the loss is this member's and not that of some
+// clients. Loss on the peer links is independent evidence; without it, most of
+// several client networks must be affected.
+func (e lossEvidence) isLocalFault(hasPeerLoss bool) bool {
+	if hasPeerLoss {
+		return e.lossyConnectionCount > 0 && 5*e.lossyConnectionCount >= e.connectionCount
+	}
+	return e.lossyNetworkCount >= minLossyNetworks && 2*e.lossyNetworkCount > e.networkCount
+}
+
+type sampledLink struct {
+	linkHistory
+	connection *connection
+}
+
+func (l sampledLink) isLossy() bool { return l.lossyPeriods >= minLossyPeriods }
+
+// lossMonitor samples a bounded, changing set of connections that recently sent data.
+type lossMonitor struct {
+	offers chan *connection
+	links  []sampledLink
+}
+
+func newLossMonitor() *lossMonitor {
+	return &lossMonitor{offers: make(chan *connection, maxSampledConnections/8)}
+}
+
+// offer proposes conn for the sample. It is safe from any goroutine and does not block.
+func (m *lossMonitor) offer(conn *connection) {
+	conn.isSampled.Store(true)
+	select {
+	case m.offers <- conn:
+	default:
+		conn.isSampled.Store(false)
+	}
+}
+
+func (m *lossMonitor) add(now time.Time, conn *connection) {
+	address, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	sample, ok := readLinkSample(conn.socket.raw)
+	if !isTCP || !ok {
+		return
+	}
+	source, prefixBits := address.AddrPort().Addr().Unmap().WithZone(""), 64
+	if source.Is4() {
+		prefixBits = 24
+	}
+	history := linkHistory{network: netip.PrefixFrom(source, prefixBits).Masked(), previous: sample, startTime: now, activeTime: now}
+	m.links = append(m.links, sampledLink{linkHistory: history, connection: conn})
+}
+
+// collectEvidence samples each connection once and replaces those that expired.
+func (m *lossMonitor) collectEvidence(now time.Time) lossEvidence {
+	retained := m.links[:0]
+	for _, link := range m.links {
+		sample, ok := readLinkSample(link.connection.socket.raw)
+		if ok {
+			link.observe(now, sample)
+		}
+		if ok && !link.isExpired(now) && !link.connection.generation.isDraining.Load() {
+			retained = append(retained, link)
+		} else {
+			link.connection.isSampled.Store(false)
+		}
+	}
+	clear(m.links[len(retained):])
+	m.links = retained
+	evidence := summarizeLinks(m.links)
+	for count := min(len(m.offers), maxSampledConnections-len(m.links)); count > 0; count-- {
+		m.add(now, <-m.offers)
+	}
+	return evidence
+}

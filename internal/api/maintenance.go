@@ -1,0 +1,130 @@
+package api
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/member"
+	"steadykv/internal/state"
+)
+
+// maintenanceService leaves Downgrade unimplemented: there is no older version to return to.
+type maintenanceService struct {
+	pb.UnimplementedMaintenanceServer
+	*Server
+}
+
+// Status answers in every mode, without waiting for the disk or for peers.
+func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	current := s.member.Status()
+	response := &pb.StatusResponse{
+		Header:           s.newHeader(current.Revision),
+		Version:          EtcdVersion,
+		StorageVersion:   etcdClusterVersion,
+		Leader:           current.Leader,
+		RaftTerm:         current.Term,
+		RaftIndex:        current.CommitIndex,
+		RaftAppliedIndex: current.AppliedIndex,
+		DbSize:           current.DiskBytes,
+		DbSizeInUse:      current.InUseBytes,
+		DbSizeQuota:      current.QuotaBytes,
+		IsLearner:        current.IsLearner,
+		DowngradeInfo:    &pb.DowngradeInfo{},
+	}
+	if current.Leader == 0 {
+		response.Errors = append(response.Errors, rpctypes.ErrNoLeader.Error())
+	}
+	for _, alarm := range convertAlarms(s.listAlarms()) {
+		response.Errors = append(response.Errors, alarm.String())
+	}
+	response.Errors = append(response.Errors, current.Errors...)
+	return response, nil
+}
+
+// listAlarms returns the alarms that this member has applied.
+func (s *Server) listAlarms() []state.Alarm {
+	if machine := s.member.Machine(); machine != nil {
+		return machine.Alarms()
+	}
+	return nil
+}
+
+func convertAlarms(alarms []state.Alarm) []*pb.AlarmMember {
+	var converted []*pb.AlarmMember
+	for _, alarm := range alarms {
+		converted = append(converted, &pb.AlarmMember{MemberID: alarm.MemberID, Alarm: alarm.Type})
+	}
+	return converted
+}
+
+func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	_, isKnownAction := pb.AlarmRequest_AlarmAction_name[int32(request.Action)]
+	if _, isKnownType := pb.AlarmType_name[int32(request.Alarm)]; !isKnownAction || !isKnownType {
+		return nil, status.Errorf(codes.InvalidArgument, "steadykv: unknown alarm action %v or type %v", request.Action, request.Alarm)
+	}
+	if request.Action == pb.AlarmRequest_GET {
+		if err := s.member.WaitLinearizable(ctx); err != nil {
+			return nil, err
+		}
+		response := &pb.AlarmResponse{Header: s.newCurrentHeader()}
+		for _, alarm := range convertAlarms(s.listAlarms()) {
+			if request.Alarm == pb.AlarmType_NONE || request.Alarm == alarm.Alarm {
+				response.Alarms = append(response.Alarms, alarm)
+			}
+		}
+		return response, nil
+	}
+	if request.Alarm == pb.AlarmType_NONE {
+		return &pb.AlarmResponse{Header: s.newCurrentHeader()}, nil
+	}
+	alarm := state.Alarm{MemberID: request.MemberID, Type: request.Alarm}
+	result, err := s.propose(ctx, state.NewAlarmCommand(alarm, request.Action == pb.AlarmRequest_ACTIVATE))
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AlarmResponse{Header: s.newHeader(result.Revision), Alarms: convertAlarms(result.Alarms)}, nil
+}
+
+// Defragment does nothing, because the cleaner reclaims space continuously.
+func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	return &pb.DefragmentResponse{Header: s.newCurrentHeader()}, nil
+}
+
+// Hash returns a hash of this member's current keys, leases and auth state.
+func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResponse, error) {
+	machine := s.member.Machine()
+	if machine == nil {
+		return nil, member.ErrRedirect
+	}
+	hash := machine.Hash().Hash
+	return &pb.HashResponse{Header: s.newCurrentHeader(), Hash: uint32(hash ^ hash>>32)}, nil
+}
+
+// HashKV is never forwarded, because its purpose is to compare members.
+func (s maintenanceService) HashKV(_ context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	machine := s.member.Machine()
+	if machine == nil {
+		return nil, member.ErrRedirect
+	}
+	hash, err := machine.Store().HashKV(request.Revision)
+	if s.isLocalReadFailure(err) {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.HashKVResponse{
+		Header: s.newHeader(hash.Revision), Hash: hash.Hash, HashRevision: hash.HashRevision, CompactRevision: hash.CompactRevision,
+	}, nil
+}
+
+func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
+	if err := s.member.MoveLeader(ctx, request.TargetID); err != nil {
+		return nil, err
+	}
+	return &pb.MoveLeaderResponse{Header: s.newCurrentHeader()}, nil
+}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/member"
+)
+
+// probeTimeout bounds the linearizable read of a probe.
+const probeTimeout = 3 * time.Second
+
+// probeCheck is one named check of /livez or /readyz. The names are etcd's.
+type probeCheck struct {
+	name string
+	run  func(context.Context) error
+}
+
+func (s *Server) registerProbes(mux *http.ServeMux) {
+	isAlive := probeCheck{"serializable_read", s.checkAlive}
+	for name, checks := range map[string][]probeCheck{
+		"livez":  {isAlive},
+		"readyz": {{"data_corruption", s.checkCorruption}, isAlive, {"linearizable_read", s.checkServing}, {"non_learner", s.checkVoter}},
+	} {
+		mux.Handle("GET /"+name, newProbeHandler(checks))
+		for _, check := range checks {
+			mux.Handle("GET /"+name+"/"+check.name, newProbeHandler([]probeCheck{check}))
+		}
+	}
+	mux.HandleFunc("GET /health", s.handleHealth)
+}
+
+func newProbeHandler(checks []probeCheck) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		query := request.URL.Query()
+		var report strings.Builder
+		hasFailed := false
+		for _, check := range checks {
+			if slices.Contains(query["exclude"], check.name) {
+				continue
+			}
+			if err := check.run(request.Context()); err != nil {
+				hasFailed = true
+				fmt.Fprintf(&report, "[-]%s failed: %v\n", check.name, err)
+			} else {
+				fmt.Fprintf(&report, "[+]%s ok\n", check.name)
+			}
+		}
+		if hasFailed {
+			http.Error(writer, report.String(), http.StatusServiceUnavailable)
+			return
+		}
+		if !query.Has("verbose") {
+			report.Reset()
+		}
+		writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		fmt.Fprintf(writer, "%sok\n", report.String())
+	}
+}
+
+// checkAlive passes while the member loads, forms its cluster or catches up,
+// because a restart would only delay it. It blocks if the consensus loop is stuck.
+func (s *Server) checkAlive(context.Context) error {
+	s.member.Status()
+	return s.member.Err()
+}
+
+func (s *Server) checkCorruption(context.Context) error {
+	if machine := s.member.Machine(); machine != nil && machine.HasAlarm(pb.AlarmType_CORRUPT) {
+		return errors.New("alarm activated: CORRUPT")
+	}
+	return nil
+}
+
+// checkServing passes if clients of this member get answers, from it or through it.
+func (s *Server) checkServing(ctx context.Context) error {
+	switch mode, _ := s.member.GetMode(); mode {
+	case member.ModeForward:
+		return nil
+	case member.ModeRedirect:
+		current := s.member.Status()
+		return errors.New(strings.TrimSpace(strings.Join([]string{"member is " + current.Phase + ", not serving:", current.ModeReason, current.CatchUp}, " ")))
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return s.member.WaitLinearizable(ctx)
+}
+
+func (s *Server) checkVoter(context.Context) error {
+	if s.member.Status().IsLearner {
+		return errors.New("member is a learner")
+	}
+	return nil
+}
+
+func (s *Server) handleHealth(writer http.ResponseWriter, request *http.Request) {
+	type health struct {
+		Health string `json:"health"`
+		Reason string `json:"reason"`
+	}
+	if reason := s.findHealthProblem(request); reason != "" {
+		writeJSON(writer, http.StatusServiceUnavailable, health{"false", reason})
+		return
+	}
+	writeJSON(writer, http.StatusOK, health{Health: "true"})
+}
+
+func (s *Server) findHealthProblem(request *http.Request) string {
+	query := request.URL.Query()
+	for _, alarm := range s.listAlarms() {
+		if name := alarm.Type.String(); !slices.Contains(query["exclude"], name) {
+			return "ALARM " + name
+		}
+	}
+	check := s.checkAlive
+	if query.Get("serializable") != "true" {
+		if s.member.GetView().Leader == 0 {
+			return "RAFT NO LEADER"
+		}
+		check = s.checkServing
+	}
+	if err := check(request.Context()); err != nil {
+		return "RANGE ERROR:" + err.Error()
+	}
+	return ""
+}

@@ -1,0 +1,266 @@
+// Package api serves etcd's gRPC services and HTTP endpoints for one member.
+//
+// The frontend accepts connections and separates gRPC from HTTP. Every gRPC
+// call, whether from a client, the JSON gateway or a forwarding peer, passes
+// through the dispatcher (dispatch.go), which decides from the member's mode
+// whether to serve, forward or redirect it. The supervisor (supervisor.go) ends
+// streams and drains connections when clients are better off elsewhere.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	_ "google.golang.org/grpc/encoding/gzip" // clients may compress their calls
+	grpchealth "google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	"steadykv/internal/config"
+	"steadykv/internal/member"
+	"steadykv/internal/vfs"
+)
+
+// EtcdVersion is the version that Status and /version report. Kubernetes
+// enables features according to it.
+const (
+	EtcdVersion        = "3.7.4"
+	etcdClusterVersion = "3.7.0"
+)
+
+const (
+	// messageOverheadBytes lets a slightly oversized request reach the
+	// dispatcher and get etcd's error instead of gRPC's.
+	messageOverheadBytes = 512 << 10
+	// Static flow-control windows avoid the pings with which gRPC estimates the bandwidth.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
+	maxHeaderListBytes    = 64 << 10
+	// streamWorkerCount goroutines keep their grown stacks between calls.
+	streamWorkerCount = 256
+)
+
+// Options has what a Server needs besides its flags.
+type Options struct {
+	Member *member.Member
+	// ClientTLS is used for https and unixs URLs.
+	ClientTLS *tls.Config
+	// FaultyDisk enables PUT /debug/faults. It is nil without --unsafe-fault-injection.
+	FaultyDisk *vfs.Faulty
+	// Registry receives the Server's metrics and is served at /metrics.
+	Registry *prometheus.Registry
+	Logger   *slog.Logger
+}
+
+// Server serves the clients of one member.
+type Server struct {
+	config *config.Config
+	member *member.Member
+	logger *slog.Logger
+
+	services services
+	methods  []*method
+	counters serverCounters
+
+	inflightRequests, inflightBytes atomic.Int64
+	// isLeaderless is set once the member has known no leader for leaderlessGrace.
+	isLeaderless atomic.Bool
+	streams      streamRegistry
+
+	frontend  *frontend
+	forwarder forwarder
+	gateway   *gateway
+	// peerServer serves the calls that other members forward.
+	peerServer  *grpc.Server
+	httpServers []*http.Server
+
+	stopSupervisor context.CancelFunc
+	supervisor     sync.WaitGroup
+}
+
+// services holds the implementation of each gRPC service.
+type services struct {
+	kv          pb.KVServer
+	watch       pb.WatchServer
+	lease       pb.LeaseServer
+	cluster     pb.ClusterServer
+	maintenance pb.MaintenanceServer
+	auth        pb.AuthServer
+}
+
+func (s *Server) newServices() (services, error) {
+	return services{
+		kv:          kvService{Server: s},
+		watch:       pb.UnimplementedWatchServer{},
+		lease:       leaseService{Server: s},
+		cluster:     clusterService{Server: s},
+		maintenance: maintenanceService{Server: s},
+		auth:        pb.UnimplementedAuthServer{},
+	}, nil
+}
+
+// Start binds the client URLs of settings and serves them until Close. The
+// member may still be forming its cluster or loading its data.
+func Start(settings *config.Config, options Options) (_ *Server, err error) {
+	s := &Server{config: settings, member: options.Member, logger: options.Logger}
+	if s.services, err = s.newServices(); err != nil {
+		return nil, err
+	}
+	s.methods = listMethods(s.services)
+	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
+	s.frontend = newFrontend(s.logger, func() *grpc.Server { return s.newGRPCServer(originClient) })
+	if err := options.Registry.Register(newCollector(s)); err != nil {
+		return nil, err
+	}
+	if s.gateway, err = newGateway(s.newGRPCServer(originGateway)); err != nil {
+		return nil, err
+	}
+	s.peerServer = s.newGRPCServer(originPeer)
+	go func() { _ = s.peerServer.Serve(s.member.ForwardListener()) }()
+	s.serveHTTP(s.frontend.httpQueue, s.newClientHandler(options))
+	s.serveHTTP(s.frontend.metricsQueue, s.newMonitoringHandler(options))
+	s.frontend.resume()
+
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopSupervisor = cancel
+	s.supervisor.Go(func() { s.supervise(ctx) })
+
+	clientPort := portShared
+	if len(settings.ListenClientHTTPURLs) > 0 {
+		clientPort = portGRPC
+	}
+	if err := errors.Join(
+		s.frontend.listen(settings.ListenClientURLs, clientPort, options.ClientTLS),
+		s.frontend.listen(settings.ListenClientHTTPURLs, portHTTP, options.ClientTLS),
+		s.frontend.listen(settings.ListenMetricsURLs, portMetrics, options.ClientTLS),
+	); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Server) newGRPCServer(from origin) *grpc.Server {
+	options := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(codec{sentBytes: &s.counters.sentBytes}),
+		grpc.MaxRecvMsgSize(s.config.MaxRequestBytes + messageOverheadBytes),
+		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.MaxHeaderListSize(maxHeaderListBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.WaitForHandlers(true),
+	}
+	if from == originClient {
+		options = append(options,
+			grpc.Creds(establishedCredentials{}),
+			grpc.ReadBufferSize(0), // a socket has its own pooled buffer
+			grpc.NumStreamWorkers(streamWorkerCount),
+			grpc.MaxConcurrentStreams(uint32(s.config.MaxConcurrentStreams)),
+			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: s.config.KeepaliveMinTime, PermitWithoutStream: true}),
+			grpc.KeepaliveParams(s.getKeepaliveParameters()),
+		)
+	}
+	server := grpc.NewServer(options...)
+	for _, description := range s.describeServices(from) {
+		server.RegisterService(description, nil)
+	}
+	grpc_health_v1.RegisterHealthServer(server, grpchealth.NewServer())
+	return server
+}
+
+func (s *Server) getKeepaliveParameters() keepalive.ServerParameters {
+	if s.config.KeepaliveInterval <= 0 || s.config.KeepaliveTimeout <= 0 {
+		return keepalive.ServerParameters{Time: math.MaxInt64}
+	}
+	return keepalive.ServerParameters{Time: s.config.KeepaliveInterval, Timeout: s.config.KeepaliveTimeout}
+}
+
+func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       10 * time.Minute,
+		MaxHeaderBytes:    maxHeaderListBytes,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, httpConnectionKey{}, conn)
+		},
+	}
+	s.httpServers = append(s.httpServers, server)
+	go func() { _ = server.Serve(listener) }()
+}
+
+// Drain moves all clients away and waits until their calls have finished or ctx
+// ends. The member must keep running meanwhile. Only Close may follow.
+func (s *Server) Drain(ctx context.Context) {
+	s.stopSupervisor()
+	s.supervisor.Wait()
+	s.moveClients()
+	var servers sync.WaitGroup
+	for _, server := range s.httpServers {
+		servers.Go(func() { _ = server.Shutdown(ctx) })
+	}
+	peersStopped := make(chan struct{})
+	go func() {
+		s.peerServer.GracefulStop()
+		close(peersStopped)
+	}()
+	s.streams.close()
+	pending := []chan struct{}{peersStopped}
+	for _, g := range s.frontend.listGenerations() {
+		pending = append(pending, g.stopped)
+	}
+	for _, stopped := range pending {
+		select {
+		case <-stopped:
+		case <-ctx.Done():
+		}
+	}
+	servers.Wait()
+}
+
+// Close closes all listeners and connections, and waits for the gRPC handlers.
+func (s *Server) Close() {
+	s.stopSupervisor()
+	s.supervisor.Wait()
+	for _, server := range s.httpServers {
+		server.Close()
+	}
+	s.frontend.close()
+	s.gateway.close()
+	s.peerServer.Stop()
+	s.forwarder.close()
+}
+
+// newHeader returns a response header with revision.
+func (s *Server) newHeader(revision int64) *pb.ResponseHeader {
+	header := &pb.ResponseHeader{Revision: revision}
+	s.fillHeader(header)
+	return header
+}
+
+// fillHeader sets all fields of header but the revision.
+func (s *Server) fillHeader(header *pb.ResponseHeader) {
+	view := s.member.GetView()
+	header.ClusterId, header.MemberId, header.RaftTerm = view.ClusterID, view.ID, view.Term
+}
+
+// newCurrentHeader returns a response header with the applied revision, which is 0 while the member loads.
+func (s *Server) newCurrentHeader() *pb.ResponseHeader {
+	if machine := s.member.Machine(); machine != nil {
+		return s.newHeader(machine.Store().Revision())
+	}
+	return s.newHeader(0)
+}

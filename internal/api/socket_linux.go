@@ -1,0 +1,72 @@
+package api
+
+import (
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentBytes bounds the data that waits in the kernel behind the congestion
+// window. A GOAWAY or a response overtakes only what gRPC has not written yet.
+const maxUnsentBytes = 128 << 10
+
+// readDescriptor and writeDescriptor do not notify the scheduler, because they
+// cannot block. A notification wakes the runtime's monitor thread whenever the
+// process was idle, which is before most calls at moderate load.
+func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
+	return transferBytes(unix.SYS_READ, descriptor, destination)
+}
+
+func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
+	return transferBytes(unix.SYS_WRITE, descriptor, data)
+}
+
+func transferBytes(call, descriptor uintptr, data []byte) (int, error) {
+	for {
+		length, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+		switch errno {
+		case 0:
+			return int(length), nil
+		case unix.EINTR:
+		default:
+			return 0, errno
+		}
+	}
+}
+
+// configureListener sets the options that accepted TCP sockets inherit. They are optimizations, so errors are ignored.
+func configureListener(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
+
+// readLinkSample returns false for a socket that is closed or is not TCP.
+func readLinkSample(raw syscall.RawConn) (sample linkSample, ok bool) {
+	err := raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if ok = err == nil; !ok {
+			return
+		}
+		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_sent)) * time.Millisecond
+		roundTrip := time.Duration(info.Rtt) * time.Microsecond
+		sample = linkSample{
+			segmentCount:      info.Data_segs_in + info.Data_segs_out,
+			lossCount:         info.Total_retrans + info.Rcv_ooopack,
+			acknowledgedBytes: info.Bytes_acked,
+			isStalled:         info.Unacked > 0 && (info.Retransmits > 0 || silence > minStallDuration+4*roundTrip),
+		}
+	})
+	return sample, ok && err == nil
+}
+
+// countWrittenBytes returns the value that linkSample.acknowledgedBytes has, at
+// most, once all data written so far is acknowledged.
+func countWrittenBytes(raw syscall.RawConn) uint64 {
+	sample, _ := readLinkSample(raw)
+	var queuedBytes int
+	_ = raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return sample.acknowledgedBytes + uint64(queuedBytes)
+}

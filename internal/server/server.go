@@ -1,0 +1,152 @@
+// Package server runs a member together with its client API, from start-up
+// through repair restarts to a graceful stop.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"steadykv/internal/api"
+	"steadykv/internal/config"
+	"steadykv/internal/formation"
+	"steadykv/internal/member"
+	"steadykv/internal/vfs"
+)
+
+const (
+	// drainTimeout bounds the wait for calls in flight when the member stops on request.
+	drainTimeout = 8 * time.Second
+	// failureDrainTimeout lets the last responses of a member that has failed or was removed leave.
+	failureDrainTimeout = time.Second
+	// restartDelay paces restarts when a disk keeps failing.
+	restartDelay = time.Second
+	// progressInterval is the period of the messages that keep systemd waiting for readiness.
+	progressInterval = 5 * time.Second
+)
+
+// runner holds what outlives a restart of the member.
+type runner struct {
+	settings     *config.Config
+	memberConfig member.Config
+	apiOptions   api.Options
+	notify       func(state string)
+}
+
+// Run serves until ctx ends, and then hands off leadership, drains the clients
+// and returns nil. It returns an error if the member fails and cannot repair
+// itself. notify receives states in the format of sd_notify.
+func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
+	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
+	var clientErr, peerErr error
+	r.apiOptions.ClientTLS, _, clientErr = settings.ClientTLS.Load(logger)
+	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, peerErr = settings.PeerTLS.Load(logger)
+	if err := errors.Join(clientErr, peerErr); err != nil {
+		return err
+	}
+	if settings.DropUnsyncedWrites {
+		r.memberConfig.FS = vfs.Volatile{FS: r.memberConfig.FS}
+	}
+	if settings.EnableFaultInjection {
+		r.apiOptions.FaultyDisk = vfs.NewFaulty(r.memberConfig.FS)
+		r.memberConfig.FS = r.apiOptions.FaultyDisk
+	}
+	for {
+		err := r.runMember(ctx)
+		if !errors.Is(err, member.ErrRestart) {
+			return err
+		}
+		logger.Error("restarting the member", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(restartDelay):
+		}
+	}
+}
+
+func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config {
+	memberConfig := member.Config{
+		Name:                    settings.Name,
+		FS:                      vfs.OS{},
+		DataDirectory:           settings.DataDirectory,
+		MarkerDirectory:         settings.MarkerDirectory,
+		ListenPeerURLs:          config.FormatURLs(settings.ListenPeerURLs),
+		ClientURLs:              config.FormatURLs(settings.AdvertiseClientURLs),
+		InitialClusterToken:     settings.InitialClusterToken,
+		JoinsExistingCluster:    settings.JoinsExistingCluster,
+		HeartbeatInterval:       settings.HeartbeatInterval,
+		ElectionTimeout:         settings.ElectionTimeout,
+		QuotaBytes:              settings.QuotaBytes,
+		MaxWatchFragmentBytes:   settings.MaxRequestBytes,
+		AutoCompactionPeriod:    settings.AutoCompactionPeriod,
+		AutoCompactionRevisions: settings.AutoCompactionRevisions,
+		Logger:                  logger,
+	}
+	for _, peer := range settings.InitialCluster {
+		memberConfig.InitialCluster = append(memberConfig.InitialCluster, formation.Peer{Name: peer.Name, PeerURLs: peer.PeerURLs})
+	}
+	return memberConfig
+}
+
+// runMember starts the member and its API, and stops both when ctx ends or the member fails.
+func (r *runner) runMember(ctx context.Context) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.memberConfig.Registerer, r.apiOptions.Registry = registry, registry
+	running, err := member.Start(r.memberConfig)
+	if err != nil {
+		return err
+	}
+	defer running.Stop()
+	r.apiOptions.Member = running
+	server, err := api.Start(r.settings, r.apiOptions)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+
+	r.reportReadiness(ctx, running)
+	timeout := failureDrainTimeout
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+		r.apiOptions.Logger.Info("stopping: handing off leadership and draining clients")
+		running.Resign(context.Background())
+		timeout = drainTimeout
+	}
+	drainCtx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	server.Drain(drainCtx)
+	return running.Err()
+}
+
+// reportReadiness returns once the member serves, fails or must stop. Until then
+// it extends systemd's start timeout, which would otherwise interrupt a catch-up.
+func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for {
+		mode, changed := running.GetMode()
+		if mode != member.ModeRedirect {
+			r.apiOptions.Logger.Info("ready to serve client requests", "client_urls", r.memberConfig.ClientURLs)
+			r.notify(daemon.SdNotifyReady + "\nSTATUS=serving")
+			return
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			status := running.Status()
+			r.notify("EXTEND_TIMEOUT_USEC=30000000\nSTATUS=" + status.Phase + " " + status.ModeReason + " " + status.CatchUp)
+		case <-running.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
