@@ -1,0 +1,348 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// versionOverheadBytes is the size that Stats charges for a version's metadata.
+const versionOverheadBytes = 32
+
+// changeID orders all versions of all keys.
+type changeID struct {
+	revision int64
+	sequence uint32
+}
+
+func (c changeID) compare(other changeID) int {
+	return cmp.Or(cmp.Compare(c.revision, other.revision), cmp.Compare(c.sequence, other.sequence))
+}
+
+// getHash maps consecutive revisions to consecutive buckets, for locality.
+func (c changeID) getHash() uint32 { return uint32(c.revision) + c.sequence*0x9E3779B1 }
+
+// versionRecord is one put or delete. It is free if keyID is 0.
+type versionRecord struct {
+	modRevision    int64
+	createRevision int64
+	version        int64 // 0 in a tombstone
+	lease          int64
+	address        uint64
+	resident       block
+	length         uint32 // of the stored value; 0 if the value is empty
+	digest         uint32 // CRC32C of the uncompressed value
+	sequence       uint32
+	keyID          uint32
+	previousID     uint32 // the next older version of the key
+	timelineNext   uint32
+}
+
+func (v *versionRecord) isTombstone() bool     { return v.version == 0 }
+func (v *versionRecord) isResident() bool      { return v.resident != block{} }
+func (v *versionRecord) getChangeID() changeID { return changeID{v.modRevision, v.sequence} }
+
+// computeHash covers everything that a client can observe of v.
+func (v *versionRecord) computeHash(key []byte) uint64 {
+	hash := xxhash.Sum64(key)
+	for _, field := range [...]int64{v.modRevision, v.createRevision, v.version, v.lease, int64(v.digest)<<32 | int64(v.sequence)} {
+		high, low := bits.Mul64(hash^uint64(field), 0x9E3779B97F4A7C15)
+		hash = high ^ low
+	}
+	return hash
+}
+
+// keyRecord heads a chain of at least one version, newest first.
+type keyRecord struct {
+	bytes    block
+	length   uint32
+	latestID uint32
+	hash     uint32
+	hashNext uint32
+	// leaseNext and leasePrevious link the live keys of one lease.
+	leaseNext, leasePrevious uint32
+}
+
+// recentValue is a superseded value in the queue for eviction.
+type recentValue struct {
+	versionID, cost uint32
+}
+
+// index is the store's data. Store.mutex guards all of it.
+type index struct {
+	memory   arena
+	keys     table[keyRecord]
+	versions table[versionRecord]
+	tree     keyTree
+	keyIndex hashIndex
+	keySeed  maphash.Seed
+	// timeline finds a version by changeID. Unlike an ordered structure it takes
+	// inserts in any order in constant time, which loading and catch-up need.
+	timeline   hashIndex
+	leaseHeads map[int64]uint32
+
+	recentValues []recentValue
+	recentBytes  int64
+	// maxRecentBytes is negative if values must never be evicted.
+	maxRecentBytes int64
+
+	stats Stats
+	// liveHash is the sum of computeHash over the live keys.
+	liveHash uint64
+}
+
+func (x *index) initialize(maxRecentBytes int64) {
+	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes}
+	x.tree.getKey = x.getKey
+	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
+		key := x.keys.get(id)
+		return key.hash, &key.hashNext
+	}
+	x.timeline.getLink = func(id uint32) (uint32, *uint32) {
+		version := x.versions.get(id)
+		return version.getChangeID().getHash(), &version.timelineNext
+	}
+}
+
+// getKey returns arena memory, valid while the lock is held.
+func (x *index) getKey(keyID uint32) []byte {
+	key := x.keys.get(keyID)
+	return x.memory.getBytes(key.bytes, key.length)
+}
+
+// findKey returns the ID of key, or 0.
+func (x *index) findKey(key []byte) uint32 {
+	hash := uint32(maphash.Bytes(x.keySeed, key))
+	for id := x.keyIndex.getFirst(hash); id != 0; {
+		record := x.keys.get(id)
+		if record.hash == hash && bytes.Equal(x.memory.getBytes(record.bytes, record.length), key) {
+			return id
+		}
+		id = record.hashNext
+	}
+	return 0
+}
+
+// findChange returns the version with the given ID, or nil.
+func (x *index) findChange(change changeID) *versionRecord {
+	for id := x.timeline.getFirst(change.getHash()); id != 0; {
+		version := x.versions.get(id)
+		if version.getChangeID() == change {
+			return version
+		}
+		id = version.timelineNext
+	}
+	return nil
+}
+
+func (x *index) getLatest(keyID uint32) *versionRecord {
+	return x.versions.get(x.keys.get(keyID).latestID)
+}
+
+// getPrevious returns the next older version of the same key, or nil.
+func (x *index) getPrevious(version *versionRecord) *versionRecord {
+	if version.previousID == 0 {
+		return nil
+	}
+	return x.versions.get(version.previousID)
+}
+
+// seekRevision returns the newest version at or below revision in the chain
+// that starts at version, or nil.
+func (x *index) seekRevision(version *versionRecord, revision int64) *versionRecord {
+	for version != nil && version.modRevision > revision {
+		version = x.getPrevious(version)
+	}
+	return version
+}
+
+// findLiveVersion returns nil if keyID is 0 or the key is absent at revision.
+func (x *index) findLiveVersion(keyID uint32, revision int64) *versionRecord {
+	if keyID == 0 {
+		return nil
+	}
+	if version := x.seekRevision(x.getLatest(keyID), revision); version != nil && !version.isTombstone() {
+		return version
+	}
+	return nil
+}
+
+func (x *index) getVersionBytes(version *versionRecord) int64 {
+	return int64(x.keys.get(version.keyID).length) + int64(version.length) + versionOverheadBytes
+}
+
+// addVersion allocates a copy of record, whose keyID and previousID are set.
+func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
+	id := x.versions.allocate(&x.memory)
+	version := x.versions.get(id)
+	*version = *record
+	version.resident = block{}
+	x.timeline.insert(&x.memory, id)
+	x.stats.Versions++
+	x.stats.RetainedBytes += x.getVersionBytes(version)
+	return id, version
+}
+
+// addKey adds key, which must be absent, with record as its only version.
+func (x *index) addKey(key []byte, record *versionRecord, isLargest bool) *versionRecord {
+	keyID := x.keys.allocate(&x.memory)
+	head := x.keys.get(keyID)
+	*head = keyRecord{bytes: x.memory.store(key), length: uint32(len(key)), hash: uint32(maphash.Bytes(x.keySeed, key))}
+	x.keyIndex.insert(&x.memory, keyID)
+	record.keyID, record.previousID = keyID, 0
+	id, version := x.addVersion(record)
+	head.latestID = id
+	x.tree.insert(keyID, x.addLive(version), isLargest)
+	return version
+}
+
+// pushVersion makes record the latest version of key, whose ID is keyID or 0.
+func (x *index) pushVersion(keyID uint32, key []byte, record *versionRecord) *versionRecord {
+	if keyID == 0 {
+		return x.addKey(key, record, false)
+	}
+	head := x.keys.get(keyID)
+	supersededID := head.latestID
+	superseded := x.versions.get(supersededID)
+	record.keyID, record.previousID = keyID, supersededID
+	id, version := x.addVersion(record)
+	head.latestID = id
+	removed := x.removeLive(superseded)
+	if delta := x.addLive(version) - removed; delta != 0 {
+		x.tree.addLiveCount(key, delta)
+	}
+	if superseded.isResident() {
+		x.queueEviction(supersededID, superseded.length)
+	}
+	return version
+}
+
+// insertPrevious adds record to the chain directly below newer.
+func (x *index) insertPrevious(newer, record *versionRecord) *versionRecord {
+	record.keyID, record.previousID = newer.keyID, newer.previousID
+	id, version := x.addVersion(record)
+	newer.previousID = id
+	return version
+}
+
+// removePrevious frees the version directly below newer, which must exist.
+func (x *index) removePrevious(newer *versionRecord) {
+	id := newer.previousID
+	newer.previousID = x.versions.get(id).previousID
+	x.freeVersion(id)
+}
+
+// removeKey frees a key and all its versions.
+func (x *index) removeKey(keyID uint32) {
+	head, latest := x.keys.get(keyID), x.getLatest(keyID)
+	for latest.previousID != 0 {
+		x.removePrevious(latest)
+	}
+	x.removeLive(latest)
+	x.freeVersion(head.latestID)
+	x.tree.remove(x.getKey(keyID))
+	x.keyIndex.remove(keyID)
+	x.memory.free(head.bytes)
+	x.keys.free(keyID)
+}
+
+func (x *index) freeVersion(id uint32) {
+	version := x.versions.get(id)
+	x.evictValue(version)
+	x.stats.Versions--
+	x.stats.RetainedBytes -= x.getVersionBytes(version)
+	x.timeline.remove(id)
+	x.versions.free(id)
+}
+
+// addLive accounts for a new latest version and returns its live count, 0 or 1.
+func (x *index) addLive(version *versionRecord) int32 {
+	if version.isTombstone() {
+		return 0
+	}
+	x.stats.Keys++
+	x.stats.CurrentBytes += x.getVersionBytes(version)
+	x.liveHash += version.computeHash(x.getKey(version.keyID))
+	if version.lease != 0 {
+		if x.leaseHeads == nil {
+			x.leaseHeads = make(map[int64]uint32)
+		}
+		head := x.keys.get(version.keyID)
+		head.leasePrevious, head.leaseNext = 0, x.leaseHeads[version.lease]
+		if head.leaseNext != 0 {
+			x.keys.get(head.leaseNext).leasePrevious = version.keyID
+		}
+		x.leaseHeads[version.lease] = version.keyID
+	}
+	return 1
+}
+
+// removeLive reverses addLive.
+func (x *index) removeLive(version *versionRecord) int32 {
+	if version.isTombstone() {
+		return 0
+	}
+	x.stats.Keys--
+	x.stats.CurrentBytes -= x.getVersionBytes(version)
+	x.liveHash -= version.computeHash(x.getKey(version.keyID))
+	if version.lease != 0 {
+		head := x.keys.get(version.keyID)
+		if head.leaseNext != 0 {
+			x.keys.get(head.leaseNext).leasePrevious = head.leasePrevious
+		}
+		switch {
+		case head.leasePrevious != 0:
+			x.keys.get(head.leasePrevious).leaseNext = head.leaseNext
+		case head.leaseNext != 0:
+			x.leaseHeads[version.lease] = head.leaseNext
+		default:
+			delete(x.leaseHeads, version.lease)
+		}
+	}
+	return 1
+}
+
+// getResidentValue returns the stored value in arena memory, or nil.
+func (x *index) getResidentValue(version *versionRecord) []byte {
+	if !version.isResident() {
+		return nil
+	}
+	return x.memory.getBytes(version.resident, version.length)
+}
+
+func (x *index) setResidentValue(version *versionRecord, stored []byte) {
+	if len(stored) > 0 {
+		version.resident = x.memory.store(stored)
+		x.stats.ResidentBytes += int64(version.length)
+	}
+}
+
+func (x *index) evictValue(version *versionRecord) {
+	if version.isResident() {
+		x.memory.free(version.resident)
+		version.resident = block{}
+		x.stats.ResidentBytes -= int64(version.length)
+	}
+}
+
+// minRecentValueCost bounds the length of the eviction queue for small values.
+const minRecentValueCost = 256
+
+func (x *index) queueEviction(versionID, length uint32) {
+	if x.maxRecentBytes < 0 {
+		return
+	}
+	cost := max(length, minRecentValueCost)
+	x.recentValues = append(x.recentValues, recentValue{versionID, cost})
+	for x.recentBytes += int64(cost); x.recentBytes > x.maxRecentBytes; x.recentValues = x.recentValues[1:] {
+		oldest := x.recentValues[0]
+		x.recentBytes -= int64(oldest.cost)
+		// The ID may have been trimmed and reused since it was queued.
+		if version := x.versions.get(oldest.versionID); version.keyID != 0 && x.keys.get(version.keyID).latestID != oldest.versionID {
+			x.evictValue(version)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// recordsPerWork is the number of version records that a sequential scan reads
+// in about the time of one random access.
+const recordsPerWork = 16
+
+// scanTable calls visit for the allocated versions from *nextID on, in memory
+// order, until the batch is complete or visit returns false. That version is
+// then visited again by the next call. It reports whether it reached the end.
+func (x *session) scanTable(nextID *uint32, visit func(id uint32, version *versionRecord) bool) (isDone bool) {
+	for *nextID < x.versions.length {
+		if version := x.versions.get(*nextID); version.keyID != 0 && !visit(*nextID, version) {
+			return false
+		}
+		if *nextID++; *nextID%recordsPerWork == 0 && x.addWork() {
+			return false
+		}
+	}
+	return true
+}
+
+// trimmer is the position of a pass over the version table.
+type trimmer struct {
+	isActive bool
+	// isRequested forces a pass although the compact revision is unchanged.
+	isRequested bool
+	floor       int64
+	nextID      uint32
+}
+
+// TrimStep frees one batch of compacted history and reports whether it did work.
+func (s *Store) TrimStep() bool {
+	if !s.needsTrim() {
+		return false
+	}
+	x, err := s.beginSession(modeMaintain)
+	defer x.end()
+	if err != nil {
+		return false
+	}
+	pass := &s.trimmer
+	if !pass.isActive {
+		*pass = trimmer{isActive: true, floor: s.getTrimFloor()}
+	}
+	isDone := x.scanTable(&pass.nextID, func(id uint32, version *versionRecord) bool {
+		if version.modRevision >= pass.floor {
+			return true
+		}
+		for version.previousID != 0 {
+			x.removePrevious(version)
+			if x.addWork() {
+				return false
+			}
+		}
+		// A tombstone below a newer version stays until that one is compacted.
+		if version.isTombstone() && x.keys.get(version.keyID).latestID == id {
+			x.removeKey(version.keyID)
+			return !x.addWork()
+		}
+		return true
+	})
+	if isDone {
+		pass.isActive = false
+		s.stats.TrimmedRevision = max(s.stats.TrimmedRevision, pass.floor)
+	}
+	return true
+}
+
+func (s *Store) needsTrim() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.trimmer.isActive || s.trimmer.isRequested || s.getTrimFloor() > s.stats.TrimmedRevision
+}
+
+// valueLoader lists the current values that are not resident, then reads them
+// in address order.
+type valueLoader struct {
+	nextID   uint32
+	isListed bool
+	pending  []pendingValue
+}
+
+type pendingValue struct {
+	address   uint64
+	versionID uint32
+}
+
+func (x *index) needsLoad(id uint32, version *versionRecord) bool {
+	return version.length > 0 && !version.isResident() && x.keys.get(version.keyID).latestID == id
+}
+
+// LoadValuesStep makes one batch of current values resident after a restart and
+// reports whether it did work.
+func (s *Store) LoadValuesStep() (bool, error) {
+	x, err := s.beginSession(modeInspect)
+	defer x.end()
+	loader := s.loader
+	if err != nil || loader == nil {
+		return false, err
+	}
+	if !loader.isListed {
+		loader.isListed = x.scanTable(&loader.nextID, func(id uint32, version *versionRecord) bool {
+			if x.needsLoad(id, version) {
+				loader.pending = append(loader.pending, pendingValue{version.address, id})
+			}
+			return true
+		})
+		if x.unlock(); loader.isListed {
+			slices.SortFunc(loader.pending, func(a, b pendingValue) int { return cmp.Compare(a.address, b.address) })
+		}
+		return true, nil
+	}
+	var items []item
+	count := 0
+	for size := 0; count < len(loader.pending) && size < s.config.StepBytes && (count == 0 || !x.addWork()); count++ {
+		id := loader.pending[count].versionID
+		if version := x.versions.get(id); x.needsLoad(id, version) {
+			items = append(items, item{record: *version})
+			size += int(version.length)
+		}
+	}
+	x.end()
+	return true, s.updateVersions(items, nil, func(version *versionRecord, it *item) {
+		if !version.isResident() && s.getLatest(version.keyID) == version {
+			s.setResidentValue(version, it.stored)
+		}
+	}, func() {
+		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 {
+			s.loader = nil
+		}
+	})
+}
+
+// updateVersions fetches the values of items and calls prepare (unless nil) for
+// each with no lock held. Then, under the write lock, it calls update for each
+// version that still exists, and finish.
+func (s *Store) updateVersions(items []item, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
+	if err := s.fetchValues(items); errors.Is(err, rpctypes.ErrGRPCCompacted) || errors.Is(err, ErrImporting) {
+		return nil // a version was trimmed; the next step collects the batch again
+	} else if err != nil {
+		return err
+	}
+	for i := 0; i < len(items) && prepare != nil; i++ {
+		if err := prepare(&items[i]); err != nil {
+			return err
+		}
+	}
+	x, err := s.beginSession(modeMaintain)
+	defer x.end()
+	for i := 0; i < len(items) && err == nil; i++ {
+		if version := x.findChange(items[i].record.getChangeID()); version != nil {
+			update(version, &items[i])
+		}
+		err = x.yieldIfDue()
+	}
+	if err == nil {
+		finish()
+	}
+	return err
+}
+
+// Relocator moves values out of the segments that the cleaner frees.
+type Relocator struct {
+	store      *Store
+	shouldMove func(address uint64) bool
+	write      ValueWriter
+	nextID     uint32
+	isScanned  bool
+	// A put with ignore_value copies an old address into a new record, possibly
+	// behind nextID. So the revisions from nextRevision on are checked last.
+	nextRevision int64
+}
+
+// NewRelocator returns a scan that copies every value whose address shouldMove
+// accepts through write. shouldMove runs under the read lock, write under none.
+func (s *Store) NewRelocator(shouldMove func(address uint64) bool, write ValueWriter) *Relocator {
+	return &Relocator{store: s, shouldMove: shouldMove, write: write, nextRevision: s.Revision() + 1}
+}
+
+// Step relocates one batch. After an error it may be called again.
+func (r *Relocator) Step() (isDone bool, err error) {
+	s := r.store
+	x, err := s.beginSession(modeInspect)
+	defer x.end()
+	if err != nil {
+		return false, err
+	}
+	var items []item
+	size, next := 0, *r
+	collect := func(version *versionRecord) {
+		if version.length > 0 && r.shouldMove(version.address) {
+			items = append(items, x.copyItem(version, true))
+			size += int(version.length)
+		}
+	}
+	if !r.isScanned {
+		next.isScanned = x.scanTable(&next.nextID, func(_ uint32, version *versionRecord) bool {
+			if size >= s.config.StepBytes {
+				return false
+			}
+			collect(version)
+			return true
+		})
+	} else {
+		for limit := r.nextRevision + int64(recordsPerWork*s.config.BatchKeys); next.nextRevision <= min(s.Revision(), limit); next.nextRevision++ {
+			if err := x.scanRevision(next.nextRevision, math.MaxUint32, collect); err != nil {
+				return false, err
+			}
+		}
+		isDone = len(items) == 0 && next.nextRevision > s.Revision() && s.pendingChanges == 0
+	}
+	x.end()
+	if len(items) == 0 {
+		*r = next
+		return isDone, nil
+	}
+	return false, s.updateVersions(items, func(it *item) (err error) {
+		it.record.address, err = r.write(it.stored)
+		return err
+	}, func(version *versionRecord, it *item) { version.address = it.record.address }, func() { *r = next })
+}

@@ -1,0 +1,352 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/keyrange"
+)
+
+const (
+	// maxSortSurplus bounds the items beyond the limit that a sorted read holds.
+	maxSortSurplus = 1 << 16
+	// maxPreallocatedItems bounds what a limit alone makes a read allocate.
+	maxPreallocatedItems = 1 << 14
+)
+
+// rangeQuery is a RangeRequest without the fields that the store ignores.
+type rangeQuery struct {
+	keys                                 keyrange.Range
+	limit, revision                      int64
+	minModRevision, maxModRevision       int64
+	minCreateRevision, maxCreateRevision int64
+	sortOrder                            pb.RangeRequest_SortOrder
+	sortTarget                           pb.RangeRequest_SortTarget
+	isKeysOnly, isCountOnly              bool
+}
+
+func makeRangeQuery(request *pb.RangeRequest) rangeQuery {
+	return rangeQuery{
+		keys:  keyrange.Range{Key: request.Key, End: request.RangeEnd},
+		limit: request.Limit, revision: request.Revision,
+		minModRevision: request.MinModRevision, maxModRevision: request.MaxModRevision,
+		minCreateRevision: request.MinCreateRevision, maxCreateRevision: request.MaxCreateRevision,
+		sortOrder: request.SortOrder, sortTarget: request.SortTarget,
+		isKeysOnly: request.KeysOnly, isCountOnly: request.CountOnly,
+	}
+}
+
+func (q *rangeQuery) hasFilters() bool {
+	return q.minModRevision|q.maxModRevision|q.minCreateRevision|q.maxCreateRevision != 0
+}
+
+func (q *rangeQuery) isSorted() bool {
+	return q.sortTarget != pb.RangeRequest_KEY || q.sortOrder == pb.RangeRequest_DESCEND
+}
+
+func (q *rangeQuery) isSortedByValue() bool { return q.sortTarget == pb.RangeRequest_VALUE }
+
+func (q *rangeQuery) needsValues() bool { return !q.isKeysOnly || q.isSortedByValue() }
+
+func (q *rangeQuery) matches(version *versionRecord) bool {
+	return version.modRevision >= q.minModRevision && version.createRevision >= q.minCreateRevision &&
+		(q.maxModRevision == 0 || version.modRevision <= q.maxModRevision) &&
+		(q.maxCreateRevision == 0 || version.createRevision <= q.maxCreateRevision)
+}
+
+// getScanLimit returns the number of matches, in key order, that determine the
+// result. Like etcd, a sort target without an order or filters sorts only the
+// first limit+1 keys.
+func (q *rangeQuery) getScanLimit() int64 {
+	if q.limit <= 0 || q.limit == math.MaxInt64 || q.isSorted() && (q.sortOrder != pb.RangeRequest_NONE || q.hasFilters()) {
+		return math.MaxInt64
+	}
+	return q.limit + 1
+}
+
+// sortByOrder uses the same unstable algorithm as etcd, so ties come out the same.
+func sortByOrder[T any](elements []T, order pb.RangeRequest_SortOrder, compare func(a, b T) int) {
+	if order == pb.RangeRequest_DESCEND {
+		slices.SortFunc(elements, func(a, b T) int { return compare(b, a) })
+	} else {
+		slices.SortFunc(elements, compare)
+	}
+}
+
+// sortItems sorts by a target other than the value and keeps limit+1 items.
+func (q *rangeQuery) sortItems(items []item) []item {
+	sortByOrder(items, q.sortOrder, func(a, b item) int {
+		switch q.sortTarget {
+		case pb.RangeRequest_VERSION:
+			return cmp.Compare(a.record.version, b.record.version)
+		case pb.RangeRequest_CREATE:
+			return cmp.Compare(a.record.createRevision, b.record.createRevision)
+		case pb.RangeRequest_MOD:
+			return cmp.Compare(a.record.modRevision, b.record.modRevision)
+		default:
+			return bytes.Compare(a.key, b.key)
+		}
+	})
+	if q.limit > 0 && int64(len(items)) > q.limit {
+		return items[:q.limit+1]
+	}
+	return items
+}
+
+// checkRevision returns an error unless revision, which is positive, is
+// readable when the store is at currentRevision.
+func (x *session) checkRevision(revision, currentRevision int64) error {
+	switch {
+	case revision > currentRevision:
+		return rpctypes.ErrGRPCFutureRev
+	case revision < x.baseCompactRevision:
+		return rpctypes.ErrGRPCCompacted
+	case !x.transfer.hasStateAt(revision):
+		return ErrHistoryUnavailable
+	}
+	return nil
+}
+
+// resolveRevision returns the revision that a request for revision reads.
+func (x *session) resolveRevision(revision, currentRevision int64) (int64, error) {
+	if revision <= 0 {
+		return currentRevision, nil
+	}
+	return revision, x.checkRevision(revision, currentRevision)
+}
+
+// countLatest counts the keys in a range whose latest version is live.
+func (x *session) countLatest(keys keyrange.Range) int64 {
+	switch {
+	case keys.IsEmpty():
+		return 0
+	case keys.IsUnbounded():
+		return x.stats.Keys - x.tree.countLiveBelow(keys.Key)
+	}
+	return x.tree.countLiveBelow(keys.End) - x.tree.countLiveBelow(keys.Key)
+}
+
+// countKeys counts the live keys at revision. It either corrects the tree's
+// count by the creates and deletes since, or scans the range if that is shorter.
+func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, err error) {
+	if keys.IsEmpty() {
+		return 0, nil
+	}
+	if !keys.IsSingleKey() {
+		count = x.countLatest(keys)
+		published, pendingChanges := x.Revision(), x.pendingChanges
+		if revision > published {
+			return count, nil
+		}
+		if published-revision+int64(pendingChanges) <= 2*count+minBatchWork {
+			revert := func(version *versionRecord) {
+				if version.version <= 1 && keys.Contains(x.getKey(version.keyID)) {
+					count += 1 - 2*version.version
+				}
+			}
+			err = x.scanRevision(published+1, pendingChanges, revert)
+			for later := revision + 1; later <= published && err == nil; later++ {
+				err = x.scanRevision(later, math.MaxUint32, revert)
+			}
+			return count, err
+		}
+	}
+	count = 0
+	err = x.scanKeys(keys, func(keyID uint32, _ []byte) bool {
+		if x.findLiveVersion(keyID, revision) != nil {
+			count++
+		}
+		return true
+	})
+	return count, err
+}
+
+// collectRange copies the items of a query: one more than the limit, if there
+// are more, and all of them if they are to be sorted by value.
+func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items []item, count int64, err error) {
+	revision, err := x.resolveRevision(query.revision, currentRevision)
+	if err != nil {
+		return nil, 0, err
+	}
+	if query.isCountOnly {
+		count, err = x.countKeys(query.keys, revision)
+		return nil, count, err
+	}
+	scanLimit := query.getScanLimit()
+	sortsItems := query.isSorted() && !query.isSortedByValue()
+	includeValues := query.needsValues() && (!sortsItems || query.keys.IsSingleKey())
+	if !query.keys.IsSingleKey() && !query.hasFilters() {
+		items = make([]item, 0, min(scanLimit, x.countLatest(query.keys), maxPreallocatedItems))
+	}
+	for keys, matchCount := query.keys, int64(0); ; {
+		hasSurplus := false
+		err = x.scanKeys(keys, func(keyID uint32, _ []byte) bool {
+			version := x.findLiveVersion(keyID, revision)
+			if version == nil {
+				return true
+			}
+			count++
+			if query.matches(version) {
+				items = append(items, x.copyItem(version, includeValues))
+				matchCount++
+				hasSurplus = sortsItems && query.limit > 0 && int64(len(items))/2-maxSortSurplus > query.limit
+			}
+			return matchCount < scanLimit && !hasSurplus
+		})
+		if err == nil && matchCount == scanLimit {
+			count, err = x.countKeys(query.keys, revision)
+		}
+		if hasSurplus {
+			keys.Key = appendSuccessor(nil, items[len(items)-1].key)
+		}
+		if err == nil && sortsItems && len(items) > 1 {
+			err = x.runUnlocked(func() { items = query.sortItems(items) })
+		}
+		if err != nil || !hasSurplus {
+			return items, count, err
+		}
+	}
+}
+
+// makeRangeResponse converts the result of collectRange. The caller holds no lock.
+func (s *Store) makeRangeResponse(query *rangeQuery, items []item, count, revision int64) (*pb.RangeResponse, error) {
+	allocation := &struct {
+		response pb.RangeResponse
+		header   pb.ResponseHeader
+	}{}
+	response := &allocation.response
+	allocation.header.Revision = revision
+	response.Header, response.Count = &allocation.header, count
+	response.More = query.limit > 0 && int64(len(items)) > query.limit
+	if response.More && !query.isSortedByValue() {
+		items = items[:query.limit]
+	}
+	keyValues, err := s.makeKeyValues(items, query.needsValues())
+	if err != nil {
+		return nil, err
+	}
+	if query.isSortedByValue() {
+		sortByOrder(keyValues, query.sortOrder, func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Value, b.Value) })
+		if response.More {
+			keyValues = keyValues[:query.limit]
+		}
+	}
+	query.stripKeyValues(keyValues)
+	response.Kvs = keyValues
+	return response, nil
+}
+
+// stripKeyValues applies keys_only, for which etcd also omits the lease unless
+// it had to load the values.
+func (q *rangeQuery) stripKeyValues(keyValues []*mvccpb.KeyValue) {
+	if !q.isKeysOnly {
+		return
+	}
+	for _, keyValue := range keyValues {
+		keyValue.Value = nil
+		if !q.isSortedByValue() {
+			keyValue.Lease = 0
+		}
+	}
+}
+
+// Range executes request. The header carries only the revision.
+func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	x, err := s.beginSession(modeRead)
+	defer x.end()
+	if err != nil {
+		return nil, err
+	}
+	query := makeRangeQuery(request)
+	items, count, err := x.collectRange(&query, x.baseRevision)
+	if err != nil {
+		return nil, err
+	}
+	x.unlock()
+	return s.makeRangeResponse(&query, items, count, x.baseRevision)
+}
+
+// RangeStream sends the result of request in chunks, all of one revision. Only
+// the last chunk has Header, Count and More. Nothing is pinned while send
+// blocks, so a compaction can fail the stream, as in etcd.
+func (s *Store) RangeStream(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+	if request.CountOnly || len(request.RangeEnd) == 0 {
+		response, err := s.Range(request)
+		if err != nil {
+			return err
+		}
+		return send(response)
+	}
+	stream := rangeStream{query: makeRangeQuery(request)}
+	for {
+		chunk, err := s.readStreamChunk(&stream)
+		if err != nil {
+			return err
+		}
+		isLast := chunk.Header != nil
+		if err := send(chunk); err != nil || isLast {
+			return err
+		}
+	}
+}
+
+// rangeStream's query advances over the keys and fixes its revision.
+type rangeStream struct {
+	query          rangeQuery
+	headerRevision int64
+	sentCount      int64
+}
+
+func (s *Store) readStreamChunk(stream *rangeStream) (*pb.RangeResponse, error) {
+	x, err := s.beginSession(modeRead)
+	defer x.end()
+	if err != nil {
+		return nil, err
+	}
+	query := &stream.query
+	stream.headerRevision = cmp.Or(stream.headerRevision, x.baseRevision)
+	if query.revision, err = x.resolveRevision(query.revision, x.baseRevision); err != nil {
+		return nil, err
+	}
+	var items []item
+	chunkBytes, hasMore := 0, false
+	isAtLimit := func() bool { return query.limit > 0 && stream.sentCount == query.limit }
+	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
+		version := x.findLiveVersion(keyID, query.revision)
+		if version == nil {
+			return true
+		}
+		if hasMore = chunkBytes >= s.config.StepBytes || isAtLimit(); hasMore {
+			query.keys.Key = bytes.Clone(key)
+			return false
+		}
+		items = append(items, x.copyItem(version, !query.isKeysOnly))
+		stream.sentCount++
+		if chunkBytes += len(key) + versionOverheadBytes; !query.isKeysOnly {
+			chunkBytes += items[len(items)-1].estimateValueBytes()
+		}
+		return true
+	})
+	chunk := &pb.RangeResponse{}
+	if err == nil && hasMore && isAtLimit() {
+		chunk.More = true
+		chunk.Count, err = x.countKeys(query.keys, query.revision)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !hasMore || chunk.More {
+		chunk.Header = &pb.ResponseHeader{Revision: stream.headerRevision}
+		chunk.Count += stream.sentCount
+	}
+	x.unlock()
+	chunk.Kvs, err = s.makeKeyValues(items, !query.isKeysOnly)
+	query.stripKeyValues(chunk.Kvs)
+	return chunk, err
+}

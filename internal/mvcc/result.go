@@ -1,0 +1,110 @@
+package mvcc
+
+import (
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// stepResult is the outcome of one operation, copied under the lock.
+type stepResult struct {
+	kind      operationKind
+	succeeded bool
+	revision  int64
+	// count is a range's count, a delete's deleted keys or a txn's operations.
+	count int64
+	// items are a range's keys or a write's previous values.
+	items []item
+	query *rangeQuery
+}
+
+// Result is the outcome of ApplyTxn. It needs no release.
+type Result struct {
+	store      *Store
+	revision   int64
+	hasChanges bool
+	steps      []stepResult
+	err        error
+	// inlineSteps saves an allocation for a txn with one operation.
+	inlineSteps [2]stepResult
+}
+
+func newResult(store *Store, stepCount int) *Result {
+	result := &Result{store: store}
+	result.steps = result.inlineSteps[:0]
+	if stepCount > len(result.inlineSteps) {
+		result.steps = make([]stepResult, 0, stepCount)
+	}
+	return result
+}
+
+// Response decompresses and reads the values of the response. Call it once,
+// off the applier. It returns ErrHistoryUnavailable only if the transaction
+// changed nothing, so that error is always safe to retry elsewhere.
+func (r *Result) Response() (*pb.TxnResponse, error) {
+	var response *pb.TxnResponse
+	err := r.err
+	if err == nil {
+		response, err = r.takeTxnResponse()
+	}
+	if r.hasChanges && errors.Is(err, ErrHistoryUnavailable) {
+		return nil, status.Errorf(codes.Unavailable, "transaction committed at revision %d, but its response cannot be read: %v", r.revision, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response.Header.Revision = r.revision
+	return response, nil
+}
+
+// takeTxnResponse converts and removes the txn at the front of steps.
+func (r *Result) takeTxnResponse() (*pb.TxnResponse, error) {
+	step := &r.steps[0]
+	r.steps = r.steps[1:]
+	allocation := &struct {
+		response pb.TxnResponse
+		header   pb.ResponseHeader
+	}{}
+	response := &allocation.response
+	response.Header, response.Succeeded = &allocation.header, step.succeeded
+	response.Responses = make([]*pb.ResponseOp, step.count)
+	for i := range response.Responses {
+		var err error
+		if response.Responses[i], err = r.takeOperationResponse(); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func (r *Result) takeOperationResponse() (*pb.ResponseOp, error) {
+	step := &r.steps[0]
+	if step.kind == kindTxn {
+		response, err := r.takeTxnResponse()
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, err
+	}
+	r.steps = r.steps[1:]
+	if step.kind == kindRange {
+		response, err := r.store.makeRangeResponse(step.query, step.items, step.count, step.revision)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
+	}
+	previous, err := r.store.makeKeyValues(step.items, true)
+	if step.kind == kindDelete {
+		response := &pb.DeleteRangeResponse{Header: &pb.ResponseHeader{Revision: step.revision}, Deleted: step.count, PrevKvs: previous}
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
+	}
+	put := &struct {
+		operation pb.ResponseOp
+		variant   pb.ResponseOp_ResponsePut
+		response  pb.PutResponse
+		header    pb.ResponseHeader
+	}{}
+	put.operation.Response, put.variant.ResponsePut, put.response.Header = &put.variant, &put.response, &put.header
+	put.header.Revision = step.revision
+	if len(previous) > 0 {
+		put.response.PrevKv = previous[0]
+	}
+	return &put.operation, err
+}

@@ -1,0 +1,223 @@
+// Package mvcc is the multi-version key-value store behind etcd's KV and Watch
+// services.
+//
+// The index is in memory: per key a chain of versions, newest first, found by
+// hash or through a counted B+ tree, and a timeline that finds a version by
+// revision. Values are written once, as part of a log record, and a version
+// holds the address of its value. Current values and recently superseded ones
+// are also resident in an arena.
+//
+// At compact revision C the store retains every version at or above C and, per
+// key, the newest one below C unless it is a tombstone. That one is either the
+// key's value at C or the previous value of an event at C. Trimming is
+// asynchronous, so no result may depend on whether other versions still exist.
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+const (
+	defaultRecentHistoryBytes = 256 << 20
+	defaultBatchKeys          = 1024
+	defaultStepBytes          = 1 << 20
+	noCompaction              = -1
+)
+
+// ErrHistoryUnavailable reports a read of retained history that catch-up has
+// not backfilled on this member. A peer can serve the read.
+var ErrHistoryUnavailable = errors.New("mvcc: history is not backfilled on this member yet")
+
+// ErrImporting reports a read while catch-up replaces the store's content. It
+// wraps ErrHistoryUnavailable. A peer can serve the read.
+var ErrImporting = fmt.Errorf("%w: a state import is in progress", ErrHistoryUnavailable)
+
+// CorruptionError (returned as a pointer) reports a value that could not be
+// read or failed its checksum. Unlike a request error it is local to a member.
+type CorruptionError struct {
+	Address uint64
+	Cause   error
+}
+
+func (e *CorruptionError) Error() string {
+	return fmt.Sprintf("mvcc: value at address %#x: %v", e.Address, e.Cause)
+}
+
+func (e *CorruptionError) Unwrap() error { return e.Cause }
+
+// ValueReader fills destination with the bytes at address. It is called
+// concurrently. An error is not proof of corruption: the store may ask for an
+// address that was relocated and recycled in the meantime, or for a span of
+// several nearby values, and then retries with each value's current address.
+type ValueReader interface {
+	ReadValue(address uint64, destination []byte) error
+}
+
+// ValueWriter persists a copy of stored and returns its address, which must be
+// readable at once.
+type ValueWriter func(stored []byte) (address uint64, err error)
+
+// Config configures a Store. Zero sizes select the defaults.
+type Config struct {
+	// Values reads values that are not resident. If it is nil, every value
+	// stays resident and addresses are ignored.
+	Values ValueReader
+	// RecentHistoryBytes bounds the superseded values that stay resident.
+	RecentHistoryBytes int64
+	// BatchKeys bounds the keys visited per lock acquisition.
+	BatchKeys int
+	// StepBytes bounds the bytes of one maintenance step or stream chunk.
+	StepBytes int
+}
+
+// Stats is a Store's size.
+type Stats struct {
+	Keys          int64 // live keys
+	Versions      int64 // retained versions, tombstones included
+	CurrentBytes  int64 // keys, stored values and metadata of live keys
+	RetainedBytes int64 // the same for all versions that are not trimmed yet
+	ResidentBytes int64 // memory held by values
+	// TrimmedRevision is the compact revision of the last complete trim.
+	TrimmedRevision int64
+	IsLoadingValues bool
+}
+
+// Store is safe for concurrent use. ApplyTxn, DeleteLeaseKeys and Compact must
+// be called from one goroutine at a time, and so must the maintenance steps.
+type Store struct {
+	config Config
+
+	// revision and compactRevision change under mutex and are read without it.
+	revision        atomic.Int64
+	compactRevision atomic.Int64
+	// isApplyWaiting makes scans release mutex early. Without it the applier
+	// would wait for one whole batch per write.
+	isApplyWaiting atomic.Bool
+
+	mutex sync.RWMutex
+	index
+	// pendingChanges counts the versions of revision+1. A large transaction
+	// releases mutex before it publishes them; reads at revision ignore them.
+	pendingChanges uint32
+	publishedHash  uint64
+	// epoch changes when the content is replaced, which fails ongoing reads.
+	epoch    uint64
+	isClosed bool
+	transfer transferState
+	trimmer  trimmer
+	loader   *valueLoader // nil unless values are being loaded
+
+	// plan is the applier's reusable buffer.
+	plan []operation
+
+	pinMutex sync.Mutex
+	// pins counts readers by the compact revision whose content they need.
+	pins map[int64]int
+}
+
+// New returns an empty store at revision 1.
+func New(config Config) *Store {
+	config.RecentHistoryBytes = cmp.Or(config.RecentHistoryBytes, defaultRecentHistoryBytes)
+	config.BatchKeys = cmp.Or(config.BatchKeys, defaultBatchKeys)
+	config.StepBytes = cmp.Or(config.StepBytes, defaultStepBytes)
+	if config.Values == nil {
+		config.RecentHistoryBytes = -1
+	}
+	s := &Store{config: config}
+	s.initialize(config.RecentHistoryBytes)
+	s.stats.TrimmedRevision = noCompaction
+	s.revision.Store(1)
+	s.compactRevision.Store(noCompaction)
+	return s
+}
+
+// Close releases the store's memory. Later calls fail with ErrGRPCStopped.
+func (s *Store) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	s.memory.release()
+	s.initialize(s.maxRecentBytes)
+	s.loader = nil
+}
+
+// Revision returns the current revision. It does not lock.
+func (s *Store) Revision() int64 { return s.revision.Load() }
+
+// CompactRevision returns the revision of the last Compact, or -1. It does not lock.
+func (s *Store) CompactRevision() int64 { return s.compactRevision.Load() }
+
+// Stats returns the store's size in constant time.
+func (s *Store) Stats() Stats {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	stats := s.stats
+	stats.IsLoadingValues = s.loader != nil
+	return stats
+}
+
+// Hash returns a hash of the live keys in constant time. It is the same on all
+// members at one revision.
+func (s *Store) Hash() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.publishedHash
+}
+
+// Compact makes revisions below revision unreadable, in constant time.
+func (s *Store) Compact(revision int64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if revision <= s.CompactRevision() {
+		return rpctypes.ErrGRPCCompacted
+	}
+	if revision > s.Revision() {
+		return rpctypes.ErrGRPCFutureRev
+	}
+	s.compactRevision.Store(revision)
+	s.transfer.discardCompactedGap(revision)
+	return nil
+}
+
+// publish makes the index's content visible as revision.
+func (s *Store) publish(revision int64) {
+	s.pendingChanges = 0
+	s.publishedHash = s.liveHash
+	s.revision.Store(revision)
+}
+
+// addPin keeps the versions that are retained at compactRevision from being
+// trimmed. The caller holds mutex and read compactRevision under it.
+func (s *Store) addPin(compactRevision int64) {
+	s.pinMutex.Lock()
+	defer s.pinMutex.Unlock()
+	if s.pins == nil {
+		s.pins = make(map[int64]int)
+	}
+	s.pins[compactRevision]++
+}
+
+func (s *Store) removePin(compactRevision int64) {
+	s.pinMutex.Lock()
+	defer s.pinMutex.Unlock()
+	if s.pins[compactRevision]--; s.pins[compactRevision] == 0 {
+		delete(s.pins, compactRevision)
+	}
+}
+
+// getTrimFloor returns the lowest compact revision that a reader depends on.
+func (s *Store) getTrimFloor() int64 {
+	s.pinMutex.Lock()
+	defer s.pinMutex.Unlock()
+	floor := s.CompactRevision()
+	for pinned := range s.pins {
+		floor = min(floor, pinned)
+	}
+	return floor
+}

@@ -1,0 +1,119 @@
+package mvcc
+
+import (
+	"math/bits"
+	"unsafe"
+)
+
+const pageRecords = 256
+
+// table is an array of records in arena pages. T must not contain pointers.
+// Records never move, so a *T stays valid until its ID is freed.
+type table[T any] struct {
+	pages   []*[pageRecords]T
+	length  uint32
+	freeIDs []uint32
+}
+
+func (t *table[T]) get(id uint32) *T { return &t.pages[id/pageRecords][id%pageRecords] }
+
+// grow appends a zero record and returns its index.
+func (t *table[T]) grow(memory *arena) uint32 {
+	if t.length%pageRecords == 0 {
+		size := unsafe.Sizeof([pageRecords]T{})
+		page := memory.getBytes(memory.allocate(int(size)), uint32(size))
+		clear(page)
+		t.pages = append(t.pages, (*[pageRecords]T)(unsafe.Pointer(unsafe.SliceData(page))))
+	}
+	t.length++
+	return t.length - 1
+}
+
+// allocate returns the ID of a zero record. It never returns ID 0.
+func (t *table[T]) allocate(memory *arena) uint32 {
+	if len(t.freeIDs) > 0 {
+		return pop(&t.freeIDs)
+	}
+	if t.length == 0 {
+		t.grow(memory)
+	}
+	return t.grow(memory)
+}
+
+func (t *table[T]) free(id uint32) {
+	var zero T
+	*t.get(id) = zero
+	t.freeIDs = append(t.freeIDs, id)
+}
+
+// hashIndex is a chained hash table of record IDs whose links are fields of the
+// records. It grows by linear hashing, one bucket per insert, so it never
+// pauses to rehash.
+type hashIndex struct {
+	buckets table[uint32]
+	count   uint32
+	// getLink returns a record's hash and its link to the next record.
+	getLink func(id uint32) (hash uint32, next *uint32)
+}
+
+func (h *hashIndex) getBucket(hash uint32) *uint32 {
+	mask := uint32(1)<<bits.Len32(h.buckets.length-1) - 1
+	index := hash & mask
+	if index >= h.buckets.length {
+		index &= mask >> 1
+	}
+	return h.buckets.get(index)
+}
+
+// getFirst returns the first record in the bucket of hash, or 0.
+func (h *hashIndex) getFirst(hash uint32) uint32 {
+	if h.count == 0 {
+		return 0
+	}
+	return *h.getBucket(hash)
+}
+
+// reserve sizes an empty index for count records.
+func (h *hashIndex) reserve(memory *arena, count uint32) {
+	for h.buckets.length < count {
+		h.buckets.grow(memory)
+	}
+}
+
+func (h *hashIndex) insert(memory *arena, id uint32) {
+	if h.count++; h.count > h.buckets.length {
+		h.splitBucket(memory)
+	}
+	h.link(id)
+}
+
+// link pushes id on its bucket and returns the record's former link.
+func (h *hashIndex) link(id uint32) (formerNext uint32) {
+	hash, next := h.getLink(id)
+	bucket := h.getBucket(hash)
+	formerNext, *next, *bucket = *next, *bucket, id
+	return formerNext
+}
+
+func (h *hashIndex) splitBucket(memory *arena) {
+	added := h.buckets.grow(memory)
+	if added == 0 {
+		return
+	}
+	source := h.buckets.get(added &^ (1 << (bits.Len32(added) - 1)))
+	id := *source
+	*source = 0
+	for id != 0 {
+		id = h.link(id)
+	}
+}
+
+func (h *hashIndex) remove(id uint32) {
+	hash, next := h.getLink(id)
+	link := h.getBucket(hash)
+	for *link != id {
+		_, link = h.getLink(*link)
+	}
+	*link = *next
+	h.count--
+}

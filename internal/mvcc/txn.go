@@ -1,0 +1,388 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/wire"
+)
+
+// maxTxnDepth is protobuf's own limit on nesting, so no request exceeds it.
+const maxTxnDepth = 10000
+
+// ApplyOptions is the context of one ApplyTxn.
+type ApplyOptions struct {
+	NeedsResponse bool             // build a Result
+	HasLease      func(int64) bool // nil accepts every lease
+	RejectPuts    bool             // fail with ErrGRPCNoSpace if a branch has a Put
+}
+
+// ApplyTxn executes encoded, whose first byte is at address. The Result is nil
+// unless options.NeedsResponse. An error changes nothing. On an open store that
+// is not importing, it is the same on all members or else a *CorruptionError.
+func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
+	x, err := s.beginSession(modeApply)
+	defer x.end()
+	if err != nil {
+		return nil, err
+	}
+	t := transaction{session: &x, options: options, address: address, steps: s.plan[:0]}
+	result, err := t.run(encoded)
+	clear(t.steps) // drops the references to encoded
+	s.plan = t.steps
+	return result, err
+}
+
+// ReadTxn executes a request for which IsReadOnly is true.
+func (s *Store) ReadTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if !IsReadOnly(request) {
+		return nil, errors.New("mvcc: ReadTxn was given an operation other than Range")
+	}
+	encoded := AppendTxn(nil, request)
+	x, err := s.beginSession(modeRead)
+	defer x.end()
+	if err != nil {
+		return nil, err
+	}
+	t := transaction{session: &x, options: ApplyOptions{NeedsResponse: true}}
+	result, err := t.run(encoded)
+	if err != nil {
+		return nil, err
+	}
+	x.unlock()
+	return result.Response()
+}
+
+// transaction plans, checks and executes one encoded Txn.
+type transaction struct {
+	*session
+	options ApplyOptions
+	address uint64
+	// steps are the operations of the taken branches, in prefix order.
+	steps  []operation
+	hasPut bool // in any branch
+}
+
+func (t *transaction) run(encoded []byte) (*Result, error) {
+	reader := wire.NewReader(encoded)
+	if reader.Byte() != txnFormatVersion {
+		reader.Fail("unsupported transaction format version")
+	}
+	if err := t.planTxn(reader, true, 0); err != nil {
+		return nil, err
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("mvcc: decode transaction: %w", err)
+	}
+	if t.hasPut && t.options.RejectPuts {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
+	for i := range t.steps {
+		if err := t.checkStep(&t.steps[i]); err != nil {
+			return nil, err
+		}
+	}
+	return t.execute()
+}
+
+// planTxn decodes a txn. If isTaken, it evaluates the compares and adds the txn
+// and its taken branch to steps. Nothing has been written yet, so nested
+// compares see the state before the transaction.
+func (t *transaction) planTxn(reader *wire.Reader, isTaken bool, depth int) (err error) {
+	if depth > maxTxnDepth {
+		reader.Fail("transaction nesting is too deep")
+	}
+	succeeded := true
+	for range reader.Count() {
+		compare := readComparison(reader)
+		if isTaken && succeeded {
+			if succeeded, err = t.evaluate(&compare); err != nil {
+				return err
+			}
+		}
+	}
+	for _, isSuccessBranch := range [2]bool{true, false} {
+		count := reader.Count()
+		isBranchTaken := isTaken && succeeded == isSuccessBranch
+		if isBranchTaken {
+			t.steps = append(t.steps, operation{kind: kindTxn, succeeded: succeeded, childCount: count})
+		}
+		for range count {
+			var step operation
+			step.read(reader)
+			t.hasPut = t.hasPut || step.kind == kindPut
+			if step.kind == kindTxn {
+				if err := t.planTxn(reader, isBranchTaken, depth+1); err != nil {
+					return err
+				}
+			} else if isBranchTaken && reader.Err() == nil {
+				t.steps = append(t.steps, step)
+			}
+		}
+	}
+	return nil
+}
+
+// accepts reports whether order, the sign of actual minus operand, satisfies c.
+func (c *comparison) accepts(order int) bool {
+	switch c.result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}
+
+func (c *comparison) acceptsVersion(version *versionRecord) bool {
+	var actual int64
+	switch c.target {
+	case pb.Compare_VERSION:
+		actual = version.version
+	case pb.Compare_CREATE:
+		actual = version.createRevision
+	case pb.Compare_MOD:
+		actual = version.modRevision
+	case pb.Compare_LEASE:
+		actual = version.lease
+	}
+	return c.accepts(cmp.Compare(actual, c.number))
+}
+
+// evaluate reports whether compare holds for every live key in its range.
+func (t *transaction) evaluate(compare *comparison) (bool, error) {
+	if compare.target == pb.Compare_VALUE {
+		return t.evaluateValues(compare)
+	}
+	holds, isEmpty := true, true
+	err := t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
+		if version := t.findLiveVersion(keyID, t.baseRevision); version != nil {
+			holds, isEmpty = compare.acceptsVersion(version), false
+		}
+		return holds
+	})
+	if isEmpty {
+		holds = compare.acceptsVersion(&versionRecord{})
+	}
+	return holds, err
+}
+
+// evaluateValues is the only part of apply that can read the disk, and only
+// until the values are loaded after a restart.
+func (t *transaction) evaluateValues(compare *comparison) (holds bool, err error) {
+	var items []item
+	err = t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
+		if version := t.findLiveVersion(keyID, t.baseRevision); version != nil {
+			items = append(items, item{record: *version})
+		}
+		return true
+	})
+	if err != nil || len(items) == 0 {
+		return false, err
+	}
+	holds = true
+	lockErr := t.runUnlocked(func() {
+		for i := 0; i < len(items) && holds && err == nil; i++ {
+			var value []byte
+			if err = t.fetchValues(items[i : i+1]); err == nil {
+				value, err = items[i].decodeValue(&byteBuffer{})
+			}
+			holds = compare.accepts(bytes.Compare(value, compare.value))
+			items[i].stored = nil
+		}
+	})
+	return holds, cmp.Or(lockErr, err)
+}
+
+// checkStep returns the request error that step would cause.
+func (t *transaction) checkStep(step *operation) error {
+	switch step.kind {
+	case kindRange:
+		if revision := step.query.revision; revision > t.baseRevision {
+			return rpctypes.ErrGRPCFutureRev
+		} else if revision != 0 && revision < t.baseCompactRevision {
+			return rpctypes.ErrGRPCCompacted
+		}
+	case kindPut:
+		if step.lease != 0 && t.options.HasLease != nil && !t.options.HasLease(step.lease) {
+			return rpctypes.ErrGRPCLeaseNotFound
+		}
+		if step.flags&(flagIgnoreValue|flagIgnoreLease) != 0 && t.findLiveVersion(t.findKey(step.query.keys.Key), latestRevision) == nil {
+			return rpctypes.ErrGRPCKeyNotFound
+		}
+	}
+	return nil
+}
+
+// getCurrentRevision includes the session's own unpublished changes.
+func (x *session) getCurrentRevision() int64 {
+	if x.mode == modeApply && x.pendingChanges > 0 {
+		return x.baseRevision + 1
+	}
+	return x.baseRevision
+}
+
+// execute fails only if the store is closed meanwhile. A read that this member
+// cannot serve fails the response, never the writes.
+func (t *transaction) execute() (*Result, error) {
+	var result *Result
+	if t.options.NeedsResponse {
+		result = newResult(t.Store, len(t.steps))
+	}
+	for i := range t.steps {
+		step := &t.steps[i]
+		outcome := stepResult{kind: step.kind, succeeded: step.succeeded, count: int64(step.childCount)}
+		needsPrevious := result != nil && step.flags&flagPreviousValue != 0
+		var err error
+		switch {
+		case step.kind == kindPut:
+			outcome.items, err = t.executePut(step, needsPrevious)
+		case step.kind == kindDelete:
+			outcome.items, outcome.count, err = t.executeDelete(step, needsPrevious)
+		case step.kind == kindRange && result != nil:
+			outcome.query = new(step.query)
+			outcome.items, outcome.count, err = t.collectRange(&step.query, t.getCurrentRevision())
+			if err != nil && t.checkStore() == nil {
+				result.err, err = err, nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if result != nil {
+			outcome.revision = t.getCurrentRevision()
+			result.steps = append(result.steps, outcome)
+		}
+	}
+	revision := t.getCurrentRevision()
+	if revision != t.baseRevision {
+		t.publish(revision)
+	}
+	if result != nil {
+		result.revision, result.hasChanges = revision, revision != t.baseRevision
+	}
+	return result, nil
+}
+
+// makeChange returns a tombstone with the next change ID.
+func (x *session) makeChange() versionRecord {
+	x.pendingChanges++
+	return versionRecord{modRevision: x.baseRevision + 1, sequence: x.pendingChanges - 1}
+}
+
+func (t *transaction) executePut(step *operation, needsPrevious bool) (previousItems []item, err error) {
+	key, stored := step.query.keys.Key, step.stored
+	record := t.makeChange()
+	record.createRevision, record.version, record.lease = record.modRevision, 1, step.lease
+	record.address, record.length, record.digest = t.address+uint64(step.storedOffset), uint32(len(stored)), step.digest
+	keyID := t.findKey(key)
+	if previous := t.findLiveVersion(keyID, latestRevision); previous != nil {
+		record.createRevision, record.version = previous.createRevision, previous.version+1
+		if step.flags&flagIgnoreLease != 0 {
+			record.lease = previous.lease
+		}
+		if step.flags&flagIgnoreValue != 0 {
+			record.address, record.length, record.digest = previous.address, previous.length, previous.digest
+			// pushVersion may evict the previous value.
+			stored = bytes.Clone(t.getResidentValue(previous))
+		}
+		if needsPrevious {
+			previousItems = []item{t.copyItem(previous, true)}
+		}
+	}
+	t.setResidentValue(t.pushVersion(keyID, key, &record), stored)
+	return previousItems, t.yieldIfDue()
+}
+
+func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previousItems []item, count int64, err error) {
+	keyIDs := make([]uint32, 0, 1)
+	err = t.scanKeys(step.query.keys, func(keyID uint32, _ []byte) bool {
+		if latest := t.getLatest(keyID); !latest.isTombstone() {
+			keyIDs = append(keyIDs, keyID)
+			if needsPrevious {
+				previousItems = append(previousItems, t.copyItem(latest, true))
+			}
+		}
+		return true
+	})
+	if err == nil {
+		err = t.deleteKeys(keyIDs)
+	}
+	return previousItems, int64(len(keyIDs)), err
+}
+
+// deleteKeys adds a tombstone to each of the live keys keyIDs. Only the applier
+// can end a key's life, so the IDs stay valid while it yields.
+func (x *session) deleteKeys(keyIDs []uint32) error {
+	for _, keyID := range keyIDs {
+		record := x.makeChange()
+		x.pushVersion(keyID, x.getKey(keyID), &record)
+		if err := x.yieldIfDue(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaseKey is a copy of a key that is attached to a lease.
+type leaseKey struct {
+	key   []byte
+	keyID uint32
+}
+
+// collectLeaseKeys returns the keys of leaseID in no particular order.
+func (x *session) collectLeaseKeys(leaseID int64) (keys []leaseKey) {
+	for keyID := x.leaseHeads[leaseID]; keyID != 0; keyID = x.keys.get(keyID).leaseNext {
+		keys = append(keys, leaseKey{x.buffer.clone(x.getKey(keyID)), keyID})
+	}
+	return keys
+}
+
+func sortLeaseKeys(keys []leaseKey) {
+	slices.SortFunc(keys, func(a, b leaseKey) int { return bytes.Compare(a.key, b.key) })
+}
+
+// DeleteLeaseKeys deletes the keys of leaseID in one revision, in key order,
+// and returns their count.
+func (s *Store) DeleteLeaseKeys(leaseID int64) int {
+	x, err := s.beginSession(modeApply)
+	defer x.end()
+	if err != nil {
+		return 0
+	}
+	keys := x.collectLeaseKeys(leaseID)
+	if len(keys) == 0 || len(keys) > 1 && x.runUnlocked(func() { sortLeaseKeys(keys) }) != nil {
+		return 0
+	}
+	keyIDs := make([]uint32, len(keys))
+	for i := range keys {
+		keyIDs[i] = keys[i].keyID
+	}
+	if x.deleteKeys(keyIDs) != nil {
+		return 0
+	}
+	s.publish(x.baseRevision + 1)
+	return len(keys)
+}
+
+// GetLeaseKeys returns the keys attached to leaseID, in key order.
+func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
+	x, _ := s.beginSession(modeInspect) // a closed store has no keys
+	attached := x.collectLeaseKeys(leaseID)
+	x.end()
+	sortLeaseKeys(attached)
+	for _, entry := range attached {
+		keys = append(keys, entry.key)
+	}
+	return keys
+}

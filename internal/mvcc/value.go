@@ -1,0 +1,238 @@
+package mvcc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// An empty value is stored as no bytes. Any other is stored as:
+//
+//	checksum  4 bytes  CRC32C of codec and payload, seeded with the digest
+//	codec     1 byte   codecRaw or codecS2
+//	payload
+//
+// The digest is the CRC32C of the uncompressed value and is kept in the index.
+// The seed makes the checksum reject a different value at a reused address, and
+// state hashes use the digest, so they do not depend on the compressor.
+const (
+	checksumBytes     = 4
+	storedHeaderBytes = checksumBytes + 1
+
+	codecRaw = 0
+	codecS2  = 1
+
+	minCompressedValueBytes = 128
+	// maxValueBytes is above every request limit. It bounds decompression.
+	maxValueBytes = 1 << 30
+	// maxSpanGapBytes is the largest gap between two values that one read covers.
+	maxSpanGapBytes = 16 << 10
+)
+
+var (
+	littleEndian = binary.LittleEndian
+	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
+
+	errChecksumMismatch = errors.New("checksum mismatch")
+)
+
+// getMaxStoredBytes returns the capacity that appendStoredValue needs.
+func getMaxStoredBytes(valueBytes int) int {
+	return storedHeaderBytes + max(s2.MaxEncodedLen(valueBytes), valueBytes)
+}
+
+// appendStoredValue compresses value if that saves an eighth of it. s2 skips
+// ahead faster the longer it finds no match, so incompressible data is cheap.
+func appendStoredValue(destination, value []byte) (result []byte, digest uint32) {
+	if len(value) == 0 {
+		return destination, 0
+	}
+	start := len(destination)
+	result = append(slices.Grow(destination, getMaxStoredBytes(len(value))), 0, 0, 0, 0, codecRaw)
+	var compressed []byte
+	if len(value) >= minCompressedValueBytes {
+		compressed = s2.Encode(result[len(result):cap(result)], value)
+	}
+	if compressed != nil && len(compressed) <= len(value)-len(value)/8 {
+		result[start+checksumBytes] = codecS2
+		result = result[:len(result)+len(compressed)]
+	} else {
+		result = append(result, value...)
+	}
+	digest = crc32.Checksum(value, castagnoli)
+	littleEndian.PutUint32(result[start:], crc32.Update(digest, castagnoli, result[start+checksumBytes:]))
+	return result, digest
+}
+
+func isStoredValueValid(stored []byte, digest uint32) bool {
+	return len(stored) > storedHeaderBytes &&
+		littleEndian.Uint32(stored) == crc32.Update(digest, castagnoli, stored[checksumBytes:])
+}
+
+// decodeValue returns the item's value, which may alias it.stored.
+func (it *item) decodeValue(buffer *byteBuffer) ([]byte, error) {
+	if len(it.stored) <= storedHeaderBytes {
+		return nil, nil
+	}
+	codec, payload := it.stored[checksumBytes], it.stored[storedHeaderBytes:]
+	if codec == codecRaw {
+		return payload, nil
+	}
+	length, err := s2.DecodedLen(payload)
+	if err == nil && (codec != codecS2 || length > maxValueBytes) {
+		err = fmt.Errorf("unsupported codec %d or length %d", codec, length)
+	}
+	var value []byte
+	if err == nil {
+		value, err = s2.Decode(buffer.allocate(length), payload)
+	}
+	if err != nil {
+		return nil, &CorruptionError{Address: it.record.address, Cause: err}
+	}
+	return value, nil
+}
+
+// estimateValueBytes returns the uncompressed size if the value has been
+// fetched, and the stored size otherwise.
+func (it *item) estimateValueBytes() int {
+	if len(it.stored) > storedHeaderBytes && it.stored[checksumBytes] == codecS2 {
+		if length, err := s2.DecodedLen(it.stored[storedHeaderBytes:]); err == nil {
+			return length
+		}
+	}
+	return int(it.record.length)
+}
+
+func (it *item) needsFetch() bool { return it.stored == nil && it.record.length > 0 }
+
+// fetchValues sets the stored value of every item. The caller holds no lock.
+// It fails with ErrGRPCCompacted if a value was trimmed and its space reused.
+func (s *Store) fetchValues(items []item) error {
+	var onDisk []*item
+	for i := range items {
+		if it := &items[i]; it.needsFetch() {
+			if it.record.isResident() {
+				s.refreshItem(it)
+			}
+			if it.needsFetch() {
+				onDisk = append(onDisk, it)
+			}
+		}
+	}
+	slices.SortFunc(onDisk, func(a, b *item) int { return cmp.Compare(a.record.address, b.record.address) })
+	for len(onDisk) > 0 {
+		count := s.readSpan(onDisk)
+		for _, it := range onDisk[:count] {
+			if err := s.readValue(it); err != nil {
+				return err
+			}
+		}
+		onDisk = onDisk[count:]
+	}
+	return nil
+}
+
+// refreshItem updates the item's address, copies its value if it is resident,
+// and reports whether the version still exists.
+func (s *Store) refreshItem(it *item) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	version := s.findChange(it.record.getChangeID())
+	if version == nil {
+		return false
+	}
+	it.record.address = version.address
+	it.stored = slices.Clone(s.getResidentValue(version))
+	return true
+}
+
+// readSpan tries to read a prefix of items, which are in address order, with
+// one disk read. It returns the length of that prefix.
+func (s *Store) readSpan(items []*item) (count int) {
+	start := items[0].record.address
+	end := start
+	for _, it := range items {
+		if it.record.address > end+maxSpanGapBytes || end-start >= uint64(s.config.StepBytes) {
+			break
+		}
+		end = max(end, it.record.address+uint64(it.record.length))
+		count++
+	}
+	if count <= 1 || s.config.Values == nil {
+		return 1
+	}
+	span := make([]byte, end-start)
+	if s.config.Values.ReadValue(start, span) != nil {
+		return count
+	}
+	for _, it := range items[:count] {
+		if stored := span[it.record.address-start:][:it.record.length]; isStoredValueValid(stored, it.record.digest) {
+			it.stored = slices.Clone(stored)
+		}
+	}
+	return count
+}
+
+// readValue reads one value if it is still missing, following relocations.
+func (s *Store) readValue(it *item) error {
+	for it.needsFetch() {
+		address, err := it.record.address, errChecksumMismatch
+		if s.config.Values != nil {
+			stored := make([]byte, it.record.length)
+			if readErr := s.config.Values.ReadValue(address, stored); readErr != nil {
+				err = readErr
+			} else if isStoredValueValid(stored, it.record.digest) {
+				it.stored = stored
+				return nil
+			}
+		}
+		if !s.refreshItem(it) {
+			return s.explainMissingVersion()
+		}
+		if it.needsFetch() && it.record.address == address {
+			return &CorruptionError{Address: address, Cause: err}
+		}
+	}
+	return nil
+}
+
+func (s *Store) explainMissingVersion() error {
+	x, err := s.beginSession(modeRead)
+	x.end()
+	return cmp.Or(err, rpctypes.ErrGRPCCompacted)
+}
+
+// makeKeyValues converts items, fetching and decompressing their values if
+// includeValues. The caller holds no lock.
+func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
+	if len(items) == 0 {
+		return nil, nil
+	}
+	if includeValues {
+		if err := s.fetchValues(items); err != nil {
+			return nil, err
+		}
+	}
+	var buffer byteBuffer
+	messages := make([]mvccpb.KeyValue, len(items))
+	keyValues := make([]*mvccpb.KeyValue, len(items))
+	for i := range items {
+		it, message := &items[i], &messages[i]
+		value, err := it.decodeValue(&buffer)
+		if err != nil {
+			return nil, err
+		}
+		message.Key, message.Value = it.key, value
+		message.CreateRevision, message.ModRevision = it.record.createRevision, it.record.modRevision
+		message.Version, message.Lease = it.record.version, it.record.lease
+		keyValues[i] = message
+	}
+	return keyValues, nil
+}

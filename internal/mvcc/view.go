@@ -1,0 +1,224 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// View is the store's content at one revision. It keeps TrimStep from freeing
+// that content, so it must be closed.
+type View struct {
+	store           *Store
+	revision        int64
+	compactRevision int64
+	epoch           uint64
+	transfer        transferState
+	isClosed        atomic.Bool
+}
+
+// OpenView returns a view of the current revision in constant time. Call it
+// between applies to pair it with a log position.
+func (s *Store) OpenView() *View {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), epoch: s.epoch, transfer: s.transfer}
+	s.addPin(view.compactRevision)
+	return view
+}
+
+// Revision returns the store's revision when the view was opened.
+func (v *View) Revision() int64 { return v.revision }
+
+// CompactRevision returns the store's compact revision when the view was opened.
+func (v *View) CompactRevision() int64 { return v.compactRevision }
+
+// Close releases the view. It may be called more than once.
+func (v *View) Close() {
+	if !v.isClosed.Swap(true) {
+		v.store.removePin(v.compactRevision)
+	}
+}
+
+// beginSession is Store.beginSession at the view's revision.
+func (v *View) beginSession(mode sessionMode) (session, error) {
+	x, _ := v.store.beginSession(mode)
+	x.baseRevision, x.baseCompactRevision, x.baseEpoch = v.revision, v.compactRevision, v.epoch
+	if mode == modeRead && (v.transfer.isImporting || v.isClosed.Load()) {
+		return x, ErrImporting
+	}
+	// The view may be closed during the session.
+	x.pin()
+	return x, x.checkStore()
+}
+
+// Cursor is a position in a scan of versions by key and then newest first. The
+// zero value is the start.
+type Cursor struct {
+	// key is the next key, or the current one if newer is set.
+	key []byte
+	// newer is the last version of key that the scan has passed.
+	newer changeID
+}
+
+// getFirstVersion returns the first version of keyID that follows cursor and
+// is at or below revision, or nil.
+func (x *session) getFirstVersion(cursor *Cursor, keyID uint32, revision, compactRevision int64) *versionRecord {
+	if cursor.newer == (changeID{}) || !bytes.Equal(x.getKey(keyID), cursor.key) {
+		return x.seekRevision(x.getLatest(keyID), revision)
+	}
+	if newer := x.findChange(cursor.newer); newer != nil && newer.modRevision >= compactRevision {
+		return x.getPrevious(newer)
+	}
+	return nil
+}
+
+// scanVersions calls visit for the versions up to revision that are retained at
+// compactRevision, until it returns false. It advances cursor and reports
+// whether it reached the end. It can yield in the middle of a long chain.
+func (x *session) scanVersions(cursor *Cursor, revision, compactRevision int64, visit func(key []byte, version *versionRecord) bool) (isDone bool, err error) {
+	for {
+		isStopped := false
+		isDone = x.tree.ascend(cursor.key, func(keyID uint32) bool {
+			key := x.getKey(keyID)
+			for version := x.getFirstVersion(cursor, keyID, revision, compactRevision); version != nil; version = x.getPrevious(version) {
+				isCompacted := version.modRevision < compactRevision
+				if isCompacted && version.isTombstone() {
+					break
+				}
+				if isStopped = !visit(key, version); isStopped || x.addWork() {
+					*cursor = Cursor{key: bytes.Clone(key), newer: version.getChangeID()}
+					return false
+				}
+				if isCompacted {
+					break
+				}
+			}
+			if x.addWork() {
+				*cursor = Cursor{key: appendSuccessor(nil, key)}
+				return false
+			}
+			return true
+		})
+		if isDone || isStopped {
+			return isDone, nil
+		}
+		if err := x.yield(); err != nil {
+			return false, err
+		}
+	}
+}
+
+// Version is one put or delete of a key. A tombstone has only Key,
+// ModRevision and Sequence.
+type Version struct {
+	Key, Value                                  []byte
+	CreateRevision, ModRevision, Version, Lease int64
+	Sequence                                    uint32 // order within ModRevision
+	IsTombstone                                 bool
+}
+
+// ScanVersions calls visit, with no lock held, for the view's versions ordered
+// by key and then revision: all retained ones if includeHistory, or else the
+// live keys. visit may keep the slices.
+func (v *View) ScanVersions(includeHistory bool, visit func(Version) error) error {
+	compactRevision := v.revision + 1
+	if includeHistory {
+		if compactRevision = v.compactRevision; !v.transfer.hasChangesFrom(compactRevision) {
+			return ErrHistoryUnavailable
+		}
+	}
+	var cursor Cursor
+	var items []item
+	for isDone := false; !isDone; {
+		x, err := v.beginSession(modeRead)
+		if err == nil {
+			limit := len(items) + x.config.BatchKeys
+			isDone, err = x.scanVersions(&cursor, v.revision, compactRevision, func(_ []byte, version *versionRecord) bool {
+				items = append(items, x.copyItem(version, false))
+				return len(items) < limit
+			})
+		}
+		x.end()
+		if err != nil {
+			return err
+		}
+		// The last key's chain may continue in the next batch.
+		completeCount := len(items)
+		if !isDone {
+			completeCount, _ = slices.BinarySearchFunc(items, cursor.key, func(it item, key []byte) int { return bytes.Compare(it.key, key) })
+		}
+		slices.SortFunc(items[:completeCount], func(a, b item) int {
+			return cmp.Or(bytes.Compare(a.key, b.key), a.record.getChangeID().compare(b.record.getChangeID()))
+		})
+		if err := v.store.visitItems(items[:completeCount], visit); err != nil {
+			return err
+		}
+		items = slices.Delete(items, 0, completeCount)
+	}
+	return nil
+}
+
+// countStepItems returns how many of items, at least one, make up one step.
+func (s *Store) countStepItems(items []item) (count int) {
+	for size := 0; count < len(items) && size < s.config.StepBytes; count++ {
+		size += int(items[count].record.length)
+	}
+	return count
+}
+
+func (s *Store) visitItems(items []item, visit func(Version) error) error {
+	for len(items) > 0 {
+		count := s.countStepItems(items)
+		keyValues, err := s.makeKeyValues(items[:count], true)
+		if err != nil {
+			return err
+		}
+		for i, keyValue := range keyValues {
+			items[i].stored = nil
+			err := visit(Version{
+				Key: keyValue.Key, Value: keyValue.Value, CreateRevision: keyValue.CreateRevision,
+				ModRevision: keyValue.ModRevision, Version: keyValue.Version, Lease: keyValue.Lease,
+				Sequence: items[i].record.sequence, IsTombstone: items[i].record.isTombstone(),
+			})
+			if err != nil {
+				return err
+			}
+		}
+		items = items[count:]
+	}
+	return nil
+}
+
+// HistoryHash is the result of HashKV.
+type HistoryHash struct {
+	Hash                                    uint32
+	HashRevision, CompactRevision, Revision int64
+}
+
+// HashKV hashes the retained history up to revision; 0 means the current one.
+// It reads no values: their digests are in the index.
+func (s *Store) HashKV(revision int64) (HistoryHash, error) {
+	x, err := s.beginSession(modeRead)
+	defer x.end()
+	revision = cmp.Or(revision, x.baseRevision)
+	switch {
+	case err != nil:
+		return HistoryHash{}, err
+	case revision > 0 && revision < x.baseCompactRevision:
+		return HistoryHash{}, rpctypes.ErrGRPCCompacted
+	case revision > x.baseRevision:
+		return HistoryHash{}, rpctypes.ErrGRPCFutureRev
+	case !s.transfer.hasChangesFrom(x.baseCompactRevision):
+		return HistoryHash{}, ErrHistoryUnavailable
+	}
+	var sum uint64
+	_, err = x.scanVersions(&Cursor{}, revision, x.baseCompactRevision, func(key []byte, version *versionRecord) bool {
+		sum += version.computeHash(key)
+		return true
+	})
+	return HistoryHash{Hash: uint32(sum ^ sum>>32), HashRevision: revision, CompactRevision: x.baseCompactRevision, Revision: x.baseRevision}, err
+}
