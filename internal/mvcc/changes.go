@@ -3,9 +3,12 @@ package mvcc
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/keyrange"
 )
 
 const (
@@ -23,6 +26,12 @@ type ChangeQuery struct {
 	// Select runs under the store's read lock, once per change in order, and
 	// must not retain key or call the store. Nil selects all, without PrevKv.
 	Select func(key []byte) (isSelected, needsPrevious bool)
+	// Ranges, which may overlap, is an optional promise that Select accepts only
+	// keys in them. If they hold few changes, the others are not scanned.
+	Ranges []keyrange.Range
+	// IncludesCompacted reads below the compact revision as long as that
+	// history has not been discarded. See RetainHistory.
+	IncludesCompacted bool
 }
 
 // ReadChanges returns one event per selected change of the revisions
@@ -31,60 +40,139 @@ type ChangeQuery struct {
 func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error) {
 	x, err := s.beginSession(modeRead)
 	defer x.end()
-	nextRevision = max(query.FromRevision, 1)
-	switch {
-	case err != nil:
-		return nil, query.FromRevision, err
-	case nextRevision < x.baseCompactRevision:
-		return nil, query.FromRevision, rpctypes.ErrGRPCCompacted
-	case !s.transfer.hasChangesFrom(nextRevision):
-		return nil, query.FromRevision, ErrHistoryUnavailable
-	}
-
-	// An event's item is followed by the item of its previous value, if any.
-	var items []item
-	var hasPrevious []bool
-	remainingChanges, remainingBytes := cmp.Or(query.MaxChanges, defaultMaxChanges), cmp.Or(query.MaxBytes, defaultMaxChangeBytes)
-	addItem := func(version *versionRecord) {
-		items = append(items, x.copyItem(version, true))
-		remainingBytes -= len(items[len(items)-1].key) + items[len(items)-1].estimateValueBytes()
-	}
-	visit := func(version *versionRecord) {
-		if version.sequence > 0 {
-			remainingChanges--
-		}
-		isSelected, needsPrevious := true, false
-		if query.Select != nil {
-			isSelected, needsPrevious = query.Select(x.getKey(version.keyID))
-		}
-		if !isSelected {
-			return
-		}
-		addItem(version)
-		// As in etcd, the previous value is the one before the whole revision.
-		var previous *versionRecord
-		if needsPrevious && version.version != 1 {
-			previous = x.seekRevision(version, version.modRevision-1)
-		}
-		hasPrevious = append(hasPrevious, previous != nil && !previous.isTombstone())
-		if hasPrevious[len(hasPrevious)-1] {
-			addItem(previous)
-		}
-	}
-	lastRevision := min(x.baseRevision, cmp.Or(query.ToRevision, x.baseRevision))
-	for ; nextRevision <= lastRevision && remainingChanges > 0 && remainingBytes > 0; nextRevision++ {
-		remainingChanges--
-		if err := x.scanRevision(nextRevision, math.MaxUint32, visit); err != nil {
-			return nil, query.FromRevision, err
-		}
-	}
-	x.unlock()
-
-	keyValues, err := s.makeKeyValues(items, true)
 	if err != nil {
 		return nil, query.FromRevision, err
 	}
-	return makeEvents(keyValues, hasPrevious), nextRevision, nil
+	reader := changeReader{
+		session: &x, selectKey: query.Select,
+		nextRevision:     max(query.FromRevision, 1),
+		lastRevision:     min(x.baseRevision, cmp.Or(query.ToRevision, x.baseRevision)),
+		remainingChanges: cmp.Or(query.MaxChanges, defaultMaxChanges),
+		remainingBytes:   cmp.Or(query.MaxBytes, defaultMaxChangeBytes),
+	}
+	if err := reader.collect(&query); err != nil {
+		return nil, query.FromRevision, err
+	}
+	x.unlock()
+	keyValues, err := s.makeKeyValues(reader.items, true)
+	if err != nil {
+		return nil, query.FromRevision, err
+	}
+	return makeEvents(keyValues, reader.hasPrevious), reader.nextRevision, nil
+}
+
+// changeReader collects the items of one ChangeQuery.
+type changeReader struct {
+	*session
+	selectKey                        func(key []byte) (isSelected, needsPrevious bool)
+	nextRevision, lastRevision       int64
+	remainingChanges, remainingBytes int
+	// items has each event's version, followed by its previous value if the
+	// event's element of hasPrevious is set.
+	items       []item
+	hasPrevious []bool
+}
+
+func (r *changeReader) collect(query *ChangeQuery) error {
+	isComplete := r.transfer.hasChangesFrom(r.nextRevision)
+	if r.nextRevision < r.baseCompactRevision {
+		if !query.IncludesCompacted || !isComplete {
+			return rpctypes.ErrGRPCCompacted
+		}
+		r.baseCompactRevision, r.isPinned = r.nextRevision, true
+		if !r.retention.addPin(r.nextRevision) {
+			return rpctypes.ErrGRPCCompacted
+		}
+	}
+	if !isComplete {
+		return ErrHistoryUnavailable
+	}
+	changes, isListed, err := r.listChanges(query.Ranges)
+	if err != nil {
+		return err
+	}
+	if isListed {
+		return r.collectListed(changes)
+	}
+	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision++ {
+		r.remainingChanges--
+		if err := r.scanRevision(r.nextRevision, math.MaxUint32, r.addChange); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listChanges finds the changes of ranges through their keys' chains. It gives
+// up if that takes more steps than one scan of the timeline would.
+func (r *changeReader) listChanges(ranges []keyrange.Range) (changes []changeID, isListed bool, err error) {
+	budget := min(r.lastRevision-r.nextRevision, int64(max(r.remainingChanges, defaultMaxChanges)))
+	if len(ranges) == 0 || int64(len(ranges)) > budget {
+		return nil, false, nil
+	}
+	for _, keys := range ranges {
+		if !keys.IsSingleKey() && r.countLatest(keys) > budget {
+			return nil, false, nil
+		}
+		err := r.scanKeys(keys, func(keyID uint32, _ []byte) bool {
+			budget--
+			for version := r.getLatest(keyID); version != nil && version.modRevision >= r.nextRevision && budget >= 0; version = r.getPrevious(version) {
+				if budget--; version.modRevision <= r.lastRevision {
+					changes = append(changes, version.getChangeID())
+				}
+			}
+			return budget >= 0
+		})
+		if err != nil || budget < 0 {
+			return nil, false, err
+		}
+	}
+	slices.SortFunc(changes, changeID.compare)
+	return slices.Compact(changes), true, nil
+}
+
+func (r *changeReader) collectListed(changes []changeID) error {
+	for i, change := range changes {
+		if i > 0 && change.revision != changes[i-1].revision && r.remainingBytes <= 0 {
+			r.nextRevision = change.revision
+			return nil
+		}
+		r.addChange(r.findChange(change))
+		if err := r.yieldIfDue(); err != nil {
+			return err
+		}
+	}
+	r.nextRevision = r.lastRevision + 1
+	return nil
+}
+
+func (r *changeReader) addChange(version *versionRecord) {
+	if version.sequence > 0 {
+		r.remainingChanges--
+	}
+	isSelected, needsPrevious := true, false
+	if r.selectKey != nil {
+		isSelected, needsPrevious = r.selectKey(r.getKey(version.keyID))
+	}
+	if !isSelected {
+		return
+	}
+	r.addItem(version)
+	// As in etcd, the previous value is the one before the whole revision.
+	var previous *versionRecord
+	if needsPrevious && version.version != 1 {
+		previous = r.seekRevision(version, version.modRevision-1)
+	}
+	hasPrevious := previous != nil && !previous.isTombstone()
+	if r.hasPrevious = append(r.hasPrevious, hasPrevious); hasPrevious {
+		r.addItem(previous)
+	}
+}
+
+func (r *changeReader) addItem(version *versionRecord) {
+	added := r.copyItem(version, true)
+	r.items = append(r.items, added)
+	r.remainingBytes -= len(added.key) + added.estimateValueBytes()
 }
 
 func makeEvents(keyValues []*mvccpb.KeyValue, hasPrevious []bool) []*mvccpb.Event {

@@ -124,7 +124,7 @@ type CheckpointWriter struct {
 // the store's read lock) for every value that the checkpoint refers to. It may
 // run during an import, provided no transfer record is applied until it is done.
 func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
-	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.getTrimFloor(), unwrittenData: v.transfer.staged}
+	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
 }
 
 // AppendChunk appends the next chunk, of about Config.StepBytes at most. The
@@ -248,6 +248,7 @@ func (l *CheckpointLoader) loadEntry(reader *wire.Reader) {
 func (s *Store) finishLoading(revision, compactRevision int64) {
 	s.publish(revision)
 	s.compactRevision.Store(compactRevision)
+	s.retention.markDiscarded(compactRevision)
 	if s.config.Values != nil && s.stats.Keys > 0 {
 		s.loader = &valueLoader{}
 	}

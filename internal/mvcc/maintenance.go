@@ -49,7 +49,7 @@ func (s *Store) TrimStep() bool {
 	}
 	pass := &s.trimmer
 	if !pass.isActive {
-		*pass = trimmer{isActive: true, floor: s.getTrimFloor()}
+		*pass = trimmer{isActive: true, floor: s.retention.claimFloor(s.CompactRevision())}
 	}
 	isDone := x.scanTable(&pass.nextID, func(id uint32, version *versionRecord) bool {
 		if version.modRevision >= pass.floor {
@@ -78,7 +78,7 @@ func (s *Store) TrimStep() bool {
 func (s *Store) needsTrim() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.trimmer.isActive || s.trimmer.isRequested || s.getTrimFloor() > s.stats.TrimmedRevision
+	return s.trimmer.isActive || s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
 }
 
 // valueLoader lists the current values that are not resident, then reads them

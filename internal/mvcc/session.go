@@ -100,14 +100,14 @@ func (x *session) end() {
 	x.unlock()
 	if x.isPinned {
 		x.isPinned = false
-		x.removePin(x.baseCompactRevision)
+		x.retention.removePin(x.baseCompactRevision)
 	}
 }
 
 func (x *session) pin() {
 	if !x.isPinned {
 		x.isPinned = true
-		x.addPin(x.baseCompactRevision)
+		x.retention.addPin(x.baseCompactRevision)
 	}
 }
 

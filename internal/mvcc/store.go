@@ -116,9 +116,7 @@ type Store struct {
 	// plan is the applier's reusable buffer.
 	plan []operation
 
-	pinMutex sync.Mutex
-	// pins counts readers by the compact revision whose content they need.
-	pins map[int64]int
+	retention retention
 }
 
 // New returns an empty store at revision 1.
@@ -132,6 +130,7 @@ func New(config Config) *Store {
 	s := &Store{config: config}
 	s.initialize(config.RecentHistoryBytes)
 	s.stats.TrimmedRevision = noCompaction
+	s.retention.requested.Store(latestRevision)
 	s.revision.Store(1)
 	s.compactRevision.Store(noCompaction)
 	return s
@@ -181,9 +180,14 @@ func (s *Store) Compact(revision int64) error {
 		return rpctypes.ErrGRPCFutureRev
 	}
 	s.compactRevision.Store(revision)
-	s.transfer.discardCompactedGap(revision)
+	s.discardCompactedGap()
 	return nil
 }
+
+// RetainHistory delays the trimming of revisions from fromRevision on, so that
+// a ChangeQuery with IncludesCompacted can read them. It replaces the last call
+// and has no effect if part of that history is gone.
+func (s *Store) RetainHistory(fromRevision int64) { s.retention.requested.Store(fromRevision) }
 
 // publish makes the index's content visible as revision.
 func (s *Store) publish(revision int64) {
@@ -192,32 +196,3 @@ func (s *Store) publish(revision int64) {
 	s.revision.Store(revision)
 }
 
-// addPin keeps the versions that are retained at compactRevision from being
-// trimmed. The caller holds mutex and read compactRevision under it.
-func (s *Store) addPin(compactRevision int64) {
-	s.pinMutex.Lock()
-	defer s.pinMutex.Unlock()
-	if s.pins == nil {
-		s.pins = make(map[int64]int)
-	}
-	s.pins[compactRevision]++
-}
-
-func (s *Store) removePin(compactRevision int64) {
-	s.pinMutex.Lock()
-	defer s.pinMutex.Unlock()
-	if s.pins[compactRevision]--; s.pins[compactRevision] == 0 {
-		delete(s.pins, compactRevision)
-	}
-}
-
-// getTrimFloor returns the lowest compact revision that a reader depends on.
-func (s *Store) getTrimFloor() int64 {
-	s.pinMutex.Lock()
-	defer s.pinMutex.Unlock()
-	floor := s.CompactRevision()
-	for pinned := range s.pins {
-		floor = min(floor, pinned)
-	}
-	return floor
-}

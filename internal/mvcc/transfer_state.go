@@ -136,8 +136,9 @@ func (t *transferState) hasStateAt(revision int64) bool {
 }
 
 // discardCompactedGap ends a backfill that a compaction has made unnecessary.
-func (t *transferState) discardCompactedGap(compactRevision int64) {
-	if !t.isImporting && compactRevision > t.cutoverRevision {
+func (s *Store) discardCompactedGap() {
+	if t := &s.transfer; !t.isImporting && t.cutoverRevision > 0 && s.CompactRevision() > t.cutoverRevision {
+		s.retention.markDiscarded(t.cutoverRevision + 1)
 		*t = transferState{}
 	}
 }

@@ -26,7 +26,7 @@ func (s *Store) OpenView() *View {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), epoch: s.epoch, transfer: s.transfer}
-	s.addPin(view.compactRevision)
+	s.retention.addPin(view.compactRevision)
 	return view
 }
 
@@ -39,7 +39,7 @@ func (v *View) CompactRevision() int64 { return v.compactRevision }
 // Close releases the view. It may be called more than once.
 func (v *View) Close() {
 	if !v.isClosed.Swap(true) {
-		v.store.removePin(v.compactRevision)
+		v.store.retention.removePin(v.compactRevision)
 	}
 }
 

@@ -1,0 +1,61 @@
+package mvcc
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// retention decides how much compacted history may be discarded. Every revision
+// in it is a compact revision: it stands for the versions retained at it.
+type retention struct {
+	// requested is the argument of RetainHistory.
+	requested atomic.Int64
+
+	mutex sync.Mutex
+	// pins counts the readers of each revision.
+	pins map[int64]int
+	// discarded is the revision below which history may be incomplete.
+	discarded int64
+}
+
+// addPin pins revision and reports whether its history is still complete. That
+// is always so if the caller holds Store.mutex and read revision under it.
+func (r *retention) addPin(revision int64) (isComplete bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.pins == nil {
+		r.pins = make(map[int64]int)
+	}
+	r.pins[revision]++
+	return revision >= r.discarded
+}
+
+func (r *retention) removePin(revision int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.pins[revision]--; r.pins[revision] == 0 {
+		delete(r.pins, revision)
+	}
+}
+
+func (r *retention) markDiscarded(revision int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.discarded = max(r.discarded, revision)
+}
+
+// claimFloor returns the lowest revision that a reader needs, at most
+// compactRevision, and marks the history below it as discarded.
+func (r *retention) claimFloor(compactRevision int64) int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	floor := compactRevision
+	if requested := r.requested.Load(); requested >= r.discarded {
+		floor = min(floor, requested)
+	}
+	for pinned := range r.pins {
+		floor = min(floor, pinned)
+	}
+	r.discarded = max(r.discarded, floor)
+	return floor
+}
