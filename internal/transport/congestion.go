@@ -9,7 +9,8 @@ const (
 	never = time.Duration(math.MaxInt64 / 2)
 
 	initialWindowBytes = 256 << 10
-	minWindowBytes     = 16 << 10
+	initialRate        = 16 << 20 // bytes per second, where that needs a larger window
+	minWindowBytes     = 6 << 10
 	maxWindowBytes     = receiveWindowBytes / 2
 	// targetQueueDelay is the queue that the sender tolerates at a bottleneck.
 	targetQueueDelay = 5 * time.Millisecond
@@ -20,10 +21,12 @@ const (
 
 	// Loss alone is taken for congestion only above the 30% that must not slow
 	// the channel. That covers policers and small buffers, which add no delay.
-	lossSampleSize       = 64
-	maxLossForGrowth     = 0.42
-	minLossForReduction  = 0.5
-	lossReductionFactor  = 0.7
+	lossSampleSize      = 64
+	maxLossForGrowth    = 0.42
+	minLossForReduction = 0.5
+	lossReductionFactor = 0.7
+	cautiousPeriod      = time.Second
+
 	pacingGain           = 1.25
 	minPacingBurstBytes  = 64 << 10
 	pacingBurstDuration  = 2 * time.Millisecond
@@ -52,6 +55,10 @@ func (e *roundTripEstimator) getDelayLimit() time.Duration {
 	return e.base + e.base/8 + targetQueueDelay
 }
 
+func (e *roundTripEstimator) getInitialWindow() int {
+	return int(min(max(e.base.Seconds()*initialRate, initialWindowBytes), maxWindowBytes))
+}
+
 // congestionController sizes the UDP window from queueing delay. It adjusts the
 // window once per round, from the fastest packet sent since the last adjustment.
 type congestionController struct {
@@ -71,6 +78,7 @@ type congestionController struct {
 
 	resolvedCount, lostCount int
 	lossFraction             float64
+	cautiousUntil            time.Duration // the window grows slowly after a reduction for loss
 
 	pacingTime time.Duration // when the bytes sent so far are due at the pacing rate
 }
@@ -93,9 +101,10 @@ func (c *congestionController) addSample(now, sentAt, sample time.Duration, roun
 	}
 	c.roundMinimum = min(c.roundMinimum, sample)
 	if now >= c.roundEnd {
+		c.roundStart = now
 		c.adjustWindow(now, roundTrip)
 		c.window = min(max(c.window, minWindowBytes), maxWindowBytes)
-		c.roundStart, c.roundEnd, c.peakInFlight, c.isLimited = now, 0, 0, false
+		c.roundEnd, c.peakInFlight, c.isLimited = 0, 0, false
 	}
 }
 
@@ -112,11 +121,17 @@ func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundT
 	}
 	c.previousMinimum = 0
 	switch {
-	case hasLossSample && c.lossFraction > minLossForReduction:
-		c.window = int(float64(min(c.window, c.peakInFlight)) * lossReductionFactor)
+	case c.isLimited && hasLossSample && c.lossFraction > minLossForReduction:
+		c.window = int(float64(c.window) * lossReductionFactor)
+		c.cautiousUntil = now + cautiousPeriod
 	case !c.isLimited || c.lossFraction > maxLossForGrowth:
-	case c.roundMinimum < (roundTrip.base+limit)/2:
-		c.window *= 2
+	case now < c.cautiousUntil:
+		if hasLossSample {
+			c.window += c.window / 16
+		}
+	case c.roundMinimum < roundTrip.base+(limit-roundTrip.base)/4:
+		// Paced packets build a queue gradually, so the first ones would not show it.
+		c.window, c.roundStart = 2*c.window, now+roundTrip.base/2
 	case now-c.lastDrainTime > drainInterval:
 		c.window, c.lastDrainTime = c.window/2, now
 	default:
@@ -137,7 +152,7 @@ func (c *congestionController) reduceForDelay(roundTrip *roundTripEstimator) {
 	}
 	if c.uselessReductions >= maxUselessReductions {
 		roundTrip.base = min(c.roundMinimum, c.previousMinimum)
-		c.window, c.previousMinimum = c.unreducedWindow, 0
+		c.window, c.previousMinimum = max(c.unreducedWindow, roundTrip.getInitialWindow()), 0
 		return
 	}
 	factor := min(max(float64(roundTrip.getDelayLimit())/float64(c.roundMinimum), 0.5), 0.8)

@@ -126,14 +126,20 @@ func (s *shaper) isBlocked(way direction, peer uint64) bool {
 	return s.fault.getEffect(way, peer).isBlocked
 }
 
-// drawLoss decides one packet's fate by the Gilbert model. It requires s.mutex.
-func (s *shaper) drawLoss(way direction, loss float64) bool {
-	if length := s.fault.BurstLength; length > 1 && s.isInBurst[way] {
-		loss = 1 - 1/length
-	} else if length > 1 {
-		loss /= length * (1 - loss)
+// getLossProbability is the Gilbert model with mean loss and burstLength.
+func getLossProbability(loss, burstLength float64, wasPreviousLost bool) float64 {
+	switch {
+	case burstLength <= 1 || loss <= 0:
+		return loss
+	case wasPreviousLost:
+		return 1 - 1/burstLength
 	}
-	s.isInBurst[way] = rand.Float64() < loss
+	return loss / (burstLength * (1 - loss))
+}
+
+// drawLoss reports whether the next packet is lost. It requires s.mutex.
+func (s *shaper) drawLoss(way direction, loss float64) bool {
+	s.isInBurst[way] = rand.Float64() < getLossProbability(loss, s.fault.BurstLength, s.isInBurst[way])
 	return s.isInBurst[way]
 }
 

@@ -5,7 +5,7 @@ import "time"
 const (
 	// backgroundQueueDelay is below targetQueueDelay, so that a background
 	// connection yields before the sequenced channel notices a queue.
-	backgroundQueueDelay = 2 * time.Millisecond
+	backgroundQueueDelay = 3 * time.Millisecond
 	// minBackgroundRate, in bytes per second, keeps a transfer from starving.
 	minBackgroundRate     = 4 << 20
 	initialBackgroundRate = 32 << 20
@@ -26,7 +26,7 @@ type backgroundPacer struct {
 	lastUpdate time.Time
 }
 
-func (p *backgroundPacer) updateSocket(socket *peerSocket) {
+func (p *backgroundPacer) updateSocket(socket *peerSocket, l *link) {
 	elapsed := time.Since(p.lastUpdate)
 	if elapsed < max(minPacerInterval, p.previous.roundTrip) {
 		return
@@ -34,6 +34,11 @@ func (p *backgroundPacer) updateSocket(socket *peerSocket) {
 	p.lastUpdate = time.Now()
 	socket.control(func(descriptor int) {
 		if sample, ok := sampleTCP(descriptor); ok {
+			// Retransmissions inflate TCP's estimate, and scheduling delays inflate
+			// the session's. A queue on the path inflates both.
+			if s := l.getSession(); s != nil {
+				sample.roundTrip = min(sample.roundTrip, s.getUDPRoundTrip())
+			}
 			p.updateRate(elapsed, sample)
 			setPacingRate(descriptor, p.rate)
 		}
@@ -47,7 +52,7 @@ func (p *backgroundPacer) updateRate(elapsed time.Duration, sample tcpSample) {
 	case p.rate == 0:
 		p.rate = initialBackgroundRate
 	case sample.roundTrip > sample.minRoundTrip+sample.minRoundTrip/4+backgroundQueueDelay:
-		p.rate = max(p.rate*0.85, minBackgroundRate)
+		p.rate = max(p.rate*0.9, minBackgroundRate)
 	case throughput > p.rate/2:
 		p.rate *= 1.05
 	}

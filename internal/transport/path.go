@@ -6,7 +6,7 @@ const (
 	// stallConfirmation is how long the peer must keep answering over UDP while
 	// TCP delivers nothing. A peer that was merely descheduled reads both sockets
 	// within that time, and moving to UDP would only cost it more CPU.
-	stallConfirmation = 4 * time.Millisecond
+	stallConfirmation = 3 * time.Millisecond
 	// queueConfirmation is how long a standing queue must last.
 	queueConfirmation = 50 * time.Millisecond
 	// minLossForUDP is the loss rate that moves the channel before TCP stalls.
@@ -84,7 +84,7 @@ func (c *channel) switchToUDP(now time.Duration) {
 	}
 	path.isDegraded, c.sendOffset = true, c.queue.start
 	c.lastProbe, c.probeCount = now, 0
-	c.detector.congestion = congestionController{window: initialWindowBytes, roundStart: now, lastDrainTime: now}
+	c.detector.congestion = congestionController{window: c.detector.roundTrip.getInitialWindow(), roundStart: now, lastDrainTime: now}
 	c.startQuietPeriod(now)
 }
 

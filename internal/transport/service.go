@@ -105,7 +105,7 @@ func (l *link) acceptService(socket *peerSocket, stream net.Conn, service Servic
 type serviceConn struct {
 	net.Conn
 	socket      *peerSocket
-	metrics     linkMetrics
+	link        *link
 	stopClosing func() bool
 
 	writeMutex sync.Mutex
@@ -114,7 +114,7 @@ type serviceConn struct {
 
 func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Service) net.Conn {
 	_ = socket.SetDeadline(time.Time{}) // A failure here recurs on first use.
-	conn := &serviceConn{Conn: stream, socket: socket, metrics: l.metrics}
+	conn := &serviceConn{Conn: stream, socket: socket, link: l}
 	conn.stopClosing = context.AfterFunc(l.ctx, func() { socket.Close() })
 	socket.control(tolerateLoss)
 	if service == ServiceCatchUp {
@@ -126,7 +126,7 @@ func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Servi
 
 func (c *serviceConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	c.metrics.receivedBytes.Add(float64(count))
+	c.link.metrics.receivedBytes.Add(float64(count))
 	return count, err
 }
 
@@ -135,11 +135,11 @@ func (c *serviceConn) Write(data []byte) (total int, err error) {
 	defer c.writeMutex.Unlock()
 	for err == nil && total < len(data) {
 		if c.pacer != nil {
-			c.pacer.updateSocket(c.socket)
+			c.pacer.updateSocket(c.socket, c.link)
 		}
 		var count int
 		count, err = c.Conn.Write(data[total:min(len(data), total+maxFrameBytes)])
-		c.metrics.sentBytes.Add(float64(count))
+		c.link.metrics.sentBytes.Add(float64(count))
 		total += count
 	}
 	return total, err

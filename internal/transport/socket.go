@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"errors"
+	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -74,11 +77,30 @@ func (s *peerSocket) Close() (err error) {
 }
 
 func (s *peerSocket) Read(buffer []byte) (int, error) {
-	count, err := s.Conn.Read(buffer)
+	count, err := s.readBlocking(buffer)
 	if s.shaper.isActive() && !s.shaper.delayStream(inbound, s, count) {
 		return 0, net.ErrClosed
 	}
 	return count, err
+}
+
+func (s *peerSocket) readBlocking(buffer []byte) (count int, err error) {
+	if s.raw == nil || len(buffer) == 0 {
+		return s.Conn.Read(buffer)
+	}
+	waitErr := s.raw.Read(func(descriptor uintptr) bool {
+		count, err = readAvailable(int(descriptor), buffer)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	switch {
+	case waitErr != nil:
+		return 0, waitErr
+	case err != nil:
+		return 0, os.NewSyscallError("read", err)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
 }
 
 func (s *peerSocket) Write(data []byte) (int, error) {
@@ -114,9 +136,7 @@ func (s *peerSocket) tryWrite(buffers [][]byte) bool {
 	if !s.shaper.isActive() {
 		s.control(func(descriptor int) {
 			// After an error the bytes stay pending, and drain reports it.
-			if count, err := unix.SendmsgBuffers(descriptor, buffers, nil, nil, 0); err == nil {
-				written = count
-			}
+			written = writeVectors(descriptor, buffers)
 		})
 	}
 	for _, buffer := range buffers {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"math"
 	"time"
 	"unsafe"
@@ -12,13 +11,19 @@ import (
 // Every option here is an optimization that an older kernel, or a process
 // without privileges, may refuse. Errors are therefore ignored.
 
-// tcpRTOMaxMilliseconds is TCP_RTO_MAX_MS, from Linux 6.15.
-const tcpRTOMaxMilliseconds = 44
+// These options exist from Linux 6.15.
+const (
+	tcpRTOMaxMilliseconds        = 44 // TCP_RTO_MAX_MS
+	tcpRTOMinMicroseconds        = 45 // TCP_RTO_MIN_US
+	tcpDelayedACKMaxMicroseconds = 46 // TCP_DELACK_MAX_US
+)
 
 // shortenRetransmissions lets a connection recover soon after a period of loss.
 func shortenRetransmissions(descriptor int) {
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, 1000)
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMinMicroseconds, 5000)
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpDelayedACKMaxMicroseconds, 5000)
 }
 
 // tolerateLoss selects BBR, which keeps its throughput under random loss.
@@ -46,35 +51,28 @@ func sampleTCP(descriptor int) (tcpSample, bool) {
 	}, true
 }
 
-// configureUDP enlarges the buffers beyond the system's limit where permitted,
-// enables receive offload, and reports whether segmentation offload is available.
-func configureUDP(descriptor int) (canSegment bool) {
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, udpBufferBytes)
-	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, udpBufferBytes)
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
-	_, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
-	return err == nil
+// The sockets are non-blocking, so the calls below need not inform the Go
+// scheduler. Doing so would wake its monitor thread, which costs more than they do.
+
+func readAvailable(descriptor int, buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
-// encodeSegmentSize returns the control message that splits a send into packets of size.
-func encodeSegmentSize(size int) []byte {
-	control := make([]byte, unix.CmsgSpace(2))
-	header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
-	header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-	header.SetLen(unix.CmsgLen(2))
-	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(size))
-	return control
-}
-
-// decodeSegmentSize returns the size of the packets that the kernel coalesced
-// into one receive, or 0 if it did not.
-func decodeSegmentSize(control []byte) int {
-	if len(control) < unix.CmsgLen(4) {
+// writeVectors returns the number of bytes written, which is 0 after an error.
+func writeVectors(descriptor int, buffers [][]byte) int {
+	vectors := make([]unix.Iovec, 0, 16)
+	for _, buffer := range buffers {
+		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+		vector.SetLen(len(buffer))
+		vectors = append(vectors, vector)
+	}
+	count, _, errno := unix.RawSyscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(vectors))), uintptr(len(vectors)))
+	if errno != 0 {
 		return 0
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(control)
-	if err != nil || header.Level != unix.IPPROTO_UDP || header.Type != unix.UDP_GRO || len(data) < 4 {
-		return 0
-	}
-	return int(binary.NativeEndian.Uint32(data))
+	return int(count)
 }

@@ -8,19 +8,15 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 )
 
 const (
 	udpBufferBytes = 8 << 20
 	// A batch stays within the kernel's limits for one segmented send.
-	maxBatchBytes   = 65000
-	maxBatchPackets = 64
-	// One recvmmsg call fills up to receiveBatchSize buffers.
-	receiveBatchSize   = 32
+	maxBatchBytes      = 65000
+	maxBatchPackets    = 64
 	receiveBufferBytes = 64 << 10
-	controlBufferBytes = 64
 )
 
 // packetBatch holds consecutive encoded packets for one destination.
@@ -83,73 +79,39 @@ func (t *Transport) selectUDPSocket(local netip.Addr) (best *udpSocket) {
 	return best
 }
 
-func (u *udpSocket) convertAddress(address netip.AddrPort) unix.Sockaddr {
-	if u.address.Is4() && address.Addr().Is4() {
-		return &unix.SockaddrInet4{Port: int(address.Port()), Addr: address.Addr().As4()}
-	}
-	converted := &unix.SockaddrInet6{Port: int(address.Port()), Addr: address.Addr().As16()}
-	if zone := address.Addr().Zone(); zone != "" {
-		if device, err := net.InterfaceByName(zone); err == nil {
-			converted.ZoneId = uint32(device.Index)
-		}
-	}
-	return converted
-}
-
 // sendBatch never blocks. A packet that the kernel refuses is lost like any other.
 func (u *udpSocket) sendBatch(address netip.AddrPort, batch *packetBatch) {
-	destination := u.convertAddress(address)
-	_ = u.raw.Control(func(descriptor uintptr) {
-		for data, sizes := batch.data, batch.sizes; len(sizes) > 0; {
-			// One call sends packets of equal size, and then one that may be shorter.
-			count, length := 1, sizes[0]
-			for u.canSegment.Load() && count < len(sizes) && sizes[count-1] == sizes[0] && sizes[count] <= sizes[0] {
-				count, length = count+1, length+sizes[count]
-			}
-			var control []byte
-			if count > 1 {
-				control = encodeSegmentSize(sizes[0])
-			}
-			_, err := unix.SendmsgN(int(descriptor), data[:length], control, destination, 0)
-			if count > 1 && (errors.Is(err, unix.EIO) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EMSGSIZE)) {
-				// The device lacks checksum offload, or the path MTU has shrunk.
-				u.canSegment.Store(false)
-				continue
-			}
-			data, sizes = data[length:], sizes[count:]
+	for data, sizes := batch.data, batch.sizes; len(sizes) > 0; {
+		// One call sends packets of equal size, and then one that may be shorter.
+		count, length := 1, sizes[0]
+		for u.canSegment.Load() && count < len(sizes) && sizes[count-1] == sizes[0] && sizes[count] <= sizes[0] {
+			count, length = count+1, length+sizes[count]
 		}
-	})
+		err := u.sendPackets(address, data[:length], sizes[0])
+		if count > 1 && (errors.Is(err, unix.EIO) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EMSGSIZE)) {
+			// The device lacks checksum offload, or the path MTU has shrunk.
+			u.canSegment.Store(false)
+			continue
+		}
+		data, sizes = data[length:], sizes[count:]
+	}
 }
 
 // runReceiver passes the packets of socket to their sessions until it is closed.
 func (t *Transport) runReceiver(socket *udpSocket) {
-	messages := make([]ipv4.Message, receiveBatchSize)
-	for index := range messages {
-		messages[index] = ipv4.Message{Buffers: [][]byte{make([]byte, receiveBufferBytes)}, OOB: make([]byte, controlBufferBytes)}
-	}
-	reader := ipv4.NewPacketConn(socket.conn) // ReadBatch works for IPv6 too.
 	var responders []*session
-	for t.ctx.Err() == nil {
-		count, err := reader.ReadBatch(messages, 0)
-		if err != nil {
-			continue
+	handlePacket := func(source netip.AddrPort, data []byte) {
+		s := t.findSession(readToken(data))
+		switch {
+		case s == nil:
+			t.metrics.rejectedPackets.Inc()
+		case t.shaper.isActive() && t.shaper.interceptPacket(s, socket, source, data):
+		case s.handlePacket(socket, source, data) && !slices.Contains(responders, s):
+			responders = append(responders, s)
 		}
-		for _, message := range messages[:count] {
-			source, size := getAddress(message.Addr), decodeSegmentSize(message.OOB[:message.NN])
-			if size <= 0 {
-				size = receiveBufferBytes
-			}
-			for data := range slices.Chunk(message.Buffers[0][:message.N], size) {
-				s := t.findSession(readToken(data))
-				switch {
-				case s == nil:
-					t.metrics.rejectedPackets.Inc()
-				case t.shaper.isActive() && t.shaper.interceptPacket(s, socket, source, data):
-				case s.handlePacket(socket, source, data) && !slices.Contains(responders, s):
-					responders = append(responders, s)
-				}
-			}
-		}
+	}
+	for reader := newPacketReader(socket); t.ctx.Err() == nil; {
+		reader.readBatch(handlePacket)
 		for _, s := range responders {
 			s.respond()
 		}
