@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"path/filepath"
+	"testing"
+
+	"steadykv/internal/raft"
+)
+
+func TestRebootedDiskStaysUnverifiedUntilAHardStateSaysSo(t *testing.T) {
+	f := newRunningFixture(t)
+	f.expectStatus(raft.DiskVerified)
+	f.marker = MemoryMarker{}
+	for range 3 {
+		f.expectStatus(raft.DiskUnverified)
+		f.requireNoError(f.storage.writeCheckpointNow())
+	}
+	f.commitOperations()
+	f.expectStatus(raft.DiskVerified)
+}
+
+func TestRolledBackDiskIsStale(t *testing.T) {
+	f := newRunningFixture(t)
+	older := f.memory.Clone()
+	f.writeHistory(50, 5)
+	newer := f.memory
+
+	f.replaceDisk(older)
+	f.expectStatus(raft.DiskStale)
+	f.requireNoError(f.storage.flushLog())
+	f.expectStatus(raft.DiskStale)
+	f.storage.Append(&raft.HardState{Term: 9}, nil, 0)
+	f.requireNoError(f.storage.flushLog())
+
+	// This copy has a longer log than the marker names, but lacks term 9.
+	f.replaceDisk(newer)
+	f.expectStatus(raft.DiskStale)
+}
+
+func TestCrashBetweenSyncAndMarkerUpdateIsVerified(t *testing.T) {
+	f := newRunningFixture(t)
+	before := f.marker
+	for range 3 {
+		f.commitOperations(f.newPut("key", 10))
+		f.marker = before
+		f.expectStatus(raft.DiskVerified)
+	}
+}
+
+func TestEmptyDiskIsStale(t *testing.T) {
+	f := newFixture(t, 1)
+	f.expectStatus(raft.DiskStale)
+	f.requireNoError(f.storage.WriteIdentity([]byte(testIdentity)))
+	f.requireNoError(f.storage.flushLog())
+	f.expectStatus(raft.DiskStale)
+}
+
+func TestFileMarkerIsKeyedByBoot(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "markers", "member")
+	var stored MarkerValue
+	for index, bootID := range []string{"first", "first", "first", "second"} {
+		marker, err := mapMarker(path, bootID)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if bootID == "second" {
+			stored = MarkerValue{}
+		}
+		if loaded := marker.Load(); loaded != stored {
+			t.Fatalf("open %d loaded %+v, expected %+v", index, loaded, stored)
+		}
+		stored = MarkerValue{RunID: uint64(index + 1), Address: 512}
+		marker.Store(stored)
+		if err := marker.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
