@@ -102,7 +102,7 @@ type services struct {
 func (s *Server) newServices() (services, error) {
 	return services{
 		kv:          kvService{Server: s},
-		watch:       pb.UnimplementedWatchServer{},
+		watch:       watchService{Server: s},
 		lease:       leaseService{Server: s},
 		cluster:     clusterService{Server: s},
 		maintenance: maintenanceService{Server: s},

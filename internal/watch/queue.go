@@ -177,11 +177,18 @@ func (s *Stream) IsBacklogged() bool {
 // Next moves the oldest queued response into response, and returns false if there
 // is none. It reuses response.Header, of which it sets only Revision, and the
 // storage of response.Events. The events are shared and must not be modified.
-func (s *Stream) Next(response *pb.WatchResponse) bool {
+func (s *Stream) Next(response *pb.WatchResponse) bool { return s.NextUnless(response, nil) }
+
+// NextUnless is Next, but takes nothing if isBlocked returns true. isBlocked
+// runs under the stream's lock, so it sees every change before a queued event.
+func (s *Stream) NextUnless(response *pb.WatchResponse, isBlocked func() bool) bool {
 	clear(response.Events)
 	response.Events = response.Events[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isBlocked != nil && isBlocked() {
+		return false
+	}
 	q, found := &s.queue, false
 	for !found && q.getLength() > 0 {
 		head := &q.responses[q.head]

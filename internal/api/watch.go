@@ -1,0 +1,188 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/keyrange"
+	"steadykv/internal/member"
+	"steadykv/internal/watch"
+)
+
+// minWatchProgressInterval is the shortest period of progress_notify, as in etcd.
+const minWatchProgressInterval = 100 * time.Millisecond
+
+// watchAuthorizer is implemented by a watch stream whose caller has permissions
+// to check. The text of an error becomes the cancel_reason of the watch.
+type watchAuthorizer interface {
+	// checkWatch checks a new watch, and recheckWatch an existing one.
+	checkWatch(keys keyrange.Range) error
+	recheckWatch(keys keyrange.Range) error
+	// hasAuthChanged reports whether permissions may differ from its last call.
+	hasAuthChanged() bool
+}
+
+type watchService struct {
+	pb.UnimplementedWatchServer
+	*Server
+}
+
+func (s watchService) Watch(client pb.Watch_WatchServer) error {
+	hub := s.member.Watches()
+	if hub == nil {
+		return member.ErrRedirect
+	}
+	return serveWatches(hub, client, s.fillHeader, s.config.WatchProgressInterval)
+}
+
+// watchSession connects a gRPC stream to a watch.Stream. It takes two goroutines:
+// the handler sends, and another one receives. The sender waits on the stream's
+// Ready channel alone, which is cheaper to wake than a select.
+type watchSession struct {
+	client     pb.Watch_WatchServer
+	stream     *watch.Stream
+	authorizer watchAuthorizer // nil without access control
+	fillHeader func(*pb.ResponseHeader)
+	// response is reused, because Send encodes it before it returns.
+	response pb.WatchResponse
+	// hasSent wakes a receiver that waits for a backlog to shrink.
+	hasSent chan struct{}
+
+	// authMutex makes the check and the creation of a watch atomic with respect to
+	// a recheck, which could otherwise miss that watch.
+	authMutex sync.Mutex
+
+	// needsIdleTimer is set by the first watch with progress_notify.
+	needsIdleTimer, isIdleDue atomic.Bool
+}
+
+// serveWatches serves client until its context ends or it fails.
+func serveWatches(hub *watch.Hub, client pb.Watch_WatchServer, fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) error {
+	w := &watchSession{client: client, stream: hub.NewStream(), fillHeader: fillHeader, hasSent: make(chan struct{}, 1)}
+	w.authorizer, _ = client.(watchAuthorizer)
+	defer w.stream.Close()
+
+	ctx, cancel := context.WithCancelCause(client.Context())
+	defer cancel(nil)
+	context.AfterFunc(ctx, w.stream.Wake)
+	go func() {
+		// The watches outlive the client's half of the stream.
+		if err := w.receiveRequests(ctx); !errors.Is(err, io.EOF) {
+			cancel(err)
+		}
+	}()
+
+	// The jitter keeps streams that were opened together from notifying together.
+	progressInterval = max(progressInterval, minWatchProgressInterval)
+	progressInterval += rand.N(progressInterval / 10)
+	var idleTimer *time.Timer
+	for ctx.Err() == nil {
+		if idleTimer == nil && w.needsIdleTimer.Load() {
+			idleTimer = time.AfterFunc(progressInterval, w.markIdleDue)
+			defer idleTimer.Stop()
+		}
+		if w.isIdleDue.Load() {
+			w.isIdleDue.Store(false)
+			w.stream.NotifyIdle()
+			idleTimer.Reset(progressInterval)
+		}
+		if didSend, err := w.sendResponse(); err != nil {
+			return err
+		} else if !didSend {
+			<-w.stream.Ready()
+		}
+	}
+
+	// A client that the member sends away gets the revision at which to resume.
+	w.stream.Finish()
+	for {
+		if didSend, err := w.sendResponse(); err != nil || !didSend {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (w *watchSession) markIdleDue() {
+	w.isIdleDue.Store(true)
+	w.stream.Wake()
+}
+
+// sendResponse sends the next response, and reports whether there was one.
+func (w *watchSession) sendResponse() (bool, error) {
+	if !w.takeResponse() {
+		return false, nil
+	}
+	if len(w.response.Events) == 0 {
+		select {
+		case w.hasSent <- struct{}{}:
+		default:
+		}
+	}
+	w.fillHeader(w.response.Header)
+	return true, w.client.Send(&w.response)
+}
+
+// takeResponse dequeues the next response, after it has canceled the watches that
+// lost their permission. No change after a revocation reaches the client.
+func (w *watchSession) takeResponse() bool {
+	for {
+		hasChanged := false
+		found := w.stream.NextUnless(&w.response, func() bool {
+			hasChanged = w.authorizer != nil && w.authorizer.hasAuthChanged()
+			return hasChanged
+		})
+		if !hasChanged {
+			return found
+		}
+		w.authMutex.Lock()
+		w.stream.Revoke(w.authorizer.recheckWatch)
+		w.authMutex.Unlock()
+	}
+}
+
+func (w *watchSession) receiveRequests(ctx context.Context) error {
+	for {
+		request, err := w.client.Recv()
+		if err != nil {
+			return err
+		}
+		// Like etcd, it ignores a request of an unknown type.
+		switch {
+		case request.GetCreateRequest() != nil:
+			w.createWatch(request.GetCreateRequest())
+		case request.GetCancelRequest() != nil:
+			w.stream.Cancel(request.GetCancelRequest().WatchId)
+		case request.GetProgressRequest() != nil:
+			w.stream.RequestProgress()
+		}
+		for w.stream.IsBacklogged() {
+			select {
+			case <-w.hasSent:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+}
+
+func (w *watchSession) createWatch(request *pb.WatchCreateRequest) {
+	if w.authorizer != nil {
+		w.authMutex.Lock()
+		defer w.authMutex.Unlock()
+		if err := w.authorizer.checkWatch(watch.GetRange(request)); err != nil {
+			w.stream.Reject(err.Error())
+			return
+		}
+	}
+	if request.ProgressNotify {
+		w.needsIdleTimer.Store(true)
+	}
+	w.stream.Create(request)
+}
