@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
+		newSnapshotCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -13,7 +13,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -163,17 +162,15 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 // according to this member's own state, because there may be no leader. No token
 // can be issued then, so the request may carry a password as basic authentication.
 func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error {
-	current := s.member.Machine().Auth()
-	if !current.IsEnabled() {
-		return nil
-	}
 	name, password, hasPassword := request.BasicAuth()
-	if !hasPassword {
-		name = s.getCredentials(ctx).CommonName
+	current := s.member.Machine().Auth()
+	if !hasPassword || !current.IsEnabled() {
+		_, err := s.authorizer.checkLocally(ctx, (*caller).checkRoot)
+		return err
 	}
 	user := current.GetUser(name)
-	if user == nil || !user.IsRoot() || hasPassword && bcrypt.CompareHashAndPassword(user.PasswordHash, []byte(password)) != nil {
-		return rpctypes.ErrGRPCPermissionDenied
+	if err := s.authorizer.passwords.Verify(ctx, user, password); err != nil {
+		return err
 	}
-	return nil
+	return requirePermission(user.IsRoot())
 }

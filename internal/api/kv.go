@@ -17,7 +17,7 @@ import (
 
 // propose commits command and returns its result. Every write passes through it.
 func (s *Server) propose(ctx context.Context, command state.Command) (state.Result, error) {
-	return s.member.Propose(ctx, command)
+	return s.member.Propose(ctx, attachGuard(ctx, command))
 }
 
 type kvService struct {

@@ -69,9 +69,10 @@ type Server struct {
 	member *member.Member
 	logger *slog.Logger
 
-	services services
-	methods  []*method
-	counters serverCounters
+	authorizer *authorizer
+	services   services
+	methods    []*method
+	counters   serverCounters
 
 	inflightRequests, inflightBytes atomic.Int64
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
@@ -99,15 +100,17 @@ type services struct {
 	auth        pb.AuthServer
 }
 
-func (s *Server) newServices() (services, error) {
-	return services{
+func (s *Server) newServices() (_ services, err error) {
+	if s.authorizer, err = newAuthorizer(s); err != nil {
+		return services{}, err
+	}
+	return s.authorizer.protectServices(services{
 		kv:          kvService{Server: s},
 		watch:       watchService{Server: s},
 		lease:       leaseService{Server: s},
 		cluster:     clusterService{Server: s},
 		maintenance: maintenanceService{Server: s},
-		auth:        pb.UnimplementedAuthServer{},
-	}, nil
+	}), nil
 }
 
 // Start binds the client URLs of settings and serves them until Close. The

@@ -19,13 +19,7 @@ const requestBytesLimit = 12 << 20
 
 // validate applies the defaults that depend on other flags and reports every problem.
 func (p *parser) validate() error {
-	if p.DataDirectory == "" {
-		p.DataDirectory = p.Name + ".steadykv"
-		// Opening etcd's default directory explains the import, instead of starting empty beside it.
-		if _, err := os.Stat(p.Name + ".etcd"); err == nil {
-			p.DataDirectory = p.Name + ".etcd"
-		}
-	}
+	p.setDefaultDataDirectory()
 	return errors.Join(
 		p.validateInertFlags(),
 		p.validateClientURLs(),
@@ -35,6 +29,16 @@ func (p *parser) validate() error {
 		p.validateDiagnostics(),
 		p.validateTLS(),
 	)
+}
+
+func (p *parser) setDefaultDataDirectory() {
+	if p.DataDirectory == "" {
+		p.DataDirectory = p.Name + ".steadykv"
+		// Opening etcd's default directory explains the import, instead of starting empty beside it.
+		if _, err := os.Stat(p.Name + ".etcd"); err == nil {
+			p.DataDirectory = p.Name + ".etcd"
+		}
+	}
 }
 
 func (p *parser) validateClientURLs() error {

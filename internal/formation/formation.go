@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -49,6 +50,23 @@ func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (I
 	}
 	identity.Position.Configuration = raft.NewConfiguration(members)
 	return identity, nil
+}
+
+// CheckRestored refuses to form a cluster of one from a directory that was
+// restored for several members. etcd keeps the membership given to the restore,
+// so its procedures omit --initial-cluster, and each member would then run alone.
+func CheckRestored(recorded, next Identity) error {
+	if recorded.StateDigest == 0 || len(recorded.Position.Configuration.Members) == 1 || len(next.Position.Configuration.Members) > 1 {
+		return nil
+	}
+	var entries []string
+	for _, member := range recorded.Position.Configuration.Members {
+		for _, url := range member.PeerURLs {
+			entries = append(entries, member.Name+"="+url)
+		}
+	}
+	return fmt.Errorf("the data directory was restored for a cluster of several members; start with --initial-cluster=%s",
+		strings.Join(slices.Sorted(slices.Values(entries)), ","))
 }
 
 // IsFounder reports whether the cluster was formed with this very directory.

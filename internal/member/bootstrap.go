@@ -111,6 +111,9 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	if err != nil {
 		return identity, err
 	}
+	if err := formation.CheckRestored(recorded, identity); err != nil {
+		return identity, err
+	}
 	if m.config.JoinsExistingCluster && len(m.config.InitialCluster) == 1 {
 		return identity, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
 	}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"steadykv/internal/backup"
+	"steadykv/internal/config"
+	"steadykv/internal/formation"
+)
+
+func newSnapshotCommand() *cobra.Command {
+	command := &cobra.Command{Use: "snapshot", Short: "Inspect and restore backups and etcd snapshots"}
+	command.AddCommand(newSnapshotRestoreCommand(), newSnapshotStatusCommand(), newSnapshotExportCommand())
+	return command
+}
+
+func addSourceFlags(command *cobra.Command, source *backup.Source) {
+	command.Flags().BoolVar(&source.SkipHashCheck, "skip-hash-check", false, "Accept a database copied from an etcd data directory, which has no checksum.")
+}
+
+func newSnapshotRestoreCommand() *cobra.Command {
+	var options backup.RestoreOptions
+	var marksCompacted bool
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Create a member's data directory from a backup or an etcd snapshot",
+		Long: "Create a member's data directory from a backup or an etcd snapshot.\n\n" +
+			"Restore every member from the same file with the same --bump-revision, and start each with --initial-cluster.",
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	addSourceFlags(command, &options.Source)
+	flags.Uint64Var(&options.BumpRevision, "bump-revision", 0, "Amount to add to the revision. Requires --mark-compacted.")
+	flags.BoolVar(&marksCompacted, "mark-compacted", false, "Mark the history before the bumped revision as compacted. Requires --bump-revision.")
+	// These are parsed as the server parses them.
+	memberFlags := [][2]string{
+		{"data-dir", "Directory to create (default NAME.steadykv)."},
+		{"name", "Name of the member (default \"default\")."},
+		{"initial-cluster", "NAME=PEER_URL of every member of the new cluster, comma-separated."},
+		{"initial-cluster-token", "Accepted as in etcdutl. The value given to the server applies."},
+		{"initial-advertise-peer-urls", "Accepted as in etcdutl. The value given to the server applies."},
+		{"wal-dir", "Accepted as in etcdutl. The log is in the data directory."},
+	}
+	for _, flag := range memberFlags {
+		flags.String(flag[0], "", flag[1])
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if marksCompacted != (options.BumpRevision > 0) {
+			return errors.New("--bump-revision and --mark-compacted must be used together")
+		}
+		var memberArguments []string
+		for _, flag := range memberFlags {
+			if flags.Changed(flag[0]) {
+				memberArguments = append(memberArguments, "--"+flag[0], flags.Lookup(flag[0]).Value.String())
+			}
+		}
+		settings, err := config.LoadMembership(memberArguments)
+		if err != nil {
+			return err
+		}
+		options.Directory, options.Name, options.ClusterToken = settings.DataDirectory, settings.Name, settings.InitialClusterToken
+		for _, peer := range settings.InitialCluster {
+			options.Peers = append(options.Peers, formation.Peer(peer))
+		}
+		options.Source.Path, options.Source.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
+		summary, err := backup.Restore(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Restored %q into %q.\n", arguments[0], options.Directory)
+		return printSummary(command.OutOrStdout(), summary)
+	}
+	return command
+}
+
+func newSnapshotStatusCommand() *cobra.Command {
+	var source backup.Source
+	command := &cobra.Command{Use: "status FILE", Short: "Verify a backup or an etcd snapshot and describe it", Args: cobra.ExactArgs(1)}
+	addSourceFlags(command, &source)
+	format := command.Flags().StringP("write-out", "w", "table", "Output format: table (also called simple) or json.")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *format != "table" && *format != "simple" && *format != "json" {
+			return fmt.Errorf("--write-out is %q, expected table, simple or json", *format)
+		}
+		source.Path, source.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
+		summary, err := backup.Inspect(command.Context(), source)
+		if err != nil {
+			return err
+		}
+		if *format == "json" {
+			return json.NewEncoder(command.OutOrStdout()).Encode(summary)
+		}
+		return printSummary(command.OutOrStdout(), summary)
+	}
+	return command
+}
+
+func newSnapshotExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export DATA_DIRECTORY FILE", Short: "Write a backup from a stopped member, after the quorum is lost", Args: cobra.ExactArgs(2),
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		revision, err := backup.Export(command.Context(), arguments[0], arguments[1])
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Exported revision %d to %q.\n", revision, arguments[1])
+		}
+		return err
+	}
+	return command
+}
+
+// newProgressPrinter returns a function that prints at most one line a second.
+func newProgressPrinter(output io.Writer) func(phase string, fraction float64) {
+	printTime := time.Now()
+	return func(phase string, fraction float64) {
+		if time.Since(printTime) >= time.Second {
+			printTime = time.Now()
+			fmt.Fprintf(output, "%s: %.0f%%\n", phase, 100*fraction)
+		}
+	}
+}
+
+func printSummary(output io.Writer, summary backup.Summary) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "format\t%s\nSHA-256\t%s\nfile bytes\t%d\n", summary.Format, summary.SHA256, summary.FileBytes)
+	fmt.Fprintf(table, "revision\t%d\ncompact revision\t%d\n", summary.Revision, max(0, summary.CompactRevision))
+	fmt.Fprintf(table, "keys\t%d\nversions\t%d\nleases\t%d\n", summary.KeyCount, summary.VersionCount, summary.LeaseCount)
+	fmt.Fprintf(table, "users\t%d\nauth enabled\t%t\n", summary.UserCount, summary.IsAuthEnabled)
+	return table.Flush()
+}

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/auth"
+	"steadykv/internal/member"
+	"steadykv/internal/state"
+)
+
+// authorizer authenticates calls and checks their permissions. The member's
+// auth state can lag behind the cluster's, so:
+//
+//   - a denial is final only after a linearizable check,
+//   - a write carries a state.Guard, which the state machine checks again, and
+//   - a read is checked again after it ran, against state at least as new.
+type authorizer struct {
+	server    *Server
+	tokens    *auth.Tokens
+	passwords *auth.Passwords
+}
+
+func newAuthorizer(server *Server) (*authorizer, error) {
+	tokens, err := auth.NewTokens(server.config.AuthToken, server.config.AuthTokenTTL)
+	return &authorizer{server: server, tokens: tokens, passwords: auth.NewPasswords(server.config.BcryptCost)}, err
+}
+
+// protectServices returns services that check permissions before they call those of inner.
+func (a *authorizer) protectServices(inner services) services {
+	return services{
+		kv:          protectedKV{authorizer: a, inner: inner.kv},
+		watch:       protectedWatch{authorizer: a, inner: inner.watch},
+		lease:       protectedLease{authorizer: a, inner: inner.lease},
+		cluster:     protectedCluster{authorizer: a, inner: inner.cluster},
+		maintenance: protectedMaintenance{authorizer: a, inner: inner.maintenance},
+		auth:        authService{authorizer: a},
+	}
+}
+
+func (a *authorizer) loadState() *auth.State { return a.server.member.Machine().Auth() }
+
+// identify verifies the token of the call, or else takes the common name of its certificate.
+func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Identity, error) {
+	switch presented := a.server.getCredentials(ctx); {
+	case presented.Token != "":
+		return a.tokens.Verify(current, strings.TrimPrefix(presented.Token, "Bearer "), time.Now())
+	case presented.CommonName == "":
+		return auth.Identity{}, rpctypes.ErrGRPCUserEmpty
+	case current.GetUser(presented.CommonName) == nil:
+		return auth.Identity{}, rpctypes.ErrGRPCPermissionDenied
+	default:
+		return auth.NewCertificateIdentity(presented.CommonName), nil
+	}
+}
+
+// checkLocally runs check against the member's current auth state. The caller
+// that it returns is nil while auth is disabled.
+func (a *authorizer) checkLocally(ctx context.Context, check permissionCheck) (*caller, error) {
+	machine := a.server.member.Machine()
+	if machine == nil {
+		return nil, member.ErrRedirect
+	}
+	current := machine.Auth()
+	if !current.IsEnabled() {
+		return nil, nil
+	}
+	identity, err := a.identify(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	return a.checkIdentity(current, identity, check)
+}
+
+func (a *authorizer) checkIdentity(current *auth.State, identity auth.Identity, check permissionCheck) (*caller, error) {
+	user, err := current.FindUser(identity)
+	if err != nil {
+		return nil, err
+	}
+	checked := &caller{machine: a.server.member.Machine(), state: current, user: user}
+	return checked, check(checked)
+}
+
+// checkLinearizably runs check against every auth change that completed before the call.
+func (a *authorizer) checkLinearizably(ctx context.Context, check permissionCheck) (*caller, error) {
+	if err := a.server.member.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	return a.checkLocally(ctx, check)
+}
+
+// authorize is checkLocally, with a denial confirmed by checkLinearizably.
+func (a *authorizer) authorize(ctx context.Context, check permissionCheck) (*caller, error) {
+	if checked, err := a.checkLocally(ctx, check); err == nil {
+		return checked, nil
+	}
+	return a.checkLinearizably(ctx, check)
+}
+
+// handler is a unary method of a service.
+type handler[Request, Response any] func(context.Context, *Request) (*Response, error)
+
+// serveRead calls read if check passes before it, and returns its response if check passes after it.
+func serveRead[Request, Response any](ctx context.Context, a *authorizer, check permissionCheck, read handler[Request, Response], request *Request) (*Response, error) {
+	checked, err := a.authorize(ctx, check)
+	if err != nil {
+		return nil, err
+	}
+	response, err := read(ctx, request)
+	if err == nil && (checked == nil || checked.state != a.loadState()) {
+		_, err = a.checkLocally(ctx, check)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// serveWrite calls write, which proposes a command, if check passes. It checks
+// and calls again while the state machine rejects the command's guard.
+func serveWrite[Request, Response any](ctx context.Context, a *authorizer, check permissionCheck, write handler[Request, Response], request *Request) (*Response, error) {
+	for {
+		checked, err := a.authorize(ctx, check)
+		if err != nil {
+			return nil, err
+		}
+		writeContext := ctx
+		if checked != nil {
+			writeContext = context.WithValue(ctx, callerKey{}, checked)
+		}
+		if response, err := write(writeContext, request); !errors.Is(err, rpctypes.ErrGRPCAuthOldRevision) {
+			return response, err
+		}
+	}
+}
+
+// serveAdministration calls administer for a caller with the root role. The
+// check is linearizable, because the effect does not pass through a guard.
+func serveAdministration[Request, Response any](ctx context.Context, a *authorizer, administer handler[Request, Response], request *Request) (*Response, error) {
+	if _, err := a.checkLinearizably(ctx, (*caller).checkRoot); err != nil {
+		return nil, err
+	}
+	return administer(ctx, request)
+}
+
+// callerKey is the context key of the *caller that serveWrite checked.
+type callerKey struct{}
+
+// attachGuard returns command with the guard of the check that its call passed, if any.
+func attachGuard(ctx context.Context, command state.Command) state.Command {
+	checked, isChecked := ctx.Value(callerKey{}).(*caller)
+	if !isChecked {
+		return command
+	}
+	return command.WithGuard(state.Guard{User: checked.user.Name, AuthRevision: checked.state.Revision(), LeaseIDs: checked.leaseIDs})
+}

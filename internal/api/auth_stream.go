@@ -1,0 +1,127 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"steadykv/internal/auth"
+	"steadykv/internal/keyrange"
+)
+
+// streamAccess checks the permissions of one stream. It is safe for concurrent use.
+type streamAccess struct {
+	authorizer *authorizer
+	ctx        context.Context
+	// identity is set once the stream's credentials were verified. A client
+	// cannot replace the token of an open stream.
+	identity atomic.Pointer[auth.Identity]
+}
+
+// checkLocally runs check against the member's current auth state. Unless
+// verifiesToken, it accepts a token that has expired since its first use here.
+func (s *streamAccess) checkLocally(check permissionCheck, verifiesToken bool) error {
+	current := s.authorizer.loadState()
+	if !current.IsEnabled() {
+		return nil
+	}
+	identity := s.identity.Load()
+	if identity == nil || verifiesToken {
+		verified, err := s.authorizer.identify(s.ctx, current)
+		if err != nil {
+			return err
+		}
+		identity = &verified
+		s.identity.Store(identity)
+	}
+	_, err := s.authorizer.checkIdentity(current, *identity, check)
+	return err
+}
+
+// checkRequest checks a new request, and confirms a denial linearizably. The
+// open stream counts as use of a simple token, which therefore does not expire.
+func (s *streamAccess) checkRequest(check permissionCheck) error {
+	verifiesToken := s.authorizer.tokens.HasFixedExpiry()
+	if s.checkLocally(check, verifiesToken) == nil {
+		return nil
+	}
+	if err := s.authorizer.server.member.WaitLinearizable(s.ctx); err != nil {
+		return err
+	}
+	return s.checkLocally(check, verifiesToken)
+}
+
+// protectedResponseStream sends each response only if check still passes.
+type protectedResponseStream[Response any] struct {
+	grpc.ServerStreamingServer[Response]
+	access streamAccess
+	check  permissionCheck
+}
+
+// protectResponses runs check, and returns a stream that runs it again for each response.
+func protectResponses[Response any](a *authorizer, check permissionCheck, stream grpc.ServerStreamingServer[Response]) (*protectedResponseStream[Response], error) {
+	protected := &protectedResponseStream[Response]{stream, streamAccess{authorizer: a, ctx: stream.Context()}, check}
+	return protected, protected.access.checkRequest(check)
+}
+
+func (s *protectedResponseStream[Response]) Send(response *Response) error {
+	return s.SendMsg(response)
+}
+
+func (s *protectedResponseStream[Response]) SendMsg(response any) error {
+	if err := s.access.checkLocally(s.check, false); err != nil {
+		return err
+	}
+	return s.ServerStreamingServer.SendMsg(response)
+}
+
+// protectedKeepAliveStream fails at the first renewal that is not permitted, as etcd's does.
+type protectedKeepAliveStream struct {
+	pb.Lease_LeaseKeepAliveServer
+	access streamAccess
+}
+
+func (s *protectedKeepAliveStream) Recv() (*pb.LeaseKeepAliveRequest, error) {
+	request := &pb.LeaseKeepAliveRequest{}
+	return request, s.RecvMsg(request)
+}
+
+func (s *protectedKeepAliveStream) RecvMsg(request any) error {
+	if err := s.Lease_LeaseKeepAliveServer.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(request.(*pb.LeaseKeepAliveRequest).ID) })
+}
+
+// protectedWatchStream implements watchAuthorizer.
+type protectedWatchStream struct {
+	pb.Watch_WatchServer
+	access streamAccess
+	// seen is the auth state at the last call of hasAuthChanged.
+	seen *auth.State
+}
+
+func (s *protectedWatchStream) checkWatch(keys keyrange.Range) error {
+	return s.access.checkRequest(func(c *caller) error { return c.checkRead(keys.Key, keys.End) })
+}
+
+func (s *protectedWatchStream) recheckWatch(keys keyrange.Range) error {
+	return s.access.checkLocally(func(c *caller) error { return c.checkRead(keys.Key, keys.End) }, false)
+}
+
+// hasAuthChanged reports whether the stream's user may have lost access since the previous call.
+func (s *protectedWatchStream) hasAuthChanged() bool {
+	previous := s.seen
+	s.seen = s.access.authorizer.loadState()
+	if s.seen == previous || !s.seen.IsEnabled() {
+		return false
+	}
+	identity := s.access.identity.Load()
+	if identity == nil || previous == nil || !previous.IsEnabled() {
+		return true
+	}
+	_, err := s.seen.CheckRevision(identity.Name, previous.Revision())
+	return err != nil
+}

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/backup"
+)
+
+const (
+	snapshotChunkBytes = 256 << 10
+	// snapshotStallTimeout ends a backup whose client stopped reading, because
+	// the member frees no compacted history while a backup runs.
+	snapshotStallTimeout = time.Minute
+)
+
+// Snapshot streams a backup that includes every write acknowledged before the call.
+func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	if err := s.member.WaitLinearizable(stream.Context()); err != nil {
+		return err
+	}
+	sender := snapshotSender{stream: stream, stallTimer: time.NewTimer(snapshotStallTimeout), header: s.newCurrentHeader()}
+	done := make(chan error, 1)
+	// Only the return of the handler interrupts a blocked Send.
+	go func() {
+		buffer := bufio.NewWriterSize(sender, snapshotChunkBytes)
+		err := backup.Write(buffer, s.member.Machine())
+		if err == nil {
+			err = buffer.Flush()
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-sender.stallTimer.C:
+		return status.Errorf(codes.Aborted, "the backup made no progress for %v", snapshotStallTimeout)
+	}
+}
+
+type snapshotSender struct {
+	stream     pb.Maintenance_SnapshotServer
+	stallTimer *time.Timer
+	header     *pb.ResponseHeader
+}
+
+// Write sends chunk. RemainingBytes stays 0, because the compressed size is not known in advance.
+func (s snapshotSender) Write(chunk []byte) (int, error) {
+	if err := s.stream.Context().Err(); err != nil {
+		return 0, context.Cause(s.stream.Context())
+	}
+	if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: etcdClusterVersion}); err != nil {
+		return 0, err
+	}
+	s.stallTimer.Reset(snapshotStallTimeout)
+	return len(chunk), nil
+}

@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+
+	"steadykv/internal/formation"
+	"steadykv/internal/lease"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/storage"
+)
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	Source Source
+	// Directory must be missing or empty.
+	Directory string
+	// BumpRevision is added to the revision, and all earlier history is marked
+	// as compacted, so that clients cannot resume from a lost revision.
+	BumpRevision uint64
+	// Peers is the intended cluster, of which this member is Name. The flags of
+	// the member's first start decide the membership, but if Peers has several
+	// members, it refuses to form a cluster alone.
+	Peers              []formation.Peer
+	Name, ClusterToken string
+}
+
+// Restore creates a data directory from which a member of a new cluster starts.
+// After an error, nothing that it created remains.
+func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err error) {
+	removeCreated, err := prepareRemoval(options.Directory)
+	if err != nil {
+		return Summary{}, err
+	}
+	opened, err := openVerified(ctx, options.Source)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer opened.file.Close()
+	// Members form a cluster only if their origins are equal.
+	origin := xxhash.Sum64(binary.LittleEndian.AppendUint64(opened.digest, options.BumpRevision)) | 1
+	var encodedIdentity []byte
+	if len(options.Peers) > 1 {
+		// The nonce stays 0, so that copies of the directory each draw their own.
+		identity, err := formation.NewIdentity(options.Name, options.ClusterToken, options.Peers, 0, origin)
+		if err != nil {
+			return Summary{}, err
+		}
+		encodedIdentity = formation.AppendIdentity(nil, identity)
+	}
+	isOwner := false
+	err = storage.Create(storage.Config{Directory: options.Directory}, func(machine *state.Machine, writeValue mvcc.ValueWriter) (err error) {
+		isOwner = true
+		summary, err = fillMachine(ctx, opened, machine, writeValue, options.BumpRevision, origin)
+		return err
+	})
+	if err == nil && encodedIdentity != nil {
+		err = writeIdentity(options.Directory, encodedIdentity)
+	}
+	// Without the directory's lock, its files may be another process's.
+	if err != nil && isOwner {
+		err = errors.Join(err, removeCreated())
+	}
+	return summary, err
+}
+
+func writeIdentity(directory string, encodedIdentity []byte) error {
+	store, err := storage.Open(storage.Config{Directory: directory})
+	if err != nil {
+		return err
+	}
+	defer store.CloseWithoutFlush()
+	return store.WriteIdentity(encodedIdentity)
+}
+
+func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machine, writeValue mvcc.ValueWriter, bumpRevision, origin uint64) (Summary, error) {
+	builder := machine.Store().NewBuilder(writeValue)
+	capture, summary, err := opened.read(ctx, "restoring", builder.Add)
+	if err != nil {
+		return Summary{}, err
+	}
+	if bumpRevision > math.MaxInt64/2 {
+		return Summary{}, fmt.Errorf("--bump-revision is %d, expected at most %d", bumpRevision, math.MaxInt64/2)
+	}
+	if bumpRevision > 0 {
+		summary.Revision += int64(bumpRevision)
+		summary.CompactRevision = summary.Revision
+	}
+	if err := builder.Finish(summary.Revision, summary.CompactRevision); err != nil {
+		return Summary{}, fmt.Errorf("read %q: %w", opened.Path, err)
+	}
+	summary.KeyCount = int(machine.Store().Stats().Keys)
+
+	// Grant indexes, alarms and deduplication refer to the old cluster's log and members.
+	leases := &lease.Table{}
+	for _, granted := range capture.Leases.List() {
+		leases.Add(lease.Lease{ID: granted.ID, TTL: granted.TTL})
+	}
+	// No log holds entry 1, so a member that is added later must copy the state.
+	machine.Install(&state.Capture{
+		Position: raft.Position{Index: 1, Term: 1},
+		Metadata: state.Metadata{Leases: leases, Auth: capture.Auth, Origin: origin},
+	})
+	return summary, nil
+}
+
+// prepareRemoval checks that directory is missing or empty, and returns a
+// function that makes it so again.
+func prepareRemoval(directory string) (func() error, error) {
+	paths, err := listContents(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(paths) > 0 {
+		return nil, fmt.Errorf("data directory %q is not empty: it contains %q", directory, filepath.Base(paths[0]))
+	}
+	var missingDirectories []string
+	for path := filepath.Clean(directory); ; path = filepath.Dir(path) {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		missingDirectories = append(missingDirectories, path)
+	}
+	return func() error {
+		paths, err := listContents(directory)
+		for _, path := range paths {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		for _, path := range missingDirectories {
+			err = errors.Join(err, os.Remove(path))
+		}
+		return err
+	}, nil
+}
+
+// listContents returns the paths in directory, which may be missing or a mount point.
+func listContents(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var paths []string
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, nil
+}
