@@ -13,16 +13,15 @@ const (
 	maxProcessors = 8
 )
 
-// heapBallast is never written, so it occupies no physical memory itself.
-var heapBallast []byte
-
 // tuneRuntime sets the defaults that minimize CPU time at ordinary load, except
-// where the environment has a setting. See journal/grpc-cpu.md.
-func tuneRuntime() {
+// where the environment has a setting. See journal/grpc-cpu.md. The caller
+// keeps heapBallast alive. It is never written, so it occupies no physical memory.
+func tuneRuntime() (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		heapBallast = make([]byte, heapBallastBytes)
 	}
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessors {
 		runtime.GOMAXPROCS(maxProcessors)
 	}
+	return heapBallast
 }

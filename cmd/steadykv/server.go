@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
@@ -15,7 +16,7 @@ func runServer(ctx context.Context, settings *config.Config) error {
 	if err != nil {
 		return err
 	}
-	tuneRuntime()
+	defer runtime.KeepAlive(tuneRuntime())
 	logger.Info("starting steadykv", "version", getVersion(), "name", settings.Name, "data_dir", settings.DataDirectory,
 		"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
 	for _, notice := range settings.Notices {

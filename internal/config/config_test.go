@@ -89,7 +89,7 @@ func TestConfigFile(t *testing.T) {
 
 func TestRejectedFilesNameTheKey(t *testing.T) {
 	for content, expected := range map[string]string{
-		"nmae: a":          `"nmae"`,
+		"unknown-key: a":   `"unknown-key"`,
 		"name: a\nname: b": `"name"`,
 		"client-transport-security:\n  client-cert-auht: true": "client-transport-security.client-cert-auht",
 		"client-transport-security: true":                      "expected a mapping",

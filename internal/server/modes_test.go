@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/internal/api"
+	"steadykv/internal/member"
+	"steadykv/internal/transport"
+	"steadykv/internal/vfs"
+)
+
+func blockPeer(id uint64) api.Faults {
+	return api.Faults{Link: transport.LinkFault{BlockedIn: []uint64{id}, BlockedOut: []uint64{id}}}
+}
+
+// receiveRevisions checks that watch delivers exactly the revisions from first to last.
+func receiveRevisions(t *testing.T, watch clientv3.WatchChan, first, last int64) {
+	t.Helper()
+	for expected := first; expected <= last; {
+		response, isOpen := <-watch
+		if !isOpen || response.Err() != nil {
+			t.Fatalf("watch ended before revision %d: %v", expected, response.Err())
+		}
+		for _, event := range response.Events {
+			if event.Kv.ModRevision != expected {
+				t.Fatalf("watch delivered revision %d, expected %d", event.Kv.ModRevision, expected)
+			}
+			expected++
+		}
+	}
+}
+
+// TestIsolatedMemberRedirects also pins the error text on which clientv3 repeats a write.
+func TestIsolatedMemberRedirects(t *testing.T) {
+	t.Parallel()
+	members := startCluster(t, 3)
+	_, followers := findLeader(members)
+	ctx, isolated, client := newContext(t), followers[0], newClient(members...)
+	watcher := newClient(isolated)
+	watch := watcher.Watch(ctx, "a", clientv3.WithCreatedNotify())
+	<-watch
+	watcher.SetEndpoints(client.Endpoints()...)
+
+	isolated.setFaults(blockPeer(0))
+	isolated.waitForMode(member.ModeRedirect)
+	kv := pb.NewKVClient(isolated.dial())
+	assertError(t, "serializable read", getError(kv.Range(ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})), member.ErrRedirect)
+	before := isolated.getCounter("steadykv_client_redirected_total")
+	const putCount = 30
+	for range putCount {
+		must(client.Put(ctx, "a", "1"))
+	}
+	if version := must(client.Get(ctx, "a")).Kvs[0].Version; version != putCount || isolated.getCounter("steadykv_client_redirected_total") == before {
+		t.Errorf("version is %d after %d puts, or none was redirected", version, putCount)
+	}
+	receiveRevisions(t, watch, 2, putCount+1)
+
+	must(client.Status(ctx, isolated.clientURL))
+	must(newClient(isolated).MemberList(ctx, clientv3.WithSerializable()))
+	isolated.assertResponse(http.MethodGet, "/livez", "", 200, "ok")
+	isolated.assertResponse(http.MethodGet, "/readyz", "", 503, "linearizable_read failed")
+	leaderCtx, sole := clientv3.WithRequireLeader(ctx), newClient(isolated)
+	waitUntil(t, "a call that requires a leader fails", func() bool {
+		return rpctypes.Error(getError(kv.Range(leaderCtx, &pb.RangeRequest{Key: []byte("a")}))) == rpctypes.ErrNoLeader //nolint:errorlint // rpctypes.Error returns these values themselves
+	})
+	assertError(t, "put that requires a leader", getError(sole.Put(leaderCtx, "a", "1")), rpctypes.ErrNoLeader)
+	response := <-sole.Watch(leaderCtx, "a")
+	assertError(t, "watch that requires a leader", response.Err(), rpctypes.ErrNoLeader)
+}
+
+func TestForwardedCallKeepsItsIdentity(t *testing.T) {
+	t.Parallel()
+	members, newIdentity := startSecureCluster(t, 3)
+	leader, followers := findLeader(members)
+	lagging := followers[0]
+	lagging.setFaults(blockPeer(leader.getStatus().ID))
+	lagging.waitForMode(member.ModeRedirect)
+	must(newClient(leader).Put(newContext(t), "b", "1"))
+
+	if keys, err := readRangeStream(t, pb.NewKVClient(newClient(lagging).ActiveConnection())); len(keys) != 1 {
+		t.Errorf("RangeStream of root returned %q, %v", keys, err)
+	}
+	agent := pb.NewKVClient(newClient(lagging.withIdentity(newIdentity("agent"))).ActiveConnection())
+	claimingCtx := metadata.AppendToOutgoingContext(newContext(t), "steadykv-common-name-bin", "root")
+	stream := must(agent.RangeStream(claimingCtx, &pb.RangeRequest{Key: []byte("b")}))
+	assertError(t, "RangeStream of agent", getError(stream.Recv()), rpctypes.ErrGRPCPermissionDenied)
+	if count := lagging.getCounter("steadykv_client_forwarded_total"); count != 2 {
+		t.Errorf("%v calls were forwarded, expected 2", count)
+	}
+}
+
+func TestHungDiskForwardsEverything(t *testing.T) {
+	if testing.Short() {
+		t.Skip("fills the buffer of unsynced entries")
+	}
+	members := startCluster(t, 3)
+	leader, followers := findLeader(members)
+	ctx, hung := newContext(t), followers[0]
+	writer, sole := newClient(leader), newClient(hung)
+	watch := sole.Watch(ctx, "a", clientv3.WithCreatedNotify())
+	<-watch
+	hung.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
+	defer hung.setFaults(api.Faults{})
+	value := make([]byte, 1<<20)
+	rand.Read(value)
+	for hung.getStatus().Mode != member.ModeForward.String() {
+		must(writer.Put(ctx, "large", string(value)))
+	}
+	id := must(sole.Grant(ctx, 600)).ID
+	must(sole.KeepAliveOnce(ctx, id))
+	revision := must(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
+	receiveRevisions(t, watch, revision, revision)
+	if header := must(sole.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
+		t.Error("the member with the hung disk answered a read itself")
+	}
+	assertError(t, "forwarded error", getError(sole.Revoke(ctx, 7)), rpctypes.ErrLeaseNotFound)
+	hung.assertResponse(http.MethodGet, "/readyz", "", 200, "ok")
+}
+
+func TestSlowMemberDeflectsOnlyClientsWithAlternatives(t *testing.T) {
+	t.Parallel()
+	members := startCluster(t, 3, "--election-timeout=2000")
+	_, followers := findLeader(members)
+	ctx, slow, client := newContext(t), followers[0], newClient(members...)
+	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 200 * time.Millisecond}})
+	slow.waitForMode(member.ModeDeflectAll)
+	slowID := slow.getStatus().ID
+	for i := range 30 {
+		if must(client.Put(ctx, "a", strconv.Itoa(i))).Header.MemberId == slowID {
+			t.Fatal("the slow member served a client with three endpoints")
+		}
+	}
+	must(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
+	sole := newClient(slow)
+	for i := range 3 {
+		must(sole.Put(ctx, "a", strconv.Itoa(i)))
+	}
+	before := slow.getCounter("steadykv_client_redirected_total")
+	must(sole.Put(ctx, "a", "last"))
+	if after := slow.getCounter("steadykv_client_redirected_total"); after != before {
+		t.Errorf("a client with one endpoint was redirected %v more times", after-before)
+	}
+}
+
+func TestRollingRestartFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	members := startCluster(t, 3)
+	ctx, client := newContext(t), newClient(members...)
+	watch := client.Watch(ctx, "a", clientv3.WithRev(2))
+	renewals := must(client.KeepAlive(ctx, must(client.Grant(ctx, 10)).ID))
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	var writers sync.WaitGroup
+	var putCount atomic.Int64
+	for range 4 {
+		writers.Go(func() {
+			for loadCtx.Err() == nil {
+				if _, err := client.Put(ctx, "a", "1"); err != nil {
+					t.Errorf("put failed: %v", err)
+					return
+				}
+				putCount.Add(1)
+			}
+		})
+	}
+	for _, m := range members {
+		assertError(t, "result of Run", m.stop(), nil)
+		startMembers([]*testMember{m})
+		waitUntil(t, "the client has returned", func() bool {
+			return m.getCounter(`grpc_server_handled_total{grpc_code="OK",grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"}`) > 0
+		})
+	}
+	stopLoad()
+	writers.Wait()
+	if version := must(client.Get(ctx, "a")).Kvs[0].Version; version != putCount.Load() {
+		t.Errorf("version is %d after %d puts", version, putCount.Load())
+	}
+	receiveRevisions(t, watch, 2, putCount.Load()+1)
+	if <-renewals == nil {
+		t.Error("the lease was lost")
+	}
+}
