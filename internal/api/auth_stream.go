@@ -18,6 +18,8 @@ type streamAccess struct {
 	// identity is set once the stream's credentials were verified. A client
 	// cannot replace the token of an open stream.
 	identity atomic.Pointer[auth.Identity]
+	// hasSkippedCheck is set by a request that passed because auth was disabled.
+	hasSkippedCheck atomic.Bool
 }
 
 // checkLocally runs check against the member's current auth state. Unless
@@ -25,6 +27,7 @@ type streamAccess struct {
 func (s *streamAccess) checkLocally(check permissionCheck, verifiesToken bool) error {
 	current := s.authorizer.loadState()
 	if !current.IsEnabled() {
+		s.hasSkippedCheck.Store(true)
 		return nil
 	}
 	identity := s.identity.Load()
@@ -95,7 +98,9 @@ func (s *protectedKeepAliveStream) RecvMsg(request any) error {
 	return s.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(request.(*pb.LeaseKeepAliveRequest).ID) })
 }
 
-// protectedWatchStream implements watchAuthorizer.
+var _ watchAuthorizer = (*protectedWatchStream)(nil)
+
+// protectedWatchStream supplies the checks that the watch service runs.
 type protectedWatchStream struct {
 	pb.Watch_WatchServer
 	access streamAccess
@@ -119,7 +124,7 @@ func (s *protectedWatchStream) hasAuthChanged() bool {
 		return false
 	}
 	identity := s.access.identity.Load()
-	if identity == nil || previous == nil || !previous.IsEnabled() {
+	if s.access.hasSkippedCheck.Swap(false) || identity == nil || previous == nil {
 		return true
 	}
 	_, err := s.seen.CheckRevision(identity.Name, previous.Revision())
