@@ -59,7 +59,7 @@ func (l *scaleLoad) commitPuts(count int, chooseKey func(index int) int) {
 	var commands []state.Command
 	for index := range count {
 		key := fmt.Appendf(nil, "/registry/pods/namespace-0000/workload-%020d", chooseKey(index))
-		l.values.Read(value)
+		_, _ = l.values.Read(value) // never fails
 		l.userBytes += int64(len(key) + len(value))
 		if commands = append(commands, state.NewPutCommand(&pb.PutRequest{Key: key, Value: value})); len(commands) == putsPerEntry || index == count-1 {
 			l.commit(commands...)

@@ -99,7 +99,8 @@ func TestNamesAndLocks(t *testing.T) {
 func TestWindowReadsUnalignedFile(t *testing.T) {
 	runOnEveryFS(t, func(t *testing.T, fileSystem FS, directory string) {
 		path, contents := filepath.Join(directory, "file"), make([]byte, 2*maxReadaheadBytes+123)
-		rand.NewChaCha8([32]byte{}).Read(contents)
+		_, err := rand.NewChaCha8([32]byte{}).Read(contents)
+		requireNoError(t, err)
 		requireNoError(t, ReplaceFile(fileSystem, path, contents))
 		var window Window
 		window.Reset(openFile(t, fileSystem, path, Direct), int64(len(contents)))

@@ -429,7 +429,7 @@ func (l *Log) findBuffered(address uint64) ([]byte, bool) {
 // Close closes every file and drops the buffered records. The writer and
 // maintenance must have stopped.
 func (l *Log) Close() {
-	l.recordFailure(ErrClosed)
+	_ = l.recordFailure(ErrClosed)
 	l.writer.batch = nil
 	l.sealSegment(&l.writer)
 	l.sealSegment(&l.cold)
