@@ -1,10 +1,122 @@
 package member
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"steadykv/internal/health"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/replica"
+	"steadykv/internal/snapshot"
+	"steadykv/internal/transport"
+)
+
+// maxBackfillLag is the apply lag above which the backfill of history pauses.
+const maxBackfillLag = 100 * time.Millisecond
 
 // catchUp is the state of a transfer to this member.
-type catchUp struct{}
+type catchUp struct {
+	description atomic.Pointer[string]
+}
 
-func (n *node) runCatchUp(context.Context) error   { return nil }
-func (n *node) serveCatchUp(context.Context) error { return nil }
-func (n *node) describeCatchUp() string            { _ = n.catchUp; return "" }
+// runCatchUp imports a peer's state whenever the replica needs it, and backfills
+// history in between.
+func (n *node) runCatchUp(ctx context.Context) error {
+	client := &snapshot.Client{
+		Receiver:    snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: n.machine, ApplyTransfer: n.storage.ApplyTransfer}),
+		ListSources: n.replica.ListSources,
+		Dial: func(ctx context.Context, peer uint64) (net.Conn, error) {
+			return n.transport.Dial(ctx, peer, transport.ServiceCatchUp)
+		},
+		GetUnsyncedBytes: func() int64 { return n.storage.GetActivity().UnsyncedBytes },
+		WaitDurable:      n.storage.WaitTransferDurable,
+		IsLogBehind: func() bool {
+			status := n.replica.GetStatus()
+			return status.Mode != ModeServe || status.Lag > maxBackfillLag
+		},
+		OnProgress: n.reportCatchUp,
+		Logger:     n.logger,
+	}
+	for ctx.Err() == nil {
+		run := n.backfillUntilImport
+		if _, isNeeded := n.replica.GetImport(); isNeeded {
+			run = n.importState
+		}
+		if err := run(ctx, client); errors.Is(err, mvcc.ErrImportMismatch) {
+			return repairError{err}
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) importState(ctx context.Context, client *snapshot.Client) error {
+	startedAt := time.Now()
+	err := client.Import(ctx, func() uint64 {
+		minIndex, _ := n.replica.GetImport()
+		return minIndex
+	})
+	if err != nil {
+		return fmt.Errorf("import state: %w", err)
+	}
+	n.logger.Info("imported the current state; continuing from the log", "index", n.machine.Applied().Index,
+		"revision", n.machine.Store().Revision(), "duration", time.Since(startedAt).Round(time.Millisecond))
+	n.replica.FinishImport()
+	n.requestDispatch()
+	return nil
+}
+
+// backfillUntilImport returns when the replica needs an import or ctx ends.
+func (n *node) backfillUntilImport(ctx context.Context, client *snapshot.Client) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var waiter sync.WaitGroup
+	defer waiter.Wait()
+	waiter.Go(func() {
+		defer cancel()
+		waitForSignal(ctx, n.replica.ImportNeeded())
+	})
+	if client.Receiver.GetPhase() != snapshot.PhaseHistory {
+		return nil
+	}
+	if err := client.Backfill(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		cancel()
+		return fmt.Errorf("backfill history: %w", err)
+	}
+	n.reportCatchUp(snapshot.Progress{}, nil)
+	n.logger.Info("the backfill of history is complete")
+	return nil
+}
+
+func (n *node) reportCatchUp(progress snapshot.Progress, failure error) {
+	description := progress.String()
+	if failure != nil && description != "" {
+		description += "; interrupted: " + failure.Error()
+	}
+	n.catchUp.description.Store(&description)
+	n.replica.UpdateEnvironment(func(environment *replica.Environment) {
+		environment.CatchUp = health.CatchUp{
+			Phase: uint8(progress.Phase), TransferredBytes: uint64(progress.TransferredBytes),
+			RemainingBytes: uint64(progress.RemainingBytes), BytesPerSecond: uint64(progress.BytesPerSecond),
+		}
+	})
+}
+
+func (n *node) describeCatchUp() string {
+	if description := n.catchUp.description.Load(); description != nil {
+		return *description
+	}
+	return ""
+}
+
+func (n *node) serveCatchUp(ctx context.Context) error {
+	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, OnCorruption: n.fail}
+	return source.Serve(ctx, n.transport.Listen(transport.ServiceCatchUp))
+}

@@ -116,7 +116,7 @@ type CheckpointWriter struct {
 	floor         int64
 	hasHeader     bool
 	unwrittenData []byte
-	cursor        Cursor
+	cursor        scanCursor
 	keys          keyCodec
 }
 

@@ -83,6 +83,8 @@ type Stats struct {
 	CurrentBytes  int64 // keys, stored values and metadata of live keys
 	RetainedBytes int64 // the same for all versions that are not trimmed yet
 	ResidentBytes int64 // memory held by values
+	// AppliedBytes sums the transactions applied since the store was created.
+	AppliedBytes int64
 	// TrimmedRevision is the compact revision of the last complete trim.
 	TrimmedRevision int64
 	IsLoadingValues bool
@@ -195,4 +197,3 @@ func (s *Store) publish(revision int64) {
 	s.publishedHash = s.liveHash
 	s.revision.Store(revision)
 }
-

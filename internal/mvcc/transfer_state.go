@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -69,6 +70,10 @@ func (m rangeMap) mergeClosest(keptStart []byte) rangeMap {
 	return slices.Delete(m, best+1, best+2)
 }
 
+func (m rangeMap) getLowestRevision() int64 {
+	return slices.MinFunc(m, func(a, b syncedRange) int { return cmp.Compare(a.revision, b.revision) }).revision
+}
+
 func (m rangeMap) isUniform(revision int64) bool { return len(m) == 1 && m[0].revision == revision }
 
 // appendTo encodes a count and then each start and uvarint revision.
@@ -92,12 +97,12 @@ func readRangeMap(reader *wire.Reader) (m rangeMap) {
 	return m
 }
 
-func (c Cursor) appendTo(destination []byte) []byte {
+func (c scanCursor) appendTo(destination []byte) []byte {
 	return appendChangeID(wire.AppendBytes(destination, c.key), c.newer)
 }
 
-func readCursor(reader *wire.Reader) Cursor {
-	return Cursor{key: bytes.Clone(reader.Bytes()), newer: readChangeID(reader)}
+func readCursor(reader *wire.Reader) scanCursor {
+	return scanCursor{key: bytes.Clone(reader.Bytes()), newer: readChangeID(reader)}
 }
 
 // transferState is the durable progress of catch-up. Its slices are never
@@ -111,7 +116,7 @@ type transferState struct {
 	// highestRevision is the highest revision of an imported chunk.
 	highestRevision int64
 	// cursor is where the next chunk starts, in either phase.
-	cursor Cursor
+	cursor scanCursor
 	// staged holds the parts of the cutover's metadata.
 	staged []byte
 

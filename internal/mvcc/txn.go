@@ -32,6 +32,7 @@ func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (
 	if err != nil {
 		return nil, err
 	}
+	s.stats.AppliedBytes += int64(len(encoded))
 	t := transaction{session: &x, options: options, address: address, steps: s.plan[:0]}
 	result, err := t.run(encoded)
 	clear(t.steps) // drops the references to encoded

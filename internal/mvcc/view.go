@@ -15,7 +15,7 @@ type View struct {
 	store           *Store
 	revision        int64
 	compactRevision int64
-	epoch           uint64
+	hash, epoch     uint64
 	transfer        transferState
 	isClosed        atomic.Bool
 }
@@ -25,7 +25,7 @@ type View struct {
 func (s *Store) OpenView() *View {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), epoch: s.epoch, transfer: s.transfer}
+	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), hash: s.publishedHash, epoch: s.epoch, transfer: s.transfer}
 	s.retention.addPin(view.compactRevision)
 	return view
 }
@@ -35,6 +35,9 @@ func (v *View) Revision() int64 { return v.revision }
 
 // CompactRevision returns the store's compact revision when the view was opened.
 func (v *View) CompactRevision() int64 { return v.compactRevision }
+
+// Hash returns the store's hash when the view was opened.
+func (v *View) Hash() uint64 { return v.hash }
 
 // Close releases the view. It may be called more than once.
 func (v *View) Close() {
@@ -55,18 +58,22 @@ func (v *View) beginSession(mode sessionMode) (session, error) {
 	return x, x.checkStore()
 }
 
-// Cursor is a position in a scan of versions by key and then newest first. The
+// scanCursor is a position in a scan of versions by key and then newest first. The
 // zero value is the start.
-type Cursor struct {
+type scanCursor struct {
 	// key is the next key, or the current one if newer is set.
 	key []byte
 	// newer is the last version of key that the scan has passed.
 	newer changeID
 }
 
+func (c scanCursor) isEqual(other scanCursor) bool {
+	return bytes.Equal(c.key, other.key) && c.newer == other.newer
+}
+
 // getFirstVersion returns the first version of keyID that follows cursor and
 // is at or below revision, or nil.
-func (x *session) getFirstVersion(cursor *Cursor, keyID uint32, revision, compactRevision int64) *versionRecord {
+func (x *session) getFirstVersion(cursor *scanCursor, keyID uint32, revision, compactRevision int64) *versionRecord {
 	if cursor.newer == (changeID{}) || !bytes.Equal(x.getKey(keyID), cursor.key) {
 		return x.seekRevision(x.getLatest(keyID), revision)
 	}
@@ -79,7 +86,7 @@ func (x *session) getFirstVersion(cursor *Cursor, keyID uint32, revision, compac
 // scanVersions calls visit for the versions up to revision that are retained at
 // compactRevision, until it returns false. It advances cursor and reports
 // whether it reached the end. It can yield in the middle of a long chain.
-func (x *session) scanVersions(cursor *Cursor, revision, compactRevision int64, visit func(key []byte, version *versionRecord) bool) (isDone bool, err error) {
+func (x *session) scanVersions(cursor *scanCursor, revision, compactRevision int64, visit func(key []byte, version *versionRecord) bool) (isDone bool, err error) {
 	for {
 		isStopped := false
 		isDone = x.tree.ascend(cursor.key, func(keyID uint32) bool {
@@ -90,7 +97,7 @@ func (x *session) scanVersions(cursor *Cursor, revision, compactRevision int64, 
 					break
 				}
 				if isStopped = !visit(key, version); isStopped || x.addWork() {
-					*cursor = Cursor{key: bytes.Clone(key), newer: version.getChangeID()}
+					*cursor = scanCursor{key: bytes.Clone(key), newer: version.getChangeID()}
 					return false
 				}
 				if isCompacted {
@@ -98,7 +105,7 @@ func (x *session) scanVersions(cursor *Cursor, revision, compactRevision int64, 
 				}
 			}
 			if x.addWork() {
-				*cursor = Cursor{key: appendSuccessor(nil, key)}
+				*cursor = scanCursor{key: appendSuccessor(nil, key)}
 				return false
 			}
 			return true
@@ -131,7 +138,7 @@ func (v *View) ScanVersions(includeHistory bool, visit func(Version) error) erro
 			return ErrHistoryUnavailable
 		}
 	}
-	var cursor Cursor
+	var cursor scanCursor
 	var items []item
 	for isDone := false; !isDone; {
 		x, err := v.beginSession(modeRead)
@@ -216,7 +223,7 @@ func (s *Store) HashKV(revision int64) (HistoryHash, error) {
 		return HistoryHash{}, ErrHistoryUnavailable
 	}
 	var sum uint64
-	_, err = x.scanVersions(&Cursor{}, revision, x.baseCompactRevision, func(key []byte, version *versionRecord) bool {
+	_, err = x.scanVersions(&scanCursor{}, revision, x.baseCompactRevision, func(key []byte, version *versionRecord) bool {
 		sum += version.computeHash(key)
 		return true
 	})

@@ -1,20 +1,126 @@
 package state
 
-import "errors"
+import (
+	"encoding/binary"
+	"fmt"
 
-// transferState is the progress of a catch-up. It is guarded by applyMutex.
-type transferState struct{}
+	"steadykv/internal/raft"
+	"steadykv/internal/wire"
+)
 
-// ApplyTransfer applies one catch-up record, whose first byte is stored at address.
+// A catch-up record is a version byte, a kind byte and then:
+//
+//	keys      the source's uvarint index and term | mvcc chunk of current state
+//	metadata  uvarint offset | is-last byte | 8-byte key hash | part of AppendCapture
+//	history   mvcc chunk of history
+//
+// The last metadata record is the cutover.
+const transferVersion = 1
+
+const (
+	transferKeys = iota + 1
+	transferMetadata
+	transferHistory
+)
+
+// transferState is the newest entry whose effects an import in progress holds.
+// The rest of the progress is in the key store. It is guarded by applyMutex.
+type transferState struct {
+	index, term uint64
+}
+
+// AppendKeysRecordHeader starts a record of current state that was read at position.
+func AppendKeysRecordHeader(destination []byte, position raft.Position) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(destination, transferVersion, transferKeys), position.Index), position.Term)
+}
+
+// AppendHistoryRecordHeader starts a record of history.
+func AppendHistoryRecordHeader(destination []byte) []byte {
+	return append(destination, transferVersion, transferHistory)
+}
+
+// AppendMetadataRecord appends a record with metadata[start:end], where
+// metadata is an encoded Capture whose keys have keyHash.
+func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash uint64) []byte {
+	destination = binary.AppendUvarint(append(destination, transferVersion, transferMetadata), uint64(start))
+	destination = binary.LittleEndian.AppendUint64(wire.AppendBool(destination, end == len(metadata)), keyHash)
+	return append(destination, metadata[start:end]...)
+}
+
+// ApplyTransfer applies one catch-up record, whose first byte is stored at
+// address. Only history records may be applied concurrently with Apply. Replay
+// rejects the same records again, and a rejected one changes no key or position.
 func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
-	return errors.ErrUnsupported
+	reader := wire.NewReader(record)
+	if version := reader.Byte(); version != transferVersion {
+		reader.Fail(fmt.Sprintf("version %d, expected %d", version, transferVersion))
+	}
+	switch reader.Byte() {
+	case transferKeys:
+		if source := (transferState{reader.Uvarint(), reader.Uvarint()}); reader.Err() == nil {
+			return m.importKeys(source, record[reader.Offset():], address+uint64(reader.Offset()))
+		}
+	case transferMetadata:
+		if offset, isLast, keyHash := reader.Uvarint(), reader.Bool(), reader.Uint64(); reader.Err() == nil {
+			return m.importMetadata(offset, record[reader.Offset():], isLast, keyHash)
+		}
+	case transferHistory:
+		return m.store.BackfillChunk(record[reader.Offset():], address+uint64(reader.Offset()))
+	default:
+		reader.Fail("unknown kind")
+	}
+	return fmt.Errorf("decode catch-up record: %w", reader.Err())
+}
+
+func (m *Machine) importKeys(source transferState, chunk []byte, address uint64) error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	err := m.store.ImportChunk(chunk, address)
+	if err == nil && source.index > m.transfer.index {
+		m.transfer = source
+	}
+	return err
+}
+
+func (m *Machine) importMetadata(offset uint64, part []byte, isLast bool, keyHash uint64) error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	metadata, err := m.store.StageMetadata(offset, part)
+	if err != nil || !isLast {
+		return err
+	}
+	capture, err := DecodeCapture(metadata)
+	if err != nil {
+		return err
+	}
+	if capture.Position.Index < m.applied.Index {
+		return fmt.Errorf("cutover at index %d precedes the applied index %d", capture.Position.Index, m.applied.Index)
+	}
+	return m.store.FinishImport(capture.Revision, capture.CompactRevision, keyHash, func() {
+		m.installLocked(capture)
+		m.transfer = transferState{}
+	})
 }
 
 // IsImporting reports whether a catch-up has started and not reached its cutover.
-func (m *Machine) IsImporting() bool { return false }
+func (m *Machine) IsImporting() bool { return m.store.IsImporting() }
+
+// GetImportedEntry returns the newest entry whose effects the import in
+// progress holds, which is therefore committed, or zeros.
+func (m *Machine) GetImportedEntry() (index, term uint64) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	return m.transfer.index, m.transfer.term
+}
 
 // appendTransferProgress appends m.transfer for a checkpoint. It requires applyMutex.
-func (m *Machine) appendTransferProgress(destination []byte) []byte { return destination }
+func (m *Machine) appendTransferProgress(destination []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(destination, m.transfer.index), m.transfer.term)
+}
 
 // loadTransferProgress restores m.transfer after the rest of a checkpoint was loaded.
-func (m *Machine) loadTransferProgress(progress []byte) error { return nil }
+func (m *Machine) loadTransferProgress(progress []byte) error {
+	reader := wire.NewReader(progress)
+	m.transfer = transferState{reader.Uvarint(), reader.Uvarint()}
+	return reader.Finish()
+}

@@ -1,0 +1,210 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"steadykv/internal/mvcc"
+)
+
+const (
+	defaultSourceTimeout = 5 * time.Second
+	// maxUnsyncedBytes plus the window is what a kill can make a transfer repeat.
+	maxUnsyncedBytes = 16 << 20
+	// Retries back off from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+	// failurePenalty is how long a source that failed ranks below the others.
+	failurePenalty = time.Minute
+	// logInterval is the period of progress and failure messages.
+	logInterval = 10 * time.Second
+)
+
+var (
+	errNoSource      = errors.New("no peer can serve it")
+	errSourceDemoted = errors.New("the source is no longer preferred")
+)
+
+// Client runs a Receiver over connections to peers. Set the exported fields
+// before the first call, and make one call at a time.
+type Client struct {
+	Receiver *Receiver
+	// ListSources returns the peers to ask, best first.
+	ListSources func(needsCompleteHistory bool) []uint64
+	Dial        func(ctx context.Context, peer uint64) (net.Conn, error)
+	// GetUnsyncedBytes returns the size of the log's write buffer.
+	GetUnsyncedBytes func() int64
+	// WaitDurable waits until the applied records are durable.
+	WaitDurable func(context.Context) error
+	// IsLogBehind pauses the backfill, which leaves link and disk to the log.
+	IsLogBehind func() bool
+	// OnProgress is called after every response and stream. failure is why the
+	// last stream ended early, until the next response.
+	OnProgress func(progress Progress, failure error)
+	Logger     *slog.Logger
+	// SourceTimeout ends a stream that delivers no byte. Zero selects the default.
+	SourceTimeout time.Duration
+
+	startedAt                         time.Time
+	progressLoggedAt, failureLoggedAt time.Time
+	// failedAt has the sources that failed recently, which are tried last.
+	failedAt   map[uint64]time.Time
+	retryDelay time.Duration
+}
+
+// Import returns nil once the machine durably holds a peer's state at the index
+// that getMinIndex returns, or later. Besides ctx's error and a failure of the
+// disk, it fails only with mvcc.ErrImportMismatch.
+func (c *Client) Import(ctx context.Context, getMinIndex func() uint64) error {
+	for isFirst := true; isFirst || c.Receiver.IsImporting(); isFirst = false {
+		c.Receiver.BeginImport(getMinIndex())
+		if err := c.attemptStream(ctx); err != nil {
+			return err
+		}
+	}
+	return c.WaitDurable(ctx)
+}
+
+// Backfill returns nil once the machine's history needs no more transfer.
+func (c *Client) Backfill(ctx context.Context) error {
+	for c.Receiver.GetPhase() == PhaseHistory {
+		if err := c.attemptStream(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attemptStream returns only the errors that another attempt cannot fix.
+func (c *Client) attemptStream(ctx context.Context) error {
+	if c.startedAt.IsZero() {
+		c.startedAt, c.failedAt = time.Now(), map[uint64]time.Time{}
+	}
+	request := c.Receiver.NextRequest()
+	if request == nil {
+		return nil
+	}
+	isHistory := c.Receiver.streamPhase == PhaseHistory
+	source, err := uint64(0), errNoSource
+	if sources := c.ListSources(isHistory); len(sources) > 0 {
+		maps.DeleteFunc(c.failedAt, func(_ uint64, failedAt time.Time) bool { return time.Since(failedAt) > failurePenalty })
+		source = slices.MinFunc(sources, func(a, b uint64) int { return c.failedAt[a].Compare(c.failedAt[b]) })
+		if err = c.runStream(ctx, source, source == sources[0], request); err != nil {
+			err = fmt.Errorf("member %x: %w", source, err)
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	c.OnProgress(c.Receiver.GetProgress(), err)
+	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) {
+		return err
+	}
+	c.failedAt[source] = time.Now()
+	if !errors.Is(err, errNoSource) && time.Since(c.failureLoggedAt) >= logInterval {
+		c.failureLoggedAt = time.Now()
+		c.Logger.Warn("catch-up was interrupted and will resume", "error", err)
+	}
+	c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay)
+	return sleep(ctx, c.retryDelay)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// idleTimeoutReader fails a read that delivers no byte within timeout.
+type idleTimeoutReader struct {
+	connection net.Conn
+	timeout    time.Duration
+}
+
+func (r idleTimeoutReader) Read(destination []byte) (int, error) {
+	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
+		return 0, err
+	}
+	return r.connection.Read(destination)
+}
+
+func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, request []byte) error {
+	timeout := cmp.Or(c.SourceTimeout, defaultSourceTimeout)
+	dialContext, cancelDial := context.WithTimeout(ctx, timeout)
+	defer cancelDial()
+	connection, err := c.Dial(dialContext, source)
+	if err != nil {
+		return err
+	}
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	_ = connection.SetWriteDeadline(time.Now().Add(timeout))
+	if err := writeFrame(connection, request); err != nil {
+		return err
+	}
+
+	// The link stays busy while a record is applied or synced.
+	responses := make(chan []byte, stateWindow)
+	var readErr error
+	reader.Go(func() {
+		defer close(responses)
+		for readErr == nil {
+			var message []byte
+			if message, readErr = readFrame(idleTimeoutReader{connection, timeout}, maxMessageBytes); readErr == nil && !send(ctx, responses, message) {
+				readErr = ctx.Err()
+			}
+		}
+	})
+	for message := range responses {
+		if isLast, err := c.handleResponse(ctx, source, message); isLast || err != nil {
+			return err
+		}
+		// A source that became the leader or unhealthy moves to the end of the list.
+		phase := c.Receiver.streamPhase
+		if sources := c.ListSources(phase == PhaseHistory); wasBest && phase != PhaseFinal && len(sources) > 1 && sources[len(sources)-1] == source {
+			return errSourceDemoted
+		}
+		// If this write fails, so does the reader, after the responses that it holds.
+		_ = connection.SetWriteDeadline(time.Now().Add(timeout))
+		_, _ = connection.Write([]byte{0})
+	}
+	return readErr
+}
+
+func (c *Client) handleResponse(ctx context.Context, source uint64, message []byte) (isLast bool, err error) {
+	isHistory := c.Receiver.streamPhase == PhaseHistory
+	for isHistory && c.IsLogBehind() && err == nil {
+		err = sleep(ctx, minRetryDelay)
+	}
+	if err == nil && c.GetUnsyncedBytes() >= maxUnsyncedBytes {
+		err = c.WaitDurable(ctx)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return true, err
+	}
+	if isLast, err = c.Receiver.HandleResponse(time.Since(c.startedAt), message); err != nil {
+		return true, err
+	}
+	progress := c.Receiver.GetProgress()
+	c.OnProgress(progress, nil)
+	if isLast {
+		c.retryDelay = 0
+	} else if c.retryDelay = min(c.retryDelay, minRetryDelay); time.Since(c.progressLoggedAt) >= logInterval {
+		c.progressLoggedAt = time.Now()
+		c.Logger.Info("catching up", "source", fmt.Sprintf("%x", source), "progress", progress.String())
+	}
+	return isLast || progress.Phase == PhaseNone, nil
+}

@@ -1,0 +1,132 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+// A connection carries one request and its responses, each framed by a 4-byte
+// little-endian length. The receiver sends one byte for each response that it
+// has applied, and closes the connection after the last.
+const (
+	frameHeaderBytes = 4
+	// maxRequestBytes exceeds the range boundaries of a request with long keys.
+	maxRequestBytes = 64 << 20
+
+	// stateWindow is the number of unacknowledged responses. With 1 MiB chunks
+	// it fills a 50 MB/s link up to a round trip of 200 ms, and is what an
+	// interrupted stream can waste.
+	stateWindow = 10
+	// historyWindow keeps at most 1 MiB ahead of log entries on a shared link.
+	historyWindow = 4
+
+	// maxStreams bounds the source's memory. Further connections wait.
+	maxStreams = 8
+	// receiverTimeout ends a stream whose receiver makes no progress.
+	receiverTimeout = 30 * time.Second
+)
+
+func writeFrame(connection net.Conn, message []byte) error {
+	buffers := net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(len(message))), message}
+	_, err := buffers.WriteTo(connection)
+	return err
+}
+
+func readFrame(reader io.Reader, maxBytes uint32) ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint32(header[:])
+	if length > maxBytes {
+		return nil, fmt.Errorf("catch-up message of %d bytes exceeds the limit of %d", length, maxBytes)
+	}
+	message := make([]byte, length)
+	_, err := io.ReadFull(reader, message)
+	return message, err
+}
+
+// Serve answers the connections of listener, which it closes. It returns nil
+// once ctx has ended and every stream is closed.
+func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
+	listener = netutil.LimitListener(listener, maxStreams)
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		connection, err := listener.Accept()
+		if ctx.Err() != nil && err != nil {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("accept a catch-up connection: %w", err)
+		}
+		streams.Go(func() { s.serveConnection(ctx, connection) })
+	}
+}
+
+// serveConnection reports no error: the receiver notices and logs every failure.
+func (s *Source) serveConnection(ctx context.Context, connection net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	extendDeadline := func() { _ = connection.SetDeadline(time.Now().Add(receiverTimeout)) }
+	extendDeadline()
+	message, err := readFrame(connection, maxRequestBytes)
+	if err != nil {
+		return
+	}
+	stream, window := s.Open(message), stateWindow
+	if stream.request.chunks.IsHistory {
+		window = historyWindow
+	}
+	// The next response is built while the previous one is written.
+	unacknowledged, responses := make(chan struct{}, window), make(chan []byte)
+	workers.Go(func() {
+		defer close(responses)
+		defer stream.Close()
+		for isLast := false; !isLast && send(ctx, unacknowledged, struct{}{}); {
+			var next []byte
+			if next, isLast = stream.Next(); !send(ctx, responses, next) {
+				return
+			}
+		}
+	})
+	workers.Go(func() {
+		for next := range responses {
+			if writeFrame(connection, next) != nil {
+				cancel()
+			}
+		}
+	})
+	for acknowledgement := make([]byte, 1); ; extendDeadline() {
+		if _, err := io.ReadFull(connection, acknowledgement); err != nil {
+			return
+		}
+		select {
+		case <-unacknowledged:
+		default:
+			return
+		}
+	}
+}
+
+// send reports whether value was sent before ctx ended.
+func send[T any](ctx context.Context, channel chan<- T, value T) bool {
+	select {
+	case channel <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
