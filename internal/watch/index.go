@@ -40,7 +40,9 @@ type index struct {
 	nodeCount uint64 // nodes ever inserted, which seeds their priorities
 }
 
-func (x *index) isEmpty() bool { return len(x.keys) == 0 && len(x.prefixes.buckets) == 0 && x.root == nil }
+func (x *index) isEmpty() bool {
+	return len(x.keys) == 0 && len(x.prefixes.buckets) == 0 && x.root == nil
+}
 
 // insert adds w, which must be in no index, as a watcher of key and end.
 func (x *index) insert(w *watcher, key, end string) {

@@ -1,0 +1,62 @@
+# Watch delivery
+
+**Problem.** Up to 1.5 million watches on 40,000 streams, with no gap or duplicate, bounded memory when clients stop
+reading, and little CPU per write. Figures are from `BenchmarkDispatch` (`internal/watch`) and `BenchmarkWatchDelivery`
+(`internal/api`) on a shared 32-core AMD EPYC machine.
+
+## A full queue
+
+The first idea was to drop a full stream's queue and rewind its watches. A revision larger than the limit would then be
+queued, dropped and replayed without end. Instead the dispatcher checks the queue before a step: if it is over its
+limit, the watches that match begin to lag at that revision, and nothing queued is ever dropped. The bound is the limit
+plus one step. The limit is 16 MiB or a sixteenth of the unused part of 1 GiB, whichever is less, so stuck streams
+cannot take everything, and an empty queue always accepts a step. A shared event is counted once per watch, which
+overstates memory but needs no reference counts.
+
+## Replay
+
+Four workers take streams in turn, one bounded read each. All lagging watches of a stream share one cursor and one
+private index. Replay never passes the dispatcher, so the dispatcher's revision is always a valid progress revision.
+Under constant writes replay would never reach it, so the last few revisions are read under the hub's lock.
+
+Two needs reached into the store:
+
+- A batch of "put, put, compact at the current revision" would cancel every up-to-date watch, because the dispatcher
+  runs after the apply. The dispatcher may read compacted history, and trimming waits for it.
+- An agent that resumes a narrow watch from minutes ago would scan millions of changes. Replay passes its ranges, and
+  the store follows those keys' chains when that is cheaper.
+
+## The revision of a watch "from now"
+
+`created` carries the member's applied revision, and the watch gets exactly the changes after it, as in etcd. No later
+write can be missed. A write that another member acknowledged just before the watch was created can appear, once. A
+ReadIndex round would exclude it, but clientv3 creates the watches of a stream one at a time, so each would wait for a
+quorum round. Not chosen, and not measured.
+
+## Matching
+
+Time from a change to its dequeued response, without store or gRPC, with 10% prefix watches of 11 lengths; three
+alternating runs:
+
+| Index for ranges | 300,000 watches | 1.5 million watches |
+|---|---|---|
+| Interval treap (commit before "Match prefix watches by hash lookups") | 3.8-6.1 µs | 7.4-7.8 µs |
+| One hash lookup per prefix length, treap for other ranges (chosen) | 3.2-3.5 µs | 4.2-4.3 µs |
+
+The time is cache misses. Wrong guess: skipping the subtree's largest end on steps to the left should save some; with
+keys of one length it measured 5.5-5.6 µs against 3.5-5.8 µs, and was dropped. A watch takes 270 to 320 bytes, its
+share of the stream included. One key watched on 40,000 streams costs about 0.1 µs per queued and dequeued event.
+
+## Encoding
+
+Events are shared protobuf messages, encoded for each stream. Encoding each once was considered. In a profile of 4 KiB
+values with `prev_kv`, protobuf marshalling took about 3 µs per event, mostly the copy of the values, against 8 µs for
+decompression and 24 µs in gRPC's writer goroutines (client included). That does not justify a second encoder.
+
+## Testing
+
+400 seeds of random requests, writes, compactions, store jumps and peer failures are checked against a linear scan,
+and the same model runs with real goroutines under the race detector. It passed at the first run. Review found two
+bugs that it does not cover, both about revoked permissions: discarding the rest of a fragmented response would make
+clientv3 lose other watches' events, and checking permissions before taking the stream's lock could let one later event
+through.
