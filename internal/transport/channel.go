@@ -61,7 +61,7 @@ func newChannel(now time.Duration, maxQueuedBytes int) *channel {
 	c := &channel{
 		queue:         sendQueue{maxBytes: maxQueuedBytes},
 		detector:      newLossDetector(),
-		path:          newPathSelector(now),
+		path:          newPathSelector(),
 		nextKeepalive: now,
 	}
 	c.attachConnection(now, minPacketBytes)

@@ -190,6 +190,7 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 	// The session detects silence itself. A failure here recurs on the first read.
 	_ = c.socket.SetDeadline(time.Time{})
 	c.socket.limitUnsentBytes()
+	c.socket.control(disablePacing)
 	l.deliveryMutex.Lock()
 	defer l.deliveryMutex.Unlock()
 	if l.session.Load() == s {

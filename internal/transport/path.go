@@ -7,8 +7,10 @@ const (
 	// TCP delivers nothing. A peer that was merely descheduled reads both sockets
 	// within that time, and moving to UDP would only cost it more CPU.
 	stallConfirmation = 3 * time.Millisecond
-	// queueConfirmation is how long a standing queue must last.
-	queueConfirmation = 50 * time.Millisecond
+	// congestionConfirmation is how long a standing queue or a backlog must last.
+	congestionConfirmation = 30 * time.Millisecond
+	// maxTCPBacklog is the age of queued data at which TCP counts as too slow.
+	maxTCPBacklog = 20 * time.Millisecond
 	// minLossForUDP is the loss rate that moves the channel before TCP stalls.
 	minLossForUDP = 0.1
 	// maxLossForTCP is the loss rate that a quiet period may have.
@@ -28,8 +30,8 @@ type pathSelector struct {
 	lastFrame     time.Duration
 	lastConfirmed time.Duration // the last evidence that UDP works both ways
 
-	stalledSince time.Duration // the first acknowledgement that showed the current stall
-	lastUnqueued time.Duration // the last round trip without a standing queue
+	stalledSince   time.Duration // the first acknowledgement that showed the current stall
+	congestedSince time.Duration // likewise for a standing queue or a backlog
 
 	returnedAt  time.Duration // the last switch to TCP
 	quietPeriod time.Duration
@@ -37,8 +39,8 @@ type pathSelector struct {
 	isQuiet     bool          // only a prompt TCP pong is still needed
 }
 
-func newPathSelector(now time.Duration) pathSelector {
-	return pathSelector{lastConfirmed: -never, stalledSince: -never, lastUnqueued: now, returnedAt: -never}
+func newPathSelector() pathSelector {
+	return pathSelector{lastConfirmed: -never, stalledSince: -never, congestedSince: never, returnedAt: -never}
 }
 
 func (p *pathSelector) isUDPConfirmed(now time.Duration) bool {
@@ -59,10 +61,10 @@ func (c *channel) isTCPDegraded(now time.Duration) bool {
 	}
 	// The acknowledged packet was sent this long after the oldest queued message.
 	lead := c.queue.getOldestAge(c.detector.largestSentAt)
-	if c.queue.getSize() == 0 || roundTrip.latest <= roundTrip.getDelayLimit()+targetQueueDelay {
-		path.lastUnqueued = now
-	}
-	if now-path.lastUnqueued >= queueConfirmation+roundTrip.base {
+	hasQueue := lead > 0 && roundTrip.latest > roundTrip.getDelayLimit()+targetQueueDelay
+	if !hasQueue && lead < maxTCPBacklog {
+		path.congestedSince = never
+	} else if path.congestedSince = min(path.congestedSince, now); c.detector.largestSentAt-path.congestedSince >= congestionConfirmation {
 		return true
 	}
 	if lead < acknowledgementDelay/2 || now-c.lastProgress < acknowledgementDelay {
@@ -95,7 +97,7 @@ func (c *channel) startQuietPeriod(now time.Duration) {
 
 // switchToTCP sends everything unacknowledged again, over TCP.
 func (c *channel) switchToTCP(now time.Duration) {
-	c.path.isDegraded, c.path.returnedAt, c.path.lastUnqueued = false, now, now
+	c.path.isDegraded, c.path.returnedAt, c.path.congestedSince = false, now, never
 	c.sendOffset, c.repeatCount, c.lastProgress = c.queue.start, 0, now
 	c.detector.abandonSegments()
 	c.detector.lossRate = 0

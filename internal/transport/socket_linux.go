@@ -31,6 +31,15 @@ func tolerateLoss(descriptor int) {
 	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 
+// disablePacing selects a congestion controller that sends at once, in case the
+// system's default is BBR. Its pacing and periodic probing add latency, and it
+// reached only 33 MB/s without segmentation offload (journal/peer-transport.md).
+func disablePacing(descriptor int) {
+	if unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
+}
+
 func setUnsentLimit(descriptor, size int) {
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
 }

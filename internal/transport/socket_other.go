@@ -12,6 +12,7 @@ import (
 // Other systems run without the optimizations of socket_linux.go and udp_linux.go.
 
 func shortenRetransmissions(int)      {}
+func disablePacing(int)               {}
 func tolerateLoss(int)                {}
 func setUnsentLimit(int, int)         {}
 func setPacingRate(int, float64)      {}
