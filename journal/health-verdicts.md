@@ -41,3 +41,7 @@ than the silence timeout resets the window; otherwise each restart of a peer wou
 
 A handoff also needs a condition that fired in the current tick. Otherwise a verdict that is only waiting out its 10 s
 healthy window would move leadership when a hold-down ends, after the member has recovered.
+
+The hold-down first reset only after 5 quiet minutes. By arithmetic, unrelated leader faults one minute apart would then
+double it until the fifth fault had to wait. It now resets 30 s after it ends, so only handoffs in quick succession
+count as repeats.

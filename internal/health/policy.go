@@ -11,7 +11,7 @@ const (
 	maxHoldDownDoublings = 6
 	// repeatResetFactor times Config.HoldDown after a hold-down has ended, the
 	// next handoff counts as a first one again.
-	repeatResetFactor = 30
+	repeatResetFactor = 3
 	// retryInterval is the time before a leader repeats a handoff that did not
 	// end its term. It doubles up to maxRetryDoublings times, because each
 	// attempt interrupts appends.

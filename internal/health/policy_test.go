@@ -40,6 +40,21 @@ func TestHoldDownGrowsAcrossLeaders(t *testing.T) {
 	}
 }
 
+func TestSeparateFaultsDoNotGrowHoldDown(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	for i := range 3 {
+		faultyID := c.leaderID
+		c.setFault(faultyID, fault{isDiskFull: true})
+		c.run(time.Second)
+		c.expectHandoffs(i + 1)
+		if holdDown := c.handoffs[i].HoldDown; holdDown != DefaultHoldDown {
+			t.Errorf("handoff %d: holdDown=%v, expected %v", i, holdDown, DefaultHoldDown)
+		}
+		c.setFault(faultyID, fault{})
+		c.run(40 * time.Second)
+	}
+}
+
 func TestRecoveryMovesNothing(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	c.setFault(1, heavyLoss)
