@@ -1,0 +1,157 @@
+package mvcc
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+var (
+	scaleKeys    = flag.Int("scale-keys", 0, "keys for TestMeasureAtScale, which is skipped at 0")
+	scaleUpdates = flag.Int("scale-updates", 9_000_000, "updates for TestMeasureAtScale")
+	scaleBytes   = flag.Int("scale-value-bytes", 4000, "mean value size for TestMeasureAtScale")
+)
+
+// absentValues lets the store evict history without a disk to read it from.
+type absentValues struct{}
+
+func (absentValues) ReadValue(uint64, []byte) error { return errors.New("no value is on disk") }
+
+// scaleWriter applies puts of incompressible values to Zipf-distributed keys.
+type scaleWriter struct {
+	t       *testing.T
+	store   *Store
+	random  *rand.Rand
+	zipf    *rand.Zipf
+	noise   []byte
+	encoded []byte
+}
+
+func makeScaleKey(number uint64) []byte {
+	hashed := number * 0x9E3779B97F4A7C15
+	return fmt.Appendf(nil, "/registry/pods/namespace-%04d/deployment-%016x", hashed>>40%1000, hashed)
+}
+
+// put returns the time that ApplyTxn took.
+func (w *scaleWriter) put(number uint64) time.Duration {
+	value := w.noise[w.random.IntN(1<<20):][:*scaleBytes/8+w.random.IntN(*scaleBytes*7/4)]
+	w.encoded = AppendPut(w.encoded[:0], &pb.PutRequest{Key: makeScaleKey(number), Value: value})
+	startedAt := time.Now()
+	if _, err := w.store.ApplyTxn(w.encoded, 0, ApplyOptions{}); err != nil {
+		w.t.Error(err)
+	}
+	return time.Since(startedAt)
+}
+
+// measure runs operation beside 15,000 updates/s and logs both.
+func (w *scaleWriter) measure(name string, operation func()) {
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	latencies, startedAt := []time.Duration{0}, time.Now()
+	writer.Go(func() {
+		for ; !isDone.Load(); time.Sleep(time.Millisecond) {
+			for len(latencies) < int(time.Since(startedAt).Seconds()*15000) && !isDone.Load() {
+				latencies = append(latencies, w.put(w.zipf.Uint64()))
+			}
+		}
+	})
+	operation()
+	elapsed := time.Since(startedAt)
+	isDone.Store(true)
+	writer.Wait()
+	slices.Sort(latencies)
+	w.t.Logf("%s: %v; beside it %.0f applies/s, p99 %v, maximum %v", name, elapsed.Round(time.Millisecond),
+		float64(len(latencies))/elapsed.Seconds(), latencies[len(latencies)*99/100], slices.Max(latencies))
+}
+
+// TestMeasureAtScale logs the figures in journal/mvcc-index.md. It needs about
+// 11 GB of memory with -scale-keys=2000000.
+func TestMeasureAtScale(t *testing.T) {
+	if *scaleKeys == 0 {
+		t.Skip("-scale-keys is not set")
+	}
+	store := New(Config{Values: absentValues{}})
+	defer store.Close()
+	w := &scaleWriter{t: t, store: store, random: rand.New(rand.NewPCG(1, 0)), noise: make([]byte, 1<<20+2**scaleBytes)}
+	w.zipf = rand.NewZipf(w.random, 1.01, 100, uint64(*scaleKeys-1))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(w.noise)
+	var createTime, updateTime time.Duration
+	for number := range uint64(*scaleKeys) {
+		createTime += w.put(number)
+	}
+	for range *scaleUpdates {
+		updateTime += w.put(w.zipf.Uint64())
+	}
+	var usage syscall.Rusage
+	requireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	t.Logf("create %v, update %v, peak RSS %d (KiB on Linux), Go heap %d MB, %+v",
+		createTime/time.Duration(*scaleKeys), updateTime/time.Duration(*scaleUpdates), usage.Maxrss, memory.HeapAlloc/1e6, store.Stats())
+
+	everything := func() *pb.RangeRequest { return &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}} }
+	readRange := func(request *pb.RangeRequest) *pb.RangeResponse {
+		response, err := store.Range(request)
+		requireNoError(t, err)
+		return response
+	}
+	w.measure("500,000 gets", func() {
+		for number := range uint64(500000) {
+			readRange(&pb.RangeRequest{Key: makeScaleKey(number % uint64(*scaleKeys))})
+		}
+	})
+	w.measure("100,000 counts", func() {
+		for number := range uint64(100000) {
+			readRange(&pb.RangeRequest{Key: makeScaleKey(number), RangeEnd: []byte("0"), CountOnly: true})
+		}
+	})
+	for _, limit := range []int64{500, 10000} {
+		w.measure(fmt.Sprintf("list in pages of %d", limit), func() {
+			request := everything()
+			request.Limit, request.Revision = limit, store.Revision()
+			for listedCount, hasMore := int64(0), true; hasMore; {
+				page := readRange(request)
+				if listedCount+page.Count != int64(*scaleKeys) {
+					t.Fatalf("count = %d after %d keys", page.Count, listedCount)
+				}
+				listedCount, hasMore, request.Key = listedCount+int64(len(page.Kvs)), page.More, appendSuccessor(nil, page.Kvs[len(page.Kvs)-1].Key)
+			}
+		})
+	}
+	w.measure("RangeStream", func() {
+		requireNoError(t, store.RangeStream(everything(), func(*pb.RangeResponse) error { return nil }))
+	})
+	w.measure("newest key by sort", func() {
+		request := everything()
+		request.Limit, request.SortTarget, request.SortOrder = 1, pb.RangeRequest_CREATE, pb.RangeRequest_DESCEND
+		readRange(request)
+	})
+	var chunks [][]byte
+	w.measure("checkpoint", func() { chunks = writeCheckpoint(store.OpenView()) })
+	w.measure(fmt.Sprintf("load %d chunks", len(chunks)), func() {
+		loaded := New(store.config)
+		defer loaded.Close()
+		loader := loaded.NewCheckpointLoader()
+		for _, chunk := range chunks {
+			_, err := loader.LoadChunk(chunk)
+			requireNoError(t, err)
+		}
+	})
+	requireNoError(t, store.Compact(store.Revision()-int64(*scaleUpdates/2)))
+	w.measure("trim half of the history", testStore{Store: store}.trim)
+	startedAt := time.Now()
+	_, err := store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), 0, ApplyOptions{})
+	requireNoError(t, err)
+	t.Logf("delete all keys: %v", time.Since(startedAt))
+}
