@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime/debug"
+	"runtime/pprof"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
+	pprof.StopCPUProfile()
 	if err == nil {
 		return
 	}
@@ -47,6 +49,18 @@ func runInPrivateNetwork(ctx context.Context) error {
 	return err
 }
 
+// startCPUProfile leaves the file open until the process exits.
+func startCPUProfile(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(file)
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "steadykv-bench",
@@ -62,7 +76,10 @@ exit status is 1 if any answer was wrong.`,
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newRunCommand(), newLoadCommand(), newFaultsCommand(), newMaxRateCommand(),
+	var profilePath string
+	root.PersistentFlags().StringVar(&profilePath, "cpu-profile", "", "file for a CPU profile of the generator")
+	root.PersistentPreRunE = func(*cobra.Command, []string) error { return startCPUProfile(profilePath) }
+	root.AddCommand(newRunCommand(), newLoadCommand(), newFaultsCommand(), newCatchUpCommand(), newMaxRateCommand(), newOperationsCommand(), newAgentsCommand(),
 		&cobra.Command{
 			Use:                testbed.SyncFilterCommand + " SOCKET EXECUTABLE [ARGUMENT ...]",
 			Hidden:             true,

@@ -25,8 +25,7 @@ func newMaxRateCommand() *cobra.Command {
 				report := newReport(o, targets, scenario.FormatRateTables)
 				err := o.runAlternately(command, targets, func(target scenario.Target) error {
 					result, err := search.Run(command.Context(), target)
-					report.Results = append(report.Results, result)
-					return errors.Join(err, report.save())
+					return errors.Join(err, report.add(result))
 				})
 				return errors.Join(err, report.print(command, scenario.FormatRateTables(report.Results)))
 			})

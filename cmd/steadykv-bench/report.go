@@ -59,6 +59,11 @@ func (r *report[Result]) describeWorkload() string {
 		r.HasBaselineFsync, r.options.useSingleEndpoint, r.CPUCount)
 }
 
+func (r *report[Result]) add(result Result) error {
+	r.Results = append(r.Results, result)
+	return r.save()
+}
+
 // save writes the files. It is called after each result, so that an interrupted
 // command keeps what it has measured.
 func (r *report[Result]) save() error {

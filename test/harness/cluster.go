@@ -21,6 +21,7 @@ import (
 	"steadykv/internal/bench/load"
 	"steadykv/internal/bench/testbed"
 	"steadykv/internal/localcluster"
+	"steadykv/internal/testcert"
 )
 
 // Timeout bounds every wait of the harness. It is long, because tests share few CPUs.
@@ -47,7 +48,7 @@ type Options struct {
 	Arguments []string
 	// Authority, if set, enables mutual TLS for clients and peers. The harness's
 	// clients present the common name "root".
-	Authority *Authority
+	Authority *testcert.Certificate
 	// ConfigureMember may change a member before its first start.
 	ConfigureMember func(*Member)
 }
@@ -60,7 +61,8 @@ type Cluster struct {
 	ClientTLS *tls.Config
 
 	t                 testing.TB
-	clientCertificate Certificate
+	authority         *testcert.Certificate
+	clientCertificate *testcert.Certificate
 }
 
 // StartCluster starts a cluster and waits until every member is ready.
@@ -75,7 +77,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 // panic or data race in a member's log fails it, and a failed test prints the logs.
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t}
+	c := &Cluster{t: t, authority: options.Authority}
 	config := localcluster.Config{MemberCount: max(options.MemberCount, 1), Directory: t.TempDir()}
 	if options.UseEtcd {
 		config.Binary = BuildEtcd(t)
@@ -83,8 +85,8 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		config.Binary = BuildSteadykv(t)
 	}
 	if authority := options.Authority; authority != nil {
-		c.clientCertificate = authority.IssueCertificate("root")
-		c.ClientTLS = c.clientCertificate.NewTLSConfig(t)
+		c.clientCertificate = authority.Issue(t, "root")
+		c.ClientTLS = authority.NewClientConfig(c.clientCertificate)
 		config.ClientTLS, config.UsePeerTLS = c.ClientTLS, true
 	}
 	config.ConfigureMember = func(member *Member) {
@@ -92,7 +94,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 			member.Arguments = []string{"--unsafe-fault-injection", "--marker-dir=" + getMarkerDirectory(member)}
 		}
 		if options.Authority != nil {
-			member.Arguments = append(member.Arguments, options.Authority.IssueCertificate(member.Name).FormatServerFlags()...)
+			member.Arguments = append(member.Arguments, formatTLSFlags(options.Authority, options.Authority.Issue(t, member.Name, "127.0.0.1", "localhost"))...)
 		}
 		member.Arguments = append(member.Arguments, options.Arguments...)
 		if options.ConfigureMember != nil {
@@ -107,6 +109,15 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		c.reportLogs()
 	})
 	return c
+}
+
+func formatTLSFlags(authority, identity *testcert.Certificate) []string {
+	var flags []string
+	for _, prefix := range []string{"--", "--peer-"} {
+		flags = append(flags, prefix+"cert-file="+identity.CertFile, prefix+"key-file="+identity.KeyFile,
+			prefix+"trusted-ca-file="+authority.CertFile, prefix+"client-cert-auth")
+	}
+	return flags
 }
 
 func getMarkerDirectory(member *Member) string {
@@ -239,7 +250,7 @@ func (c *Cluster) NewEtcdctl(arguments ...string) *exec.Cmd {
 		flags = append(flags, "--endpoints="+strings.Join(c.Endpoints(), ","))
 	}
 	if certificate := c.clientCertificate; c.ClientTLS != nil {
-		flags = append(flags, "--cacert="+certificate.CAFile, "--cert="+certificate.CertFile, "--key="+certificate.KeyFile)
+		flags = append(flags, "--cacert="+c.authority.CertFile, "--cert="+certificate.CertFile, "--key="+certificate.KeyFile)
 	}
 	binary := BuildEtcdctl(c.t)
 	return exec.CommandContext(NewContext(c.t), binary, append(flags, arguments...)...)

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/bench/payload"
 )
 
 func (g *Generator) sendRead(ctx context.Context, client clientv3.KV, keyIndex int) error {
@@ -67,7 +69,18 @@ func (l *listChecker) checkPage(page *clientv3.GetResponse) error {
 			l.model.formatKey(l.nextIndex), l.revision, page.Count, page.More, len(page.Kvs), l.remainingCount, expectedLength)
 	}
 	l.remainingCount -= expectedLength
-	for _, keyValue := range page.Kvs {
+	if err := l.checkKeys(page.Kvs); err != nil {
+		return err
+	}
+	if l.isComplete = !page.More; l.isComplete {
+		return l.checkAbsentUntil(l.endIndex)
+	}
+	return nil
+}
+
+// checkKeys also checks that the skipped keys may be absent.
+func (l *listChecker) checkKeys(keyValues []*mvccpb.KeyValue) error {
+	for _, keyValue := range keyValues {
 		index, err := l.model.parseKey(keyValue.Key, l.nextIndex, l.endIndex)
 		if err == nil {
 			err = l.checkAbsentUntil(index)
@@ -78,9 +91,6 @@ func (l *listChecker) checkPage(page *clientv3.GetResponse) error {
 		if err != nil {
 			return fmt.Errorf("list: %w", err)
 		}
-	}
-	if l.isComplete = !page.More; l.isComplete {
-		return l.checkAbsentUntil(l.endIndex)
 	}
 	return nil
 }
@@ -127,3 +137,48 @@ func (g *Generator) ListKeys(ctx context.Context, keyCount, pageSize int) error 
 func (g *Generator) ReadKey(ctx context.Context, keyIndex int) error {
 	return g.sendRead(ctx, g.getClient(keyIndex), keyIndex)
 }
+
+// StreamKeys reads and checks the first keyCount keys with RangeStream. It pins
+// the current revision, because a stream reveals its revision only at its end.
+func (g *Generator) StreamKeys(ctx context.Context, keyCount int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client, list := g.getClient(0), g.model.beginList(0, keyCount, keyCount)
+	firstKey, endKey := g.GetKeyRange(keyCount)
+	current, err := client.Get(ctx, firstKey, clientv3.WithCountOnly())
+	if err != nil {
+		return err
+	}
+	list.revision = current.Header.GetRevision()
+	chunks, err := client.GetStream(ctx, firstKey, clientv3.WithRange(endKey), clientv3.WithRev(list.revision))
+	if err != nil {
+		return err
+	}
+	var receivedCount, reportedCount int64
+	var checkErr error
+	for chunk := range chunks {
+		if err := chunk.Err(); err != nil {
+			return err
+		}
+		if checkErr == nil {
+			checkErr = list.checkKeys(chunk.Kvs)
+		}
+		receivedCount, reportedCount = receivedCount+int64(len(chunk.Kvs)), chunk.Count
+	}
+	if checkErr == nil {
+		checkErr = list.checkAbsentUntil(keyCount)
+	}
+	if checkErr == nil && receivedCount != reportedCount {
+		checkErr = fmt.Errorf("RangeStream returned %d keys with count=%d", receivedCount, reportedCount)
+	}
+	g.wrongAnswers.add(checkErr)
+	return nil
+}
+
+// GetKeyRange returns the range that holds the first keyCount keys.
+func (g *Generator) GetKeyRange(keyCount int) (firstKey, endKey string) {
+	return g.model.formatKey(0), g.model.formatKey(keyCount)
+}
+
+// GetValues returns the source of the data set's values.
+func (g *Generator) GetValues() *payload.Source { return g.model.values }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -25,6 +24,8 @@ const (
 	// recoveryTimeout bounds the time until a member has caught up after a fault.
 	recoveryTimeout = 5 * time.Minute
 	probeTimeout    = time.Second
+	// leaderSettleDelay lets the monitor poll every member after a handoff.
+	leaderSettleDelay = 300 * time.Millisecond
 )
 
 // Target is a cluster with a workload. If Load.Endpoints is empty, each session
@@ -178,20 +179,37 @@ func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader i
 
 // assignSingleEndpointRole moves the leadership until member 0 has role.
 func (s *Session) assignSingleEndpointRole(ctx context.Context, role Role) error {
+	victim, leader, err := s.selectVictim(ctx, role)
+	if err != nil || victim == 0 {
+		return err
+	}
+	if role == RoleLeader {
+		return s.moveLeader(ctx, leader, 0)
+	}
+	return s.moveLeader(ctx, leader, 1)
+}
+
+// moveLeader returns once the monitor sees successor as the leader.
+func (s *Session) moveLeader(ctx context.Context, leader, successor int) error {
 	monitor := s.Generator.GetMonitor()
-	_, err := load.Retry(ctx, func(ctx context.Context) (struct{}, error) {
-		victim, leader, err := s.selectVictim(ctx, role)
-		if err != nil || victim == 0 {
-			return struct{}{}, err
-		}
-		successor := slices.IndexFunc(s.getAllMembers(), func(index int) bool { return index != leader })
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	for {
 		moveErr := s.callMember(leader, func(client *clientv3.Client) error {
 			_, err := client.MoveLeader(ctx, monitor.GetMemberIDs()[successor])
 			return err
 		})
-		return struct{}{}, fmt.Errorf("member 0 is not yet a %s; MoveLeader returned %s", role, fmt.Sprint(moveErr))
-	})
-	return err
+		err := load.Sleep(ctx, leaderSettleDelay)
+		if err == nil {
+			leader, err = monitor.WaitForLeader(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("move the leadership to member %d: %w", successor, errors.Join(err, moveErr))
+		}
+		if leader == successor {
+			return nil
+		}
+	}
 }
 
 // callMember passes call a client that is connected to one member only.
@@ -204,16 +222,20 @@ func (s *Session) callMember(index int, call func(*clientv3.Client) error) error
 	return call(client)
 }
 
+func (s *Session) probeReadiness(ctx context.Context, endpoint string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := localcluster.SendRequest(ctx, load.NewHTTPClient(s.target.Load.TLS), http.MethodGet, endpoint+"/readyz", nil)
+	return err
+}
+
 // waitUntilCaughtUp waits until every member passes /readyz, which includes a
 // linearizable read, so that the next phase starts on a healthy cluster.
 func (s *Session) waitUntilCaughtUp(ctx context.Context) error {
-	client := load.NewHTTPClient(s.target.Load.TLS)
 	for _, endpoint := range s.getEndpoints() {
 		var probeErr error
 		if err := load.WaitUntil(ctx, recoveryTimeout, endpoint+" is ready", func() bool {
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-			defer cancel()
-			_, probeErr = localcluster.SendRequest(ctx, client, http.MethodGet, endpoint+"/readyz", nil)
+			probeErr = s.probeReadiness(ctx, endpoint)
 			return probeErr == nil
 		}); err != nil {
 			return errors.Join(err, probeErr)

@@ -167,17 +167,16 @@ func buildDeviceScript(device, dropRules string, hasLoss bool, bytesPerSecond in
 	return fmt.Sprintf("ip link set dev %s gso_max_segs %d; nft '%s'; tc qdisc replace dev %[1]s root %[4]s\n", device, segmentCount, ruleset, queue)
 }
 
-func readSentBytes(device string) (int64, error) {
-	const sentBytesField = 8
-	table, err := os.ReadFile("/proc/thread-self/net/dev")
-	if err != nil {
-		return 0, err
-	}
-	for line := range strings.Lines(string(table)) {
-		name, counters, _ := strings.Cut(line, ":")
-		if fields := strings.Fields(counters); strings.TrimSpace(name) == device && len(fields) > sentBytesField {
-			return strconv.ParseInt(fields[sentBytesField], 10, 64)
+// readPeerTraffic reads the bridge ports, which receive what their members send.
+// A counter that cannot be read stays 0, which reports show as unmeasured.
+func readPeerTraffic(traffic []LinkTraffic) {
+	const portReceivedField, portSentField = 0, 8
+	table, _ := os.ReadFile("/proc/thread-self/net/dev")
+	for i := range traffic {
+		_, counters, _ := strings.Cut(string(table), formatPortName(peerLink, i)+":")
+		if fields := strings.Fields(counters); len(fields) > portSentField {
+			traffic[i].SentBytes, _ = strconv.ParseInt(fields[portReceivedField], 10, 64)
+			traffic[i].ReceivedBytes, _ = strconv.ParseInt(fields[portSentField], 10, 64)
 		}
 	}
-	return 0, fmt.Errorf("no counters for device %q", device)
 }

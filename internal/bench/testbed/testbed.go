@@ -254,11 +254,17 @@ func (t *Testbed) CheckProcesses() error {
 	return nil
 }
 
-// GetReceivedPeerBytes returns the bytes that the peer link of a member has
-// carried towards it, including headers. It needs network namespaces.
-func (t *Testbed) GetReceivedPeerBytes(memberIndex int) (int64, error) {
-	if t.network == nil {
-		return 0, fmt.Errorf("link counters need network namespaces: %w", errors.ErrUnsupported)
+// LinkTraffic counts the bytes on a member's peer link, including packet headers.
+type LinkTraffic struct {
+	SentBytes, ReceivedBytes int64
+}
+
+// GetPeerTraffic returns the counters of each member. They are 0 without network
+// namespaces.
+func (t *Testbed) GetPeerTraffic() []LinkTraffic {
+	traffic := make([]LinkTraffic, len(t.Cluster.Members))
+	if t.network != nil {
+		readPeerTraffic(traffic)
 	}
-	return readSentBytes(formatPortName(peerLink, memberIndex))
+	return traffic
 }

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"steadykv/internal/bench/operations"
+	"steadykv/internal/bench/scenario"
+)
+
+const agentsCommandName = "run-agents"
+
+func newOperationsCommand() *cobra.Command {
+	o := newOptions()
+	var names []string
+	const summary = "Time each other kind of request, small and large, under background load"
+	command := &cobra.Command{
+		Use:     "operations",
+		Short:   summary,
+		Long:    summary + ".\n\nOperations (--scale multiplies the large size):\n" + operations.Describe(),
+		Example: "  steadykv-bench operations --server steadykv --server etcd --write-rate 5000 --operations list,count",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			selected, findErr := operations.Find(names)
+			self, err := os.Executable()
+			if err := errors.Join(findErr, err); err != nil {
+				return err
+			}
+			suite := operations.Suite{Operations: selected, Scale: o.scale, Warmup: o.timing.Warmup, AgentCommand: []string{
+				self, agentsCommandName, "--cacert=" + o.tlsInfo.TrustedCAFile, "--cert=" + o.tlsInfo.CertFile, "--key=" + o.tlsInfo.KeyFile,
+			}}
+			return o.runWithTargets(command, func(targets []scenario.Target) error {
+				report := newReport(o, targets, operations.FormatTable)
+				err := o.runAlternately(command, targets, func(target scenario.Target) error {
+					return suite.Run(command.Context(), target, report.add)
+				})
+				return errors.Join(err, report.print(command, operations.FormatTable(report.Results)))
+			})
+		},
+	}
+	flags := command.Flags()
+	o.registerLocalCluster(flags)
+	o.registerExternalCluster(flags)
+	flags.StringSliceVar(&names, "operations", []string{"all"}, `operations to time, or "all"`)
+	o.register(flags)
+	cobra.CheckErr(flags.MarkHidden("duration")) // Each measurement lasts as long as its operation.
+	return command
+}
+
+// newAgentsCommand returns the child process of the operations that need more
+// connections than one process may open.
+func newAgentsCommand() *cobra.Command {
+	o := newOptions()
+	command := &cobra.Command{
+		Use: agentsCommandName, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, tlsConfig, err := o.resolveEndpoints()
+			if err != nil {
+				return err
+			}
+			return operations.RunAgents(command.Context(), tlsConfig, command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+	o.registerExternalCluster(command.Flags())
+	return command
+}

@@ -1,0 +1,136 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/bench/load"
+)
+
+const (
+	// longTTL outlasts a trial, and expiryTTL its preparation.
+	longTTL   = 2 * operationTimeout
+	expiryTTL = 15 * time.Second
+)
+
+// leaseSet holds t.size leases, which are revoked at the end of the trial.
+type leaseSet struct {
+	*trial
+	// ids holds NoLease for a lease that is not granted or already gone.
+	ids []clientv3.LeaseID
+	// sentAt and answeredAt enclose the latest renewal of each lease.
+	sentAt, answeredAt []time.Time
+}
+
+func (t *trial) newLeaseSet() *leaseSet {
+	s := &leaseSet{t, make([]clientv3.LeaseID, t.size), make([]time.Time, t.size), make([]time.Time, t.size)}
+	t.addFinalizer(func(ctx context.Context) error {
+		return load.RunParallel(ctx, t.size, concurrentRequestCount, func(ctx context.Context, i int) error {
+			if err := s.revokeLease(ctx, i); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+				return err
+			}
+			return nil
+		})
+	})
+	return s
+}
+
+func (s *leaseSet) grantLease(ctx context.Context, index int, ttl time.Duration) error {
+	response, err := s.getClient(index).Grant(ctx, int64(ttl/time.Second))
+	if err != nil {
+		return err
+	}
+	s.ids[index] = response.ID
+	if time.Duration(response.TTL)*time.Second != ttl {
+		return newWrongAnswer("granted TTL=%d s, expected %s", response.TTL, ttl)
+	}
+	return nil
+}
+
+func (s *leaseSet) revokeLease(ctx context.Context, index int) error {
+	if s.ids[index] == clientv3.NoLease {
+		return nil
+	}
+	_, err := s.getClient(index).Revoke(ctx, s.ids[index])
+	s.ids[index] = clientv3.NoLease
+	return err
+}
+
+// grantWithKeys grants all leases and attaches one scratch key to each.
+func (s *leaseSet) grantWithKeys(ctx context.Context, ttl time.Duration) error {
+	return load.RunParallel(ctx, s.size, concurrentRequestCount, func(ctx context.Context, i int) error {
+		if err := s.grantLease(ctx, i, ttl); err != nil {
+			return err
+		}
+		_, err := s.getClient(i).Put(ctx, s.formatKey(i), "alive", clientv3.WithLease(s.ids[i]))
+		return err
+	})
+}
+
+// renewAll renews each lease once, with one renewal in flight per stream.
+func (s *leaseSet) renewAll(ctx context.Context) error {
+	streamCount := min(s.size, concurrentRequestCount)
+	return load.RunParallel(ctx, streamCount, streamCount, func(ctx context.Context, firstIndex int) error {
+		stream, err := pb.NewLeaseClient(s.getClient(firstIndex).ActiveConnection()).LeaseKeepAlive(ctx, load.GetStreamOptions()...)
+		if err != nil {
+			return err
+		}
+		for i := firstIndex; i < s.size; i += streamCount {
+			s.sentAt[i] = time.Now()
+			sendErr := stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(s.ids[i])})
+			response, err := stream.Recv()
+			if err := errors.Join(sendErr, err); err != nil {
+				return err
+			}
+			s.answeredAt[i] = time.Now()
+			if response.ID != int64(s.ids[i]) || response.TTL <= 0 {
+				return fmt.Errorf("renewal of lease %x returned lease %x with TTL=%d", s.ids[i], response.ID, response.TTL)
+			}
+		}
+		return nil
+	})
+}
+
+func prepareLeaseGrants(_ context.Context, t *trial) (timedFunction, error) {
+	leases := t.newLeaseSet()
+	return measureParallel(t.size, concurrentRequestCount, func(ctx context.Context, i int) error { return leases.grantLease(ctx, i, longTTL) }), nil
+}
+
+func prepareLeaseRenewals(ctx context.Context, t *trial) (timedFunction, error) {
+	leases := t.newLeaseSet()
+	return measureElapsed(leases.renewAll), leases.grantWithKeys(ctx, longTTL)
+}
+
+func prepareLeaseRevocations(ctx context.Context, t *trial) (timedFunction, error) {
+	leases := t.newLeaseSet()
+	return t.measureThenCount(measureParallel(t.size, concurrentRequestCount, leases.revokeLease), 0), leases.grantWithKeys(ctx, longTTL)
+}
+
+// prepareLeaseExpiry aligns the deadlines with one burst of renewals.
+func prepareLeaseExpiry(ctx context.Context, t *trial) (timedFunction, error) {
+	leases := t.newLeaseSet()
+	if err := leases.grantWithKeys(ctx, expiryTTL); err != nil {
+		return nil, err
+	}
+	revision, err := t.getRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) (longestDelay time.Duration, err error) {
+		err = t.receiveEvents(ctx, revision, mvccpb.Event_DELETE, func(i int, _ *mvccpb.Event) error {
+			if age := time.Since(leases.sentAt[i]); age < expiryTTL {
+				return newWrongAnswer("lease %x expired %s after its renewal, expected at least %s", leases.ids[i], age, expiryTTL)
+			}
+			leases.ids[i], longestDelay = clientv3.NoLease, max(longestDelay, time.Since(leases.answeredAt[i])-expiryTTL)
+			return nil
+		})
+		return longestDelay, err
+	}, leases.renewAll(ctx)
+}
