@@ -5,9 +5,9 @@ import "time"
 const (
 	// backgroundQueueDelay is below targetQueueDelay, so that a background
 	// connection yields before the sequenced channel notices a queue.
-	backgroundQueueDelay = 2 * time.Millisecond
+	backgroundQueueDelay = 3 * time.Millisecond
 	// minBackgroundRate, in bytes per second, keeps a transfer from starving.
-	minBackgroundRate     = 1 << 20
+	minBackgroundRate     = 2 << 20
 	initialBackgroundRate = 32 << 20
 	minPacerInterval      = 5 * time.Millisecond
 )

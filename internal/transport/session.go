@@ -312,13 +312,12 @@ func (s *session) getStats() (stats LinkStats, isConnected bool) {
 	return s.channel.getStats(s.transport.getTime()), s.connection != nil
 }
 
-// getUDPRoundTrip returns the latest sample less its jitter, or never if UDP does not work.
+// getUDPRoundTrip returns the latest sample, or never if UDP does not work.
 func (s *session) getUDPRoundTrip() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.channel.path.isUDPConfirmed(s.transport.getTime()) {
 		return never
 	}
-	roundTrip := s.channel.detector.roundTrip
-	return roundTrip.latest - 2*roundTrip.variation
+	return s.channel.detector.roundTrip.latest
 }
