@@ -102,9 +102,6 @@ type Config struct {
 	// Logger and Registerer are optional.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-
-	// alwaysUDP keeps the sequenced channel on UDP even on a clean link.
-	alwaysUDP bool
 }
 
 // Service identifies a kind of separate TCP connection between members.

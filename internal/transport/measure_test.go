@@ -24,7 +24,6 @@ var (
 	measureDuration = flag.Duration("measure.duration", 3*time.Second, "length of the measurement")
 	measureTLS      = flag.Bool("measure.tls", true, "use mutual TLS")
 	measureCatchUp  = flag.Bool("measure.catch-up", false, "add an unlimited catch-up stream")
-	measureUDP      = flag.Bool("measure.always-udp", false, "never use TCP for the channel")
 )
 
 // A measured message starts with its kind and the time at which it was due.
@@ -74,7 +73,7 @@ func TestMeasureLink(t *testing.T) {
 	}
 	// A member's heap is large, so its garbage collections are rare.
 	defer runtime.KeepAlive(make([]byte, 64<<20))
-	config, scheme := Config{alwaysUDP: *measureUDP}, "http"
+	config, scheme := Config{}, "http"
 	if *measureTLS {
 		secured := generateSeededTLSConfig(t, make([]byte, 32), net.IPv4(10, 213, 0, 1), net.IPv4(10, 213, 0, 2))
 		config.ServerTLS, config.ClientTLS, scheme = secured, secured, "https"

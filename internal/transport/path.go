@@ -24,7 +24,6 @@ const (
 // which costs less CPU, until the link degrades.
 type pathSelector struct {
 	isDegraded bool // the channel uses UDP
-	alwaysUDP  bool
 
 	lastHeard     time.Duration // the last packet or frame
 	lastFrame     time.Duration
@@ -56,7 +55,7 @@ func (p *pathSelector) isTCPOnly(now time.Duration) bool {
 // isTCPDegraded evaluates a new acknowledgement that arrived over UDP.
 func (c *channel) isTCPDegraded(now time.Duration) bool {
 	path, roundTrip := &c.path, &c.detector.roundTrip
-	if path.alwaysUDP || c.detector.lossRate >= minLossForUDP {
+	if c.detector.lossRate >= minLossForUDP {
 		return true
 	}
 	// The acknowledged packet was sent this long after the oldest queued message.
@@ -113,7 +112,7 @@ func (c *channel) reviewPath(now time.Duration) {
 	case !path.isDegraded:
 	case path.isTCPOnly(now):
 		c.switchToTCP(now)
-	case now >= path.reviewAt && !path.alwaysUDP:
+	case now >= path.reviewAt:
 		isQuiet := float64(c.detector.lostCount) <= maxLossForTCP*float64(c.detector.sentCount)
 		c.startQuietPeriod(now)
 		if isQuiet {

@@ -67,7 +67,6 @@ func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDial
 		encoder:   packetCodec{token: remoteToken},
 		channel:   newChannel(t.getTime(), t.config.MaxQueuedBytes),
 	}
-	s.channel.path.alwaysUDP = t.config.alwaysUDP
 	if secured, ok := stream.(*tls.Conn); ok {
 		state := secured.ConnectionState()
 		keys, err := state.ExportKeyingMaterial(keyExportLabel, nil, 2*keyBytes)
