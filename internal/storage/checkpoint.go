@@ -3,12 +3,17 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"steadykv/internal/state"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wal"
 )
+
+// After a sync, a checkpoint writes for syncSpacingFactor times as long before the
+// next one. Its pieces are small on a fast disk, and it still ends on a slow one.
+const syncSpacingFactor = 3
 
 // checkpointCause says why a checkpoint is written.
 type checkpointCause string
@@ -24,10 +29,11 @@ const (
 // checkpoint is a checkpoint in progress. It scans the machine, waits until the
 // log is durable up to the capture, and is then published by a rename.
 type checkpoint struct {
-	cause    checkpointCause
-	started  time.Duration
-	manifest manifest
-	blocks   blockWriter
+	cause        checkpointCause
+	started      time.Duration
+	manifest     manifest
+	blocks       blockWriter
+	nextSyncTime time.Duration
 	// scan is nil once the machine's chunks are all in blocks.
 	scan *state.CheckpointWriter
 	// usage has the segments that the checkpoint refers to.
@@ -36,16 +42,25 @@ type checkpoint struct {
 	hasTransferred bool
 }
 
-// segmentUsage counts the live values in a segment.
-type segmentUsage struct{ valueCount, valueBytes int64 }
+// segmentUsage is what a checkpoint needs of a segment.
+type segmentUsage struct {
+	valueCount, valueBytes int64
+	// hasUnappliedEntry exempts the segment from cleaning, which moves only values.
+	hasUnappliedEntry bool
+}
 
-func (c *checkpoint) countValue(address uint64, length int) {
+func (c *checkpoint) getUsage(address uint64) *segmentUsage {
 	number := wal.GetSegmentNumber(address)
 	usage := c.usage[number]
 	if usage == nil {
 		usage = &segmentUsage{}
 		c.usage[number] = usage
 	}
+	return usage
+}
+
+func (c *checkpoint) countValue(address uint64, length int) {
+	usage := c.getUsage(address)
 	usage.valueCount++
 	usage.valueBytes += int64(length)
 }
@@ -69,12 +84,15 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 	c.scan = s.machine.NewCheckpointWriter(c.countValue)
 
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.stageApplied(max(s.loggedApplied, c.scan.Position().Index))
-	capture := s.appendStaged()
-	c.manifest = manifest{consensus: s.consensus, replayStart: capture, captureAddress: capture.address}
-	if s.unapplied.discardThrough(c.scan.Position().Index); len(s.unapplied) > 0 {
-		c.manifest.replayStart = s.unapplied[0].recordLocation
+	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendStaged()}
+	s.unapplied.discardThrough(c.scan.Position().Index)
+	unapplied := slices.Clone(s.unapplied)
+	s.mutex.Unlock()
+
+	for _, entry := range unapplied {
+		c.manifest.unapplied = append(c.manifest.unapplied, makeEntryReference(&entry))
+		c.getUsage(entry.Address).hasUnappliedEntry = true
 	}
 	return nil
 }
@@ -95,8 +113,10 @@ func (s *Storage) scanCheckpoint(shouldSync bool) error {
 	started := s.config.Now()
 	length, err := c.blocks.flush(false)
 	s.checkpointWrittenBytes.Add(int64(length))
-	if length > 0 && shouldSync {
+	if syncStart := s.config.Now(); length > 0 && shouldSync && syncStart >= c.nextSyncTime {
 		err = c.blocks.file.Sync()
+		now := s.config.Now()
+		c.nextSyncTime = now + syncSpacingFactor*(now-syncStart)
 	}
 	s.maintenance.writeDuration += s.config.Now() - started
 	return err
@@ -120,7 +140,7 @@ func (s *Storage) stepCheckpoint() (didWork bool, err error) {
 	switch c := s.maintenance.checkpoint; {
 	case c.scan != nil:
 		err = s.scanCheckpoint(true)
-	case s.log.IsSynced(c.manifest.captureAddress):
+	case s.log.IsSynced(c.manifest.replayStart.address):
 		err = s.publishCheckpoint()
 	default:
 		return false, nil
@@ -135,7 +155,7 @@ func (s *Storage) stepCheckpoint() (didWork bool, err error) {
 // the segments that only the previous one needed.
 func (s *Storage) publishCheckpoint() error {
 	c := s.maintenance.checkpoint
-	replaySegment := wal.GetSegmentNumber(c.manifest.replayStart.frameAddress)
+	replaySegment := wal.GetSegmentNumber(c.manifest.replayStart.address)
 	var dead, cleanable []wal.Segment
 	for _, segment := range s.log.ListSegments() {
 		isLive := c.usage[segment.Number] != nil

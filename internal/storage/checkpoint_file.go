@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wal"
@@ -25,44 +26,63 @@ const blockHeaderBytes = 8
 // stands for no checkpoint.
 type manifest struct {
 	consensus consensusState
-	// replayStart is the first unapplied entry, or else the record at captureAddress.
+	// replayStart is a record that was appended after the capture. The
+	// checkpoint accounts for every earlier one.
 	replayStart recordLocation
-	// captureAddress is that of a record that was appended after the capture.
-	captureAddress uint64
-	// segments hold the checkpoint's values and replayStart.
+	// segments hold the checkpoint's values, its unapplied entries and replayStart.
 	segments []wal.Segment
+	// unapplied is the log between the applied index and replayStart. It is named
+	// rather than replayed, because a whole catch-up may have been logged since.
+	unapplied []entryReference
+}
+
+type entryReference struct {
+	index, term      uint64
+	entryType        raft.EntryType
+	address          uint64
+	length, checksum uint32
+}
+
+func makeEntryReference(entry *raft.Entry) entryReference {
+	return entryReference{entry.Index, entry.Term, entry.Type, entry.Address, uint32(len(entry.Data)), wal.Checksum(0, entry.Data)}
 }
 
 func (m manifest) getLogStart() wal.Start {
-	return wal.Start{FrameAddress: m.replayStart.frameAddress, SyncedAddress: m.captureAddress, Segments: m.segments}
+	return wal.Start{FrameAddress: m.replayStart.frameAddress, Segments: m.segments}
 }
 
 // appendTo appends:
 //
-//	consensusState | replay frame address, replay address, capture address: 8 bytes each |
-//	count uvarint | count * (number 4 bytes | slot 4 bytes | is-cold byte)
+//	consensusState | replay frame address 8 bytes | replay address 8 bytes |
+//	count uvarint | count * (segment number 4 bytes | slot 4 bytes | is-cold byte) |
+//	count uvarint | count * (index uvarint | term uvarint | type byte |
+//	                         address 8 bytes | length 4 bytes | CRC-32C 4 bytes)
 func (m manifest) appendTo(destination []byte) []byte {
+	order := binary.LittleEndian
 	destination = m.consensus.appendTo(destination)
-	for _, address := range []uint64{m.replayStart.frameAddress, m.replayStart.address, m.captureAddress} {
-		destination = binary.LittleEndian.AppendUint64(destination, address)
-	}
+	destination = order.AppendUint64(order.AppendUint64(destination, m.replayStart.frameAddress), m.replayStart.address)
 	destination = binary.AppendUvarint(destination, uint64(len(m.segments)))
 	for _, segment := range m.segments {
-		destination = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(destination, segment.Number), segment.Slot)
-		destination = wire.AppendBool(destination, segment.IsCold)
+		destination = wire.AppendBool(order.AppendUint32(order.AppendUint32(destination, segment.Number), segment.Slot), segment.IsCold)
+	}
+	destination = binary.AppendUvarint(destination, uint64(len(m.unapplied)))
+	for _, entry := range m.unapplied {
+		destination = append(binary.AppendUvarint(binary.AppendUvarint(destination, entry.index), entry.term), byte(entry.entryType))
+		destination = order.AppendUint32(order.AppendUint32(order.AppendUint64(destination, entry.address), entry.length), entry.checksum)
 	}
 	return destination
 }
 
 func decodeManifest(data []byte) (manifest, error) {
 	reader := wire.NewReader(data)
-	decoded := manifest{
-		consensus:      readConsensusState(reader),
-		replayStart:    recordLocation{reader.Uint64(), reader.Uint64()},
-		captureAddress: reader.Uint64(),
-	}
+	decoded := manifest{consensus: readConsensusState(reader), replayStart: recordLocation{reader.Uint64(), reader.Uint64()}}
 	for range reader.Count() {
 		decoded.segments = append(decoded.segments, wal.Segment{Number: reader.Uint32(), Slot: reader.Uint32(), IsCold: reader.Bool()})
+	}
+	for range reader.Count() {
+		decoded.unapplied = append(decoded.unapplied, entryReference{
+			reader.Uvarint(), reader.Uvarint(), raft.EntryType(reader.Byte()), reader.Uint64(), reader.Uint32(), reader.Uint32(),
+		})
 	}
 	return decoded, reader.Finish()
 }

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"steadykv/internal/wal"
 )
@@ -16,41 +18,72 @@ const (
 	// recordOverheadBytes estimates what a log segment holds for a value besides
 	// the value. Without it, every segment of small values would look sparse.
 	recordOverheadBytes = 128
+	// One cycle copies at most 1/cleaningBudgetDivisor of the segments' size,
+	// because the originals take space too until the next checkpoint.
+	cleaningBudgetDivisor = 10
 )
+
+// victim is a sparse segment.
+type victim struct {
+	wal.Segment
+	liveBytes int64
+}
+
+func (v victim) getLiveFraction() float64 { return float64(v.liveBytes) / float64(v.FileBytes) }
+
+// listVictims returns the sparse segments among candidates, sparsest first.
+func listVictims(published *checkpoint, candidates []wal.Segment, threshold float64) []victim {
+	var victims []victim
+	for _, segment := range candidates {
+		usage := published.usage[segment.Number]
+		candidate := victim{segment, usage.valueBytes}
+		if !segment.IsCold {
+			candidate.liveBytes += usage.valueCount * recordOverheadBytes
+		}
+		if !usage.hasUnappliedEntry && candidate.getLiveFraction() < threshold {
+			victims = append(victims, candidate)
+		}
+	}
+	slices.SortStableFunc(victims, func(a, b victim) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
+	return victims
+}
 
 // planCleaning starts the relocation of the live values in the sparse segments
 // among candidates. The next checkpoint then finds those segments dead.
 func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) {
-	// Cleaning never causes more cleaning, so that an idle store comes to rest.
-	if s.maintenance.relocator != nil || published.cause == causeCleaning {
+	m := &s.maintenance
+	if m.relocator != nil {
 		return
 	}
 	threshold := cleaningThreshold
 	if published.hasTransferred {
 		threshold = transferCleaningThreshold
 	}
-	victims := map[uint32]bool{}
-	var reclaimableBytes int64
-	for _, segment := range candidates {
-		usage := published.usage[segment.Number]
-		liveBytes := usage.valueBytes
-		if !segment.IsCold {
-			liveBytes += usage.valueCount * recordOverheadBytes
-		}
-		if float64(liveBytes) < threshold*float64(segment.FileBytes) {
-			victims[segment.Number] = true
-			reclaimableBytes += segment.FileBytes - liveBytes
+	if published.cause == causeCleaning {
+		// Cleaning finds no new victims by itself, so an idle store comes to rest.
+		candidates = slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return !m.deferredVictims[segment.Number] })
+		threshold = transferCleaningThreshold
+	}
+	budgetBytes := max(s.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(s.config.SegmentBytes))
+	selected, reclaimableBytes := map[uint32]bool{}, int64(0)
+	m.deferredVictims = map[uint32]bool{}
+	for _, victim := range listVictims(published, candidates, threshold) {
+		if budgetBytes -= victim.liveBytes; budgetBytes >= 0 || len(selected) == 0 {
+			selected[victim.Number] = true
+			reclaimableBytes += victim.FileBytes - victim.liveBytes
+		} else {
+			m.deferredVictims[victim.Number] = true
 		}
 	}
 	// Freeing the victims costs another checkpoint.
 	if reclaimableBytes < max(s.getMinReclaimBytes(), s.checkpointBytes.Load()) {
 		return
 	}
-	for number := range victims {
+	for number := range selected {
 		s.log.SealColdSegment(number)
 	}
-	isVictim := func(address uint64) bool { return victims[wal.GetSegmentNumber(address)] }
-	s.maintenance.relocator = s.machine.Store().NewRelocator(isVictim, s.relocateValue)
+	isSelected := func(address uint64) bool { return selected[wal.GetSegmentNumber(address)] }
+	m.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
 }
 
 func (s *Storage) relocateValue(value []byte) (uint64, error) {

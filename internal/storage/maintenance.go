@@ -35,6 +35,8 @@ const (
 type maintenanceState struct {
 	checkpoint *checkpoint
 	relocator  *mvcc.Relocator
+	// deferredVictims are the segments that exceeded the last cleaning budget.
+	deferredVictims map[uint32]bool
 	// hasCleaned and hasTransferred report events since the last checkpoint.
 	hasCleaned     bool
 	hasTransferred bool

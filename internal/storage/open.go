@@ -88,17 +88,20 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	if err != nil {
 		return end, err
 	}
-	replay := newReplay(s.machine, manifest, s.config)
+	replay := &replay{machine: s.machine, log: s.log, manifest: manifest, config: s.config, consensus: manifest.consensus}
 	if end, err = s.log.Recover(manifest.getLogStart(), replay.visitRecord); err != nil {
 		return end, err
 	}
 	s.checkpointBytes.Store(checkpointBytes)
-	s.consensus, s.unapplied = replay.consensus, replay.unapplied
+	s.consensus, s.unapplied = replay.consensus, replay.entries
 	s.restored = raft.Restored{
-		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), Entries: replay.entries, IsImporting: s.machine.IsImporting(),
+		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),
+	}
+	for _, entry := range replay.entries {
+		s.restored.Entries = append(s.restored.Entries, &entry)
 	}
 	s.maintenance = maintenanceState{
-		replaySegment:  wal.GetSegmentNumber(manifest.replayStart.frameAddress),
+		replaySegment:  wal.GetSegmentNumber(manifest.replayStart.address),
 		checkpointTime: s.config.Now(),
 		// An earlier run may have ended before it reclaimed what it had trimmed.
 		trimmedRevision: -1,

@@ -68,36 +68,32 @@ type recordLocation struct {
 	address      uint64
 }
 
-type entryLocation struct {
-	recordLocation
-	index, term uint64
-}
-
-// entryLocations locates a contiguous suffix of the log that includes every
-// unapplied entry, so that a checkpoint can say where replay starts.
-type entryLocations []entryLocation
+// logSuffix is a contiguous run of entries that ends where the log ends.
+type logSuffix []raft.Entry
 
 // add appends entry, and drops the entries that it overwrites.
-func (l *entryLocations) add(entry *raft.Entry, frameAddress uint64) {
+func (l *logSuffix) add(entry raft.Entry) {
 	kept := *l
-	for len(kept) > 0 && kept[len(kept)-1].index >= entry.Index {
+	for len(kept) > 0 && kept[len(kept)-1].Index >= entry.Index {
 		kept = kept[:len(kept)-1]
 	}
-	*l = append(kept, entryLocation{recordLocation{frameAddress, entry.Address}, entry.Index, entry.Term})
+	*l = append(kept, entry)
 }
 
-func (l *entryLocations) discardThrough(index uint64) {
-	if locations := *l; len(locations) > 0 && locations[0].index <= index {
-		*l = locations[min(index+1-locations[0].index, uint64(len(locations))):]
+func (l *logSuffix) discardThrough(index uint64) {
+	if entries := *l; len(entries) > 0 && entries[0].Index <= index {
+		count := min(index+1-entries[0].Index, uint64(len(entries)))
+		clear(entries[:count])
+		*l = entries[count:]
 	}
 }
 
 // discardUnlessContains applies Raft's rule for an installed snapshot: the log
 // is kept only if it has the entry at position.
-func (l *entryLocations) discardUnlessContains(position raft.Position) {
-	if locations := *l; len(locations) > 0 {
-		offset := position.Index - locations[0].index
-		if offset >= uint64(len(locations)) || locations[offset].term != position.Term {
+func (l *logSuffix) discardUnlessContains(position raft.Position) {
+	if entries := *l; len(entries) > 0 {
+		offset := position.Index - entries[0].Index
+		if offset >= uint64(len(entries)) || entries[offset].Term != position.Term {
 			*l = nil
 		}
 	}

@@ -18,37 +18,36 @@ const entryOverheadBytes = 64
 // replay repeats on a machine what happened after its checkpoint.
 type replay struct {
 	machine  *state.Machine
+	log      *wal.Log
 	manifest manifest
 	config   Config
 
 	consensus      consensusState
-	unapplied      entryLocations
 	hasTransferred bool
-	// entries is contiguous, and is empty or covers the applied index or its successor.
-	entries []*raft.Entry
+	// entries is empty, or covers the applied index or its successor.
+	entries logSuffix
 	// appliedBytes is the size of the applied prefix of entries.
 	appliedBytes int
 }
 
-func newReplay(machine *state.Machine, manifest manifest, config Config) *replay {
-	return &replay{machine: machine, manifest: manifest, config: config, consensus: manifest.consensus}
-}
-
-func (r *replay) visitRecord(frameAddress uint64, record wal.Record) error {
-	if err := r.replayRecord(frameAddress, record); err != nil {
+func (r *replay) visitRecord(record wal.Record) error {
+	if err := r.replayRecord(record); err != nil {
 		return fmt.Errorf("replay the record at address %#x: %w", record.Address, err)
 	}
 	return nil
 }
 
-func (r *replay) replayRecord(frameAddress uint64, record wal.Record) (err error) {
-	reader := wire.NewReader(record.Header)
-	recordType := reader.Byte()
-	// The checkpoint includes every earlier record except the unapplied entries.
-	if record.Address < r.manifest.replayStart.address || record.Address < r.manifest.captureAddress && recordType != recordEntry {
+func (r *replay) replayRecord(record wal.Record) (err error) {
+	if record.Address < r.manifest.replayStart.address {
 		return nil
 	}
-	switch recordType {
+	if record.Address == r.manifest.replayStart.address {
+		if err := r.loadUnappliedEntries(); err != nil {
+			return err
+		}
+	}
+	reader := wire.NewReader(record.Header)
+	switch recordType := reader.Byte(); recordType {
 	case recordStart:
 		r.consensus = readConsensusState(reader)
 	case recordHardState:
@@ -56,11 +55,11 @@ func (r *replay) replayRecord(frameAddress uint64, record wal.Record) (err error
 		hardState, err = raft.DecodeHardState(record.Data)
 		r.consensus.setHardState(hardState)
 	case recordEntry:
-		entry := &raft.Entry{Index: reader.Uvarint(), Term: reader.Uvarint(), Type: raft.EntryType(reader.Byte()), Address: record.Address}
+		entry := raft.Entry{Index: reader.Uvarint(), Term: reader.Uvarint(), Type: raft.EntryType(reader.Byte()), Address: record.Address}
 		if len(record.Data) > 0 {
 			entry.Data = bytes.Clone(record.Data)
 		}
-		err = r.addEntry(entry, frameAddress)
+		err = r.addEntry(entry)
 	case recordApplied:
 		err = r.applyThrough(reader.Uvarint())
 	case recordTransfer:
@@ -71,6 +70,27 @@ func (r *replay) replayRecord(frameAddress uint64, record wal.Record) (err error
 	return errors.Join(reader.Finish(), err)
 }
 
+// loadUnappliedEntries reads the entries that precede the replay but follow the
+// checkpoint's applied index.
+func (r *replay) loadUnappliedEntries() error {
+	for _, reference := range r.manifest.unapplied {
+		entry := raft.Entry{Index: reference.index, Term: reference.term, Type: reference.entryType, Address: reference.address}
+		if reference.length > 0 {
+			entry.Data = make([]byte, reference.length)
+		}
+		if err := r.log.ReadValue(entry.Address, entry.Data); err != nil {
+			return err
+		}
+		if wal.Checksum(0, entry.Data) != reference.checksum {
+			return fmt.Errorf("%w: entry %d at address %#x does not match its checksum", ErrCorrupt, entry.Index, entry.Address)
+		}
+		if err := r.addEntry(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // getNextIndex returns the index after the last entry.
 func (r *replay) getNextIndex() uint64 {
 	if len(r.entries) == 0 {
@@ -79,13 +99,12 @@ func (r *replay) getNextIndex() uint64 {
 	return r.entries[0].Index + uint64(len(r.entries))
 }
 
-func (r *replay) addEntry(entry *raft.Entry, frameAddress uint64) error {
+func (r *replay) addEntry(entry raft.Entry) error {
 	appliedIndex, nextIndex := r.machine.Applied().Index, r.getNextIndex()
 	if entry.Index <= appliedIndex || entry.Index > nextIndex {
 		return fmt.Errorf("entry has index %d, expected %d to %d", entry.Index, appliedIndex+1, nextIndex)
 	}
-	r.entries = append(r.entries[:len(r.entries)-int(nextIndex-entry.Index)], entry)
-	r.unapplied.add(entry, frameAddress)
+	r.entries.add(entry)
 	return nil
 }
 
@@ -94,16 +113,15 @@ func (r *replay) applyThrough(index uint64) error {
 		return fmt.Errorf("index %d was applied, but the log ends at index %d", index, nextIndex-1)
 	}
 	for next := r.machine.Applied().Index + 1; next <= index; next++ {
-		entry := r.entries[next-r.entries[0].Index]
+		entry := &r.entries[next-r.entries[0].Index]
 		if _, err := r.machine.Apply(entry, 0); err != nil {
 			return fmt.Errorf("apply index %d: %w", next, classifyError(err))
 		}
-		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; r.entries = r.entries[1:] {
-			r.appliedBytes -= getEntryBytes(r.entries[0])
-			r.entries[0] = nil
+		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {
+			r.appliedBytes -= getEntryBytes(&r.entries[0])
+			r.entries.discardThrough(r.entries[0].Index)
 		}
 	}
-	r.unapplied.discardThrough(index)
 	return nil
 }
 
@@ -119,9 +137,9 @@ func (r *replay) applyTransfer(record wal.Record) error {
 		r.config.Logger.Warn("skipped a rejected catch-up record", "address", record.Address, "error", err)
 	}
 	if after := r.machine.Applied(); after.Index != before.Index {
-		r.unapplied.discardUnlessContains(after)
-		r.unapplied.discardThrough(after.Index)
-		r.entries, r.appliedBytes = r.entries[len(r.entries)-len(r.unapplied):], 0
+		r.entries.discardUnlessContains(after)
+		r.entries.discardThrough(after.Index)
+		r.appliedBytes = 0
 	}
 	return nil
 }

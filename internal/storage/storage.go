@@ -37,7 +37,9 @@ type Storage struct {
 	// never held across I/O.
 	mutex     sync.Mutex
 	consensus consensusState
-	unapplied entryLocations
+	// unapplied includes every unapplied entry. Only maintenance drops applied
+	// ones, so that a checkpoint finds all that follow its capture.
+	unapplied logSuffix
 	// loggedApplied is the highest applied index that a record names.
 	loggedApplied uint64
 	// transferAddress is that of the last transfer record.
@@ -96,10 +98,10 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	for _, entry := range entries {
 		s.stageRecord(appendEntryHeader(s.headers, entry), entry.Data)
 	}
-	frameAddress := s.log.Append(s.records, writeID)
+	s.log.Append(s.records, writeID)
 	for index, entry := range entries {
 		entry.Address = s.records[firstEntry+index].Address
-		s.unapplied.add(entry, frameAddress)
+		s.unapplied.add(*entry)
 	}
 	s.clearStaged()
 }

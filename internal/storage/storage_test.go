@@ -163,14 +163,17 @@ func TestConcurrentWorkersOnTheRealFileSystem(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	f.config.FS, f.config.Directory, f.config.Now = nil, t.TempDir(), nil
+	f.config.SegmentBytes, f.config.MinReplayBytes, f.config.StepBytes = 128<<10, 128<<10, 16<<10
 	f.mustOpen()
 	f.requireNoError(f.storage.WriteIdentity([]byte(testIdentity)))
 	for range 2 {
 		stop := startWorkers(t, f.storage)
 		for deadline := time.Now().Add(time.Minute); f.storage.Stats().CheckpointCount < 3 && time.Now().Before(deadline); {
-			f.applyRandomPuts(50)
-			f.applyRandomPuts(10)
+			f.applyRandomPuts(60)
 			f.requireNoError(f.model.checkMachine(t, f.storage.Machine()))
+			last := f.appendOperations(f.newPut("last", 1))[0]
+			f.applyEntry(last)
+			f.requireNoError(f.storage.log.WaitSynced(t.Context(), last.Address))
 		}
 		stop()
 		f.requireNoError(f.storage.Close())
@@ -221,7 +224,7 @@ func FuzzLoadCheckpoint(fuzzer *testing.F) {
 	seed.requireNoError(seed.storage.writeCheckpointNow())
 	valid, _ := vfs.ReadFile(seed.memory, path)
 	fuzzer.Add(valid)
-	fuzzer.Add(manifest{captureAddress: 1 << 32, segments: seed.storage.log.ListSegments()}.appendTo(nil))
+	fuzzer.Add(manifest{unapplied: []entryReference{{index: 1}}, segments: seed.storage.log.ListSegments()}.appendTo(nil))
 	fuzzer.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeManifest(data); err == nil {
 			if again, err := decodeManifest(decoded.appendTo(nil)); err != nil || !reflect.DeepEqual(again, decoded) {

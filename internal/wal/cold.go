@@ -2,9 +2,14 @@ package wal
 
 import (
 	"fmt"
+	"time"
 
 	"steadykv/internal/vfs"
 )
+
+// slowColdSyncDuration is the sync time above which cold frames grow, so that
+// the cleaner keeps up on a slow disk.
+const slowColdSyncDuration = 100 * time.Millisecond
 
 // AppendCold copies value to a cold segment and returns its address, which is
 // readable at once and durable after SyncCold. Long-lived values are kept apart
@@ -12,10 +17,14 @@ import (
 // Recovery keeps a cold segment only if it is in Start.Segments.
 func (l *Log) AppendCold(value []byte) (uint64, error) {
 	writer := &l.cold
+	frameLimit := maxFrameBytes
+	if l.isColdSyncSlow {
+		frameLimit = maxBatchBytes
+	}
 	fitsSegment := func() bool {
 		return getOffset(l.coldValuesAddress)+int64(len(l.coldValues)+len(value)) <= int64(l.config.SegmentBytes)
 	}
-	if len(l.coldValues)+len(value) > maxFrameBytes || !fitsSegment() {
+	if len(l.coldValues)+len(value) > frameLimit || !fitsSegment() {
 		if err := l.SyncCold(); err != nil {
 			return 0, err
 		}
@@ -48,6 +57,7 @@ func (l *Log) SyncCold() error {
 	copy(buffer[frameHeaderBytes:], l.coldValues)
 	header := frameHeader{runID: l.config.RunID, address: writer.last.end, previous: link{end: coldPreviousEnd}}
 	written := finishFrame(buffer, len(l.coldValues), header, l.config.Salt)
+	started := l.config.Now()
 	_, err := writer.file.WriteAt(buffer, getOffset(header.address))
 	if err == nil {
 		err = writer.file.Sync()
@@ -55,7 +65,7 @@ func (l *Log) SyncCold() error {
 	if err != nil {
 		return fmt.Errorf("write a cold segment: %w", err)
 	}
-	writer.last = written
+	writer.last, l.isColdSyncSlow = written, l.config.Now()-started > slowColdSyncDuration
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.coldValues, l.coldValuesAddress = l.coldValues[:0], written.end+frameHeaderBytes

@@ -137,7 +137,7 @@ func (r *Record) getEncodedLength() int {
 }
 
 // decodeRecords calls visit for each record in the payload of the frame at frameAddress.
-func decodeRecords(payload []byte, frameAddress uint64, visit func(frameAddress uint64, record Record) error) error {
+func decodeRecords(payload []byte, frameAddress uint64, visit func(Record) error) error {
 	reader := wire.NewReader(payload)
 	for reader.Remaining() > 0 {
 		record := Record{Header: reader.Bytes(), Data: reader.Bytes()}
@@ -145,7 +145,7 @@ func decodeRecords(payload []byte, frameAddress uint64, visit func(frameAddress 
 			return errors.Join(ErrCorrupt, err)
 		}
 		record.Address = frameAddress + uint64(frameHeaderBytes+reader.Offset()-len(record.Data))
-		if err := visit(frameAddress, record); err != nil {
+		if err := visit(record); err != nil {
 			return err
 		}
 	}

@@ -51,11 +51,12 @@ type Config struct {
 // SyncCold, SealColdSegment, FreeSegment, AdjustPool). The rest are safe from
 // any goroutine.
 type Log struct {
-	config  Config
-	pending chan struct{}
-	writer  segmentWriter // owned by the writer
-	cold    segmentWriter // owned by maintenance
-	files   fileCache
+	config         Config
+	pending        chan struct{}
+	writer         segmentWriter // owned by the writer
+	cold           segmentWriter // owned by maintenance
+	isColdSyncSlow bool          // owned by maintenance
+	files          fileCache
 
 	// mutex guards the fields below. It is never held across I/O.
 	mutex sync.Mutex

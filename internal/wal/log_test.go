@@ -56,7 +56,7 @@ func (f *fixture) reopen() (records []Record, err error) {
 		FS: f.fileSystem, Directory: testDirectory, SegmentBytes: testSegmentBytes, Alignment: vfs.SectorBytes, Salt: testSalt,
 		RunID: f.runID, Now: func() time.Duration { return time.Since(start) }, OnNewSegment: func() {},
 	})
-	_, err = f.log.Recover(f.start, func(_ uint64, record Record) error {
+	_, err = f.log.Recover(f.start, func(record Record) error {
 		records = append(records, Record{bytes.Clone(record.Header), bytes.Clone(record.Data), record.Address})
 		return nil
 	})
@@ -109,7 +109,7 @@ func (f *fixture) checkReadable(record Record) {
 func (f *fixture) freeSegmentsBefore(frameAddress uint64) {
 	for _, segment := range f.log.ListSegments() {
 		if segment.Number == GetSegmentNumber(frameAddress) {
-			f.start = Start{FrameAddress: frameAddress, SyncedAddress: frameAddress + 1, Segments: []Segment{segment}}
+			f.start = Start{FrameAddress: frameAddress, Segments: []Segment{segment}}
 		} else if segment.Number < GetSegmentNumber(frameAddress) {
 			f.log.FreeSegment(segment.Number)
 		}

@@ -12,10 +12,8 @@ import (
 
 // Start says where recovery begins. The zero value replays the whole log.
 type Start struct {
-	// FrameAddress is the first frame to replay.
+	// FrameAddress is the first frame to replay. It must have been synced.
 	FrameAddress uint64
-	// SyncedAddress is known to be durable, so the log cannot end before it.
-	SyncedAddress uint64
 	// Segments are kept whether or not they are replayed. They include the
 	// segment of FrameAddress. Their FileBytes is ignored.
 	Segments []Segment
@@ -58,7 +56,7 @@ type recovery struct {
 // ignores a torn tail, and returns an error that matches ErrCorrupt if synced
 // frames are missing. It writes nothing: appends go to a new segment, whose
 // first frame names the frame that it follows, so a torn tail is never read again.
-func (l *Log) Recover(start Start, visit func(frameAddress uint64, record Record) error) (End, error) {
+func (l *Log) Recover(start Start, visit func(Record) error) (End, error) {
 	r := &recovery{log: l, successors: map[link][]*foundFile{}}
 	defer r.closeFile()
 	// A process crash may have left name changes that are visible but not durable.
@@ -73,8 +71,8 @@ func (l *Log) Recover(start Start, visit func(frameAddress uint64, record Record
 		return End{}, err
 	}
 	end := last.getLink()
-	if end.end < start.SyncedAddress {
-		return End{}, fmt.Errorf("%w: the log ends at address %#x, but the checkpoint needs it up to %#x", ErrCorrupt, end.end, start.SyncedAddress)
+	if lastFile == nil && start.FrameAddress != 0 {
+		return End{}, fmt.Errorf("%w: the frame at address %#x, where replay starts, is unreadable", ErrCorrupt, start.FrameAddress)
 	}
 	if err := r.checkTail(lastFile, end.end); err != nil {
 		return End{}, err
@@ -90,7 +88,7 @@ func (l *Log) Recover(start Start, visit func(frameAddress uint64, record Record
 	}
 	for _, file := range r.files {
 		if !file.isKept {
-			l.table.addToPool(file.freeFile)
+			l.releaseFile(file.freeFile, false)
 		}
 	}
 	l.writer.last, l.syncedAddress = end, end.end
@@ -249,7 +247,7 @@ func (r *recovery) readFirstFrame(address uint64) (*recoveredFrame, error) {
 	return nil, nil
 }
 
-func (r *recovery) replayFrames(address uint64, visit func(uint64, Record) error) (lastFile *foundFile, last frameHeader, err error) {
+func (r *recovery) replayFrames(address uint64, visit func(Record) error) (lastFile *foundFile, last frameHeader, err error) {
 	next, err := r.readFirstFrame(address)
 	for next != nil {
 		lastFile, last = next.file, next.header

@@ -47,7 +47,7 @@ type segmentTable struct {
 	// pool is sorted by size. The writer takes the largest file, because
 	// overwriting needs no metadata update.
 	pool []freeFile
-	// unusable files had a reader when they were freed, so they are only removed.
+	// unusable files await removal.
 	unusable     []freeFile
 	lastNumber   uint32
 	lastSlot     uint32
@@ -64,6 +64,16 @@ func (t *segmentTable) addToPool(file freeFile) {
 		return cmp.Compare(other.fileBytes, size)
 	})
 	t.pool = slices.Insert(t.pool, index, file)
+}
+
+// releaseFile recycles file, unless a reader may still see it or a large Append
+// made it oversized: every segment in it would then look sparse to the cleaner.
+func (l *Log) releaseFile(file freeFile, hasReader bool) {
+	if hasReader || file.fileBytes > int64(l.config.SegmentBytes) {
+		l.table.unusable = append(l.table.unusable, file)
+	} else {
+		l.table.addToPool(file)
+	}
 }
 
 func (t *segmentTable) recordWrite(target *segment, endAddress uint64, length int) {
@@ -159,11 +169,7 @@ func (l *Log) FreeSegment(number uint32) {
 	l.mutex.Lock()
 	freed := l.table.segments[number]
 	delete(l.table.segments, number)
-	if file := (freeFile{freed.Slot, freed.FileBytes}); freed.readerCount > 0 {
-		l.table.unusable = append(l.table.unusable, file)
-	} else {
-		l.table.addToPool(file)
-	}
+	l.releaseFile(freeFile{freed.Slot, freed.FileBytes}, freed.readerCount > 0)
 	l.mutex.Unlock()
 	l.files.evict(number)
 }
