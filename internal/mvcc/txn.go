@@ -28,12 +28,13 @@ type ApplyOptions struct {
 // is not importing, it is the same on all members or else a *CorruptionError.
 func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
 	x, err := s.beginSession(modeApply)
-	defer x.end()
+	t := transaction{session: x, options: options, address: address}
+	defer t.end()
 	if err != nil {
 		return nil, err
 	}
 	s.stats.AppliedBytes += int64(len(encoded))
-	t := transaction{session: &x, options: options, address: address, steps: s.plan[:0]}
+	t.steps = s.plan[:0]
 	result, err := t.run(encoded)
 	clear(t.steps) // drops the references to encoded
 	s.plan = t.steps
@@ -47,22 +48,22 @@ func (s *Store) ReadTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	}
 	encoded := AppendTxn(nil, request)
 	x, err := s.beginSession(modeRead)
-	defer x.end()
+	t := transaction{session: x, options: ApplyOptions{NeedsResponse: true}}
+	defer t.end()
 	if err != nil {
 		return nil, err
 	}
-	t := transaction{session: &x, options: ApplyOptions{NeedsResponse: true}}
 	result, err := t.run(encoded)
 	if err != nil {
 		return nil, err
 	}
-	x.unlock()
+	t.unlock()
 	return result.Response()
 }
 
 // transaction plans, checks and executes one encoded Txn.
 type transaction struct {
-	*session
+	session
 	options ApplyOptions
 	address uint64
 	// steps are the operations of the taken branches, in prefix order.
