@@ -105,7 +105,7 @@ func (m *Machine) applyBatch(entry *raft.Entry, localIncarnation uint64) (Outcom
 // isClientError distinguishes etcd's errors, which are the same on every
 // member, from decoding and disk errors.
 func isClientError(err error) bool {
-	_, hasStatus := err.(interface{ GRPCStatus() *status.Status }) //nolint:errorlint // client errors are never wrapped
+	_, hasStatus := err.(interface{ GRPCStatus() *status.Status })
 	return hasStatus
 }
 

@@ -1,0 +1,35 @@
+# Backup format and restore
+
+## Format
+
+| Option | Verdict |
+|---|---|
+| Write etcd's bbolt format | `etcdutl` could read it, but the member would have to build a file as large as its uncompressed history before it sends a byte. |
+| Copy the checkpoint and the log segments | Fast, but it has dead values, pins segments and ties backups to the disk format. |
+| A logical stream at a pinned revision (chosen) | Independent of the disk format, and needs no temporary file. |
+
+Versions are in key order, so the versions of one key are adjacent in the zstd stream. 460,000 versions of 4 KB, whose
+single values compress 2.75x, made a file of 420 MB in 14 s on one thread. Write p99 at 3,000 writes/s was 9.0 ms during
+the backup and 7.2 ms before it, in one run on a shared machine.
+
+The view holds back the trimming of history, so a compaction cannot fail a backup. The bound on that is a stall timeout of
+one minute; a client that reads slowly but steadily can hold history for longer, and needs the root role if auth is on.
+
+Restore reads the file twice. Verifying the SHA-256 first means that bbolt, which panics on invalid pages, sees a corrupt
+file only with `--skip-hash-check`, and that a corrupt file creates no directory at all.
+
+## Restored members must not diverge
+
+- Each directory records a hash of the file and the revision bump, and a cluster forms only if all are equal. Without it,
+  members would apply one log to different states.
+- The restored state is at log index 1, which no log holds, so a member that is added later copies the state. At index 0
+  it would replay the log onto an empty store.
+- The first plan was that a restored directory has no identity, and that only the server's flags define the cluster. But
+  `etcdutl` stores the membership, so procedures written for etcd can omit `--initial-cluster` when they start the members.
+  Each would then have formed its own cluster of one and accepted writes. A restore for several members now records them,
+  and the server refuses to start alone.
+
+## Backups without a quorum
+
+etcd serves a snapshot from any member, however stale. Ours waits for a linearizable read, so a scheduled backup cannot
+silently hold old data. That removed the usual recovery from a lost quorum, which `snapshot export` restores.
