@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
@@ -16,10 +17,10 @@ type rawMessage struct {
 	buffers mem.BufferSlice
 }
 
-// encodedMessage is a received message that the codec does not decode.
+// encodedMessage is a received message that the codec does not decode or copy.
+// The receiver frees buffer, also after it has sent the message on.
 type encodedMessage struct {
-	// data is never reused, so decoded fields may alias it.
-	data []byte
+	buffer mem.Buffer
 }
 
 // codec is gRPC's protobuf codec, extended by rawMessage and encodedMessage.
@@ -43,7 +44,8 @@ func encodeMessage(value any) (mem.BufferSlice, error) {
 	case rawMessage:
 		return message.buffers, nil
 	case *encodedMessage:
-		return mem.BufferSlice{mem.SliceBuffer(message.data)}, nil
+		message.buffer.Ref()
+		return mem.BufferSlice{message.buffer}, nil
 	case proto.Message:
 		size, options := proto.Size(message), proto.MarshalOptions{UseCachedSize: true}
 		if mem.IsBelowBufferPoolingThreshold(size) {
@@ -64,7 +66,7 @@ func encodeMessage(value any) (mem.BufferSlice, error) {
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	switch message := value.(type) {
 	case *encodedMessage:
-		message.data = data.Materialize()
+		message.buffer = data.MaterializeToBuffer(mem.DefaultBufferPool())
 		return nil
 	case proto.Message:
 		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
@@ -74,10 +76,10 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	return fmt.Errorf("cannot decode a %T", value)
 }
 
-// decodeRequest decodes data into message, which may alias data afterwards.
+// decodeRequest decodes data into the empty message. A TxnRequest may alias data
+// afterwards, so nothing may retain its keys or values after the call has ended.
 func decodeRequest(data []byte, message any) error {
-	if encoded, isEncoded := message.(*encodedMessage); isEncoded {
-		encoded.data = data
+	if request, isTxn := message.(*pb.TxnRequest); isTxn && decodeSimpleTxn(data, request) {
 		return nil
 	}
 	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {

@@ -135,13 +135,14 @@ func (c *call) Context() context.Context { return c.ctx }
 
 func (c *call) RecvMsg(message any) error {
 	if !c.method.stream.ClientStreams {
-		return decodeRequest(c.request.data, message)
+		return decodeRequest(c.request.buffer.ReadOnlyData(), message)
 	}
 	var encoded encodedMessage
 	if err := c.receiveEncoded(&encoded); err != nil {
 		return err
 	}
-	return decodeRequest(encoded.data, message)
+	defer encoded.buffer.Free()
+	return decodeRequest(encoded.buffer.ReadOnlyData(), message)
 }
 
 func (c *call) receiveEncoded(message *encodedMessage) error {
@@ -149,7 +150,7 @@ func (c *call) receiveEncoded(message *encodedMessage) error {
 		return err
 	}
 	c.method.counters.receivedMessages.Add(1)
-	c.server.counters.receivedBytes.Add(uint64(len(message.data)))
+	c.server.counters.receivedBytes.Add(uint64(message.buffer.Len()))
 	return nil
 }
 
@@ -211,7 +212,8 @@ func (c *call) serveRequest() error {
 	if err := c.receiveEncoded(&c.request); err != nil {
 		return err
 	}
-	size := len(c.request.data)
+	defer c.request.buffer.Free()
+	size := c.request.buffer.Len()
 	if size > s.config.MaxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -304,8 +306,12 @@ func (c *call) canRedirect(now time.Time) bool {
 
 // shouldDeflect reports whether to redirect a call that this member could answer, but not well.
 func (c *call) shouldDeflect() bool {
+	var request []byte
+	if !c.method.stream.ClientStreams {
+		request = c.request.buffer.ReadOnlyData()
+	}
 	now := time.Now()
-	return c.canRedirect(now) && c.connection.retries.shouldDeflect(now, c.method.fullName, c.request.data)
+	return c.canRedirect(now) && c.connection.retries.shouldDeflect(now, c.method.fullName, request)
 }
 
 func requiresLeader(ctx context.Context) bool {

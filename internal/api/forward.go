@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/member"
@@ -22,6 +24,10 @@ const (
 	// forwardTimeout bounds a forwarded unary call whose peer stops answering.
 	// It exceeds the peer's own request timeout.
 	forwardTimeout = 10 * time.Second
+	// Pings end the forwarded streams of a peer that has become silent. The interval is gRPC's minimum.
+	peerPingInterval   = 10 * time.Second
+	peerConnectTimeout = 2 * time.Second
+	peerRedialDelay    = 200 * time.Millisecond
 )
 
 // credentials is what a caller presented. Token is not verified yet.
@@ -73,7 +79,14 @@ func (f *forwarder) getPeer() (*grpc.ClientConn, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.peers[id] == nil {
-		peer, err := newInternalClient(func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) })
+		peer, err := newInternalClient(
+			func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) },
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: peerPingInterval, Timeout: peerConnectTimeout}),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				MinConnectTimeout: peerConnectTimeout,
+				Backoff:           backoff.Config{BaseDelay: peerRedialDelay, MaxDelay: peerRedialDelay, Multiplier: 1},
+			}),
+		)
 		if err != nil {
 			return nil, err
 		}
@@ -142,7 +155,9 @@ func (c *call) forward() error {
 		} else if err != nil {
 			return err
 		}
-		if err := c.SendMsg(&response); err != nil || c.method.unaryHandler != nil {
+		err := c.SendMsg(&response)
+		response.buffer.Free()
+		if err != nil || c.method.unaryHandler != nil {
 			return err
 		}
 	}
@@ -158,7 +173,9 @@ func (c *call) forwardRequests(upstream grpc.ClientStream, cancel context.Cancel
 			cancel()
 			return
 		}
-		if upstream.SendMsg(&request) != nil {
+		err := upstream.SendMsg(&request)
+		request.buffer.Free()
+		if err != nil {
 			return
 		}
 	}

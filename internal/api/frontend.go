@@ -28,14 +28,14 @@ import (
 const (
 	// handshakeTimeout bounds the time from accepting a connection to knowing its protocol.
 	handshakeTimeout = 30 * time.Second
-	// holdDuration is how long a new connection waits during a drain. It is below
+	// defaultHoldDuration is how long a new connection waits during a drain. It is below
 	// gRPC's connect timeout of 20 s, which would start the client's backoff.
-	holdDuration      = 10 * time.Second
-	tcpKeepalive      = 30 * time.Second
-	acceptRetryDelay  = 50 * time.Millisecond
-	frameHeaderBytes  = 9
-	maxSettingsBytes  = 1024
-	warningsPerSecond = 1
+	defaultHoldDuration = 10 * time.Second
+	tcpKeepalive        = 30 * time.Second
+	acceptRetryDelay    = 50 * time.Millisecond
+	frameHeaderBytes    = 9
+	maxSettingsBytes    = 1024
+	warningsPerSecond   = 1
 )
 
 // portKind selects the protocols of a listener.
@@ -82,6 +82,7 @@ type frontend struct {
 	httpQueue     *connectionQueue
 	metricsQueue  *connectionQueue
 	listeners     []net.Listener
+	holdDuration  time.Duration
 	// handshakeSlots bounds the processors that TLS handshakes occupy, so that
 	// a fleet that reconnects at once cannot delay heartbeats.
 	handshakeSlots chan struct{}
@@ -105,6 +106,7 @@ func newFrontend(logger *slog.Logger, newGRPCServer func() *grpc.Server) *fronte
 		logger:         logger,
 		newGRPCServer:  newGRPCServer,
 		monitor:        newLossMonitor(),
+		holdDuration:   defaultHoldDuration,
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
 		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
@@ -270,7 +272,7 @@ func (f *frontend) serveGRPC(conn *connection) error {
 			return nil
 		}
 		if holdTimeout == nil {
-			holdTimeout = time.After(holdDuration)
+			holdTimeout = time.After(f.holdDuration)
 		}
 		select {
 		case <-resumed:

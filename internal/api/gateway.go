@@ -62,14 +62,14 @@ func newGateway(server *grpc.Server) (*gateway, error) {
 }
 
 // newInternalClient returns a gRPC client whose connections come from dial.
-func newInternalClient(dial func(context.Context, string) (net.Conn, error)) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///steadykv",
+func newInternalClient(dial func(context.Context, string) (net.Conn, error), options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///steadykv", append(options,
 		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	)
+	)...)
 }
 
 // ServeHTTP also accepts the prefixes /v3alpha/ and /v3beta/ of older clients.

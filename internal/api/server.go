@@ -174,6 +174,8 @@ func (s *Server) newGRPCServer(from origin) *grpc.Server {
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: s.config.KeepaliveMinTime, PermitWithoutStream: true}),
 			grpc.KeepaliveParams(s.getKeepaliveParameters()),
 		)
+	} else {
+		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: peerPingInterval / 2, PermitWithoutStream: true}))
 	}
 	server := grpc.NewServer(options...)
 	for _, description := range s.describeServices(from) {

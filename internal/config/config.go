@@ -37,6 +37,7 @@ type Config struct {
 	ElectionTimeout       time.Duration
 	WatchProgressInterval time.Duration
 	QuotaBytes            int64
+	MaxUnsyncedBytes      int
 	MaxLearners           int
 	// At most one of AutoCompactionPeriod and AutoCompactionRevisions is not zero.
 	AutoCompactionPeriod    time.Duration

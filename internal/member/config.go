@@ -35,6 +35,8 @@ type Config struct {
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
 	QuotaBytes        int64
+	// MaxUnsyncedBytes bounds the log entries that wait in memory for the local disk.
+	MaxUnsyncedBytes int
 	// MaxWatchFragmentBytes is the size at which a watch response may be fragmented.
 	MaxWatchFragmentBytes int
 	// AutoCompactionPeriod or AutoCompactionRevisions, if not zero, is the history to retain.

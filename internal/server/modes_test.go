@@ -102,10 +102,8 @@ func TestForwardedCallKeepsItsIdentity(t *testing.T) {
 }
 
 func TestHungDiskForwardsEverything(t *testing.T) {
-	if testing.Short() {
-		t.Skip("fills the buffer of unsynced entries")
-	}
-	members := startCluster(t, 3)
+	t.Parallel()
+	members := startCluster(t, 3, "--max-unsynced-bytes=16777216")
 	leader, followers := findLeader(members)
 	ctx, hung := newContext(t), followers[0]
 	writer, sole := newClient(leader), newClient(hung)

@@ -83,6 +83,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		HeartbeatInterval:       settings.HeartbeatInterval,
 		ElectionTimeout:         settings.ElectionTimeout,
 		QuotaBytes:              settings.QuotaBytes,
+		MaxUnsyncedBytes:        settings.MaxUnsyncedBytes,
 		MaxWatchFragmentBytes:   settings.MaxRequestBytes,
 		AutoCompactionPeriod:    settings.AutoCompactionPeriod,
 		AutoCompactionRevisions: settings.AutoCompactionRevisions,

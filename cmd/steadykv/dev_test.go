@@ -1,0 +1,57 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"steadykv/internal/localcluster"
+)
+
+// memberVariable makes the test binary act as steadykv, which dev starts by its own path.
+const memberVariable = "STEADYKV_TEST_RUN_MAIN"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(memberVariable) != "" {
+		main()
+		return
+	}
+	m.Run()
+}
+
+func TestDevRunsItsSuggestedCommandsAndCleansUp(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("TMPDIR", directory)
+	t.Setenv(memberVariable, "1")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(runDevCluster(ctx, writer, 3, nil)) }()
+
+	pattern := regexp.MustCompile(`curl (\S+) -d '(.*)'`)
+	var endpoint, lastResponse string
+	lines := bufio.NewScanner(reader)
+	for lines.Scan() {
+		if match := pattern.FindStringSubmatch(lines.Text()); match != nil {
+			response, err := localcluster.SendRequest(ctx, http.DefaultClient, http.MethodPost, match[1], strings.NewReader(match[2]))
+			if err != nil {
+				t.Error(err)
+			}
+			endpoint, lastResponse = match[1], string(response)
+		}
+		if strings.Contains(lines.Text(), "--watch") {
+			cancel()
+		}
+	}
+	if lines.Err() != nil || !strings.Contains(lastResponse, `"value":"d29ybGQ="`) {
+		t.Errorf("dev returned %v, and %s answered %s", lines.Err(), endpoint, lastResponse)
+	}
+	if remaining, _ := os.ReadDir(directory); len(remaining) > 0 {
+		t.Errorf("dev left %v behind", remaining)
+	}
+}
