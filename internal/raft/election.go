@@ -123,7 +123,8 @@ func (c *Core) startPoll(isHandoff bool) {
 	c.evaluatePoll()
 }
 
-// sendVoteRequests asks each voter that has not granted the open poll or campaign.
+// sendVoteRequests asks each voter that has not granted the open poll or
+// campaign. A handoff's poll is repeated to all, which keeps their logs frozen.
 func (c *Core) sendVoteRequests() {
 	election := &c.election
 	election.nextRequestTime = c.clock + c.config.HeartbeatInterval
@@ -136,7 +137,7 @@ func (c *Core) sendVoteRequests() {
 	}
 	for _, peer := range c.peers {
 		request.To = peer.id
-		if peer.isVoter && election.isPolling && !peer.preVote.isVerifiedGrant() {
+		if peer.isVoter && election.isPolling && (election.isHandoff || !peer.preVote.isVerifiedGrant()) {
 			request.Type = MessagePreVoteRequest
 			c.send(request)
 		}

@@ -132,6 +132,21 @@ func TestTwoVoterExceptionEndsBeforeThirdVoterCounts(t *testing.T) {
 	c.expectNoLeader()
 }
 
+func TestTwoVoterExceptionWaitsForCommitOfThirdVotersRemoval(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	partner, third := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	c.isolate(leader)
+	if err := leader.core.ProposeChange(Change{ChangeRemove, Member{ID: third.id}}); err != nil {
+		t.Fatal(err)
+	}
+	c.commitCommand()
+	c.crash(third)
+	c.wipe(partner)
+	c.heal()
+	c.start(partner)
+	c.expectNoLeader()
+}
+
 func TestAbandonedResizeIsWithdrawn(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	if err := leader.core.ProposeChange(Change{ChangeAdd, newTestMember(3)}); !errors.Is(err, ErrBusy) || !leader.core.getConfiguration().IsResizing {

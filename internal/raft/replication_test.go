@@ -88,6 +88,23 @@ func TestLateSyncDoesNotCoverOverwrittenEntries(t *testing.T) {
 	}
 }
 
+func TestEntryOfEarlierTermCommitsOnlyWithOneOfCurrentTerm(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{MaxAppendBytes: 1})
+	c.isolate(leader)
+	if err := c.propose(leader, 0); err != nil {
+		t.Fatal(err)
+	}
+	c.runFor(10 * time.Millisecond)
+	term, index := leader.core.hardState.Term, leader.core.log.getLastIndex()
+	c.crash(leader, c.getOtherNodes(leader)[0])
+	c.start(leader)
+	c.block(func(m *Message) bool { return len(m.Entries) > 0 && m.Entries[0].Term > term })
+	c.runFor(2 * time.Second)
+	if durableIndex := c.getOtherNodes(leader)[1].disk.getLastIndex(); durableIndex != index || uint64(len(c.committed)) >= index {
+		c.failf("expected index %d on a majority of disks, but uncommitted", index)
+	}
+}
+
 func TestOneWriteTakesThreeMessagesPerFollower(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
 	counts := map[MessageType]int{}
@@ -201,5 +218,27 @@ func TestStatusDoesNotAllocate(t *testing.T) {
 	_, leader := newRunningCluster(t, 5, 1, Config{})
 	if count := testing.AllocsPerRun(100, func() { leader.core.Status(); leader.core.GetConfirmation() }); count != 0 {
 		t.Errorf("allocations=%v, expected 0", count)
+	}
+}
+
+// BenchmarkCommit measures the work of five cores for one entry, without encoding.
+func BenchmarkCommit(b *testing.B) {
+	c, leader := newRunningCluster(b, 5, 1, Config{MaxLogBytes: 1 << 20})
+	data := make([]byte, 100)
+	for b.Loop() {
+		if err := leader.core.Propose(data); err != nil {
+			b.Fatal(err)
+		}
+		for leader.core.deliveredIndex < leader.core.log.getLastIndex() {
+			for _, node := range c.nodes {
+				output := node.core.TakeOutput()
+				for _, message := range output.Messages {
+					c.getNode(message.To).core.Step(c.now, message)
+				}
+				if output.WriteID != 0 {
+					node.core.ReportSynced(output.WriteID)
+				}
+			}
+		}
 	}
 }

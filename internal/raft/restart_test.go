@@ -80,6 +80,49 @@ func TestPromotionCommitsWithoutThePromotedMember(t *testing.T) {
 	c.waitUntilPromoted(wiped)
 }
 
+func TestDiskIsVerifiedOnlyOnceItsPromotionIsDurable(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	wiped := c.getOtherNodes(leader)[0]
+	c.wipe(wiped)
+	c.start(wiped)
+	wiped.isDiskHung = true
+	c.runUntil("the member is promoted", time.Second, func() bool { return wiped.core.Status().IsPromoted })
+	if c.runFor(time.Second); wiped.core.Status().DiskStatus != DiskStale {
+		c.failf("an empty disk became verified")
+	}
+	wiped.isDiskHung = false
+	c.waitUntilPromoted(wiped)
+}
+
+func TestPromotionOfEarlierIncarnationDoesNotCount(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	wiped, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	c.crash(wiped)
+	c.start(wiped)
+	c.waitUntilPromoted(wiped)
+	other.isDiskHung = true
+	c.wipe(wiped)
+	c.start(wiped)
+	if c.runFor(time.Second); wiped.appliedIndex != leader.appliedIndex || wiped.core.Status().IsPromoted {
+		c.failf("expected the member to replay its earlier promotion and stay unpromoted")
+	}
+}
+
+func TestVoteForEarlierIncarnationDoesNotCount(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	candidate := c.getOtherNodes(leader)[0].core
+	candidate.startCampaign(false)
+	candidate.ReportSynced(candidate.TakeOutput().WriteID)
+	vote := Message{Type: MessageVoteResponse, From: leader.id, To: candidate.config.ID, Term: candidate.hardState.Term}
+	for _, incarnation := range []uint64{candidate.config.Incarnation + 1, candidate.config.Incarnation} {
+		vote.ToIncarnation = incarnation
+		candidate.Step(c.now, vote)
+		if isLeader := candidate.Status().Role == RoleLeader; isLeader != (incarnation == candidate.config.Incarnation) {
+			t.Errorf("vote for incarnation %d of %d: is leader=%t", incarnation, candidate.config.Incarnation, isLeader)
+		}
+	}
+}
+
 func TestDiskBehindItsAcknowledgementBecomesStale(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	follower := c.getOtherNodes(leader)[0]
