@@ -19,7 +19,7 @@ import (
 //	length 4 bytes | CRC-32C 4 bytes | payload
 //
 // The CRC of a payload is seeded with that of the previous block, and the first
-// with the format version, so blocks cannot be dropped or reordered.
+// with the format version, so blocks cannot be dropped or reordered. No payload is empty.
 const blockHeaderBytes = 8
 
 // manifest is the part of a checkpoint that describes the log. The zero value
@@ -148,7 +148,7 @@ func (r *blockReader) readBlock() ([]byte, error) {
 		return nil, fmt.Errorf("%w: the block at offset %d is truncated", ErrCorrupt, r.offset)
 	}
 	payload := block[blockHeaderBytes:]
-	if r.checksum = wal.Checksum(r.checksum, payload); r.checksum != binary.LittleEndian.Uint32(block[4:]) {
+	if r.checksum = wal.Checksum(r.checksum, payload); len(payload) == 0 || r.checksum != binary.LittleEndian.Uint32(block[4:]) {
 		return nil, fmt.Errorf("%w: the block at offset %d does not match its checksum", ErrCorrupt, r.offset)
 	}
 	r.offset += int64(len(block))
