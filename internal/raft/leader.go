@@ -19,7 +19,10 @@ type leaderState struct {
 	progressTime time.Duration
 	// resizeDeadline is when an unused Configuration.IsResizing is withdrawn.
 	resizeDeadline time.Duration
-	handoff        handoffState
+	// voterChangeTime is when the voters last changed. The new quorum has a full
+	// timeout from then, because a second voter counts only once it is started.
+	voterChangeTime time.Duration
+	handoff         handoffState
 }
 
 func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
@@ -113,7 +116,7 @@ func (c *Core) GetConfirmation() (round, index uint64) {
 
 func (c *Core) tickLeader() {
 	contactTime := time.Duration(c.getQuorumValue(uint64(c.clock), func(p *peer) uint64 { return uint64(p.contactTime) }))
-	if c.clock-contactTime > c.config.ElectionTimeout*5/4 {
+	if c.clock-max(contactTime, c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4 {
 		c.resign(ReasonQuorumLost)
 		return
 	}

@@ -161,7 +161,7 @@ func (c *Core) ProposeChange(change Change) error {
 		c.appendResizing(true)
 		return ErrBusy
 	}
-	next.IsResizing = false
+	next.IsResizing, c.leader.voterChangeTime = false, c.clock
 	c.appendConfiguration(next)
 	return nil
 }

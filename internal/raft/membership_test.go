@@ -182,3 +182,14 @@ func TestValidateChange(t *testing.T) {
 		}
 	}
 }
+
+// The addition is answered once it is durable, which only a leader can do.
+func TestLeaderKeepsItsRoleForOneTimeoutAfterAddingSecondVoter(t *testing.T) {
+	c, leader := newRunningCluster(t, 1, 1, Config{})
+	c.runFor(10 * leader.core.config.ElectionTimeout)
+	c.addMember(false)
+	c.runFor(leader.core.config.ElectionTimeout)
+	if leader.core.role != RoleLeader {
+		t.Errorf("role=%v, expected the leader to wait for the added voter", leader.core.role)
+	}
+}
