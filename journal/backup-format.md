@@ -33,3 +33,9 @@ file only with `--skip-hash-check`, and that a corrupt file creates no directory
 
 etcd serves a snapshot from any member, however stale. Ours waits for a linearizable read, so a scheduled backup cannot
 silently hold old data. That removed the usual recovery from a lost quorum, which `snapshot export` restores.
+
+## A bug found on the way
+
+The test that grows a restored cluster of one timed out in `MemberAdd`, in one of three runs under the race detector. An
+added voter counts in no quorum until it has started, so check-quorum made the leader resign at its next tick, and the
+answer was lost whenever that tick came before the entry's sync. A change of voters now restarts the check-quorum timeout.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/testcert"
 	"steadykv/test/harness"
 )
 
@@ -26,7 +27,7 @@ var (
 
 func TestTokenIsValidOnEveryMemberUntilThePasswordChanges(t *testing.T) {
 	t.Parallel()
-	keyFile := harness.NewAuthority(t).IssueCertificate("signer").KeyFile
+	keyFile := testcert.NewAuthority(t).Issue(t, "signer").KeyFile
 	for name, option := range map[string]string{"simple": "simple", "jwt": "jwt,sign-method=ES256,priv-key=" + keyFile} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -146,12 +147,12 @@ func TestHTTPEndpointsRequireCredentials(t *testing.T) {
 
 func TestCertificateNameSelectsTheUser(t *testing.T) {
 	t.Parallel()
-	authority := harness.NewAuthority(t)
+	authority := testcert.NewAuthority(t)
 	cluster := startCluster(t, harness.Options{Authority: authority})
 	// The name that forwarding peers send has no effect on the client port.
 	ctx := metadata.AppendToOutgoingContext(harness.NewContext(t), "steadykv-common-name-bin", "root")
 	connectAs := func(name string) *grpc.ClientConn {
-		cluster.ClientTLS = authority.IssueCertificate(name).NewTLSConfig(t)
+		cluster.ClientTLS = authority.NewClientConfig(authority.Issue(t, name))
 		return connect(t, cluster, 0)
 	}
 	expectError(t, nil, invoke(ctx, connectAs("root"), "KV/Range", readSecret))
@@ -166,7 +167,7 @@ func TestCertificateNameSelectsTheUser(t *testing.T) {
 // member, and cannot confirm a denial itself.
 func TestForwardedCallHasTheCallersCredentials(t *testing.T) {
 	t.Parallel()
-	authority := harness.NewAuthority(t)
+	authority := testcert.NewAuthority(t)
 	cluster := startCluster(t, harness.Options{MemberCount: 3, Authority: authority})
 	leader := cluster.WaitForLeader()
 	isolated, leaderIDs := cluster.ListOthers(leader)[0], []uint64{cluster.GetMemberID(leader)}
@@ -182,7 +183,7 @@ func TestForwardedCallHasTheCallersCredentials(t *testing.T) {
 	expectError(t, nil, invoke(ctx, rootConn, "KV/RangeStream", readSecret))
 	expectError(t, nil, invoke(agentToken, rootConn, "KV/RangeStream", readAgentKey))
 	expectError(t, rpctypes.ErrGRPCPermissionDenied, invoke(agentToken, rootConn, "KV/RangeStream", readSecret))
-	cluster.ClientTLS = authority.IssueCertificate("agent").NewTLSConfig(t)
+	cluster.ClientTLS = authority.NewClientConfig(authority.Issue(t, "agent"))
 	agentConn := connect(t, cluster, isolated.Index)
 	expectError(t, nil, invoke(ctx, agentConn, "KV/RangeStream", readAgentKey))
 	expectError(t, rpctypes.ErrGRPCPermissionDenied, invoke(ctx, agentConn, "KV/RangeStream", readSecret))

@@ -73,9 +73,7 @@ func readEvents(t *testing.T, client *clientv3.Client, firstRevision, lastRevisi
 	all := &pb.WatchResponse{}
 	for response := range client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(firstRevision), clientv3.WithPrevKV()) {
 		harness.RequireNoError(t, response.Err())
-		for _, event := range response.Events {
-			all.Events = append(all.Events, event)
-		}
+		all.Events = append(all.Events, response.Events...)
 		if all.Events[len(all.Events)-1].Kv.ModRevision >= lastRevision {
 			return all
 		}
