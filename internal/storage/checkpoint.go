@@ -31,6 +31,7 @@ const (
 type checkpoint struct {
 	cause        checkpointCause
 	started      time.Duration
+	revision     int64
 	manifest     manifest
 	blocks       blockWriter
 	nextSyncTime time.Duration
@@ -74,7 +75,7 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 		return err
 	}
 	c := &checkpoint{
-		cause: cause, started: s.config.Now(), blocks: blockWriter{file: file, checksum: formatVersion},
+		cause: cause, revision: s.machine.Store().Revision(), started: s.config.Now(), blocks: blockWriter{file: file, checksum: formatVersion},
 		usage: map[uint32]*segmentUsage{}, hasTransferred: s.maintenance.hasTransferred,
 	}
 	s.maintenance.checkpoint, s.maintenance.hasTransferred = c, false
@@ -190,7 +191,7 @@ func (s *Storage) publishCheckpoint() error {
 	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()
 	s.maintenance.trimmedRevision = s.machine.Store().Stats().TrimmedRevision
 	s.maintenance.garbageBytes = s.estimateGarbageBytes()
-	s.maintenance.hasCleaned = false
+	s.maintenance.checkpointRevision, s.maintenance.hasCleaned = c.revision, false
 	s.config.Logger.Debug("wrote a checkpoint", "cause", string(c.cause), "bytes", c.blocks.writtenBytes,
 		"freed_segments", len(dead), "duration", s.config.Now()-c.started)
 	s.planCleaning(c, cleanable)

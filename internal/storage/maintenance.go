@@ -13,6 +13,11 @@ const (
 	// The log grows by replayFactor times a checkpoint's size before the next
 	// one. That trades restart time against a write amplification of 1/replayFactor.
 	replayFactor = 5
+	// Small values replay slowly for their size, so a checkpoint is also due after
+	// 1/replayVersionDivisor as many revisions as there are versions, and at
+	// least minReplayRevisions.
+	replayVersionDivisor = 8
+	minReplayRevisions   = 1_000_000
 	// Garbage causes a checkpoint at once if it exceeds garbageFactor times the
 	// checkpoint's size and 1/garbageDivisor of the segments, and otherwise
 	// garbageInterval after the previous checkpoint.
@@ -40,11 +45,12 @@ type maintenanceState struct {
 	// hasCleaned and hasTransferred report events since the last checkpoint.
 	hasCleaned     bool
 	hasTransferred bool
-	// The next four describe the last checkpoint.
-	replaySegment   uint32
-	checkpointTime  time.Duration
-	trimmedRevision int64
-	garbageBytes    int64
+	// The next five describe the last checkpoint.
+	checkpointRevision int64
+	replaySegment      uint32
+	checkpointTime     time.Duration
+	trimmedRevision    int64
+	garbageBytes       int64
 	// writeDuration is the time spent on writes that no pause has followed yet.
 	writeDuration time.Duration
 }
@@ -111,8 +117,11 @@ func (s *Storage) stepMaintenance() (bool, error) {
 func (s *Storage) getMinReclaimBytes() int64 { return int64(s.config.SegmentBytes / 4) }
 
 func (s *Storage) isLogTooLong() bool {
+	store := s.machine.Store()
 	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
-	return replayBytes >= max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load())
+	replayRevisions := store.Revision() - s.maintenance.checkpointRevision
+	return replayBytes >= max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load()) ||
+		replayRevisions >= max(minReplayRevisions, store.Stats().Versions/replayVersionDivisor)
 }
 
 func (s *Storage) estimateGarbageBytes() int64 {

@@ -88,6 +88,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	if err != nil {
 		return end, err
 	}
+	checkpointRevision := s.machine.Store().Revision()
 	replay := &replay{machine: s.machine, log: s.log, manifest: manifest, config: s.config, consensus: manifest.consensus}
 	if end, err = s.log.Recover(manifest.getLogStart(), replay.visitRecord); err != nil {
 		return end, err
@@ -101,8 +102,9 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		s.restored.Entries = append(s.restored.Entries, &entry)
 	}
 	s.maintenance = maintenanceState{
-		replaySegment:  wal.GetSegmentNumber(manifest.replayStart.address),
-		checkpointTime: s.config.Now(),
+		replaySegment:      wal.GetSegmentNumber(manifest.replayStart.address),
+		checkpointRevision: checkpointRevision,
+		checkpointTime:     s.config.Now(),
 		// An earlier run may have ended before it reclaimed what it had trimmed.
 		trimmedRevision: -1,
 		hasTransferred:  replay.hasTransferred,
