@@ -1,0 +1,60 @@
+# Peer transport: TCP until the link degrades
+
+## Problem
+
+A member with 30% packet loss must stay current. In prototype measurements, TCP and QUIC took seconds at that loss, and
+a selective-acknowledgement stream over UDP held 10 ms but cost four times TCP's CPU on a clean link.
+
+## Options
+
+Both designs exist in commit d9df705 (`-measure.always-udp`); 5193174 removes the loser. They share all code: the
+channel is a byte stream, and TCP frames and UDP packets both carry ranges of it, so a switch only rewinds an offset.
+
+`internal/transport/measure.sh`: two namespaces, MTU 1500, mutual TLS, nftables loss from the start of the load, three
+alternating runs of 3 s on a shared 32-core VM (load average up to 17). CPU is both ends, including the generator.
+
+| Link and load | TCP until degraded: cores; p99; maximum (ms) | Always UDP |
+|---|---|---|
+| Clean, 1,500 x 40 KB/s | 0.48-0.50; 1.6-1.7; 4.5 | 0.73-0.75; 1.7-2.9; 9.2 |
+| Clean, 100 x 4 MB/s | 0.89-0.97; 7-13; 15 | 1.80-1.85; 16-41; 46 |
+| Clean without segmentation offload, 1,500 x 40 KB/s | 1.00-1.01; 2.7-14; 22 | 1.11-1.15; 2.8-4.9; 9.6 |
+| 30% loss, 1,500 x 40 KB/s | 1.66-1.78; 4.6-7.7; 25 | 1.79-1.87; 3.8-6.0; 10 |
+
+## Choice
+
+TCP until degraded. It takes a half to two thirds of the CPU nearly all the time, for one pause of 20-25 ms when heavy
+loss begins. Light loss is worse: at 1%, TCP keeps trickling, and the worst message took 50 ms. GSO, GRO and recvmmsg
+made UDP much cheaper than in the prototype, so the gap is 1.5-2x, not 4x.
+
+A stall counts only while the peer answers pings over UDP. A plain timeout would also fire for a descheduled peer, and
+move a starved machine to the more expensive protocol.
+
+## What each change gained
+
+- **Raw system calls.** The sender used 0.52 cores for 1,500 writes/s, and 0.40 even with 100-byte messages, so the
+  cost was per event. `syscall.Syscall` wakes the runtime's monitor thread, and thread wake-ups are expensive in a VM.
+  With `RawSyscall` for TCP reads and writes: sender 0.52 to 0.30 cores, receiver 0.30 to 0.24 (three alternating runs).
+- **No BBR on sessions.** The machine's default is BBR. Without segmentation offload it carried only 32-35 MB/s of 60,
+  with no loss and no stall, so the channel never switched and latency reached 1.6 s. Cubic carries all of it. A
+  backlog now also triggers the switch. Only the real-kernel measurement could find this.
+- **Catch-up pacing** keeps a 24 MB/s channel at a p99 of 8-12 ms on a 50 MB/s link, and gives catch-up 21 MB/s (46
+  alone). It needs both TCP's and the session's round trip to show a queue: TCP's alone is inflated by loss (6.6 against
+  11 MB/s at 5% loss, together with a shorter minimum retransmission timeout).
+
+## Wrong guesses
+
+- Subtracting round-trip variation, to keep jitter from slowing catch-up, hid the queue that catch-up built itself:
+  channel p99 rose from 7 to 27 ms. Reverted.
+- Doubling the window whenever delay was under half the target overshot on a 20 ms path and filled a 50 ms queue. Paced
+  packets build a queue gradually, so the first samples after a doubling look clean. Waiting half a round trip before
+  sampling, and doubling only under a quarter of the target, gave 11 ms (simulated).
+- Behind a 1 ms buffer, the sender offered 2.8 times the capacity, because it doubled again after each reduction for
+  loss. Slow growth after such a reduction gave 2.0 (simulated). It cannot go much lower while 30% loss is ignored.
+- Reducing for loss while the window was not the limit raised p99 under bursty loss from 9 to 14 ms (simulated).
+- We expected BBR with a 5 ms retransmission timeout to carry catch-up at 30% loss, as it did on the prototype's warm
+  connection. On a new connection it reached 0.1-0.2 MB/s, with or without `TCP_NOTSENT_LOWAT`. Unsolved.
+- The first switch test demanded 20 ms with no return traffic, and got 21. The sender then learns of the last delivery
+  up to 10 ms late. Members reply to appends, so the test now demands 20 ms with replies and 30 ms without.
+
+With 208 KB socket buffers, 30% loss at 60 MB/s gave a p99 of 9 ms. Forcing 400 MB/s over UDP still delivered
+everything, with about 55% more packets.
