@@ -49,7 +49,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			continue
 		}
 		compactRevision := store.CompactRevision()
-		if target := compactor.chooseRevision(now, revision, compactRevision, stats); target > compactRevision {
+		if target := compactor.chooseRevision(now, revision, compactRevision, stats); target > max(compactRevision, 0) {
 			n.logger.Info("compacting history", "revision", target, "retained_bytes", stats.RetainedBytes)
 			n.proposeInternal(ctx, state.NewCompactCommand(target))
 		} else if stats.RetainedBytes > n.config.QuotaBytes && stats.TrimmedRevision >= compactRevision && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
