@@ -17,7 +17,7 @@ import (
 
 // socketBufferBytes is the size of the pooled read and write buffers. An idle
 // connection holds neither.
-const socketBufferBytes = 64 << 10
+const socketBufferBytes = 32 << 10
 
 var readBufferPool = sync.Pool{New: func() any { return new([socketBufferBytes]byte) }}
 

@@ -36,6 +36,11 @@ const (
 	frameHeaderBytes    = 9
 	maxSettingsBytes    = 1024
 	warningsPerSecond   = 1
+	// New gRPC connections are paced, so that a fleet that reconnects at once does
+	// not starve established clients. maxAdmissionDelay is below gRPC's connect timeout.
+	admissionsPerSecond = 4000
+	admissionBurst      = 50
+	maxAdmissionDelay   = 15 * time.Second
 )
 
 // portKind selects the protocols of a listener.
@@ -85,8 +90,8 @@ type frontend struct {
 	holdDuration  time.Duration
 	// handshakeSlots bounds the processors that TLS handshakes occupy, so that
 	// a fleet that reconnects at once cannot delay heartbeats.
-	handshakeSlots chan struct{}
-	warningLimiter *rate.Limiter
+	handshakeSlots                   chan struct{}
+	warningLimiter, admissionLimiter *rate.Limiter
 	// coarseTime is the Unix time in nanoseconds of the supervisor's latest step.
 	coarseTime atomic.Int64
 	// ctx ends when the frontend closes.
@@ -103,15 +108,16 @@ type frontend struct {
 
 func newFrontend(logger *slog.Logger, newGRPCServer func() *grpc.Server) *frontend {
 	f := &frontend{
-		logger:         logger,
-		newGRPCServer:  newGRPCServer,
-		monitor:        newLossMonitor(),
-		holdDuration:   defaultHoldDuration,
-		httpQueue:      newConnectionQueue(),
-		metricsQueue:   newConnectionQueue(),
-		handshakeSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
-		resumed:        make(chan struct{}),
+		logger:           logger,
+		newGRPCServer:    newGRPCServer,
+		monitor:          newLossMonitor(),
+		holdDuration:     defaultHoldDuration,
+		httpQueue:        newConnectionQueue(),
+		metricsQueue:     newConnectionQueue(),
+		handshakeSlots:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		warningLimiter:   rate.NewLimiter(warningsPerSecond, 10),
+		admissionLimiter: rate.NewLimiter(admissionsPerSecond, admissionBurst),
+		resumed:          make(chan struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
@@ -258,6 +264,11 @@ func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
 
 // serveGRPC gives conn to the current generation. During a drain it holds conn instead.
 func (f *frontend) serveGRPC(conn *connection) error {
+	admissionCtx, cancel := context.WithTimeout(f.ctx, maxAdmissionDelay)
+	defer cancel()
+	if err := f.admissionLimiter.Wait(admissionCtx); err != nil {
+		return fmt.Errorf("more than %d new connections per second: %w", admissionsPerSecond, err)
+	}
 	var holdTimeout <-chan time.Time
 	for {
 		f.mutex.Lock()
