@@ -1,0 +1,111 @@
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"steadykv/internal/transport"
+	"steadykv/internal/vfs"
+)
+
+const syncCommand = "sync-file"
+
+// TestMain lets the test binary act as the filter and as the server behind it.
+func TestMain(m *testing.M) {
+	var err error
+	switch {
+	case len(os.Args) > 3 && os.Args[1] == SyncFilterCommand:
+		err = ExecWithSyncFilter(os.Args[2], os.Args[3:])
+	case len(os.Args) == 3 && os.Args[1] == syncCommand:
+		err = printSyncDuration(os.Args[2])
+	default:
+		os.Exit(m.Run())
+	}
+	if err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+}
+
+func printSyncDuration(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	err = file.Sync()
+	fmt.Print(time.Since(startTime))
+	return errors.Join(err, file.Close())
+}
+
+func TestSyncDelayerDelaysEachStartOfAProcess(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	directory := t.TempDir()
+	delayer, err := startSyncDelayer(filepath.Join(directory, "socket"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer delayer.close()
+	delayer.setFault(vfs.DiskFault{SyncDelay: delay})
+	for range 2 {
+		commandLine := append(slices.Clone(delayer.commandPrefix), os.Args[0], syncCommand, filepath.Join(directory, "file"))
+		output, runErr := exec.Command(commandLine[0], commandLine[1:]...).Output()
+		if duration, err := time.ParseDuration(string(output)); errors.Join(runErr, err) != nil || duration < delay {
+			t.Errorf("output=%q, err=%v, expected a sync of at least %s", output, errors.Join(runErr, err), delay)
+		}
+	}
+}
+
+func TestCreateNetworkRefusesTheMachinesNamespace(t *testing.T) {
+	if n, err := createNetwork(nil); n != nil || err == nil {
+		t.Errorf("network=%v, err=%v, expected a refusal", n, err)
+	}
+}
+
+func TestMechanismSelection(t *testing.T) {
+	disk, loss := Fault{Disk: vfs.DiskFault{Hang: true}}, Fault{Link: transport.LinkFault{LossIn: 0.3}}
+	delay, bandwidth := Fault{Link: transport.LinkFault{Delay: time.Second}}, Fault{Link: transport.LinkFault{BytesPerSecond: 1}}
+	for _, c := range []struct {
+		isSteadykv bool
+		network    *network
+		fault      Fault
+		expected   string
+	}{
+		{true, nil, disk, "delay layer"},
+		{false, &network{}, disk, "seccomp"},
+		{true, nil, loss, "in-process shaping"},
+		{true, &network{}, loss, "nftables"},
+		{false, &network{}, bandwidth, "tbf"},
+		{true, &network{}, delay, "in-process shaping"},
+		{false, &network{}, delay, ""},
+		{false, nil, loss, ""},
+		{true, nil, Fault{ClientLoss: 0.3}, ""},
+	} {
+		testbed := Testbed{config: Config{Server: Server{IsSteadykv: c.isSteadykv}}, network: c.network}
+		if mechanism, err := testbed.GetMechanism(c.fault); mechanism != c.expected || errors.Is(err, errors.ErrUnsupported) != (c.expected == "") {
+			t.Errorf("mechanism=%q, err=%v for %+v", mechanism, err, c)
+		}
+	}
+}
+
+func TestParseServerLetsTheSpecificationOverrideEtcdTuning(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "etcd")
+	if err := os.WriteFile(path, []byte("#!/bin/sh\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	server, err := ParseServer("GOGC=100 "+path+" --name=x", 5)
+	if err != nil || server.IsSteadykv || !slices.Equal(server.Environment[1:], []string{"GOGC=400", "GOGC=100"}) || server.Arguments[1] != "--name=x" {
+		t.Errorf("server=%+v, err=%v, expected the tuning followed by the overrides", server, err)
+	}
+	for _, invalid := range []string{"", "GOGC=100", path + "-absent"} {
+		if _, err := ParseServer(invalid, 5); err == nil {
+			t.Errorf("specification %q was accepted", invalid)
+		}
+	}
+}
