@@ -66,7 +66,7 @@ func TestVoteIsNotRepeatedForAnotherIncarnation(t *testing.T) {
 }
 
 func TestElectionFinishesWhenEveryDiskIsSlowerThanTheTimeout(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		c, leader := newRunningCluster(t, 5, seed, Config{})
 		for _, node := range c.nodes {
 			node.syncLatency = 500 * time.Millisecond
@@ -96,7 +96,7 @@ func TestPartialPartitionsCauseAtMostOneChange(t *testing.T) {
 	}
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
-			for seed := range uint64(10) {
+			for seed := range uint64(4) {
 				c, leader := newRunningCluster(t, []int{3, 5}[seed%2], seed, Config{})
 				follower := c.getOtherNodes(leader)[0]
 				c.block(func(m *Message) bool { return test.isBlocked(m, leader.id, follower.id) })

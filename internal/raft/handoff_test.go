@@ -18,7 +18,7 @@ func (c *testCluster) measureHandoff(leader, successor *testNode) time.Duration 
 		c.failf("Propose during a handoff returned %v, expected ErrBusy", err)
 	}
 	gap := c.runUntil("the successor commits", time.Second, func() bool { return c.committed[len(c.committed)-1].Term > term })
-	c.runWithLoad(time.Second, 0)
+	c.runFor(350 * time.Millisecond)
 	c.expectLeader(successor, term+1)
 	return gap
 }

@@ -115,6 +115,10 @@ func (c *Core) GetConfirmation() (round, index uint64) {
 }
 
 func (c *Core) tickLeader() {
+	if latest := c.configurations[len(c.configurations)-1]; c.getCommittedConfiguration().CountVoters() == 1 && c.disk.durableIndex < latest.index {
+		// The addition of a second voter is answered once it is durable, however slow the disk is.
+		c.leader.voterChangeTime = c.clock
+	}
 	contactTime := time.Duration(c.getQuorumValue(uint64(c.clock), func(p *peer) uint64 { return uint64(p.contactTime) }))
 	if c.clock-max(contactTime, c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4 {
 		c.resign(ReasonQuorumLost)

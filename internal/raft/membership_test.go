@@ -187,8 +187,9 @@ func TestValidateChange(t *testing.T) {
 func TestLeaderKeepsItsRoleForOneTimeoutAfterAddingSecondVoter(t *testing.T) {
 	c, leader := newRunningCluster(t, 1, 1, Config{})
 	c.runFor(10 * leader.core.config.ElectionTimeout)
+	leader.syncLatency = time.Second
 	c.addMember(false)
-	c.runFor(leader.core.config.ElectionTimeout)
+	c.runFor(leader.syncLatency + leader.core.config.ElectionTimeout)
 	if leader.core.role != RoleLeader {
 		t.Errorf("role=%v, expected the leader to wait for the added voter", leader.core.role)
 	}
