@@ -237,11 +237,19 @@ func (d directory) discardQuarantine() error {
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == corruptName })
-	for _, name := range append(names, corruptName, "") {
-		if err := vfs.RemoveIfPresent(d.fileSystem, d.getPath(quarantineName, name)); err != nil {
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == corruptName }) {
+		if err := d.fileSystem.Remove(d.getPath(quarantineName, name)); err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(names) == 0 {
+		return nil
+	}
+	if err := d.fileSystem.SyncDirectory(d.getPath(quarantineName)); err != nil {
+		return err
+	}
+	if err := vfs.RemoveIfPresent(d.fileSystem, d.getPath(quarantineName, corruptName)); err != nil {
+		return err
+	}
+	return d.fileSystem.Remove(d.getPath(quarantineName))
 }
