@@ -15,6 +15,9 @@ import (
 	"steadykv/internal/state"
 )
 
+// largeRangeKeys is the size of a Range above which it needs one of Server.largeRangeSlots.
+const largeRangeKeys = 256
+
 // propose commits command and returns its result. Every write passes through it.
 func (s *Server) propose(ctx context.Context, command state.Command) (state.Result, error) {
 	return s.member.Propose(ctx, attachGuard(ctx, command))
@@ -62,12 +65,30 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 	if err != nil {
 		return nil, err
 	}
+	if isLargeRange(store, request) {
+		select {
+		case s.largeRangeSlots <- struct{}{}:
+			defer func() { <-s.largeRangeSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	response, err := store.Range(request)
 	if err != nil {
 		return nil, s.convertReadError(err)
 	}
 	s.fillHeader(response.Header)
 	return response, nil
+}
+
+// isLargeRange estimates from the current number of keys, which takes no scan,
+// whether request returns more than largeRangeKeys.
+func isLargeRange(store *mvcc.Store, request *pb.RangeRequest) bool {
+	if len(request.RangeEnd) == 0 || request.CountOnly || request.Limit > 0 && request.Limit <= largeRangeKeys {
+		return false
+	}
+	counted, err := store.Range(&pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: true})
+	return err == nil && counted.Count > largeRangeKeys
 }
 
 func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStreamingServer[pb.RangeStreamResponse]) error {

@@ -12,23 +12,33 @@ import (
 	"golang.org/x/net/http2"
 )
 
+// TestRetryTrackerDetectsOnlyASoleEndpoint simulates one minute of a client whose
+// requests are half unique and half identical, and are retried after 25 ms.
 func TestRetryTrackerDetectsOnlyASoleEndpoint(t *testing.T) {
-	for endpointCount, isSoleExpected := range map[int]bool{1: true, 2: false, 3: false, 5: false} {
-		random, now := rand.New(rand.NewPCG(1, uint64(endpointCount))), time.Unix(0, 0)
-		var tracker retryTracker
-		servedCount := 0
-		const requestCount = 20000
-		for id := range uint64(requestCount) {
-			now = now.Add(time.Millisecond)
-			for random.IntN(endpointCount) == 0 {
-				if !tracker.shouldDeflect(now, "Put", binary.AppendUvarint(nil, id)) {
-					servedCount++
-					break
+	const retryMillis, durationMillis = 25, 60000
+	for _, endpointCount := range []int{1, 3, 5} {
+		for _, periodMillis := range []int{1, 5} {
+			random := rand.New(rand.NewPCG(uint64(periodMillis), uint64(endpointCount)))
+			var tracker retryTracker
+			arrivals := make(map[int][]uint64)
+			firstServedMillis := durationMillis
+			for millis := range durationMillis {
+				if millis%periodMillis == 0 {
+					arrivals[millis] = append(arrivals[millis], random.Uint64()*random.Uint64N(2))
+				}
+				for _, id := range arrivals[millis] {
+					switch {
+					case random.IntN(endpointCount) != 0:
+					case tracker.shouldDeflect(time.UnixMilli(int64(millis)), "Range", binary.AppendUvarint(nil, id)):
+						arrivals[millis+retryMillis] = append(arrivals[millis+retryMillis], id)
+					default:
+						firstServedMillis = min(firstServedMillis, millis)
+					}
 				}
 			}
-		}
-		if isSole := tracker.isSoleEndpoint(now); isSole != isSoleExpected || !isSole && servedCount > requestCount/20 {
-			t.Errorf("%d endpoints: isSoleEndpoint is %v and %d of %d requests were served", endpointCount, isSole, servedCount, requestCount)
+			if endpointCount == 1 && firstServedMillis > 100 || endpointCount > 1 && firstServedMillis < durationMillis {
+				t.Errorf("%d endpoints, a request every %d ms: one was served after %d ms", endpointCount, periodMillis, firstServedMillis)
+			}
 		}
 	}
 }

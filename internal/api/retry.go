@@ -8,30 +8,38 @@ import (
 )
 
 const (
-	// maxDeflections is how often one request is redirected on one connection
-	// before it is served. clientv3 gives up after 100 attempts.
-	maxDeflections = 4
-	// maxTrackedRequests bounds a retryTracker, which forgets everything when it is full.
-	maxTrackedRequests = 2048
-	// retryWindow is the longest time for which repeats of a request are counted.
-	// It covers those of a keepalive stream, which are 0.5 s apart.
-	retryWindow = 5 * time.Second
-	// minExhaustedRequests in one window can mark a connection as its client's only one.
-	minExhaustedRequests = 3
-	// soleEndpointDuration is how long such a connection is served without deflection.
+	// judgedAttempt is the arrival of one request at which its connection is
+	// judged. clientv3 gives up after 100 attempts.
+	judgedAttempt = 5
+	// minRetryInterval is below the 25 ms that clientv3 waits before it returns to its only endpoint.
+	minRetryInterval = 15 * time.Millisecond
+	// maxRetryInterval is above the 0.5 s after which it reopens a keepalive stream.
+	maxRetryInterval = time.Second
+	// maxTrackedRequests bounds the sample of a retryTracker.
+	maxTrackedRequests = 64
+	// sampleDecay is the weight that a sample keeps at each later judgement.
+	sampleDecay = 0.8
+	// soleEndpointDuration is how long a connection is served after it was judged to be its client's only one.
 	soleEndpointDuration = time.Minute
 )
 
-// retryTracker detects a client that has no other endpoint, from the requests
-// that return on the same connection after a redirect. With n endpoints a
-// request returns maxDeflections times with a probability of at most n^-4.
+// retryTracker detects a client that has no other endpoint. All redirected
+// requests of such a client return on the same connection; with n endpoints one
+// in n does. One request that keeps returning proves nothing, because separate
+// reads of a popular key have the same bytes.
 type retryTracker struct {
-	mutex          sync.Mutex
-	attempts       map[uint64]uint8
-	windowStart    time.Time
-	firstCount     int
-	exhaustedCount int
-	soleUntil      time.Time
+	mutex    sync.Mutex
+	requests map[uint64]trackedRequest
+	// updateTime is when requests last changed.
+	updateTime time.Time
+	// judgedCount and returnedCount are decaying sums over the recent samples, each of which may be small.
+	judgedCount, returnedCount float64
+	soleUntil                  time.Time
+}
+
+type trackedRequest struct {
+	attempts            int
+	firstTime, lastTime time.Time
 }
 
 // shouldDeflect records one arrival of request at methodName and reports whether to redirect it.
@@ -42,23 +50,41 @@ func (t *retryTracker) shouldDeflect(now time.Time, methodName string, request [
 	if now.Before(t.soleUntil) {
 		return false
 	}
-	if now.Sub(t.windowStart) > retryWindow || len(t.attempts) >= maxTrackedRequests {
-		t.attempts, t.windowStart, t.firstCount, t.exhaustedCount = make(map[uint64]uint8), now, 0, 0
+	if now.Sub(t.updateTime) > maxRetryInterval {
+		t.requests, t.judgedCount, t.returnedCount = make(map[uint64]trackedRequest), 0, 0
 	}
-	attempts := t.attempts[key]
-	if attempts == 0 {
-		t.firstCount++
-	}
-	if attempts < maxDeflections {
-		t.attempts[key]++
+	tracked, isTracked := t.requests[key]
+	if !isTracked && len(t.requests) == maxTrackedRequests || now.Sub(tracked.lastTime) < minRetryInterval {
 		return true
 	}
-	delete(t.attempts, key)
-	t.exhaustedCount++
-	if t.exhaustedCount >= minExhaustedRequests && 6*t.exhaustedCount >= t.firstCount {
-		t.soleUntil, t.attempts = now.Add(soleEndpointDuration), nil
+	if !isTracked {
+		tracked.firstTime = now
 	}
-	return false
+	tracked.attempts++
+	tracked.lastTime, t.updateTime = now, now
+	t.requests[key] = tracked
+	if tracked.attempts < judgedAttempt {
+		return true
+	}
+	// Requests from the first half of this one's attempts have had time to return.
+	isSole := t.haveMostReturned(now.Add(-now.Sub(tracked.firstTime) / 2))
+	if isSole {
+		t.soleUntil = now.Add(soleEndpointDuration)
+	}
+	clear(t.requests)
+	return !isSole
+}
+
+// haveMostReturned reports whether nine in ten requests that first arrived before cutoff arrived again.
+func (t *retryTracker) haveMostReturned(cutoff time.Time) bool {
+	t.judgedCount, t.returnedCount = sampleDecay*t.judgedCount, sampleDecay*t.returnedCount
+	for _, tracked := range t.requests {
+		if tracked.firstTime.Before(cutoff) {
+			t.judgedCount++
+			t.returnedCount += float64(min(tracked.attempts-1, 1))
+		}
+	}
+	return t.returnedCount >= 0.9*t.judgedCount
 }
 
 // isSoleEndpoint reports whether the client evidently has no other endpoint.

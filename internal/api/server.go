@@ -15,6 +15,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,8 @@ type Server struct {
 	counters   serverCounters
 
 	inflightRequests, inflightBytes atomic.Int64
+	// largeRangeSlots bounds the processors and the memory that lists occupy at once.
+	largeRangeSlots chan struct{}
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
 	streams      streamRegistry
@@ -117,6 +120,7 @@ func (s *Server) newServices() (_ services, err error) {
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
+	s.largeRangeSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
 	}

@@ -94,7 +94,8 @@ func (s *Server) supervise(ctx context.Context) {
 		}
 		now := time.Now()
 		s.frontend.coarseTime.Store(now.UnixNano())
-		if s.member.GetView().Leader != 0 {
+		// A member that is still loading does not know whether there is a leader.
+		if view := s.member.GetView(); view.Leader != 0 || view.ID == 0 {
 			lastLeaderTime, hasEndedStreams = now, false
 		}
 		s.isLeaderless.Store(now.Sub(lastLeaderTime) > leaderlessGrace)

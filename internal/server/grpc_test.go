@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -62,6 +64,26 @@ func TestKV(t *testing.T) {
 	if count := m.getCounter(`grpc_server_handled_total{grpc_code="OK",grpc_method="Txn",grpc_service="etcdserverpb.KV",grpc_type="unary"}`); count != 2 {
 		t.Errorf("%v Txn calls were counted, expected 2", count)
 	}
+}
+
+func TestConcurrentLargeRanges(t *testing.T) {
+	t.Parallel()
+	const keyCount = 300
+	ctx, client := newContext(t), newClient(startCluster(t, 1, "--max-txn-ops=300")...)
+	var puts []clientv3.Op
+	for i := range keyCount {
+		puts = append(puts, clientv3.OpPut("a"+strconv.Itoa(i), "1"))
+	}
+	must(client.Txn(ctx).Then(puts...).Commit())
+	var readers sync.WaitGroup
+	for range 100 {
+		readers.Go(func() {
+			if response, err := client.Get(ctx, "a", clientv3.WithPrefix()); err != nil || len(response.Kvs) != keyCount {
+				t.Errorf("Range did not return %d keys: %v", keyCount, err)
+			}
+		})
+	}
+	readers.Wait()
 }
 
 func TestInvalidRequestsChangeNothing(t *testing.T) {
