@@ -20,8 +20,8 @@ type link struct {
 }
 
 var (
-	peerLink   = link{"peer", "10.77.1"}
-	clientLink = link{"client", "10.77.2"}
+	peerLink   = link{"peer", "10.212.1"}
+	clientLink = link{"client", "10.212.2"}
 )
 
 const (
