@@ -16,6 +16,12 @@ const (
 	// batchOverheadBytes bounds a batch's header, and commandOverheadBytes a command's length prefix.
 	batchOverheadBytes   = 64
 	commandOverheadBytes = 4
+	// maxSentBytes bounds the batches that this member has sent and not applied.
+	// The rest wait here, where they can still be shed or redirected, and where
+	// they neither fill the leader's links nor are sent again after an election.
+	maxSentBytes = 4 << 20
+	// maxQueueDelay is the wait for that window beyond which new commands are shed.
+	maxQueueDelay = time.Second
 	// resendInterval is how long a request waits before it is sent to the same
 	// leader again. The leader drops requests only when its queues are full.
 	resendInterval = 500 * time.Millisecond
@@ -44,10 +50,18 @@ type proposals struct {
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex
 	sent  []*batch
-	inbox *inbox
+	// sentBytes is the size of the frames in sent.
+	sentBytes int
+	inbox     *inbox
 }
 
 func (r *Replica) acceptProposals(requests []proposal) {
+	if unsent := r.proposals.unsent; len(unsent) > 0 && r.status.Leader != 0 && r.now-max(unsent[0].createdAt, r.leaderChangedAt) > maxQueueDelay {
+		for _, request := range requests {
+			r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
+		}
+		return
+	}
 	for len(requests) > 0 {
 		count, byteCount := 0, 0
 		for count < len(requests) && byteCount < maxBatchBytes {
@@ -75,15 +89,16 @@ func (r *Replica) sendProposals() {
 			r.sendBatch(pending)
 		}
 	}
-	for _, pending := range p.unsent {
+	for len(p.unsent) > 0 && p.sentBytes < maxSentBytes {
+		pending := p.unsent[0]
+		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		pending.sequence = p.nextSequence
 		p.nextSequence++
 		p.sent = append(p.sent, pending)
 		pending.frame = r.encodeBatch(pending, p.sent[0].sequence)
+		p.sentBytes += len(pending.frame)
 		r.sendBatch(pending)
 	}
-	clear(p.unsent)
-	p.unsent = p.unsent[:0]
 }
 
 // needsResend reports whether a request that was sent at sentAt may be lost. A
@@ -130,6 +145,10 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	} else {
 		p.sent = slices.Delete(p.sent, index, index+1)
 	}
+	if p.sentBytes >= maxSentBytes {
+		p.inbox.wake.notify()
+	}
+	p.sentBytes -= len(finished.frame)
 	p.mutex.Unlock()
 	for i, request := range finished.requests {
 		p.inbox.finishProposal(request, results[i], nil)
@@ -144,7 +163,10 @@ func (p *proposals) failUnsent(isSelected func(*batch) bool, err error) {
 func (p *proposals) failSent(isSelected func(*batch) bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.sent = p.failBatches(p.sent, isSelected, err)
+	p.sent, p.sentBytes = p.failBatches(p.sent, isSelected, err), 0
+	for _, pending := range p.sent {
+		p.sentBytes += len(pending.frame)
+	}
 }
 
 func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, err error) []*batch {

@@ -98,6 +98,7 @@ type Replica struct {
 	// without the periods in which the process did not run.
 	now, runningTime time.Duration
 	nextTickAt       time.Duration
+	leaderChangedAt  time.Duration
 	// resendsAll is set when requests that were sent to the leader may be lost.
 	resendsAll  bool
 	queries     queries
@@ -220,7 +221,7 @@ func (r *Replica) refreshStatus() {
 	}
 	r.published.term.Store(r.status.Term)
 	r.published.leader.Store(r.status.Leader)
-	r.resendsAll, r.leadership = true, leadership{}
+	r.resendsAll, r.leadership, r.leaderChangedAt = true, leadership{}, r.now
 	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
 		r.counters.lastLeaderTerm = r.status.Term
 		r.counters.LeaderChanges++
