@@ -70,27 +70,29 @@ func (m *metrics) deleteLinkMetrics(peer uint64) {
 
 // linkReporter turns a session's statistics into metrics and log lines.
 type linkReporter struct {
-	previous LinkStats
-	reportAt time.Duration
+	previous   LinkStats
+	reportAt   time.Duration
+	loggedMode Mode
+	isDegraded bool // as last logged
 }
 
 func (r *linkReporter) report(now time.Duration, l *link, stats LinkStats) {
-	if r.reportAt == 0 {
-		// The first interval gives UDP time to be confirmed.
-		r.previous.Mode, r.reportAt = ModeUDP, now+reportInterval
-	}
 	if now < r.reportAt {
 		return
 	}
-	if stats.Mode != ModeDown {
+	if stats.Mode != ModeDown && stats.RoundTrip > 0 {
 		l.metrics.roundTrip.Observe(stats.RoundTrip.Seconds())
 	}
 	l.metrics.retransmissions.Add(float64(stats.RetransmittedPackets - r.previous.RetransmittedPackets))
-	if stats.Mode == ModeTCP && r.previous.Mode != ModeTCP {
-		l.logger.Warn("UDP does not reach a peer; using only TCP, which is slow under packet loss")
-	} else if stats.Mode != r.previous.Mode || stats.IsDegraded != r.previous.IsDegraded {
-		l.logger.Info("a peer link changed state", "mode", stats.Mode, "degraded", stats.IsDegraded,
-			"round_trip", stats.RoundTrip, "queued_bytes", stats.QueuedBytes)
+	// A mode must last, because TCP may answer first in a new session or after a pause.
+	if stats.Mode == r.previous.Mode && (stats.Mode != r.loggedMode || stats.IsDegraded != r.isDegraded) {
+		r.loggedMode, r.isDegraded = stats.Mode, stats.IsDegraded
+		if stats.Mode == ModeTCP {
+			l.logger.Warn("UDP does not reach a peer; using only TCP, which is slow under packet loss")
+		} else {
+			l.logger.Info("a peer link changed state", "mode", stats.Mode, "degraded", stats.IsDegraded,
+				"round_trip", stats.RoundTrip.String(), "queued_bytes", stats.QueuedBytes)
+		}
 	}
 	r.previous, r.reportAt = stats, now+reportInterval
 }

@@ -126,7 +126,7 @@ func (s *session) attachConnection(c *connection, isDialer bool) {
 // run drives the channel's timers until the session ends.
 func (s *session) run() {
 	defer s.timer.Stop()
-	var reporter linkReporter
+	reporter := linkReporter{loggedMode: ModeUDP}
 	for {
 		select {
 		case <-s.timer.C:
