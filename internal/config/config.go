@@ -38,6 +38,8 @@ type Config struct {
 	WatchProgressInterval time.Duration
 	QuotaBytes            int64
 	MaxUnsyncedBytes      int
+	MaxLogBytes           int
+	SegmentBytes          int
 	MaxLearners           int
 	// At most one of AutoCompactionPeriod and AutoCompactionRevisions is not zero.
 	AutoCompactionPeriod    time.Duration

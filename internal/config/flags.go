@@ -49,6 +49,8 @@ func (p *parser) defineMemberFlags() {
 	f.UintVar(&p.electionMillis, "election-timeout", 0, "Milliseconds without a heartbeat before an election (default: automatic).")
 	f.Int64Var(&p.QuotaBytes, "quota-backend-bytes", 0, "Stored bytes at which writes fail with NOSPACE (default 64 GiB; negative for no quota).")
 	f.IntVar(&p.MaxUnsyncedBytes, "max-unsynced-bytes", 512<<20, "Memory for writes that wait for a stalled local disk. When it is nearly full, calls are forwarded to a peer.")
+	f.IntVar(&p.MaxLogBytes, "max-log-bytes", 512<<20, "Memory for recent log entries. A member that has missed more needs a state transfer.")
+	f.IntVar(&p.SegmentBytes, "segment-bytes", 32<<20, "Size of a log segment. Smaller ones make checkpoints and cleaning more frequent.")
 	f.IntVar(&p.MaxLearners, "max-learners", 1, "Maximum number of learners added by `member add --learner`.")
 	f.StringVar(&p.compactionMode, "auto-compaction-mode", "periodic", "Unit of --auto-compaction-retention: periodic or revision.")
 	f.StringVar(&p.compactionRetention, "auto-compaction-retention", "0", "History to retain: a duration, hours, or revisions. 0 disables automatic compaction.")

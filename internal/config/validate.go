@@ -162,6 +162,8 @@ func (p *parser) validateLimits() error {
 		validateRange("max-inflight-requests", p.MaxInflightRequests, 1, math.MaxInt32),
 		validateRange("max-inflight-bytes", p.MaxInflightBytes, int64(p.MaxRequestBytes), math.MaxInt64),
 		validateRange("max-unsynced-bytes", p.MaxUnsyncedBytes, 16<<20, math.MaxInt),
+		validateRange("max-log-bytes", p.MaxLogBytes, 64<<10, math.MaxInt),
+		validateRange("segment-bytes", p.SegmentBytes, 256<<10, 1<<30),
 		validateRange("max-learners", p.MaxLearners, 0, math.MaxInt32),
 		validateRange("bcrypt-cost", p.BcryptCost, 4, 31),
 		validateRange("auth-token-ttl", p.tokenTTLSeconds, 1, math.MaxInt32),

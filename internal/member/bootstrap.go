@@ -31,6 +31,7 @@ func (m *Member) run() {
 	defer m.transport.Close()
 	store, err := storage.Open(storage.Config{
 		FS: m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
+		SegmentBytes: m.config.SegmentBytes,
 	})
 	if err != nil {
 		m.cancel(err)

@@ -37,6 +37,10 @@ type Config struct {
 	QuotaBytes        int64
 	// MaxUnsyncedBytes bounds the log entries that wait in memory for the local disk.
 	MaxUnsyncedBytes int
+	// MaxLogBytes bounds the log entries that are kept in memory for followers.
+	MaxLogBytes int
+	// SegmentBytes is the size of a log segment.
+	SegmentBytes int
 	// MaxWatchFragmentBytes is the size at which a watch response may be fragmented.
 	MaxWatchFragmentBytes int
 	// AutoCompactionPeriod or AutoCompactionRevisions, if not zero, is the history to retain.

@@ -61,7 +61,8 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
-			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout, MaxUnsyncedBytes: m.config.MaxUnsyncedBytes,
+			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
+			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
 		Name: m.config.Name, ClientURLs: m.config.ClientURLs, Log: store, Machine: n.machine, Network: n.network,
 	}, restored, 0)

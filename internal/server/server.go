@@ -84,6 +84,8 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		ElectionTimeout:         settings.ElectionTimeout,
 		QuotaBytes:              settings.QuotaBytes,
 		MaxUnsyncedBytes:        settings.MaxUnsyncedBytes,
+		MaxLogBytes:             settings.MaxLogBytes,
+		SegmentBytes:            settings.SegmentBytes,
 		MaxWatchFragmentBytes:   settings.MaxRequestBytes,
 		AutoCompactionPeriod:    settings.AutoCompactionPeriod,
 		AutoCompactionRevisions: settings.AutoCompactionRevisions,

@@ -12,7 +12,7 @@ import (
 
 const (
 	defaultSegmentBytes      = 32 << 20
-	defaultMinReplayBytes    = 64 << 20
+	defaultMinReplaySegments = 2
 	defaultStepBytes         = 1 << 20
 	defaultRestoredLogBytes  = 64 << 20
 	maxSupportedSegmentBytes = 1 << 30
@@ -39,7 +39,8 @@ type Config struct {
 
 	// SegmentBytes is the size of a log segment.
 	SegmentBytes int
-	// MinReplayBytes is the least growth of the log that causes a checkpoint.
+	// MinReplayBytes is the least growth of the log that causes a checkpoint. It
+	// defaults to two segments.
 	MinReplayBytes int64
 	// StepBytes is how much of a checkpoint one Maintain call writes and syncs.
 	StepBytes int
@@ -63,7 +64,7 @@ func (c Config) applyDefaults() Config {
 		c.RunID = rand.Uint64()
 	}
 	c.SegmentBytes = min(cmp.Or(c.SegmentBytes, defaultSegmentBytes), maxSupportedSegmentBytes)
-	c.MinReplayBytes = cmp.Or(c.MinReplayBytes, defaultMinReplayBytes)
+	c.MinReplayBytes = cmp.Or(c.MinReplayBytes, defaultMinReplaySegments*int64(c.SegmentBytes))
 	c.StepBytes = cmp.Or(c.StepBytes, defaultStepBytes)
 	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, defaultRestoredLogBytes)
 	return c

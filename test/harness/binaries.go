@@ -2,8 +2,9 @@
 //
 // It builds the executables into bin/test of the repository. With
 // STEADYKV_TEST_RACE=1, steadykv is built with the race detector and a reported
-// race fails the test. Run the tests with -count=1, because the test cache does
-// not notice changes to the server.
+// race fails the test. STEADYKV_TEST_BINARY names a steadykv to use instead. Run
+// the tests with -count=1, because the test cache does not notice changes to the
+// server. With -artifacts, a failed test keeps the members' logs.
 package harness
 
 import (
@@ -19,6 +20,9 @@ import (
 
 var (
 	buildSteadykv = sync.OnceValues(func() (string, error) {
+		if path := os.Getenv("STEADYKV_TEST_BINARY"); path != "" {
+			return filepath.Abs(path)
+		}
 		if os.Getenv("STEADYKV_TEST_RACE") == "1" {
 			return buildBinary(".", "./cmd/steadykv", "race/steadykv", "-race")
 		}

@@ -134,7 +134,16 @@ func (c *Cluster) reportLogs() {
 	if c.t.Failed() {
 		for _, member := range c.Members {
 			c.t.Logf("end of the log of %s (%s):\n%s", member.Name, member.ClientURL, member.ReadLogTail(logTailBytes))
+			log, _ := os.ReadFile(member.LogPath)
+			c.SaveArtifact(member.Name+".log", log)
 		}
+	}
+}
+
+// SaveArtifact writes a file that `go test -artifacts` keeps.
+func (c *Cluster) SaveArtifact(name string, content []byte) {
+	if err := os.WriteFile(filepath.Join(c.t.ArtifactDir(), name), content, 0o600); err != nil {
+		c.t.Log(err)
 	}
 }
 
