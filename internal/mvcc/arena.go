@@ -8,13 +8,17 @@ import (
 )
 
 const (
-	slabBytes = 1 << 20
+	// slabBytes is the size of a huge page.
+	slabBytes = 2 << 20
+	// minSlabsForHugePages keeps a small store from paying a whole huge page for
+	// each size class that it uses.
+	minSlabsForHugePages = 32
 	// maxSlotBytes is the largest size class. A larger block has its own mapping.
 	maxSlotBytes = 128 << 10
 	// maxHeapBytes of blocks come from the Go heap, so a small store maps nothing.
 	maxHeapBytes = 1 << 20
 	// maxSpareSlabs bounds the empty slabs that stay mapped for reuse.
-	maxSpareSlabs = 16
+	maxSpareSlabs = 8
 )
 
 // block identifies an allocation. The zero value is no allocation.
@@ -42,11 +46,17 @@ func (s *slab) isFull() bool { return s.freeHead == 0 && s.unusedOffset+s.slotBy
 // arena is a size-class allocator outside the Go heap: the garbage collector
 // neither scans its memory nor counts it toward the heap goal.
 type arena struct {
+	// usesHugePages makes random access faster, but the first write to a slab
+	// can then take milliseconds.
+	usesHugePages bool
+
 	slabs     []slab // index 0 is unused
 	freeSlabs []uint32
 	partial   [][]uint32 // by class: the slabs with a free slot
 	spare     [][]byte
 	heapBytes int
+	// slabCount counts the slabs that are divided into slots.
+	slabCount int
 }
 
 // getSizeClass rounds size up to a multiple of 16 bytes or of 1/16 of its
@@ -108,7 +118,11 @@ func (a *arena) allocate(size int) block {
 			fresh.data = pop(&a.spare)
 		} else {
 			fresh.data, fresh.isMapped = mapMemory(slabBytes)
+			if fresh.isMapped && a.usesHugePages && a.slabCount >= minSlabsForHugePages {
+				adviseHugePages(fresh.data)
+			}
 		}
+		a.slabCount++
 		a.addPartial(a.addSlab(fresh))
 	}
 	index := a.partial[class][len(a.partial[class])-1]
@@ -138,6 +152,7 @@ func (a *arena) free(b block) {
 		if s.usedSlots--; s.usedSlots > 0 {
 			return
 		}
+		a.slabCount--
 		a.removePartial(s)
 	}
 	switch {

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -96,7 +95,7 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 	}
 	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision++ {
 		r.remainingChanges--
-		if err := r.scanRevision(r.nextRevision, math.MaxUint32, r.addChange); err != nil {
+		if err := r.scanRevision(r.nextRevision, r.addChange); err != nil {
 			return err
 		}
 	}

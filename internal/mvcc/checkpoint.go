@@ -247,6 +247,7 @@ func (l *CheckpointLoader) loadEntry(reader *wire.Reader) {
 // finishLoading publishes content that was loaded without its values.
 func (s *Store) finishLoading(revision, compactRevision int64) {
 	s.publish(revision)
+	s.existenceLog = existenceLog{floor: revision}
 	s.compactRevision.Store(compactRevision)
 	s.retention.markDiscarded(compactRevision)
 	if s.config.Values != nil && s.stats.Keys > 0 {

@@ -73,7 +73,9 @@ type recentValue struct {
 
 // index is the store's data. Store.mutex guards all of it.
 type index struct {
-	memory   arena
+	// memory holds keys and tables, and values the resident values.
+	memory, values arena
+
 	keys     table[keyRecord]
 	versions table[versionRecord]
 	tree     keyTree
@@ -96,7 +98,8 @@ type index struct {
 
 func (x *index) initialize(maxRecentBytes int64) {
 	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes}
-	x.tree.getKey = x.getKey
+	x.memory.usesHugePages = true
+	x.tree.getKey, x.tree.prefetch = x.getKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)
 		return key.hash, &key.hashNext
@@ -111,6 +114,20 @@ func (x *index) initialize(maxRecentBytes int64) {
 func (x *index) getKey(keyID uint32) []byte {
 	key := x.keys.get(keyID)
 	return x.memory.getBytes(key.bytes, key.length)
+}
+
+// prefetchKeys loads the bytes and latest versions of keys into the cache. The
+// loads are independent, so their misses overlap; those of a scan do not. It
+// returns a sum of what it loaded, which keeps the compiler from dropping them.
+func (x *index) prefetchKeys(entries []treeEntry) (sum uint32) {
+	for _, entry := range entries {
+		sum += x.keys.get(entry.keyID).length
+	}
+	for _, entry := range entries {
+		key, version := x.getKey(entry.keyID), x.getLatest(entry.keyID)
+		sum += uint32(key[0]) + uint32(key[len(key)-1]) + uint32(version.modRevision) + version.previousID
+	}
+	return sum
 }
 
 // findKey returns the ID of key, or 0.
@@ -310,19 +327,19 @@ func (x *index) getResidentValue(version *versionRecord) []byte {
 	if !version.isResident() {
 		return nil
 	}
-	return x.memory.getBytes(version.resident, version.length)
+	return x.values.getBytes(version.resident, version.length)
 }
 
 func (x *index) setResidentValue(version *versionRecord, stored []byte) {
 	if len(stored) > 0 {
-		version.resident = x.memory.store(stored)
+		version.resident = x.values.store(stored)
 		x.stats.ResidentBytes += int64(version.length)
 	}
 }
 
 func (x *index) evictValue(version *versionRecord) {
 	if version.isResident() {
-		x.memory.free(version.resident)
+		x.values.free(version.resident)
 		version.resident = block{}
 		x.stats.ResidentBytes -= int64(version.length)
 	}

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -212,7 +211,7 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		})
 	} else {
 		for limit := r.nextRevision + int64(recordsPerWork*s.config.BatchKeys); next.nextRevision <= min(s.Revision(), limit); next.nextRevision++ {
-			if err := x.scanRevision(next.nextRevision, math.MaxUint32, collect); err != nil {
+			if err := x.scanRevision(next.nextRevision, collect); err != nil {
 				return false, err
 			}
 		}

@@ -121,52 +121,6 @@ func (x *session) resolveRevision(revision, currentRevision int64) (int64, error
 	return revision, x.checkRevision(revision, currentRevision)
 }
 
-// countLatest counts the keys in a range whose latest version is live.
-func (x *session) countLatest(keys keyrange.Range) int64 {
-	switch {
-	case keys.IsEmpty():
-		return 0
-	case keys.IsUnbounded():
-		return x.stats.Keys - x.tree.countLiveBelow(keys.Key)
-	}
-	return x.tree.countLiveBelow(keys.End) - x.tree.countLiveBelow(keys.Key)
-}
-
-// countKeys counts the live keys at revision. It either corrects the tree's
-// count by the creates and deletes since, or scans the range if that is shorter.
-func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, err error) {
-	if keys.IsEmpty() {
-		return 0, nil
-	}
-	if !keys.IsSingleKey() {
-		count = x.countLatest(keys)
-		published, pendingChanges := x.Revision(), x.pendingChanges
-		if revision > published {
-			return count, nil
-		}
-		if published-revision+int64(pendingChanges) <= 2*count+minBatchWork {
-			revert := func(version *versionRecord) {
-				if version.version <= 1 && keys.Contains(x.getKey(version.keyID)) {
-					count += 1 - 2*version.version
-				}
-			}
-			err = x.scanRevision(published+1, pendingChanges, revert)
-			for later := revision + 1; later <= published && err == nil; later++ {
-				err = x.scanRevision(later, math.MaxUint32, revert)
-			}
-			return count, err
-		}
-	}
-	count = 0
-	err = x.scanKeys(keys, func(keyID uint32, _ []byte) bool {
-		if x.findLiveVersion(keyID, revision) != nil {
-			count++
-		}
-		return true
-	})
-	return count, err
-}
-
 // collectRange copies the items of a query: one more than the limit, if there
 // are more, and all of them if they are to be sorted by value.
 func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items []item, count int64, err error) {

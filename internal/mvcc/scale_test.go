@@ -19,13 +19,21 @@ import (
 var (
 	scaleKeys    = flag.Int("scale-keys", 0, "keys for TestMeasureAtScale, which is skipped at 0")
 	scaleUpdates = flag.Int("scale-updates", 9_000_000, "updates for TestMeasureAtScale")
+	scaleRate    = flag.Float64("scale-rate", 15000, "updates per second beside each operation of TestMeasureAtScale")
 	scaleBytes   = flag.Int("scale-value-bytes", 4000, "mean value size for TestMeasureAtScale")
 )
 
-// absentValues lets the store evict history without a disk to read it from.
-type absentValues struct{}
+// noiseValues stands in for the disk. Every value is a slice of it, and an
+// address holds the slice's offset from bit 40 and its length from bit 16.
+type noiseValues []byte
 
-func (absentValues) ReadValue(uint64, []byte) error { return errors.New("no value is on disk") }
+func (n noiseValues) ReadValue(address uint64, destination []byte) error {
+	stored, _ := appendStoredValue(nil, n[address>>40:][:address>>16&(1<<24-1)])
+	if copy(destination, stored) < len(destination) {
+		return errors.New("the read spans several values")
+	}
+	return nil
+}
 
 // scaleWriter applies puts of incompressible values to Zipf-distributed keys.
 type scaleWriter struct {
@@ -44,23 +52,23 @@ func makeScaleKey(number uint64) []byte {
 
 // put returns the time that ApplyTxn took.
 func (w *scaleWriter) put(number uint64) time.Duration {
-	value := w.noise[w.random.IntN(1<<20):][:*scaleBytes/8+w.random.IntN(*scaleBytes*7/4)]
-	w.encoded = AppendPut(w.encoded[:0], &pb.PutRequest{Key: makeScaleKey(number), Value: value})
+	offset, length := w.random.IntN(1<<20), *scaleBytes/8+w.random.IntN(*scaleBytes*7/4)
+	w.encoded = AppendPut(w.encoded[:0], &pb.PutRequest{Key: makeScaleKey(number), Value: w.noise[offset:][:length]})
 	startedAt := time.Now()
-	if _, err := w.store.ApplyTxn(w.encoded, 0, ApplyOptions{}); err != nil {
+	if _, err := w.store.ApplyTxn(w.encoded, uint64(offset)<<40|uint64(length)<<16, ApplyOptions{}); err != nil {
 		w.t.Error(err)
 	}
 	return time.Since(startedAt)
 }
 
-// measure runs operation beside 15,000 updates/s and logs both.
+// measure runs operation beside a stream of updates and logs both.
 func (w *scaleWriter) measure(name string, operation func()) {
 	var isDone atomic.Bool
 	var writer sync.WaitGroup
 	latencies, startedAt := []time.Duration{0}, time.Now()
 	writer.Go(func() {
 		for ; !isDone.Load(); time.Sleep(time.Millisecond) {
-			for len(latencies) < int(time.Since(startedAt).Seconds()*15000) && !isDone.Load() {
+			for len(latencies) < int(time.Since(startedAt).Seconds()**scaleRate) && !isDone.Load() {
 				latencies = append(latencies, w.put(w.zipf.Uint64()))
 			}
 		}
@@ -80,9 +88,10 @@ func TestMeasureAtScale(t *testing.T) {
 	if *scaleKeys == 0 {
 		t.Skip("-scale-keys is not set")
 	}
-	store := New(Config{Values: absentValues{}})
+	noise := make(noiseValues, 1<<20+2**scaleBytes)
+	store := New(Config{Values: noise})
 	defer store.Close()
-	w := &scaleWriter{t: t, store: store, random: rand.New(rand.NewPCG(1, 0)), noise: make([]byte, 1<<20+2**scaleBytes)}
+	w := &scaleWriter{t: t, store: store, random: rand.New(rand.NewPCG(1, 0)), noise: noise}
 	w.zipf = rand.NewZipf(w.random, 1.01, 100, uint64(*scaleKeys-1))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.noise)
 	var createTime, updateTime time.Duration
@@ -97,6 +106,8 @@ func TestMeasureAtScale(t *testing.T) {
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
+	// A server's log makes its heap at least this large, and collections as rare.
+	defer runtime.KeepAlive(make([]byte, 512<<20))
 	t.Logf("create %v, update %v, peak RSS %d (KiB on Linux), Go heap %d MB, %+v",
 		createTime/time.Duration(*scaleKeys), updateTime/time.Duration(*scaleUpdates), usage.Maxrss, memory.HeapAlloc/1e6, store.Stats())
 
@@ -106,6 +117,7 @@ func TestMeasureAtScale(t *testing.T) {
 		requireNoError(t, err)
 		return response
 	}
+	w.measure("idle", func() { time.Sleep(time.Second) })
 	w.measure("500,000 gets", func() {
 		for number := range uint64(500000) {
 			readRange(&pb.RangeRequest{Key: makeScaleKey(number % uint64(*scaleKeys))})

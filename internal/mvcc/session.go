@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"math"
+	"runtime"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -73,6 +74,10 @@ func (x *session) lock() {
 	case modeRead, modeInspect:
 		x.mutex.RLock()
 	case modeMaintain:
+		// Writers are not served in order, so this one could starve the applier.
+		for x.isApplyWaiting.Load() {
+			runtime.Gosched()
+		}
 		x.mutex.Lock()
 	case modeApply:
 		if !x.mutex.TryLock() {
@@ -178,20 +183,19 @@ func appendSuccessor(destination, key []byte) []byte {
 // makeOpenRange selects every key from start on.
 func makeOpenRange(start []byte) keyrange.Range { return keyrange.Range{Key: start, End: []byte{0}} }
 
-// scanRevision calls visit for the first count changes of revision, in order,
-// or for all if it has fewer. The revision's history must be complete.
-func (x *session) scanRevision(revision int64, count uint32, visit func(*versionRecord)) error {
-	for sequence := range count {
-		version := x.findChange(changeID{revision, sequence})
+// scanRevision calls visit for the changes of revision, in order. The
+// revision's history must be complete.
+func (x *session) scanRevision(revision int64, visit func(*versionRecord)) error {
+	for change := (changeID{revision: revision}); ; change.sequence++ {
+		version := x.findChange(change)
 		if version == nil {
-			break
+			return nil
 		}
 		visit(version)
 		if err := x.yieldIfDue(); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // byteBuffer hands out slices of chunks that double in size, so that a response

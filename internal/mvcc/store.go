@@ -108,6 +108,7 @@ type Store struct {
 	// releases mutex before it publishes them; reads at revision ignore them.
 	pendingChanges uint32
 	publishedHash  uint64
+	existenceLog   existenceLog
 	// epoch changes when the content is replaced, which fails ongoing reads.
 	epoch    uint64
 	isClosed bool
@@ -144,6 +145,7 @@ func (s *Store) Close() {
 	defer s.mutex.Unlock()
 	s.isClosed = true
 	s.memory.release()
+	s.values.release()
 	s.initialize(s.maxRecentBytes)
 	s.loader = nil
 }

@@ -60,7 +60,7 @@ func TestTreeMatchesSortedArray(t *testing.T) {
 	for id := range keys {
 		keys[id] = fmt.Appendf(nil, "%06d", id)
 	}
-	tree := keyTree{getKey: func(id uint32) []byte { return keys[id] }}
+	tree := keyTree{getKey: func(id uint32) []byte { return keys[id] }, prefetch: func([]treeEntry) uint32 { return 0 }}
 	isPresent, liveCounts := make([]bool, keyCount), make([]int32, keyCount)
 	check := func() {
 		start := random.IntN(keyCount)

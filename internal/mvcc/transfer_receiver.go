@@ -191,6 +191,7 @@ func (s *Store) FinishImport(revision, compactRevision int64, hash uint64, insta
 	*t = transferState{history: t.history, cutoverRevision: revision, historyFloor: t.historyFloor}
 	s.endCompleteBackfill()
 	s.publish(revision)
+	s.existenceLog = existenceLog{floor: revision}
 	return nil
 }
 

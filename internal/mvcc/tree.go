@@ -5,7 +5,10 @@ import (
 	"slices"
 )
 
-const maxNodeEntries = 64
+const (
+	maxNodeEntries  = 64
+	prefetchEntries = 16
+)
 
 // treeEntry is one key in a leaf, or the smallest key of a child in an inner
 // node. liveCount is the number of live keys that the entry covers.
@@ -24,6 +27,8 @@ type treeNode struct {
 type keyTree struct {
 	root   treeNode
 	getKey func(keyID uint32) []byte
+	// prefetch is told of the keys that a scan is about to visit.
+	prefetch func(entries []treeEntry) uint32
 }
 
 func (n *treeNode) summarize() treeEntry {
@@ -172,6 +177,9 @@ func (t *keyTree) ascendBelow(node *treeNode, start []byte, visit func(keyID uin
 	}
 	for ; index < len(node.entries); index++ {
 		if node.children == nil {
+			if index%prefetchEntries == 0 {
+				t.prefetch(node.entries[index:min(index+prefetchEntries, len(node.entries))])
+			}
 			if !visit(node.entries[index].keyID) {
 				return false
 			}

@@ -302,7 +302,9 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 			previousItems = []item{t.copyItem(previous, true)}
 		}
 	}
-	t.setResidentValue(t.pushVersion(keyID, key, &record), stored)
+	version := t.pushVersion(keyID, key, &record)
+	t.setResidentValue(version, stored)
+	t.logExistence(version)
 	return previousItems, t.yieldIfDue()
 }
 
@@ -328,7 +330,7 @@ func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previo
 func (x *session) deleteKeys(keyIDs []uint32) error {
 	for _, keyID := range keyIDs {
 		record := x.makeChange()
-		x.pushVersion(keyID, x.getKey(keyID), &record)
+		x.logExistence(x.pushVersion(keyID, x.getKey(keyID), &record))
 		if err := x.yieldIfDue(); err != nil {
 			return err
 		}

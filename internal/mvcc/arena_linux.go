@@ -1,0 +1,6 @@
+package mvcc
+
+import "golang.org/x/sys/unix"
+
+// adviseHugePages saves TLB misses on random access. It is only a hint.
+func adviseHugePages(data []byte) { _ = unix.Madvise(data, unix.MADV_HUGEPAGE) }
