@@ -10,8 +10,7 @@ import (
 
 // A checkpoint is a series of chunks, each starting with a kind byte:
 //
-//	header    format version byte, varint revision, compact revision, key count
-//	          and version count (both estimates), transferState
+//	header    format version byte, varint revision and compact revision, transferState
 //	staged    part of transferState.staged
 //	versions  entries by key and then newest first; a chain may span chunks
 //	last      the same, and ends the checkpoint
@@ -32,12 +31,8 @@ const (
 	chunkLast
 )
 
-const (
-	// maxRevision leaves room for arithmetic on decoded revisions.
-	maxRevision = 1 << 62
-	// maxReservedRecords bounds what a checkpoint's header alone makes the loader allocate.
-	maxReservedRecords = 1 << 25
-)
+// maxRevision leaves room for arithmetic on decoded revisions.
+const maxRevision = 1 << 62
 
 // keyCodec prefix-compresses a series of keys in ascending order.
 type keyCodec struct {
@@ -139,8 +134,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 		return append(destination, 0), true
 	case !w.hasHeader:
 		w.hasHeader = true
-		destination = appendVarints(append(destination, chunkHeader, checkpointFormatVersion),
-			view.revision, view.compactRevision, int64(x.keyIndex.count), x.stats.Versions)
+		destination = appendVarints(append(destination, chunkHeader, checkpointFormatVersion), view.revision, view.compactRevision)
 		return view.transfer.appendTo(destination), false
 	case len(w.unwrittenData) > 0:
 		length := min(len(w.unwrittenData), x.config.StepBytes)
@@ -205,6 +199,8 @@ func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
 		return false, fmt.Errorf("mvcc: load checkpoint: %w", err)
 	}
 	if l.isDone = kind == chunkLast; l.isDone {
+		s.keyIndex.linkDeferred(&s.memory)
+		s.timeline.linkDeferred(&s.memory)
 		s.finishLoading(l.revision, l.compactRevision)
 	}
 	return l.isDone, nil
@@ -216,15 +212,11 @@ func (l *CheckpointLoader) loadHeader(reader *wire.Reader) {
 		reader.Fail("unsupported checkpoint format version")
 	}
 	l.hasHeader, l.revision, l.compactRevision = true, reader.Varint(), reader.Varint()
-	keyCount, versionCount := reader.Varint(), reader.Varint()
 	s.transfer = readTransferState(reader)
-	if l.revision < 1 || l.revision > maxRevision || l.compactRevision < noCompaction || keyCount < 0 || versionCount < 0 {
-		reader.Fail("invalid revision or count")
+	if l.revision < 1 || l.revision > maxRevision || l.compactRevision < noCompaction {
+		reader.Fail("invalid revision")
 	}
-	if reader.Err() == nil {
-		s.keyIndex.reserve(&s.memory, uint32(min(keyCount, maxReservedRecords)))
-		s.timeline.reserve(&s.memory, uint32(min(versionCount, maxReservedRecords)))
-	}
+	s.keyIndex.isDeferred, s.timeline.isDeferred = true, true
 }
 
 func (l *CheckpointLoader) loadEntry(reader *wire.Reader) {

@@ -52,6 +52,8 @@ func (t *table[T]) free(id uint32) {
 type hashIndex struct {
 	buckets table[uint32]
 	count   uint32
+	// isDeferred is set while an empty index is bulk loaded. Only insert may be called.
+	isDeferred bool
 	// getLink returns a record's hash and its link to the next record.
 	getLink func(id uint32) (hash uint32, next *uint32)
 }
@@ -67,21 +69,50 @@ func (h *hashIndex) getBucket(hash uint32) *uint32 {
 
 // getFirst returns the first record in the bucket of hash, or 0.
 func (h *hashIndex) getFirst(hash uint32) uint32 {
-	if h.count == 0 {
+	if h.buckets.length == 0 {
 		return 0
 	}
 	return *h.getBucket(hash)
 }
 
-// reserve sizes an empty index for count records.
-func (h *hashIndex) reserve(memory *arena, count uint32) {
-	for h.buckets.length < count {
+// linkDeferred links the records that were inserted while isDeferred, whose IDs
+// must count from 1. It loads a group of buckets before it writes any, so that
+// the cache misses overlap.
+func (h *hashIndex) linkDeferred(memory *arena) {
+	h.isDeferred = false
+	for h.buckets.length < h.count {
 		h.buckets.grow(memory)
+	}
+	var buckets [64]*uint32
+	for first := uint32(1); first <= h.count; first += uint32(len(buckets)) {
+		group := buckets[:min(uint32(len(buckets)), h.count+1-first)]
+		for i := range group {
+			hash, _ := h.getLink(first + uint32(i))
+			group[i] = h.getBucket(hash)
+		}
+		prefetchBuckets(group)
+		for i, bucket := range group {
+			_, next := h.getLink(first + uint32(i))
+			*next, *bucket = *bucket, first+uint32(i)
+		}
 	}
 }
 
+// prefetchBuckets is not inlined, so that its loads are not optimized away.
+//
+//go:noinline
+func prefetchBuckets(buckets []*uint32) (sum uint32) {
+	for _, bucket := range buckets {
+		sum += *bucket
+	}
+	return sum
+}
+
 func (h *hashIndex) insert(memory *arena, id uint32) {
-	if h.count++; h.count > h.buckets.length {
+	if h.count++; h.isDeferred {
+		return
+	}
+	if h.count > h.buckets.length {
 		h.splitBucket(memory)
 	}
 	h.link(id)
