@@ -92,7 +92,7 @@ func (m *Member) Status() Status {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
 	if core.NeedsOperator {
-		status.Errors = append(status.Errors, "no leader: too few members can verify their disks after a reboot; start more members, "+
+		status.Errors = append(status.Errors, "no quorum: too few members can verify their disks after a reboot; start more members, "+
 			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
 	}
 	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {

@@ -141,7 +141,7 @@ func (c *Core) Step(now time.Duration, message Message) {
 	case MessageRemoved:
 		c.handleRemoved()
 	case MessageAcceptDisk:
-		c.acceptOwnDisk()
+		c.acceptOwnDisk(message.From)
 	default:
 		if c.reconcileTerm(&message) {
 			c.handleCurrentTermMessage(&message)
@@ -204,7 +204,7 @@ func (c *Core) enterTerm(term uint64) {
 // becomeFollower ends any leadership or candidacy and forgets the leader.
 func (c *Core) becomeFollower() {
 	if c.role == RoleLeader {
-		c.leader = leaderState{}
+		c.leader, c.needsOperator = leaderState{}, false
 		c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
 		c.election.reason = ReasonElectionTimeout
 		c.isRemoved = c.getCommittedConfiguration().IsRemoved(c.config.ID)

@@ -17,6 +17,8 @@ type leaderState struct {
 	// progressTime is the last time at which the commit index advanced, or at
 	// which no other leader could have done better.
 	progressTime time.Duration
+	// unblockedTime is the last time at which no commit was waiting only because of unverified disks.
+	unblockedTime time.Duration
 	// resizeDeadline is when an unused Configuration.IsResizing is withdrawn.
 	resizeDeadline time.Duration
 	// voterChangeTime is when the voters last changed. The new quorum has a full
@@ -30,7 +32,7 @@ func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
 func (c *Core) becomeLeader() {
 	c.becomeFollower()
 	c.role, c.leaderID, c.changeReason, c.needsOperator = RoleLeader, c.config.ID, c.election.reason, false
-	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, confirmedRound: c.round}
+	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
 	for _, peer := range c.peers {
 		c.resetProgress(peer)
 		if vote := peer.vote; vote.isGranted {
@@ -81,7 +83,7 @@ func (c *Core) checkCanAppend() error {
 func (c *Core) advanceLeaderCommit() {
 	index := c.getQuorumValue(c.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
 	if index > c.commitIndex && index >= c.leader.firstIndex {
-		c.leader.progressTime = c.clock
+		c.leader.progressTime, c.leader.unblockedTime = c.clock, c.clock
 		c.commitTo(index)
 	}
 }
@@ -127,6 +129,7 @@ func (c *Core) tickLeader() {
 	for _, peer := range c.peers {
 		c.tickProgress(peer)
 	}
+	c.detectUnverifiedCommit()
 	if c.clock >= c.leader.nextHeartbeatTime {
 		c.sendHeartbeats()
 	}

@@ -2,8 +2,13 @@ package raft
 
 import "fmt"
 
-// acceptTimeouts is how many election timeouts AcceptUnverifiedDisks stays in effect.
-const acceptTimeouts = 50
+const (
+	// acceptTimeouts is how many election timeouts AcceptUnverifiedDisks stays in effect.
+	acceptTimeouts = 50
+	// blockedCommitTimeouts is how many election timeouts a leader waits for one
+	// more disk before it reports NeedsOperator. It outlasts a 1 s disk stall.
+	blockedCommitTimeouts = 10
+)
 
 // restoreDiskStatus combines the persisted status with the marker's verdict.
 // The first output persists the result before any other write.
@@ -81,25 +86,53 @@ func (c *Core) updateNeedsOperator() {
 	if !c.election.isPolling {
 		return
 	}
-	votes := c.countVoters(c.hardState.DiskStatus, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isAnswered })
+	votes := c.countVoters(c.hardState.DiskStatus, func(p *peer) (DiskStatus, bool) {
+		// A member with a stalled disk answers, but refuses every vote.
+		return p.preVote.diskStatus, p.preVote.isGranted || p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy)
+	})
 	acceptableCount := votes[DiskVerified] + votes[DiskUnverified]
 	isTwoVoterQuorum := c.voterCount == 2 && acceptableCount == 1 && votes[DiskStale] == 1
 	c.needsOperator = !c.hasQuorum(votes) && (acceptableCount > c.voterCount/2 || isTwoVoterQuorum)
 }
 
-// AcceptUnverifiedDisks is the operator's statement that no unverified disk is
-// old. This member, and each one that answers its polls in the next 50 election
-// timeouts, becomes verified, so a bare majority can elect a leader. It has no
-// effect while there is a leader, and none on stale disks.
-func (c *Core) AcceptUnverifiedDisks() {
-	if c.leaderID == 0 {
-		c.acceptDeadline = c.clock + acceptTimeouts*c.config.ElectionTimeout
-		c.acceptOwnDisk()
+// detectUnverifiedCommit is updateNeedsOperator for a leader. A member whose disk
+// hangs still answers heartbeats, so it keeps a leader in office that can commit
+// only with a bare majority that includes unverified disks.
+func (c *Core) detectUnverifiedCommit() {
+	nextIndex := max(c.commitIndex+1, c.leader.firstIndex)
+	ownStatus := c.getOwnQuorumStatus()
+	if c.disk.durableIndex < nextIndex {
+		ownStatus = DiskStale
+	}
+	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), p.durableIndex >= nextIndex })
+	if c.hasQuorum(votes) || votes[DiskVerified]+votes[DiskUnverified] <= c.voterCount/2 {
+		c.leader.unblockedTime = c.clock
+	}
+	c.needsOperator = c.clock-c.leader.unblockedTime > blockedCommitTimeouts*c.config.ElectionTimeout
+	if !c.needsOperator || c.clock >= c.acceptDeadline {
+		return
+	}
+	for _, peer := range c.peers {
+		if peer.isVoter && peer.diskStatus == DiskUnverified {
+			c.send(Message{Type: MessageAcceptDisk, To: peer.id, ToIncarnation: peer.incarnation})
+		}
 	}
 }
 
-func (c *Core) acceptOwnDisk() {
-	if c.hardState.DiskStatus == DiskUnverified && c.leaderID == 0 {
+// AcceptUnverifiedDisks is the operator's statement that no unverified disk is
+// old. This member, and each one that answers its polls in the next 50 election
+// timeouts, becomes verified, so a bare majority can elect a leader. It has no
+// effect on stale disks. While there is a leader it has an effect only there, and
+// only if the leader reports NeedsOperator; its followers then become verified.
+func (c *Core) AcceptUnverifiedDisks() {
+	if c.leaderID == 0 || c.needsOperator {
+		c.acceptDeadline = c.clock + acceptTimeouts*c.config.ElectionTimeout
+		c.acceptOwnDisk(c.config.ID)
+	}
+}
+
+func (c *Core) acceptOwnDisk(requesterID uint64) {
+	if c.hardState.DiskStatus == DiskUnverified && (c.leaderID == 0 || c.leaderID == requesterID) {
 		c.config.Logger.Warn("operator accepted this member's unverified disk", "last_index", c.log.getLastIndex())
 		c.setDiskStatus(DiskVerified)
 	}

@@ -195,6 +195,30 @@ func TestBareMajorityOfUnverifiedDisksNeedsOperator(t *testing.T) {
 	}
 }
 
+// A member with a hung disk answers heartbeats and polls, but completes no quorum.
+func TestHungDiskDoesNotHideNeedForOperator(t *testing.T) {
+	for _, hasLeader := range []bool{true, false} {
+		c, leader := newRunningCluster(t, 3, 1, Config{})
+		hung, rebooted := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+		hung.isDiskHung = true
+		c.commitCommand()
+		if c.cutPower(rebooted); !hasLeader {
+			c.crash(leader)
+			c.start(leader)
+		}
+		c.start(rebooted)
+		c.runUntil("the request for the operator's command", 5*time.Second, func() bool { return leader.core.Status().NeedsOperator })
+		if (c.getLeader() != nil) != hasLeader {
+			c.failf("expected hasLeader=%t", hasLeader)
+		}
+		leader.core.AcceptUnverifiedDisks()
+		c.waitUntilPromoted(leader, rebooted)
+		if c.commitCommand(); leader.core.Status().NeedsOperator {
+			c.failf("the request for the operator's command was not cleared")
+		}
+	}
+}
+
 func TestVerifiedBareMajorityRecoversByItself(t *testing.T) {
 	c, _ := newRunningCluster(t, 5, 1, Config{})
 	c.crash(c.nodes...)

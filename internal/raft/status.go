@@ -73,8 +73,8 @@ type Status struct {
 	// committed promotion entry. Permanent learners are promoted in this sense too.
 	IsPromoted bool
 	DiskStatus DiskStatus
-	// NeedsOperator is true while there is no leader and a majority would
-	// elect one if AcceptUnverifiedDisks were called.
+	// NeedsOperator is true while a majority would elect a leader, or would let
+	// this leader commit, if AcceptUnverifiedDisks were called.
 	NeedsOperator bool
 	// IsRemoved is true once this member knows that its removal is committed.
 	IsRemoved bool
