@@ -34,7 +34,7 @@ func (r *Replica) updateImport() {
 func (r *Replica) ImportNeeded() <-chan struct{} { return r.importState.changed }
 
 // GetImport reports whether the caller must import a peer's state at minIndex or
-// later, and then call FinishImport. minIndex can rise meanwhile.
+// later, and then call FinishImport. minIndex can change meanwhile.
 func (r *Replica) GetImport() (minIndex uint64, isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

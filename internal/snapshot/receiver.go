@@ -54,12 +54,13 @@ func NewReceiver(config ReceiverConfig) *Receiver {
 }
 
 // BeginImport starts or continues an import that ends at minIndex or later. No
-// entry may be applied until IsImporting is false. A later call raises minIndex.
+// entry may be applied until IsImporting is false. A later call replaces minIndex:
+// a new leader may be unable to apply as far as the old one had until this import ends.
 func (r *Receiver) BeginImport(minIndex uint64) {
 	if !r.isImportRequested {
 		*r = Receiver{config: r.config, decoder: r.decoder, isImportRequested: true}
 	}
-	r.minIndex = max(r.minIndex, minIndex, r.config.Machine.Applied().Index)
+	r.minIndex = max(minIndex, r.config.Machine.Applied().Index)
 }
 
 // IsImporting reports whether the cutover is still to come. Once it is false and

@@ -215,6 +215,20 @@ func TestForeignStateFailsTheCutover(t *testing.T) {
 	}
 }
 
+// The new leader cannot apply further until this member acknowledges entries again.
+func TestImportAcceptsLowerMinimumIndexOfNewLeader(t *testing.T) {
+	log, member := newTestLog(t, 1), newTestMember(t)
+	log.commitPuts(0, 10, 10)
+	member.receiver.BeginImport(log.getLastIndex() + 5)
+	member.receiver.BeginImport(0)
+	for range 2 {
+		member.transfer(&Source{Machine: log.machine}, math.MaxInt, func() {})
+	}
+	if member.receiver.IsImporting() || member.getMachine().Applied().Index != log.getLastIndex() {
+		t.Fatalf("applied index = %d, expected a cutover at %d", member.getMachine().Applied().Index, log.getLastIndex())
+	}
+}
+
 func TestSourceLearnsTheImportedEntry(t *testing.T) {
 	log, member := newTestLog(t, 1), newTestMember(t)
 	log.commitPuts(0, 10, 10)
