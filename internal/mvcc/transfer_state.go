@@ -174,6 +174,17 @@ func (s *Store) HasCompleteHistory() bool {
 	return !s.transfer.isImporting && s.transfer.hasChangesFrom(max(s.CompactRevision(), 1))
 }
 
+// GetHistoryGapEnd returns the last revision whose changes a pending backfill
+// may lack, or 0. A compaction above it ends the backfill.
+func (s *Store) GetHistoryGapEnd() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.transfer.history == nil {
+		return 0
+	}
+	return s.transfer.cutoverRevision
+}
+
 // IsImporting reports whether the content is between two consistent states.
 func (s *Store) IsImporting() bool {
 	s.mutex.RLock()

@@ -31,6 +31,8 @@ type leadership struct {
 	keepsLeases bool
 	// expiry is the round that precedes the next expiry. It is nil between expiries.
 	expiry *expiryAttempt
+	// lostHistoryAt, if not 0, is the running time since which no member has had complete history.
+	lostHistoryAt time.Duration
 }
 
 type leaderQuery struct {

@@ -182,6 +182,7 @@ func (r *Replica) Step(now time.Duration) {
 		r.expireRequests()
 		r.publishIdentity()
 		r.updateHealth()
+		r.compactLostHistory()
 	}
 	r.updateImport()
 	r.sendProposals()
