@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/state"
+	"steadykv/internal/vfs"
+	"steadykv/internal/watch"
+)
+
+// defect is a bug in the simulator's wiring of a member, which a check must find. The zero value is none.
+type defect int
+
+const (
+	// defectAcknowledgeBeforeSync reports entries as synced when they are appended.
+	defectAcknowledgeBeforeSync defect = iota + 1
+	// defectVoteBeforeSync does the same for the term and vote.
+	defectVoteBeforeSync
+	// defectSkipSync makes every sync of a file do nothing.
+	defectSkipSync
+	// defectTrustEveryDisk starts each disk as verified.
+	defectTrustEveryDisk
+	// defectForgetTerm starts without the persisted term and vote.
+	defectForgetTerm
+	// defectFormAlone makes each founder ignore the others.
+	defectFormAlone
+	// defectReadWithoutConfirmation reads the local state without asking the leader.
+	defectReadWithoutConfirmation
+	// defectRedirectAfterTimeout reports an unknown outcome as a redirect.
+	defectRedirectAfterTimeout
+	// defectRetryAsNewProposal proposes a command again after an unknown outcome.
+	defectRetryAsNewProposal
+	// defectRenewLocally acknowledges a renewal without asking the leader.
+	defectRenewLocally
+	// defectFastClock runs the members' clocks at twice the rate.
+	defectFastClock
+	// defectResumeWatchFromNow resumes a watch without its revision.
+	defectResumeWatchFromNow
+	// defectReportGapAsCompacted treats history that is not backfilled as compacted.
+	defectReportGapAsCompacted
+	// defectSkipMaintenance never checkpoints or cleans.
+	defectSkipMaintenance
+	// defectAbandonImport never continues an interrupted transfer.
+	defectAbandonImport
+)
+
+type unsyncedFS struct{ vfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (f unsyncedFS) Open(path string, flags vfs.OpenFlags) (vfs.File, error) {
+	file, err := f.FS.Open(path, flags)
+	if err == nil && flags&vfs.Direct != 0 {
+		file = unsyncedFile{file}
+	}
+	return file, err
+}
+
+func (unsyncedFile) Sync() error { return nil }
+
+func (p *process) plantRestartDefect(restored *raft.Restored) {
+	switch p.options.defect {
+	case defectTrustEveryDisk:
+		restored.DiskStatus, restored.HardState.DiskStatus = raft.DiskVerified, raft.DiskVerified
+	case defectFormAlone:
+		restored.Applied.Configuration = raft.NewConfiguration([]raft.Member{p.describeMember()})
+	case defectForgetTerm:
+		restored.HardState.Term, restored.HardState.Vote = 0, 0
+	}
+}
+
+func (p *process) plantWriteDefect(request *write, err error) error {
+	if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		return err
+	}
+	switch p.options.defect {
+	case defectRedirectAfterTimeout:
+		return replica.ErrRedirect
+	case defectRetryAsNewProposal:
+		p.replica.Propose(request.command, func(state.Result, error) {})
+	}
+	return err
+}
+
+func (p *process) getClockRate() time.Duration {
+	if p.options.defect == defectFastClock {
+		return 2
+	}
+	return 1
+}
+
+func (p *process) getWatchSource() watch.Source {
+	if p.options.defect == defectReportGapAsCompacted {
+		return gapAsCompactedSource{p.machine.Store()}
+	}
+	return p.machine.Store()
+}
+
+type gapAsCompactedSource struct{ *mvcc.Store }
+
+func (s gapAsCompactedSource) CompactRevision() int64 {
+	if !s.HasCompleteHistory() {
+		return s.Revision()
+	}
+	return s.Store.CompactRevision()
+}
+
+func (s gapAsCompactedSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
+	events, nextRevision, err := s.Store.ReadChanges(query)
+	if errors.Is(err, mvcc.ErrHistoryUnavailable) {
+		err = rpctypes.ErrGRPCCompacted
+	}
+	return events, nextRevision, err
+}

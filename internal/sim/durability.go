@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"steadykv/internal/raft"
+)
+
+// The header of a frame that package replica sends: version byte | kind byte | payload length uint32.
+const (
+	frameHeaderBytes = 6
+	frameKindRaft    = 1
+)
+
+// syncedState is what a host's disk must hold at the next start, unless it is damaged.
+type syncedState struct {
+	hardState raft.HardState
+	lastIndex uint64
+}
+
+// loggedWrite is one call of Append that is not synced yet.
+type loggedWrite struct {
+	id        uint64
+	hardState *raft.HardState
+	entries   []*appendedEntry
+}
+
+func (p *process) recordWrite(hardState *raft.HardState, entries []*raft.Entry, writeID uint64) {
+	write := loggedWrite{id: writeID, hardState: hardState}
+	for _, entry := range entries {
+		write.entries = append(write.entries, p.recordEntry(entry))
+	}
+	if len(entries) > 0 && entries[0].Index <= p.synced.lastIndex {
+		p.count("synced entries overwritten")
+		p.synced.lastIndex = entries[0].Index - 1
+	}
+	p.unsyncedWrites = append(p.unsyncedWrites, write)
+}
+
+func (p *process) recordSync(writeID uint64) {
+	for ; len(p.unsyncedWrites) > 0 && p.unsyncedWrites[0].id <= writeID; p.unsyncedWrites = p.unsyncedWrites[1:] {
+		write := p.unsyncedWrites[0]
+		for _, entry := range write.entries {
+			entry.syncedBy |= 1 << p.id
+			p.synced.lastIndex = entry.index
+		}
+		if write.hardState == nil {
+			continue
+		}
+		p.synced.hardState = *write.hardState
+		if p.damage.isLost && !p.failsNextSync && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
+			p.count("damaged disk repaired")
+			p.damage.isLost, p.damage.isUndetected = false, false
+		}
+		if write.hardState.DiskStatus == raft.DiskStale {
+			p.damage.isUndetected = false
+		}
+	}
+	// A write in progress, or a cutover, may discard synced entries.
+	for _, write := range p.unsyncedWrites {
+		if len(write.entries) > 0 {
+			p.synced.lastIndex = min(p.synced.lastIndex, write.entries[0].index-1)
+		}
+	}
+	if p.catchUp.isImporting {
+		p.synced.lastIndex = 0
+	}
+}
+
+// checkRestored compares what storage recovered with what earlier processes synced.
+func (p *process) checkRestored(restored raft.Restored) {
+	p.count("start with a disk that is " + max(restored.DiskStatus, restored.HardState.DiskStatus).String())
+	if restored.IsImporting {
+		p.count("import resumed after a restart")
+	}
+	recovered := syncedState{restored.HardState, restored.Applied.Index}
+	for _, entry := range restored.Entries {
+		p.recordEntry(entry).syncedBy |= 1 << p.id
+		recovered.lastIndex = max(recovered.lastIndex, entry.Index)
+	}
+	if reason := p.storage.GetQuarantineReason(); reason != "" && recovered == (syncedState{}) {
+		if !p.damage.isPresent() {
+			p.fail("no spurious failure", "member %d has an intact disk, but put it in quarantine: %s", p.id, reason)
+		}
+		p.count("quarantine")
+		p.damage.isLost, p.damage.isCorrupt = true, false
+	}
+	synced := p.synced.hardState
+	hasLostVote := recovered.hardState.Term == synced.Term && synced.Vote != 0 && recovered.hardState.Vote != synced.Vote
+	if recovered.hardState.Term < synced.Term || hasLostVote || recovered.lastIndex < p.synced.lastIndex {
+		if !p.damage.isPresent() {
+			p.fail("synced data survives", "member %d recovered %+v after it synced %+v", p.id, recovered, p.synced)
+		}
+		p.damage.isLost, p.damage.isUndetected = true, restored.DiskStatus != raft.DiskStale
+	}
+	if restored.DiskStatus == raft.DiskStale && synced.DiskStatus != raft.DiskStale && !p.damage.isPresent() {
+		p.fail("no spurious failure", "member %d has an intact disk, but takes it for stale", p.id)
+	}
+	if restored.DiskStatus == raft.DiskStale && p.damage.isCorrupt {
+		p.damage.isLost = true
+	}
+	p.synced = recovered
+	p.checkState()
+}
+
+// checkDatagram checks that a vote or vote request leaves only after its term and vote are synced.
+func (p *process) checkDatagram(frame []byte) {
+	if frame[1] != frameKindRaft {
+		return
+	}
+	message, err := raft.DecodeMessage(frame[frameHeaderBytes:])
+	if err != nil {
+		p.fail("no spurious failure", "member %d sent a malformed message: %v", p.id, err)
+	}
+	candidate := message.To
+	if message.Type == raft.MessageVoteRequest {
+		candidate = p.id
+	} else if message.Type != raft.MessageVoteResponse {
+		return
+	}
+	if synced := p.synced.hardState; synced.Term < message.Term || synced.Term == message.Term && synced.Vote != candidate {
+		p.fail("durable vote", "member %d votes for member %d in term %d, but has synced %+v", p.id, candidate, message.Term, synced)
+	}
+}

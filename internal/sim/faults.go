@@ -1,0 +1,354 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/storage"
+	"steadykv/internal/vfs"
+)
+
+// fault is one kind of fault. inject reports whether its preconditions held.
+type fault struct {
+	name   string
+	inject func(*host) bool
+}
+
+const membershipFault = "membership change"
+
+func listFaults() []fault {
+	return []fault{
+		{"crash", (*host).injectCrash},
+		{"crash at a disk operation", (*host).injectCrashPoint},
+		{"graceful restart", (*host).injectGracefulRestart},
+		{"power loss", (*host).injectPowerLoss},
+		{"power loss of several", func(h *host) bool { return h.injectOnEach(0.5, (*host).injectPowerLoss) }},
+		{"power loss of all", func(h *host) bool { return h.injectOnEach(1, (*host).injectPowerLoss) }},
+		{"pause", (*host).injectPause},
+		{"clock jump", (*host).injectClockJump},
+		{"isolation", (*host).injectIsolation},
+		{"one-way isolation", (*host).injectOneWayIsolation},
+		{"partition", (*host).injectPartition},
+		{"single-link partition", (*host).injectLinkPartition},
+		{"degraded links", (*host).injectDegradedLinks},
+		{"link reset", (*host).injectLinkReset},
+		{"disk stall", (*host).injectDiskStall},
+		{"full disk", (*host).injectFullDisk},
+		{"failed sync", (*host).injectFailedSync},
+		{"corrupt file", (*host).injectCorruption},
+		{"wiped disk", (*host).injectWipe},
+		{"rolled-back disk", (*host).injectRollback},
+		{"handoff", (*host).injectHandoff},
+		{"transfer reset", (*host).injectTransferReset},
+		{membershipFault, (*host).injectMembershipChange},
+	}
+}
+
+type faultState struct {
+	// enabled is the run's random subset of listFaults, with repetitions.
+	enabled   []fault
+	isStopped bool
+	// changesMembership says whether enabled has membershipFault.
+	changesMembership bool
+	// pendingChangeUntil is when the last requested change can no longer be appended.
+	pendingChangeUntil time.Duration
+	// isPermanent makes drawEnd return a time after the end of the run.
+	isPermanent bool
+}
+
+func (s *simulation) startFaults() {
+	probability := choose(s, 0.15, 0.4, 1)
+	for _, candidate := range listFaults() {
+		if s.drawBool(probability) {
+			s.faults.enabled = append(s.faults.enabled, slices.Repeat([]fault{candidate}, choose(s, 1, 1, 4))...)
+			s.faults.changesMembership = s.faults.changesMembership || candidate.name == membershipFault
+		}
+	}
+	s.repeat(s.parameters.faultInterval, func() bool {
+		target := choose(s, s.hosts...)
+		if leader := s.findLeader(); leader != nil && s.drawBool(0.3) {
+			target = leader.host
+		}
+		target.injectRandomFault()
+		return !s.faults.isStopped
+	})
+}
+
+func (h *host) injectRandomFault() bool {
+	if h.faults.isStopped || len(h.faults.enabled) == 0 || h.isRemoved {
+		return false
+	}
+	chosen := choose(h.simulation, h.faults.enabled...)
+	if !chosen.inject(h) {
+		return false
+	}
+	h.logger.Warn("injected a fault", "member", h.id, "fault", chosen.name)
+	h.count("fault: " + chosen.name)
+	return true
+}
+
+// triggerFault sometimes injects a fault on one of targets while activity is in progress.
+func (s *simulation) triggerFault(activity string, targets ...*host) {
+	if s.drawBool(s.parameters.triggerProbability) {
+		s.schedule(s.drawLatency(2*s.parameters.syncLatency), func() {
+			if choose(s, targets...).injectRandomFault() {
+				s.count("fault during " + activity)
+			}
+		})
+	}
+}
+
+// findLeader returns the running leader of the highest term, or nil.
+func (s *simulation) findLeader() (leader *process) {
+	for _, h := range s.hosts {
+		if p := h.process; p != nil && p.status.Role == raft.RoleLeader && (leader == nil || p.status.Term > leader.status.Term) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+// drawEnd returns the time at which a fault that starts now ends.
+func (s *simulation) drawEnd() time.Duration {
+	if s.faults.isPermanent {
+		return s.now + time.Hour
+	}
+	return s.now + s.drawDuration(choose[time.Duration](s, 30, 400, 1500)*time.Millisecond)
+}
+
+func (s *simulation) injectOnEach(probability float64, inject func(*host) bool) bool {
+	for _, h := range s.hosts {
+		if s.drawBool(probability) {
+			inject(h)
+		}
+	}
+	return true
+}
+
+func (h *host) injectCrash() bool {
+	h.killProcess()
+	h.downUntil = h.drawEnd()
+	return true
+}
+
+func (h *host) injectCrashPoint() bool {
+	h.crashCountdown = 1 + h.random.IntN(choose(h.simulation, 4, 30))
+	if h.drawBool(0.3) {
+		h.killProcess() // The crash point is then in recovery.
+	}
+	return true
+}
+
+func (h *host) injectGracefulRestart() bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsStopping = true })
+	p.replica.HandOff(0, "the member is shutting down")
+	h.schedule(h.drawDuration(50*time.Millisecond), func() { p.runLater(p.stopGracefully) })
+	return true
+}
+
+func (h *host) injectPowerLoss() bool {
+	h.losePower()
+	h.downUntil = h.now + h.drawDuration(300*time.Millisecond)
+	return true
+}
+
+// injectPause stops the process. Its clock stops too in a suspended virtual machine.
+func (h *host) injectPause() bool {
+	p := h.process
+	if p == nil || h.now < h.pausedUntil {
+		return false
+	}
+	h.pausedUntil = h.drawEnd()
+	p.clockGaps = append(p.clockGaps, clockGap{h.now, h.pausedUntil})
+	p.isClockStopped = h.drawBool(0.3)
+	return true
+}
+
+// injectClockJump moves the clock forward. Members read only a monotonic clock.
+func (h *host) injectClockJump() bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	p.clockOffset += h.drawDuration(choose(h.simulation, 100*time.Millisecond, 3*time.Second, time.Hour))
+	p.clockGaps = append(p.clockGaps, clockGap{h.now, h.now})
+	return true
+}
+
+// blockLinks blocks each link for which isBlocked returns true.
+func (s *simulation) blockLinks(isBlocked func(from, to *host) bool) bool {
+	end := s.drawEnd()
+	for _, from := range s.hosts {
+		for _, to := range s.hosts {
+			if l := from.getLink(to.id); from != to && isBlocked(from, to) {
+				l.blockedUntil = max(l.blockedUntil, end)
+			}
+		}
+	}
+	return len(s.hosts) > 1
+}
+
+func (h *host) injectIsolation() bool {
+	return h.blockLinks(func(from, to *host) bool { return from == h || to == h })
+}
+
+func (h *host) injectOneWayIsolation() bool {
+	isOutgoing := h.drawBool(0.5)
+	return h.blockLinks(func(from, to *host) bool { return isOutgoing && from == h || !isOutgoing && to == h })
+}
+
+func (h *host) injectPartition() bool {
+	sides := h.random.Uint64()
+	return h.blockLinks(func(from, to *host) bool { return sides>>from.id&1 != sides>>to.id&1 })
+}
+
+func (h *host) injectLinkPartition() bool {
+	peer, isSymmetric := choose(h.simulation, h.hosts...), h.drawBool(0.5)
+	return h.blockLinks(func(from, to *host) bool { return from == h && to == peer || isSymmetric && from == peer && to == h })
+}
+
+// injectDegradedLinks adds loss, duplication, reordering and delay to the links of h.
+func (h *host) injectDegradedLinks() bool {
+	s := h.simulation
+	end, loss, reordering, delay := s.drawEnd(), choose(s, 0.05, 0.3, 0.7), choose(s, 0, 0.2), choose[time.Duration](s, 0, 0, 30, 150)*time.Millisecond
+	for _, peer := range h.hosts {
+		for _, l := range []*link{h.getLink(peer.id), peer.getLink(h.id)} {
+			l.degradedUntil, l.lossProbability, l.reorderProbability, l.extraDelay = end, loss, reordering, delay
+		}
+	}
+	return len(s.hosts) > 1
+}
+
+func (h *host) injectLinkReset() bool {
+	peer := choose(h.simulation, h.hosts...)
+	if peer != h {
+		h.resetSession(peer)
+	}
+	return peer != h
+}
+
+func (h *host) injectDiskStall() bool {
+	h.stalledUntil = h.drawEnd()
+	return true
+}
+
+func (h *host) injectFullDisk() bool {
+	disk := h.disk
+	disk.SetCapacity(1 + disk.Stats().UsedBytes + h.random.Int64N(int64(h.parameters.storage.SegmentBytes)))
+	h.schedule(h.drawEnd()-h.now, func() { disk.SetCapacity(0) })
+	return true
+}
+
+// canLoseData reports whether the restart rules promise to survive the loss of h's
+// data: a majority keeps its own, and at most one member is unaware of its loss.
+func (h *host) canLoseData(mayBeUndetected bool) bool {
+	if h.now < h.faults.pendingChangeUntil {
+		return false
+	}
+	if mayBeUndetected && slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && (other.damage.isUndetected || other.damage.isCorrupt) }) {
+		return false
+	}
+	return !slices.ContainsFunc(h.oracle.listPossibleConfigurations(), func(configuration *raft.Configuration) bool {
+		toleratedCount := (configuration.CountVoters() - 1) / 2
+		if configuration.CountVoters() == 2 && !h.faults.changesMembership {
+			toleratedCount = 1
+		}
+		return countVoters(configuration, func(id uint64) bool { return id == h.id || h.getHost(id).damage.isPresent() }) > toleratedCount
+	})
+}
+
+func (h *host) injectFailedSync() bool {
+	if !h.canLoseData(false) {
+		return false
+	}
+	h.failsNextSync, h.damage.isLost = true, true
+	return true
+}
+
+// injectCorruption changes one byte. If it is in the log's last frame, recovery
+// sees a torn tail, and only the marker can reveal the loss.
+func (h *host) injectCorruption() bool {
+	if h.damage.isCorrupt || !h.canLoseData(true) {
+		return false
+	}
+	path, offset := h.disk.CorruptRandomByte(h.random)
+	h.logger.Info("corrupted a byte", "member", h.id, "path", path, "offset", offset)
+	h.damage.isCorrupt = true
+	if h.drawBool(0.5) {
+		h.injectCrash()
+	}
+	return true
+}
+
+func (h *host) injectWipe() bool {
+	if !h.canLoseData(false) {
+		return false
+	}
+	h.replaceDisk(vfs.NewMemory(), damage{isLost: true})
+	return true
+}
+
+// injectRollback alternates between copying the disk and restoring the copy.
+func (h *host) injectRollback() bool {
+	if h.backup == nil || h.drawBool(0.2) {
+		// A copy from the time of a sole voter would be a cluster of its own.
+		if h.process != nil && !h.damage.isCorrupt && h.process.status.CommittedConfiguration.CountVoters() > 1 {
+			h.backup = h.disk.Clone()
+		}
+		return false
+	}
+	if !h.canLoseData(true) {
+		return false
+	}
+	h.replaceDisk(h.backup.Clone(), damage{isLost: true, isUndetected: true})
+	return true
+}
+
+func (h *host) replaceDisk(disk *vfs.Memory, result damage) {
+	h.injectCrash()
+	h.installDisk(disk)
+	if h.damage = result; h.drawBool(0.5) {
+		h.marker = storage.MarkerValue{}
+	}
+}
+
+func (h *host) injectHandoff() bool {
+	leader := h.findLeader()
+	if leader == nil || h.now < leader.pausedUntil {
+		return false
+	}
+	defer leader.finishStep()
+	return leader.replica.HandOff(choose(h.simulation, 0, h.id), "the simulator asked for it")
+}
+
+func (h *host) injectTransferReset() bool {
+	if h.process == nil || h.process.catchUp.transfer == nil {
+		return false
+	}
+	h.process.abortTransfer(errors.New("the connection was reset"))
+	return true
+}
+
+// acceptDisksIfSafe acts as the operator whom status asks to accept unverified
+// disks, and who knows that none of them is old. It reports whether one was asked.
+func (s *simulation) acceptDisksIfSafe() (isAsked bool) {
+	isSafe := !slices.ContainsFunc(s.hosts, func(h *host) bool {
+		return s.oracle.isPossibleVoter(h.id) && (h.damage.isUndetected || h.damage.isCorrupt && h.process == nil)
+	})
+	for _, h := range s.hosts {
+		if p := h.process; p != nil && p.status.NeedsOperator && s.now >= h.pausedUntil {
+			if isAsked = true; isSafe {
+				s.count("operator accepted disks")
+				p.replica.AcceptUnverifiedDisks()
+			}
+		}
+	}
+	return isAsked
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+)
+
+const (
+	// progressTimeout bounds each wait for progress after the faults have ended.
+	progressTimeout = 10 * time.Second
+	// steadyPeriod is how long a majority must go on answering while a minority stays faulty.
+	steadyPeriod = 300 * time.Millisecond
+)
+
+// healFaults ends every fault except lost and corrupt data.
+func (s *simulation) healFaults() {
+	s.faults.isStopped, s.faults.isPermanent = true, false
+	for _, h := range s.hosts {
+		if p := h.process; p != nil && s.now < h.pausedUntil {
+			for i := range p.clockGaps {
+				p.clockGaps[i].end = min(p.clockGaps[i].end, s.now)
+			}
+		}
+		h.downUntil, h.pausedUntil, h.stalledUntil, h.crashCountdown = 0, 0, 0, 0
+		h.disk.SetCapacity(0)
+		for _, peer := range s.hosts {
+			l := h.getLink(peer.id)
+			l.blockedUntil, l.degradedUntil = 0, 0
+		}
+	}
+}
+
+// checkMajorityLiveness requires writes and reads to succeed while a minority stays faulty.
+func (s *simulation) checkMajorityLiveness() {
+	s.healFaults()
+	// A request that is still being repeated could change which members are a majority.
+	s.runUntil("requests end", progressTimeout, func() string {
+		if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.process != nil && h.process.pendingChangeCount > 0 }) {
+			return "a membership change has no answer"
+		}
+		return ""
+	})
+	s.faults.isPermanent = true
+	isFaulty := map[uint64]bool{}
+	for _, index := range s.random.Perm(len(s.hosts)) {
+		h := s.hosts[index]
+		isFaulty[h.id] = !slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(configuration *raft.Configuration) bool {
+			return countVoters(configuration, func(id uint64) bool {
+				return id == h.id || isFaulty[id] || s.getHost(id).damage.isPresent()
+			}) > (configuration.CountVoters()-1)/2
+		})
+		if isFaulty[h.id] {
+			permanent := choose(s, listPermanentFaults()...)
+			s.logger.Warn("the member stays faulty", "member", h.id, "fault", permanent.name)
+			s.count("faulty minority: " + permanent.name)
+			permanent.inject(h)
+		}
+	}
+	for range 2 {
+		start := s.now
+		s.runUntil("majority liveness", progressTimeout, func() string {
+			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() {
+				return ""
+			}
+			return "no write or no read has succeeded"
+		})
+		s.runFor(steadyPeriod)
+	}
+}
+
+func listPermanentFaults() []fault {
+	return []fault{
+		{"crash", (*host).injectCrash}, {"pause", (*host).injectPause}, {"isolation", (*host).injectIsolation},
+		{"one-way isolation", (*host).injectOneWayIsolation}, {"single-link partition", (*host).injectLinkPartition},
+		{"degraded links", (*host).injectDegradedLinks}, {"disk stall", (*host).injectDiskStall}, {"full disk", (*host).injectFullDisk},
+	}
+}
+
+// checkConvergence heals every member and requires all of them to catch up under
+// load. It then stops the load, and checks the final state of each.
+func (s *simulation) checkConvergence() {
+	s.healFaults()
+	start := s.now
+	s.runUntil("full liveness", progressTimeout, func() string {
+		// With intact disks, even a full power loss needs no operator.
+		if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isPresent() }) || s.faults.changesMembership {
+			s.acceptDisksIfSafe()
+		}
+		if min(s.workload.lastWriteAt, s.workload.lastReadAt) <= start {
+			return "no write or no read has succeeded"
+		}
+		return s.findMemberObstacle(func(p *process) bool { return p.isServing() && p.machine.Store().HasCompleteHistory() }, "does not serve or lacks history")
+	})
+	s.workload.isStopped = true
+	s.runUntil("full liveness", progressTimeout, s.findFinalObstacle)
+	for _, p := range s.listMembers() {
+		p.checkHistory()
+		p.checkDiskUsage()
+	}
+}
+
+// listMembers returns the process, or nil, of each member of the committed configuration.
+func (s *simulation) listMembers() (members []*process) {
+	for _, member := range s.oracle.configuration.Members {
+		members = append(members, s.getHost(member.ID).process)
+	}
+	return members
+}
+
+func (p *process) isServing() bool {
+	mode, _ := p.replica.GetMode()
+	return mode < replica.ModeForward && p.status.IsPromoted && p.status.DiskStatus == raft.DiskVerified
+}
+
+func (s *simulation) findMemberObstacle(isReady func(*process) bool, problem string) string {
+	for i, p := range s.listMembers() {
+		if p == nil || !isReady(p) {
+			return fmt.Sprintf("member %d %s", s.oracle.configuration.Members[i].ID, problem)
+		}
+	}
+	return ""
+}
+
+func (s *simulation) findFinalObstacle() string {
+	if count := len(s.oracle.model.leases); count > 0 {
+		return fmt.Sprintf("%d abandoned leases have not expired", count)
+	}
+	for _, client := range s.workload.watchers {
+		if client.server == nil {
+			return "a watch client has no stream"
+		} else if !client.isCurrent() {
+			return fmt.Sprintf("the watches %+v on member %d lack events: %+v", client.watches, client.server.id, client.server.hub.Stats())
+		}
+	}
+	return s.findMemberObstacle(func(p *process) bool {
+		return p.isServing() && p.machine.Applied().Index == s.oracle.getLastIndex() && p.machine.Store().HasCompleteHistory() &&
+			p.pendingRequestCount == 0 && p.storage.GetActivity().UnsyncedBytes == 0 && !p.maintenance.hasWork
+	}, "lacks entries or history, or has unanswered requests or unfinished maintenance")
+}
+
+// checkDiskUsage bounds an idle member's files by what its policy permits: the
+// retained versions in segments that are at least half live, the log since the
+// checkpoint, garbage that is not worth a checkpoint yet, and a few free segments.
+func (p *process) checkDiskUsage() {
+	const (
+		versionOverheadBytes = 128
+		checkpointFactor     = 11
+		spareSegmentCount    = 6
+	)
+	config, stats, store := p.parameters.storage, p.storage.Stats(), p.machine.Store()
+	var liveBytes int64
+	m := &p.oracle.model
+	for _, version := range m.readRange([]byte(firstKey), []byte(endKey), store.CompactRevision()-1) {
+		liveBytes += int64(len(version.Value) + versionOverheadBytes)
+	}
+	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), store.CompactRevision(), m.revision) {
+		liveBytes += int64(len(event.Kv.Value) + versionOverheadBytes)
+	}
+	limit := 2*liveBytes + 2*config.MinReplayBytes + checkpointFactor*stats.CheckpointBytes + spareSegmentCount*int64(config.SegmentBytes)
+	if usedBytes := p.disk.Stats().UsedBytes; usedBytes > limit {
+		p.fail("bounded disk", "member %d uses %d bytes for %d live bytes, expected at most %d: %+v", p.id, usedBytes, liveBytes, limit, stats)
+	}
+}
+
+func (s *simulation) describeCluster() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "applied index %d, configuration %+v\n", s.oracle.getLastIndex(), *s.oracle.configuration)
+	for _, h := range s.hosts {
+		fmt.Fprintf(&text, "member %d: damage=%+v is_removed=%t", h.id, h.damage, h.isRemoved)
+		if p := h.process; p != nil {
+			status := p.replica.GetStatus()
+			fmt.Fprintf(&text, " mode=%s (%s) applied=%d complete_history=%t pending_requests=%d\n\t%+v", status.Mode, status.ModeReason,
+				status.AppliedIndex, p.machine.Store().HasCompleteHistory(), p.pendingRequestCount, status.Raft)
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}

@@ -1,0 +1,375 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/state"
+	"steadykv/internal/storage"
+	"steadykv/internal/vfs"
+	"steadykv/internal/watch"
+)
+
+const (
+	// retryInterval is the delay after a step that found the disk full or a peer unreachable.
+	retryInterval        = 20 * time.Millisecond
+	housekeepingInterval = 50 * time.Millisecond
+)
+
+// process is one incarnation of a member. Each of its tasks does what one
+// goroutine of package member does, one step per event.
+type process struct {
+	*host
+	incarnation uint64
+	storage     *storage.Storage
+	machine     *state.Machine
+	replica     *replica.Replica
+	hub         *watch.Hub
+	// status is the core's after the last step.
+	status raft.Status
+	// clockOffset is the process's monotonic clock minus the simulation's.
+	clockOffset time.Duration
+	// isClockStopped is set during a pause that the clock does not count. lastStepAt is on the simulation's clock.
+	isClockStopped bool
+	lastStepAt     time.Duration
+	// knownPeers has a bit for each member of any configuration that the process has seen.
+	knownPeers uint
+
+	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender task
+	// hasWrittenBatch is set between WriteBatch and SyncBatch.
+	hasWrittenBatch bool
+	isDiskFull      bool
+	unsyncedWrites  []loggedWrite
+	catchUp         catchUp
+	// pendingRequestCount counts the client requests that have no answer yet.
+	pendingRequestCount int
+	// pendingChangeCount counts the membership changes among them.
+	pendingChangeCount int
+	// clockGaps lists the pauses and clock jumps, for the check of lease expiry.
+	clockGaps []clockGap
+	stats     storage.Stats
+}
+
+// task is a goroutine that runs one step each time it is woken.
+type task struct {
+	process *process
+	// step reports whether there is more work.
+	step        func() bool
+	latency     time.Duration
+	usesDisk    bool
+	isScheduled bool
+	// hasWork is the result of the last step.
+	hasWork bool
+}
+
+func (t *task) wake() { t.wakeAfter(0) }
+
+func (t *task) wakeAfter(delay time.Duration) {
+	if !t.isScheduled {
+		t.isScheduled = true
+		t.process.schedule(delay+t.process.drawLatency(t.latency), t.run)
+	}
+}
+
+func (t *task) run() {
+	p := t.process
+	t.isScheduled = false
+	blockedUntil := p.pausedUntil
+	if t.usesDisk {
+		blockedUntil = max(blockedUntil, p.stalledUntil)
+	}
+	switch {
+	case !p.isRunning():
+	case p.now < blockedUntil:
+		// The fault may end early.
+		t.wakeAfter(min(blockedUntil-p.now, housekeepingInterval))
+	default:
+		if t.hasWork = t.step(); t.hasWork {
+			t.wake()
+		}
+		p.finishStep()
+	}
+}
+
+func (p *process) isRunning() bool { return p.process == p }
+
+// finishStep follows every call into the member: it wakes the tasks that the call signaled.
+func (p *process) finishStep() {
+	if p.hasCrashed {
+		p.count("crash within a step")
+		p.finishCrash()
+	}
+	if !p.isRunning() {
+		return
+	}
+	wakeOnSignal(p.replica.StepNeeded(), &p.consensus)
+	wakeOnSignal(p.replica.ApplyNeeded(), &p.applier)
+	wakeOnSignal(p.replica.ImportNeeded(), &p.receiver)
+	wakeOnSignal(p.storage.Pending(), &p.writer)
+}
+
+func wakeOnSignal(signal <-chan struct{}, waiter *task) {
+	select {
+	case <-signal:
+		waiter.wake()
+	default:
+	}
+}
+
+// runLater calls run as a request handler of p would: not during a pause, and not after p has ended.
+func (p *process) runLater(run func()) {
+	handler := &task{process: p, latency: p.parameters.backgroundLatency, step: func() bool { run(); return false }}
+	handler.wake()
+}
+
+func (h *host) startProcess(founders *raft.Configuration) error {
+	store, err := h.openStorage()
+	if err != nil {
+		return err
+	}
+	restored := store.TakeRestored()
+	initial, err := h.establishIdentity(store, &restored, founders)
+	if err != nil || h.hasCrashed {
+		store.CloseWithoutFlush()
+		return err
+	}
+	p := &process{host: h, incarnation: h.random.Uint64() | 1, storage: store, machine: store.Machine(), clockOffset: -h.now, lastStepAt: h.now}
+	h.process = p
+	p.checkRestored(restored)
+	p.plantRestartDefect(&restored)
+	p.SetConfiguration(initial)
+
+	raftConfig := h.parameters.raft
+	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
+	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
+	p.replica = replica.New(replica.Config{
+		Raft: raftConfig, Health: h.parameters.health,
+		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
+	}, restored, 0)
+	p.status = p.replica.GetRaftStatus()
+	watchConfig := h.parameters.watch
+	watchConfig.Source, watchConfig.FetchRemote, watchConfig.OnReadError = p.getWatchSource(), p.fetchHistory, p.reportReadError
+	p.hub = watch.NewHub(watchConfig)
+	p.initializeCatchUp()
+	p.startTasks()
+	h.connectLinks()
+	return nil
+}
+
+func (p *process) startTasks() {
+	background := p.parameters.backgroundLatency
+	p.consensus = task{process: p, step: p.stepConsensus, latency: p.parameters.stepLatency}
+	p.applier = task{process: p, step: p.stepApplier, latency: p.parameters.applyLatency}
+	p.writer = task{process: p, step: p.stepWriter, latency: p.parameters.syncLatency / 2, usesDisk: true}
+	p.maintenance = task{process: p, step: p.stepMaintenance, latency: background, usesDisk: true}
+	p.dispatcher = task{process: p, step: p.stepDispatcher, latency: background}
+	p.replayer = task{process: p, step: p.stepReplayer, latency: background}
+	p.receiver = task{process: p, step: p.stepReceiver, latency: background, usesDisk: true}
+	p.sender = task{process: p, step: p.stepSender, latency: background}
+	var tick func()
+	tick = func() {
+		if p.isRunning() {
+			p.consensus.wake()
+			p.schedule(replica.TickInterval, tick)
+		}
+	}
+	tick()
+	p.receiver.wake()
+	p.repeat(housekeepingInterval, func() bool {
+		p.runLater(p.keepHouse)
+		return p.isRunning()
+	})
+}
+
+func (p *process) stepConsensus() bool {
+	if p.isClockStopped {
+		p.isClockStopped, p.clockOffset = false, p.clockOffset-(p.now-p.lastStepAt)
+	}
+	p.lastStepAt = p.now
+	p.replica.Step((p.now + p.clockOffset) * p.getClockRate())
+	previous := p.status
+	p.status = p.replica.GetRaftStatus()
+	p.observeStatus(previous)
+	return false
+}
+
+// Append implements replica.Log.
+func (p *process) Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64) {
+	p.storage.Append(hardState, entries, writeID)
+	p.recordWrite(hardState, entries, writeID)
+	if p.options.defect == defectAcknowledgeBeforeSync && hardState == nil || p.options.defect == defectVoteBeforeSync && len(entries) == 0 {
+		p.replica.ReportSynced(writeID)
+	}
+}
+
+func (p *process) stepApplier() bool {
+	entry, outcome, err := p.replica.ApplyNext()
+	if err != nil {
+		p.exit(err, true)
+		return false
+	}
+	if entry == nil {
+		return false
+	}
+	p.checkApplied(entry)
+	p.dispatcher.wake()
+	if outcome.Hash != nil {
+		p.replica.Propose(state.NewHashReportCommand(*outcome.Hash), func(state.Result, error) {})
+	}
+	if outcome.Mismatch != nil {
+		p.fail("equal state", "member %d reports %+v", p.id, *outcome.Mismatch)
+	}
+	return true
+}
+
+// stepWriter writes or syncs, so that other events can come between the two.
+func (p *process) stepWriter() bool {
+	if p.hasWrittenBatch {
+		p.hasWrittenBatch = false
+		writeID, err := p.storage.SyncBatch()
+		if err != nil || p.hasCrashed {
+			p.exit(err, true)
+			return false
+		}
+		p.recordSync(writeID)
+		p.replica.ReportSynced(writeID)
+		p.maintenance.wake()
+		return true
+	}
+	var err error
+	p.hasWrittenBatch, err = p.storage.WriteBatch()
+	if isFull := vfs.IsNoSpace(err); isFull != p.isDiskFull {
+		p.isDiskFull = isFull
+		p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
+	}
+	if p.isDiskFull {
+		p.count("write to a full disk")
+		p.writer.wakeAfter(retryInterval)
+	} else if err != nil {
+		p.exit(err, true)
+	}
+	return p.hasWrittenBatch
+}
+
+func (p *process) stepMaintenance() bool {
+	if p.options.defect == defectSkipMaintenance {
+		return false
+	}
+	didWork, err := p.storage.Maintain()
+	if err != nil && !vfs.IsNoSpace(err) {
+		p.exit(err, errors.Is(err, storage.ErrCorrupt))
+	}
+	return didWork
+}
+
+func (p *process) stepDispatcher() bool {
+	didWork := p.hub.Dispatch()
+	if p.hub.Stats().LaggingWatchers > 0 {
+		p.replayer.wake()
+	}
+	return didWork
+}
+
+func (p *process) stepReplayer() bool {
+	didWork, err := p.hub.Replay(context.Background())
+	if err != nil {
+		p.replayer.wakeAfter(retryInterval)
+	}
+	return didWork
+}
+
+// fetchHistory implements watch.Config.FetchRemote.
+func (p *process) fetchHistory(_ context.Context, request []byte) ([]byte, error) {
+	target := p.replica.SelectForwardTarget(true)
+	if target == 0 || !p.canCall(p.getHost(target)) {
+		return nil, errors.New("no reachable peer has complete history")
+	}
+	peer := p.getHost(target).process
+	response, err := peer.hub.ServeRemote(request)
+	if err != nil {
+		peer.reportReadError(err)
+		return nil, errors.New(err.Error())
+	}
+	p.count("watch history from a peer")
+	return response, nil
+}
+
+// reportReadError starts a repair if err says that a stored value is corrupt.
+func (p *process) reportReadError(err error) {
+	if isCorruption(err) {
+		p.runLater(func() { p.exit(err, true) })
+	}
+}
+
+func isCorruption(err error) bool {
+	_, isCorrupt := errors.AsType[*mvcc.CorruptionError](err)
+	return isCorrupt
+}
+
+func (p *process) keepHouse() {
+	if p.status.IsRemoved {
+		if !p.oracle.isRemovalAppended(p.id) {
+			p.fail("membership", "member %d stops, but no leader has removed it", p.id)
+		}
+		p.count("removed member stopped")
+		p.isRemoved = true
+		p.stopGracefully()
+		return
+	}
+	hasCompleteHistory := p.machine.Store().HasCompleteHistory()
+	p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.HasCompleteHistory = hasCompleteHistory })
+	if !hasCompleteHistory && !slices.ContainsFunc(p.listMembers(), func(other *process) bool {
+		return other == nil || other.machine.Store().HasCompleteHistory()
+	}) {
+		p.oracle.hasLostHistory = true
+	}
+	if p.status.Leader != 0 && p.now >= p.stalledUntil && p.storage.GetQuarantineReason() != "" {
+		_ = p.storage.DiscardQuarantine() // The next call repeats it.
+	}
+	stats := p.storage.Stats()
+	p.counters["checkpoint"] += int(stats.CheckpointCount - p.stats.CheckpointCount)
+	p.counters["relocated bytes"] += int(stats.RelocatedBytes - p.stats.RelocatedBytes)
+	p.stats = stats
+	p.maintenance.wake()
+}
+
+// exit ends the process after err, which only an injected fault may cause.
+func (p *process) exit(err error, needsRepair bool) {
+	if p.hasCrashed {
+		return
+	}
+	if !p.hasFailedSync && !p.damage.isCorrupt {
+		p.fail("no spurious failure", "member %d has an intact disk, but fails with: %v", p.id, err)
+	}
+	p.logger.Info("exiting", "member", p.id, "error", err, "needs_repair", needsRepair)
+	p.count("exit after a disk error")
+	p.replica.Stop(rpctypes.ErrGRPCStopped)
+	if needsRepair && (p.status.Configuration.CountVoters() > 1 || !p.status.Configuration.IsVoter(p.id)) {
+		p.damage.isLost = true
+		_ = p.storage.MarkCorrupt(err.Error()) // If it fails, the damage is found again.
+	}
+	p.hasFailedSync = false
+	p.killProcess()
+}
+
+// stopGracefully ends the process as SIGTERM does.
+func (p *process) stopGracefully() {
+	p.replica.Stop(rpctypes.ErrGRPCStopped)
+	p.closeTransfer()
+	if p.now >= p.stalledUntil {
+		_ = p.storage.Close() // A failure leaves what a crash leaves.
+	}
+	p.killProcess()
+	if p.hasFailedSync = false; p.hasCrashed {
+		p.finishCrash()
+	}
+}
