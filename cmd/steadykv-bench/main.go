@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"syscall"
@@ -18,13 +19,26 @@ import (
 	"steadykv/internal/bench/testbed"
 )
 
-// garbageCollectionPercent trades memory for fewer collections, whose assists
-// would count as the server's latency. GOGC overrides it.
-const garbageCollectionPercent = 400
+// A garbage collection in the generator counts as the server's latency, so memory
+// is traded for fewer collections, up to a soft limit that an overload reaches.
+// GOGC and GOMEMLIMIT override these settings.
+const (
+	garbageCollectionPercent = 1000
+	softMemoryLimitBytes     = 12 << 30
+)
+
+// shareCPUsWithServers keeps the generator's idle-time garbage collection from
+// taking every CPU. GOMAXPROCS overrides it.
+func shareCPUsWithServers() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)/2, 2))
+	}
+}
 
 func main() {
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
+		debug.SetMemoryLimit(softMemoryLimitBytes)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)

@@ -108,6 +108,7 @@ func (o *options) register(flags *pflag.FlagSet) {
 	flags.IntVar(&w.ClientCount, "clients", w.ClientCount, "clients for writes, reads and lists")
 	flags.IntVar(&w.AgentCount, "agents", w.AgentCount, "clients for narrow watches and leases")
 	flags.DurationVar(&w.RequestTimeout, "request-timeout", w.RequestTimeout, "time after which a request has failed")
+	flags.IntVar(&w.MaxInFlight, "max-in-flight", w.MaxInFlight, "writes in flight beyond which a write fails without being sent")
 	flags.StringVar(&w.Prefix, "prefix", w.Prefix, "key prefix; a complete data set under it is reused")
 	flags.Uint64Var(&w.Seed, "seed", w.Seed, "seed of the arrival times and key choices")
 }
@@ -209,6 +210,9 @@ func (o *options) runWithTargets(command *cobra.Command, run func([]scenario.Tar
 	}
 	if o.testbed.UseNamespaces && !testbed.IsInPrivateNetwork() {
 		return runInPrivateNetwork(command.Context())
+	}
+	if len(o.workload.Endpoints) == 0 {
+		shareCPUsWithServers()
 	}
 	return run(targets)
 }

@@ -71,6 +71,9 @@ type Config struct {
 	ClientCount    int           `json:"clients"`
 	AgentCount     int           `json:"agents"`
 	RequestTimeout time.Duration `json:"request_timeout_ns"`
+	// MaxInFlight bounds the writes in flight, and likewise the reads and the
+	// lists. A request beyond it fails without being sent.
+	MaxInFlight int `json:"max_in_flight"`
 
 	// Progress receives status lines.
 	Progress io.Writer `json:"-"`
@@ -104,6 +107,7 @@ func NewReferenceConfig() Config {
 		ClientCount:        32,
 		AgentCount:         200,
 		RequestTimeout:     5 * time.Second,
+		MaxInFlight:        110_000,
 		Progress:           io.Discard,
 	}
 }
@@ -160,6 +164,6 @@ func (c *Config) Validate() error {
 		"clients=%d, agents=%d, list keys=%d, list page size=%d, expected at least 1", c.ClientCount, c.AgentCount, c.ListKeyCount, c.ListPageSize)
 	require(c.RenewInterval > 0 && c.RenewInterval < c.LeaseTTL && c.LeaseTTL%time.Second == 0,
 		"renew interval=%s, lease TTL=%s, expected a positive interval below a TTL of whole seconds", c.RenewInterval, c.LeaseTTL)
-	require(c.RequestTimeout > 0, "request timeout=%s, expected a positive duration", c.RequestTimeout)
+	require(c.RequestTimeout > 0 && c.MaxInFlight > 0, "request timeout=%s, max in flight=%d, expected positive values", c.RequestTimeout, c.MaxInFlight)
 	return err
 }

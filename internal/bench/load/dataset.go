@@ -75,9 +75,11 @@ func (g *Generator) forEachBatch(ctx context.Context, description string, batchK
 func (g *Generator) preloadBatch(ctx context.Context, client clientv3.KV, firstIndex, endIndex int) error {
 	const firstSequence = 1
 	now, firstKey := time.Now(), g.model.formatKey(firstIndex)
+	buffer := g.takeBuffer()
+	defer g.valueBuffers.Put(buffer)
 	puts := make([]clientv3.Op, 0, endIndex-firstIndex)
 	for index := firstIndex; index < endIndex; index++ {
-		puts = append(puts, g.buildPut(g.model.formatKey(index), index, firstSequence, now))
+		puts = append(puts, g.buildPut(buffer, g.model.formatKey(index), index, firstSequence, now))
 	}
 	response, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(firstKey), "=", 0)).
 		Then(puts...).Else(clientv3.OpGet(firstKey)).Commit()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // maxDistinctErrors bounds an errorLog. Further messages are only counted.
@@ -15,11 +16,11 @@ const maxDistinctErrors = 10
 // ErrWrongAnswer is the cause of every error that reports a failed check.
 var ErrWrongAnswer = errors.New("wrong answer")
 
-// errorLog counts errors by message. It is safe for concurrent use.
+// errorLog counts errors by message. It is safe for concurrent use, and takes no
+// lock because an overload fails every request in flight at once.
 type errorLog struct {
-	mutex      sync.Mutex
-	totalCount int64
-	counts     map[string]int64
+	totalCount, distinctCount atomic.Int64
+	counts                    sync.Map // message string to *atomic.Int64
 }
 
 // add ignores nil.
@@ -28,38 +29,39 @@ func (l *errorLog) add(err error) {
 		return
 	}
 	message := err.Error()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.totalCount++
-	if l.counts == nil {
-		l.counts = map[string]int64{}
+	count, isKnown := l.counts.Load(message)
+	if !isKnown && l.distinctCount.Load() < maxDistinctErrors {
+		if count, isKnown = l.counts.LoadOrStore(message, new(atomic.Int64)); !isKnown {
+			l.distinctCount.Add(1)
+		}
 	}
-	if len(l.counts) < maxDistinctErrors || l.counts[message] > 0 {
-		l.counts[message]++
+	if count != nil {
+		count.(*atomic.Int64).Add(1)
 	}
+	l.totalCount.Add(1)
 }
 
-func (l *errorLog) getCount() int64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.totalCount
-}
+func (l *errorLog) getCount() int64 { return l.totalCount.Load() }
 
-// takeCounts returns the count of each message and empties the log.
-func (l *errorLog) takeCounts() map[string]int64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	counts := l.counts
-	l.counts, l.totalCount = nil, 0
+func (l *errorLog) getCounts() map[string]int64 {
+	counts := map[string]int64{}
+	for message, count := range l.counts.Range {
+		counts[message.(string)] = count.(*atomic.Int64).Load()
+	}
 	return counts
+}
+
+// clearMessages makes room for new messages. It keeps the total.
+func (l *errorLog) clearMessages() {
+	l.counts.Clear()
+	l.distinctCount.Store(0)
 }
 
 // getError returns nil for an empty log, and otherwise wraps ErrWrongAnswer.
 func (l *errorLog) getError() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.totalCount == 0 {
+	totalCount := l.getCount()
+	if totalCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w (%d in total):\n  %s", ErrWrongAnswer, l.totalCount, strings.Join(slices.Sorted(maps.Keys(l.counts)), "\n  "))
+	return fmt.Errorf("%w (%d in total):\n  %s", ErrWrongAnswer, totalCount, strings.Join(slices.Sorted(maps.Keys(l.getCounts())), "\n  "))
 }

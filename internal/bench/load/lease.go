@@ -23,8 +23,8 @@ type leaseState struct {
 	id int64
 	// dueAt is the scheduled time of the next, or the unanswered, renewal.
 	dueAt time.Time
-	// sendAt is when that renewal is next sent.
-	sendAt time.Time
+	// index is the position in leaseRenewer.leases.
+	index int
 	// sentTimes holds the send times of the unanswered renewals on the current
 	// stream, which the server answers in order.
 	sentTimes []time.Time
@@ -43,6 +43,9 @@ type leaseRenewer struct {
 	mutex      sync.Mutex
 	leases     []*leaseState
 	leasesByID map[int64]*leaseState
+	// sendTimes holds when each lease's renewal is next sent. It is separate from
+	// leases because every renewal scans it.
+	sendTimes []time.Time
 }
 
 func (g *Generator) formatLeaseKey(id int64) string {
@@ -66,7 +69,7 @@ func (g *Generator) startLeases(ctx context.Context) error {
 			return err
 		}
 		dueAt := time.Now().Add(rand.N(g.config.RenewInterval))
-		g.leaseRenewers[agentIndex].addLease(&leaseState{id: int64(grant.ID), dueAt: dueAt, sendAt: dueAt, validUntil: sentAt.Add(g.config.LeaseTTL)})
+		g.leaseRenewers[agentIndex].addLease(&leaseState{id: int64(grant.ID), dueAt: dueAt, validUntil: sentAt.Add(g.config.LeaseTTL)})
 		_, err = Retry(ctx, func(ctx context.Context) (*clientv3.PutResponse, error) {
 			return agent.Put(ctx, g.formatLeaseKey(int64(grant.ID)), "alive", clientv3.WithLease(grant.ID))
 		})
@@ -77,7 +80,8 @@ func (g *Generator) startLeases(ctx context.Context) error {
 func (r *leaseRenewer) addLease(lease *leaseState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.leases, r.leasesByID[lease.id] = append(r.leases, lease), lease
+	lease.index, r.leasesByID[lease.id] = len(r.leases), lease
+	r.leases, r.sendTimes = append(r.leases, lease), append(r.sendTimes, lease.dueAt)
 }
 
 func (r *leaseRenewer) run(ctx context.Context) {
@@ -128,16 +132,14 @@ func (r *leaseRenewer) takeDueRenewals(now time.Time) (ids []int64, nextAt time.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	nextAt = now.Add(renewRetryInterval)
-	for _, lease := range r.leases {
-		if lease.isLost {
-			continue
-		}
-		if !lease.sendAt.After(now) {
-			ids, lease.sendAt = append(ids, lease.id), now.Add(renewRetryInterval)
+	for i, sendAt := range r.sendTimes {
+		if sendAt.After(now) {
+			if sendAt.Before(nextAt) {
+				nextAt = sendAt
+			}
+		} else if lease := r.leases[i]; !lease.isLost {
+			ids, r.sendTimes[i] = append(ids, lease.id), now.Add(renewRetryInterval)
 			lease.sentTimes = append(lease.sentTimes, now)
-		}
-		if lease.sendAt.Before(nextAt) {
-			nextAt = lease.sendAt
 		}
 	}
 	return ids, nextAt
@@ -166,7 +168,7 @@ func (r *leaseRenewer) handleResponse(response *pb.LeaseKeepAliveResponse, now t
 		current.renewals.Record(delay, nil)
 	}
 	lease.dueAt = lease.dueAt.Add((delay/g.config.RenewInterval + 1) * g.config.RenewInterval)
-	lease.sendAt = lease.dueAt
+	r.sendTimes[lease.index] = lease.dueAt
 }
 
 // markLost requires r.mutex. The lease was found to be gone at or before now.

@@ -76,7 +76,9 @@ func newModel(keyPrefix string, keyCount int, values *payload.Source) *model {
 }
 
 func (m *model) formatKey(index int) string {
-	return fmt.Sprintf("%s%0*d", m.keyPrefix, keyDigits, index)
+	// A leading 1 pads the index with zeros.
+	var digits [keyDigits + 1]byte
+	return m.keyPrefix + string(strconv.AppendInt(digits[:0], int64(index)+maxKeyCount+1, 10)[1:])
 }
 
 // parseKey returns the index of key, which must be in [firstIndex, endIndex).

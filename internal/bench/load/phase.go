@@ -112,7 +112,7 @@ func (g *Generator) RunPhase(ctx context.Context, phase Phase) (*Result, error) 
 	result.addLatencies(g.measurement.Load())
 	result.addCounters(start, end, g.takeCheckpoint(), g.config.Values.MeanBytes)
 	result.WrongAnswers = g.wrongAnswers.getCount() - earlierWrongCount
-	result.Errors = g.requestErrors.takeCounts()
+	result.Errors = g.requestErrors.getCounts()
 	return result, nil
 }
 
@@ -128,7 +128,7 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	}
 	surplus.stopScheduling()
 
-	g.requestErrors.takeCounts()
+	g.requestErrors.clearMessages()
 	start = g.takeCheckpoint()
 	current := &measurement{startTime: time.Now()}
 	current.endOffset.Store(math.MaxInt64)

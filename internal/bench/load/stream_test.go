@@ -139,7 +139,7 @@ func TestLeaseChecks(t *testing.T) {
 		return func(f fixture) error {
 			renewer := &leaseRenewer{generator: f.Generator, leasesByID: map[int64]*leaseState{}}
 			f.leaseRenewers = []*leaseRenewer{renewer}
-			renewer.addLease(&leaseState{id: leaseID, dueAt: startTime, sendAt: startTime})
+			renewer.addLease(&leaseState{id: leaseID, dueAt: startTime})
 			renewer.takeDueRenewals(startTime)
 			renewer.handleResponse(&pb.LeaseKeepAliveResponse{ID: leaseID, TTL: 30}, startTime.Add(time.Second))
 			proceed(f, renewer)

@@ -18,9 +18,9 @@ import (
 const (
 	// maxSchedulerRate is the rate that one scheduler goroutine dispatches.
 	maxSchedulerRate = 25_000
-	// maxSchedulerWorkers bounds the requests in flight per scheduler. A request
-	// beyond it fails without being sent.
-	maxSchedulerWorkers = 40_000
+	// maxIdleWorkers bounds the goroutines that a scheduler keeps after a stall,
+	// because the garbage collector scans their stacks.
+	maxIdleWorkers = 2_000
 
 	// zipfOffset flattens the head of the distribution: at 2 million keys the most
 	// popular key receives about 1% of the requests.
@@ -29,7 +29,10 @@ const (
 	zipfScatterPrime = 2_654_435_761
 )
 
-var errTooManyInFlight = errors.New("generator: too many requests in flight")
+var (
+	errTooManyInFlight = errors.New("generator: too many requests in flight")
+	errNotSent         = errors.New("generator: the request timed out before it was sent")
+)
 
 type requestKind uint8
 
@@ -52,8 +55,8 @@ type request struct {
 // traffic is the open-loop load of one phase.
 type traffic struct {
 	generator *Generator
-	// requestContext outlives the schedulers, so that stopping fails no request.
-	requestContext context.Context
+	// workerCounts is bounded by Config.MaxInFlight for each kind of request.
+	workerCounts   [requestKindCount]atomic.Int64
 	stopScheduling context.CancelFunc
 	goroutines     sync.WaitGroup
 	// recentWrites covers the time since the last progress line.
@@ -61,7 +64,7 @@ type traffic struct {
 }
 
 func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]float64) *traffic {
-	t := &traffic{generator: g, requestContext: ctx}
+	t := &traffic{generator: g}
 	ctx, t.stopScheduling = context.WithCancel(ctx)
 	t.recentWrites.Store(new(latency.Histogram))
 	g.phaseCount++
@@ -92,7 +95,8 @@ func (t *traffic) schedule(ctx context.Context, kind requestKind, rate float64, 
 	idleWorkers := make(chan request)
 	defer close(idleWorkers)
 	timer := time.NewTimer(0)
-	workerCount := 0
+	var idleCount atomic.Int64
+	workerCount := &t.workerCounts[kind]
 	for scheduledAt := time.Now(); ctx.Err() == nil; {
 		scheduledAt = scheduledAt.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 		if delay := time.Until(scheduledAt); delay > 0 {
@@ -112,15 +116,19 @@ func (t *traffic) schedule(ctx context.Context, kind requestKind, rate float64, 
 			continue
 		default:
 		}
-		if workerCount == maxSchedulerWorkers {
+		if workerCount.Load() >= int64(t.generator.config.MaxInFlight) {
 			t.recordResult(next, errTooManyInFlight)
 			continue
 		}
-		workerCount++
+		workerCount.Add(1)
 		w := t.generator.newWorker(splitRandom(random))
 		t.goroutines.Go(func() {
-			for isOpen := true; isOpen; next, isOpen = <-idleWorkers {
-				t.recordResult(next, w.send(t.requestContext, next))
+			defer workerCount.Add(-1)
+			for isOpen := true; isOpen; idleCount.Add(-1) {
+				t.recordResult(next, w.send(next))
+				if isOpen = idleCount.Add(1) <= maxIdleWorkers; isOpen {
+					next, isOpen = <-idleWorkers
+				}
 			}
 		})
 	}
@@ -157,13 +165,17 @@ func (w *worker) drawKeyIndex() int {
 
 func (w *worker) drawClient() clientv3.KV { return w.generator.getClient(w.random.Int()) }
 
-func (w *worker) send(ctx context.Context, next request) error {
+func (w *worker) send(next request) error {
 	g := w.generator
 	if next.measurement != nil {
 		next.measurement.scheduleLag.Record(time.Since(next.scheduledAt), nil)
 	}
-	ctx, cancel := context.WithDeadline(ctx, next.scheduledAt.Add(g.config.RequestTimeout))
+	// A cancelable parent would make all workers contend for its mutex.
+	ctx, cancel := context.WithDeadline(context.Background(), next.scheduledAt.Add(g.config.RequestTimeout))
 	defer cancel()
+	if ctx.Err() != nil {
+		return errNotSent
+	}
 	switch next.kind {
 	case requestRead:
 		return g.sendRead(ctx, w.drawClient(), w.drawKeyIndex())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-	"unsafe"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -173,7 +172,9 @@ func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt w
 	if attempt.kind == writeDelete {
 		operation = clientv3.OpDelete(key)
 	} else {
-		operation = g.buildPut(key, attempt.keyIndex, attempt.before.sequence+1, scheduledAt)
+		buffer := g.takeBuffer()
+		defer g.valueBuffers.Put(buffer)
+		operation = g.buildPut(buffer, key, attempt.keyIndex, attempt.before.sequence+1, scheduledAt)
 	}
 	response, err := client.Txn(ctx).
 		If(clientv3.Compare(clientv3.ModRevision(key), "=", expectedRevision)).
@@ -186,14 +187,22 @@ func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt w
 	return response.Succeeded, nil
 }
 
-func (g *Generator) buildPut(key string, keyIndex int, sequence uint32, scheduledAt time.Time) clientv3.Op {
-	buffer := g.valueBuffers.Get().(*[]byte)
-	defer g.valueBuffers.Put(buffer)
-	*buffer = g.model.values.AppendValue((*buffer)[:0], payload.Header{
+// buildPut appends the value to buffer, which must not be reused before the
+// request has completed.
+func (g *Generator) buildPut(buffer *[]byte, key string, keyIndex int, sequence uint32, scheduledAt time.Time) clientv3.Op {
+	start := len(*buffer)
+	*buffer = g.model.values.AppendValue(*buffer, payload.Header{
 		KeyIndex: uint32(keyIndex), Sequence: sequence, ScheduledUnixNanos: scheduledAt.UnixNano(),
 	})
-	// OpPut copies the value, so the string does not outlive the buffer.
-	return clientv3.OpPut(key, unsafe.String(unsafe.SliceData(*buffer), len(*buffer)))
+	put := clientv3.OpPut(key, "")
+	put.WithValueBytes((*buffer)[start:])
+	return put
+}
+
+func (g *Generator) takeBuffer() *[]byte {
+	buffer := g.valueBuffers.Get().(*[]byte)
+	*buffer = (*buffer)[:0]
+	return buffer
 }
 
 // resolvePendingWrites repeats each write with an unknown outcome until the
