@@ -212,6 +212,7 @@ func (x *index) addKey(key []byte, record *versionRecord, isLargest bool) *versi
 	record.keyID, record.previousID = keyID, 0
 	id, version := x.addVersion(record)
 	head.latestID = id
+	x.moveLease(keyID, 0, version.lease)
 	x.tree.insert(keyID, x.addLive(version), isLargest)
 	return version
 }
@@ -227,6 +228,7 @@ func (x *index) pushVersion(keyID uint32, key []byte, record *versionRecord) *ve
 	record.keyID, record.previousID = keyID, supersededID
 	id, version := x.addVersion(record)
 	head.latestID = id
+	x.moveLease(keyID, superseded.lease, version.lease)
 	removed := x.removeLive(superseded)
 	if delta := x.addLive(version) - removed; delta != 0 {
 		x.tree.addLiveCount(key, delta)
@@ -258,6 +260,7 @@ func (x *index) removeKey(keyID uint32) {
 	for latest.previousID != 0 {
 		x.removePrevious(latest)
 	}
+	x.moveLease(keyID, latest.lease, 0)
 	x.removeLive(latest)
 	x.freeVersion(head.latestID)
 	x.tree.remove(x.getKey(keyID))
@@ -283,17 +286,6 @@ func (x *index) addLive(version *versionRecord) int32 {
 	x.stats.Keys++
 	x.stats.CurrentBytes += x.getVersionBytes(version)
 	x.liveHash += version.computeHash(x.getKey(version.keyID))
-	if version.lease != 0 {
-		if x.leaseHeads == nil {
-			x.leaseHeads = make(map[int64]uint32)
-		}
-		head := x.keys.get(version.keyID)
-		head.leasePrevious, head.leaseNext = 0, x.leaseHeads[version.lease]
-		if head.leaseNext != 0 {
-			x.keys.get(head.leaseNext).leasePrevious = version.keyID
-		}
-		x.leaseHeads[version.lease] = version.keyID
-	}
 	return 1
 }
 
@@ -305,20 +297,6 @@ func (x *index) removeLive(version *versionRecord) int32 {
 	x.stats.Keys--
 	x.stats.CurrentBytes -= x.getVersionBytes(version)
 	x.liveHash -= version.computeHash(x.getKey(version.keyID))
-	if version.lease != 0 {
-		head := x.keys.get(version.keyID)
-		if head.leaseNext != 0 {
-			x.keys.get(head.leaseNext).leasePrevious = head.leasePrevious
-		}
-		switch {
-		case head.leasePrevious != 0:
-			x.keys.get(head.leasePrevious).leaseNext = head.leaseNext
-		case head.leaseNext != 0:
-			x.leaseHeads[version.lease] = head.leaseNext
-		default:
-			delete(x.leaseHeads, version.lease)
-		}
-	}
 	return 1
 }
 

@@ -220,7 +220,7 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 			header.kind, header.startCursor.key, header.revision, t.cursor.key, t.cutoverRevision)
 	}
 	for i := range entries {
-		if err := x.backfillEntry(&entries[i], header.revision); err != nil {
+		if err := x.backfillEntry(&entries[i], &header); err != nil {
 			return err
 		}
 	}
@@ -234,27 +234,31 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 
 // backfillEntry ignores an entry whose newer version is trimmed, because the
 // entry is then obsolete too.
-func (x *session) backfillEntry(entry *chunkEntry, cutoverRevision int64) error {
+func (x *session) backfillEntry(entry *chunkEntry, header *transferHeader) error {
+	newer := x.findChange(entry.newer)
+	if newer == nil || newer.modRevision > header.revision {
+		return nil
+	}
+	oldestRetained := entry.newer
+	if entry.hasVersion() {
+		oldestRetained = entry.record.getChangeID()
+		if previous := x.getPrevious(newer); previous == nil || previous.getChangeID().compare(oldestRetained) < 0 {
+			if version := x.insertPrevious(newer, &entry.record); x.config.Values == nil {
+				x.setResidentValue(version, entry.stored)
+			}
+		}
+		if oldestRetained.revision >= header.compactRevision {
+			return x.yieldIfDue()
+		}
+	}
 	for {
 		if err := x.yieldIfDue(); err != nil {
 			return err
 		}
-		newer := x.findChange(entry.newer)
-		if newer == nil || newer.modRevision > cutoverRevision {
+		version := x.findChange(oldestRetained)
+		if version == nil || version.previousID == 0 {
 			return nil
 		}
-		previous := x.getPrevious(newer)
-		if entry.hasVersion() {
-			if previous == nil || previous.getChangeID().compare(entry.record.getChangeID()) < 0 {
-				if version := x.insertPrevious(newer, &entry.record); x.config.Values == nil {
-					x.setResidentValue(version, entry.stored)
-				}
-			}
-			return nil
-		}
-		if previous == nil {
-			return nil
-		}
-		x.removePrevious(newer)
+		x.removePrevious(version)
 	}
 }

@@ -157,23 +157,12 @@ func (b *chunkBuilder) collect() error {
 		if b.compactRevision > b.revision {
 			return nil
 		}
-	case ranges[rangeIndex].revision < b.compactRevision:
+	case ranges[rangeIndex:].getLowestRevision() < b.compactRevision:
 		b.kind = chunkListedKeys
 	default:
 		b.kind = chunkChangedKeys
 	}
-	// A chunk of changed keys must end before a range that needs a listing,
-	// even if the source has no key in that range.
-	for _, later := range ranges[rangeIndex+1:] {
-		if b.kind == chunkChangedKeys && later.revision < b.compactRevision {
-			b.endCursor, b.isLast = scanCursor{key: later.start}, false
-			break
-		}
-	}
 	return b.scanKeys(makeOpenRange(b.startCursor.key), func(keyID uint32, key []byte) bool {
-		if !b.isLast && bytes.Compare(key, b.endCursor.key) >= 0 {
-			return false
-		}
 		if b.remainingKeys--; b.remainingKeys < 0 || b.remainingBytes <= 0 {
 			b.endCursor, b.isLast = scanCursor{key: bytes.Clone(key)}, false
 			return false

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -336,57 +335,4 @@ func (x *session) deleteKeys(keyIDs []uint32) error {
 		}
 	}
 	return nil
-}
-
-// leaseKey is a copy of a key that is attached to a lease.
-type leaseKey struct {
-	key   []byte
-	keyID uint32
-}
-
-// collectLeaseKeys returns the keys of leaseID in no particular order.
-func (x *session) collectLeaseKeys(leaseID int64) (keys []leaseKey) {
-	for keyID := x.leaseHeads[leaseID]; keyID != 0; keyID = x.keys.get(keyID).leaseNext {
-		keys = append(keys, leaseKey{x.buffer.clone(x.getKey(keyID)), keyID})
-	}
-	return keys
-}
-
-func sortLeaseKeys(keys []leaseKey) {
-	slices.SortFunc(keys, func(a, b leaseKey) int { return bytes.Compare(a.key, b.key) })
-}
-
-// DeleteLeaseKeys deletes the keys of leaseID in one revision, in key order,
-// and returns their count.
-func (s *Store) DeleteLeaseKeys(leaseID int64) int {
-	x, err := s.beginSession(modeApply)
-	defer x.end()
-	if err != nil {
-		return 0
-	}
-	keys := x.collectLeaseKeys(leaseID)
-	if len(keys) == 0 || len(keys) > 1 && x.runUnlocked(func() { sortLeaseKeys(keys) }) != nil {
-		return 0
-	}
-	keyIDs := make([]uint32, len(keys))
-	for i := range keys {
-		keyIDs[i] = keys[i].keyID
-	}
-	if x.deleteKeys(keyIDs) != nil {
-		return 0
-	}
-	s.publish(x.baseRevision + 1)
-	return len(keys)
-}
-
-// GetLeaseKeys returns the keys attached to leaseID, in key order.
-func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
-	x, _ := s.beginSession(modeInspect) // a closed store has no keys
-	attached := x.collectLeaseKeys(leaseID)
-	x.end()
-	sortLeaseKeys(attached)
-	for _, entry := range attached {
-		keys = append(keys, entry.key)
-	}
-	return keys
 }
