@@ -20,6 +20,7 @@ var (
 	scaleKeys    = flag.Int("scale-keys", 0, "keys for TestMeasureAtScale, which is skipped at 0")
 	scaleUpdates = flag.Int("scale-updates", 9_000_000, "updates for TestMeasureAtScale")
 	scaleRate    = flag.Float64("scale-rate", 15000, "updates per second beside each operation of TestMeasureAtScale")
+	scaleBatch   = flag.Int64("scale-batch", 1, "updates per log entry for TestMeasureAtScale")
 	scaleBytes   = flag.Int("scale-value-bytes", 4000, "mean value size for TestMeasureAtScale")
 )
 
@@ -55,8 +56,11 @@ func (w *scaleWriter) put(number uint64) time.Duration {
 	offset, length := w.random.IntN(1<<20), *scaleBytes/8+w.random.IntN(*scaleBytes*7/4)
 	w.encoded = AppendPut(w.encoded[:0], &pb.PutRequest{Key: makeScaleKey(number), Value: w.noise[offset:][:length]})
 	startedAt := time.Now()
-	if _, err := w.store.ApplyTxn(w.encoded, uint64(offset)<<40|uint64(length)<<16, ApplyOptions{}); err != nil {
+	if _, err := w.store.ApplyTxn(w.encoded, uint64(offset)<<40|uint64(length)<<16, ApplyOptions{KeepsLock: true}); err != nil {
 		w.t.Error(err)
+	}
+	if w.store.Revision()%*scaleBatch == 0 {
+		w.store.ReleaseLock()
 	}
 	return time.Since(startedAt)
 }
@@ -71,6 +75,7 @@ func (w *scaleWriter) measure(name string, operation func()) {
 			for len(latencies) < int(time.Since(startedAt).Seconds()**scaleRate) && !isDone.Load() {
 				latencies = append(latencies, w.put(w.zipf.Uint64()))
 			}
+			w.store.ReleaseLock()
 		}
 	})
 	operation()
@@ -101,6 +106,7 @@ func TestMeasureAtScale(t *testing.T) {
 	for range *scaleUpdates {
 		updateTime += w.put(w.zipf.Uint64())
 	}
+	store.ReleaseLock()
 	var usage syscall.Rusage
 	requireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	var memory runtime.MemStats

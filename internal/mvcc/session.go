@@ -80,6 +80,10 @@ func (x *session) lock() {
 		}
 		x.mutex.Lock()
 	case modeApply:
+		if x.keptLockWork > 0 {
+			x.isLocked, x.work, x.keptLockWork = true, x.keptLockWork, 0
+			return
+		}
 		if !x.mutex.TryLock() {
 			x.isApplyWaiting.Store(true)
 			x.mutex.Lock()

@@ -118,6 +118,9 @@ type Store struct {
 
 	// plan is the applier's reusable buffer.
 	plan []operation
+	// keptLockWork is positive while the applier holds mutex between two calls,
+	// and is the work done under it. Only the applier accesses it.
+	keptLockWork int
 
 	retention retention
 }

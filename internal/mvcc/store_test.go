@@ -183,3 +183,21 @@ func TestClosedStoreFailsReads(t *testing.T) {
 	_, err := store.Range(&pb.RangeRequest{Key: []byte("a")})
 	requireSameOutcome(t, nil, nil, nil, err, rpctypes.ErrGRPCStopped)
 }
+
+func TestKeptLockIsBoundedAndReleased(t *testing.T) {
+	store := New(Config{})
+	defer store.Close()
+	unlockedCount := 0
+	for range maxKeptLockWork {
+		_, err := store.ApplyTxn(AppendPut(nil, &pb.PutRequest{Key: []byte("a")}), 0, ApplyOptions{KeepsLock: true})
+		requireNoError(t, err)
+		if store.mutex.TryRLock() {
+			store.mutex.RUnlock()
+			unlockedCount++
+		}
+	}
+	store.ReleaseLock()
+	if versions := store.Stats().Versions; unlockedCount == 0 || unlockedCount > 4 || versions != maxKeptLockWork {
+		t.Fatalf("unlocked %d times in %d transactions", unlockedCount, versions)
+	}
+}

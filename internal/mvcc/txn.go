@@ -12,6 +12,9 @@ import (
 	"steadykv/internal/wire"
 )
 
+// maxKeptLockWork bounds a series of transactions to about half a millisecond.
+const maxKeptLockWork = 384
+
 // maxTxnDepth is protobuf's own limit on nesting, so no request exceeds it.
 const maxTxnDepth = 10000
 
@@ -20,6 +23,10 @@ type ApplyOptions struct {
 	NeedsResponse bool             // build a Result
 	HasLease      func(int64) bool // nil accepts every lease
 	RejectPuts    bool             // fail with ErrGRPCNoSpace if a branch has a Put
+	// KeepsLock lets ApplyTxn return with the store locked, so that a series of
+	// transactions waits for readers once. The caller must call ReleaseLock
+	// before it blocks or calls any other method that locks.
+	KeepsLock bool
 }
 
 // ApplyTxn executes encoded, whose first byte is at address. The Result is nil
@@ -37,7 +44,19 @@ func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (
 	result, err := t.run(encoded)
 	clear(t.steps) // drops the references to encoded
 	s.plan = t.steps
+	if options.KeepsLock && t.work < maxKeptLockWork {
+		s.keptLockWork, t.isLocked = t.work+1, false
+	}
 	return result, err
+}
+
+// ReleaseLock unlocks the store if an ApplyTxn with KeepsLock left it locked.
+// Only the goroutine that applies transactions may call it.
+func (s *Store) ReleaseLock() {
+	if s.keptLockWork > 0 {
+		s.keptLockWork = 0
+		s.mutex.Unlock()
+	}
 }
 
 // ReadTxn executes a request for which IsReadOnly is true.

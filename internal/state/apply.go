@@ -88,6 +88,7 @@ func (m *Machine) applyBatch(entry *raft.Entry, localIncarnation uint64) (Outcom
 	if current.isLocal {
 		current.outcome.Sequence, current.outcome.Results = header.Sequence, make([]Result, commandCount)
 	}
+	defer m.store.ReleaseLock()
 	for index := range commandCount {
 		command := reader.Bytes()
 		result := m.applyCommand(&current, command, entry.Address+uint64(reader.Offset()-len(command)))
@@ -124,12 +125,15 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 	if isClientWrite(kind) && m.HasAlarm(pb.AlarmType_CORRUPT) {
 		return Result{Err: rpctypes.ErrGRPCCorrupt}
 	}
+	if kind != kindTxn {
+		m.store.ReleaseLock()
+	}
 	var result Result
 	switch kind {
 	case kindTxn:
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
-			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE),
+			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE), KeepsLock: true,
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())
@@ -184,6 +188,7 @@ func (m *Machine) checkGuard(reader *wire.Reader) error {
 	// The string avoids an allocation for each command, and is not retained.
 	user, err := authState.CheckRevision(unsafe.String(unsafe.SliceData(name), len(name)), revision)
 	for err == nil && leaseIDs.Remaining() > 0 {
+		m.store.ReleaseLock()
 		err = m.CheckLeaseAccess(user, int64(leaseIDs.Uint64()), authState.CanWrite)
 	}
 	return err
