@@ -215,7 +215,10 @@ func (c *call) serveRequest() error {
 	defer c.request.buffer.Free()
 	size := c.request.buffer.Len()
 	if size > s.config.MaxRequestBytes {
-		return rpctypes.ErrGRPCRequestTooLarge
+		if c.method.serviceName != pb.KV_ServiceDesc.ServiceName {
+			return rpctypes.ErrGRPCRequestTooLarge
+		}
+		c.ctx = context.WithValue(c.ctx, oversizedKey{}, true)
 	}
 	totalBytes := s.inflightBytes.Add(int64(size))
 	defer s.inflightBytes.Add(-int64(size))

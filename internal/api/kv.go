@@ -18,8 +18,15 @@ import (
 // largeRangeKeys is the size of a Range above which it needs one of Server.largeRangeSlots.
 const largeRangeKeys = 256
 
+// oversizedKey marks the context of a KV request above MaxRequestBytes. As in
+// etcd, such a request may still read.
+type oversizedKey struct{}
+
 // propose commits command and returns its result. Every write passes through it.
 func (s *Server) propose(ctx context.Context, command state.Command) (state.Result, error) {
+	if ctx.Value(oversizedKey{}) != nil {
+		return state.Result{}, rpctypes.ErrGRPCRequestTooLarge
+	}
 	return s.member.Propose(ctx, attachGuard(ctx, command))
 }
 

@@ -230,14 +230,14 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 // the last chunk has Header, Count and More. Nothing is pinned while send
 // blocks, so a compaction can fail the stream, as in etcd.
 func (s *Store) RangeStream(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
-	if request.CountOnly || len(request.RangeEnd) == 0 {
+	stream := rangeStream{query: makeRangeQuery(request)}
+	if request.CountOnly || len(request.RangeEnd) == 0 || stream.query.isSorted() {
 		response, err := s.Range(request)
 		if err != nil {
 			return err
 		}
 		return send(response)
 	}
-	stream := rangeStream{query: makeRangeQuery(request)}
 	for {
 		chunk, err := s.readStreamChunk(&stream)
 		if err != nil {
