@@ -1,0 +1,184 @@
+package compat
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"steadykv/test/harness"
+)
+
+// fixture is a cluster of three members with a client for one follower.
+type fixture struct {
+	*harness.Cluster
+	t      *testing.T
+	client *clientv3.Client
+}
+
+func startFixture(t *testing.T, arguments ...string) *fixture {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: arguments})
+	return &fixture{Cluster: cluster, t: t, client: cluster.NewClient(cluster.ListOthers(cluster.WaitForLeader())[0])}
+}
+
+// run requires that operation succeeds.
+func (f *fixture) run(operation clientv3.Op) clientv3.OpResponse {
+	f.t.Helper()
+	response, err := f.client.Do(harness.NewContext(f.t), operation)
+	harness.RequireNoError(f.t, err)
+	return response
+}
+
+func (f *fixture) putKey(key, value string) (revision int64) {
+	f.t.Helper()
+	return f.run(clientv3.OpPut(key, value)).Put().Header.Revision
+}
+
+func (f *fixture) deleteKey(key string) (revision int64) {
+	f.t.Helper()
+	return f.run(clientv3.OpDelete(key)).Del().Header.Revision
+}
+
+func (f *fixture) compactHistory(revision int64) {
+	f.t.Helper()
+	_, err := f.client.Compact(harness.NewContext(f.t), revision, clientv3.WithCompactPhysical())
+	harness.RequireNoError(f.t, err)
+}
+
+func (f *fixture) openWatchStream() *watchStream {
+	return openWatchStream(f.t, f.client.ActiveConnection())
+}
+
+// newRandomValue returns text that compresses little.
+func newRandomValue(length int) string {
+	var value strings.Builder
+	for value.Len() < length {
+		value.WriteString(rand.Text())
+	}
+	return value.String()[:length]
+}
+
+// https://github.com/etcd-io/etcd/issues/18089 and https://github.com/etcd-io/etcd/issues/10681
+func TestDeleteAtCompactRevisionArrivesWithPreviousValue(t *testing.T) {
+	f := startFixture(t)
+	f.putKey("key", "first")
+	deleteRevision := f.deleteKey("key")
+	putRevision := f.putKey("key", "second")
+	f.compactHistory(deleteRevision)
+
+	checkEvents := func() {
+		w := f.openWatchStream()
+		watchID := w.createWatch(&pb.WatchCreateRequest{Key: []byte("key"), StartRevision: deleteRevision, PrevKv: true}).WatchId
+		w.waitForProgress(putRevision)
+		events := w.events[watchID]
+		if len(events) != 2 || events[0].Type != mvccpb.DELETE || events[0].Kv.ModRevision != deleteRevision ||
+			string(events[0].PrevKv.GetValue()) != "first" || string(events[1].Kv.Value) != "second" || events[1].PrevKv != nil {
+			t.Fatalf("received %v, expected the DELETE at revision %d with its previous value, then the PUT", events, deleteRevision)
+		}
+	}
+	checkEvents()
+	f.Kill()
+	f.StartMembers(f.Members...)
+	f.run(clientv3.OpGet("key")) // Waits until the client has reconnected.
+	checkEvents()
+}
+
+// https://github.com/etcd-io/etcd/issues/17529 and https://github.com/etcd-io/etcd/issues/10681
+func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) {
+	const watchCount, writeCount, compactionInterval, valueBytes = 50, 300, 100, 16 << 10
+	f := startFixture(t)
+	revision := f.putKey("key", "")
+	w := f.openWatchStream()
+	nextRevisions := map[int64]int64{}
+	for range watchCount {
+		nextRevisions[w.createWatch(&pb.WatchCreateRequest{Key: []byte("key"), PrevKv: true}).WatchId] = revision + 1
+	}
+	// The stream is not read while 480 MiB of events accumulate.
+	for i := range writeCount {
+		if revision = f.putKey("key", newRandomValue(valueBytes)); i%compactionInterval == compactionInterval/2 {
+			f.compactHistory(revision)
+		}
+	}
+	compactedCount := 0
+	w.receiveUntil(false, func(response *pb.WatchResponse) bool {
+		clear(w.events)
+		watchID := response.WatchId
+		for _, event := range response.Events {
+			if event.Kv.ModRevision != nextRevisions[watchID] || event.PrevKv.GetModRevision() != event.Kv.ModRevision-1 {
+				t.Fatalf("watch %d received revision %d with previous revision %d, expected revision %d",
+					watchID, event.Kv.ModRevision, event.PrevKv.GetModRevision(), nextRevisions[watchID])
+			}
+			nextRevisions[watchID]++
+		}
+		if response.Canceled {
+			if compactedCount++; response.CompactRevision <= nextRevisions[watchID] {
+				t.Fatalf("watch %d needs revision %d but was canceled with %v", watchID, nextRevisions[watchID], response)
+			}
+		}
+		if response.Canceled || nextRevisions[watchID] > revision {
+			delete(nextRevisions, watchID)
+		}
+		return len(nextRevisions) == 0
+	})
+	if compactedCount == 0 {
+		t.Error("no watch ended as compacted, so the stream was not saturated")
+	}
+}
+
+// https://github.com/etcd-io/etcd/issues/15220
+func TestProgressIsOrderedWithEventsUnderWrites(t *testing.T) {
+	const writerCount, progressCount, revisionCount = 8, 300, 2000
+	f := startFixture(t)
+	ctx, stopWriters := context.WithCancel(t.Context())
+	var writers errgroup.Group
+	for i := range writerCount {
+		writers.Go(func() (err error) {
+			for err == nil && ctx.Err() == nil {
+				_, err = f.client.Put(t.Context(), fmt.Sprint("key", i), "value")
+			}
+			return err
+		})
+	}
+	defer func() {
+		stopWriters()
+		harness.RequireNoError(t, writers.Wait())
+	}()
+
+	// Every revision has one event, so progress must equal the last event's revision.
+	lastRevision := f.putKey("key", "value") - 1
+	w := f.openWatchStream()
+	w.createWatch(&pb.WatchCreateRequest{Key: []byte("key"), RangeEnd: []byte("kez"), StartRevision: lastRevision + 1})
+	for i := 0; i < progressCount || lastRevision < revisionCount; i++ {
+		w.receiveUntil(true, func(response *pb.WatchResponse) bool {
+			for _, event := range response.Events {
+				if lastRevision++; event.Kv.ModRevision != lastRevision {
+					t.Fatalf("received revision %d, expected %d", event.Kv.ModRevision, lastRevision)
+				}
+			}
+			if isStreamProgress(response) && response.Header.Revision != lastRevision {
+				t.Fatalf("progress revision %d follows the event at revision %d", response.Header.Revision, lastRevision)
+			}
+			return isStreamProgress(response)
+		})
+	}
+}
+
+// https://github.com/etcd-io/etcd/issues/17507
+func TestIdleWatchFromOldRevisionGetsProgress(t *testing.T) {
+	f := startFixture(t)
+	startRevision := f.putKey("other", "1")
+	f.putKey("other", "2")
+	revision := f.putKey("other", "3")
+	w := f.openWatchStream()
+	w.createWatch(&pb.WatchCreateRequest{Key: []byte("idle"), StartRevision: startRevision})
+	if progress := w.waitForProgress(revision); progress.Header.Revision != revision || len(w.events) > 0 {
+		t.Errorf("received %v and the events %v, expected only progress at revision %d", progress, w.events, revision)
+	}
+}
