@@ -1,0 +1,247 @@
+// Package chaos mixes faults at random on real processes. It runs windows of
+// faults, and after each one requires that the cluster recovers by itself and that
+// the clients' history keeps every promise. docs/guarantees.md has the commands.
+//
+// A seed fixes the random choices, but not the timing on which they depend.
+package chaos
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"steadykv/internal/api"
+	"steadykv/test/harness"
+	"steadykv/test/history"
+	"steadykv/test/workload"
+)
+
+var (
+	durationFlag = flag.Duration("duration", 20*time.Second, "how long to start new windows of faults, for each cluster size")
+	seedFlag     = flag.Uint64("seed", 1, "seed of the faults and of the workload")
+)
+
+const (
+	stepsPerWindow = 24
+	// maxStepPause bounds the random pause after a step.
+	maxStepPause = 500 * time.Millisecond
+	// progressWrites is the number of writes that shows that the cluster commits.
+	progressWrites = 20
+)
+
+func TestRandomFaults(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, voterCount)
+			for deadline := time.Now().Add(*durationFlag); ; {
+				r.runWindow()
+				if time.Now().After(deadline) {
+					break
+				}
+				r.summarize(r.load.Check(r.listMembers()...))
+				r.load.Resume(r.listMembers()...)
+			}
+			r.summarize(r.load.Finish(r.listMembers()...))
+			t.Logf("seed %d: no violation in %d windows: %v", *seedFlag, r.windowCount, r.totals)
+		})
+	}
+}
+
+// run is one cluster under faults.
+type run struct {
+	t          *testing.T
+	cluster    *harness.Cluster
+	load       *workload.Workload
+	random     *rand.Rand
+	voterCount int
+	// targets has the members that belong to the cluster or are being added.
+	targets     []*target
+	replacement *replacement
+
+	windowCount int
+	// damageable members may lose their data in this window. They are a minority,
+	// and only the first may return with an old disk that looks intact.
+	damageable []*target
+	// steps describes the faults of this window.
+	steps  []string
+	totals map[string]int
+}
+
+// target is a member and the faults that it has.
+type target struct {
+	*harness.Member
+	id                  uint64
+	isStopped, isPaused bool
+	fault               harness.Fault
+	hasCopy             bool
+	// mayExit is set by a disk error, after which a member can fail to open its directory.
+	mayExit bool
+	// The rest is about this window. mayBeOld means that the disk can lack writes and look intact.
+	wasRebooted, wasDamaged, mayBeOld bool
+}
+
+func newRun(t *testing.T, voterCount int) *run {
+	r := &run{t: t, voterCount: voterCount, random: rand.New(rand.NewPCG(*seedFlag, uint64(voterCount))), totals: map[string]int{}}
+	r.cluster = harness.StartCluster(t, harness.NewFaultOptions(voterCount))
+	for _, member := range r.cluster.Members {
+		r.targets = append(r.targets, &target{Member: member, id: r.cluster.GetMemberID(member)})
+	}
+	t.Cleanup(r.reportFailure)
+	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64()})
+	r.load.Fill(100, 32<<10)
+	return r
+}
+
+func (r *run) listMembers() []*harness.Member {
+	var members []*harness.Member
+	for _, current := range r.targets {
+		members = append(members, current.Member)
+	}
+	return members
+}
+
+func (r *run) recordStep(name string, details ...any) {
+	r.totals[name]++
+	r.steps = append(r.steps, fmt.Sprintf("%s %s %+v", time.Now().Format("15:04:05.000"), name, details))
+}
+
+func (r *run) reportFailure() {
+	if !r.t.Failed() {
+		return
+	}
+	for _, step := range r.steps {
+		r.t.Log(step)
+	}
+	r.t.Logf("failed in window %d with -seed=%d", r.windowCount, *seedFlag)
+}
+
+func (r *run) summarize(window *history.History) {
+	unknownCount := 0
+	for _, operation := range window.Operations {
+		if operation.IsWrite() && operation.Outcome == history.OutcomeUnknown {
+			unknownCount++
+		}
+	}
+	r.totals["operations"] += len(window.Operations)
+	r.totals["revisions"] += len(window.Changes)
+	r.totals["watches"] += len(window.Watches)
+	r.t.Logf("window %d passed: %d operations, %d unknown outcomes, %d revisions, %d watches",
+		r.windowCount, len(window.Operations), unknownCount, len(window.Changes), len(window.Watches))
+}
+
+func (r *run) runWindow() {
+	r.windowCount++
+	r.steps, r.damageable = nil, nil
+	for _, index := range r.random.Perm(len(r.targets))[:r.voterCount/2] {
+		r.damageable = append(r.damageable, r.targets[index])
+	}
+	if r.random.IntN(4) == 0 {
+		r.beginReplacement()
+	}
+	for range stepsPerWindow {
+		r.runStep()
+		time.Sleep(time.Duration(r.random.Int64N(int64(maxStepPause >> r.random.IntN(3)))))
+		r.detectExits()
+	}
+	r.recoverCluster()
+}
+
+// runStep keeps a majority healthy most of the time, so that faults meet traffic.
+func (r *run) runStep() {
+	if r.replacement != nil && r.random.IntN(2) == 0 {
+		r.advanceReplacement()
+	}
+	faulty := slices.DeleteFunc(slices.Clone(r.targets), (*target).isHealthy)
+	switch choice := r.random.IntN(100); {
+	case len(faulty) > r.voterCount/2 && choice < 80, len(faulty) > 0 && choice < 30:
+		r.heal(faulty[r.random.IntN(len(faulty))])
+	case choice < 40:
+		r.requireProgress()
+	case choice < 50:
+		r.injectDuringHandoff()
+	case choice < 60:
+		r.injectDuringCatchUp()
+	case choice < 66:
+		r.recordStep("compaction")
+		r.load.Compact()
+		r.pauseBriefly()
+		r.injectFault(r.chooseTarget())
+	default:
+		r.injectFault(r.chooseTarget())
+	}
+}
+
+// requireProgress requires writes whenever a majority is healthy and has verified disks.
+func (r *run) requireProgress() {
+	verified := slices.DeleteFunc(slices.Clone(r.targets), func(current *target) bool {
+		return !current.isHealthy() || current.wasRebooted || current.wasDamaged
+	})
+	if r.replacement == nil && len(verified) > r.voterCount/2 {
+		r.recordStep("progress check")
+		r.load.WaitForWrites(progressWrites)
+	}
+}
+
+// detectExits fails the test if a member has exited without a cause.
+func (r *run) detectExits() {
+	for _, current := range r.targets {
+		if current.isStopped || current.IsRunning() {
+			continue
+		}
+		if !current.mayExit && !r.replacement.mayHaveRemoved(current) {
+			r.t.Fatalf("%s exited: %v\n%s", current.Name, current.Wait(), current.ReadLogTail(2000))
+		}
+		r.stop(current)
+	}
+}
+
+// recoverCluster ends all faults and waits until every member is a voter with a verified disk.
+func (r *run) recoverCluster() {
+	r.recordStep("recovery")
+	harness.WaitUntil(r.t, "the cluster has recovered", func() bool {
+		r.detectExits()
+		for _, current := range r.targets {
+			r.heal(current)
+		}
+		r.acceptDisksIfRequired()
+		if r.replacement != nil {
+			r.advanceReplacement()
+			return false
+		}
+		return !slices.ContainsFunc(r.targets, func(current *target) bool {
+			status := r.cluster.ReadStatus(current.Member)
+			return !current.isHealthy() || status.IsLearner || status.DiskStatus != "verified" || status.Mode != "serve"
+		})
+	})
+	for _, current := range r.targets {
+		current.wasRebooted, current.wasDamaged, current.mayBeOld = false, false, false
+	}
+	r.load.WaitForWrites(progressWrites)
+}
+
+// acceptDisksIfRequired acts as the operator after reboots that leave only a bare
+// majority with data. In every other case the cluster must recover by itself.
+func (r *run) acceptDisksIfRequired() {
+	staleCount, needsOperator := 0, false
+	for _, current := range r.targets {
+		status := r.cluster.ReadStatus(current.Member)
+		if current.mayBeOld && status.DiskStatus != "stale" && status.DiskStatus != "verified" {
+			return
+		}
+		if current.wasDamaged && status.DiskStatus == "stale" {
+			staleCount++
+		}
+		needsOperator = needsOperator || harness.NeedsOperator(status)
+	}
+	if needsOperator && staleCount >= r.voterCount/2 {
+		r.recordStep("accept-unverified-disks")
+		for _, current := range r.targets {
+			r.sendRequest(current, http.MethodPost, api.AcceptUnverifiedDisksPath, nil)
+		}
+	}
+}

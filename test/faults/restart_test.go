@@ -1,0 +1,163 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"steadykv/test/harness"
+	"steadykv/test/workload"
+)
+
+// requireNoLeader fails if one of members reports a leader within five election timeouts.
+func requireNoLeader(t *testing.T, cluster *harness.Cluster, members ...*harness.Member) {
+	t.Helper()
+	for _, member := range members {
+		cluster.WaitForStatus(member, "has opened its data directory", func(harness.Status) bool { return true })
+	}
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		for _, member := range members {
+			if status := cluster.ReadStatus(member); status.Leader != 0 {
+				t.Fatalf("%s has leader %x in term %d", member.Name, status.Leader, status.Term)
+			}
+		}
+	}
+}
+
+// corruptText damages each occurrence of text in the member's files whose path contains pathPart.
+func corruptText(t *testing.T, cluster *harness.Cluster, member *harness.Member, pathPart, text string) {
+	t.Helper()
+	count := 0
+	for path := range harness.ListDataFiles(member) {
+		content, err := os.ReadFile(path)
+		harness.RequireNoError(t, err)
+		for offset := 0; strings.Contains(strings.TrimPrefix(path, member.DataDirectory), pathPart); count++ {
+			index := bytes.Index(content[offset:], []byte(text))
+			if index < 0 {
+				break
+			}
+			cluster.CorruptByte(path, int64(offset+index))
+			offset += index + 1
+		}
+	}
+	if count == 0 {
+		t.Fatalf("no file of %s that matches %q contains %q", member.Name, pathPart, text)
+	}
+}
+
+// A bare majority acknowledges writes. One of those holders then loses them and
+// returns with the members that never had them, which is a majority again.
+func TestOldDiskCannotLoseAcknowledgedWrites(t *testing.T) {
+	rollBack := func(_ *testing.T, cluster *harness.Cluster, member *harness.Member) { cluster.RollBackData(member) }
+	wipe := func(t *testing.T, _ *harness.Cluster, member *harness.Member) {
+		harness.RequireNoError(t, member.Wipe())
+	}
+	corrupt := func(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
+		corruptText(t, cluster, member, "segments", "fill/00000")
+	}
+	for _, test := range []struct {
+		name           string
+		memberCount    int
+		damage         func(*testing.T, *harness.Cluster, *harness.Member)
+		deletesMarkers bool
+		expectedStatus string
+	}{
+		{"rollback", 3, rollBack, false, "stale"},
+		{"rollback and reboot", 3, rollBack, true, "unverified"},
+		{"rollback and reboot", 5, rollBack, true, "unverified"},
+		{"wipe and reboot", 3, wipe, true, "stale"},
+		{"wipe", 5, wipe, false, "stale"},
+		// Without a marker, only the log itself shows that this is not a torn tail.
+		{"corrupt log and reboot", 3, corrupt, true, "stale"},
+	} {
+		t.Run(fmt.Sprintf("%s of 1 in %d", test.name, test.memberCount), func(t *testing.T) {
+			// No checkpoint covers the corrupt entry, because the segments are large.
+			cluster, load := startLoadedCluster(t, test.memberCount, workload.Options{}, "--segment-bytes=16777216")
+			damaged, absent := cluster.Members[0], cluster.Members[1:1+test.memberCount/2]
+			damaged.Kill()
+			cluster.CopyData(damaged)
+			cluster.StartMembers(damaged)
+			killMembers(absent...)
+			load.Fill(progressWrites, 100)
+			cluster.Kill()
+			test.damage(t, cluster, damaged)
+			if test.deletesMarkers {
+				cluster.DeleteMarkers(damaged)
+			}
+			startWithoutWaiting(t, absent...)
+			// The second start has a marker, which must not make the disk verified.
+			for range 2 {
+				harness.RequireNoError(t, damaged.Restart())
+				requireNoLeader(t, cluster, append([]*harness.Member{damaged}, absent...)...)
+				if actual := cluster.ReadStatus(damaged).DiskStatus; actual != test.expectedStatus && actual != "" {
+					t.Fatalf("disk status is %q, expected %q", actual, test.expectedStatus)
+				}
+			}
+			cluster.StartMembers(cluster.Members[1+len(absent):]...)
+			load.WaitForWrites(progressWrites)
+			load.Finish()
+		})
+	}
+}
+
+func TestAcceptUnverifiedDisksRecoversBareMajority(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 5, workload.Options{})
+	cluster.Kill()
+	for _, member := range cluster.Members {
+		cluster.DeleteMarkers(member)
+	}
+	majority := cluster.Members[:3]
+	startWithoutWaiting(t, majority...)
+	cluster.WaitForStatus(majority[0], "names the operator's command", harness.NeedsOperator)
+	requireNoLeader(t, cluster, majority...)
+	harness.RunCommand(t, exec.Command(majority[0].Binary, "member", "accept-unverified-disks", "--endpoints="+strings.Join(harness.ListEndpoints(majority), ",")))
+	load.WaitForWrites(progressWrites)
+	cluster.StartMembers(cluster.Members[3:]...)
+	load.Finish()
+}
+
+func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	load.Fill(100, 16<<10)
+	for _, file := range []struct{ name, text string }{{"checkpoint", "fill/"}, {"format", "steadykv"}, {"identity", "steadykv"}} {
+		member := cluster.WaitForLeader()
+		harness.WaitUntil(t, "the leader has a checkpoint", func() bool {
+			content, _ := os.ReadFile(filepath.Join(member.DataDirectory, "checkpoint"))
+			return bytes.Contains(content, []byte("fill/"))
+		})
+		member.Kill()
+		previousCount := cluster.CountInLog(member, "corrupt data is in quarantine")
+		corruptText(t, cluster, member, file.name, file.text)
+		cluster.StartMembers(member)
+		if cluster.CountInLog(member, "corrupt data is in quarantine") == previousCount {
+			t.Fatalf("%s did not detect its corrupt %s file", member.Name, file.name)
+		}
+		harness.WaitUntil(t, "the quarantine is deleted", func() bool {
+			_, err := os.Stat(filepath.Join(member.DataDirectory, "quarantine"))
+			return os.IsNotExist(err)
+		})
+	}
+	load.Finish()
+}
+
+// Recovery does not read the values below the checkpoint, so the member finds
+// this damage only while it runs.
+func TestCorruptValueIsNeverServed(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	load.Fill(200, 16<<10)
+	load.Check()
+	response, err := cluster.NewClient().Get(harness.NewContext(t), "fill/00000")
+	harness.RequireNoError(t, err)
+	member := cluster.Members[0]
+	member.Kill()
+	corruptText(t, cluster, member, "segments", string(response.Kvs[0].Value[1000:1032]))
+	startWithoutWaiting(t, member)
+	load.Resume(cluster.Members...)
+	harness.WaitUntil(t, "the member detects the damage", func() bool { return cluster.CountInLog(member, "corrupt data is in quarantine") > 0 })
+	load.Finish()
+}

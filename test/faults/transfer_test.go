@@ -1,0 +1,95 @@
+package faults
+
+import (
+	"testing"
+
+	"steadykv/internal/transport"
+	"steadykv/test/harness"
+	"steadykv/test/workload"
+)
+
+const importLogText = "imported the current state"
+
+// The workload's watch on the follower must continue without a gap, and without
+// 'compacted', because nothing is. https://github.com/etcd-io/etcd/issues/15271
+func TestWatchSurvivesStateTransfer(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{DisablesCompaction: true})
+	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
+	// The second transfer follows closely on the first, whose history may be incomplete.
+	for range 2 {
+		cluster.SetFault(follower, harness.NewIsolation())
+		importCount := cluster.CountInLog(follower, importLogText)
+		// The transport delivers the 16 MiB that were in flight when the partition ends.
+		load.Fill(160, 128<<10)
+		cluster.SetFault(follower, harness.Fault{})
+		harness.WaitUntil(t, "the follower has imported a peer's state", func() bool { return cluster.CountInLog(follower, importLogText) > importCount })
+	}
+	load.Finish()
+}
+
+func getDiskBytes(member *harness.Member) (total int64) {
+	for _, size := range harness.ListDataFiles(member) {
+		total += size
+	}
+	return total
+}
+
+func getTransferredBytes(status harness.Status) uint64 {
+	for _, member := range status.Members {
+		if member.ID == status.ID {
+			return member.Health.Report.CatchUp.TransferredBytes
+		}
+	}
+	return 0
+}
+
+// The receiver is killed after each eighth of the state, so a transfer that
+// started from zero would never end.
+func TestInterruptedTransferResumesInBoundedDisk(t *testing.T) {
+	const (
+		keyCount, valueBytes = 512, 64 << 10
+		bytesPerStart        = keyCount * valueBytes / 8
+		maxKillCount         = 40
+		// slackBytes covers the spare segments and the workload's history.
+		slackBytes = 8 << 20
+	)
+	cluster, load := startLoadedCluster(t, 5, workload.Options{}, "--max-log-bytes=4194304")
+	load.Fill(keyCount, valueBytes)
+	receiver, sources := cluster.Members[0], cluster.Members[1:]
+	slowLink := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 8 << 20, Peers: []uint64{cluster.GetMemberID(receiver)}}}
+	harness.RequireNoError(t, receiver.Wipe())
+	for _, source := range sources {
+		cluster.SetFault(source, slowLink)
+	}
+	killCount := 0
+	for ; ; killCount++ {
+		startWithoutWaiting(t, receiver)
+		if killCount%2 == 1 {
+			// In turn, each source and each leader fails during the transfer.
+			cluster.WaitForStatus(receiver, "receives data", func(status harness.Status) bool { return !status.IsLearner || getTransferredBytes(status) > 0 })
+			source := sources[killCount/2%len(sources)]
+			source.Kill()
+			cluster.StartMembers(source)
+			cluster.SetFault(source, slowLink)
+			load.Compact()
+		}
+		status := cluster.WaitForStatus(receiver, "makes progress", func(status harness.Status) bool {
+			return !status.IsLearner || getTransferredBytes(status) >= bytesPerStart
+		})
+		if actual, limit := getDiskBytes(receiver), getDiskBytes(sources[0])*5/4+slackBytes; actual > limit {
+			t.Fatalf("after %d kills the receiver uses %d bytes, expected at most %d", killCount, actual, limit)
+		}
+		if !status.IsLearner {
+			break
+		}
+		if killCount == maxKillCount {
+			t.Fatalf("no promotion after %d kills: %s", killCount, status.CatchUp)
+		}
+		receiver.Kill()
+	}
+	if killCount == 0 {
+		t.Fatal("the transfer was never interrupted")
+	}
+	t.Logf("promoted after %d kills", killCount)
+	load.Finish()
+}

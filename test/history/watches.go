@@ -1,0 +1,46 @@
+package history
+
+import (
+	"slices"
+	"strings"
+)
+
+// checkWatches requires that each watch received exactly the change log's events
+// in its range, in whole revisions, up to its last event or progress revision.
+func (c *checker) checkWatches() {
+	for _, watch := range c.Watches {
+		nextRevision := watch.StartRevision
+		for i, response := range watch.Responses {
+			if response.CompactRevision != 0 {
+				isRequested := c.wasCompactionRequested(response.Time, func(revision int64) bool { return revision == response.CompactRevision })
+				if !isRequested || response.CompactRevision <= nextRevision {
+					c.report(ErrFalseCompacted, "watch on %v that needed revision %d got %+v", watch.Endpoints, nextRevision, response)
+				}
+				continue
+			}
+			lastRevision := response.ProgressRevision
+			if len(response.Events) > 0 {
+				lastRevision = response.Events[len(response.Events)-1].ModRevision
+			}
+			expected := c.listEvents(watch.Prefix, nextRevision, lastRevision)
+			// A watch from a future revision may report progress below its start.
+			movesBack := lastRevision < nextRevision-1 && nextRevision > watch.StartRevision
+			if response.Error != "" || movesBack || lastRevision > c.GetLastRevision() || !slices.Equal(response.Events, expected) {
+				c.report(ErrWatch, "response %d of the watch of %q from revision %d on %v is %+v, expected events from revision %d: %+v",
+					i, watch.Prefix, watch.StartRevision, watch.Endpoints, response, nextRevision, expected)
+				break
+			}
+			nextRevision = max(nextRevision, lastRevision+1)
+		}
+	}
+}
+
+func (c *checker) listEvents(prefix string, firstRevision, lastRevision int64) []Event {
+	var events []Event
+	for revision := firstRevision; revision <= min(lastRevision, c.GetLastRevision()); revision++ {
+		events = append(events, slices.DeleteFunc(slices.Clone(c.getChange(revision).Events), func(event Event) bool {
+			return !strings.HasPrefix(event.Key, prefix)
+		})...)
+	}
+	return events
+}

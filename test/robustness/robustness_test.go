@@ -1,0 +1,188 @@
+// Package robustness runs the traffic and the validator of etcd's robustness
+// tests against a steadykv cluster under faults.
+package robustness
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/tests/v3/robustness/client"
+	"go.etcd.io/etcd/tests/v3/robustness/identity"
+	"go.etcd.io/etcd/tests/v3/robustness/model"
+	"go.etcd.io/etcd/tests/v3/robustness/report"
+	"go.etcd.io/etcd/tests/v3/robustness/traffic"
+	"go.etcd.io/etcd/tests/v3/robustness/validate"
+	"go.uber.org/zap"
+	"golang.org/x/time/rate"
+
+	"steadykv/internal/bench/load"
+	"steadykv/internal/vfs"
+	"steadykv/test/harness"
+)
+
+const (
+	validationTimeout = 5 * time.Minute
+	// revisionsPerFault is the progress that each fault waits for.
+	revisionsPerFault  = 40
+	compactionInterval = 300 * time.Millisecond
+)
+
+func TestEtcdValidatorAcceptsHistory(t *testing.T) {
+	for name, mix := range map[string]traffic.Traffic{"etcd": traffic.EtcdPut, "kubernetes": traffic.Kubernetes} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			reports, observerID := recordHistory(t, mix)
+			observer := &reports[slices.IndexFunc(reports, func(r report.ClientReport) bool { return r.ClientID == observerID })].Watch[0]
+			committed := listCommittedRequests(reports, observer)
+			runValidator := func() validate.RobustnessResult {
+				return validate.ValidateAndReturnVisualize(zap.NewNop(), validate.Config{ExpectRevisionUnique: mix.ExpectUniqueRevision()}, reports, committed, validationTimeout)
+			}
+			// A validation that was skipped has the status Unknown, which is not an error.
+			result := runValidator()
+			for _, part := range []validate.Result{result.Assumptions, result.Linearization.Result, result.Watch, result.Serializable} {
+				if part.Status != validate.Success {
+					t.Fatalf("assumptions: %v; linearization: %v; watch: %v; serializable: %v", result.Assumptions, result.Linearization.Result, result.Watch, result.Serializable)
+				}
+			}
+			t.Logf("validated %d clients and %d committed requests", len(reports), len(committed))
+
+			index := slices.IndexFunc(observer.Responses, func(response model.WatchResponse) bool { return len(response.Events) > 0 })
+			observer.Responses = slices.Delete(observer.Responses, index, index+1)
+			if result := runValidator(); result.Watch.Status != validate.Failure {
+				t.Fatalf("watch validation of a history without one response returned %v", result.Watch)
+			}
+		})
+	}
+}
+
+// recordHistory returns the clients' reports, and the ID of the client whose first watch has every event.
+func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientReport, observerID int) {
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	endpoints, clients := cluster.Endpoints(), client.NewSet(identity.NewIDProvider(), time.Now())
+	defer clients.Close()
+	harness.RequireNoError(t, traffic.CheckEmptyDatabaseAtStart(t.Context(), zap.NewNop(), endpoints, clients))
+	observer, err := clients.NewClient(endpoints)
+	harness.RequireNoError(t, err)
+	var observedRevision atomic.Int64
+	go func() {
+		for response := range observer.Watch(t.Context(), "", 1, true, false, true) {
+			for _, event := range response.Events {
+				observedRevision.Store(event.Kv.ModRevision)
+			}
+		}
+	}()
+	waitForRevision := func(revision int64) {
+		harness.WaitUntil(t, "the observer receives more revisions", func() bool { return observedRevision.Load() >= revision })
+	}
+
+	var workers sync.WaitGroup
+	finish, stop := context.WithCancel(t.Context())
+	defer stop()
+	profile, keys, storage := traffic.KeyValueMedium, traffic.NewKeyStore(10, "key"), traffic.NewKubernetesStorage()
+	limiter := rate.NewLimiter(rate.Limit(2*profile.MaximalQPS), profile.ClusterClientCount)
+	harness.RequireNoError(t, traffic.SimulateKeyValueTraffic(t.Context(), &workers, &profile, endpoints, clients, mix, traffic.RunTrafficLoopParam{
+		QPSLimiter: limiter, IDs: clients.IdentityProvider(), LeaseIDStorage: identity.NewLeaseIDStorage(), KeyStore: keys, Storage: storage,
+		NonUniqueRequestConcurrencyLimiter: traffic.NewConcurrencyLimiter(profile.MaxNonUniqueRequestConcurrency), Finish: finish.Done(),
+	}))
+	harness.RequireNoError(t, traffic.SimulateWatchTraffic(t.Context(), &workers, &traffic.WatchDefault, endpoints, clients, mix, traffic.RunWatchLoopParam{
+		Config: traffic.WatchDefault, QPSLimiter: limiter, KeyStore: keys, Storage: storage, Finish: finish.Done(), Logger: zap.NewNop(),
+	}))
+	// etcd's own compactor could pass the observer.
+	workers.Go(func() {
+		for compacted := int64(0); load.Sleep(finish, compactionInterval) == nil; {
+			if revision := observedRevision.Load(); revision > compacted {
+				compacted = revision
+				_, _ = observer.Compact(t.Context(), revision) // The report has the outcome.
+			}
+		}
+	})
+	injectFaults(t, cluster, func() { waitForRevision(observedRevision.Load() + revisionsPerFault) })
+	stop()
+	workers.Wait()
+
+	// The validator requires that the last operation succeeds.
+	last, err := observer.Put(harness.NewContext(t), "last", "true")
+	harness.RequireNoError(t, err)
+	waitForRevision(last.Header.Revision)
+	return clients.Reports(), observer.ID
+}
+
+func injectFaults(t *testing.T, cluster *harness.Cluster, waitForProgress func()) {
+	for _, inject := range []func(leader *harness.Member){
+		(*harness.Member).Kill,
+		func(leader *harness.Member) { cluster.SetFault(leader, harness.NewIsolation()) },
+		func(leader *harness.Member) { cluster.SetFault(leader, harness.Fault{Disk: vfs.DiskFault{Hang: true}}) },
+		func(leader *harness.Member) { harness.RequireNoError(t, leader.Pause()) },
+		func(leader *harness.Member) { harness.RequireNoError(t, leader.Wipe()) },
+		func(*harness.Member) {
+			cluster.Kill()
+			for _, member := range cluster.Members {
+				cluster.DeleteMarkers(member)
+			}
+			cluster.StartMembers(cluster.Members...)
+		},
+	} {
+		waitForProgress()
+		leader := cluster.WaitForLeader()
+		inject(leader)
+		waitForProgress()
+		if leader.Resume() != nil {
+			cluster.StartMembers(leader)
+		}
+		cluster.SetFault(leader, harness.Fault{})
+	}
+}
+
+// listCommittedRequests returns what etcd's tests read from its log. Each revision
+// is the request that was acknowledged with it, so that the watches are compared
+// with the responses. Only where the outcome was unknown is it built from observer's events.
+func listCommittedRequests(reports []report.ClientReport, observer *model.WatchOperation) []model.EtcdRequest {
+	byRevision := map[int64]model.EtcdRequest{}
+	for _, response := range observer.Responses {
+		for _, event := range response.Events {
+			if byRevision[event.Revision].Txn == nil {
+				byRevision[event.Revision] = model.EtcdRequest{Type: model.Txn, Txn: &model.TxnRequest{}}
+			}
+			operation := model.EtcdOperation{Type: event.Type, Delete: model.DeleteOptions{Key: event.Key}}
+			if event.Type == model.PutOperation {
+				operation = model.EtcdOperation{Type: event.Type, Put: model.PutOptions{Key: event.Key, Value: event.Value}}
+			}
+			txn := byRevision[event.Revision].Txn
+			txn.OperationsOnSuccess = append(txn.OperationsOnSuccess, operation)
+		}
+	}
+	// The validator assumes that a failed compaction that is not listed had no effect.
+	var failedCompactions []model.EtcdRequest
+	for _, clientReport := range reports {
+		for _, operation := range clientReport.KeyValue {
+			request, response := operation.Input.(model.EtcdRequest), operation.Output.(model.MaybeEtcdResponse)
+			if request.Type == model.Compact && response.Error != "" {
+				failedCompactions = append(failedCompactions, request)
+			} else if response.Txn != nil && hasChangedKey(request.Txn, response.Txn) {
+				byRevision[response.Revision] = request
+			}
+		}
+	}
+	var committed []model.EtcdRequest
+	for revision := int64(2); byRevision[revision].Txn != nil; revision++ {
+		committed = append(committed, byRevision[revision])
+	}
+	return append(committed, failedCompactions...)
+}
+
+func hasChangedKey(request *model.TxnRequest, response *model.TxnResponse) bool {
+	operations := request.OperationsOnSuccess
+	if response.Failure {
+		operations = request.OperationsOnFailure
+	}
+	for i, operation := range operations {
+		if operation.Type == model.PutOperation || response.Results[i].Deleted > 0 {
+			return true
+		}
+	}
+	return false
+}
