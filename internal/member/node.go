@@ -25,6 +25,7 @@ import (
 const (
 	// noSpaceRetryInterval is the period at which a write to a full disk is repeated.
 	noSpaceRetryInterval = 100 * time.Millisecond
+	maxBatchDelay        = 1500 * time.Microsecond
 	// stopTimeout bounds how long Stop waits for a disk that hangs.
 	stopTimeout = 5 * time.Second
 )
@@ -64,7 +65,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
-		Name: m.config.Name, ClientURLs: m.config.ClientURLs, Log: store, Machine: n.machine, Network: n.network,
+		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 	}, restored, 0)
 	n.hub = watch.NewHub(watch.Config{
 		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), OnReadError: m.ReportReadError,
@@ -147,9 +148,19 @@ func (n *node) closeStorage() error {
 func (n *node) runConsensus(ctx context.Context) error {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
+	batchTimer := time.NewTimer(0)
+	defer batchTimer.Stop()
+	var timerDeadline time.Duration
 	for {
-		n.replica.Step(n.getTime())
+		if deadline := n.replica.Step(n.getTime()); deadline == 0 {
+			batchTimer.Stop()
+		} else if deadline != timerDeadline {
+			timerDeadline = deadline
+			batchTimer.Reset(deadline - n.getTime())
+		}
 		select {
+		case <-batchTimer.C:
+			timerDeadline = 0
 		case <-n.replica.StepNeeded():
 		case <-ticker.C:
 			if ctx.Err() != nil {

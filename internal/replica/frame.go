@@ -40,6 +40,18 @@ func sealFrame(frame []byte) []byte {
 	return frame
 }
 
+// isUrgentMessage reports whether message has more than new requests and probes.
+func isUrgentMessage(message []byte) bool {
+	for reader := wire.NewReader(message); reader.Remaining() > 0; {
+		_, kind := reader.Byte(), frameKind(reader.Byte())
+		if kind == frameRaft || kind == frameAnswer {
+			return true
+		}
+		reader.Raw(int(reader.Uint32()))
+	}
+	return false
+}
+
 // receive handles each frame of message. It stops at the first malformed one.
 func (r *Replica) receive(from uint64, message []byte) error {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {

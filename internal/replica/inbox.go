@@ -56,21 +56,24 @@ func (i *inbox) close() {
 	i.isClosed = true
 }
 
-// add runs change on the pending inputs. It returns false after close.
-func (i *inbox) add(change func(*inputs)) bool {
+// addInput runs change on the pending inputs. It returns false after close.
+func (r *Replica) addInput(isUrgent bool, change func(*inputs)) bool {
+	i := &r.inbox
 	i.mutex.Lock()
 	isOpen := !i.isClosed
 	if isOpen {
 		change(&i.inputs)
 	}
 	i.mutex.Unlock()
-	i.wake.notify()
+	if isUrgent || !r.batching.isDelaying.Load() {
+		i.wake.notify()
+	}
 	return isOpen
 }
 
 // HandleMessage takes a datagram or sequenced message from a peer, and retains it.
 func (r *Replica) HandleMessage(from uint64, message []byte) {
-	r.inbox.add(func(pending *inputs) {
+	r.addInput(isUrgentMessage(message), func(pending *inputs) {
 		if len(pending.messages) >= maxInboxMessages || pending.messageBytes > maxInboxBytes {
 			pending.hasOverflowed = true
 			return
@@ -85,7 +88,7 @@ func (r *Replica) HandleReset(peer uint64) { r.HandleMessage(peer, nil) }
 
 // ReportSynced reports that all writes up to writeID are durable.
 func (r *Replica) ReportSynced(writeID uint64) {
-	r.inbox.add(func(pending *inputs) { pending.syncedWriteID = max(pending.syncedWriteID, writeID) })
+	r.addInput(true, func(pending *inputs) { pending.syncedWriteID = max(pending.syncedWriteID, writeID) })
 }
 
 // Propose replicates and applies command at most once, and then calls done.
@@ -96,7 +99,7 @@ func (r *Replica) Propose(command state.Command, done func(state.Result, error))
 	r.inbox.pendingProposalCount.Add(1)
 	if r.inbox.pendingProposalBytes.Add(int64(len(command))) > maxPendingProposalBytes {
 		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if !r.inbox.add(func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
+	} else if !r.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
 		r.inbox.finishProposal(request, state.Result{}, ErrRedirect)
 	}
 }
@@ -130,7 +133,7 @@ func (r *Replica) ChangeMembership(change raft.Change, done func(Answer, error))
 func (r *Replica) submitQuery(request query) {
 	if r.inbox.pendingQueryCount.Add(1) > maxPendingQueries {
 		r.inbox.finishQuery(request, rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if !r.inbox.add(func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
+	} else if !r.addInput(false, func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
 		r.inbox.finishQuery(request, ErrRedirect)
 	}
 }
@@ -140,11 +143,12 @@ func (i *inbox) finishQuery(request query, err error) {
 	request.done(request.answer, err)
 }
 
-func (r *Replica) drainInbox() {
-	r.inbox.mutex.Lock()
-	taken := r.inbox.inputs
-	r.inbox.inputs = r.inbox.spare
-	r.inbox.mutex.Unlock()
+func (r *Replica) drainMessages() {
+	i := &r.inbox
+	i.mutex.Lock()
+	taken := i.inputs
+	i.inputs.messages, i.inputs.messageBytes, i.inputs.hasOverflowed, i.inputs.syncedWriteID = i.spare.messages[:0], 0, false, 0
+	i.mutex.Unlock()
 
 	if taken.syncedWriteID != 0 {
 		r.core.ReportSynced(taken.syncedWriteID)
@@ -162,13 +166,28 @@ func (r *Replica) drainInbox() {
 			r.resetLink(member.ID)
 		}
 	}
+	clear(taken.messages)
+	i.spare.messages = taken.messages
+}
+
+// drainRequests takes this member's new requests, and reports whether there were any.
+func (r *Replica) drainRequests() bool {
+	i := &r.inbox
+	i.mutex.Lock()
+	taken := i.inputs
+	i.inputs.proposals, i.inputs.queries = i.spare.proposals[:0], i.spare.queries[:0]
+	// Messages that arrived during a batch delay have not woken the loop.
+	if len(taken.messages) > 0 {
+		i.wake.notify()
+	}
+	i.mutex.Unlock()
+
 	r.acceptProposals(taken.proposals)
 	r.acceptQueries(taken.queries)
-
-	clear(taken.messages)
 	clear(taken.proposals)
 	clear(taken.queries)
-	r.inbox.spare = inputs{messages: taken.messages[:0], proposals: taken.proposals[:0], queries: taken.queries[:0]}
+	i.spare.proposals, i.spare.queries = taken.proposals, taken.queries
+	return len(taken.proposals)+len(taken.queries) > 0
 }
 
 func (r *Replica) resetLink(peer uint64) {

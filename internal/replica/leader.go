@@ -37,7 +37,8 @@ type leadership struct {
 
 type leaderQuery struct {
 	queryRequest
-	from  uint64
+	from uint64
+	// round is 0 until startRequests.
 	round uint64
 	// index is 0 until round is confirmed or the change is appended.
 	index uint64
@@ -83,19 +84,20 @@ func (r *Replica) enqueueQuery(from uint64, request queryRequest) {
 	switch {
 	case len(l.queries)+len(l.changes) >= maxLeaderQueries:
 	case request.kind != queryChange:
-		received.round = r.core.RequestConfirmation()
 		l.queries = append(l.queries, received)
 	case !slices.ContainsFunc(l.changes, func(other leaderQuery) bool { return other.id == request.id && other.from == from }):
 		l.changes = append(l.changes, received)
 	}
 }
 
-// serveAsLeader appends what the members have proposed.
-func (r *Replica) serveAsLeader(isTick bool) {
-	if !r.isLeader() {
-		return
-	}
+// startRequests appends the backlog and starts a round for the new queries. It
+// reports whether there were any.
+func (r *Replica) startRequests() bool {
 	l := &r.leadership
+	hasQueries := false
+	for i := len(l.queries) - 1; i >= 0 && l.queries[i].round == 0; i-- {
+		l.queries[i].round, hasQueries = r.core.RequestConfirmation(), true
+	}
 	appendedCount := 0
 	for _, data := range l.backlog {
 		if r.applier.isFull() || r.core.Propose(data) != nil {
@@ -104,12 +106,23 @@ func (r *Replica) serveAsLeader(isTick bool) {
 		appendedCount, l.backlogBytes = appendedCount+1, l.backlogBytes-len(data)
 	}
 	l.backlog = slices.Delete(l.backlog, 0, appendedCount)
+	return hasQueries || appendedCount > 0
+}
+
+// serveAsLeader advances membership changes and lease expiry.
+func (r *Replica) serveAsLeader(isTick bool) {
+	if !r.isLeader() {
+		return
+	}
+	l := &r.leadership
 	r.advanceChanges()
 	if !l.keepsLeases && r.applier.absorbed.term == r.status.Term {
 		l.keepsLeases = true
 		r.keeper.StartTerm(r.runningTime)
 	}
 	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.runningTime) {
+		// Renewals that have arrived get this round too, and so precede the expiry.
+		r.startRequests()
 		l.expiry = &expiryAttempt{round: r.core.RequestConfirmation(), roundStart: r.runningTime}
 	}
 }
@@ -153,7 +166,7 @@ func (r *Replica) answerConfirmedQueries() {
 	round, index := r.core.GetConfirmation()
 	remaining := l.queries[:0]
 	for _, pending := range l.queries {
-		if pending.index == 0 && pending.round <= round {
+		if pending.index == 0 && pending.round != 0 && pending.round <= round {
 			pending.index = index
 		}
 		if !r.answerQuery(pending) {

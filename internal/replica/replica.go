@@ -70,6 +70,8 @@ type Config struct {
 	Name           string
 	ClientURLs     []string
 	RequestTimeout time.Duration
+	// MaxBatchDelay bounds the time that a request waits for others. Zero disables the wait.
+	MaxBatchDelay time.Duration
 
 	Log     Log
 	Machine *state.Machine
@@ -86,6 +88,7 @@ type Replica struct {
 	applier   applier
 	proposals proposals
 	published published
+	batching  batching
 
 	// mutex guards the fields below. Step holds it throughout.
 	mutex   sync.Mutex
@@ -161,14 +164,15 @@ func (s signal) notify() {
 func (r *Replica) StepNeeded() <-chan struct{} { return r.inbox.wake }
 
 // Step handles all pending input and sends the resulting messages and writes.
-func (r *Replica) Step(now time.Duration) {
+// If deadline is not 0, the next Step is due then even without StepNeeded.
+func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.stopError != nil {
-		return
+		return 0
 	}
 	r.advanceClock(now)
-	r.drainInbox()
+	r.drainMessages()
 	r.absorbApplied()
 	// Ticks that are slightly early count, or every other one would be skipped.
 	isTick := now >= r.nextTickAt-TickInterval/4
@@ -185,13 +189,24 @@ func (r *Replica) Step(now time.Duration) {
 		r.compactLostHistory()
 	}
 	r.updateImport()
+	isBatchDue, hasRequests := r.isBatchDue(), false
+	if isBatchDue {
+		hasRequests = r.drainRequests()
+	}
 	r.sendProposals()
 	r.sendQueries()
 	r.resendsAll = false
+	if isBatchDue && r.isLeader() {
+		hasRequests = r.startRequests() || hasRequests
+	}
 	r.serveAsLeader(isTick)
 	r.executeOutput()
 	r.answerConfirmedQueries()
 	r.outbox.flush(r)
+	if hasRequests {
+		r.startBatchDelay()
+	}
+	return r.batching.deadline
 }
 
 func (r *Replica) advanceClock(now time.Duration) {
@@ -249,7 +264,7 @@ func (r *Replica) Stop(err error) {
 	defer r.mutex.Unlock()
 	r.stopError = err
 	r.inbox.close()
-	r.drainInbox()
+	r.drainRequests()
 	r.setMode(ModeRedirect, "stopped")
 	r.redirectQueries()
 	r.proposals.failUnsent(func(*batch) bool { return true }, ErrRedirect)
