@@ -167,6 +167,7 @@ func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine) (loa
 	if fileBytes, err = file.Size(); err == nil {
 		reader := &blockReader{checksum: formatVersion}
 		reader.window.Reset(file, fileBytes)
+		defer reader.window.Reset(nil, 0)
 		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader())
 	}
 	if err != nil {

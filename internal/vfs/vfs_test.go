@@ -98,15 +98,21 @@ func TestNamesAndLocks(t *testing.T) {
 
 func TestWindowReadsUnalignedFile(t *testing.T) {
 	runOnEveryFS(t, func(t *testing.T, fileSystem FS, directory string) {
-		path, contents := filepath.Join(directory, "file"), make([]byte, 2*maxReadaheadBytes+123)
+		path, contents := filepath.Join(directory, "file"), make([]byte, 5*readaheadBytes+123)
 		_, err := rand.NewChaCha8([32]byte{}).Read(contents)
 		requireNoError(t, err)
 		requireNoError(t, ReplaceFile(fileSystem, path, contents))
 		var window Window
 		window.Reset(openFile(t, fileSystem, path, Direct), int64(len(contents)))
-		for _, span := range [][2]int{{0, 10}, {5, maxReadaheadBytes + 5000}, {len(contents) - 7, len(contents)}, {4097, 4099}} {
-			if data, err := window.Read(int64(span[0]), span[1]-span[0]); !bytes.Equal(data, contents[span[0]:span[1]]) {
-				t.Fatalf("wrong bytes for %v, error %v", span, err)
+		defer window.Reset(nil, 0)
+		random := rand.New(rand.NewPCG(1, 1))
+		for step, start := 0, 0; step < 100; step++ {
+			end := min(start+random.IntN([]int{100, 1 << 20, 1 << 20, 6 << 20}[random.IntN(4)]), len(contents))
+			if data, err := window.Read(int64(start), end-start); !bytes.Equal(data, contents[start:end]) {
+				t.Fatalf("wrong bytes from %d to %d, error %v", start, end, err)
+			}
+			if start = end + random.IntN(1000) - 500; start < 0 || end == len(contents) || start > len(contents) {
+				start = random.IntN(len(contents))
 			}
 		}
 		if data, err := window.Read(int64(len(contents)-1), 2); data != nil || err != nil {

@@ -176,6 +176,7 @@ func (r *recovery) switchFile(file *foundFile) error {
 
 func (r *recovery) closeFile() {
 	if r.openFile != nil {
+		r.window.Reset(nil, 0)
 		r.handle.Close()
 		r.openFile = nil
 	}
