@@ -1,0 +1,70 @@
+# The log is the store
+
+## Problem
+
+The reference load writes up to 60 MB/s and retains 8 GB of current values plus 18-36 GB of history. A separate log and
+storage engine write every value at least twice, and the engine's flushes compete with the log's syncs.
+
+## Options
+
+Prototype measurements: one member at 1/20 scale, 3.8 KB values, a shared machine, one short run each.
+
+| Engine | CPU µs per write at 15,000/s | Disk bytes per user byte | Footprint for 1.71 GB retained | Stalls at full speed |
+|---|---|---|---|---|
+| Log + Pebble | 54 | 1.70 | 1.36-1.82 GB | 22, worst 544 ms |
+| Log + Pebble with value separation | 49 | 1.35 | 1.26-1.48 GB | 31, worst 436 ms |
+| The same, s2 before the log | 38 | 0.69 | 1.51-1.85 GB | none |
+| Log as the store, clean below 50% | 12 | 1.43 | 2.33 GB | none |
+| Log as the store, clean below 20%, s2 before the log | 17 | 0.42 | 0.89 GB | none |
+
+For a 16 KB commit the prototypes took 0.26 ms with buffered appends, 0.16 ms with direct appends, 0.22 ms with direct
+writes into `fallocate`d files and 0.09 ms with direct writes into recycled files.
+
+## Choice
+
+The log is the store, with direct I/O and no preallocation. The prototypes had no checkpoints and no recovery, so those
+costs were unknown. They turned out to be the larger part:
+
+- **Checkpoint interval.** One checkpoint per 5 times its size of log costs 0.2 bytes per byte. With the cleaner the
+  total is 1.30-1.39. The scan misses the cache on every version (0.55 µs each on a loaded machine, before the index
+  used huge pages), which came to 13 µs per 4 KB write: more than applying the write (7 µs). A longer interval
+  trades that against restart time.
+- **The pool is small, so recycling helps less than planned.** A compaction frees five minutes of segments at once.
+  Keeping them all would double a quiet store, so most are deleted and most segments are new files. Maintenance creates
+  the next file ahead, so a commit is still one write and one sync.
+- **Files are slots.** A segment's number is in its frames, not in its name, so recycling needs no rename and no
+  directory sync.
+- **Batches are padded to the device's direct I/O alignment**, usually 512 bytes, and a synced sector is never
+  rewritten. Padding to 4 KiB would add half to a batch of one 4 KB write.
+- **Relocated values go to cold segments**, written by maintenance, so they delay no commit and need no replay.
+
+Not built: delta encoding of updates, and a scrubber.
+
+## Wrong guesses and bugs
+
+- Replay first began at the oldest unapplied entry. Reading the catch-up code showed that such an entry stays unapplied
+  for a whole import, which pinned every later segment and made every checkpoint due again at once. A checkpoint now
+  names its unapplied entries by address and checksum, and replay always starts at the capture.
+- The catch-up test peaked at 1.3 times the source's size. The first suspect, the cleaner copying all victims before
+  freeing any, was real but minor (it now has a budget), and padding was not it either. A listing of the segments
+  showed one oversized file, from a large append, that the pool always handed out first and that then always looked
+  sparse. Oversized files are now deleted.
+- A sync per MiB would make a 250 MB checkpoint take over a minute on a disk with 300 ms syncs, with trimming blocked
+  meanwhile. Syncs are now spaced by three times their own duration.
+- Fuzzing found that an empty checkpoint block passes a chained CRC.
+
+## Restart time
+
+2 million keys, 11 million versions and the longest replay (1.3 GB, about 750,000 writes), on a machine with a load
+average of 20 to 70:
+
+| Change | Restart |
+|---|---|
+| First version | 12.9-13.5 s; 4.2 s of it was one cache miss per version, to link it into the revision index |
+| The index is linked in bulk after the load, in huge pages | 11.7, 8.8, 9.0 s |
+| Recovery reads the next 4 MiB while it applies | 10.6, 7.4, 7.6 s |
+
+The first run of each series was the slowest, probably because the guest touches memory that it had returned to its
+host. What remains is 2.9 s of checkpoint load and 3.7 s of applying, both bound by cache misses and page faults. The
+3 s goal would need a parallel load and a shorter replay, which costs checkpoint CPU all the time; it was not pursued.
+Replay time follows the number of writes, not their size, so a revision count also triggers checkpoints.
