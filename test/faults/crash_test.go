@@ -4,6 +4,7 @@ package faults
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -109,5 +110,32 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 			}
 			load.Finish()
 		})
+	}
+}
+
+// The compaction removes the only record of the latest revision, which is a
+// deletion. https://github.com/etcd-io/etcd/issues/17780
+func TestCrashDuringCompactionKeepsRevision(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
+	member, value := cluster.Members[0], make([]byte, 600<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+	// The value's garbage causes a checkpoint, before, during or after which the kill comes.
+	for _, delay := range []time.Duration{0, time.Millisecond, 5 * time.Millisecond, 25 * time.Millisecond, 1200 * time.Millisecond} {
+		client, ctx := cluster.NewClient(), harness.NewContext(t)
+		_, err := client.Put(ctx, "key", string(value))
+		harness.RequireNoError(t, err)
+		deleted, err := client.Delete(ctx, "key")
+		harness.RequireNoError(t, err)
+		_, err = client.Compact(ctx, deleted.Header.Revision)
+		harness.RequireNoError(t, err)
+		time.Sleep(delay)
+		member.Kill()
+		cluster.StartMembers(member)
+		response, err := cluster.NewClient().Get(ctx, "key")
+		harness.RequireNoError(t, err)
+		if response.Header.Revision != deleted.Header.Revision || response.Count != 0 {
+			t.Fatalf("after a kill at %s: %v, expected no key at revision %d", delay, response, deleted.Header.Revision)
+		}
 	}
 }

@@ -93,3 +93,18 @@ func TestInterruptedTransferResumesInBoundedDisk(t *testing.T) {
 	t.Logf("promoted after %d kills", killCount)
 	load.Finish()
 }
+
+// The leader's log turns over many times during the transfer.
+func TestTransferThatOutlastsTheLogConverges(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	load.Fill(128, 64<<10)
+	receiver := cluster.Members[0]
+	slowLink := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 3 << 20, Peers: []uint64{cluster.GetMemberID(receiver)}}}
+	harness.RequireNoError(t, receiver.Wipe())
+	for _, source := range cluster.ListOthers(receiver) {
+		cluster.SetFault(source, slowLink)
+	}
+	cluster.StartMembers(receiver)
+	t.Logf("promoted after %d imports", cluster.CountInLog(receiver, importLogText))
+	load.Finish()
+}
