@@ -1,0 +1,54 @@
+# Transferring state in logical chunks
+
+## Problem
+
+etcd restarts a snapshot from zero after a kill. 8 GB take 160 s at 50 MB/s, so a 40 s deadline never lets it finish.
+Retained history is about three times the current data, and writes can arrive at 60 MB/s meanwhile.
+
+## Choices
+
+- **Progress is state-machine state.** A chunk is a log record, so recovery and checkpoints restore it with no files
+  of its own. The state is a cursor and a map from key ranges to the revision that each is synced to.
+- **A revision per range, not per round.** With write rate over link rate ρ, one revision per round resends what
+  changed before a chunk was read, and converges only for ρ < 2/3; per range it converges for ρ < 1 (calculated,
+  ignoring hot keys). The map is merged down to 256 ranges, always toward the lower revision, so every request can
+  carry it.
+- **A stream per round, with a window of 10 chunks.** The first plan was stateless request and response. The source
+  decides where a chunk ends, so that leaves the link idle for a round trip and a chunk's build time, and the final
+  round would need a cache of captures with an expiry. A stream owns its capture. Neither alternative was built.
+- **History chunks name no keys.** An entry says which version lies directly below a known one, so a chunk can end
+  inside a hot key's chain, resume on another source, and be ignored where the member has trimmed.
+- **The cutover compares state hashes.** An incremental transfer trusts the member's old data; this detects a foreign
+  directory or a bug at no cost, because the hash is maintained anyway.
+
+## Cases that need care
+
+- A key deleted and recreated across the source's compact revision leaves an old value in the member's chain, which
+  would answer reads between the two. The source sends "nothing older" for such a key.
+- A source of history may have compacted further than the member has yet. The member records that revision, and
+  reports history below it as unavailable, not as complete.
+- A second import during a backfill keeps the ranges that were complete and extends them by the log applied since.
+
+## Testing
+
+The seeded test runs three members on real storage with power loss, compaction, cleaning, source changes and imports
+from members that are backfilling themselves. It compares reads, events and hashes with a machine that only applied the
+log. It passed 600 seeds on its first run, so bugs were planted: disabling each case above failed 16 of 24 seeds, and
+keeping unlisted keys failed 13. A fifth planted bug survived, because the branch that it removed was unreachable, and
+the branch was deleted.
+
+That test has no consensus, and the whole-system simulator found two liveness bugs that it could not: the minimum index
+must be able to fall after a leader change, and history that no member has must be compacted, or watches wait forever.
+
+## Measurements
+
+`steadykv-bench catch-up --members 3 --scale 0.1 --random-values --write-rate 3000 --empty-disk`, 50 MB/s token bucket,
+one run each on a shared, busy machine. Full scale was not measured here.
+
+| Run | Time to voter | Received | Link use | Peak disk ratio | Write p99 | Failed writes |
+|---|---|---|---|---|---|---|
+| One compaction, after 12 s of downtime at 12,000 writes/s | 19.1 s | 867 MB | 91% | 0.72 | 57 ms | 0 |
+| Two kills, 8 s apart (restart time included) | 21.9 s | 883 MB | 80% | 0.75 | 182 ms | 442 |
+
+Both had equal hashes, no wrong answer and no leader change. The failed writes fell in the intervals with a kill. They
+may be requests in flight to the killed member, whose client traffic shares the capped link; this was not confirmed.
