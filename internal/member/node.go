@@ -47,6 +47,7 @@ type node struct {
 	// dispatchNeeded holds a value when the store has changes that the hub has not seen.
 	dispatchNeeded      chan struct{}
 	failedProposalCount atomic.Uint64
+	hasDiskFailed       atomic.Bool
 	observations        observations
 	catchUp             catchUp
 }
@@ -135,7 +136,7 @@ func (m *Member) ReportReadError(err error) {
 
 func (n *node) closeStorage() error {
 	cause := n.Err()
-	if cause == nil {
+	if cause == nil && !n.hasDiskFailed.Load() {
 		return n.storage.Close()
 	}
 	defer n.storage.CloseWithoutFlush()
@@ -234,19 +235,36 @@ func (n *node) runLogWriter(ctx context.Context) error {
 		case isDiskFull:
 			sleep(ctx, noSpaceRetryInterval)
 		case err != nil:
-			return repairError{fmt.Errorf("write the log: %w", err)}
+			return n.awaitRepair(ctx, fmt.Errorf("write the log: %w", err))
 		case !hasBatch:
 			waitForSignal(ctx, n.storage.Pending())
 		default:
 			writeID, err := n.storage.SyncBatch()
 			if err != nil {
-				return repairError{fmt.Errorf("sync the log: %w", err)}
+				return n.awaitRepair(ctx, fmt.Errorf("sync the log: %w", err))
 			}
 			n.replica.ReportSynced(writeID)
 			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())
 		}
 	}
 	return nil
+}
+
+// awaitRepair follows a failed write or sync, after which the member acknowledges
+// nothing. It gives up its data only once the others have committed without it,
+// because a fault of shared storage can fail every member at the same time.
+func (n *node) awaitRepair(ctx context.Context, cause error) error {
+	n.logger.Error("the disk failed; waiting for the other members to commit without this one", "error", cause)
+	n.hasDiskFailed.Store(true)
+	for {
+		status := n.replica.GetRaftStatus()
+		if status.LeaderCommitIndex > status.DurableIndex || status.CommitIndex > status.DurableIndex {
+			return repairError{cause}
+		}
+		if status.Configuration.CountVoters() == 1 || !sleep(ctx, noSpaceRetryInterval) {
+			return cause
+		}
+	}
 }
 
 func (n *node) getDiskUsage() (totalBytes, inUseBytes int64) {

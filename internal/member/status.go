@@ -95,6 +95,9 @@ func (m *Member) Status() Status {
 		status.Errors = append(status.Errors, "no quorum: too few members can verify their disks after a reboot; start more members, "+
 			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
 	}
+	if n.hasDiskFailed.Load() {
+		status.Errors = append(status.Errors, "a write or sync of the log failed; unless the other members can repair this one, fix the disk and restart it")
+	}
 	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {
 		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", verdict))
 	}
