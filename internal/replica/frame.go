@@ -22,11 +22,12 @@ const (
 type frameKind byte
 
 const (
-	frameRaft     frameKind = iota + 1 // raft.AppendMessage
-	frameProbe                         // a health probe
-	frameProposal                      // state.AppendBatch
-	frameQuery                         // appendQueryRequest
-	frameAnswer                        // appendQueryResponse
+	frameRaft          frameKind = iota + 1 // raft.AppendMessage
+	frameProbe                              // a health probe
+	frameProposal                           // state.AppendBatch
+	frameQuery                              // appendQueryRequest
+	frameAnswer                             // appendQueryResponse
+	frameConfiguration                      // raft.AppendConfiguration
 )
 
 // newFrame returns a frame header with capacity for payloadBytes. The caller
@@ -82,6 +83,8 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		return r.receiveQuery(from, payload)
 	case frameAnswer:
 		return r.receiveAnswer(payload)
+	case frameConfiguration:
+		return r.receiveConfiguration(from, payload)
 	}
 	return wire.ErrMalformed
 }

@@ -6,7 +6,7 @@ import (
 
 // updateHealth exchanges probes and hands off leadership when the verdict says so.
 func (r *Replica) updateHealth() {
-	for _, member := range r.status.Configuration.Members {
+	for _, member := range r.peers.Members {
 		if member.ID != r.id {
 			r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
 		}

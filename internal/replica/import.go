@@ -1,8 +1,15 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/raft"
 )
+
+// announceInterval is how often a leader sends its configuration to importing members.
+const announceInterval = 250 * time.Millisecond
 
 // importState tracks the replacement of the state machine by a peer's state.
 type importState struct {
@@ -12,6 +19,31 @@ type importState struct {
 	// isDrained is set once the applier has finished, so that the importer is
 	// the only writer of the state machine.
 	isDrained bool
+	// leaderConfiguration, if not nil, names the sources of the import. The members
+	// in the local log may all have been replaced or have moved.
+	leaderConfiguration *raft.Configuration
+}
+
+// announceConfiguration sends the leader's configuration to the members that need an import.
+func (r *Replica) announceConfiguration() {
+	if r.now < r.leadership.nextAnnouncementAt {
+		return
+	}
+	r.leadership.nextAnnouncementAt = r.now + announceInterval
+	for _, progress := range r.core.AppendProgress(nil) {
+		if progress.NeedsSnapshot && progress.IsActive {
+			r.outbox.add(r, progress.ID, sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), r.status.Configuration)))
+		}
+	}
+}
+
+func (r *Replica) receiveConfiguration(from uint64, payload []byte) error {
+	configuration, err := raft.DecodeConfiguration(payload)
+	if err == nil && r.importState.isActive && from == r.status.Leader {
+		r.importState.leaderConfiguration = configuration
+		r.refreshPeers()
+	}
+	return err
 }
 
 func (r *Replica) updateImport() {
@@ -47,7 +79,7 @@ func (r *Replica) FinishImport() {
 	defer r.mutex.Unlock()
 	position := r.config.Machine.Applied()
 	r.core.FinishImport(position)
-	r.importState.isActive, r.importState.isDrained = false, false
+	r.importState.isActive, r.importState.isDrained, r.importState.leaderConfiguration = false, false, nil
 	r.reportApplied(appliedProgress{position.Index, position.Term}, nil)
 	r.absorbApplied()
 	r.keeper.Restart(r.runningTime, r.config.Machine.Leases().List())

@@ -33,6 +33,8 @@ type leadership struct {
 	expiry *expiryAttempt
 	// lostHistoryAt, if not 0, is the running time since which no member has had complete history.
 	lostHistoryAt time.Duration
+	// nextAnnouncementAt paces announceConfiguration.
+	nextAnnouncementAt time.Duration
 }
 
 type leaderQuery struct {
@@ -116,6 +118,7 @@ func (r *Replica) serveAsLeader(isTick bool) {
 	}
 	l := &r.leadership
 	r.advanceChanges()
+	r.announceConfiguration()
 	if !l.keepsLeases && r.applier.absorbed.term == r.status.Term {
 		l.keepsLeases = true
 		r.keeper.StartTerm(r.runningTime)

@@ -137,7 +137,7 @@ func (r *Replica) getBufferFill() float64 {
 // measureLag finds how long ago most peers applied what this member has not.
 // A delay that all members share is not lag, because no peer would serve better.
 func (r *Replica) measureLag() {
-	s, configuration := &r.serving, r.status.Configuration
+	s, configuration := &r.serving, r.peers
 	s.peerIndexes = s.peerIndexes[:0]
 	for _, member := range configuration.Members {
 		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard && !member.IsLearner {

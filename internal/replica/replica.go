@@ -97,6 +97,8 @@ type Replica struct {
 	outbox  outbox
 	// status is the core's as of the last refreshStatus.
 	status raft.Status
+	// peers is the membership that the network and the monitor have.
+	peers *raft.Configuration
 	// now is the time of the current or last Step. runningTime is the same
 	// without the periods in which the process did not run.
 	now, runningTime time.Duration
@@ -221,14 +223,7 @@ func (r *Replica) advanceClock(now time.Duration) {
 func (r *Replica) refreshStatus() {
 	previous := r.status
 	r.status = r.core.Status()
-	if r.status.Configuration != previous.Configuration {
-		r.config.Network.SetConfiguration(r.status.Configuration)
-		var members []health.Member
-		for _, member := range r.status.Configuration.Members {
-			members = append(members, health.Member{ID: member.ID, IsLearner: member.IsLearner})
-		}
-		r.monitor.SetMembers(r.now, members)
-	}
+	r.refreshPeers()
 	if r.status.LastLeaderContact != previous.LastLeaderContact {
 		r.serving.leaderContactAt = r.runningTime
 	}
@@ -242,6 +237,21 @@ func (r *Replica) refreshStatus() {
 		r.counters.lastLeaderTerm = r.status.Term
 		r.counters.LeaderChanges++
 	}
+}
+
+// refreshPeers gives the network and the monitor the most recent known membership.
+func (r *Replica) refreshPeers() {
+	latest := cmp.Or(r.importState.leaderConfiguration, r.status.Configuration)
+	if latest == r.peers {
+		return
+	}
+	r.peers = latest
+	r.config.Network.SetConfiguration(latest)
+	var members []health.Member
+	for _, member := range latest.Members {
+		members = append(members, health.Member{ID: member.ID, IsLearner: member.IsLearner})
+	}
+	r.monitor.SetMembers(r.now, members)
 }
 
 // executeOutput sends before it writes, and applies without waiting for the write.

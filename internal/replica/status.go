@@ -132,7 +132,7 @@ func (r *Replica) selectForwardTarget(needsCompleteHistory bool) uint64 {
 
 func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 	var peers []health.MemberStatus
-	for _, member := range r.status.Configuration.Members {
+	for _, member := range r.peers.Members {
 		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard && (peer.Report.HasCompleteHistory || !needsCompleteHistory) {
 			peers = append(peers, peer)
 		}
