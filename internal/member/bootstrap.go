@@ -118,6 +118,13 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	if m.config.JoinsExistingCluster && len(m.config.InitialCluster) == 1 {
 		return identity, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
 	}
+	// A sole founder has no peer to ask whether it was wiped after its cluster grew.
+	if len(m.config.InitialCluster) == 1 && identity.StateDigest == 0 {
+		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
+			return identity, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
+				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
+		}
+	}
 	startedAt, loggedAt := time.Now(), time.Now()
 	for !identity.IsFormed {
 		if err := m.recordIdentity(store, identity); err != nil {

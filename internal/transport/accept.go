@@ -99,6 +99,7 @@ func (t *Transport) admitPeer(request handshakeRequest) (*link, error) {
 	identity := t.identity.Load()
 	switch {
 	case identity == nil || t.ctx.Err() != nil:
+		t.dialingClusterID.Store(request.clusterID)
 		return nil, RejectionUnavailable
 	case request.clusterID != identity.clusterID:
 		return nil, RejectionCluster

@@ -158,3 +158,41 @@ func TestMemberRemovedInItsAbsenceCannotRejoin(t *testing.T) {
 	}
 	load.Finish(remaining...)
 }
+
+func TestMemberCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	absent, replaced := cluster.Members[0], cluster.Members[1:3]
+	absent.Kill()
+	for range replaced {
+		joinAsKubeadm(t, cluster, cluster.Members)
+	}
+	load.Check(cluster.Members[1:]...)
+	remaining := cluster.ListOthers(replaced...)
+	load.Resume(remaining...)
+	for _, member := range replaced {
+		removeMember(t, cluster, cluster.NewClient(cluster.Members[3:]...), member)
+	}
+	load.Fill(16, 32<<10)
+	cluster.StartMembers(absent)
+	load.Finish(remaining...)
+}
+
+// kubeadm's first member keeps an --initial-cluster that names only itself.
+func TestWipedSoleFounderDoesNotFormSecondCluster(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 1, workload.Options{})
+	founder := cluster.Members[0]
+	for range 2 {
+		joinAsKubeadm(t, cluster, cluster.Members)
+	}
+	load.Check()
+	harness.RequireNoError(t, founder.Wipe())
+	load.Resume(cluster.Members...)
+	load.WaitForWrites(progressWrites)
+	startWithoutWaiting(t, founder)
+	if err := founder.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || cluster.CountInLog(founder, "--initial-cluster-state=existing") == 0 {
+		t.Fatalf("the wiped founder did not refuse to start: %v", err)
+	}
+	founder.InitialCluster, founder.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+	cluster.StartMembers(founder)
+	load.Finish()
+}
