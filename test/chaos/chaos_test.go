@@ -67,6 +67,8 @@ type run struct {
 	// damageable members may lose their data in this window. They are a minority,
 	// and only the first may return with an old disk that looks intact.
 	damageable []*target
+	// keepsData spares every disk in this window, so that data ages through checkpoints and cleaning.
+	keepsData bool
 	// steps describes the faults of this window.
 	steps  []string
 	totals map[string]int
@@ -136,7 +138,9 @@ func (r *run) summarize(window *history.History) {
 
 func (r *run) runWindow() {
 	r.windowCount++
-	r.steps, r.damageable = nil, nil
+	r.steps, r.damageable, r.keepsData = nil, nil, r.random.IntN(3) == 0
+	// In some windows, each fault follows before the cluster has reacted to the last.
+	maxPause := choose(r, maxStepPause, maxStepPause, maxStepPause/8)
 	for _, index := range r.random.Perm(len(r.targets))[:r.voterCount/2] {
 		r.damageable = append(r.damageable, r.targets[index])
 	}
@@ -145,7 +149,7 @@ func (r *run) runWindow() {
 	}
 	for range stepsPerWindow {
 		r.runStep()
-		time.Sleep(time.Duration(r.random.Int64N(int64(maxStepPause >> r.random.IntN(3)))))
+		time.Sleep(time.Duration(r.random.Int64N(int64(maxPause >> r.random.IntN(3)))))
 		r.detectExits()
 	}
 	r.recoverCluster()
@@ -164,7 +168,7 @@ func (r *run) runStep() {
 		r.requireProgress()
 	case choice < 50:
 		r.injectDuringHandoff()
-	case choice < 60:
+	case choice < 60 && !r.keepsData:
 		r.injectDuringCatchUp()
 	case choice < 66:
 		r.recordStep("compaction")

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -107,6 +108,9 @@ func (r *run) heal(current *target) {
 	}
 	if current.isStopped {
 		current.InitialCluster = r.formatInitialCluster()
+		// The size decides whether followers catch up from the log or by a state transfer.
+		current.Arguments = slices.DeleteFunc(current.Arguments, func(argument string) bool { return strings.HasPrefix(argument, "--max-log-bytes") })
+		current.Arguments = append(current.Arguments, "--max-log-bytes="+choose(r, "131072", "262144", "2097152", "67108864"))
 		harness.RequireNoError(r.t, current.Start())
 		current.isStopped = false
 	} else {
@@ -135,7 +139,7 @@ func (r *run) injectFault(current *target) {
 		current.isPaused = current.isPaused || current.Pause() == nil
 	case choice < 66:
 		r.injectLinkFault(current)
-	case choice < 84:
+	case choice < 84 || r.keepsData:
 		r.injectDiskFault(current)
 	case slices.Contains(r.damageable, current):
 		r.damageDisk(current)
