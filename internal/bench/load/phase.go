@@ -147,7 +147,9 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	current.closeCommitGap(duration)
 	end = g.takeCheckpoint()
 
-	err = WaitUntil(ctx, g.config.RequestTimeout+retryTimeout, "the measured requests have completed", func() bool { return current.inFlightCount.Load() == 0 })
+	err = WaitUntil(ctx, g.config.RequestTimeout+retryTimeout, "the measured requests have completed", func() bool {
+		return traffic.hasDispatchedUntil(current.startTime.Add(duration)) && current.inFlightCount.Load() == 0
+	})
 	if err == nil && phase.OnEnd != nil {
 		err = phase.OnEnd(ctx)
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +23,8 @@ const (
 	// maxIdleWorkers bounds the goroutines that a scheduler keeps after a stall,
 	// because the garbage collector scans their stacks.
 	maxIdleWorkers = 2_000
+	// maxStartingWorkers bounds a scheduler's new workers that wait for a CPU.
+	maxStartingWorkers = 16
 
 	// zipfOffset flattens the head of the distribution: at 2 million keys the most
 	// popular key receives about 1% of the requests.
@@ -57,6 +61,7 @@ type traffic struct {
 	generator *Generator
 	// workerCounts is bounded by Config.MaxInFlight for each kind of request.
 	workerCounts   [requestKindCount]atomic.Int64
+	schedulers     []*scheduler
 	stopScheduling context.CancelFunc
 	goroutines     sync.WaitGroup
 	// recentWrites covers the time since the last progress line.
@@ -72,8 +77,9 @@ func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]fl
 	for kind, rate := range rates {
 		schedulerCount := math.Ceil(rate / maxSchedulerRate)
 		for range int(schedulerCount) {
-			random := splitRandom(seeds)
-			t.goroutines.Go(func() { t.schedule(ctx, requestKind(kind), rate/schedulerCount, random) })
+			s := &scheduler{traffic: t, random: splitRandom(seeds), idleWorkers: make(chan request), startingWorkers: make(chan struct{}, maxStartingWorkers)}
+			t.schedulers = append(t.schedulers, s)
+			t.goroutines.Go(func() { s.run(ctx, requestKind(kind), rate/schedulerCount) })
 		}
 	}
 	return t
@@ -89,16 +95,32 @@ func (t *traffic) stop() {
 	t.goroutines.Wait()
 }
 
-// schedule dispatches Poisson arrivals, whatever the server does. Workers are
-// reused, because growing a new goroutine's stack for gRPC costs more than the call.
-func (t *traffic) schedule(ctx context.Context, kind requestKind, rate float64, random *rand.Rand) {
-	idleWorkers := make(chan request)
-	defer close(idleWorkers)
+// hasDispatchedUntil reports whether every request scheduled before instant has
+// been dispatched.
+func (t *traffic) hasDispatchedUntil(instant time.Time) bool {
+	return !slices.ContainsFunc(t.schedulers, func(s *scheduler) bool { return s.nextUnixNanos.Load() < instant.UnixNano() })
+}
+
+// scheduler dispatches Poisson arrivals of one kind, whatever the server does.
+type scheduler struct {
+	*traffic
+	random *rand.Rand
+	// nextUnixNanos is the scheduled time of the first request not yet dispatched.
+	nextUnixNanos atomic.Int64
+	// Workers are reused, because growing a new goroutine's stack for gRPC costs
+	// more than the call.
+	idleWorkers chan request
+	idleCount   atomic.Int64
+	// startingWorkers holds a token for each new worker that has not run yet.
+	startingWorkers chan struct{}
+}
+
+func (s *scheduler) run(ctx context.Context, kind requestKind, rate float64) {
+	defer close(s.idleWorkers)
 	timer := time.NewTimer(0)
-	var idleCount atomic.Int64
-	workerCount := &t.workerCounts[kind]
 	for scheduledAt := time.Now(); ctx.Err() == nil; {
-		scheduledAt = scheduledAt.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+		scheduledAt = scheduledAt.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
+		s.nextUnixNanos.Store(scheduledAt.UnixNano())
 		if delay := time.Until(scheduledAt); delay > 0 {
 			timer.Reset(delay)
 			select {
@@ -107,30 +129,54 @@ func (t *traffic) schedule(ctx context.Context, kind requestKind, rate float64, 
 				return
 			}
 		}
-		next := request{kind, scheduledAt, t.generator.getMeasurement(scheduledAt)}
+		next := request{kind, scheduledAt, s.generator.getMeasurement(scheduledAt)}
 		if next.measurement != nil {
 			next.measurement.inFlightCount.Add(1)
 		}
-		select {
-		case idleWorkers <- next:
-			continue
-		default:
+		if err := s.dispatch(next); err != nil {
+			s.recordResult(next, err)
 		}
-		if workerCount.Load() >= int64(t.generator.config.MaxInFlight) {
-			t.recordResult(next, errTooManyInFlight)
-			continue
-		}
+	}
+}
+
+// dispatch blocks only while the generator lacks CPU, never for the server.
+func (s *scheduler) dispatch(next request) error {
+	config := &s.generator.config
+	if time.Since(next.scheduledAt) >= config.RequestTimeout {
+		return errNotSent
+	}
+	select {
+	case s.idleWorkers <- next:
+		return nil
+	default:
+	}
+	workerCount := &s.workerCounts[next.kind]
+	if workerCount.Load() >= int64(config.MaxInFlight) {
+		return errTooManyInFlight
+	}
+	select {
+	case s.idleWorkers <- next:
+	case s.startingWorkers <- struct{}{}:
 		workerCount.Add(1)
-		w := t.generator.newWorker(splitRandom(random))
-		t.goroutines.Go(func() {
+		w := s.generator.newWorker(splitRandom(s.random))
+		s.goroutines.Go(func() {
 			defer workerCount.Add(-1)
-			for isOpen := true; isOpen; idleCount.Add(-1) {
-				t.recordResult(next, w.send(next))
-				if isOpen = idleCount.Add(1) <= maxIdleWorkers; isOpen {
-					next, isOpen = <-idleWorkers
-				}
-			}
+			s.runWorker(w, next)
 		})
+	}
+	return nil
+}
+
+func (s *scheduler) runWorker(w *worker, next request) {
+	// Passing through the global run queue limits the creation of workers while all
+	// CPUs are busy. More goroutines would then only make each request costlier.
+	runtime.Gosched()
+	<-s.startingWorkers
+	for isOpen := true; isOpen; s.idleCount.Add(-1) {
+		s.recordResult(next, w.send(next))
+		if isOpen = s.idleCount.Add(1) <= maxIdleWorkers; isOpen {
+			next, isOpen = <-s.idleWorkers
+		}
 	}
 }
 
@@ -173,9 +219,6 @@ func (w *worker) send(next request) error {
 	// A cancelable parent would make all workers contend for its mutex.
 	ctx, cancel := context.WithDeadline(context.Background(), next.scheduledAt.Add(g.config.RequestTimeout))
 	defer cancel()
-	if ctx.Err() != nil {
-		return errNotSent
-	}
 	switch next.kind {
 	case requestRead:
 		return g.sendRead(ctx, w.drawClient(), w.drawKeyIndex())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -176,9 +177,10 @@ func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt w
 		defer g.valueBuffers.Put(buffer)
 		operation = g.buildPut(buffer, key, attempt.keyIndex, attempt.before.sequence+1, scheduledAt)
 	}
-	response, err := client.Txn(ctx).
-		If(clientv3.Compare(clientv3.ModRevision(key), "=", expectedRevision)).
-		Then(operation).Else(clientv3.OpGet(key)).Commit()
+	// This equals clientv3.Compare with "=", without its deep copy by reflection.
+	isUnchanged := clientv3.ModRevision(key)
+	isUnchanged.GetCompare().TargetUnion = &pb.Compare_ModRevision{ModRevision: expectedRevision}
+	response, err := client.Txn(ctx).If(isUnchanged).Then(operation).Else(clientv3.OpGet(key)).Commit()
 	if err != nil {
 		g.model.abandonWrite(attempt)
 		return false, err
