@@ -13,7 +13,7 @@ const (
 	maxProcessors = 8
 )
 
-// tuneRuntime sets the defaults that minimize CPU time at ordinary load, except
+// tuneRuntime sets the defaults of the garbage collector and the scheduler, except
 // where the environment has a setting. See journal/grpc-cpu.md. The caller
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
 func tuneRuntime() (heapBallast []byte) {

@@ -8,8 +8,9 @@ import (
 
 const (
 	// goAwayTimeout is how long a GOAWAY may take. Until it arrives the client
-	// keeps sending its share of calls into the stalled connection.
-	goAwayTimeout = 600 * time.Millisecond
+	// keeps sending its share of calls into the stalled connection. A shorter
+	// timeout fails writes that would have completed; see journal/client-drain.md.
+	goAwayTimeout = 1500 * time.Millisecond
 	// recentCallWindow marks the clients that will send again, and so will
 	// notice a reset even if its first packet is lost.
 	recentCallWindow = 5 * time.Second
