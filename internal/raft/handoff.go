@@ -61,8 +61,12 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 
 // canSucceed reports whether peer, which may be nil, would accept a handoff.
 func (c *Core) canSucceed(peer *peer) bool {
-	return peer != nil && peer.isVoter && c.isActive(peer) && peer.diskStatus == DiskVerified &&
-		peer.flags.has(FlagPromoted) && !peer.flags.has(FlagUnhealthy|FlagImporting|FlagNeedsSnapshot)
+	return peer != nil && c.canWinElection(peer) && peer.diskStatus == DiskVerified && peer.flags.has(FlagPromoted)
+}
+
+// canWinElection reports whether peer would campaign promptly if this leader resigned.
+func (c *Core) canWinElection(peer *peer) bool {
+	return peer.isVoter && c.isActive(peer) && peer.diskStatus != DiskStale && !peer.flags.has(FlagUnhealthy|FlagImporting|FlagNeedsSnapshot)
 }
 
 func (c *Core) sendHandoff() {

@@ -14,8 +14,8 @@ type leaderState struct {
 	// isRoundUnsent is true until an output carries Core.round.
 	isRoundUnsent  bool
 	confirmedRound uint64
-	// progressTime is the last time at which the commit index advanced, or at
-	// which no other leader could have done better.
+	// progressTime is the last time at which the commit index advanced, a voter
+	// advanced toward it, or no other leader could have done better.
 	progressTime time.Duration
 	// unblockedTime is the last time at which no commit was waiting only because of unverified disks.
 	unblockedTime time.Duration
@@ -155,17 +155,20 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	if c.commitIndex == c.log.getLastIndex() {
 		c.leader.progressTime = c.clock
 	}
-	healthyCount := 0
+	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
+	healthyCount, successorCount := 0, 0
 	for _, peer := range c.peers {
-		if c.canSucceed(peer) && peer.windowBytes > c.config.MaxUnsyncedBytes*3/4 {
-			healthyCount++
+		if c.canWinElection(peer) && peer.windowBytes > c.config.MaxUnsyncedBytes*3/4 {
+			if healthyCount++; c.canSucceed(peer) {
+				successorCount++
+			}
 		}
 	}
 	switch {
 	case healthyCount <= c.voterCount/2:
 		c.leader.progressTime = c.clock
 		return ReasonNone
-	case c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2:
+	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2:
 		return ReasonBufferFull
 	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout:
 		return ReasonNoCommitProgress

@@ -137,6 +137,10 @@ func (c *Core) handleResponse(response *Message) {
 
 func (c *Core) recordReceipt(peer *peer, index uint64) {
 	if index > peer.receivedIndex {
+		if peer.isVoter && peer.receivedIndex < c.commitIndex {
+			// Another leader would have to wait for this voter too.
+			c.leader.progressTime = c.clock
+		}
 		peer.receivedIndex, peer.advanceTime = index, c.clock
 	}
 	if index >= peer.sentIndex {

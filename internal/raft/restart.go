@@ -107,6 +107,9 @@ func (c *Core) detectUnverifiedCommit() {
 	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), p.durableIndex >= nextIndex })
 	if c.hasQuorum(votes) || votes[DiskVerified]+votes[DiskUnverified] <= c.voterCount/2 {
 		c.leader.unblockedTime = c.clock
+	} else {
+		// A majority has the entry, so this leader is not the cause of the delay.
+		c.leader.progressTime = c.clock
 	}
 	c.needsOperator = c.clock-c.leader.unblockedTime > blockedCommitTimeouts*c.config.ElectionTimeout
 	if !c.needsOperator || c.clock >= c.acceptDeadline {

@@ -219,6 +219,21 @@ func TestHungDiskDoesNotHideNeedForOperator(t *testing.T) {
 	}
 }
 
+func TestLeaderWithoutSequencedChannelsYieldsToRestartedFollowers(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	followers := c.getOtherNodes(leader)
+	c.block(func(message *Message) bool { return message.From == leader.id && !message.IsDatagram() })
+	c.crash(followers...)
+	c.start(followers...)
+	if err := c.propose(leader, 1); err != nil {
+		c.failf("propose: %v", err)
+	}
+	c.waitUntilPromoted(followers...)
+	if c.commitCommand(); c.getLeader() == leader {
+		c.failf("member %d still leads", leader.id)
+	}
+}
+
 func TestVerifiedBareMajorityRecoversByItself(t *testing.T) {
 	c, _ := newRunningCluster(t, 5, 1, Config{})
 	c.crash(c.nodes...)
