@@ -28,12 +28,14 @@ func listFaults() []fault {
 		{"power loss of several", func(h *host) bool { return h.injectOnEach(0.5, (*host).injectPowerLoss) }},
 		{"power loss of all", func(h *host) bool { return h.injectOnEach(1, (*host).injectPowerLoss) }},
 		{"pause", (*host).injectPause},
+		{"starved goroutine", (*host).injectStarvation},
 		{"clock jump", (*host).injectClockJump},
 		{"isolation", (*host).injectIsolation},
 		{"one-way isolation", (*host).injectOneWayIsolation},
 		{"partition", (*host).injectPartition},
 		{"single-link partition", (*host).injectLinkPartition},
 		{"degraded links", (*host).injectDegradedLinks},
+		{"stalled channels", (*host).injectChannelStall},
 		{"link reset", (*host).injectLinkReset},
 		{"disk stall", (*host).injectDiskStall},
 		{"full disk", (*host).injectFullDisk},
@@ -53,8 +55,8 @@ type faultState struct {
 	isStopped bool
 	// changesMembership says whether enabled has membershipFault.
 	changesMembership bool
-	// pendingChangeUntil is when the last requested change can no longer be appended.
-	pendingChangeUntil time.Duration
+	// changeDeadlines has, for each requested change, the time after which it cannot be appended.
+	changeDeadlines []time.Duration
 	// isPermanent makes drawEnd return a time after the end of the run.
 	isPermanent bool
 }
@@ -116,7 +118,7 @@ func (s *simulation) drawEnd() time.Duration {
 	if s.faults.isPermanent {
 		return s.now + time.Hour
 	}
-	return s.now + s.drawDuration(choose[time.Duration](s, 30, 400, 1500)*time.Millisecond)
+	return s.now + s.drawDuration(s.parameters.maxFaultLength/choose[time.Duration](s, 1, 1, 4, 40))
 }
 
 func (s *simulation) injectOnEach(probability float64, inject func(*host) bool) bool {
@@ -169,6 +171,15 @@ func (h *host) injectPause() bool {
 	p.clockGaps = append(p.clockGaps, clockGap{h.now, h.pausedUntil})
 	p.isClockStopped = h.drawBool(0.3)
 	return true
+}
+
+// injectStarvation stops one task while the others run.
+func (h *host) injectStarvation() bool {
+	p := h.process
+	if p != nil {
+		choose(h.simulation, &p.applier, &p.applier, &p.writer, &p.maintenance, &p.dispatcher, &p.replayer, &p.receiver, &p.sender).starvedUntil = h.drawEnd()
+	}
+	return p != nil
 }
 
 // injectClockJump moves the clock forward. Members read only a monotonic clock.
@@ -226,6 +237,20 @@ func (h *host) injectDegradedLinks() bool {
 	return len(s.hosts) > 1
 }
 
+// injectChannelStall holds the sequenced messages from h, to h or both, while datagrams pass.
+func (h *host) injectChannelStall() bool {
+	end, direction := h.drawEnd(), h.random.IntN(3)
+	for _, peer := range h.hosts {
+		if direction != 0 {
+			h.getLink(peer.id).channelStalledUntil = end
+		}
+		if direction != 1 {
+			peer.getLink(h.id).channelStalledUntil = end
+		}
+	}
+	return len(h.hosts) > 1
+}
+
 func (h *host) injectLinkReset() bool {
 	peer := choose(h.simulation, h.hosts...)
 	if peer != h {
@@ -249,7 +274,8 @@ func (h *host) injectFullDisk() bool {
 // canLoseData reports whether the restart rules promise to survive the loss of h's
 // data: a majority keeps its own, and at most one member is unaware of its loss.
 func (h *host) canLoseData(mayBeUndetected bool) bool {
-	if h.now < h.faults.pendingChangeUntil {
+	isOtherDamaged := slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.damage.isPresent() })
+	if count := h.countOpenChanges(); count > 0 && (isOtherDamaged || h.oracle.configuration.CountVoters()-count < 3) {
 		return false
 	}
 	if mayBeUndetected && slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && (other.damage.isUndetected || other.damage.isCorrupt) }) {

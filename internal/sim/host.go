@@ -100,7 +100,7 @@ func (h *host) interceptOperation(operation vfs.Operation, _ string) error {
 	switch {
 	case h.hasCrashed:
 		return errCrashed
-	case h.failsNextSync && operation == vfs.OperationSync:
+	case h.failsNextSync && (operation == vfs.OperationSync || operation == vfs.OperationSyncDirectory):
 		h.failsNextSync, h.hasFailedSync = false, true
 		return syscall.EIO
 	}

@@ -30,7 +30,7 @@ func (s *simulation) healFaults() {
 		h.disk.SetCapacity(0)
 		for _, peer := range s.hosts {
 			l := h.getLink(peer.id)
-			l.blockedUntil, l.degradedUntil = 0, 0
+			l.blockedUntil, l.channelStalledUntil, l.degradedUntil = 0, 0, 0
 		}
 	}
 }
@@ -77,7 +77,8 @@ func listPermanentFaults() []fault {
 	return []fault{
 		{"crash", (*host).injectCrash}, {"pause", (*host).injectPause}, {"isolation", (*host).injectIsolation},
 		{"one-way isolation", (*host).injectOneWayIsolation}, {"single-link partition", (*host).injectLinkPartition},
-		{"degraded links", (*host).injectDegradedLinks}, {"disk stall", (*host).injectDiskStall}, {"full disk", (*host).injectFullDisk},
+		{"degraded links", (*host).injectDegradedLinks}, {"stalled channels", (*host).injectChannelStall},
+		{"disk stall", (*host).injectDiskStall}, {"full disk", (*host).injectFullDisk},
 	}
 }
 
@@ -141,6 +142,14 @@ func (s *simulation) findFinalObstacle() string {
 		return p.isServing() && p.machine.Applied().Index == s.oracle.getLastIndex() && p.machine.Store().HasCompleteHistory() &&
 			p.pendingRequestCount == 0 && p.storage.GetActivity().UnsyncedBytes == 0 && !p.maintenance.hasWork
 	}, "lacks entries or history, or has unanswered requests or unfinished maintenance")
+}
+
+// isSettled reports whether maintenance has waited for nothing else: no write,
+// apply, dispatch or transfer holds back a checkpoint or a trim.
+func (p *process) isSettled() bool {
+	store := p.machine.Store()
+	return p.storage.GetActivity().UnsyncedBytes == 0 && p.status.LastIndex <= p.machine.Applied().Index+1 &&
+		store.Stats().TrimmedRevision == store.CompactRevision() && p.storage.GetQuarantineReason() == ""
 }
 
 // checkDiskUsage bounds an idle member's files by what its policy permits: the

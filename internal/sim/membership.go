@@ -22,11 +22,8 @@ func (h *host) injectMembershipChange() bool {
 	if learner := slices.IndexFunc(configuration.Members, func(m raft.Member) bool { return m.IsLearner }); learner >= 0 && s.drawBool(0.5) {
 		change = raft.Change{Type: raft.ChangePromote, Member: configuration.Members[learner]}
 	}
-	// An operator repairs a member, or removes it, before changing the other voters.
-	isOtherDamaged := func(m raft.Member) bool {
-		return s.getHost(m.ID).damage.isPresent() && (change.Type != raft.ChangeRemove || m.ID != change.Member.ID)
-	}
-	if slices.ContainsFunc(configuration.Members, isOtherDamaged) {
+	change.Member.IsLearner = change.Type == raft.ChangeAdd && s.drawBool(0.5)
+	if !s.canTolerateDamageAfter(change) {
 		return false
 	}
 	switch change.Type {
@@ -37,8 +34,7 @@ func (h *host) injectMembershipChange() bool {
 		added := s.addHost()
 		added.downUntil, added.damage.isLost = s.drawEnd(), true
 		added.supervise()
-		change.Member = added.describeMember()
-		change.Member.IsLearner = s.drawBool(0.5)
+		change.Member.ID, change.Member.Name, change.Member.PeerURLs = added.id, "", added.describeMember().PeerURLs
 	case raft.ChangeUpdate:
 		change.Member.PeerURLs = []string{change.Member.PeerURLs[0] + "0"}
 	}
@@ -47,13 +43,44 @@ func (h *host) injectMembershipChange() bool {
 	}
 	s.logger.Info("requesting a membership change", "member", h.id, "type", change.Type, "target", change.Member.ID, "is_learner", change.Member.IsLearner)
 	// The member repeats the request until its timeout, and the leader does the same.
-	s.faults.pendingChangeUntil = s.now + 2*s.parameters.requestTimeout
+	index := len(s.faults.changeDeadlines)
+	s.faults.changeDeadlines = append(s.faults.changeDeadlines, s.now+2*s.parameters.requestTimeout)
 	p.pendingChangeCount++
 	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Answer, err error) {
 		if p.pendingChangeCount--; err == nil {
 			s.count("membership changed")
+			s.faults.changeDeadlines[index] = s.now
 		}
 	}))
 	p.finishStep()
 	return true
+}
+
+// countOpenChanges counts the requested changes that may still be appended.
+func (s *simulation) countOpenChanges() (count int) {
+	for _, deadline := range s.faults.changeDeadlines {
+		if s.now < deadline {
+			count++
+		}
+	}
+	return count
+}
+
+// canTolerateDamageAfter reports whether the members that lost data stay a
+// minority. The leader cannot refuse a change for damage that it has not seen.
+func (s *simulation) canTolerateDamageAfter(change raft.Change) bool {
+	isDamaged := func(id uint64) bool {
+		return s.getHost(id).damage.isPresent() && (change.Type != raft.ChangeRemove || id != change.Member.ID)
+	}
+	if !slices.ContainsFunc(s.hosts, func(h *host) bool { return isDamaged(h.id) }) || change.Type == raft.ChangeUpdate || change.Member.IsLearner {
+		return true
+	}
+	configuration := s.oracle.configuration
+	damagedCount, voterCount := countVoters(configuration, isDamaged), configuration.CountVoters()+1
+	if change.Type == raft.ChangeRemove {
+		voterCount -= 2
+	} else if change.Type == raft.ChangeAdd || isDamaged(change.Member.ID) {
+		damagedCount++
+	}
+	return s.countOpenChanges() == 0 && len(s.oracle.listPossibleConfigurations()) == 1 && damagedCount <= (voterCount-1)/2
 }

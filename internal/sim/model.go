@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -104,22 +105,48 @@ func (m *model) publishChanges() {
 	}
 }
 
-// applyTxn supports equality comparisons of ModRevision, and operations that ask for previous values.
+func (m *model) isSatisfied(compare *pb.Compare) bool {
+	current := m.getVersion(string(compare.Key), m.revision)
+	if compare.Target == pb.Compare_VALUE {
+		return current != nil && bytes.Equal(current.Value, compare.GetValue())
+	}
+	return current.GetModRevision() == compare.GetModRevision()
+}
+
+func (m *model) validateOperation(operation *pb.RequestOp) error {
+	switch put, revision := operation.GetRequestPut(), operation.GetRequestRange().GetRevision(); {
+	case put.GetLease() != 0 && !m.leases[put.Lease]:
+		return rpctypes.ErrGRPCLeaseNotFound
+	case put.GetIgnoreValue() && m.getVersion(string(put.Key), m.revision) == nil:
+		return rpctypes.ErrGRPCKeyNotFound
+	case revision > m.revision:
+		return rpctypes.ErrGRPCFutureRev
+	case revision > 0 && revision < m.compactRevision:
+		return rpctypes.ErrGRPCCompacted
+	}
+	return nil
+}
+
+// applyTxn supports equality comparisons of ModRevision and Value, and operations that ask for previous values.
 func (m *model) applyTxn(request *pb.TxnRequest) outcome {
 	result, operations := outcome{succeeded: true}, request.Success
 	for _, compare := range request.Compare {
-		if m.getVersion(string(compare.Key), m.revision).GetModRevision() != compare.GetModRevision() {
+		if !m.isSatisfied(compare) {
 			result.succeeded, operations = false, request.Failure
 		}
 	}
 	for _, operation := range operations {
-		if id := operation.GetRequestPut().GetLease(); id != 0 && !m.leases[id] {
-			return outcome{err: rpctypes.ErrGRPCLeaseNotFound, revision: m.revision}
+		if err := m.validateOperation(operation); err != nil {
+			return outcome{err: err, revision: m.revision}
 		}
 	}
 	for _, operation := range operations {
 		if put := operation.GetRequestPut(); put != nil {
-			if previous := m.addChange(mvccpb.Event_PUT, &mvccpb.KeyValue{Key: put.Key, Value: put.Value, Lease: put.Lease}); previous != nil {
+			next := &mvccpb.KeyValue{Key: put.Key, Value: put.Value, Lease: put.Lease}
+			if put.IgnoreValue {
+				next.Value = m.getVersion(string(put.Key), m.revision).Value
+			}
+			if previous := m.addChange(mvccpb.Event_PUT, next); previous != nil {
 				result.keyValues = append(result.keyValues, previous)
 			}
 		} else if deletion := operation.GetRequestDeleteRange(); deletion != nil {
@@ -128,7 +155,7 @@ func (m *model) applyTxn(request *pb.TxnRequest) outcome {
 			}
 		} else {
 			read := operation.GetRequestRange()
-			result.keyValues = append(result.keyValues, m.readRange(read.Key, read.RangeEnd, m.revision+1)...)
+			result.keyValues = append(result.keyValues, m.readRange(read.Key, read.RangeEnd, cmp.Or(read.Revision, m.revision+1))...)
 		}
 	}
 	m.publishChanges()

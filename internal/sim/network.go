@@ -21,7 +21,8 @@ const (
 
 // link is one direction between two hosts.
 type link struct {
-	blockedUntil time.Duration
+	// blockedUntil applies to all packets, and channelStalledUntil to sequenced messages.
+	blockedUntil, channelStalledUntil time.Duration
 	// The probabilities and extraDelay apply before degradedUntil.
 	degradedUntil                       time.Duration
 	lossProbability, reorderProbability float64
@@ -121,13 +122,14 @@ func (p *process) Send(to uint64, parts ...[]byte) bool {
 // deliverSequenced delivers the messages that have arrived, and schedules itself for the rest.
 func (h *host) deliverSequenced(peer *host) {
 	l := h.getLink(peer.id)
-	for len(l.queue) > 0 && h.now >= max(l.queue[0].arrivesAt, l.blockedUntil) {
+	heldUntil := max(l.blockedUntil, l.channelStalledUntil)
+	for len(l.queue) > 0 && h.now >= max(l.queue[0].arrivesAt, heldUntil) {
 		peer.process.replica.HandleMessage(h.id, l.queue[0].data)
 		l.queue = l.queue[1:]
 		peer.process.finishStep()
 	}
 	if l.isDelivering = len(l.queue) > 0; l.isDelivering {
-		delay := max(l.queue[0].arrivesAt, min(l.blockedUntil, h.now+retryInterval)) - h.now
+		delay := max(l.queue[0].arrivesAt, min(heldUntil, h.now+retryInterval)) - h.now
 		h.schedule(delay, func() { h.deliverSequenced(peer) })
 	}
 }

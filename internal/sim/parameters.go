@@ -30,7 +30,8 @@ type parameters struct {
 	keyCount, maxValueBytes             int
 	requestInterval, compactionInterval time.Duration
 
-	faultDuration, faultInterval time.Duration
+	// maxFaultLength bounds the duration of one fault.
+	faultDuration, faultInterval, maxFaultLength time.Duration
 	// triggerProbability is the chance of an extra fault at each handoff, election, compaction and cutover.
 	triggerProbability float64
 }
@@ -63,7 +64,7 @@ func (s *simulation) drawParameters() parameters {
 			MaxStepChanges: choose(s, 2, 8, 0), MaxStepBytes: choose(s, 256, 0),
 		},
 		requestTimeout:  choose[time.Duration](s, 300, 1500, 7000) * time.Millisecond,
-		chunkBytes:      choose(s, 256, kibibyte, 8*kibibyte),
+		chunkBytes:      choose(s, 256, kibibyte, 32*kibibyte),
 		smallRoundBytes: choose[int64](s, 4, 64) * kibibyte,
 
 		stepLatency:       choose[time.Duration](s, 100, 1000) * time.Microsecond,
@@ -78,7 +79,8 @@ func (s *simulation) drawParameters() parameters {
 		compactionInterval: choose[time.Duration](s, 150, 600, 5000) * time.Millisecond,
 
 		faultDuration:      choose[time.Duration](s, 3, 4, 6) * time.Second,
-		faultInterval:      choose[time.Duration](s, 100, 250, 700) * time.Millisecond,
+		faultInterval:      choose[time.Duration](s, 40, 100, 250, 700) * time.Millisecond,
+		maxFaultLength:     choose[time.Duration](s, 300, 1000, 2500) * time.Millisecond,
 		triggerProbability: choose(s, 0, 0.1, 0.4),
 	}
 }

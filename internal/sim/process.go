@@ -63,10 +63,11 @@ type process struct {
 type task struct {
 	process *process
 	// step reports whether there is more work.
-	step        func() bool
-	latency     time.Duration
-	usesDisk    bool
-	isScheduled bool
+	step         func() bool
+	latency      time.Duration
+	usesDisk     bool
+	isScheduled  bool
+	starvedUntil time.Duration
 	// hasWork is the result of the last step.
 	hasWork bool
 }
@@ -84,6 +85,9 @@ func (t *task) run() {
 	p := t.process
 	t.isScheduled = false
 	blockedUntil := p.pausedUntil
+	if !p.faults.isStopped {
+		blockedUntil = max(blockedUntil, t.starvedUntil)
+	}
 	if t.usesDisk {
 		blockedUntil = max(blockedUntil, p.stalledUntil)
 	}
@@ -267,6 +271,9 @@ func (p *process) stepMaintenance() bool {
 	didWork, err := p.storage.Maintain()
 	if err != nil && !vfs.IsNoSpace(err) {
 		p.exit(err, errors.Is(err, storage.ErrCorrupt))
+	}
+	if err == nil && !didWork && p.drawBool(1.0/64) && p.isSettled() {
+		p.checkDiskUsage()
 	}
 	return didWork
 }

@@ -188,4 +188,10 @@ func (p *process) checkHistory() {
 		}
 		query.FromRevision = nextRevision
 	}
+	if p.machine.Applied().Index == p.oracle.getLastIndex() {
+		actual, err := store.HashKV(0)
+		if expected, _ := p.oracle.reference.Store().HashKV(0); err != nil || actual != expected {
+			p.fail("equal history", "member %d has HashKV %+v and error %v, expected %+v", p.id, actual, err, expected)
+		}
+	}
 }

@@ -51,7 +51,7 @@ func (s *simulation) startWorkload() {
 	s.repeatRequest(s.parameters.requestInterval, func(p *process) {
 		// A burst makes batches of several commands.
 		for range choose(s, 1, 1, 1, 1, 1, 3) {
-			choose(s, p.submitPut, p.submitPut, p.submitTxn, p.submitTxn, p.submitRead, p.submitRead)()
+			choose(s, p.submitPut, p.submitPut, p.submitTxn, p.submitTxn, p.submitDependentTxn, p.submitRead, p.submitRead, p.submitRead)()
 		}
 	})
 	s.repeatRequest(s.parameters.compactionInterval, func(p *process) {
@@ -98,8 +98,11 @@ func (s *simulation) drawRange() (start, end []byte) {
 // drawPut returns a request whose value is unique, and compressible or not.
 func (s *simulation) drawPut(key []byte) *pb.PutRequest {
 	put := &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, "%d:", len(s.workload.writes)), PrevKv: true}
-	alphabetSize := choose(s, 1, 256)
-	for range s.random.IntN(s.parameters.maxValueBytes) {
+	alphabetSize, maxBytes := choose(s, 1, 256), s.parameters.maxValueBytes
+	if s.drawBool(0.005) {
+		maxBytes *= 16 // It may exceed a segment, a chunk and every buffer.
+	}
+	for range s.random.IntN(maxBytes) {
 		put.Value = append(put.Value, byte(s.random.IntN(alphabetSize)))
 	}
 	if leases := s.workload.leases; len(leases) > 0 && s.drawBool(0.2) {
@@ -142,7 +145,37 @@ func (p *process) submitTxn() {
 			request.Success = append(request.Success, newPutOperation(p.drawPut(otherKey)), newRangeOperation(key, nil))
 		}
 	}
+	p.submitTxnRequest(request)
+}
+
+// submitDependentTxn submits a transaction that needs a stored value or history, which may not be in memory.
+func (p *process) submitDependentTxn() {
+	m, put := &p.oracle.model, p.drawPut(p.drawKey())
+	put.Lease = 0
+	request := &pb.TxnRequest{Success: []*pb.RequestOp{newPutOperation(put)}, Failure: []*pb.RequestOp{newRangeOperation(put.Value, nil)}}
+	switch p.random.IntN(3) {
+	case 0:
+		value := m.getVersion(string(put.Key), m.revision).GetValue()
+		request.Compare = []*pb.Compare{{Key: put.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}}
+	case 1:
+		put.Value, put.IgnoreValue = nil, true
+	default:
+		read := newRangeOperation(p.drawRange())
+		read.GetRequestRange().Revision = p.drawRevision()
+		request.Success = append(request.Success, read)
+	}
+	p.submitTxnRequest(request)
+}
+
+func (p *process) submitTxnRequest(request *pb.TxnRequest) {
 	p.submitWrite(&write{command: state.NewTxnCommand(request), execute: func() outcome { return p.oracle.model.applyTxn(request) }})
+}
+
+// drawRevision returns a retained revision, or one just outside them.
+func (s *simulation) drawRevision() int64 {
+	m := &s.oracle.model
+	oldest := max(1, m.compactRevision-2)
+	return oldest + s.random.Int64N(m.revision+2-oldest)
 }
 
 func (p *process) submitCompaction(revision int64) {
@@ -242,11 +275,9 @@ func (p *process) isLocalReadFailure(err error) bool {
 
 // submitRead reads the current state or a revision near the retained history.
 func (p *process) submitRead() {
-	m := &p.oracle.model
 	request := &pb.RangeRequest{}
 	if request.Key, request.RangeEnd = p.drawRange(); p.drawBool(0.4) {
-		oldest := max(1, m.compactRevision-2)
-		request.Revision = oldest + p.random.Int64N(m.revision+2-oldest)
+		request.Revision = p.drawRevision()
 	}
 	submittedAt, minIndex := p.now, p.oracle.getLastIndex()
 	done := newCallback(p, func(_ replica.Answer, err error) {
