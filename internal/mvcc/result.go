@@ -2,8 +2,10 @@ package mvcc
 
 import (
 	"errors"
+	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -48,6 +50,10 @@ func (r *Result) Response() (*pb.TxnResponse, error) {
 	err := r.err
 	if err == nil {
 		response, err = r.takeTxnResponse()
+	}
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		// A later compaction freed a value. That error would tell the client that the transaction failed.
+		err = fmt.Errorf("%w: a compaction removed a value after the transaction", ErrHistoryUnavailable)
 	}
 	if r.hasChanges && errors.Is(err, ErrHistoryUnavailable) {
 		return nil, status.Errorf(codes.Unavailable, "transaction committed at revision %d, but its response cannot be read: %v", r.revision, err)
