@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"slices"
+
 	"steadykv/internal/raft"
+	"steadykv/internal/vfs"
 )
 
 // The header of a frame that package replica sends: version byte | kind byte | payload length uint32.
@@ -33,6 +36,17 @@ func (p *process) recordWrite(hardState *raft.HardState, entries []*raft.Entry, 
 		p.synced.lastIndex = entries[0].Index - 1
 	}
 	p.unsyncedWrites = append(p.unsyncedWrites, write)
+	p.recordBacklog(write.entries...)
+}
+
+func (p *process) recordBacklog(appended ...*appendedEntry) {
+	appliedIndex := p.machine.Applied().Index
+	p.unapplied = slices.DeleteFunc(append(p.unapplied, appended...), func(entry *appendedEntry) bool { return entry.index <= appliedIndex })
+	var backlogBytes int64
+	for _, entry := range p.unapplied {
+		backlogBytes += int64(len(entry.data) + vfs.SectorBytes)
+	}
+	p.peakBacklogBytes = max(p.peakBacklogBytes, backlogBytes)
 }
 
 func (p *process) recordSync(writeID uint64) {
@@ -73,7 +87,8 @@ func (p *process) checkRestored(restored raft.Restored) {
 	}
 	recovered := syncedState{restored.HardState, restored.Applied.Index}
 	for _, entry := range restored.Entries {
-		p.recordEntry(entry).syncedBy |= 1 << p.id
+		record := p.recordEntry(entry)
+		record.syncedBy, p.unapplied = record.syncedBy|1<<p.id, append(p.unapplied, record)
 		recovered.lastIndex = max(recovered.lastIndex, entry.Index)
 	}
 	if reason := p.storage.GetQuarantineReason(); reason != "" && recovered == (syncedState{}) {

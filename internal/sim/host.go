@@ -44,6 +44,8 @@ type host struct {
 	// backup is an earlier copy of disk, or nil.
 	backup *vfs.Memory
 	synced syncedState
+	// peakBacklogBytes is the most log space that unapplied entries have taken.
+	peakBacklogBytes int64
 }
 
 // damage is data loss that a fault has caused and the member has not repaired.

@@ -154,7 +154,8 @@ func (p *process) isSettled() bool {
 
 // checkDiskUsage bounds an idle member's files by what its policy permits: the
 // retained versions in segments that are at least half live, the log since the
-// checkpoint, garbage that is not worth a checkpoint yet, and a few free segments.
+// checkpoint, entries that were unapplied at the checkpoint, garbage that is not
+// worth a checkpoint yet, and a few free segments.
 func (p *process) checkDiskUsage() {
 	const (
 		versionOverheadBytes = 128
@@ -170,7 +171,7 @@ func (p *process) checkDiskUsage() {
 	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), store.CompactRevision(), m.revision) {
 		liveBytes += int64(len(event.Kv.Value) + versionOverheadBytes)
 	}
-	limit := 2*liveBytes + 2*config.MinReplayBytes + checkpointFactor*stats.CheckpointBytes + spareSegmentCount*int64(config.SegmentBytes)
+	limit := 2*liveBytes + p.peakBacklogBytes + 2*config.MinReplayBytes + checkpointFactor*stats.CheckpointBytes + spareSegmentCount*int64(config.SegmentBytes)
 	if usedBytes := p.disk.Stats().UsedBytes; usedBytes > limit {
 		p.fail("bounded disk", "member %d uses %d bytes for %d live bytes, expected at most %d: %+v", p.id, usedBytes, liveBytes, limit, stats)
 	}

@@ -31,9 +31,8 @@ func (h *host) injectMembershipChange() bool {
 		if len(s.hosts) == maxHosts || configuration.CountVoters() > maxVoters {
 			return false
 		}
-		added := s.addHost()
-		added.downUntil, added.damage.isLost = s.drawEnd(), true
-		added.supervise()
+		added := s.addJoiner()
+		added.downUntil = s.drawEnd()
 		change.Member.ID, change.Member.Name, change.Member.PeerURLs = added.id, "", added.describeMember().PeerURLs
 	case raft.ChangeUpdate:
 		change.Member.PeerURLs = []string{change.Member.PeerURLs[0] + "0"}
@@ -54,6 +53,14 @@ func (h *host) injectMembershipChange() bool {
 	}))
 	p.finishStep()
 	return true
+}
+
+// addJoiner adds a host that joins once a member lists it. Its empty disk counts as lost.
+func (s *simulation) addJoiner() *host {
+	added := s.addHost()
+	added.damage.isLost = true
+	added.supervise()
+	return added
 }
 
 // countOpenChanges counts the requested changes that may still be appended.

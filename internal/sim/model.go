@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -31,6 +32,10 @@ type outcome struct {
 	succeeded bool
 	// keyValues has the previous values and the ranges of all operations.
 	keyValues []*mvccpb.KeyValue
+}
+
+func (o outcome) String() string {
+	return fmt.Sprintf("error=%v revision=%d succeeded=%t key_values=%v", o.err, o.revision, o.succeeded, o.keyValues)
 }
 
 func newModel() model {

@@ -50,7 +50,10 @@ func (h *host) hasSession(peer *host) bool {
 	return h.process != nil && peer.process != nil && (h.process.knownPeers&(1<<peer.id) != 0 || peer.process.knownPeers&(1<<h.id) != 0)
 }
 
-func (h *host) canCall(peer *host) bool { return h.hasSession(peer) && h.canExchange(peer) }
+// canCall reports whether p can open a connection to peer, for which it needs the address.
+func (p *process) canCall(peer *host) bool {
+	return p.knownPeers&(1<<peer.id) != 0 && peer.process != nil && p.canExchange(peer)
+}
 
 // SetConfiguration implements replica.Network.
 func (p *process) SetConfiguration(configuration *raft.Configuration) {

@@ -14,13 +14,13 @@ import (
 // parameters are drawn once per run. The sizes are tiny, so that checkpoints,
 // cleaning, trimming and imports occur within seconds.
 type parameters struct {
-	founderCount   int
-	raft           raft.Config
-	health         health.Config
-	storage        storage.Config
-	watch          watch.Config
-	requestTimeout time.Duration
-	chunkBytes     int
+	founderCount                  int
+	raft                          raft.Config
+	health                        health.Config
+	storage                       storage.Config
+	watch                         watch.Config
+	requestTimeout, maxBatchDelay time.Duration
+	chunkBytes                    int
 	// smallRoundBytes is snapshot.ReceiverConfig.SmallRoundBytes.
 	smallRoundBytes int64
 
@@ -64,6 +64,7 @@ func (s *simulation) drawParameters() parameters {
 			MaxStepChanges: choose(s, 2, 8, 0), MaxStepBytes: choose(s, 256, 0),
 		},
 		requestTimeout:  choose[time.Duration](s, 300, 1500, 7000) * time.Millisecond,
+		maxBatchDelay:   choose[time.Duration](s, 0, 1500, 1500, 8000) * time.Microsecond,
 		chunkBytes:      choose(s, 256, kibibyte, 32*kibibyte),
 		smallRoundBytes: choose[int64](s, 4, 64) * kibibyte,
 

@@ -41,6 +41,8 @@ type process struct {
 	// isClockStopped is set during a pause that the clock does not count. lastStepAt is on the simulation's clock.
 	isClockStopped bool
 	lastStepAt     time.Duration
+	// batchDeadline is the last result of Step for which a timer was started.
+	batchDeadline time.Duration
 	// knownPeers has a bit for each member of any configuration that the process has seen.
 	knownPeers uint
 
@@ -49,6 +51,7 @@ type process struct {
 	hasWrittenBatch bool
 	isDiskFull      bool
 	unsyncedWrites  []loggedWrite
+	unapplied       []*appendedEntry
 	catchUp         catchUp
 	// pendingRequestCount counts the client requests that have no answer yet.
 	pendingRequestCount int
@@ -156,7 +159,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
 	p.replica = replica.New(replica.Config{
-		Raft: raftConfig, Health: h.parameters.health,
+		Raft: raftConfig, Health: h.parameters.health, MaxBatchDelay: h.parameters.maxBatchDelay,
 		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()
@@ -199,7 +202,11 @@ func (p *process) stepConsensus() bool {
 		p.isClockStopped, p.clockOffset = false, p.clockOffset-(p.now-p.lastStepAt)
 	}
 	p.lastStepAt = p.now
-	p.replica.Step((p.now + p.clockOffset) * p.getClockRate())
+	now := (p.now + p.clockOffset) * p.getClockRate()
+	if deadline := p.replica.Step(now); deadline != 0 && deadline != p.batchDeadline {
+		p.batchDeadline = deadline
+		p.schedule(max(deadline-now, 0), p.consensus.wake)
+	}
 	previous := p.status
 	p.status = p.replica.GetRaftStatus()
 	p.observeStatus(previous)

@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
 )
 
 // runScripted runs script on a loaded cluster without random faults or client
@@ -46,5 +49,35 @@ func TestHistoryThatNoMemberHasIsCompacted(t *testing.T) {
 	})
 	if counters["lost history compacted"] == 0 {
 		t.Errorf("no history was lost: %v", counters)
+	}
+}
+
+func (s *simulation) commitChange(change raft.Change) {
+	s.waitUntil("the change is committed", func() bool {
+		if leader := s.findLeader(); leader != nil {
+			leader.replica.ChangeMembership(change, func(replica.Answer, error) {})
+		}
+		return change.IsReflectedIn(s.oracle.configuration)
+	})
+}
+
+func TestMemberImportsAfterAllItsPeersWereReplaced(t *testing.T) {
+	counters := runScripted(t, 3, func(s *simulation) {
+		absent := s.hosts[0]
+		s.faults.isPermanent = true
+		absent.injectCrash()
+		for _, replaced := range s.hosts[1:3] {
+			added := s.addJoiner()
+			member := added.describeMember()
+			member.IsLearner = true
+			s.commitChange(raft.Change{Type: raft.ChangeAdd, Member: member})
+			s.commitChange(raft.Change{Type: raft.ChangePromote, Member: member})
+			s.commitChange(raft.Change{Type: raft.ChangeRemove, Member: replaced.describeMember()})
+		}
+		s.runFor(2 * time.Second)
+		clear(s.counters)
+	})
+	if counters["import finished"] == 0 {
+		t.Errorf("the absent member needed no import: %v", counters)
 	}
 }

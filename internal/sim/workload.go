@@ -248,7 +248,7 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 	}
 	if !errors.Is(actual.err, expected.err) || actual.revision != expected.revision || actual.succeeded != expected.succeeded ||
 		!slices.EqualFunc(actual.keyValues, expected.keyValues, isSameKeyValue) {
-		p.fail("linearizable writes", "member %d answered %+v, expected %+v", p.id, actual, expected)
+		p.fail("linearizable writes", "member %d answered %v, expected %v", p.id, actual, expected)
 	}
 	p.count("write acknowledged")
 	p.workload.lastWriteAt = max(p.workload.lastWriteAt, request.submittedAt)
