@@ -248,7 +248,7 @@ func (p *process) stepWriter() bool {
 		p.hasWrittenBatch = false
 		writeID, err := p.storage.SyncBatch()
 		if err != nil || p.hasCrashed {
-			p.exit(err, true)
+			p.awaitRepair(err)
 			return false
 		}
 		p.recordSync(writeID)
@@ -266,9 +266,23 @@ func (p *process) stepWriter() bool {
 		p.count("write to a full disk")
 		p.writer.wakeAfter(retryInterval)
 	} else if err != nil {
-		p.exit(err, true)
+		p.awaitRepair(err)
 	}
 	return p.hasWrittenBatch
+}
+
+// awaitRepair replaces the writer after a failed write or sync. The member gives
+// up its data only once the others have committed without it.
+func (p *process) awaitRepair(cause error) {
+	p.writer.step = func() bool {
+		isReplaceable := p.status.LeaderCommitIndex > p.status.DurableIndex
+		if isReplaceable || p.status.Configuration.CountVoters() == 1 {
+			p.exit(cause, isReplaceable)
+		}
+		p.writer.wakeAfter(retryInterval)
+		return false
+	}
+	p.writer.wake()
 }
 
 func (p *process) stepMaintenance() bool {
