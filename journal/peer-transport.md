@@ -58,3 +58,19 @@ move a starved machine to the more expensive protocol.
 
 With 208 KB socket buffers, 30% loss at 60 MB/s gave a p99 of 9 ms. Forcing 400 MB/s over UDP still delivered
 everything, with about 55% more packets.
+
+## In a cluster
+
+Five members in network namespaces without TLS, data on tmpfs with syncs of p50 2 ms and p99 8 ms, 2 KB values. One run
+of 10 s from the fault's onset each, on a busy machine (load average 18-38). No write failed in these runs.
+
+| Fault | Writes/s | Write p99 | Leader changes |
+|---|---|---|---|
+| 30% peer loss on the leader | 8,000 | 13 ms | 1 |
+| 30% peer loss on a follower | 8,000; 15,000 | 25 ms; 47 ms | 0 |
+| A follower capped at 50 MB/s, above its traffic | 8,000 | 10 ms | 0 |
+| The leader capped at 50 MB/s, below its traffic | 10,000 | 142 ms | 1 |
+
+The capped leader handed off after 0.3 s, and that backlog is 2% of so short a run. A follower paused for 5 s kept its
+sessions, but TCP answered before UDP when it resumed, which logged a false warning about blocked UDP. A mode is now
+logged only after it has lasted a second.
