@@ -34,6 +34,8 @@ type clientWatch struct {
 	isCreated bool
 	// nextRevision is the first revision that is not received, or 0 for "from now" before the watch is created.
 	nextRevision int64
+	// compactedStart is the start revision if that was the member's compact revision at creation.
+	compactedStart int64
 }
 
 func (s *simulation) startWatchClient() {
@@ -108,7 +110,10 @@ func (c *watchClient) connect() {
 
 func (c *watchClient) create(index int, startRevision int64) {
 	w := &c.watches[index]
-	w.isCreated = false
+	w.isCreated, w.compactedStart = false, 0
+	if startRevision == c.server.machine.Store().CompactRevision() {
+		w.compactedStart = startRevision
+	}
 	c.stream.Create(&pb.WatchCreateRequest{
 		WatchId: int64(index + 1), Key: w.start, RangeEnd: w.end, StartRevision: startRevision, PrevKv: w.needsPrevious, ProgressNotify: true,
 	})
@@ -153,6 +158,11 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 // advance checks that events are exactly w's changes up to revision.
 func (c *watchClient) advance(w *clientWatch, revision int64, events []*mvccpb.Event) {
 	expected := c.oracle.model.listEvents(w.start, w.end, w.nextRevision, revision)
+	for i, event := range expected {
+		if event.Type == mvccpb.Event_PUT && event.Kv.ModRevision == w.compactedStart {
+			expected[i] = &mvccpb.Event{Kv: event.Kv} // See docs/differences.md.
+		}
+	}
 	if revision < w.nextRevision-1 || revision > c.oracle.model.revision || !areSameEvents(events, expected, w.needsPrevious) {
 		c.fail("complete watches", "member %d sends %v for the keys from %q up to %q and revisions %d to %d, expected %v",
 			c.server.id, events, w.start, w.end, w.nextRevision, revision, expected)

@@ -255,7 +255,7 @@ func (s *Stream) enqueueMatches(batch *eventBatch, revision int64) {
 	for i := first; i != 0; i = matches[i].next {
 		w, eventIndex := matches[i].watcher, int(matches[i].eventIndex)
 		if !isFull {
-			s.enqueueEvent(w, batch.get(eventIndex, w.needsPrevious))
+			s.enqueueEvent(w, batch.get(eventIndex, w.includesPrevious(batch.events[eventIndex])))
 		} else if w.state == stateLive {
 			s.demote(w, batch.events[eventIndex].Kv.ModRevision)
 		}

@@ -22,6 +22,8 @@ type modelWatch struct {
 	nextRevision int64
 	fragments    []*mvccpb.Event
 	isCompacted  bool
+	// compactedStart is the start revision if that was the compact revision at creation.
+	compactedStart int64
 }
 
 func (w *modelWatch) scanHistory(source *fakeSource, to int64) []*mvccpb.Event {
@@ -35,7 +37,7 @@ func (w *modelWatch) scanHistory(source *fakeSource, to int64) []*mvccpb.Event {
 				filter = pb.WatchCreateRequest_NODELETE
 			}
 			if GetRange(w.request).Contains(event.Kv.Key) && !slices.Contains(w.request.Filters, filter) {
-				if !w.request.PrevKv {
+				if !w.request.PrevKv || event.Type == mvccpb.Event_PUT && revision == w.compactedStart {
 					event = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
 				}
 				expected = append(expected, event)
@@ -59,7 +61,7 @@ func (w *modelWatch) advance(source *fakeSource, events []*mvccpb.Event, revisio
 type modelClient struct {
 	source   *fakeSource
 	stream   *Stream
-	creating []*pb.WatchCreateRequest
+	creating []*modelWatch
 	watches  map[int64]*modelWatch
 	response pb.WatchResponse
 	counts   map[string]int
@@ -95,7 +97,13 @@ func (c *modelClient) createRandom(random *rand.Rand) {
 	if random.IntN(4) == 0 {
 		request.Filters = append(request.Filters, pb.WatchCreateRequest_FilterType(random.IntN(2)))
 	}
-	c.creating = append(c.creating, request)
+	w := &modelWatch{request: request, nextRevision: request.StartRevision}
+	c.creating = append(c.creating, w)
+	c.source.compactionMutex.RLock()
+	defer c.source.compactionMutex.RUnlock()
+	if request.StartRevision == c.source.CompactRevision() {
+		w.compactedStart = request.StartRevision
+	}
 	c.stream.Create(request)
 }
 
@@ -131,15 +139,14 @@ func (c *modelClient) checkResponse(response *pb.WatchResponse) error {
 	w, revision := c.watches[response.WatchId], response.Header.Revision
 	switch {
 	case response.Created:
-		request := c.creating[0]
+		created, request := c.creating[0], c.creating[0].request
 		c.creating = c.creating[1:]
 		isValid := !GetRange(request).IsEmpty() && (request.WatchId == 0 || c.watches[request.WatchId] == nil)
 		if response.Canceled == isValid || w != nil {
 			return fmt.Errorf("wrong answer to %v", request)
 		}
 		if isValid {
-			w = &modelWatch{request: request, nextRevision: request.StartRevision}
-			if w.nextRevision == 0 {
+			if w = created; w.nextRevision == 0 {
 				w.nextRevision = revision + 1
 			}
 			c.watches[response.WatchId] = w

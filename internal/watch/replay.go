@@ -290,7 +290,7 @@ func (s *Stream) enqueuePage(r *replay, page historyPage) {
 		for _, b := range buckets {
 			for w := b.head; w != nil; w = w.next {
 				if matchCount++; w.state == stateLagging && w.accepts(event) {
-					s.enqueueEvent(w, batch.get(i, w.needsPrevious))
+					s.enqueueEvent(w, batch.get(i, w.includesPrevious(event)))
 				}
 			}
 		}

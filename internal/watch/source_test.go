@@ -16,6 +16,9 @@ import (
 
 // fakeSource is a list of revisions with the error behavior of mvcc.Store.
 type fakeSource struct {
+	// compactionMutex lets a client exclude compactions while it creates a watch.
+	compactionMutex sync.RWMutex
+
 	mutex     sync.RWMutex
 	revisions [][]*mvccpb.Event // indexed by revision; 0 and 1 are empty
 	current   map[string]*mvccpb.KeyValue
@@ -49,6 +52,8 @@ func (f *fakeSource) write(value []byte, keys ...string) {
 
 // compact compacts at revision and trims as soon as RetainHistory allows it.
 func (f *fakeSource) compact(revision int64) {
+	f.compactionMutex.Lock()
+	defer f.compactionMutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.compactRevision = max(f.compactRevision, revision)

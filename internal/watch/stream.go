@@ -49,6 +49,15 @@ type watcher struct {
 	state                                         watcherState
 	needsPrevious, allowsFragments, notifiesIdle  bool
 	skipsPuts, skipsDeletes, hasEvents, isRevoked bool
+	// startsAtCompaction means that startRevision was the compact revision at creation.
+	startsAtCompaction bool
+}
+
+// includesPrevious reports whether event is sent with its PrevKv. As in etcd, a new
+// watch does not get the compacted value that a PUT replaced, which Kubernetes'
+// storage tests require. A DELETE has no other value, and always includes it.
+func (w *watcher) includesPrevious(event *mvccpb.Event) bool {
+	return w.needsPrevious && (!w.startsAtCompaction || event.Type == mvccpb.Event_DELETE || event.Kv.ModRevision != w.startRevision)
 }
 
 func (w *watcher) accepts(event *mvccpb.Event) bool {
@@ -164,7 +173,9 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 	if w.startRevision == 0 {
 		w.nextRevision = revision + 1
 	}
-	if compactRevision := h.config.Source.CompactRevision(); w.startRevision > 0 && w.startRevision < compactRevision {
+	compactRevision := h.config.Source.CompactRevision()
+	w.startsAtCompaction = w.startRevision == compactRevision
+	if w.startRevision > 0 && w.startRevision < compactRevision {
 		s.endCompacted(w, compactRevision)
 	} else if w.nextRevision > h.revision.Load() {
 		h.live.insert(w, key, end)

@@ -72,7 +72,7 @@ func (s *sequence) runStep() {
 	case choice < 24:
 		s.send(s.drawDeleteRange())
 	case choice < 54:
-		s.send(s.drawTxn(0))
+		s.send(s.drawTxn())
 	case choice < 76:
 		s.send(s.drawRange())
 	case choice < 84:
@@ -184,7 +184,7 @@ func (s *sequence) compareEvents() {
 }
 
 func (s *sequence) isEqualEvent(expected, actual *mvccpb.Event) bool {
-	if actual.Kv.ModRevision == s.compactRevision && expected.PrevKv == nil {
+	if actual.Type == mvccpb.Event_DELETE && actual.Kv.ModRevision == s.compactRevision && expected.PrevKv == nil {
 		actual.PrevKv = nil // etcd has lost the previous value; see docs/differences.md.
 	}
 	return proto.Equal(expected, actual)

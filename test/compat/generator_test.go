@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/keyrange"
 )
 
 // generatedKeys has at most 12 elements. etcd's sort is stable up to that length,
@@ -23,6 +26,8 @@ type generator struct {
 	*rand.Rand
 	// The servers' current and compacted revisions.
 	revision, compactRevision int64
+	// deletedRanges holds the deletions so far of the Txn that is being built.
+	deletedRanges []keyrange.Range
 }
 
 func (g *generator) drawBool(percent int) bool { return g.IntN(100) < percent }
@@ -135,7 +140,12 @@ func (g *generator) drawCompare() *pb.Compare {
 	return compare
 }
 
-func (g *generator) drawTxn(depth int) *pb.TxnRequest {
+func (g *generator) drawTxn() *pb.TxnRequest {
+	g.deletedRanges = nil
+	return g.drawNestedTxn(0)
+}
+
+func (g *generator) drawNestedTxn(depth int) *pb.TxnRequest {
 	request := &pb.TxnRequest{}
 	for range g.IntN(3) {
 		request.Compare = append(request.Compare, g.drawCompare())
@@ -153,11 +163,17 @@ func (g *generator) drawOperation(depth int) *pb.RequestOp {
 	case choice < invalidPercent:
 		return &pb.RequestOp{}
 	case choice < 35:
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: g.drawPut()}}
+		put := g.drawPut()
+		if slices.ContainsFunc(g.deletedRanges, func(keys keyrange.Range) bool { return keys.Contains(put.Key) }) {
+			put.IgnoreValue, put.IgnoreLease = false, false // They would crash etcd.
+		}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
 	case choice < 50:
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: g.drawDeleteRange()}}
+		deletion := g.drawDeleteRange()
+		g.deletedRanges = append(g.deletedRanges, keyrange.Range{Key: deletion.Key, End: deletion.RangeEnd})
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}}
 	case choice < 65 && depth+1 < maxTxnDepth:
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: g.drawTxn(depth + 1)}}
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: g.drawNestedTxn(depth + 1)}}
 	default:
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: g.drawRange()}}
 	}

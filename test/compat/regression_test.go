@@ -89,6 +89,17 @@ func TestTxnReadsSeeOnlyEarlierWrites(t *testing.T) {
 	}
 }
 
+// The differential test cannot send this Txn, because it crashes etcd.
+func TestPutThatKeepsFieldsOfDeletedKey(t *testing.T) {
+	f := startFixture(t)
+	f.putKey("key", "old")
+	operations := []clientv3.Op{clientv3.OpDelete("a", clientv3.WithFromKey()), clientv3.OpPut("key", "", clientv3.WithIgnoreValue(), clientv3.WithIgnoreLease())}
+	f.run(clientv3.OpTxn(nil, operations, nil))
+	if keyValues := f.run(clientv3.OpGet("key")).Get().Kvs; len(keyValues) != 1 || len(keyValues[0].Value) > 0 || keyValues[0].Version != 1 {
+		t.Errorf("read %v, expected version 1 with an empty value", keyValues)
+	}
+}
+
 // https://github.com/k3s-io/kine/pull/271
 func TestCountIgnoresLimitAtEveryRevision(t *testing.T) {
 	const batchCount, batchSize = 20, 100

@@ -23,6 +23,13 @@ func (c *checker) checkWatches() {
 				lastRevision = response.Events[len(response.Events)-1].ModRevision
 			}
 			expected := c.listEvents(watch.Prefix, nextRevision, lastRevision)
+			// A watch that starts or resumes at the compact revision gets its puts without previous versions.
+			for j, event := range response.Events[:min(len(response.Events), len(expected))] {
+				if event.exists() && event.Previous == (KeyValue{}) && event.ModRevision == nextRevision &&
+					c.wasCompactionRequested(response.Time, func(revision int64) bool { return revision == nextRevision }) {
+					expected[j].Previous = KeyValue{}
+				}
+			}
 			// A watch from a future revision may report progress below its start.
 			movesBack := lastRevision < nextRevision-1 && nextRevision > watch.StartRevision
 			if response.Error != "" || movesBack || lastRevision > c.GetLastRevision() || !slices.Equal(response.Events, expected) {
