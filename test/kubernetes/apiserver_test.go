@@ -1,0 +1,125 @@
+package kubernetes
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"steadykv/internal/localcluster"
+	"steadykv/internal/testcert"
+	"steadykv/test/harness"
+)
+
+const (
+	installationHint = "install kubernetes-server and kubernetes-client from conda-forge, as .ci/run does"
+	logTailBytes     = 8 << 10
+)
+
+// apiServer is a kube-apiserver process on loopback.
+type apiServer struct {
+	t          *testing.T
+	url, token string
+	directory  string
+	authority  *testcert.Certificate
+	client     *http.Client
+}
+
+func reserveLoopbackPort(t *testing.T) int {
+	port, reservation, err := localcluster.ReservePort()
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	return port
+}
+
+// startAPIServer starts an API server on the given etcd endpoints and waits until it is ready.
+func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []string) *apiServer {
+	port, identity := reserveLoopbackPort(t), authority.Issue(t, "kube-apiserver", "127.0.0.1")
+	s := &apiServer{
+		t: t, url: fmt.Sprint("https://127.0.0.1:", port), token: rand.Text(), directory: t.TempDir(), authority: authority,
+		client: &http.Client{Transport: &http.Transport{TLSClientConfig: authority.NewClientConfig(nil), ForceAttemptHTTP2: true}},
+	}
+	tokenPath, logPath := filepath.Join(s.directory, "tokens.csv"), filepath.Join(s.directory, "log")
+	harness.RequireNoError(t, os.WriteFile(tokenPath, []byte(s.token+",admin,admin,system:masters\n"), 0o600))
+	logFile, err := os.Create(logPath)
+	harness.RequireNoError(t, err)
+	defer logFile.Close()
+
+	command := exec.CommandContext(t.Context(), harness.FindProgram(t, "kube-apiserver", installationHint),
+		"--etcd-servers="+strings.Join(endpoints, ","),
+		"--etcd-cafile="+authority.CertFile, "--etcd-certfile="+identity.CertFile, "--etcd-keyfile="+identity.KeyFile,
+		"--etcd-compaction-interval=5s",
+		"--watch-cache-sizes=secrets#0", // Lists and watches of Secrets go to the store.
+		"--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", fmt.Sprint("--secure-port=", port), "--endpoint-reconciler-type=none",
+		"--tls-cert-file="+identity.CertFile, "--tls-private-key-file="+identity.KeyFile,
+		"--token-auth-file="+tokenPath, "--authorization-mode=RBAC", "--service-cluster-ip-range=10.96.0.0/24",
+		"--service-account-issuer="+s.url, "--service-account-key-file="+identity.CertFile, "--service-account-signing-key-file="+identity.KeyFile)
+	command.Stdout, command.Stderr = logFile, logFile
+	harness.RequireNoError(t, command.Start())
+	running, reportExit := context.WithCancelCause(context.Background())
+	go func() { reportExit(errors.Join(errors.New("kube-apiserver exited"), command.Wait())) }()
+	t.Cleanup(func() {
+		<-running.Done() // The end of the test's context has killed it.
+		if log, _ := os.ReadFile(logPath); t.Failed() {
+			t.Logf("end of the log of kube-apiserver:\n%s", log[max(0, len(log)-logTailBytes):])
+		}
+	})
+	harness.WaitUntil(t, "kube-apiserver is ready", func() bool {
+		harness.RequireNoError(t, context.Cause(running))
+		_, err := s.request(t.Context(), http.MethodGet, "/readyz", nil)
+		return err == nil
+	})
+	return s
+}
+
+// open sends one request, without retries. A status other than 2xx is an error.
+func (s *apiServer) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, s.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = http.Header{"Authorization": {"Bearer " + s.token}, "Content-Type": {"application/json"}}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		content, _ := io.ReadAll(response.Body)
+		return nil, fmt.Errorf("%s %s: status %s: %s", method, path, response.Status, content)
+	}
+	return response.Body, nil
+}
+
+func (s *apiServer) request(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
+	defer cancel()
+	response, err := s.open(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	return io.ReadAll(response)
+}
+
+// requireKubectlOutput runs kubectl, without the user's configuration, and requires expected in its output.
+func (s *apiServer) requireKubectlOutput(expected, input string, arguments ...string) {
+	s.t.Helper()
+	flags := []string{
+		"--kubeconfig=" + os.DevNull, "--cache-dir=" + s.directory,
+		"--server=" + s.url, "--certificate-authority=" + s.authority.CertFile, "--token=" + s.token,
+	}
+	command := exec.CommandContext(harness.NewContext(s.t), harness.FindProgram(s.t, "kubectl", installationHint), append(flags, arguments...)...)
+	command.Stdin = strings.NewReader(input)
+	if output := harness.RunCommand(s.t, command); !strings.Contains(output, expected) {
+		s.t.Fatalf("kubectl %q printed %q, expected %q", arguments, output, expected)
+	}
+}
