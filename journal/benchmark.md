@@ -1,0 +1,79 @@
+# Benchmark method
+
+## Problem
+
+The headline figure is write p99 from the onset of a fault, and a figure is worthless if the server gave a wrong answer
+while earning it. The benchmark must check every answer at 15,000 writes/s on 8 GB, treat steadykv and etcd alike, and
+share one machine with five members without becoming the bottleneck.
+
+## Checking every answer
+
+| Option | Memory | Verdict |
+|---|---|---|
+| Record the history and check it with porcupine | grows with the run | Kept for the small multi-process tests. Not tried at this size. |
+| Keep a copy of each value | 8 GB | Not built. |
+| One writer per key; values derived from (key, change counter) | 32 bytes per key, plus 16 per key and covering watch | **Chosen.** |
+
+With one write in flight per key, the generator knows each key's state to within that write. A read must lie between
+the states acknowledged before and after it, and no response may have a lower revision than one that completed before
+it started. The counter includes deletes, so a watch sees consecutive numbers and a gap shows at the next put. A tail
+gap shows when the watch's replayed state is compared with the writer's after each phase.
+
+- etcd's `version` was the first candidate for the counter. It restarts after a delete, so an old incarnation's value
+  would pass.
+- A write that timed out may still commit. The next write compares the same revision, so at most one of them does, and
+  the failure branch tells which. A timed-out *create* compares revision 0 and could commit after a later create and
+  delete, so a key with a failed write is never deleted again.
+- A compaction is recorded in a key before it is requested. Any generator can then tell a false 'compacted' from a true one.
+- The price: concurrent writers to one key are not exercised here, apart from 1% deliberately stale compares.
+
+`internal/bench/load` has a test in which each check rejects a constructed wrong answer.
+
+## The load
+
+- Arrivals are Poisson. Latency starts at the scheduled time, and a failure is infinite. The generator's own share is
+  reported as schedule lag; a step whose lag is near its p99 measures the generator, not the server.
+- The narrow watches partition the keys, and so do four wide `prev_kv` watches. Each write is delivered twice, as about
+  three values.
+- Writes, reads and lists use clientv3. Watches and renewals use raw gRPC streams on clientv3 connections and resume as
+  clientv3 does: its Watcher hides stream restarts and needs a goroutine per watch. They recreate watches in a pipeline,
+  which is faster than clientv3's one at a time.
+- Compressible values are JSON-like text: 2.75x with zstd and 1.95x with s2, each value on its own. Prototype measurements
+  of Kubernetes Pods and Nodes gave 2.4-2.9x with zstd. Bodies are slices of a 256 MiB corpus, so checking one is a `memcmp`.
+
+## The generator's cost
+
+Measured on a 32-vCPU virtual machine that other jobs were loading, one run each, so the figures are rough.
+
+| Version | 100,000 writes/s offered | Cause |
+|---|---|---|
+| First | Collapsed at 14 GB; 46% of its CPU in `runtime.adjustsudogs` | The collector shrank the stacks of a great many blocked goroutines. All requests shared two mutexes: the parent context's and the error log's. |
+| No shared lock; idle workers exit; no copy of the value | `adjustsudogs` gone from the profile. Still collapsed, on 11 cores, even against a stub server | Each late request got a new goroutine, which made requests costlier and so more of them late. |
+| At most 16 new workers per scheduler wait for a CPU | Against the stub, without watches: 7.8 cores for 256 B and 9.0 for 4 KB, no failure; schedule lag p99 15 and 43 ms | |
+
+The throttle acts only while the generator lacks CPU. During a 1 s server stall at 15,000 writes/s its lag p99 was 16 ms.
+That work also exposed a flattering bug: a measurement could end before a lagging scheduler had dispatched the last
+requests of the interval, which were then left out.
+
+At the reference load the generator takes 4 to 5 cores, mostly in gRPC, system calls and scheduling; 4 threads were too
+few. It collects garbage every 12-14 s and its heap reaches 7.5 GB. Fewer connections or static HTTP/2 windows should be
+cheaper, but would also lower the server's cost per request, so the defaults stay stock. 100,000 writes/s *with* watches
+has not been shown from one process; `--shard-count` divides the load.
+
+## Faults
+
+- The benchmark starts itself again in a private network namespace and holds the members' namespaces by descriptor, so it
+  changes nothing on the machine and leaves nothing behind, however it exits.
+- Packets are dropped at the ingress of the receiving veth end, so that senders see no local error, and with
+  `gso_max_segs 1`, so that a drop is one packet and not 64 KiB.
+- Link delay is in-process and for steadykv only, because the development machine has no netem. Each row of a report
+  names its mechanism.
+- For other servers, seccomp user notification delays `fsync` and `fdatasync`, with the same code and distributions as
+  steadykv's layer. Their writes are not stalled, so their disk faults are the milder ones.
+- Runs share one preload by default: 8 GB took 27 s on steadykv, and 0.8 GB took 19 s on etcd. The cost is carried-over
+  state. With 4 s runs, steadykv's growing hold-down suppressed later handoffs. It resets 40 s after a first handoff, so 60 s
+  runs are not affected; shorter ones need `--fresh-clusters`.
+- Repeated catch-up bytes are the link's bytes beyond those of an undisrupted control run, so they do not rely on the
+  server's own accounting. With a retained disk the two runs transferred different amounts (308 and 141 MB on etcd),
+  so the control run requires an empty disk.
+- The open-file limit of 20,000 could not be raised, so 40,000 connections are spread over child processes.
