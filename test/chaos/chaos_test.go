@@ -123,17 +123,11 @@ func (r *run) reportFailure() {
 }
 
 func (r *run) summarize(window *history.History) {
-	unknownCount := 0
-	for _, operation := range window.Operations {
-		if operation.IsWrite() && operation.Outcome == history.OutcomeUnknown {
-			unknownCount++
-		}
-	}
 	r.totals["operations"] += len(window.Operations)
 	r.totals["revisions"] += len(window.Changes)
 	r.totals["watches"] += len(window.Watches)
-	r.t.Logf("window %d passed: %d operations, %d unknown outcomes, %d revisions, %d watches",
-		r.windowCount, len(window.Operations), unknownCount, len(window.Changes), len(window.Watches))
+	r.t.Logf("window %d passed: %d operations, %d revisions, %d watches",
+		r.windowCount, len(window.Operations), len(window.Changes), len(window.Watches))
 }
 
 func (r *run) runWindow() {

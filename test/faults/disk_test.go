@@ -1,9 +1,13 @@
 package faults
 
 import (
+	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"steadykv/internal/api"
 	"steadykv/internal/vfs"
 	"steadykv/test/harness"
 	"steadykv/test/workload"
@@ -20,6 +24,30 @@ func TestFailedSyncIsRepairedFromPeers(t *testing.T) {
 		cluster.StartMembers(member)
 	}
 	load.Finish()
+}
+
+// A fault of shared storage must not make a majority discard its data.
+func TestFailedSyncOnEveryMemberLosesNothing(t *testing.T) {
+	for _, memberCount := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
+			cluster, load := startLoadedCluster(t, memberCount, workload.Options{})
+			// Hung disks make the next sync of every member the one that fails.
+			for _, fault := range []vfs.DiskFault{{Hang: true}, {SyncError: true}} {
+				for _, member := range cluster.Members {
+					cluster.SetFault(member, harness.Fault{Disk: fault})
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			// A disk that works again lets a member record that its data is corrupt.
+			for _, member := range cluster.Members {
+				_, _ = member.Request(harness.NewContext(t), http.MethodPut, api.FaultsPath, strings.NewReader("{}")) // It may have exited.
+			}
+			time.Sleep(1500 * time.Millisecond)
+			cluster.Kill()
+			cluster.StartMembers(cluster.Members...)
+			load.Finish()
+		})
+	}
 }
 
 func TestFullDiskLosesNothing(t *testing.T) {

@@ -67,7 +67,18 @@ func (w *worker) watchBriefly() {
 func (w *Workload) watchPrefix(ctx context.Context, client *clientv3.Client, prefix string, startRevision int64, observe func(*history.History, history.WatchResponse)) {
 	watch := &history.Watch{Endpoints: client.Endpoints(), Prefix: prefix, StartRevision: startRevision}
 	w.updateRecord(func(h *history.History) { h.Watches = append(h.Watches, watch) })
-	for received := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(startRevision), clientv3.WithPrevKV()) {
+	responses := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(startRevision), clientv3.WithPrevKV())
+	for {
+		// clientv3 may leave the channel of a canceled watch open until it has reconnected.
+		var received clientv3.WatchResponse
+		var isOpen bool
+		select {
+		case received, isOpen = <-responses:
+		case <-ctx.Done():
+		}
+		if !isOpen || ctx.Err() != nil {
+			return
+		}
 		response := history.WatchResponse{Time: w.getTime(), CompactRevision: received.CompactRevision}
 		for _, event := range received.Events {
 			versions := convertKeyValues(event.Kv, event.PrevKv)
@@ -78,9 +89,6 @@ func (w *Workload) watchPrefix(ctx context.Context, client *clientv3.Client, pre
 		}
 		if err := received.Err(); err != nil {
 			response.Error = err.Error()
-		}
-		if ctx.Err() != nil {
-			return
 		}
 		w.updateRecord(func(h *history.History) {
 			watch.Responses = append(watch.Responses, response)
