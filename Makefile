@@ -1,4 +1,8 @@
-.PHONY: build test
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+ARCHITECTURES ?= amd64 arm64
+OUTPUT_DIRECTORY ?= dist
+
+.PHONY: build test release
 
 # Builds bin/steadykv and bin/steadykv-bench.
 build:
@@ -8,3 +12,16 @@ build:
 test:
 	go test ./...
 	cd test && go test -count=1 -timeout 30m ./...
+
+# Builds one archive for each of ARCHITECTURES, and SHA256SUMS, in OUTPUT_DIRECTORY.
+release:
+	set -e; for architecture in $(ARCHITECTURES); do \
+		name="steadykv-$(VERSION)-linux-$$architecture"; directory="$(OUTPUT_DIRECTORY)/$$name"; \
+		rm -rf "$$directory"; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture \
+			go build -trimpath -ldflags "-X main.version=$(VERSION)" -o "$$directory/" ./cmd/...; \
+		cp -R LICENSE README.md CHANGELOG.md docs deploy journal "$$directory"; \
+		tar --owner=0 --group=0 --numeric-owner -C "$(OUTPUT_DIRECTORY)" -czf "$$directory.tar.gz" "$$name"; \
+		rm -rf "$$directory"; \
+	done
+	cd "$(OUTPUT_DIRECTORY)" && sha256sum steadykv-$(VERSION)-*.tar.gz > SHA256SUMS

@@ -78,6 +78,7 @@ func listMetrics() []metric {
 		newCounter("steadykv_handoffs_total", "Handoffs of leadership that this member started.", func(s *sample) float64 { return float64(s.replica.Handoffs) }),
 		newGauge("steadykv_serving_mode", "0 serve, 1 deflect_calls, 2 deflect_all, 3 forward, 4 redirect.", func(s *sample) float64 { return float64(s.replica.Mode) }),
 		newGauge("steadykv_lag_seconds", "Time since most peers applied what this member has not.", func(s *sample) float64 { return s.replica.Lag.Seconds() }),
+		newGauge("steadykv_alarms", "Active NOSPACE and CORRUPT alarms.", func(s *sample) float64 { return float64(len(s.node.machine.Alarms())) }),
 		newGauge("steadykv_needs_operator", "1 if an election awaits accept-unverified-disks.", func(s *sample) float64 { return convertBool(s.replica.Raft.NeedsOperator) }),
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),
 		newGauge("steadykv_sync_pending_seconds", "Age of the log write in flight.", func(s *sample) float64 { return s.node.storage.GetActivity().InFlightAge.Seconds() }),

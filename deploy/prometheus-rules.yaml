@@ -1,0 +1,93 @@
+# The rules assume one Prometheus job per cluster, with "steadykv" or "etcd" in its name.
+groups:
+  - name: steadykv
+    rules:
+      - alert: SteadykvMemberDown
+        expr: up{job=~".*(etcd|steadykv).*"} == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/operations.md#replacing-a-member
+      - alert: SteadykvNoLeader
+        expr: etcd_server_has_leader{job=~".*(etcd|steadykv).*"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} knows no leader."
+          runbook: docs/operations.md#no-leader
+      - alert: SteadykvMemberNotStarted
+        expr: up{job=~".*(etcd|steadykv).*"} == 1 unless on (job, instance) etcd_server_has_leader
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still loading its data or waiting for the initial members."
+          runbook: docs/operations.md#no-leader
+      - alert: SteadykvNeedsOperator
+        expr: steadykv_needs_operator == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few members returned from a reboot to elect a leader."
+          runbook: docs/operations.md#power-loss
+      - alert: SteadykvMemberDegraded
+        expr: steadykv_degraded == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is degraded: {{ $labels.condition }}."
+          runbook: docs/operations.md#a-slow-member
+      - alert: SteadykvMemberNotServing
+        expr: steadykv_serving_mode > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sends its clients to other members."
+          runbook: docs/operations.md#a-slow-member
+      - alert: SteadykvAllDisksSlow
+        expr: min by (job) (histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket{job=~".*(etcd|steadykv).*"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The sync p99 of every member is at least {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#a-slow-member
+      - alert: SteadykvFrequentLeaderChanges
+        expr: max by (job) (increase(etcd_server_leader_changes_seen_total{job=~".*(etcd|steadykv).*"}[15m])) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader changed {{ $value | humanize }} times in 15 minutes."
+          runbook: docs/operations.md#a-slow-member
+      - alert: SteadykvWritesFailing
+        expr: rate(etcd_server_proposals_failed_total{job=~".*(etcd|steadykv).*"}[5m]) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }} writes/s time out or are shed on {{ $labels.instance }}."
+          runbook: docs/operations.md#sizing
+      - alert: SteadykvQuotaNearlyFull
+        expr: steadykv_retained_bytes / etcd_server_quota_backend_bytes > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."
+          runbook: docs/operations.md#quota
+      - alert: SteadykvAlarmActive
+        expr: max by (job) (steadykv_alarms) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An alarm rejects writes; run etcdctl alarm list."
+          runbook: docs/operations.md#quota
+      - alert: SteadykvCorruptionDetected
+        expr: increase(steadykv_repairs_total[1h]) > 0 or increase(steadykv_hash_mismatches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, a failed sync or a peer with different state."
+          runbook: docs/operations.md#corruption
+      - alert: SteadykvFileDescriptorsLow
+        expr: process_open_fds{job=~".*(etcd|steadykv).*"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors."
+          runbook: docs/operations.md#sizing

@@ -1,0 +1,89 @@
+package release_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"steadykv/internal/config"
+	"steadykv/internal/vfs"
+	"steadykv/test/harness"
+)
+
+// etcdMetricNames are the metrics that etcd's standard alerts and dashboards use.
+const etcdMetricNames = `
+etcd_server_has_leader etcd_server_leader_changes_seen_total etcd_server_proposals_failed_total etcd_server_quota_backend_bytes
+etcd_disk_wal_fsync_duration_seconds_bucket etcd_disk_backend_commit_duration_seconds_bucket
+etcd_mvcc_db_total_size_in_bytes etcd_mvcc_db_total_size_in_use_in_bytes
+etcd_network_peer_round_trip_time_seconds_bucket etcd_network_peer_sent_failures_total
+grpc_server_handled_total grpc_server_handling_seconds_bucket grpc_server_started_total
+etcd_server_is_leader etcd_server_is_learner etcd_server_id etcd_server_version etcd_server_proposals_pending
+etcd_server_proposals_committed_total etcd_server_proposals_applied_total etcd_server_slow_apply_total
+etcd_debugging_mvcc_keys_total etcd_debugging_mvcc_watcher_total etcd_debugging_mvcc_slow_watcher_total
+etcd_debugging_mvcc_current_revision etcd_debugging_mvcc_compact_revision
+etcd_network_client_grpc_sent_bytes_total etcd_network_client_grpc_received_bytes_total`
+
+var metricNamePattern = regexp.MustCompile(`\b(etcd|steadykv|grpc_server|process)_[a-z0-9_]+`)
+
+func readRepositoryFile(t *testing.T, path string) string {
+	content, err := os.ReadFile(filepath.Join(repositoryRoot, path))
+	harness.RequireNoError(t, err)
+	return string(content)
+}
+
+func TestNamedMetricsAreExportedAndDocumented(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--metrics=extensive"}})
+	// steadykv_degraded exists only while a condition is active.
+	member := cluster.Members[0]
+	cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	_, err := cluster.NewClient().Put(harness.NewContext(t), "key", "value")
+	harness.RequireNoError(t, err)
+	var exported string
+	harness.WaitUntil(t, member.Name+" exports steadykv_degraded", func() bool {
+		exported = string(cluster.GetHTTP(member, "/metrics"))
+		return strings.Contains(exported, "\nsteadykv_degraded{")
+	})
+	exportedNames := metricNamePattern.FindAllString(exported, -1)
+
+	sources := map[string]string{"etcdMetricNames": etcdMetricNames}
+	for _, path := range []string{"deploy/prometheus-rules.yaml", "deploy/grafana-dashboard.json", "docs/monitoring.md", "docs/operations.md"} {
+		sources[path] = readRepositoryFile(t, path)
+	}
+	for source, text := range sources {
+		names := metricNamePattern.FindAllString(text, -1)
+		if len(names) == 0 {
+			t.Errorf("%s names no metric", source)
+		}
+		for _, name := range names {
+			if !slices.Contains(exportedNames, name) {
+				t.Errorf("%s names %s, which /metrics lacks", source, name)
+			}
+		}
+	}
+	for _, match := range regexp.MustCompile(`# TYPE (steadykv_\w+)`).FindAllStringSubmatch(exported, -1) {
+		if !strings.Contains(sources["docs/monitoring.md"], "`"+match[1]+"`") {
+			t.Errorf("docs/monitoring.md lacks %s", match[1])
+		}
+	}
+}
+
+func TestStaticPodHasValidFlagsAndKeepsItsMarker(t *testing.T) {
+	manifest := readRepositoryFile(t, "deploy/kubeadm-static-pod.yaml")
+	var arguments []string
+	for _, match := range regexp.MustCompile(`(?m)^ +- (--\S+)$`).FindAllStringSubmatch(manifest, -1) {
+		arguments = append(arguments, match[1])
+	}
+	settings, err := config.Load(arguments, nil)
+	harness.RequireNoError(t, err)
+	if len(settings.Notices) > 0 {
+		t.Errorf("flags without effect: %v", settings.Notices)
+	}
+	for _, directory := range []string{settings.DataDirectory, settings.MarkerDirectory} {
+		if !strings.Contains(manifest, "mountPath: "+directory+"}") {
+			t.Errorf("no volume is mounted at %q", directory)
+		}
+	}
+}
