@@ -82,7 +82,7 @@ func (n *node) run() {
 	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
-		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.storage.RunMaintenance,
+		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.runHousekeeping, n.detectForeignDirectory,
 	} {
 		workers.Go(func() {
@@ -115,9 +115,14 @@ type repairError struct{ error }
 
 func (e repairError) Unwrap() []error { return []error{ErrRestart, e.error} }
 
+func isCorruption(err error) bool {
+	_, isCorruptValue := errors.AsType[*mvcc.CorruptionError](err)
+	return isCorruptValue || errors.Is(err, storage.ErrCorrupt)
+}
+
 // fail stops the member. Damaged data makes it restart and catch up from its peers.
 func (n *node) fail(err error) {
-	if _, isCorrupt := errors.AsType[*mvcc.CorruptionError](err); isCorrupt || errors.Is(err, storage.ErrCorrupt) {
+	if isCorruption(err) {
 		err = repairError{err}
 	}
 	if errors.Is(err, ErrRestart) && n.replica.GetRaftStatus().Configuration.CountVoters() == 1 && !n.Status().IsLearner {
@@ -129,7 +134,7 @@ func (n *node) fail(err error) {
 
 // ReportReadError starts a repair if err says that a stored value is corrupt.
 func (m *Member) ReportReadError(err error) {
-	if _, isCorrupt := errors.AsType[*mvcc.CorruptionError](err); isCorrupt {
+	if isCorruption(err) {
 		m.node.Load().fail(err)
 	}
 }
@@ -248,6 +253,14 @@ func (n *node) runLogWriter(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (n *node) runMaintenance(ctx context.Context) error {
+	err := n.storage.RunMaintenance(ctx)
+	if err == nil || isCorruption(err) {
+		return err
+	}
+	return n.awaitRepair(ctx, err)
 }
 
 // awaitRepair follows a failed write or sync, after which the member acknowledges

@@ -20,6 +20,9 @@ const (
 	// The rest wait here, where they can still be shed or redirected, and where
 	// they neither fill the leader's links nor are sent again after an election.
 	maxSentBytes = 4 << 20
+	// maxUnsyncedAllowance bounds how far the local unsynced entries widen that
+	// window. They have left the network, so slow disks alone shed nothing.
+	maxUnsyncedAllowance = 64 << 20
 	// maxQueueDelay is the wait for that window beyond which new commands are shed.
 	maxQueueDelay = time.Second
 	// resendInterval is how long a request waits before it is sent to the same
@@ -89,7 +92,7 @@ func (r *Replica) sendProposals() {
 			r.sendBatch(pending)
 		}
 	}
-	for len(p.unsent) > 0 && p.sentBytes < maxSentBytes {
+	for len(p.unsent) > 0 && p.sentBytes < maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance) {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		pending.sequence = p.nextSequence
