@@ -24,6 +24,8 @@ var (
 
 const (
 	maxWatchCount = 16
+	// permanentWatchID is a watch of all keys. Without one, a stream would get no progress.
+	permanentWatchID = 0
 	// longTTL is in seconds. No lease expires during a test.
 	longTTL = 100_000
 )
@@ -50,18 +52,20 @@ type sequence struct {
 	*serverPair
 	generator
 	etcdWatches, steadykvWatches *watchStream
-	// watchIDs lists the active watches, except a permanent one without which
-	// a stream would get no progress.
+	// watchIDs lists the active watches, except the permanent one.
 	watchIDs               []int64
 	maxStartRevision       int64
 	errorCount, eventCount int
+	// rewritingRevisions holds the revisions that change one key twice. A
+	// compaction at one of them corrupts etcd; see docs/differences.md.
+	rewritingRevisions map[int64]bool
 }
 
 func startSequence(t *testing.T, seed uint64) *sequence {
 	s := &sequence{serverPair: startServerPair(t), generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1}}
 	s.etcdWatches, s.steadykvWatches = openWatchStream(t, s.etcd), openWatchStream(t, s.members[0])
 	s.createWatch(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true})
-	s.watchIDs = nil
+	s.watchIDs, s.rewritingRevisions = nil, map[int64]bool{}
 	return s
 }
 
@@ -82,7 +86,7 @@ func (s *sequence) runStep() {
 	case choice < 96:
 		s.compareEvents() // Otherwise the timing decides which watches end as compacted.
 		request := &pb.CompactionRequest{Revision: s.drawRevision(95), Physical: s.drawBool(50)}
-		if s.send(request) {
+		if !s.rewritingRevisions[request.Revision] && s.send(request) {
 			s.compactRevision = request.Revision
 		}
 	case choice < 99 && len(s.watchIDs) < maxWatchCount:
@@ -166,6 +170,14 @@ func (s *sequence) compareEvents() {
 	}
 	s.compareWatchResponses(&pb.WatchProgressRequest{}, func(w *watchStream) *pb.WatchResponse { return w.waitForProgress(s.revision) })
 	expectedEvents, actualEvents := s.etcdWatches.events, s.steadykvWatches.events
+	modRevisions := map[string]int64{}
+	for _, event := range expectedEvents[permanentWatchID] {
+		if key, revision := string(event.Kv.Key), event.Kv.ModRevision; modRevisions[key] == revision {
+			s.rewritingRevisions[revision] = true
+		} else {
+			modRevisions[key] = revision
+		}
+	}
 	for watchID, expected := range expectedEvents {
 		actual := actualEvents[watchID]
 		for i := range max(len(expected), len(actual)) {

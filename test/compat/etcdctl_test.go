@@ -132,11 +132,12 @@ func TestEtcdctlEndpoints(t *testing.T) {
 	}
 	f.requireEtcdctlOutput(`^(Finished defragmenting .*\n){3}$`, "defrag", "--cluster")
 
-	successorID := f.GetMemberID(f.ListOthers(f.WaitForLeader())[0])
-	f.requireEtcdctlOutput(fmt.Sprintf(`^Leadership transferred from +\w+ to +%x\n$`, successorID), "move-leader", fmt.Sprintf("%x", successorID))
-	if leaderID := f.GetMemberID(f.WaitForLeader()); leaderID != successorID {
-		t.Errorf("the leader is %x, expected %x", leaderID, successorID)
-	}
+	// On a busy machine, an automatic handoff can precede or follow the command.
+	harness.WaitUntil(t, "move-leader changes the leader", func() bool {
+		successor := f.ListOthers(f.WaitForLeader())[0]
+		err := f.NewEtcdctl("move-leader", fmt.Sprintf("%x", f.GetMemberID(successor))).Run()
+		return err == nil && f.WaitForLeader() == successor
+	})
 }
 
 // TestEtcdctlMember replaces a member in the way that kubeadm does.

@@ -9,10 +9,12 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -32,11 +34,20 @@ type serverPair struct {
 func startServerPair(t *testing.T, arguments ...string) *serverPair {
 	etcd := harness.StartCluster(t, harness.Options{UseEtcd: true, Arguments: append([]string{"--unsafe-no-fsync"}, arguments...)})
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: arguments})
-	pair := &serverPair{t: t, etcd: etcd.NewClient().ActiveConnection()}
+	pair := &serverPair{t: t, etcd: dialMember(t, etcd.Members[0])}
 	for _, member := range cluster.Members {
-		pair.members = append(pair.members, cluster.NewClient(member).ActiveConnection())
+		pair.members = append(pair.members, dialMember(t, member))
 	}
 	return pair
+}
+
+// dialMember connects without clientv3, which retries, and which a member would
+// redirect whenever a busy machine makes it lag.
+func dialMember(t *testing.T, member *harness.Member) *grpc.ClientConn {
+	connection, err := grpc.NewClient(strings.TrimPrefix(member.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection
 }
 
 // exchange is one request's round trip on a connection.

@@ -89,12 +89,14 @@ func TestTxnReadsSeeOnlyEarlierWrites(t *testing.T) {
 	}
 }
 
-// The differential test cannot send this Txn, because it crashes etcd.
-func TestPutThatKeepsFieldsOfDeletedKey(t *testing.T) {
+// The differential test cannot send this Txn or this compaction, because each crashes etcd.
+func TestTxnThatDeletesAndPutsOneKey(t *testing.T) {
 	f := startFixture(t)
 	f.putKey("key", "old")
 	operations := []clientv3.Op{clientv3.OpDelete("a", clientv3.WithFromKey()), clientv3.OpPut("key", "", clientv3.WithIgnoreValue(), clientv3.WithIgnoreLease())}
-	f.run(clientv3.OpTxn(nil, operations, nil))
+	f.compactHistory(f.run(clientv3.OpTxn(nil, operations, nil)).Txn().Header.Revision)
+	f.Kill()
+	f.StartMembers(f.Members...)
 	if keyValues := f.run(clientv3.OpGet("key")).Get().Kvs; len(keyValues) != 1 || len(keyValues[0].Value) > 0 || keyValues[0].Version != 1 {
 		t.Errorf("read %v, expected version 1 with an empty value", keyValues)
 	}

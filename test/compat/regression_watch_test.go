@@ -2,68 +2,15 @@ package compat
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
-	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"steadykv/test/harness"
 )
-
-// fixture is a cluster of three members with a client for one follower.
-type fixture struct {
-	*harness.Cluster
-	t      *testing.T
-	client *clientv3.Client
-}
-
-func startFixture(t *testing.T, arguments ...string) *fixture {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: arguments})
-	return &fixture{Cluster: cluster, t: t, client: cluster.NewClient(cluster.ListOthers(cluster.WaitForLeader())[0])}
-}
-
-// run requires that operation succeeds.
-func (f *fixture) run(operation clientv3.Op) clientv3.OpResponse {
-	f.t.Helper()
-	response, err := f.client.Do(harness.NewContext(f.t), operation)
-	harness.RequireNoError(f.t, err)
-	return response
-}
-
-func (f *fixture) putKey(key, value string) (revision int64) {
-	f.t.Helper()
-	return f.run(clientv3.OpPut(key, value)).Put().Header.Revision
-}
-
-func (f *fixture) deleteKey(key string) (revision int64) {
-	f.t.Helper()
-	return f.run(clientv3.OpDelete(key)).Del().Header.Revision
-}
-
-func (f *fixture) compactHistory(revision int64) {
-	f.t.Helper()
-	_, err := f.client.Compact(harness.NewContext(f.t), revision, clientv3.WithCompactPhysical())
-	harness.RequireNoError(f.t, err)
-}
-
-func (f *fixture) openWatchStream() *watchStream {
-	return openWatchStream(f.t, f.client.ActiveConnection())
-}
-
-// newRandomValue returns text that compresses little.
-func newRandomValue(length int) string {
-	var value strings.Builder
-	for value.Len() < length {
-		value.WriteString(rand.Text())
-	}
-	return value.String()[:length]
-}
 
 // https://github.com/etcd-io/etcd/issues/18089 and https://github.com/etcd-io/etcd/issues/10681
 func TestDeleteAtCompactRevisionArrivesWithPreviousValue(t *testing.T) {
@@ -86,7 +33,6 @@ func TestDeleteAtCompactRevisionArrivesWithPreviousValue(t *testing.T) {
 	checkEvents()
 	f.Kill()
 	f.StartMembers(f.Members...)
-	f.run(clientv3.OpGet("key")) // Waits until the client has reconnected.
 	checkEvents()
 }
 
