@@ -34,6 +34,8 @@ type trimmer struct {
 	isRequested bool
 	floor       int64
 	nextID      uint32
+	// boundaryBytes becomes Stats.BoundaryBytes at the end of the pass.
+	boundaryBytes int64
 }
 
 // TrimStep frees one batch of compacted history and reports whether it did work.
@@ -51,6 +53,9 @@ func (s *Store) TrimStep() bool {
 		*pass = trimmer{isActive: true, floor: s.retention.claimFloor(s.CompactRevision())}
 	}
 	isDone := x.scanTable(&pass.nextID, func(id uint32, version *versionRecord) bool {
+		if version.modRevision == pass.floor && version.previousID != 0 {
+			pass.boundaryBytes += x.getVersionBytes(x.versions.get(version.previousID))
+		}
 		if version.modRevision >= pass.floor {
 			return true
 		}
@@ -68,7 +73,7 @@ func (s *Store) TrimStep() bool {
 		return true
 	})
 	if isDone {
-		pass.isActive = false
+		pass.isActive, s.stats.BoundaryBytes = false, pass.boundaryBytes
 		s.stats.TrimmedRevision = max(s.stats.TrimmedRevision, pass.floor)
 	}
 	return true

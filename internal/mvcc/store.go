@@ -87,8 +87,15 @@ type Stats struct {
 	AppliedBytes int64
 	// TrimmedRevision is the compact revision of the last complete trim.
 	TrimmedRevision int64
+	// BoundaryBytes is the part of RetainedBytes that only the prev_kv of the
+	// events at TrimmedRevision needs.
+	BoundaryBytes   int64
 	IsLoadingValues bool
 }
+
+// GetQuotaUsage returns the bytes that count against the quota. It excludes
+// BoundaryBytes, which a compaction at the current revision cannot free.
+func (s Stats) GetQuotaUsage() int64 { return max(s.RetainedBytes-s.BoundaryBytes, s.CurrentBytes) }
 
 // Store is safe for concurrent use. ApplyTxn, DeleteLeaseKeys and Compact must
 // be called from one goroutine at a time, and so must the maintenance steps.

@@ -201,3 +201,22 @@ func TestKeptLockIsBoundedAndReleased(t *testing.T) {
 		t.Fatalf("unlocked %d times in %d transactions", unlockedCount, versions)
 	}
 }
+
+func TestQuotaUsageExcludesValuesDeletedAtCompactRevision(t *testing.T) {
+	store := newTestStore(t, Config{})
+	value := make([]byte, 4096)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	store.mustApply(t, makePut("a", string(value)))
+	store.mustApply(t, makeDelete("a", ""))
+	if usage := store.Stats().GetQuotaUsage(); usage < 4096 {
+		t.Fatalf("usage = %d before the compaction, expected the deleted value to count", usage)
+	}
+	for _, key := range []string{"b", "c"} {
+		requireNoError(t, store.Compact(store.Revision()))
+		store.trim()
+		store.mustApply(t, makePut(key, "value"))
+		if stats := store.Stats(); stats.GetQuotaUsage() > 200 || key == "c" && stats.BoundaryBytes != 0 {
+			t.Errorf("after the put of %q: usage = %d, stats = %+v", key, stats.GetQuotaUsage(), stats)
+		}
+	}
+}
