@@ -6,7 +6,7 @@ OUTPUT_DIRECTORY ?= dist
 
 # Builds bin/steadykv and bin/steadykv-bench.
 build:
-	go build -o bin/ ./cmd/...
+	go build -ldflags "-X main.version=$(VERSION)" -o bin/ ./cmd/...
 
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:

@@ -79,7 +79,7 @@ groups:
           summary: "An alarm rejects writes; run etcdctl alarm list."
           runbook: docs/operations.md#quota
       - alert: SteadykvCorruptionDetected
-        expr: increase(steadykv_repairs_total[1h]) > 0 or increase(steadykv_hash_mismatches_total[1h]) > 0
+        expr: time() - steadykv_last_repair_timestamp_seconds < 3600 or increase(steadykv_hash_mismatches_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data, a failed sync or a peer with different state."

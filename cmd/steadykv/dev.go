@@ -26,6 +26,9 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a temporary local cluster, one process per member",
 		Long:  "Run a cluster on loopback, one process per member, until Ctrl-C. Its data is then deleted.",
 		RunE: func(command *cobra.Command, memberFlags []string) error {
+			if len(memberFlags) > 0 && command.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q; set the size with --members, and put member flags after --", memberFlags[0])
+			}
 			if memberCount < 1 || memberCount > 9 {
 				return fmt.Errorf("--members is %d, expected a value from 1 to 9", memberCount)
 			}

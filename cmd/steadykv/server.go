@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"runtime"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"steadykv/internal/config"
+	"steadykv/internal/member"
 	"steadykv/internal/server"
 )
 
@@ -28,5 +30,11 @@ func runServer(ctx context.Context, settings *config.Config) error {
 		}
 	}
 	context.AfterFunc(ctx, func() { notifySystemd(daemon.SdNotifyStopping) })
-	return server.Run(ctx, settings, logger, notifySystemd)
+	err = server.Run(ctx, settings, logger, notifySystemd)
+	if errors.Is(err, member.ErrRemoved) {
+		// The exit status is 0, as in etcd, so that a supervisor does not restart the member.
+		logger.Error("exiting", "reason", err)
+		return nil
+	}
+	return err
 }

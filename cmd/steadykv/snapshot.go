@@ -33,7 +33,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Short: "Create a member's data directory from a backup or an etcd snapshot",
 		Long: "Create a member's data directory from a backup or an etcd snapshot.\n\n" +
 			"Restore every member from the same file with the same --bump-revision, and start each with --initial-cluster.",
-		Args: cobra.ExactArgs(1),
+		Args: requireArguments(1),
 	}
 	flags := command.Flags()
 	addSourceFlags(command, &options.Source)
@@ -82,19 +82,17 @@ func newSnapshotRestoreCommand() *cobra.Command {
 
 func newSnapshotStatusCommand() *cobra.Command {
 	var source backup.Source
-	command := &cobra.Command{Use: "status FILE", Short: "Verify a backup or an etcd snapshot and describe it", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "status FILE", Short: "Verify a backup or an etcd snapshot and describe it", Args: requireArguments(1)}
 	addSourceFlags(command, &source)
-	format := command.Flags().StringP("write-out", "w", "table", "Output format: table (also called simple) or json.")
+	var format outputFormat
+	format.register(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *format != "table" && *format != "simple" && *format != "json" {
-			return fmt.Errorf("--write-out is %q, expected table, simple or json", *format)
-		}
 		source.Path, source.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
 		summary, err := backup.Inspect(command.Context(), source)
 		if err != nil {
 			return err
 		}
-		if *format == "json" {
+		if format.isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(summary)
 		}
 		return printSummary(command.OutOrStdout(), summary)
@@ -104,7 +102,7 @@ func newSnapshotStatusCommand() *cobra.Command {
 
 func newSnapshotExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export DATA_DIRECTORY FILE", Short: "Write a backup from a stopped member, after the quorum is lost", Args: cobra.ExactArgs(2),
+		Use: "export DATA_DIRECTORY FILE", Short: "Write a backup from a stopped member, after the quorum is lost", Args: requireArguments(2),
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		revision, err := backup.Export(command.Context(), arguments[0], arguments[1])

@@ -28,7 +28,8 @@ const (
 
 func newStatusCommand() *cobra.Command {
 	var flags clientFlags
-	var shouldWatch, isJSON bool
+	var shouldWatch bool
+	var format outputFormat
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show each member's role, lag, disk, links and catch-up progress",
@@ -49,7 +50,7 @@ LOSS is the median over the member's links, inbound and outbound.`,
 				if ctx.Err() != nil {
 					return nil
 				}
-				if err := printStatus(output, answers, isJSON, shouldWatch && isTerminal(output)); err != nil {
+				if err := printStatus(output, answers, format.isJSON, shouldWatch && isTerminal(output)); err != nil {
 					return err
 				}
 				if !shouldWatch {
@@ -68,7 +69,7 @@ LOSS is the median over the member's links, inbound and outbound.`,
 	}
 	flags.register(command)
 	command.Flags().BoolVar(&shouldWatch, "watch", false, "refresh every second")
-	command.Flags().BoolVar(&isJSON, "json", false, "print each endpoint's full status as one line of JSON")
+	format.register(command)
 	return command
 }
 
@@ -128,8 +129,12 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 			reason = fmt.Sprintf("%s handed off %v ago: %s", status.Name, status.LastHandoff.Age.Round(time.Second), status.LastHandoff.Reason)
 		}
 	}
-	fmt.Fprintf(output, "cluster %x  term %d  revision %d  leader %s\nlast leader change: %s\n\n",
+	fmt.Fprintf(output, "cluster %x  term %d  revision %d  leader %s\nlast leader change: %s\n",
 		view.ClusterID, view.Term, view.Revision, escapeText(leader), escapeText(reason))
+	for _, alarm := range view.Alarms {
+		fmt.Fprintf(output, "alarm: %s\n", escapeText(alarm))
+	}
+	fmt.Fprintln(output)
 }
 
 func writeMembers(output io.Writer, view *member.Status) {
@@ -167,6 +172,9 @@ func formatMillis(duration time.Duration) string {
 }
 
 func formatLink(link *transport.LinkStats) string {
+	if link.Mode == transport.ModeDown {
+		return string(link.Mode)
+	}
 	return fmt.Sprintf("%v %s ms", link.Mode, formatMillis(link.RoundTrip))
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func newLossyClusterStatus() member.Status {
 	}
 	status := member.Status{
 		Name: "b", ID: 2, Term: 5, Leader: 1, LastHandoff: &member.Handoff{Term: 4, Age: time.Minute, Reason: "send_loss"},
-		Errors: []string{"first\nsecond"},
+		Errors: []string{"first\nsecond"}, Alarms: []string{"NOSPACE"},
 		Members: []member.MemberStatus{
 			describe(1, "a\x1b[2J\t", "leader", 100, map[uint64]float64{2: 0.2, 3: 0}),
 			describe(2, "b", "follower", 97, map[uint64]float64{1: 0.3, 3: 0.3}),
@@ -80,6 +81,7 @@ func TestStatusTable(t *testing.T) {
 		"(unstarted) 4 follower - - - - - silent",
 		`b: first\nsecond`,
 		"404 Not Found",
+		"alarm: NOSPACE",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
 			t.Errorf("output lacks %q:\n%s", expected, output)
@@ -89,10 +91,13 @@ func TestStatusTable(t *testing.T) {
 
 func TestStatusJSON(t *testing.T) {
 	endpoint := startStatusServer(t)
-	output, _ := executeCommand(t, "status", "--json", "--endpoints", endpoint)
+	output, _ := executeCommand(t, "status", "-w", "json", "--endpoints", endpoint)
 	var answers []endpointStatus
 	if err := json.Unmarshal([]byte(output), &answers); err != nil || len(answers[0].Status.Members) != 4 {
 		t.Errorf("output is %s: %v", output, err)
+	}
+	if name := regexp.MustCompile(`"\w*[A-Z]\w*":`).FindString(output); name != "" {
+		t.Errorf("field %s is not in snake case", name)
 	}
 	if _, err := executeCommand(t, "status", "--json", "--endpoints", endpoint+"/missing"); err == nil {
 		t.Error("status succeeded although no endpoint answered")
@@ -106,5 +111,17 @@ func TestAcceptUnverifiedDisks(t *testing.T) {
 	}
 	if output, err := executeCommand(t, append(arguments, "--user=root:a:b")...); err != nil || !strings.Contains(output, "accepted") {
 		t.Errorf("with a password the command returned %q, %v", output, err)
+	}
+}
+
+func TestWrongArgumentsAreExplained(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"dev 3":            "--members",
+		"snapshot restore": "usage: steadykv snapshot restore FILE",
+		"status -w yaml":   "expected table, simple or json",
+	} {
+		if _, err := executeCommand(t, strings.Fields(arguments)...); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s returned %v, expected %q", arguments, err, expected)
+		}
 	}
 }

@@ -86,7 +86,7 @@ func (s *Server) checkServing(ctx context.Context) error {
 		return nil
 	case member.ModeRedirect:
 		current := s.member.Status()
-		return errors.New(strings.TrimSpace(strings.Join([]string{"member is " + current.Phase + ", not serving:", current.ModeReason, current.CatchUp}, " ")))
+		return errors.New(strings.TrimRight("member is "+current.Phase+", not serving: "+current.ModeReason+" "+current.CatchUp, ": "))
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

@@ -106,11 +106,11 @@ func (w *windowedMinimum) get() time.Duration { return min(w.current, w.previous
 // Disk holds the measurements of a member's log disk.
 type Disk struct {
 	// PendingAge is how long the sync in flight has run, 0 if there is none.
-	PendingAge time.Duration
+	PendingAge time.Duration `json:"pending_age"`
 	// PeakSync is the longest finished or running sync of the last 5 to 10 s.
-	PeakSync time.Duration
+	PeakSync time.Duration `json:"peak_sync"`
 	// MeanSync is a moving average of the finished syncs.
-	MeanSync time.Duration
+	MeanSync time.Duration `json:"mean_sync"`
 }
 
 // diskMeter times syncs. A stalled sync yields no sample, so it also tracks the

@@ -37,35 +37,38 @@ type Config struct {
 
 // Member is one entry of the cluster's configuration.
 type Member struct {
-	ID        uint64
-	IsLearner bool
+	ID        uint64 `json:"id"`
+	IsLearner bool   `json:"is_learner"`
 }
 
 // Report is the state that a member publishes in its probes.
 type Report struct {
-	Term, LeaderID             uint64
-	AppliedIndex, DurableIndex uint64
-	Revision                   int64
+	Term         uint64 `json:"term"`
+	LeaderID     uint64 `json:"leader_id"`
+	AppliedIndex uint64 `json:"applied_index"`
+	DurableIndex uint64 `json:"durable_index"`
+	Revision     int64  `json:"revision"`
 	// BufferFill is the used share, 0 to 1, of the buffer of unsynced entries.
-	BufferFill float64
+	BufferFill float64 `json:"buffer_fill"`
 	// Mode is the serving mode, which this package does not interpret.
-	Mode uint8
+	Mode uint8 `json:"mode"`
 	// IsServing means that the member is current and answers clients itself.
-	IsServing bool
+	IsServing bool `json:"is_serving"`
 	// IsPromoted means that the member has caught up since its start.
-	IsPromoted         bool
-	HasCompleteHistory bool
-	WantsDrain         bool
-	IsDiskFull         bool
-	CatchUp            CatchUp
+	IsPromoted         bool    `json:"is_promoted"`
+	HasCompleteHistory bool    `json:"has_complete_history"`
+	WantsDrain         bool    `json:"wants_drain"`
+	IsDiskFull         bool    `json:"is_disk_full"`
+	CatchUp            CatchUp `json:"catch_up"`
 }
 
 // CatchUp is the progress of a state transfer.
 type CatchUp struct {
 	// Phase is 0 without a transfer. This package does not interpret it.
-	Phase                            uint8
-	TransferredBytes, RemainingBytes uint64
-	BytesPerSecond                   uint64
+	Phase            uint8  `json:"phase"`
+	TransferredBytes uint64 `json:"transferred_bytes"`
+	RemainingBytes   uint64 `json:"remaining_bytes"`
+	BytesPerSecond   uint64 `json:"bytes_per_second"`
 }
 
 // peer is the local state about one other member.

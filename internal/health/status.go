@@ -6,25 +6,26 @@ import "time"
 type MemberStatus struct {
 	Member
 	// IsHeard is false for a silent peer, whose other fields are old or zero.
-	IsHeard bool
+	IsHeard bool `json:"is_heard"`
 	// Silence is the time since the peer's last probe, or since it was added.
-	Silence time.Duration
-	Report  Report
-	Verdict Verdict
-	Disk    Disk
+	Silence time.Duration `json:"silence"`
+	Report  Report        `json:"report"`
+	Verdict Verdict       `json:"verdict"`
+	Disk    Disk          `json:"disk"`
 	// CPUWait is the recent share of time by which the member's ticks were late.
-	CPUWait float64
+	CPUWait float64 `json:"cpu_wait"`
 	// Links is filled only by ListMembers.
-	Links []LinkStatus
+	Links []LinkStatus `json:"links"`
 }
 
 // LinkStatus is what a member measures about its link to one peer.
 type LinkStatus struct {
-	PeerID   uint64
-	IsSilent bool
+	PeerID   uint64 `json:"peer_id"`
+	IsSilent bool   `json:"is_silent"`
 	// ReceiveLoss is the share of the peer's last 512 probes that was lost.
-	ReceiveLoss                  float64
-	RoundTrip, UnacknowledgedAge time.Duration
+	ReceiveLoss       float64       `json:"receive_loss"`
+	RoundTrip         time.Duration `json:"round_trip"`
+	UnacknowledgedAge time.Duration `json:"unacknowledged_age"`
 }
 
 func (r *row) getStatus(member Member) MemberStatus {

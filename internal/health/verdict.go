@@ -83,12 +83,13 @@ func (c *Code) UnmarshalText(text []byte) error {
 
 // Verdict is the active condition of a member that takes precedence.
 type Verdict struct {
-	Code Code
+	Code Code `json:"code"`
 	// Duration is the time since the condition began.
-	Duration time.Duration
+	Duration time.Duration `json:"duration"`
 	// Value is the last measurement that reached Threshold. Both are in seconds,
 	// a share from 0 to 1 or a count, depending on Code.
-	Value, Threshold float64
+	Value     float64 `json:"value"`
+	Threshold float64 `json:"threshold"`
 
 	conditions uint32 // bit c is set if the condition with Code c is active
 }

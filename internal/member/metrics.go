@@ -78,6 +78,9 @@ func listMetrics() []metric {
 		newCounter("steadykv_handoffs_total", "Handoffs of leadership that this member started.", func(s *sample) float64 { return float64(s.replica.Handoffs) }),
 		newGauge("steadykv_serving_mode", "0 serve, 1 deflect_calls, 2 deflect_all, 3 forward, 4 redirect.", func(s *sample) float64 { return float64(s.replica.Mode) }),
 		newGauge("steadykv_lag_seconds", "Time since most peers applied what this member has not.", func(s *sample) float64 { return s.replica.Lag.Seconds() }),
+		newGauge("steadykv_last_repair_timestamp_seconds", "When this process last began to replace damaged data, or 0.", func(s *sample) float64 {
+			return convertBool(s.node.isRepair) * float64(s.node.startedAt.Unix())
+		}),
 		newGauge("steadykv_alarms", "Active NOSPACE and CORRUPT alarms.", func(s *sample) float64 { return float64(len(s.node.machine.Alarms())) }),
 		newGauge("steadykv_needs_operator", "1 if an election awaits accept-unverified-disks.", func(s *sample) float64 { return convertBool(s.replica.Raft.NeedsOperator) }),
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),

@@ -36,6 +36,8 @@ type node struct {
 	identity  formation.Identity
 	logger    *slog.Logger
 	startedAt time.Time
+	// isRepair is true if the directory was opened with data in quarantine.
+	isRepair bool
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -56,6 +58,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n := &node{
 		Member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
+		isRepair: store.GetQuarantineReason() != "",
 	}
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}}
 	n.network.SetConfiguration(identity.Position.Configuration)

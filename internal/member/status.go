@@ -41,6 +41,8 @@ type Status struct {
 	QuotaBytes    int64         `json:"quota_bytes"`
 	// CatchUp describes a state transfer to this member, if there is one.
 	CatchUp string `json:"catch_up,omitempty"`
+	// Alarms has the type of each active alarm of the cluster.
+	Alarms []string `json:"alarms,omitempty"`
 	// Errors lists what needs an operator's attention.
 	Errors []string `json:"errors,omitempty"`
 	// Members is in the order of the configuration and includes this member.
@@ -94,6 +96,13 @@ func (m *Member) Status() Status {
 	if core.NeedsOperator {
 		status.Errors = append(status.Errors, "no quorum: too few members can verify their disks after a reboot; start more members, "+
 			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
+	}
+	if core.Leader == 0 && core.DiskStatus == raft.DiskStale {
+		status.Errors = append(status.Errors, "this member's disk is stale (empty, corrupt or an older copy) and cannot help to elect a leader; "+
+			"start the other members, or use `steadykv snapshot export` and `restore` if most disks are stale")
+	}
+	for _, alarm := range n.machine.Alarms() {
+		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
 	if n.hasDiskFailed.Load() {
 		status.Errors = append(status.Errors, "a write or sync of the log failed; unless the other members can repair this one, fix the disk and restart it")

@@ -36,7 +36,6 @@ type runner struct {
 	memberConfig member.Config
 	apiOptions   api.Options
 	notify       func(state string)
-	repairs      prometheus.Counter
 }
 
 // Run serves until ctx ends, and then hands off leadership, drains the clients
@@ -44,9 +43,6 @@ type runner struct {
 // itself. notify receives states in the format of sd_notify.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
 	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
-	r.repairs = prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "steadykv_repairs_total", Help: "Times that the running member restarted itself to replace damaged data.",
-	})
 	var clientErr, peerErr error
 	r.apiOptions.ClientTLS, _, clientErr = settings.ClientTLS.Load(logger)
 	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, peerErr = settings.PeerTLS.Load(logger)
@@ -65,7 +61,6 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 		if !errors.Is(err, member.ErrRestart) {
 			return err
 		}
-		r.repairs.Inc()
 		logger.Error("restarting the member", "error", err)
 		select {
 		case <-ctx.Done():
@@ -105,7 +100,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 // runMember starts the member and its API, and stops both when ctx ends or the member fails.
 func (r *runner) runMember(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(r.repairs, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.memberConfig.Registerer, r.apiOptions.Registry = registry, registry
 	running, err := member.Start(r.memberConfig)
 	if err != nil {

@@ -153,6 +153,7 @@ func TestMemberRemovedInItsAbsenceCannotRejoin(t *testing.T) {
 	})
 	startWithoutWaiting(t, removed)
 	harness.WaitUntil(t, "the removed member exits", func() bool { return !removed.IsRunning() })
+	harness.RequireNoError(t, removed.Wait())
 	if cluster.CountInLog(removed, "permanently removed") == 0 {
 		t.Fatalf("the log does not explain the exit:\n%s", removed.ReadLogTail(2000))
 	}

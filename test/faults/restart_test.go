@@ -137,6 +137,9 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 		if cluster.CountInLog(member, "corrupt data is in quarantine") == previousCount {
 			t.Fatalf("%s did not detect its corrupt %s file", member.Name, file.name)
 		}
+		if bytes.Contains(cluster.GetHTTP(member, "/metrics"), []byte("\nsteadykv_last_repair_timestamp_seconds 0\n")) {
+			t.Errorf("the metrics of %s do not report the repair of its %s file", member.Name, file.name)
+		}
 		harness.WaitUntil(t, "the quarantine is deleted", func() bool {
 			_, err := os.Stat(filepath.Join(member.DataDirectory, "quarantine"))
 			return os.IsNotExist(err)
@@ -160,4 +163,18 @@ func TestCorruptValueIsNeverServed(t *testing.T) {
 	load.Resume(cluster.Members...)
 	harness.WaitUntil(t, "the member detects the damage", func() bool { return cluster.CountInLog(member, "corrupt data is in quarantine") > 0 })
 	load.Finish()
+}
+
+func TestRolledBackOnlyVoterExplainsWhyItDoesNotServe(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	member := cluster.Members[0]
+	member.Kill()
+	cluster.CopyData(member)
+	cluster.StartMembers(member)
+	member.Kill()
+	cluster.RollBackData(member)
+	startWithoutWaiting(t, member)
+	cluster.WaitForStatus(member, "reports its stale disk", func(status harness.Status) bool {
+		return len(status.Errors) > 0 && strings.Contains(status.Errors[0], "disk is stale")
+	})
 }
