@@ -46,9 +46,8 @@ func (s *slab) isFull() bool { return s.freeHead == 0 && s.unusedOffset+s.slotBy
 // arena is a size-class allocator outside the Go heap: the garbage collector
 // neither scans its memory nor counts it toward the heap goal.
 type arena struct {
-	// usesHugePages makes random access faster, but the first write to a slab
-	// can then take milliseconds.
-	usesHugePages bool
+	// supply is nil until the arena has minSlabsForHugePages.
+	supply *slabSupply
 
 	slabs     []slab // index 0 is unused
 	freeSlabs []uint32
@@ -114,13 +113,16 @@ func (a *arena) allocate(size int) block {
 	}
 	if len(a.partial[class]) == 0 {
 		fresh := slab{class: uint8(class), slotBytes: uint32(slotBytes), isMapped: true}
-		if len(a.spare) > 0 {
+		if a.supply == nil && a.slabCount >= minSlabsForHugePages {
+			a.supply = &slabSupply{}
+		}
+		switch {
+		case len(a.spare) > 0:
 			fresh.data = pop(&a.spare)
-		} else {
+		case a.supply != nil:
+			fresh.data, fresh.isMapped = a.supply.take()
+		default:
 			fresh.data, fresh.isMapped = mapMemory(slabBytes)
-			if fresh.isMapped && a.usesHugePages && a.slabCount >= minSlabsForHugePages {
-				adviseHugePages(fresh.data)
-			}
 		}
 		a.slabCount++
 		a.addPartial(a.addSlab(fresh))
@@ -203,6 +205,9 @@ func (a *arena) release() {
 	}
 	for _, data := range a.spare {
 		unmapMemory(data)
+	}
+	if a.supply != nil {
+		a.supply.release()
 	}
 	*a = arena{}
 }

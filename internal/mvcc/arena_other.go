@@ -3,3 +3,5 @@
 package mvcc
 
 func adviseHugePages([]byte) {}
+
+func populateMemory([]byte) {}

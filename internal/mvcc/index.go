@@ -98,7 +98,6 @@ type index struct {
 
 func (x *index) initialize(maxRecentBytes int64) {
 	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes}
-	x.memory.usesHugePages = true
 	x.tree.getKey, x.tree.prefetch = x.getKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)
