@@ -162,10 +162,16 @@ func (p *parser) parseArguments(arguments []string) error {
 		if name, isUnknown := strings.CutPrefix(err.Error(), "flag provided but not defined: -"); isUnknown {
 			return fmt.Errorf("unknown flag %q; see steadykv --help", "--"+name)
 		}
+		// Package flag does not say what a number or a duration should look like.
+		_, suffix, _ := strings.Cut(err.Error(), " for flag -")
+		if malformed := p.flags.Lookup(strings.TrimSuffix(suffix, ": parse error")); malformed != nil {
+			typeName, usage := flag.UnquoteUsage(malformed)
+			return fmt.Errorf("%w; expected a value of type %s: %s", err, typeName, usage)
+		}
 		return err
 	}
 	if p.flags.NArg() > 0 {
-		return fmt.Errorf("unexpected argument %q; a boolean flag takes its value as --flag=false", p.flags.Arg(0))
+		return fmt.Errorf("unexpected argument %q; a subcommand comes first, and a boolean flag takes its value as --flag=false", p.flags.Arg(0))
 	}
 	return nil
 }

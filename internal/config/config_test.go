@@ -169,3 +169,10 @@ func FuzzParseFile(f *testing.F) {
 		}
 	})
 }
+
+func TestMalformedNumberNamesItsTypeAndUnit(t *testing.T) {
+	_, err := Load([]string{"--election-timeout=1s"}, nil)
+	if err == nil || !strings.Contains(err.Error(), "type uint") || !strings.Contains(strings.ToLower(err.Error()), "milliseconds") {
+		t.Errorf("Load returned %v, expected the type and the unit", err)
+	}
+}
