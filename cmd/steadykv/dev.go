@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"steadykv/internal/api"
 	"steadykv/internal/localcluster"
 )
 
@@ -65,7 +67,7 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 		}
 		return err
 	}
-	printDevInstructions(output, cluster)
+	printDevInstructions(output, cluster, findLeaderURL(ctx, cluster.Endpoints()))
 
 	exits := make(chan *localcluster.Member, memberCount)
 	for _, member := range cluster.Members {
@@ -91,7 +93,18 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 	return errors.New("all members have exited")
 }
 
-func printDevInstructions(output io.Writer, cluster *localcluster.Cluster) {
+// findLeaderURL returns the leader's endpoint, or the first one if none leads.
+func findLeaderURL(ctx context.Context, endpoints []string) string {
+	flags := clientFlags{endpoints: endpoints}
+	for _, answer := range flags.requestAll(ctx, &http.Client{Timeout: time.Second}, http.MethodGet, api.StatusPath) {
+		if status := answer.Status; status != nil && status.Leader == status.ID {
+			return answer.Endpoint
+		}
+	}
+	return endpoints[0]
+}
+
+func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, leaderURL string) {
 	fmt.Fprintf(output, "A cluster of %d is ready. Ctrl-C stops it and deletes its data.\n\n", len(cluster.Members))
 	for _, member := range cluster.Members {
 		fmt.Fprintf(output, "  %s  %s  pid %d  log %s\n", member.Name, member.ClientURL, member.PID(), member.LogPath)
@@ -107,9 +120,10 @@ Or use etcdctl:
   export ETCDCTL_ENDPOINTS=%[2]s
   etcdctl put hello world
 
-Stall one member's disk for 1 s in every 3 s, and watch the cluster react:
+Keep writing, stall the leader's disk for 1 s in every 3 s, and watch the cluster react:
 
+  while curl -s %[1]s/v3/kv/put -d '{"key":"aGk="}' > /dev/null; do sleep 0.1; done &
   curl -X PUT %[1]s/debug/faults -d '{"disk":{"stall_duration":1000000000,"stall_period":3000000000}}'
   %[3]s status --endpoints %[1]s --watch
-`, cluster.Members[0].ClientURL, strings.Join(cluster.Endpoints(), ","), cluster.Members[0].Binary)
+`, leaderURL, strings.Join(cluster.Endpoints(), ","), cluster.Members[0].Binary)
 }

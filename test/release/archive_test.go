@@ -12,13 +12,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv/internal/bench/load"
@@ -35,19 +33,20 @@ func TestArchiveServesThroughStalledLeader(t *testing.T) {
 	if output := harness.RunCommand(t, exec.Command(binary, "version")); !strings.Contains(output, "steadykv Version: "+version+"\n") {
 		t.Errorf("version printed %q, expected %s", output, version)
 	}
-	endpoints := startDevCluster(t, binary, directory)
+	// The client's only endpoint is the member that stalls.
+	leaderURL := startDevCluster(t, binary, directory)
 	ctx := harness.NewContext(t)
-	leaderIndex := slices.IndexFunc(endpoints, func(endpoint string) bool {
-		status, err := newClient(t, endpoint).Status(ctx, endpoint)
+	client, err := load.NewClient([]string{leaderURL}, nil)
+	harness.RequireNoError(t, err)
+	defer client.Close()
+	isLeader := func() bool {
+		status, err := client.Status(ctx, leaderURL)
 		harness.RequireNoError(t, err)
 		return status.Leader == status.Header.MemberId
-	})
-	if leaderIndex < 0 {
-		t.Fatalf("none of %v leads", endpoints)
 	}
-	// The client's only endpoint is the member that stalls.
-	leaderURL := endpoints[leaderIndex]
-	client := newClient(t, leaderURL)
+	if !isLeader() {
+		t.Fatalf("dev suggests a fault on %s, which does not lead", leaderURL)
+	}
 	const leaseTTL = 3 * time.Second
 	lease, err := client.Grant(ctx, int64(leaseTTL.Seconds()))
 	harness.RequireNoError(t, err)
@@ -59,8 +58,8 @@ func TestArchiveServesThroughStalledLeader(t *testing.T) {
 
 	_, err = localcluster.SendRequest(ctx, http.DefaultClient, http.MethodPut, leaderURL+"/debug/faults", strings.NewReader(`{"disk":{"hang":true}}`))
 	harness.RequireNoError(t, err)
-	stalledAt, revision, hasHandedOff := time.Now(), first.Header.Revision, false
-	for writeCount := 1; time.Since(stalledAt) < 2*leaseTTL || !hasHandedOff; writeCount++ {
+	stalledAt, revision := time.Now(), first.Header.Revision
+	for writeCount := 1; time.Since(stalledAt) < 2*leaseTTL || isLeader(); writeCount++ {
 		value := fmt.Sprint(writeCount)
 		swap, err := client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("key"), "=", revision)).
 			Then(clientv3.OpPut("key", value, clientv3.WithLease(lease.ID))).Commit()
@@ -74,9 +73,6 @@ func TestArchiveServesThroughStalledLeader(t *testing.T) {
 		if stored, err := client.Get(ctx, "key"); err != nil || len(stored.Kvs) != 1 || string(stored.Kvs[0].Value) != value {
 			t.Fatalf("get: response %v, error %v, expected value %s", stored, err, value)
 		}
-		status, err := pb.NewMaintenanceClient(client.ActiveConnection()).Status(ctx, &pb.StatusRequest{})
-		harness.RequireNoError(t, err)
-		hasHandedOff = status.Leader != 0 && status.Leader != status.Header.MemberId
 	}
 	if output := harness.RunCommand(t, exec.Command(binary, "status", "--endpoints", leaderURL)); !strings.Contains(output, "disk_") {
 		t.Errorf("status does not name the disk fault:\n%s", output)
@@ -102,8 +98,8 @@ func installArchive(t *testing.T, directory, version string) string {
 }
 
 // startDevCluster runs `steadykv dev` in directory until the test ends, and
-// returns the endpoints that it prints.
-func startDevCluster(t *testing.T, binary, directory string) []string {
+// returns the URL of the member whose disk it suggests to stall.
+func startDevCluster(t *testing.T, binary, directory string) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	command := exec.CommandContext(ctx, binary, "dev")
 	command.Dir, command.Env, command.Stderr = directory, []string{"TMPDIR=" + directory}, os.Stderr
@@ -117,19 +113,12 @@ func startDevCluster(t *testing.T, binary, directory string) []string {
 			t.Errorf("dev ended with %v after SIGINT", err)
 		}
 	})
-	pattern := regexp.MustCompile(`ETCDCTL_ENDPOINTS=(\S+)`)
+	pattern := regexp.MustCompile(`(\S+)/debug/faults`)
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if match := pattern.FindStringSubmatch(lines.Text()); match != nil {
-			return strings.Split(match[1], ",")
+			return match[1]
 		}
 	}
-	t.Fatal("dev printed no ETCDCTL_ENDPOINTS")
-	return nil
-}
-
-func newClient(t *testing.T, endpoint string) *clientv3.Client {
-	client, err := load.NewClient([]string{endpoint}, nil)
-	harness.RequireNoError(t, err)
-	t.Cleanup(func() { client.Close() })
-	return client
+	t.Fatal("dev printed no fault command")
+	return ""
 }

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	corev1 "k8s.io/api/core/v1"
+	"sigs.k8s.io/yaml"
+
 	"steadykv/internal/config"
 	"steadykv/internal/vfs"
 	"steadykv/test/harness"
@@ -70,20 +73,29 @@ func TestNamedMetricsAreExportedAndDocumented(t *testing.T) {
 	}
 }
 
-func TestStaticPodHasValidFlagsAndKeepsItsMarker(t *testing.T) {
-	manifest := readRepositoryFile(t, "deploy/kubeadm-static-pod.yaml")
-	var arguments []string
-	for _, match := range regexp.MustCompile(`(?m)^ +- (--\S+)$`).FindAllStringSubmatch(manifest, -1) {
-		arguments = append(arguments, match[1])
-	}
-	settings, err := config.Load(arguments, nil)
+func TestStaticPodSurvivesCatchUpAndKeepsItsMarker(t *testing.T) {
+	var pod corev1.Pod
+	harness.RequireNoError(t, yaml.UnmarshalStrict([]byte(readRepositoryFile(t, "deploy/kubeadm-static-pod.yaml")), &pod))
+	container := pod.Spec.Containers[0]
+	settings, err := config.Load(container.Command[1:], nil)
 	harness.RequireNoError(t, err)
 	if len(settings.Notices) > 0 {
 		t.Errorf("flags without effect: %v", settings.Notices)
 	}
-	for _, directory := range []string{settings.DataDirectory, settings.MarkerDirectory} {
-		if !strings.Contains(manifest, "mountPath: "+directory+"}") {
-			t.Errorf("no volume is mounted at %q", directory)
+	for _, probe := range []*corev1.Probe{container.StartupProbe, container.LivenessProbe} {
+		if probe.HTTPGet.Path != "/livez" || probe.HTTPGet.Port.String() != settings.ListenMetricsURLs[0].Port() {
+			t.Errorf("probe is %v, expected /livez on the metrics port", probe.HTTPGet)
 		}
+	}
+	hostPaths := map[string]string{}
+	for _, mount := range container.VolumeMounts {
+		for _, volume := range pod.Spec.Volumes {
+			if volume.Name == mount.Name && volume.HostPath != nil {
+				hostPaths[mount.MountPath] = volume.HostPath.Path
+			}
+		}
+	}
+	if hostPaths[settings.DataDirectory] == "" || !strings.HasPrefix(hostPaths[settings.MarkerDirectory], "/dev/shm/") {
+		t.Errorf("host paths are %v, expected one for %q and one in /dev/shm for %q", hostPaths, settings.DataDirectory, settings.MarkerDirectory)
 	}
 }
