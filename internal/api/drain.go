@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"steadykv/internal/member"
@@ -10,7 +11,8 @@ const (
 	// goAwayTimeout is how long a GOAWAY may take. Until it arrives the client
 	// keeps sending its share of calls into the stalled connection. A shorter
 	// timeout fails writes that would have completed; see journal/client-drain.md.
-	goAwayTimeout = 1500 * time.Millisecond
+	goAwayTimeout    = 1500 * time.Millisecond
+	maxGoAwayTimeout = 5 * time.Second
 	// recentCallWindow marks the clients that will send again, and so will
 	// notice a reset even if its first packet is lost.
 	recentCallWindow = 5 * time.Second
@@ -112,14 +114,37 @@ func summarizePeers(status member.Status) (hasPeerLoss, isWidespread bool) {
 	return hasPeerLoss, 2*requestCount > len(status.Members)
 }
 
+// goAwayBudget extends goAwayTimeout while only some connections are stalled,
+// because they attract only their share of the member's calls.
+type goAwayBudget struct {
+	connectionCount   int
+	elapsed, weighted time.Duration
+}
+
+// spend reports whether stalledCount connections may wait for another lossSampleInterval.
+func (b *goAwayBudget) spend(stalledCount int) bool {
+	b.elapsed += lossSampleInterval
+	b.weighted += lossSampleInterval * time.Duration(stalledCount) / time.Duration(b.connectionCount)
+	return b.weighted <= goAwayTimeout && b.elapsed <= maxGoAwayTimeout
+}
+
 // closeStalledConnections closes the connections of retired on which loss holds
 // back the GOAWAY or the ends of streams.
 func closeStalledConnections(retired *generation, drainTime time.Time) {
-	time.Sleep(goAwayTimeout)
+	var callers []*connection
 	for _, conn := range retired.listConnections() {
-		if conn.lastCallTime.Load() > drainTime.Add(-recentCallWindow).UnixNano() && !conn.hasReceivedGoAway() {
-			conn.reset()
+		shortenRetransmissionTimeout(conn.socket.raw)
+		limitRetransmissionBackoff(conn.socket.raw)
+		if conn.lastCallTime.Load() > drainTime.Add(-recentCallWindow).UnixNano() {
+			callers = append(callers, conn)
 		}
+	}
+	for budget := (goAwayBudget{connectionCount: len(callers)}); len(callers) > 0 && budget.spend(len(callers)); {
+		time.Sleep(lossSampleInterval)
+		callers = slices.DeleteFunc(callers, (*connection).hasReceivedGoAway)
+	}
+	for _, conn := range callers {
+		conn.reset()
 	}
 	select {
 	case <-retired.stopped:

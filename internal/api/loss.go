@@ -152,6 +152,10 @@ func (m *lossMonitor) collectEvidence(now time.Time) lossEvidence {
 		sample, ok := readLinkSample(link.connection.socket.raw)
 		if ok {
 			link.observe(now, sample)
+			if link.lossyPeriods == 1 && link.lossTime.Equal(now) {
+				// The timeout adapts over several round trips, so a drain is too late to start.
+				shortenRetransmissionTimeout(link.connection.socket.raw)
+			}
 		}
 		if ok && !link.isExpired(now) && !link.connection.generation.isDraining.Load() {
 			retained = append(retained, link)

@@ -151,3 +151,15 @@ func FuzzReadPreface(f *testing.F) {
 		}
 	})
 }
+
+func TestGoAwayTimeoutGrowsWhenFewConnectionsStall(t *testing.T) {
+	for stalledCount, expected := range map[int]time.Duration{10: goAwayTimeout, 5: 2 * goAwayTimeout, 1: maxGoAwayTimeout} {
+		var timeout time.Duration
+		for budget := (goAwayBudget{connectionCount: 10}); budget.spend(stalledCount); {
+			timeout += lossSampleInterval
+		}
+		if timeout != expected {
+			t.Errorf("timeout=%v with %d of 10 connections stalled, expected %v", timeout, stalledCount, expected)
+		}
+	}
+}

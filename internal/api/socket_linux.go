@@ -12,6 +12,10 @@ import (
 // window. A GOAWAY or a response overtakes only what gRPC has not written yet.
 const maxUnsentBytes = 128 << 10
 
+// lossyRetransmissionTimeout replaces the 200 ms default. It exceeds the 40 ms by
+// which Linux delays an acknowledgement, so that it causes no spurious retransmission.
+const lossyRetransmissionTimeout = 45 * time.Millisecond
+
 // readDescriptor and writeDescriptor do not notify the scheduler, because they
 // cannot block. A notification wakes the runtime's monitor thread whenever the
 // process was idle, which is before most calls at moderate load.
@@ -40,6 +44,26 @@ func transferBytes(call, descriptor uintptr, data []byte) (int, error) {
 func configureListener(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
+
+// shortenRetransmissionTimeout lowers the socket's minimum retransmission timeout
+// (Linux 6.15 and later) and delays its exponential backoff. Errors are ignored,
+// because both are optimizations.
+func shortenRetransmissionTimeout(raw syscall.RawConn) {
+	const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMinTimeoutMicroseconds, int(lossyRetransmissionTimeout.Microseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+}
+
+// limitRetransmissionBackoff caps the socket's retransmission timeout at the least
+// that Linux allows. The kernel then also abandons a silent client after seconds.
+func limitRetransmissionBackoff(raw syscall.RawConn) {
+	const optionMaxTimeoutMilliseconds, maxTimeoutMilliseconds = 44, 1000 // TCP_RTO_MAX_MS
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxTimeoutMilliseconds, maxTimeoutMilliseconds)
 	})
 }
 

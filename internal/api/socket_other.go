@@ -29,3 +29,7 @@ func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
 func readLinkSample(syscall.RawConn) (linkSample, bool) { return linkSample{}, false }
 
 func countWrittenBytes(syscall.RawConn) uint64 { return 0 }
+
+func shortenRetransmissionTimeout(syscall.RawConn) {}
+
+func limitRetransmissionBackoff(syscall.RawConn) {}

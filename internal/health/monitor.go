@@ -83,6 +83,9 @@ type peer struct {
 	roundTrip         windowedMinimum
 	unacknowledgedAge time.Duration
 	row               row
+	// relayID has been needed for relayProbeCount consecutive probes.
+	relayID         uint64
+	relayProbeCount int
 }
 
 // Monitor measures the local member and holds the latest probe of each peer.
@@ -99,6 +102,8 @@ type Monitor struct {
 	disk       diskMeter
 	conditions [codeCount]conditionState
 	policy     policyState
+	// saturatedUntil ends the period in which slow links are attributed to the load.
+	saturatedUntil time.Duration
 
 	buffer  []byte
 	decoded probe
@@ -202,6 +207,7 @@ func (m *Monitor) Tick(now time.Duration, report Report, send func(to uint64, pr
 	})
 	bodyLength := len(m.buffer)
 	for _, p := range m.peers {
+		m.updateRelay(now, p)
 		m.buffer = appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt)
 		send(p.ID, m.buffer)
 	}
@@ -212,9 +218,18 @@ func (m *Monitor) measureLink(now time.Duration, p *peer) link {
 		peerID:            p.ID,
 		isSilent:          !m.isHeard(now, p),
 		loss:              p.received.countLoss(),
-		roundTrip:         p.roundTrip.get(),
+		roundTrip:         m.measureRoundTrip(now, p),
 		unacknowledgedAge: p.unacknowledgedAge,
 	}
+}
+
+// measureRoundTrip counts an overdue probe of p, because a sudden delay yields
+// its first sample only after that delay.
+func (m *Monitor) measureRoundTrip(now time.Duration, p *peer) time.Duration {
+	if overdue := now - p.heardAt - m.config.ProbeInterval; overdue >= m.config.ProbeInterval && m.isHeard(now, p) {
+		return p.roundTrip.get() + overdue
+	}
+	return p.roundTrip.get()
 }
 
 // getSilenceTimeout returns the time without a probe after which a peer is silent.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -35,6 +36,8 @@ const (
 	// maxBacklogCPUWait is the scheduling delay above which a backlog says
 	// nothing about the link.
 	maxBacklogCPUWait = 0.25
+	// saturationWindows is the number of healthy windows that end a saturation.
+	saturationWindows = 3
 )
 
 // peerBaseline selects the second-worst value among three or more peers, so that
@@ -179,8 +182,9 @@ func (m *Monitor) evaluateDisk(b *background, results *[codeCount]measurement) {
 
 func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[codeCount]measurement) {
 	var sendLoss, receiveLoss pathLoss
-	var delayed, sendBacklog, receiveBacklog slowLinks
+	var delayed, sendDelayed, sendBacklog, receiveBacklog slowLinks
 	unreachedCount := 0
+	roundTripThreshold := max(minRoundTrip, linkDelayFactor*b.roundTrip)
 	ageThreshold := minUnacknowledgedAge + linkDelayFactor*max(b.unacknowledgedAge, b.roundTrip)
 	for i := range m.row.links {
 		p, local := m.peers[i], &m.row.links[i]
@@ -197,10 +201,13 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 			continue
 		}
 		sendLoss.add(remote.loss)
-		delayed.add(local.roundTrip, max(minRoundTrip, linkDelayFactor*b.roundTrip))
+		delayed.add(p.roundTrip.get(), roundTripThreshold)
 		if max(m.row.cpuWait, p.row.cpuWait) < maxBacklogCPUWait {
 			sendBacklog.add(local.unacknowledgedAge, ageThreshold)
 			receiveBacklog.add(remote.unacknowledgedAge, ageThreshold)
+			if now-p.heardAt < 2*m.config.ProbeInterval {
+				sendDelayed.add(remote.roundTrip-p.roundTrip.get(), roundTripThreshold)
+			}
 		}
 	}
 
@@ -216,10 +223,28 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 	majorityCount := max(peerVoterCount/2+1, 2)
 	results[CodeSendBlocked] = measurement{float64(unreachedCount), float64(majorityCount)}
 	results[CodeLinkDelay] = delayed.evaluate(majorityCount)
+	results[CodeSendDelay] = sendDelayed.evaluate(majorityCount)
 	results[CodeSendBacklog] = sendBacklog.evaluate(majorityCount)
 	results[CodeReceiveBacklog] = receiveBacklog.evaluate(majorityCount)
+
+	m.excludeSaturation(now, results)
 
 	backgroundRate := max(b.loss[shortWindow].getRate(), b.loss[longWindow].getRate())
 	results[CodeSendLoss] = sendLoss.evaluate(backgroundRate)
 	results[CodeReceiveLoss] = receiveLoss.evaluate(backgroundRate)
+}
+
+// excludeSaturation clears the results of the rules for slow links if the fault
+// has followed the leadership here. The load then exceeds every member's links.
+func (m *Monitor) excludeSaturation(now time.Duration, results *[codeCount]measurement) {
+	isSuccessor := m.row.report.LeaderID == m.config.ID && m.policy.last.term != 0 && now-m.policy.last.time < m.config.HoldDown
+	for _, code := range [...]Code{CodeLinkDelay, CodeSendDelay, CodeSendBacklog, CodeReceiveBacklog} {
+		if results[code].isExceeded() && (now < m.saturatedUntil || isSuccessor && m.hasPeerWithSlowLinks(now)) {
+			m.saturatedUntil, results[code] = now+saturationWindows*m.config.HealthyWindow, measurement{}
+		}
+	}
+}
+
+func (m *Monitor) hasPeerWithSlowLinks(now time.Duration) bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool { return m.isWitness(now, p) && p.row.verdict.HasSlowLinks() })
 }

@@ -26,6 +26,7 @@ const (
 	CodeSendBacklog         // messages from the member stay unacknowledged
 	CodeReceiveBacklog      // messages to the member stay unacknowledged
 	CodeBufferFilling       // only as a handoff reason: unsynced entries accumulate
+	CodeSendDelay           // the member's probes are overdue at most peers, whose own arrive
 	codeCount
 )
 
@@ -42,26 +43,31 @@ const (
 // member acts on old probes until it has read the new ones.
 const confirmationProbes = 10
 
+// sendDelayProbes can be lower, because that rule uses only new probes.
+const sendDelayProbes = 4
+
 var codeDetails = [codeCount]struct {
-	name, quantity    string
-	unit              unit
-	needsConfirmation bool
+	name, quantity string
+	unit           unit
+	// requiredCount is the number of consecutive ticks that activate the condition.
+	requiredCount int
 }{
 	CodeHealthy:        {name: "healthy"},
-	CodeSilent:         {"silent", "silence", unitSeconds, false},
-	CodeIsolated:       {"isolated", "silent_voters", unitCount, true},
-	CodeSendBlocked:    {"send_blocked", "unreached_voters", unitCount, true},
-	CodeDiskFull:       {name: "disk_full"},
-	CodeDiskHung:       {"disk_hung", "pending", unitSeconds, false},
-	CodeDiskStalled:    {"disk_stalled", "pending", unitSeconds, false},
-	CodeDiskSlow:       {"disk_slow", "peak_sync", unitSeconds, false},
-	CodeCPUStarved:     {"cpu_starved", "cpu_wait", unitShare, true},
-	CodeSendLoss:       {"send_loss", "loss", unitShare, false},
-	CodeReceiveLoss:    {"receive_loss", "loss", unitShare, false},
-	CodeLinkDelay:      {"link_delay", "round_trip", unitSeconds, true},
-	CodeSendBacklog:    {"send_backlog", "unacknowledged", unitSeconds, true},
-	CodeReceiveBacklog: {"receive_backlog", "unacknowledged", unitSeconds, true},
-	CodeBufferFilling:  {"buffer_filling", "fill", unitShare, false},
+	CodeSilent:         {"silent", "silence", unitSeconds, 1},
+	CodeIsolated:       {"isolated", "silent_voters", unitCount, confirmationProbes},
+	CodeSendBlocked:    {"send_blocked", "unreached_voters", unitCount, confirmationProbes},
+	CodeDiskFull:       {name: "disk_full", requiredCount: 1},
+	CodeDiskHung:       {"disk_hung", "pending", unitSeconds, 1},
+	CodeDiskStalled:    {"disk_stalled", "pending", unitSeconds, 1},
+	CodeDiskSlow:       {"disk_slow", "peak_sync", unitSeconds, 1},
+	CodeCPUStarved:     {"cpu_starved", "cpu_wait", unitShare, confirmationProbes},
+	CodeSendLoss:       {"send_loss", "loss", unitShare, 1},
+	CodeReceiveLoss:    {"receive_loss", "loss", unitShare, 1},
+	CodeLinkDelay:      {"link_delay", "round_trip", unitSeconds, confirmationProbes},
+	CodeSendBacklog:    {"send_backlog", "unacknowledged", unitSeconds, confirmationProbes},
+	CodeReceiveBacklog: {"receive_backlog", "unacknowledged", unitSeconds, confirmationProbes},
+	CodeBufferFilling:  {"buffer_filling", "fill", unitShare, 1},
+	CodeSendDelay:      {"send_delay", "overdue", unitSeconds, sendDelayProbes},
 }
 
 // String returns the stable name of c.
@@ -111,7 +117,7 @@ func (v Verdict) HasLoss() bool { return v.Has(CodeSendLoss) || v.Has(CodeReceiv
 // HasSlowLinks reports whether the member's links have a long delay, or a backlog
 // that loss does not explain, as under a bandwidth cap.
 func (v Verdict) HasSlowLinks() bool {
-	return v.Has(CodeLinkDelay) || (!v.HasLoss() && (v.Has(CodeSendBacklog) || v.Has(CodeReceiveBacklog)))
+	return v.Has(CodeLinkDelay) || v.Has(CodeSendDelay) || (!v.HasLoss() && (v.Has(CodeSendBacklog) || v.Has(CodeReceiveBacklog)))
 }
 
 // HasLinkFault reports whether any network condition is active.
@@ -182,10 +188,7 @@ func (m *Monitor) updateVerdict(now time.Duration) {
 			// nothing about this member's future.
 			healthyWindow = m.getSilenceTimeout()
 		}
-		requiredCount := 1
-		if codeDetails[code].needsConfirmation {
-			requiredCount = confirmationProbes
-		}
+		requiredCount := codeDetails[code].requiredCount
 		if code == CodeLinkDelay {
 			// If every link is slow, the peers' reports of that are delayed as well.
 			requiredCount += int(measurements[code].value / m.config.ProbeInterval.Seconds())

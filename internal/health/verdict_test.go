@@ -48,7 +48,7 @@ var singleFaults = []struct {
 	{"30% loss inbound", fault{receiveLoss: 0.3}, CodeReceiveLoss, 1500 * time.Millisecond},
 	{"5% loss both ways", fault{sendLoss: 0.05, receiveLoss: 0.05}, CodeHealthy, 12 * time.Second},
 	{"bursty loss", fault{isBursty: true}, CodeReceiveLoss, 1500 * time.Millisecond},
-	{"200 ms delay", fault{sendDelay: 200 * time.Millisecond}, CodeLinkDelay, 600 * time.Millisecond},
+	{"200 ms delay", fault{sendDelay: 200 * time.Millisecond}, CodeLinkDelay, 150 * time.Millisecond},
 	{"outbound cap", fault{sendLimit: true}, CodeSendBacklog, 500 * time.Millisecond},
 	{"inbound cap", fault{receiveLimit: true}, CodeReceiveBacklog, 500 * time.Millisecond},
 	{"outbound partition", fault{sendLoss: 1}, CodeSendBlocked, 600 * time.Millisecond},
@@ -220,5 +220,41 @@ func TestPeriodicStallStaysOneFault(t *testing.T) {
 	c.run(DefaultHealthyWindow)
 	if verdict := monitor.GetVerdict(); !verdict.IsHealthy() {
 		t.Errorf("verdict=%q after the healthy window", verdict)
+	}
+}
+
+func TestBacklogThatFollowsLeadershipCausesOneHandoff(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	for range 600 {
+		for _, m := range c.members {
+			if isLeader := m.id == c.leaderID; m.fault.sendLimit != isLeader {
+				c.setFault(m.id, fault{sendLimit: isLeader})
+			}
+		}
+		c.run(100 * time.Millisecond)
+	}
+	c.expectHandoffs(1)
+	if verdict := c.members[c.leaderID-1].monitor.GetVerdict(); !verdict.IsHealthy() {
+		t.Errorf("verdict=%q on the saturated leader, expected healthy", verdict)
+	}
+}
+
+func TestRelayIsSelectedOnlyForCutLink(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(1, fault{blockedPeer: 2})
+	c.setFault(3, fault{isDead: true})
+	for range 100 {
+		c.run(DefaultProbeInterval)
+		if relay := c.members[0].monitor.GetRelay(3); relay != 0 {
+			t.Fatalf("relay=%d to a dead member at %v, expected 0", relay, c.now)
+		}
+	}
+	if forward, reverse := c.members[0].monitor.GetRelay(2), c.members[1].monitor.GetRelay(1); forward < 4 || reverse < 4 {
+		t.Errorf("relays=%d and %d, expected member 4 or 5", forward, reverse)
+	}
+	c.setFault(1, fault{})
+	c.run(100 * time.Millisecond)
+	if relay := c.members[0].monitor.GetRelay(2); relay != 0 {
+		t.Errorf("relay=%d after the recovery, expected 0", relay)
 	}
 }

@@ -22,6 +22,7 @@ type discardNetwork struct{}
 func (discardNetwork) Send(uint64, ...[]byte) bool               { return true }
 func (discardNetwork) SendDatagram(uint64, []byte)               {}
 func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
+func (discardNetwork) DiscardUnsent(uint64)                      {}
 func (discardNetwork) SetConfiguration(*raft.Configuration)      {}
 
 // Arbitrary bytes from a peer never crash a follower or reach its state machine without a commit.
@@ -30,6 +31,8 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
 	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
 	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
+	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
+	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		machine := state.NewMachine(state.Config{})
 		defer machine.Close()

@@ -28,6 +28,8 @@ const (
 	frameQuery                              // appendQueryRequest
 	frameAnswer                             // appendQueryResponse
 	frameConfiguration                      // raft.AppendConfiguration
+	frameRelayRequest                       // destination uint64 | is datagram byte | one frame
+	frameRelayed                            // source uint64 | one frame
 )
 
 // newFrame returns a frame header with capacity for payloadBytes. The caller
@@ -45,7 +47,7 @@ func sealFrame(frame []byte) []byte {
 func isUrgentMessage(message []byte) bool {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		_, kind := reader.Byte(), frameKind(reader.Byte())
-		if kind == frameRaft || kind == frameAnswer {
+		if kind == frameRaft || kind == frameAnswer || kind == frameRelayRequest || kind == frameRelayed {
 			return true
 		}
 		reader.Raw(int(reader.Uint32()))
@@ -53,12 +55,16 @@ func isUrgentMessage(message []byte) bool {
 	return false
 }
 
-// receive handles each frame of message. It stops at the first malformed one.
-func (r *Replica) receive(from uint64, message []byte) error {
+// receive handles each frame of message. It stops at the first one that is
+// malformed or has a kind above maxKind.
+func (r *Replica) receive(from uint64, message []byte, maxKind frameKind) error {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		version, kind := reader.Byte(), frameKind(reader.Byte())
 		if version != frameVersion {
 			return fmt.Errorf("frame version %d, expected %d", version, frameVersion)
+		}
+		if kind > maxKind {
+			return fmt.Errorf("frame kind %d, expected at most %d", kind, maxKind)
 		}
 		payload := reader.Raw(int(reader.Uint32()))
 		if err := reader.Err(); err != nil {
@@ -85,6 +91,10 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		return r.receiveAnswer(payload)
 	case frameConfiguration:
 		return r.receiveConfiguration(from, payload)
+	case frameRelayRequest:
+		return r.receiveRelayRequest(from, payload)
+	case frameRelayed:
+		return r.receiveRelayed(payload)
 	}
 	return wire.ErrMalformed
 }
@@ -108,7 +118,7 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 func (r *Replica) sendRaftMessage(message *raft.Message) {
 	frame := sealFrame(raft.AppendMessage(newFrame(frameRaft, message.GetSizeBound()), message))
 	if message.IsDatagram() {
-		r.config.Network.SendDatagram(message.To, frame)
+		r.config.Network.SendDatagram(r.routeFrame(message.To, frame, true))
 	} else {
 		r.outbox.add(r, message.To, frame)
 	}
@@ -128,6 +138,11 @@ type outgoingMessage struct {
 }
 
 func (o *outbox) add(r *Replica, to uint64, frame []byte) {
+	hop, routed := r.routeFrame(to, frame, false)
+	o.addDirect(r, hop, routed)
+}
+
+func (o *outbox) addDirect(r *Replica, to uint64, frame []byte) {
 	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
 	if index < 0 {
 		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})

@@ -6,11 +6,6 @@ import (
 
 // updateHealth exchanges probes and hands off leadership when the verdict says so.
 func (r *Replica) updateHealth() {
-	for _, member := range r.peers.Members {
-		if member.ID != r.id {
-			r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
-		}
-	}
 	r.monitor.Tick(r.now, health.Report{
 		Term: r.status.Term, LeaderID: r.status.Leader, Revision: r.config.Machine.Store().Revision(),
 		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex, BufferFill: r.getBufferFill(),

@@ -157,7 +157,7 @@ func (r *Replica) drainMessages() {
 	for _, message := range taken.messages {
 		if message.data == nil {
 			r.resetLink(message.from)
-		} else if err := r.receive(message.from, message.data); err != nil {
+		} else if err := r.receive(message.from, message.data, frameRelayed); err != nil {
 			r.logger.Warn("dropped a malformed peer message", "peer", FormatID(message.from), "error", err)
 		}
 	}

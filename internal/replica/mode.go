@@ -36,6 +36,8 @@ const (
 	deflectCallsLag = 40 * time.Millisecond
 	deflectAllLag   = 500 * time.Millisecond
 	redirectLag     = 2 * time.Second
+	// deflectCallsSilence exceeds maxStepGap, so that no pause of the process reaches it.
+	deflectCallsSilence = maxStepGap + TickInterval
 	// recoveryDelay is how long a mode that lag caused outlasts it.
 	recoveryDelay = 500 * time.Millisecond
 	// maxLagSamples covers more than redirectLag at one sample a tick.
@@ -65,6 +67,7 @@ type serving struct {
 	// The times are running times.
 	leaderContactAt time.Duration
 	quorumHeardAt   time.Duration
+	quorumProbedAt  time.Duration
 	lagModeUntil    [ModeRedirect + 1]time.Duration
 	lagSamples      []lagSample
 	lag             time.Duration
@@ -107,7 +110,7 @@ func (r *Replica) chooseMode() (Mode, string) {
 		return ModeRedirect, "no contact with a quorum"
 	case r.runningTime-s.leaderContactAt > leaderlessTimeout:
 		return ModeRedirect, "no leader"
-	case r.status.Leader != 0 && r.config.Network.GetUnacknowledgedAge(r.status.Leader) > leaderlessTimeout && r.runningTime-s.leaderContactAt < r.config.Raft.ElectionTimeout:
+	case r.status.Leader != 0 && r.getUnacknowledgedAge(r.status.Leader) > leaderlessTimeout && r.runningTime-s.leaderContactAt < r.config.Raft.ElectionTimeout:
 		return ModeRedirect, "the leader does not receive this member's messages"
 	case r.isDiskBehind(isBehind || lagMode != ModeServe) && r.selectForwardTarget(false) != 0:
 		return ModeForward, "the local disk is too far behind"
@@ -115,12 +118,18 @@ func (r *Replica) chooseMode() (Mode, string) {
 		return ModeRedirect, "catching up"
 	case lagMode == ModeRedirect || lagMode == ModeDeflectAll:
 		return lagMode, "lagging behind its peers"
-	case verdict.Has(health.CodeSendBlocked), !verdict.HasLoss() && (verdict.Has(health.CodeLinkDelay) || verdict.Has(health.CodeSendBacklog)):
+	case verdict.Has(health.CodeSendBlocked), !verdict.HasLoss() && (verdict.Has(health.CodeLinkDelay) || verdict.Has(health.CodeSendDelay) || verdict.Has(health.CodeSendBacklog)):
 		return ModeDeflectAll, "slow peer links"
 	case lagMode == ModeDeflectCalls:
 		return lagMode, "lagging behind its peers"
+	case r.links.isCommitPathStalled && r.isQuorumSilent():
+		return ModeDeflectCalls, "no recent probes from a quorum"
 	}
 	return ModeServe, ""
+}
+
+func (r *Replica) isQuorumSilent() bool {
+	return r.runningTime-r.serving.quorumProbedAt > deflectCallsSilence
 }
 
 // isDiskBehind reports whether the unsynced entries are about to stop replication
@@ -139,14 +148,25 @@ func (r *Replica) getBufferFill() float64 {
 func (r *Replica) measureLag() {
 	s, configuration := &r.serving, r.peers
 	s.peerIndexes = s.peerIndexes[:0]
+	recentCount := 0
 	for _, member := range configuration.Members {
 		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard && !member.IsLearner {
 			s.peerIndexes = append(s.peerIndexes, peer.Report.AppliedIndex)
+			if peer.Silence < 2*TickInterval {
+				recentCount++
+			}
 		}
 	}
 	quorum, heardCount := configuration.CountVoters()/2+1, len(s.peerIndexes)
-	if heardCount >= quorum || heardCount+1 == quorum && configuration.IsVoter(r.id) {
+	requiredCount := quorum
+	if configuration.IsVoter(r.id) {
+		requiredCount--
+	}
+	if heardCount >= requiredCount {
 		s.quorumHeardAt = r.runningTime
+	}
+	if recentCount >= requiredCount {
+		s.quorumProbedAt = r.runningTime
 	}
 	if heardCount > 0 && len(s.lagSamples) < maxLagSamples {
 		slices.Sort(s.peerIndexes)

@@ -79,7 +79,7 @@ func (r *Replica) acceptProposals(requests []proposal) {
 // sendProposals sends new batches to the leader, and sent ones again if they may be lost.
 func (r *Replica) sendProposals() {
 	p := &r.proposals
-	if r.serving.mode == ModeRedirect || r.importState.isActive {
+	if r.serving.mode == ModeRedirect || r.importState.isActive || r.isDiverting() && p.hasSent() {
 		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
 	}
 	if r.status.Leader == 0 {
@@ -91,6 +91,11 @@ func (r *Replica) sendProposals() {
 		for _, pending := range p.sent {
 			r.sendBatch(pending)
 		}
+	}
+	// The outcome of a batch that enters a stalled link may never be known. One
+	// that waits here can still be redirected.
+	if len(p.sent) > 0 && r.links.isCommitPathStalled {
+		return
 	}
 	for len(p.unsent) > 0 && p.sentBytes < maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance) {
 		pending := p.unsent[0]
@@ -108,7 +113,7 @@ func (r *Replica) sendProposals() {
 // request is only slow while the link or this member's applier has a backlog.
 func (r *Replica) needsResend(sentAt time.Duration) bool {
 	return r.resendsAll || r.now-sentAt >= resendInterval && !r.applier.hasBacklog() &&
-		len(r.leadership.backlog) == 0 && r.config.Network.GetUnacknowledgedAge(r.status.Leader) < resendInterval/2
+		len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < resendInterval/2
 }
 
 func (r *Replica) encodeBatch(pending *batch, floor uint64) []byte {
@@ -156,6 +161,12 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	for i, request := range finished.requests {
 		p.inbox.finishProposal(request, results[i], nil)
 	}
+}
+
+func (p *proposals) hasSent() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.sent) > 0
 }
 
 func (p *proposals) failUnsent(isSelected func(*batch) bool, err error) {

@@ -70,6 +70,8 @@ func (r *Replica) acceptQueries(requests []query) {
 func (r *Replica) sendQueries() {
 	if r.serving.mode == ModeRedirect {
 		r.redirectQueries()
+	} else if r.isDiverting() && r.isQuorumSilent() {
+		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind == queryRead }, ErrRedirect)
 	}
 	if r.status.Leader == 0 {
 		return

@@ -56,6 +56,8 @@ type Network interface {
 	// GetUnacknowledgedAge returns the age of the oldest sequenced message that
 	// peer has not received, or 0.
 	GetUnacknowledgedAge(peer uint64) time.Duration
+	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
+	DiscardUnsent(peer uint64)
 	// SetConfiguration announces the membership whenever it changes.
 	SetConfiguration(configuration *raft.Configuration)
 }
@@ -95,6 +97,7 @@ type Replica struct {
 	core    *raft.Core
 	monitor *health.Monitor
 	outbox  outbox
+	links   links
 	// status is the core's as of the last refreshStatus.
 	status raft.Status
 	// peers is the membership that the network and the monitor have.
@@ -184,6 +187,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	}
 	r.refreshStatus()
 	if isTick {
+		r.updateLinks()
 		r.updateMode()
 		r.expireRequests()
 		r.publishIdentity()
@@ -232,10 +236,22 @@ func (r *Replica) refreshStatus() {
 	}
 	r.published.term.Store(r.status.Term)
 	r.published.leader.Store(r.status.Leader)
+	r.discardObsoleteMessages(previous.Leader)
+	r.links.isCommitPathStalled = r.status.Leader == 0
 	r.resendsAll, r.leadership, r.leaderChangedAt = true, leadership{}, r.now
 	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
 		r.counters.lastLeaderTerm = r.status.Term
 		r.counters.LeaderChanges++
+	}
+}
+
+// discardObsoleteMessages clears the links of formerLeader. On a slow link, the
+// messages of its term would delay those of the next one by seconds.
+func (r *Replica) discardObsoleteMessages(formerLeader uint64) {
+	for _, member := range r.peers.Members {
+		if member.ID != r.id && (formerLeader == r.id || formerLeader == member.ID) {
+			r.config.Network.DiscardUnsent(member.ID)
+		}
 	}
 }
 

@@ -70,6 +70,12 @@ func (p *process) GetUnacknowledgedAge(peer uint64) time.Duration {
 	return 0
 }
 
+// DiscardUnsent implements replica.Network. A random prefix of the queue is in transit.
+func (p *process) DiscardUnsent(peer uint64) {
+	l := p.getLink(peer)
+	l.queue = l.queue[:p.random.IntN(len(l.queue)+1)]
+}
+
 // SendDatagram implements replica.Network. A delayed datagram can reach a later
 // incarnation, which is more than the transport permits.
 func (p *process) SendDatagram(to uint64, message []byte) {

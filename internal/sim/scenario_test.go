@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/state"
 )
 
 // runScripted runs script on a loaded cluster without random faults or client
@@ -80,4 +82,53 @@ func TestMemberImportsAfterAllItsPeersWereReplaced(t *testing.T) {
 	if counters["import finished"] == 0 {
 		t.Errorf("the absent member needed no import: %v", counters)
 	}
+}
+
+// proposeHashCheck returns a function that reports whether the proposal is finished, and its error.
+func (h *host) proposeHashCheck() func() (bool, error) {
+	isDone, proposalErr := false, error(nil)
+	h.process.replica.Propose(state.NewHashCheckCommand(), func(_ state.Result, err error) { isDone, proposalErr = true, err })
+	h.process.finishStep()
+	return func() (bool, error) { return isDone, proposalErr }
+}
+
+func (s *simulation) findFollower() *host {
+	if s.hosts[0].process == s.findLeader() {
+		return s.hosts[1]
+	}
+	return s.hosts[0]
+}
+
+func (s *simulation) cutLink(a, b *host, duration time.Duration) {
+	a.getLink(b.id).blockedUntil, b.getLink(a.id).blockedUntil = s.now+duration, s.now+duration
+}
+
+func TestCutLinkToLeaderIsRelayed(t *testing.T) {
+	runScripted(t, 5, func(s *simulation) {
+		leader, follower := s.findLeader(), s.findFollower()
+		term := leader.replica.GetTerm()
+		s.cutLink(leader.host, follower, 3*time.Second)
+		getOutcome := follower.proposeHashCheck()
+		s.runFor(2500 * time.Millisecond)
+		mode, _ := follower.process.replica.GetMode()
+		if isDone, err := getOutcome(); !isDone || err != nil || mode != replica.ModeServe || leader.replica.GetTerm() != term {
+			s.fail("scenario", "isDone=%v err=%v mode=%v, expected a success in mode serve and term %d", isDone, err, mode, term)
+		}
+	})
+}
+
+func TestIsolatedMemberRedirectsWritesThatItHeldBack(t *testing.T) {
+	runScripted(t, 5, func(s *simulation) {
+		follower := s.findFollower()
+		for _, peer := range s.hosts {
+			s.cutLink(follower, peer, time.Second)
+		}
+		follower.proposeHashCheck()
+		s.runFor(55 * time.Millisecond)
+		getOutcome := follower.proposeHashCheck()
+		s.runFor(50 * time.Millisecond)
+		if _, err := getOutcome(); !errors.Is(err, replica.ErrRedirect) {
+			s.fail("scenario", "err=%v, expected ErrRedirect", err)
+		}
+	})
 }

@@ -32,6 +32,7 @@ const (
 type channel struct {
 	queue      sendQueue
 	sendOffset uint64 // the first byte not yet sent on the current path
+	sentEnd    uint64 // the first byte not yet sent on any path
 	detector   lossDetector
 	path       pathSelector
 
@@ -85,6 +86,14 @@ func (c *channel) enqueue(now time.Duration, parts [][]byte) bool {
 	}
 	return c.queue.push(now, parts)
 }
+
+func (c *channel) advanceSendOffset(length int) {
+	c.sendOffset += uint64(length)
+	c.sentEnd = max(c.sentEnd, c.sendOffset)
+}
+
+// discardUnsent drops the messages of which the peer cannot have any byte.
+func (c *channel) discardUnsent() { c.queue.truncate(max(c.sentEnd, c.sendOffset)) }
 
 func (c *channel) acknowledgeOffset(now time.Duration, offset uint64) {
 	if offset > c.queue.start && offset <= c.queue.end {
@@ -215,7 +224,7 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 		c.retransmitted++
 	} else {
 		data = &segment{offset: c.sendOffset, length: min(c.segmentBytes, c.getUnsentBytes())}
-		c.sendOffset += uint64(data.length)
+		c.advanceSendOffset(data.length)
 	}
 	data.attempts++
 	// A copy saves a round trip whenever it alone arrives. It is worth its
@@ -246,7 +255,7 @@ func (c *channel) takeFrame(now time.Duration) frame {
 	c.isTCPPingDue, c.isTCPPongDue = false, false
 	if !c.path.isDegraded {
 		f.offset, f.length = c.sendOffset, int(min(maxFrameBytes, c.queue.end-c.sendOffset))
-		c.sendOffset += uint64(f.length)
+		c.advanceSendOffset(f.length)
 	}
 	return f
 }

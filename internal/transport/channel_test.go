@@ -316,3 +316,22 @@ func TestChannelUnderBandwidthCap(t *testing.T) {
 		})
 	}
 }
+
+func TestDiscardUnsentKeepsMessagesInTransit(t *testing.T) {
+	c := newChannel(0, 1<<20)
+	started, obsolete, next := bytes.Repeat([]byte{1}, maxFrameBytes+1), []byte{2}, []byte{3}
+	c.enqueue(0, [][]byte{started[:maxFrameBytes], started[maxFrameBytes:]})
+	c.enqueue(0, [][]byte{obsolete})
+	c.takeFrame(0)
+	// The switch rewinds sendOffset, but the peer may still receive the frame.
+	c.switchToUDP(0)
+	c.discardUnsent()
+	c.enqueue(0, [][]byte{next})
+
+	var messages [][]byte
+	receiver := reassembler{deliver: func(message []byte) { messages = append(messages, message) }}
+	err := receiver.add(0, bytes.Join(c.queue.appendRange(nil, 0, c.queue.getSize()), nil))
+	if err != nil || !slices.EqualFunc(messages, [][]byte{started, next}, bytes.Equal) {
+		t.Errorf("received %d messages, err=%v, expected the first and the third", len(messages), err)
+	}
+}

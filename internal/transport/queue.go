@@ -19,6 +19,7 @@ type queuedPart struct {
 	offset   uint64
 	data     []byte
 	queuedAt time.Duration
+	isPrefix bool // the part starts a message
 }
 
 // sendQueue holds the unacknowledged range [start, end) of the stream by
@@ -39,6 +40,7 @@ func (q *sendQueue) push(now time.Duration, parts [][]byte) bool {
 		return false
 	}
 	q.pushPart(now, binary.LittleEndian.AppendUint32(make([]byte, 0, lengthPrefixBytes), uint32(size)))
+	q.parts[len(q.parts)-1].isPrefix = true
 	for _, part := range parts {
 		if len(part) > 0 {
 			q.pushPart(now, part)
@@ -69,6 +71,17 @@ func (q *sendQueue) release(offset uint64) {
 		q.parts = q.parts[count:]
 	}
 	q.start = offset
+}
+
+// truncate drops the messages that start at or after offset.
+func (q *sendQueue) truncate(offset uint64) {
+	for index := q.findPart(offset); index < len(q.parts); index++ {
+		if part := q.parts[index]; part.isPrefix && part.offset >= offset {
+			clear(q.parts[index:])
+			q.parts, q.end = q.parts[:index], part.offset
+			return
+		}
+	}
 }
 
 // appendRange appends slices for length queued bytes from offset.

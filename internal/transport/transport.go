@@ -266,6 +266,18 @@ func (t *Transport) Send(to uint64, parts ...[]byte) bool {
 	return false
 }
 
+// DiscardUnsent drops the sequenced messages to peer whose transmission has not
+// begun, so that later messages do not wait behind them.
+func (t *Transport) DiscardUnsent(peer uint64) {
+	if l := t.getLink(peer); l != nil {
+		if s := l.getSession(); s != nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.channel.discardUnsent()
+		}
+	}
+}
+
 // SendDatagram sends up to MaxDatagramBytes unreliably, never behind sequenced
 // data. It does not block or retain message.
 func (t *Transport) SendDatagram(to uint64, message []byte) {

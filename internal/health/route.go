@@ -1,0 +1,48 @@
+package health
+
+import "time"
+
+// GetRoundTrip returns the recent minimum round trip to the peer id, or 0.
+func (m *Monitor) GetRoundTrip(id uint64) time.Duration {
+	if p := m.findPeer(id); p != nil {
+		return p.roundTrip.get()
+	}
+	return 0
+}
+
+// GetRelay returns a peer that has working links to this member and to
+// destination, if the direct link is cut in either direction. Otherwise it returns 0.
+func (m *Monitor) GetRelay(destination uint64) uint64 {
+	// Peers notice a crash or a recovery a few probes apart.
+	if p := m.findPeer(destination); p != nil && p.relayProbeCount >= confirmationProbes {
+		return p.relayID
+	}
+	return 0
+}
+
+// updateRelay keeps target's relay while it works.
+func (m *Monitor) updateRelay(now time.Duration, target *peer) {
+	selected := uint64(0)
+	if !m.isConnected(now, target) {
+		for _, p := range m.peers {
+			reachesTarget := p.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(p.ID))
+			if m.isConnected(now, p) && reachesTarget && (selected == 0 || p.ID == target.relayID) {
+				selected = p.ID
+			}
+		}
+	}
+	if target.relayID = selected; selected == 0 {
+		target.relayProbeCount = 0
+	} else {
+		target.relayProbeCount++
+	}
+}
+
+func (m *Monitor) isConnected(now time.Duration, p *peer) bool {
+	return m.isHeard(now, p) && p.row.hears(m.config.ID)
+}
+
+func (r *row) hears(id uint64) bool {
+	l := r.findLink(id)
+	return l != nil && !l.isSilent
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"steadykv/internal/wire"
+)
+
+// minStallAge, plus two round trips, is the age of an unacknowledged message
+// from which its link counts as stalled.
+const minStallAge = 30 * time.Millisecond
+
+// links is the state of the peer links as of the last tick.
+type links struct {
+	// relays has an element for each peer whose direct link is cut while
+	// another peer reaches both ends.
+	relays []relay
+	// isCommitPathStalled is set while there is no leader, or the link to it or
+	// its links to a quorum are stalled.
+	isCommitPathStalled bool
+}
+
+type relay struct{ destination, hop uint64 }
+
+func (r *Replica) updateLinks() {
+	stalledCount := 0
+	for _, member := range r.peers.Members {
+		if member.ID == r.id {
+			continue
+		}
+		r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
+		r.setNextHop(member.ID, cmp.Or(r.monitor.GetRelay(member.ID), member.ID))
+		if !member.IsLearner && r.isStalled(member.ID) {
+			stalledCount++
+		}
+	}
+	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool { return r.peers.FindMember(route.destination) == nil })
+	if r.isLeader() {
+		r.links.isCommitPathStalled = 2*stalledCount >= r.peers.CountVoters()
+	} else {
+		r.links.isCommitPathStalled = r.status.Leader == 0 || r.isStalled(r.status.Leader)
+	}
+}
+
+// isDiverting reports whether waiting requests would be served sooner elsewhere.
+func (r *Replica) isDiverting() bool {
+	return r.links.isCommitPathStalled && (r.serving.mode == ModeDeflectCalls || r.serving.mode == ModeDeflectAll)
+}
+
+func (r *Replica) isStalled(peer uint64) bool {
+	return r.getUnacknowledgedAge(peer) > minStallAge+2*r.monitor.GetRoundTrip(r.getNextHop(peer))
+}
+
+// getUnacknowledgedAge refers to the link that carries the messages for peer.
+func (r *Replica) getUnacknowledgedAge(peer uint64) time.Duration {
+	return r.config.Network.GetUnacknowledgedAge(r.getNextHop(peer))
+}
+
+// getNextHop returns the peer that relays to destination, or destination itself.
+func (r *Replica) getNextHop(destination uint64) uint64 {
+	for _, route := range r.links.relays {
+		if route.destination == destination {
+			return route.hop
+		}
+	}
+	return destination
+}
+
+func (r *Replica) setNextHop(destination, hop uint64) {
+	if hop == r.getNextHop(destination) {
+		return
+	}
+	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool { return route.destination == destination })
+	if hop != destination {
+		r.links.relays = append(r.links.relays, relay{destination, hop})
+		r.config.Network.DiscardUnsent(destination)
+	}
+	r.resetLink(destination)
+	r.logger.Info("route to a peer changed", "peer", FormatID(destination), "next_hop", FormatID(hop))
+}
+
+// routeFrame returns the next hop to destination, and the frame to send to it.
+func (r *Replica) routeFrame(destination uint64, frame []byte, isDatagram bool) (hop uint64, routed []byte) {
+	if hop = r.getNextHop(destination); hop == destination {
+		return hop, frame
+	}
+	routed = binary.LittleEndian.AppendUint64(newFrame(frameRelayRequest, 9+len(frame)), destination)
+	return hop, sealFrame(append(wire.AppendBool(routed, isDatagram), frame...))
+}
+
+// receiveRelayRequest always uses the direct link, so that no frame can loop.
+func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
+	reader := wire.NewReader(payload)
+	destination, isDatagram, frame := reader.Uint64(), reader.Bool(), reader.Raw(reader.Remaining())
+	if reader.Err() != nil || destination == r.id || r.peers.FindMember(destination) == nil {
+		return reader.Err()
+	}
+	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(newFrame(frameRelayed, 8+len(frame)), from), frame...))
+	if isDatagram {
+		r.config.Network.SendDatagram(destination, relayed)
+	} else {
+		r.outbox.addDirect(r, destination, relayed)
+	}
+	return nil
+}
+
+func (r *Replica) receiveRelayed(payload []byte) error {
+	reader := wire.NewReader(payload)
+	source, frame := reader.Uint64(), reader.Raw(reader.Remaining())
+	if reader.Err() != nil || len(frame) < frameHeaderBytes || source == r.id {
+		return wire.ErrMalformed
+	}
+	if r.peers.FindMember(source) == nil {
+		return nil
+	}
+	return r.receive(source, frame, frameConfiguration)
+}
