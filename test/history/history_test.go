@@ -97,6 +97,9 @@ func TestEachCheckerRejectsABadHistory(t *testing.T) {
 		"missing prev_kv": {ErrWatch, func(h *History) {
 			h.Watches[0].Responses[3].Events = []Event{{KeyValue: h.Changes[3].Events[0].KeyValue}}
 		}},
+		"put without prev_kv": {ErrWatch, func(h *History) {
+			h.Watches[0].Responses[1].Events = []Event{{KeyValue: h.Changes[1].Events[0].KeyValue}}
+		}},
 		"watch canceled": {ErrWatch, func(h *History) { h.Watches[0].Responses[2].Error = "no leader" }},
 
 		"retained watch compacted":   {ErrFalseCompacted, func(h *History) { h.Watches[1].StartRevision = 3 }},

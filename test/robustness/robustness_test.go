@@ -19,7 +19,6 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/time/rate"
 
-	"steadykv/internal/bench/load"
 	"steadykv/internal/vfs"
 	"steadykv/test/harness"
 )
@@ -27,8 +26,8 @@ import (
 const (
 	validationTimeout = 5 * time.Minute
 	// revisionsPerFault is the progress that each fault waits for.
-	revisionsPerFault  = 40
-	compactionInterval = 300 * time.Millisecond
+	revisionsPerFault = 40
+	pauseDuration     = 1500 * time.Millisecond
 )
 
 func TestEtcdValidatorAcceptsHistory(t *testing.T) {
@@ -91,16 +90,21 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	harness.RequireNoError(t, traffic.SimulateWatchTraffic(t.Context(), &workers, &traffic.WatchDefault, endpoints, clients, mix, traffic.RunWatchLoopParam{
 		Config: traffic.WatchDefault, QPSLimiter: limiter, KeyStore: keys, Storage: storage, Finish: finish.Done(), Logger: zap.NewNop(),
 	}))
-	// etcd's own compactor could pass the observer.
-	workers.Go(func() {
-		for compacted := int64(0); load.Sleep(finish, compactionInterval) == nil; {
-			if revision := observedRevision.Load(); revision > compacted {
-				compacted = revision
-				_, _ = observer.Compact(t.Context(), revision) // The report has the outcome.
-			}
+	for _, inject := range listFaults(t, cluster) {
+		waitForRevision(observedRevision.Load() + revisionsPerFault)
+		// etcd's own compactor could pass the observer, and each compaction that a
+		// fault interrupts multiplies the validator's search.
+		_, err := observer.Compact(harness.NewContext(t), observedRevision.Load())
+		harness.RequireNoError(t, err)
+		leader := cluster.WaitForLeader()
+		inject(leader)
+		waitForRevision(observedRevision.Load() + revisionsPerFault)
+		if !leader.IsRunning() {
+			cluster.StartMembers(leader)
 		}
-	})
-	injectFaults(t, cluster, func() { waitForRevision(observedRevision.Load() + revisionsPerFault) })
+		cluster.SetFault(leader, harness.Fault{})
+		cluster.WaitForMembers(leader)
+	}
 	stop()
 	workers.Wait()
 
@@ -111,12 +115,16 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	return clients.Reports(), observer.ID
 }
 
-func injectFaults(t *testing.T, cluster *harness.Cluster, waitForProgress func()) {
-	for _, inject := range []func(leader *harness.Member){
+func listFaults(t *testing.T, cluster *harness.Cluster) []func(leader *harness.Member) {
+	return []func(*harness.Member){
 		(*harness.Member).Kill,
 		func(leader *harness.Member) { cluster.SetFault(leader, harness.NewIsolation()) },
 		func(leader *harness.Member) { cluster.SetFault(leader, harness.Fault{Disk: vfs.DiskFault{Hang: true}}) },
-		func(leader *harness.Member) { harness.RequireNoError(t, leader.Pause()) },
+		func(leader *harness.Member) {
+			harness.RequireNoError(t, leader.Pause())
+			time.Sleep(pauseDuration)
+			harness.RequireNoError(t, leader.Resume())
+		},
 		func(leader *harness.Member) { harness.RequireNoError(t, leader.Wipe()) },
 		func(*harness.Member) {
 			cluster.Kill()
@@ -125,15 +133,6 @@ func injectFaults(t *testing.T, cluster *harness.Cluster, waitForProgress func()
 			}
 			cluster.StartMembers(cluster.Members...)
 		},
-	} {
-		waitForProgress()
-		leader := cluster.WaitForLeader()
-		inject(leader)
-		waitForProgress()
-		if leader.Resume() != nil {
-			cluster.StartMembers(leader)
-		}
-		cluster.SetFault(leader, harness.Fault{})
 	}
 }
 
@@ -155,14 +154,10 @@ func listCommittedRequests(reports []report.ClientReport, observer *model.WatchO
 			txn.OperationsOnSuccess = append(txn.OperationsOnSuccess, operation)
 		}
 	}
-	// The validator assumes that a failed compaction that is not listed had no effect.
-	var failedCompactions []model.EtcdRequest
 	for _, clientReport := range reports {
 		for _, operation := range clientReport.KeyValue {
 			request, response := operation.Input.(model.EtcdRequest), operation.Output.(model.MaybeEtcdResponse)
-			if request.Type == model.Compact && response.Error != "" {
-				failedCompactions = append(failedCompactions, request)
-			} else if response.Txn != nil && hasChangedKey(request.Txn, response.Txn) {
+			if response.Txn != nil && hasChangedKey(request.Txn, response.Txn) {
 				byRevision[response.Revision] = request
 			}
 		}
@@ -171,7 +166,7 @@ func listCommittedRequests(reports []report.ClientReport, observer *model.WatchO
 	for revision := int64(2); byRevision[revision].Txn != nil; revision++ {
 		committed = append(committed, byRevision[revision])
 	}
-	return append(committed, failedCompactions...)
+	return committed
 }
 
 func hasChangedKey(request *model.TxnRequest, response *model.TxnResponse) bool {
