@@ -23,12 +23,9 @@ func (c *checker) checkWatches() {
 				lastRevision = response.Events[len(response.Events)-1].ModRevision
 			}
 			expected := c.listEvents(watch.Prefix, nextRevision, lastRevision)
-			// A watch that starts or resumes at the compact revision gets its puts without previous versions.
-			for j, event := range response.Events[:min(len(response.Events), len(expected))] {
-				if event.exists() && event.Previous == (KeyValue{}) && event.ModRevision == nextRevision &&
-					c.wasCompactionRequested(response.Time, func(revision int64) bool { return revision == nextRevision }) {
-					expected[j].Previous = KeyValue{}
-				}
+			if !slices.Equal(response.Events, expected) &&
+				c.wasCompactionRequested(response.Time, func(revision int64) bool { return revision == nextRevision }) {
+				removePreviousOfPuts(expected, nextRevision)
 			}
 			// A watch from a future revision may report progress below its start.
 			movesBack := lastRevision < nextRevision-1 && nextRevision > watch.StartRevision
@@ -38,6 +35,16 @@ func (c *checker) checkWatches() {
 				break
 			}
 			nextRevision = max(nextRevision, lastRevision+1)
+		}
+	}
+}
+
+// removePreviousOfPuts changes events to what a watch receives if it starts or
+// resumes at compactRevision: no put of that revision has a previous version.
+func removePreviousOfPuts(events []Event, compactRevision int64) {
+	for i, event := range events {
+		if event.exists() && event.ModRevision == compactRevision {
+			events[i].Previous = KeyValue{}
 		}
 	}
 }

@@ -94,6 +94,29 @@ func TestWatchResumesAfterLastEventAndResynchronizesWhenCompacted(t *testing.T) 
 	requireVerdict(t, errors.Join(w.GetWrongAnswers(), w.stream.checkComplete()), "")
 }
 
+func TestOnlyPutAtStartRevisionMayOmitPreviousValue(t *testing.T) {
+	// The watch resumes after resumeIndex events, and the event at omittedIndex has no prev_kv.
+	checkOmission := func(resumeIndex, omittedIndex int, expectedCompactedRevision int64) func(fixture) error {
+		return func(f fixture) error {
+			w := newWatchFixture(f)
+			w.events[omittedIndex].PrevKv = nil
+			w.respond(&pb.WatchResponse{WatchId: 1, Events: w.events[:resumeIndex]})
+			w.stream.buildCreateRequest(0)
+			if revision := w.respond(&pb.WatchResponse{WatchId: 1, Events: w.events[resumeIndex:]}); revision != expectedCompactedRevision {
+				f.t.Errorf("compacted revision=%d, expected %d", revision, expectedCompactedRevision)
+			}
+			return errors.Join(f.GetWrongAnswers(), w.stream.checkComplete())
+		}
+	}
+	runCheckCases(t, []checkCase{
+		{"put at the start revision", "", checkOmission(1, 1, 11)},
+		{"creation at the start revision", "", checkOmission(3, 3, 0)},
+		{"delete at the start revision", "presence of prev_kv is false", checkOmission(2, 2, 0)},
+		{"put of a watch from now", "presence of prev_kv is false", checkOmission(1, 0, 0)},
+		{"event after the start revision", "presence of prev_kv is false", checkOmission(1, 2, 0)},
+	})
+}
+
 // fixedKV answers every Get with the same keys.
 type fixedKV struct {
 	clientv3.KV

@@ -19,6 +19,8 @@ type watchChecker struct {
 	// nextRevision is the lowest revision that may still be delivered, and where
 	// the watch resumes.
 	nextRevision int64
+	// startRevision is that of the latest create request, or 0 for "from now".
+	startRevision int64
 	// deliveredRevision is that of the latest event.
 	deliveredRevision int64
 	versions          []keyVersion
@@ -56,7 +58,7 @@ func (w *watchChecker) checkEvent(m *model, event *mvccpb.Event) (scheduledUnixN
 	}
 	w.versions[index-w.firstIndex] = current
 	if err == nil && previous != unknownVersion {
-		err = w.checkTransition(m, index, previous, current, event.PrevKv)
+		err = w.checkTransition(m, index, previous, current, event)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%s event for key %q at revision=%d: %w", event.Type, event.Kv.Key, revision, err)
@@ -64,17 +66,24 @@ func (w *watchChecker) checkEvent(m *model, event *mvccpb.Event) (scheduledUnixN
 	return scheduledUnixNanos, nil
 }
 
-func (w *watchChecker) checkTransition(m *model, index int, previous, current keyVersion, previousKeyValue *mvccpb.KeyValue) error {
+// omitsCompactedPrevious reports whether event lacks its prev_kv as the first PUT
+// of a watch from the compact revision does. The caller must verify the compaction.
+func (w *watchChecker) omitsCompactedPrevious(event *mvccpb.Event) bool {
+	return w.needsPrevious && event.PrevKv == nil && event.Type == mvccpb.Event_PUT &&
+		event.Kv.GetVersion() > 1 && event.Kv.GetModRevision() == w.startRevision
+}
+
+func (w *watchChecker) checkTransition(m *model, index int, previous, current keyVersion, event *mvccpb.Event) error {
 	if current != previous.getSuccessor(current.revision) || !current.exists() && !previous.exists() {
 		return fmt.Errorf("gap: %+v does not follow %+v", current, previous)
 	}
-	if isExpected := w.needsPrevious && previous.exists(); isExpected != (previousKeyValue != nil) {
+	if isExpected := w.needsPrevious && previous.exists() && !w.omitsCompactedPrevious(event); isExpected != (event.PrevKv != nil) {
 		return fmt.Errorf("presence of prev_kv is %t, expected %t", !isExpected, isExpected)
 	}
-	if previousKeyValue == nil {
+	if event.PrevKv == nil {
 		return nil
 	}
-	actual, _, err := m.decodeVersion(index, previousKeyValue)
+	actual, _, err := m.decodeVersion(index, event.PrevKv)
 	if err != nil || actual != previous {
 		return errors.Join(fmt.Errorf("prev_kv is %+v, expected %+v", actual, previous), err)
 	}

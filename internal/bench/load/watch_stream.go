@@ -39,8 +39,6 @@ type streamWatch struct {
 	watchChecker
 	// isCreated refers to the current gRPC stream.
 	isCreated bool
-	// isStartedNow marks a watch that was created without a start revision.
-	isStartedNow bool
 }
 
 // startWatches creates all watches and waits for their confirmation.
@@ -123,8 +121,11 @@ func (s *watchStream) serveStream(ctx context.Context) error {
 			return err
 		}
 		compactedRevision := s.handleResponse(response, time.Now())
-		if compactedRevision != 0 {
-			s.generator.checkCompacted(ctx, compactedRevision)
+		if compactedRevision == 0 {
+			continue
+		}
+		s.generator.checkCompacted(ctx, compactedRevision)
+		if response.CompactRevision != 0 {
 			creations <- int(response.WatchId - 1)
 		}
 	}
@@ -165,12 +166,12 @@ func (s *watchStream) buildCreateRequest(i int) *pb.WatchCreateRequest {
 	if watch.endIndex > watch.firstIndex+1 {
 		request.RangeEnd = []byte(model.formatKey(watch.endIndex))
 	}
-	watch.isStartedNow = watch.nextRevision == 0
+	watch.startRevision = watch.nextRevision
 	return request
 }
 
-// handleResponse returns the revision that a watch needed if the response
-// cancels it as compacted, and otherwise 0.
+// handleResponse returns a revision that must be compacted for the response to be
+// correct, or 0: the one that a canceled watch needed, or that of a missing prev_kv.
 func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time.Time) (compactedRevision int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -196,7 +197,7 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 	case response.Canceled:
 		g.wrongAnswers.add(fmt.Errorf("the server canceled watch_id=%d: %q", response.WatchId, response.CancelReason))
 	case response.Created:
-		if watch.isStartedNow {
+		if watch.startRevision == 0 {
 			watch.nextRevision = max(revision, s.baseRevision) + 1
 		}
 		s.setCreated(watch, true)
@@ -204,6 +205,9 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 		g.wrongAnswers.add(watch.checkProgress(revision))
 	default:
 		s.handleEvents(watch, response, receivedAt)
+		if watch.omitsCompactedPrevious(response.Events[0]) {
+			compactedRevision = watch.startRevision - 1
+		}
 	}
 	return compactedRevision
 }
@@ -212,7 +216,7 @@ func (s *watchStream) handleEvents(watch *streamWatch, response *pb.WatchRespons
 	g := s.generator
 	g.counters.watchEvents.Add(int64(len(response.Events)))
 	for _, event := range response.Events {
-		if watch.isStartedNow && event.Kv.GetModRevision() <= s.baseRevision {
+		if watch.startRevision == 0 && event.Kv.GetModRevision() <= s.baseRevision {
 			continue
 		}
 		scheduledUnixNanos, err := watch.checkEvent(g.model, event)
