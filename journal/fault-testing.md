@@ -57,6 +57,9 @@ limit, a wipe while no peer can dial, is in `docs/consensus.md`. Test: `TestWipe
   run took 150 s in all. Compactions now come between the faults, and the pause has a fixed length; 60 runs on
   oversubscribed CPUs then took 6 to 36 s. No run of either version reported a violation. The random test still
   interrupts compactions.
+- The checker treated `too many requests` as an invalid error. Seed 41 got it from a leader capped at 200 KiB/s, below the
+  workload's write rate, after writes had queued for a second. That is the documented answer to overload, so it now counts as a
+  rejection: the checker requires that the write had no effect, and tests that allow no failed write still fail on it.
 - Closed-loop clients with a 1 s timeout nearly stop while one member is paused, so faults met little traffic. Half of the
   shared clients now use 100 ms.
 

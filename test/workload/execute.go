@@ -165,7 +165,7 @@ func classifyError(err error) history.Outcome {
 	switch {
 	case errors.Is(err, rpctypes.ErrCompacted):
 		return history.OutcomeCompacted
-	case errors.Is(err, member.ErrRedirect), errors.Is(err, rpctypes.ErrLeaseNotFound):
+	case errors.Is(err, member.ErrRedirect), errors.Is(err, rpctypes.ErrLeaseNotFound), errors.Is(err, rpctypes.ErrTooManyRequests):
 		return history.OutcomeRejected
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled),
 		code == codes.Unavailable, code == codes.DeadlineExceeded, code == codes.Canceled:
