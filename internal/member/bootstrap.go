@@ -84,14 +84,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	default:
 		restored.DiskStatus = raft.DiskVerified
 	}
-	// The status precedes the identity, or a crash would leave a founder with an
-	// empty log, which is stale.
-	restored.HardState.DiskStatus = restored.DiskStatus
-	store.Append(&restored.HardState, nil, 0)
-	if _, err := store.WriteBatch(); err != nil {
-		return nil, err
-	}
-	if _, err := store.SyncBatch(); err != nil {
+	if err := store.WriteInitialStatus(&restored); err != nil {
 		return nil, err
 	}
 	if err := m.recordIdentity(store, identity); err != nil {

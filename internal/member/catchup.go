@@ -16,9 +16,6 @@ import (
 	"steadykv/internal/transport"
 )
 
-// maxBackfillLag is the apply lag above which the backfill of history pauses.
-const maxBackfillLag = 100 * time.Millisecond
-
 // catchUp is the state of a transfer to this member.
 type catchUp struct {
 	description atomic.Pointer[string]
@@ -35,12 +32,9 @@ func (n *node) runCatchUp(ctx context.Context) error {
 		},
 		GetUnsyncedBytes: func() int64 { return n.storage.GetActivity().UnsyncedBytes },
 		WaitDurable:      n.storage.WaitTransferDurable,
-		IsLogBehind: func() bool {
-			status := n.replica.GetStatus()
-			return status.Mode != ModeServe || status.Lag > maxBackfillLag
-		},
-		OnProgress: n.reportCatchUp,
-		Logger:     n.logger,
+		IsLogBehind:      n.replica.IsLogBehind,
+		OnProgress:       n.reportCatchUp,
+		Logger:           n.logger,
 	}
 	for ctx.Err() == nil {
 		run := n.backfillUntilImport

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/formation"
-	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
@@ -118,14 +117,9 @@ type repairError struct{ error }
 
 func (e repairError) Unwrap() []error { return []error{ErrRestart, e.error} }
 
-func isCorruption(err error) bool {
-	_, isCorruptValue := errors.AsType[*mvcc.CorruptionError](err)
-	return isCorruptValue || errors.Is(err, storage.ErrCorrupt)
-}
-
 // fail stops the member. Damaged data makes it restart and catch up from its peers.
 func (n *node) fail(err error) {
-	if isCorruption(err) {
+	if storage.IsCorruption(err) {
 		err = repairError{err}
 	}
 	if errors.Is(err, ErrRestart) && n.replica.GetRaftStatus().Configuration.CountVoters() == 1 && !n.Status().IsLearner {
@@ -137,7 +131,7 @@ func (n *node) fail(err error) {
 
 // ReportReadError starts a repair if err says that a stored value is corrupt.
 func (m *Member) ReportReadError(err error) {
-	if isCorruption(err) {
+	if storage.IsCorruption(err) {
 		m.node.Load().fail(err)
 	}
 }
@@ -260,7 +254,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 
 func (n *node) runMaintenance(ctx context.Context) error {
 	err := n.storage.RunMaintenance(ctx)
-	if err == nil || isCorruption(err) {
+	if err == nil || storage.IsCorruption(err) {
 		return err
 	}
 	return n.awaitRepair(ctx, err)
@@ -274,7 +268,7 @@ func (n *node) awaitRepair(ctx context.Context, cause error) error {
 	n.hasDiskFailed.Store(true)
 	for {
 		status := n.replica.GetRaftStatus()
-		if status.LeaderCommitIndex > status.DurableIndex || status.CommitIndex > status.DurableIndex {
+		if status.HasCommittedWithoutDisk() {
 			return repairError{cause}
 		}
 		if status.Configuration.CountVoters() == 1 || !sleep(ctx, noSpaceRetryInterval) {

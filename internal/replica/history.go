@@ -10,6 +10,16 @@ import (
 // it counts as lost. It is far longer than the age of a report.
 const lostHistoryDelay = 2 * time.Second
 
+// maxBackfillLag is the lag above which the backfill of history pauses.
+const maxBackfillLag = 100 * time.Millisecond
+
+// IsLogBehind reports whether a backfill of history must pause, so that the log has the link and the disk.
+func (r *Replica) IsLogBehind() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.serving.mode != ModeServe || r.serving.lag > maxBackfillLag
+}
+
 // compactLostHistory makes the leader compact the history that no member has.
 // That happens when the last member with complete history loses its disk, or
 // imports, while the others still backfill. Watches and reads of that history

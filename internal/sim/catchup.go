@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"steadykv/internal/mvcc"
-	"steadykv/internal/replica"
 	"steadykv/internal/snapshot"
 	"steadykv/internal/vfs"
 )
@@ -17,8 +16,6 @@ const (
 	transferWindow = 4
 	// sourceTimeout ends a stream that delivers nothing.
 	sourceTimeout = 300 * time.Millisecond
-	// maxBackfillLag is the apply lag above which the backfill of history pauses.
-	maxBackfillLag = 100 * time.Millisecond
 )
 
 // catchUp is the state of snapshot.Client and of the loop that calls it.
@@ -119,11 +116,9 @@ func (p *process) receiveResponse(t *transfer) bool {
 		}
 		return true
 	}
-	if t.isHistory {
-		if status := p.replica.GetStatus(); status.Mode != replica.ModeServe || status.Lag > maxBackfillLag {
-			p.receiver.wakeAfter(retryInterval)
-			return false
-		}
+	if t.isHistory && p.replica.IsLogBehind() {
+		p.receiver.wakeAfter(retryInterval)
+		return false
 	}
 	message := t.responses[0]
 	t.responses, t.activeAt = t.responses[1:], p.now

@@ -168,12 +168,7 @@ func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored
 	if configuration.FindMember(h.id) == nil {
 		return nil, errNotAdded
 	}
-	restored.HardState.DiskStatus = restored.DiskStatus
-	store.Append(&restored.HardState, nil, 0)
-	if _, err := store.WriteBatch(); err != nil {
-		return nil, err
-	}
-	if _, err := store.SyncBatch(); err != nil {
+	if err := store.WriteInitialStatus(restored); err != nil {
 		return nil, err
 	}
 	return configuration, store.WriteIdentity(raft.AppendConfiguration(nil, configuration))

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
@@ -248,7 +247,7 @@ func (p *process) stepWriter() bool {
 		p.hasWrittenBatch = false
 		writeID, err := p.storage.SyncBatch()
 		if err != nil || p.hasCrashed {
-			p.awaitRepair(err)
+			p.awaitRepair(&p.writer, err)
 			return false
 		}
 		p.recordSync(writeID)
@@ -266,23 +265,23 @@ func (p *process) stepWriter() bool {
 		p.count("write to a full disk")
 		p.writer.wakeAfter(retryInterval)
 	} else if err != nil {
-		p.awaitRepair(err)
+		p.awaitRepair(&p.writer, err)
 	}
 	return p.hasWrittenBatch
 }
 
-// awaitRepair replaces the writer after a failed write or sync. The member gives
-// up its data only once the others have committed without it.
-func (p *process) awaitRepair(cause error) {
-	p.writer.step = func() bool {
-		isReplaceable := p.status.LeaderCommitIndex > p.status.DurableIndex
+// awaitRepair replaces the step of the task whose write or sync failed. The member
+// gives up its data only once the others have committed without it.
+func (p *process) awaitRepair(failed *task, cause error) {
+	failed.step = func() bool {
+		isReplaceable := p.status.HasCommittedWithoutDisk()
 		if isReplaceable || p.status.Configuration.CountVoters() == 1 {
 			p.exit(cause, isReplaceable)
 		}
-		p.writer.wakeAfter(retryInterval)
+		failed.wakeAfter(retryInterval)
 		return false
 	}
-	p.writer.wake()
+	failed.wake()
 }
 
 func (p *process) stepMaintenance() bool {
@@ -290,8 +289,10 @@ func (p *process) stepMaintenance() bool {
 		return false
 	}
 	didWork, err := p.storage.Maintain()
-	if err != nil && !vfs.IsNoSpace(err) {
-		p.exit(err, errors.Is(err, storage.ErrCorrupt))
+	if storage.IsCorruption(err) {
+		p.exit(err, true)
+	} else if err != nil && !vfs.IsNoSpace(err) {
+		p.awaitRepair(&p.maintenance, err)
 	}
 	if err == nil && !didWork && p.drawBool(1.0/64) && p.isSettled() {
 		p.checkDiskUsage()
@@ -333,14 +334,9 @@ func (p *process) fetchHistory(_ context.Context, request []byte) ([]byte, error
 
 // reportReadError starts a repair if err says that a stored value is corrupt.
 func (p *process) reportReadError(err error) {
-	if isCorruption(err) {
+	if storage.IsCorruption(err) {
 		p.runLater(func() { p.exit(err, true) })
 	}
-}
-
-func isCorruption(err error) bool {
-	_, isCorrupt := errors.AsType[*mvcc.CorruptionError](err)
-	return isCorrupt
 }
 
 func (p *process) keepHouse() {

@@ -9,6 +9,7 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
+	"steadykv/internal/storage"
 	"steadykv/internal/watch"
 )
 
@@ -188,7 +189,7 @@ func (p *process) checkHistory() {
 	query := mvcc.ChangeQuery{FromRevision: max(store.CompactRevision(), 1), Select: func([]byte) (bool, bool) { return true, true }}
 	for query.FromRevision <= store.Revision() {
 		events, nextRevision, err := store.ReadChanges(query)
-		if isCorruption(err) {
+		if storage.IsCorruption(err) {
 			p.reportReadError(err)
 			return
 		}

@@ -15,6 +15,7 @@ import (
 	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
+	"steadykv/internal/storage"
 )
 
 // Every key is in the range from firstKey up to endKey.
@@ -270,7 +271,7 @@ func listKeyValues(response *pb.TxnResponse) (keyValues []*mvccpb.KeyValue) {
 // isLocalReadFailure reports whether err sends the request to a peer.
 func (p *process) isLocalReadFailure(err error) bool {
 	p.reportReadError(err)
-	return isCorruption(err) || errors.Is(err, mvcc.ErrHistoryUnavailable)
+	return storage.IsCorruption(err) || errors.Is(err, mvcc.ErrHistoryUnavailable)
 }
 
 // submitRead reads the current state or a revision near the retained history.

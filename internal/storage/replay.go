@@ -144,6 +144,10 @@ func (r *replay) applyTransfer(record wal.Record) error {
 	return nil
 }
 
+// IsCorruption reports whether err, from a Storage or from a read of its
+// machine, means that the local data is damaged.
+func IsCorruption(err error) bool { return errors.Is(classifyError(err), ErrCorrupt) }
+
 // classifyError makes a value that failed its checksum match ErrCorrupt.
 func classifyError(err error) error {
 	if _, ok := errors.AsType[*mvcc.CorruptionError](err); ok {

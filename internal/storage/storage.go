@@ -146,6 +146,19 @@ func (s *Storage) SyncBatch() (writeID uint64, err error) {
 	})
 }
 
+// WriteInitialStatus makes restored.DiskStatus durable in restored.HardState, while
+// no log writer runs. It must precede the WriteIdentity that forms a member, or a
+// crash would leave a founder with an empty log, which is stale.
+func (s *Storage) WriteInitialStatus(restored *raft.Restored) error {
+	restored.HardState.DiskStatus = restored.DiskStatus
+	s.Append(&restored.HardState, nil, 0)
+	if _, err := s.WriteBatch(); err != nil {
+		return err
+	}
+	_, err := s.SyncBatch()
+	return err
+}
+
 // flushLog writes and syncs until nothing is buffered.
 func (s *Storage) flushLog() error {
 	for {
