@@ -118,13 +118,18 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
 		}
 	}
+	// A new cluster would elect a leader without the quarantined data, and then delete it.
+	hasQuarantine := store.GetQuarantineReason() != ""
+	if hasQuarantine && len(m.config.InitialCluster) == 1 {
+		return identity, m.newUnrepairableError(store)
+	}
 	startedAt, loggedAt := time.Now(), time.Now()
 	for !identity.IsFormed {
 		if err := m.recordIdentity(store, identity); err != nil {
 			return identity, err
 		}
 		answers, failures := m.queryInitialPeers(m.ctx)
-		identity, err = formation.Advance(identity, answers, m.config.JoinsExistingCluster)
+		identity, err = formation.Advance(identity, answers, m.config.JoinsExistingCluster || hasQuarantine)
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.
 			sleep(m.ctx, 10*discoveryInterval)
@@ -194,12 +199,20 @@ func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.
 	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)
 }
 
+func (m *Member) newUnrepairableError(store *storage.Storage) error {
+	return fmt.Errorf("data directory %q is corrupt and no other member can repair it; its files are in the quarantine subdirectory; "+
+		"start the other members first if there are any, or restore a backup with `steadykv snapshot restore`: %s",
+		m.config.DataDirectory, store.GetQuarantineReason())
+}
+
 // validateDirectory refuses a directory that this member cannot safely run on.
 func (n *node) validateDirectory() error {
 	configuration := n.replica.GetRaftStatus().Configuration
-	if reason := n.storage.GetQuarantineReason(); reason != "" && configuration.CountVoters() == 1 && len(n.config.InitialCluster) == 1 {
-		return fmt.Errorf("data directory %q is corrupt and no other member can repair it; its files are in the quarantine subdirectory; "+
-			"restore a backup with `steadykv snapshot restore`: %s", n.config.DataDirectory, reason)
+	// An emptied directory has only the initial configuration. If the cluster has
+	// grown since, its other members dial this one.
+	if n.isRepair && configuration.CountVoters() == 1 && len(n.config.InitialCluster) == 1 &&
+		n.transport.WaitForDialingCluster(n.ctx) != n.identity.ClusterID {
+		return n.newUnrepairableError(n.storage)
 	}
 	for _, other := range configuration.Members {
 		if other.Name == n.config.Name && other.ID != n.identity.ID && n.identity.Name != n.config.Name {
