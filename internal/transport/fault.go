@@ -24,6 +24,8 @@ const (
 	maxShaperQueueDelay = 50 * time.Millisecond
 	// maxDelayedPackets bounds the packets held in each direction.
 	maxDelayedPackets = 1 << 15
+	// maxDelayedWrites bounds the writes held for one TCP connection.
+	maxDelayedWrites = 1 << 10
 	// An injected loss stalls TCP for Linux's minimum retransmission timeout.
 	injectedTCPStall  = 200 * time.Millisecond
 	injectedTCPPacket = 1448
@@ -66,22 +68,22 @@ func (t *Transport) SetFault(fault LinkFault) {
 		for index := range s.delayed {
 			queue := make(chan delayedPacket, maxDelayedPackets)
 			s.delayed[index] = queue
-			t.tasks.Go(func() { s.releasePackets(queue) })
+			t.tasks.Go(func() { releasePackets(queue, s.ctx.Done()) })
 		}
 	}
 	s.hasFault.Store(fault.LossIn > 0 || fault.LossOut > 0 || fault.Delay > 0 || fault.BytesPerSecond > 0 ||
 		len(fault.BlockedIn) > 0 || len(fault.BlockedOut) > 0)
 }
 
-func (s *shaper) releasePackets(queue chan delayedPacket) {
+func releasePackets(queue chan delayedPacket, stop <-chan struct{}) {
 	for {
 		select {
 		case delayed := <-queue:
-			if wait := time.Until(delayed.due); wait > 0 && !sleepUnless(wait, s.ctx.Done(), nil) {
+			if wait := time.Until(delayed.due); wait > 0 && !sleepUnless(wait, stop, nil) {
 				return
 			}
 			delayed.action()
-		case <-s.ctx.Done():
+		case <-stop:
 			return
 		}
 	}
@@ -202,8 +204,8 @@ func (s *shaper) sendBatch(peer uint64, socket *udpSocket, address netip.AddrPor
 	socket.sendBatch(address, batch)
 }
 
-// delayStream holds size bytes of a TCP connection for as long as the fault
-// would. It returns false if the socket was closed meanwhile.
+// delayStream holds size bytes of a TCP connection for as long as the fault's loss or
+// cap would. It returns false if the socket was closed meanwhile.
 func (s *shaper) delayStream(way direction, socket *peerSocket, size int) bool {
 	s.mutex.Lock()
 	effect := s.fault.getEffect(way, socket.peer)
@@ -220,12 +222,42 @@ func (s *shaper) delayStream(way direction, socket *peerSocket, size int) bool {
 	if rand.Float64() >= math.Pow(1-effect.loss, math.Ceil(float64(size)/injectedTCPPacket)) {
 		wait += injectedTCPStall
 	}
-	if effect.delay > 0 {
-		// Back-to-back writes are pipelined on a real link, so only the first waits.
-		if time.Since(socket.lastShapedWrite) > shaperBurst {
-			wait += effect.delay
-		}
-		socket.lastShapedWrite = time.Now().Add(wait)
-	}
 	return wait == 0 || sleepUnless(wait, socket.closed, changed)
+}
+
+// delayLine postpones the writes to a TCP connection, in order, without limiting their rate.
+type delayLine struct {
+	start  sync.Once
+	writes chan delayedPacket
+	length atomic.Int64
+}
+
+// postponeWrite returns false if data can be written at once. Otherwise it writes a copy later.
+func (s *shaper) postponeWrite(socket *peerSocket, data []byte) bool {
+	line, delay := &socket.delayLine, time.Duration(0)
+	if s.isActive() {
+		s.mutex.Lock()
+		delay = s.fault.getEffect(outbound, socket.peer).delay
+		s.mutex.Unlock()
+	}
+	if delay == 0 && line.length.Load() == 0 {
+		return false
+	}
+	line.start.Do(func() {
+		line.writes = make(chan delayedPacket, maxDelayedWrites)
+		go releasePackets(line.writes, socket.closed)
+	})
+	line.length.Add(1)
+	held := slices.Clone(data)
+	write := func() {
+		if _, err := socket.Conn.Write(held); err != nil {
+			socket.Close()
+		}
+		line.length.Add(-1)
+	}
+	select {
+	case line.writes <- delayedPacket{time.Now().Add(delay), write}:
+	case <-socket.closed:
+	}
+	return true
 }

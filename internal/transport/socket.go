@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,7 +30,7 @@ type peerSocket struct {
 	peer        uint64
 	isBuffering bool
 
-	lastShapedWrite time.Time
+	delayLine delayLine
 
 	mutex    sync.Mutex
 	pending  []byte // accepted, but not yet written
@@ -117,6 +116,9 @@ func (s *peerSocket) writeBlocking(data []byte) (int, error) {
 	if s.shaper.isActive() && !s.shaper.delayStream(outbound, s, len(data)) {
 		return 0, net.ErrClosed
 	}
+	if s.shaper.postponeWrite(s, data) {
+		return len(data), nil
+	}
 	return s.Conn.Write(data)
 }
 
@@ -133,7 +135,7 @@ func (s *peerSocket) tryWrite(buffers [][]byte) bool {
 		buffers, s.pending = [][]byte{s.pending}, s.pending[:0]
 	}
 	written := 0
-	if !s.shaper.isActive() {
+	if !s.shaper.isActive() && s.delayLine.length.Load() == 0 {
 		s.control(func(descriptor int) {
 			// After an error the bytes stay pending, and drain reports it.
 			written = writeVectors(descriptor, buffers)
