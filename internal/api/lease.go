@@ -15,6 +15,7 @@ import (
 	"steadykv/internal/lease"
 	"steadykv/internal/member"
 	"steadykv/internal/state"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -107,10 +108,7 @@ func (k *keepAliveStream) record(answer renewal, err error) {
 		k.err = err
 	}
 	k.mutex.Unlock()
-	select {
-	case k.changed <- struct{}{}:
-	default:
-	}
+	wait.Notify(k.changed)
 }
 
 // LeaseKeepAlive pipelines the renewals of a stream, so that one quorum round serves many.

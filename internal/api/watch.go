@@ -13,6 +13,7 @@ import (
 
 	"steadykv/internal/keyrange"
 	"steadykv/internal/member"
+	"steadykv/internal/wait"
 	"steadykv/internal/watch"
 )
 
@@ -120,10 +121,7 @@ func (w *watchSession) sendResponse() (bool, error) {
 		return false, nil
 	}
 	if len(w.response.Events) == 0 {
-		select {
-		case w.hasSent <- struct{}{}:
-		default:
-		}
+		wait.Notify(w.hasSent)
 	}
 	w.fillHeader(w.response.Header)
 	return true, w.client.Send(&w.response)

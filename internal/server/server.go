@@ -17,6 +17,7 @@ import (
 	"steadykv/internal/formation"
 	"steadykv/internal/member"
 	"steadykv/internal/vfs"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -62,10 +63,8 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 			return err
 		}
 		logger.Error("restarting the member", "error", err)
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, restartDelay) != nil {
 			return nil
-		case <-time.After(restartDelay):
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"steadykv/internal/mvcc"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -114,15 +115,7 @@ func (c *Client) attemptStream(ctx context.Context) error {
 		c.Logger.Warn("catch-up was interrupted and will resume", "error", err)
 	}
 	c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay)
-	return sleep(ctx, c.retryDelay)
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return wait.Sleep(ctx, c.retryDelay)
 }
 
 // idleTimeoutReader fails a read that delivers no byte within timeout.
@@ -187,7 +180,7 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 func (c *Client) handleResponse(ctx context.Context, source uint64, message []byte) (isLast bool, err error) {
 	isHistory := c.Receiver.streamPhase == PhaseHistory
 	for isHistory && c.IsLogBehind() && err == nil {
-		err = sleep(ctx, minRetryDelay)
+		err = wait.Sleep(ctx, minRetryDelay)
 	}
 	if err == nil && c.GetUnsyncedBytes() >= maxUnsyncedBytes {
 		err = c.WaitDurable(ctx)

@@ -7,6 +7,7 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/vfs"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -147,12 +148,7 @@ func (s *Storage) getReclaimCause() checkpointCause {
 	return causeGarbage
 }
 
-func (s *Storage) signalMaintenance() {
-	select {
-	case s.maintenanceSignal <- struct{}{}:
-	default:
-	}
-}
+func (s *Storage) signalMaintenance() { wait.Notify(s.maintenanceSignal) }
 
 // RunMaintenance calls Maintain in real time until ctx ends, when it returns nil,
 // or until an error other than a full disk. It pauses for as long as it has

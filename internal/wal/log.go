@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"steadykv/internal/vfs"
+	"steadykv/internal/wait"
 	"steadykv/internal/wire"
 )
 
@@ -192,12 +193,7 @@ func (l *Log) StartSegment() {
 // Pending receives a value when WriteBatch may have something to write.
 func (l *Log) Pending() <-chan struct{} { return l.pending }
 
-func (l *Log) signalPending() {
-	select {
-	case l.pending <- struct{}{}:
-	default:
-	}
-}
+func (l *Log) signalPending() { wait.Notify(l.pending) }
 
 // WriteBatch writes the oldest buffered frames, all to one segment, and reports
 // whether a batch awaits SyncBatch. It writes nothing more until then: recovery

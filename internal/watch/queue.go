@@ -5,6 +5,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/wait"
 )
 
 const (
@@ -159,12 +161,7 @@ func (s *Stream) publishQueue() {
 func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
 // Wake makes Ready receive a value, so that a sender can wait on that channel alone.
-func (s *Stream) Wake() {
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
-}
+func (s *Stream) Wake() { wait.Notify(s.ready) }
 
 // IsBacklogged reports whether so many responses without events are queued that
 // the caller should pass no more requests until Next has taken some.

@@ -14,6 +14,7 @@ import (
 
 	"steadykv/internal/keyrange"
 	"steadykv/internal/mvcc"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -50,12 +51,7 @@ type replayQueue struct {
 	pending chan struct{}
 }
 
-func (q *replayQueue) signal() {
-	select {
-	case q.pending <- struct{}{}:
-	default:
-	}
-}
+func (q *replayQueue) signal() { wait.Notify(q.pending) }
 
 func (q *replayQueue) push(s *Stream) {
 	q.mutex.Lock()

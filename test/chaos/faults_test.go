@@ -17,6 +17,7 @@ import (
 	"steadykv/internal/bench/load"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
+	"steadykv/internal/wait"
 	"steadykv/test/harness"
 )
 
@@ -267,7 +268,7 @@ func (r *run) injectDuringCatchUp() {
 	harness.RequireNoError(r.t, receiver.Wipe())
 	receiver.wasDamaged = true
 	r.heal(receiver)
-	if load.WaitUntil(r.t.Context(), controlTimeout, "a transfer begins", func() bool { return r.cluster.ReadStatus(receiver.Member).CatchUp != "" }) == nil {
+	if wait.Until(r.t.Context(), controlTimeout, "a transfer begins", func() bool { return r.cluster.ReadStatus(receiver.Member).CatchUp != "" }) == nil {
 		r.recordStep("catch-up", receiver.Name)
 	}
 	r.injectFault(choose(r, receiver, choose(r, r.targets...)))

@@ -22,6 +22,7 @@ import (
 	"steadykv/internal/bench/testbed"
 	"steadykv/internal/localcluster"
 	"steadykv/internal/testcert"
+	"steadykv/internal/wait"
 )
 
 // Timeout bounds every wait of the harness. It is long, because tests share few CPUs.
@@ -287,7 +288,7 @@ func NewContext(t testing.TB) context.Context {
 // WaitUntil polls condition, and fails the test if it does not hold within Timeout.
 func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	RequireNoError(t, load.WaitUntil(t.Context(), Timeout, description, condition))
+	RequireNoError(t, wait.Until(t.Context(), Timeout, description, condition))
 }
 
 // RequireNoError ends the test if err is not nil.

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/bench/load"
+	"steadykv/internal/wait"
 	"steadykv/test/history"
 )
 
@@ -48,7 +48,7 @@ func (w *Workload) watchAllKeys(client *clientv3.Client, watchedRevision *atomic
 				events = events[count:]
 			}
 		})
-		_ = load.Sleep(w.ctx, requestInterval) // The loop ends with ctx.
+		_ = wait.Sleep(w.ctx, requestInterval) // The loop ends with ctx.
 	}
 }
 
@@ -115,7 +115,7 @@ func (w *worker) holdLease() {
 // cycleLease grants a lease, renews it for a while and abandons it.
 func (w *worker) cycleLease() {
 	lease := w.grantLease(abandonedPrefix, abandonedTTL)
-	for count := w.random.IntN(maxRenewalCount); lease != nil && count > 0 && load.Sleep(w.loopCtx, renewalInterval) == nil; count-- {
+	for count := w.random.IntN(maxRenewalCount); lease != nil && count > 0 && wait.Sleep(w.loopCtx, renewalInterval) == nil; count-- {
 		w.renewLease(lease)
 	}
 }

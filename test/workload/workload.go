@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"steadykv/internal/bench/load"
+	"steadykv/internal/wait"
 	"steadykv/test/harness"
 	"steadykv/test/history"
 )
@@ -101,7 +102,7 @@ func (w *Workload) Resume(members ...*harness.Member) {
 	repeat := func(interval time.Duration, step func(*worker), client *clientv3.Client) {
 		current := w.newWorker(requestCtx, client)
 		w.requestWorkers.Go(func() {
-			for load.Sleep(requestCtx, time.Duration(current.random.Int64N(int64(2*interval)))) == nil {
+			for wait.Sleep(requestCtx, time.Duration(current.random.Int64N(int64(2*interval)))) == nil {
 				step(current)
 			}
 		})
@@ -263,7 +264,7 @@ func (w *Workload) collectFinalState(members []*harness.Member) error {
 			w.pinned[member].watchedRevision.Store(revision)
 		}
 	}
-	err := load.WaitUntil(w.ctx, harness.Timeout, "every member returns its final state", func() bool {
+	err := wait.Until(w.ctx, harness.Timeout, "every member returns its final state", func() bool {
 		finals, hashes = nil, nil
 		for _, member := range members {
 			final, hash, err := w.readFinalState(w.pinned[member], revision)
@@ -282,7 +283,7 @@ func (w *Workload) collectFinalState(members []*harness.Member) error {
 	}
 	w.updateRecord(func(h *history.History) { h.Finals, h.Hashes = finals, hashes })
 	revision = slices.MaxFunc(finals, func(a, b *history.Operation) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
-	return load.WaitUntil(w.ctx, harness.Timeout, "a watch reaches the final revision", func() bool { return w.GetRevision() >= revision })
+	return wait.Until(w.ctx, harness.Timeout, "a watch reaches the final revision", func() bool { return w.GetRevision() >= revision })
 }
 
 func (w *Workload) readFinalState(client *pinnedClient, revision int64) (*history.Operation, history.Hash, error) {

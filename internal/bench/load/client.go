@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"math"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+
+	"steadykv/internal/wait"
 )
 
 const (
@@ -53,7 +54,7 @@ func Retry[Response any](ctx context.Context, request func(context.Context) (Res
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 		response, err := request(attemptContext)
 		cancel()
-		if err == nil || isPermanent(err) || time.Now().After(deadline) || Sleep(ctx, retryDelay) != nil {
+		if err == nil || isPermanent(err) || time.Now().After(deadline) || wait.Sleep(ctx, retryDelay) != nil {
 			return response, err
 		}
 	}
@@ -62,28 +63,6 @@ func Retry[Response any](ctx context.Context, request func(context.Context) (Res
 func isPermanent(err error) bool {
 	etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err)
 	return isEtcdError && etcdError.Code() != codes.Unavailable && !errors.Is(err, rpctypes.ErrTooManyRequests)
-}
-
-// Sleep waits for duration and returns the cause if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return context.Cause(ctx)
-}
-
-// WaitUntil polls condition until it holds. The error names description.
-func WaitUntil(ctx context.Context, timeout time.Duration, description string, condition func() bool) error {
-	const pollInterval = 10 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for !condition() {
-		if err := Sleep(ctx, pollInterval); err != nil {
-			return fmt.Errorf("wait until %s (timeout=%s): %w", description, timeout, err)
-		}
-	}
-	return nil
 }
 
 // RunParallel calls task for each index below taskCount on workerCount

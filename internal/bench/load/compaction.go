@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/wait"
 )
 
 // compactionKey holds the revision of a compaction from before it is requested,
@@ -16,7 +18,7 @@ const compactionKey = "/steadykv-bench/compact-revision"
 
 func (g *Generator) compactPeriodically(ctx context.Context) {
 	revision := g.model.observedRevision.Load()
-	for Sleep(ctx, g.config.CompactionInterval) == nil {
+	for wait.Sleep(ctx, g.config.CompactionInterval) == nil {
 		nextRevision := g.model.observedRevision.Load()
 		if err := g.Compact(ctx, revision); err != nil && ctx.Err() == nil {
 			g.Logf("%v", err)

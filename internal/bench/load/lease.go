@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/wait"
 )
 
 // renewRetryInterval is how long clientv3 waits before it repeats an unanswered
@@ -87,7 +89,7 @@ func (r *leaseRenewer) addLease(lease *leaseState) {
 func (r *leaseRenewer) run(ctx context.Context) {
 	for {
 		err := r.serveStream(ctx)
-		if Sleep(ctx, renewRetryInterval) != nil {
+		if wait.Sleep(ctx, renewRetryInterval) != nil {
 			return
 		}
 		r.generator.requestErrors.add(fmt.Errorf("keepalive stream: %w", err))
@@ -109,7 +111,7 @@ func (r *leaseRenewer) serveStream(ctx context.Context) error {
 		return err
 	}
 	sender.Go(func() {
-		for nextAt := time.Now(); Sleep(ctx, time.Until(nextAt)) == nil; {
+		for nextAt := time.Now(); wait.Sleep(ctx, time.Until(nextAt)) == nil; {
 			var ids []int64
 			ids, nextAt = r.takeDueRenewals(time.Now())
 			for _, id := range ids {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"steadykv/internal/localcluster"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ func newMonitor(endpointCount int) *Monitor {
 
 func (m *Monitor) pollStatus(ctx context.Context, index int, client *clientv3.Client) {
 	connection := client.ActiveConnection()
-	for maintenance := pb.NewMaintenanceClient(connection); ctx.Err() == nil; _ = Sleep(ctx, statusPollInterval) {
+	for maintenance := pb.NewMaintenanceClient(connection); ctx.Err() == nil; _ = wait.Sleep(ctx, statusPollInterval) {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		status, err := maintenance.Status(requestContext, &pb.StatusRequest{}, grpc.WaitForReady(false))
 		cancel()
@@ -96,7 +97,7 @@ func (m *Monitor) GetMemberIDs() []uint64 {
 
 // WaitForLeader returns the index of the endpoint that confirms being the leader.
 func (m *Monitor) WaitForLeader(ctx context.Context) (index int, err error) {
-	err = WaitUntil(ctx, leaderTimeout, "one of the endpoints is the leader", func() bool {
+	err = wait.Until(ctx, leaderTimeout, "one of the endpoints is the leader", func() bool {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		index = slices.Index(m.memberIDs, m.leaderID)

@@ -10,6 +10,7 @@ import (
 
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/localcluster"
+	"steadykv/internal/wait"
 )
 
 // Phase is one measured interval, with unmeasured load before and after it.
@@ -123,7 +124,7 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	defer CallPeriodically(progressInterval, func() { previous = g.reportProgress(traffic, previous, result) })()
 	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.WarmupSurplusRate})
 	defer surplus.stop()
-	if err := Sleep(ctx, phase.Warmup); err != nil {
+	if err := wait.Sleep(ctx, phase.Warmup); err != nil {
 		return start, end, err
 	}
 	surplus.stopScheduling()
@@ -141,20 +142,20 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	// Whole seconds give every one-second quantile the same number of samples.
 	duration := max(phase.Duration, (time.Since(current.startTime) + time.Second).Truncate(time.Second))
 	current.endOffset.Store(int64(duration))
-	if err := Sleep(ctx, duration-time.Since(current.startTime)); err != nil {
+	if err := wait.Sleep(ctx, duration-time.Since(current.startTime)); err != nil {
 		return start, end, err
 	}
 	current.closeCommitGap(duration)
 	end = g.takeCheckpoint()
 
-	err = WaitUntil(ctx, g.config.RequestTimeout+retryTimeout, "the measured requests have completed", func() bool {
+	err = wait.Until(ctx, g.config.RequestTimeout+retryTimeout, "the measured requests have completed", func() bool {
 		return traffic.hasDispatchedUntil(current.startTime.Add(duration)) && current.inFlightCount.Load() == 0
 	})
 	if err == nil && phase.OnEnd != nil {
 		err = phase.OnEnd(ctx)
 	}
 	if err == nil {
-		err = Sleep(ctx, phase.Cooldown)
+		err = wait.Sleep(ctx, phase.Cooldown)
 	}
 	return start, end, err
 }

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv/internal/bench/latency"
+	"steadykv/internal/wait"
 )
 
 // stallingKV answers reads of key 0 at once, except between stallStart and stallEnd.
@@ -20,7 +21,7 @@ type stallingKV struct {
 
 func (kv stallingKV) Get(ctx context.Context, key string, _ ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	if time.Now().After(kv.stallStart) {
-		if err := Sleep(ctx, time.Until(kv.stallEnd)); err != nil {
+		if err := wait.Sleep(ctx, time.Until(kv.stallEnd)); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/wait"
 )
 
 const (
@@ -67,7 +69,7 @@ func (g *Generator) startWatches(ctx context.Context, wideClients []*clientv3.Cl
 		addStream(client, []streamWatch{{watchChecker: g.model.newWatchChecker(firstIndex, firstIndex+length, true)}})
 	}
 	startTime, expectedCount := time.Now(), int64(watchCount+len(wideClients))
-	err := WaitUntil(ctx, watchCreationTimeout, "all watches are created", func() bool {
+	err := wait.Until(ctx, watchCreationTimeout, "all watches are created", func() bool {
 		return g.counters.createdWatches.Load() == expectedCount || g.wrongAnswers.getError() != nil
 	})
 	g.Logf("%d watches created in %s", g.counters.createdWatches.Load(), time.Since(startTime).Round(time.Millisecond))
@@ -77,7 +79,7 @@ func (g *Generator) startWatches(ctx context.Context, wideClients []*clientv3.Cl
 func (s *watchStream) run(ctx context.Context) {
 	for {
 		err := s.serveStream(ctx)
-		if Sleep(ctx, watchReopenDelay) != nil {
+		if wait.Sleep(ctx, watchReopenDelay) != nil {
 			return
 		}
 		s.generator.counters.watchStreamRestarts.Add(1)
@@ -253,7 +255,7 @@ func (g *Generator) verifyWatches(ctx context.Context) error {
 				g.wrongAnswers.add(fmt.Errorf("after %s without any event: %w", watchIdleTimeout, err))
 				break
 			}
-			if err := Sleep(ctx, pollInterval); err != nil {
+			if err := wait.Sleep(ctx, pollInterval); err != nil {
 				return err
 			}
 		}

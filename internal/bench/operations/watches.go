@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"steadykv/internal/bench/load"
+	"steadykv/internal/wait"
 )
 
 const stuckDuration = 10 * time.Second
@@ -63,7 +64,7 @@ func prepareWatchCreation(streamContext context.Context, t *trial) (timedFunctio
 // prepareStuckWatches has no time of its own: its figure is the background latency.
 func prepareStuckWatches(ctx context.Context, t *trial) (timedFunction, error) {
 	firstKey, endKey := t.generator.GetKeyRange(t.generator.GetConfig().KeyCount)
-	return measureElapsed(func(ctx context.Context) error { return load.Sleep(ctx, stuckDuration) }),
+	return measureElapsed(func(ctx context.Context) error { return wait.Sleep(ctx, stuckDuration) }),
 		createWatches(ctx, t.getClient(0), t.size, func(int) *pb.WatchCreateRequest {
 			return &pb.WatchCreateRequest{Key: []byte(firstKey), RangeEnd: []byte(endKey), PrevKv: true}
 		})

@@ -15,6 +15,7 @@ import (
 	"steadykv/internal/bench/testbed"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -229,7 +230,7 @@ func freezeVictim(ctx context.Context, i *injection) error {
 	if err := member.Pause(); err != nil {
 		return err
 	}
-	_ = load.Sleep(ctx, freezeDuration) // A shorter measurement resumes the member earlier.
+	_ = wait.Sleep(ctx, freezeDuration) // A shorter measurement resumes the member earlier.
 	return member.Resume()
 }
 
@@ -238,7 +239,7 @@ func toggleFault(ctx context.Context, i *injection) error {
 		if err := i.setFaults(context.WithoutCancel(ctx), i.victims, current); err != nil {
 			return err
 		}
-		if load.Sleep(ctx, rejoinInterval) != nil {
+		if wait.Sleep(ctx, rejoinInterval) != nil {
 			return nil
 		}
 	}

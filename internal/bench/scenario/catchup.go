@@ -16,6 +16,7 @@ import (
 	"steadykv/internal/bench/load"
 	"steadykv/internal/bench/testbed"
 	"steadykv/internal/transport"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -208,7 +209,7 @@ func (r *catchUpRun) awaitVoter(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := load.Sleep(ctx, catchUpPollInterval); err != nil {
+		if err := wait.Sleep(ctx, catchUpPollInterval); err != nil {
 			return err
 		}
 	}
@@ -298,7 +299,7 @@ func (r *catchUpRun) compareHashes(ctx context.Context) error {
 			}
 			return nil
 		}
-		if sleepErr := load.Sleep(ctx, hashRetryDelay); sleepErr != nil {
+		if sleepErr := wait.Sleep(ctx, hashRetryDelay); sleepErr != nil {
 			return fmt.Errorf("compare hashes: %w", errors.Join(sleepErr, err))
 		}
 	}
@@ -309,7 +310,7 @@ func (r *catchUpRun) measureRestart(ctx context.Context) error {
 	if err := r.restartMember(ctx, r.victim, testbed.Fault{}); err != nil {
 		return err
 	}
-	err := load.WaitUntil(ctx, recoveryTimeout, "the restarted member serves", func() bool { return r.isVoter(ctx) })
+	err := wait.Until(ctx, recoveryTimeout, "the restarted member serves", func() bool { return r.isVoter(ctx) })
 	r.result.RestartSeconds = time.Since(startTime).Seconds()
 	return err
 }

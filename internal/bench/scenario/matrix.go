@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"steadykv/internal/bench/load"
+	"steadykv/internal/wait"
 )
 
 // Matrix runs every scenario on every role and target, RunCount times.
@@ -105,7 +106,7 @@ func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixC
 		if !m.StartTime.IsZero() {
 			delay := time.Until(m.StartTime.Add(time.Duration(len(*runs)) * m.RunInterval))
 			session.Generator.Logf("the agreed start of the next run is in %s", delay.Round(time.Millisecond))
-			if err := load.Sleep(ctx, delay); err != nil {
+			if err := wait.Sleep(ctx, delay); err != nil {
 				return err
 			}
 		}

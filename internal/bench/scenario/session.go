@@ -15,6 +15,7 @@ import (
 	"steadykv/internal/bench/load"
 	"steadykv/internal/bench/testbed"
 	"steadykv/internal/localcluster"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -145,7 +146,7 @@ func (s *Session) setFaults(ctx context.Context, memberIndexes []int, fault test
 	memberIDs := s.Generator.GetMonitor().GetMemberIDs()
 	return load.RunParallel(ctx, len(memberIndexes), len(memberIndexes), func(ctx context.Context, i int) error {
 		var err error
-		waitErr := load.WaitUntil(ctx, restartTimeout, "the member accepts the fault", func() bool {
+		waitErr := wait.Until(ctx, restartTimeout, "the member accepts the fault", func() bool {
 			err = s.injector.SetFault(ctx, memberIndexes[i], fault, memberIDs)
 			_, isNetworkError := errors.AsType[*net.OpError](err)
 			return !isNetworkError
@@ -199,7 +200,7 @@ func (s *Session) moveLeader(ctx context.Context, leader, successor int) error {
 			_, err := client.MoveLeader(ctx, monitor.GetMemberIDs()[successor])
 			return err
 		})
-		err := load.Sleep(ctx, leaderSettleDelay)
+		err := wait.Sleep(ctx, leaderSettleDelay)
 		if err == nil {
 			leader, err = monitor.WaitForLeader(ctx)
 		}
@@ -234,7 +235,7 @@ func (s *Session) probeReadiness(ctx context.Context, endpoint string) error {
 func (s *Session) waitUntilCaughtUp(ctx context.Context) error {
 	for _, endpoint := range s.getEndpoints() {
 		var probeErr error
-		if err := load.WaitUntil(ctx, recoveryTimeout, endpoint+" is ready", func() bool {
+		if err := wait.Until(ctx, recoveryTimeout, endpoint+" is ready", func() bool {
 			probeErr = s.probeReadiness(ctx, endpoint)
 			return probeErr == nil
 		}); err != nil {
