@@ -101,10 +101,7 @@ func (m *Member) Stop() {
 	<-m.finished
 }
 
-// Started is closed once Machine, Watches and the IDs are available.
-func (m *Member) Started() <-chan struct{} { return m.started }
-
-// Machine returns the state machine, or nil before Started.
+// Machine returns the state machine, or nil before the member belongs to a cluster.
 func (m *Member) Machine() *state.Machine {
 	if n := m.node.Load(); n != nil {
 		return n.machine
@@ -112,7 +109,7 @@ func (m *Member) Machine() *state.Machine {
 	return nil
 }
 
-// Watches returns the watch hub, or nil before Started.
+// Watches returns the watch hub, or nil before the member belongs to a cluster.
 func (m *Member) Watches() *watch.Hub {
 	if n := m.node.Load(); n != nil {
 		return n.hub
@@ -127,7 +124,7 @@ type View struct {
 	Leader uint64
 }
 
-// GetView takes no lock. All fields are 0 before Started.
+// GetView takes no lock. All fields are 0 before the member belongs to a cluster.
 func (m *Member) GetView() View {
 	if n := m.node.Load(); n != nil {
 		return View{n.identity.ID, n.identity.ClusterID, n.replica.GetTerm(), n.replica.GetLeader()}
@@ -136,7 +133,7 @@ func (m *Member) GetView() View {
 }
 
 // GetMode returns the current mode and a channel that is closed when it may have
-// changed. It takes no lock, and returns ModeRedirect before Started.
+// changed. It takes no lock. The mode is ModeRedirect before the member belongs to a cluster.
 func (m *Member) GetMode() (Mode, <-chan struct{}) {
 	if n := m.node.Load(); n != nil {
 		return n.replica.GetMode()

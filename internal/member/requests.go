@@ -102,7 +102,7 @@ func (m *Member) GetLeaseRemaining(ctx context.Context, id int64) (LeaseAnswer, 
 	return answer, err
 }
 
-// GetConfiguration returns the latest membership that this member knows, or nil before Started.
+// GetConfiguration returns the latest membership that this member knows, or nil before it belongs to a cluster.
 func (m *Member) GetConfiguration() *raft.Configuration {
 	if n := m.node.Load(); n != nil {
 		return n.replica.GetRaftStatus().Configuration

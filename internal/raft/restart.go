@@ -153,7 +153,7 @@ func (c *Core) BeginImport() {
 
 // FinishImport moves the log to position, where the state machine durably is.
 // Committed entries resume after position.Index. The entries after it are kept
-// only if the log has that very entry. Position must not precede Status.FirstIndex-1.
+// only if the log has that very entry. position must not precede the log's base index.
 func (c *Core) FinishImport(position Position) {
 	if position.Index < c.log.baseIndex {
 		panic(fmt.Sprintf("raft: imported index=%d precedes the log's base index=%d", position.Index, c.log.baseIndex))

@@ -56,8 +56,6 @@ type Status struct {
 	// IsHandingOff is true while this leader appends nothing because of a handoff.
 	IsHandingOff bool
 
-	// FirstIndex is the oldest entry in memory.
-	FirstIndex    uint64
 	LastIndex     uint64
 	DurableIndex  uint64
 	CommitIndex   uint64
@@ -92,16 +90,10 @@ func (s Status) HasCommittedWithoutDisk() bool { return s.LeaderCommitIndex > s.
 
 // Progress is the leader's view of one other member.
 type Progress struct {
-	ID uint64
-	// ReceivedIndex and DurableIndex are the ends of the prefix that is known
-	// to match the leader's log, in memory and on disk.
-	ReceivedIndex uint64
-	DurableIndex  uint64
+	ID            uint64
 	InflightBytes int
 	// IsActive is true if the member answered within the election timeout.
 	IsActive      bool
-	IsPromoted    bool
-	DiskStatus    DiskStatus
 	NeedsSnapshot bool
 }
 
@@ -114,7 +106,7 @@ func (c *Core) Status() Status {
 		LeaderChangeReason: c.changeReason,
 		IsHandingOff:       c.leader.handoff.isActive(),
 
-		FirstIndex: c.log.baseIndex + 1, LastIndex: c.log.getLastIndex(),
+		LastIndex:    c.log.getLastIndex(),
 		DurableIndex: c.disk.durableIndex, CommitIndex: c.commitIndex,
 		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(),
 		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),
@@ -139,9 +131,8 @@ func (c *Core) AppendProgress(destination []Progress) []Progress {
 	}
 	for _, peer := range c.peers {
 		destination = append(destination, Progress{
-			ID: peer.id, ReceivedIndex: peer.receivedIndex, DurableIndex: peer.durableIndex,
-			InflightBytes: c.getInflightBytes(peer), IsActive: c.isActive(peer), IsPromoted: c.isPeerPromoted(peer),
-			DiskStatus: peer.diskStatus, NeedsSnapshot: peer.flags.has(FlagNeedsSnapshot | FlagImporting),
+			ID: peer.id, InflightBytes: c.getInflightBytes(peer), IsActive: c.isActive(peer),
+			NeedsSnapshot: peer.flags.has(FlagNeedsSnapshot | FlagImporting),
 		})
 	}
 	return destination

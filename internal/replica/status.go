@@ -35,9 +35,7 @@ type HandoffRecord struct {
 
 // Status is a copy of a Replica's state.
 type Status struct {
-	Raft raft.Status
-	// Progress is empty unless this member leads.
-	Progress     []raft.Progress
+	Raft         raft.Status
 	AppliedIndex uint64
 	Mode         Mode
 	ModeReason   string
@@ -78,7 +76,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	status.ExpiredLeases = r.applier.expiredLeaseCount.Load()
 	if r.isLeader() {
-		status.Progress, status.OverdueLeases = r.core.AppendProgress(nil), r.keeper.CountOverdue(r.runningTime)
+		status.OverdueLeases = r.keeper.CountOverdue(r.runningTime)
 	}
 	return status
 }

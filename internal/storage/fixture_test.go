@@ -102,7 +102,7 @@ type fixture struct {
 	t        testing.TB
 	random   *rand.Rand
 	memory   *vfs.Memory
-	marker   MemoryMarker
+	marker   memoryMarker
 	now      time.Duration
 	config   Config
 	storage  *Storage
@@ -248,3 +248,10 @@ func (f *fixture) expectStatus(expected raft.DiskStatus) {
 		f.t.Fatalf("the disk is %v, expected %v", f.restored.DiskStatus, expected)
 	}
 }
+
+// memoryMarker is a Marker whose zeroing simulates a reboot.
+type memoryMarker struct{ Value MarkerValue }
+
+func (m *memoryMarker) Load() MarkerValue       { return m.Value }
+func (m *memoryMarker) Store(value MarkerValue) { m.Value = value }
+func (m *memoryMarker) Close() error            { return nil }

@@ -95,18 +95,6 @@ func (h *markerHolder) replace(marker Marker) {
 	}
 }
 
-// MemoryMarker is a Marker for simulation. Zeroing it simulates a reboot.
-type MemoryMarker struct{ Value MarkerValue }
-
-// Load implements Marker.
-func (m *MemoryMarker) Load() MarkerValue { return m.Value }
-
-// Store implements Marker.
-func (m *MemoryMarker) Store(value MarkerValue) { m.Value = value }
-
-// Close implements Marker. The value stays.
-func (m *MemoryMarker) Close() error { return nil }
-
 const (
 	bootIDPath    = "/proc/sys/kernel/random/boot_id"
 	markerVersion = "marker 1 "

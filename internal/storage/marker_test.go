@@ -10,7 +10,7 @@ import (
 func TestRebootedDiskStaysUnverifiedUntilAHardStateSaysSo(t *testing.T) {
 	f := newRunningFixture(t)
 	f.expectStatus(raft.DiskVerified)
-	f.marker = MemoryMarker{}
+	f.marker = memoryMarker{}
 	for range 3 {
 		f.expectStatus(raft.DiskUnverified)
 		f.requireNoError(f.storage.writeCheckpointNow())

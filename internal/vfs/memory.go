@@ -38,7 +38,6 @@ type Memory struct {
 	// generation counts crashes. Handles of an earlier generation are closed.
 	generation    int
 	capacityBytes int64
-	writtenBytes  int64
 	openFileCount int
 	hook          func(Operation, string) error
 }
@@ -99,7 +98,6 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 // MemoryStats describes a Memory file system.
 type MemoryStats struct {
 	UsedBytes     int64 // sum of the file sizes
-	WrittenBytes  int64
 	OpenFileCount int
 }
 
@@ -107,7 +105,7 @@ type MemoryStats struct {
 func (m *Memory) Stats() MemoryStats {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return MemoryStats{UsedBytes: m.sumFileSizes(), WrittenBytes: m.writtenBytes, OpenFileCount: m.openFileCount}
+	return MemoryStats{UsedBytes: m.sumFileSizes(), OpenFileCount: m.openFileCount}
 }
 
 func (m *Memory) sumFileSizes() (total int64) {
@@ -421,7 +419,6 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		if count = len(data); count > 0 {
 			f.inode.data = writeBytes(f.inode.data, data, offset)
 			f.inode.unsynced = append(f.inode.unsynced, extent{offset, slices.Clone(data)})
-			f.memory.writtenBytes += int64(count)
 		}
 		return err
 	})

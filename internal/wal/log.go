@@ -222,11 +222,9 @@ func (l *Log) WriteBatch() (bool, error) {
 		return false, l.recordWriteError(err)
 	}
 	writer.batch, writer.last = batch, previous
-	now := l.config.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.table.recordWrite(writer.segment, previous.end, len(buffer))
-	l.activity.LastWriteDuration = now - l.batchStart
 	return true, nil
 }
 
@@ -331,7 +329,6 @@ func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64)) (tag uint64, e
 	clear(batch)
 	l.syncedAddress = writer.last.end
 	l.isBatchInFlight = false
-	l.activity.LastSyncDuration = now - l.batchStart - l.activity.LastWriteDuration
 	l.activity.LastBatchDuration = now - l.batchStart
 	l.activity.SyncCount++
 	l.wakeWaiters()
@@ -379,20 +376,18 @@ func (l *Log) WaitSynced(ctx context.Context, address uint64) error {
 	}
 }
 
-// Activity describes the writer, for health verdicts.
+// Activity describes the writer.
 type Activity struct {
 	// InFlightAge is how long the current batch has been in its write and sync,
 	// retries on a full disk included. It is 0 when the writer is idle.
 	InFlightAge time.Duration
 	// LastBatchDuration is the write plus the sync of the last finished batch.
 	LastBatchDuration time.Duration
-	LastWriteDuration time.Duration
-	LastSyncDuration  time.Duration
 	SyncCount         uint64
 	UnsyncedBytes     int64
 }
 
-// GetActivity returns the writer's current figures. It is cheap.
+// GetActivity returns the writer's current state. It is cheap.
 func (l *Log) GetActivity() Activity {
 	now := l.config.Now()
 	l.mutex.Lock()

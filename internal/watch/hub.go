@@ -80,8 +80,6 @@ type Config struct {
 type Stats struct {
 	Streams, Watchers, LaggingWatchers int64
 	QueuedBytes                        int64
-	// Revision is the last revision that was dispatched.
-	Revision int64
 	// Events counts the events queued for a watcher, and Demotions the times that
 	// a live watcher began to lag.
 	Events, Demotions int64
@@ -138,8 +136,8 @@ func NewHub(config Config) *Hub {
 func (h *Hub) Stats() Stats {
 	return Stats{
 		Streams: h.streamCount.Load(), Watchers: h.watcherCount.Load(), LaggingWatchers: h.laggingCount.Load(),
-		QueuedBytes: h.queuedBytes.Load(), Revision: h.revision.Load(),
-		Events: h.eventCount.Load(), Demotions: h.demotionCount.Load(),
+		QueuedBytes: h.queuedBytes.Load(),
+		Events:      h.eventCount.Load(), Demotions: h.demotionCount.Load(),
 	}
 }
 

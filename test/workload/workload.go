@@ -167,9 +167,6 @@ func (w *Workload) GetRevision() (revision int64) {
 	return revision
 }
 
-// GetWriteCount returns the number of acknowledged writes.
-func (w *Workload) GetWriteCount() int64 { return w.writeCount.Load() }
-
 // WaitForWrites waits until count more writes are acknowledged.
 func (w *Workload) WaitForWrites(count int64) {
 	w.t.Helper()
