@@ -20,18 +20,18 @@ const (
 	drainTimeout = 5 * time.Second
 	// A drain lasts for minDrainDuration, doubled for each recent drain, and
 	// until the peer links have no loss. If they never had any, only returning
-	// clients can show a recovery, so the drain starts at blindDrainDuration.
-	minDrainDuration   = 5 * time.Second
-	blindDrainDuration = time.Minute
-	maxDrainDuration   = 10 * time.Minute
-	// drainRequestDelay lets the peers learn that this member wants to drain before it asks for permission.
+	// clients can show a recovery, so the drain starts at unobservedDrainDuration.
+	minDrainDuration        = 5 * time.Second
+	unobservedDrainDuration = time.Minute
+	maxDrainDuration        = 10 * time.Minute
+	// drainRequestDelay lets the peers learn of this member's drain request before it checks for permission.
 	drainRequestDelay = lossSampleInterval / 2
 )
 
 // drainPolicy decides when a member with lossy client links drains and when it returns.
 type drainPolicy struct {
-	wantsDrain, isDrained bool
-	// changeTime is when wantsDrain or isDrained last changed.
+	requestsDrain, isDrained bool
+	// changeTime is when requestsDrain or isDrained last changed.
 	changeTime time.Time
 	duration   time.Duration
 	resumeTime time.Time
@@ -46,15 +46,15 @@ func (p *drainPolicy) update(now time.Time, input drainInput) {
 	switch elapsed := now.Sub(p.changeTime); {
 	case p.isDrained:
 		if !input.isPermitted || elapsed >= p.duration && !input.hasPeerLoss {
-			p.wantsDrain, p.isDrained, p.changeTime, p.resumeTime = false, false, now, now
+			p.requestsDrain, p.isDrained, p.changeTime, p.resumeTime = false, false, now, now
 		}
-	case p.wantsDrain != input.isLocalFault:
-		p.wantsDrain, p.changeTime = input.isLocalFault, now
-	case p.wantsDrain && input.isPermitted && elapsed >= drainRequestDelay:
+	case p.requestsDrain != input.isLocalFault:
+		p.requestsDrain, p.changeTime = input.isLocalFault, now
+	case p.requestsDrain && input.isPermitted && elapsed >= drainRequestDelay:
 		if now.Sub(p.resumeTime) > maxDrainDuration {
 			p.duration = 0
 		}
-		minimum := blindDrainDuration
+		minimum := unobservedDrainDuration
 		if input.hasPeerLoss {
 			minimum = minDrainDuration
 		}
@@ -72,7 +72,7 @@ type drainer struct {
 func (d *drainer) step(now time.Time) (isActive bool) {
 	s, previous := d.server, d.policy
 	evidence := s.frontend.monitor.collectEvidence(now)
-	if evidence.lossyConnectionCount == 0 && !previous.wantsDrain {
+	if evidence.lossyConnectionCount == 0 && !previous.requestsDrain {
 		return len(s.frontend.monitor.links) > 0
 	}
 	hasPeerLoss, isWidespread := summarizePeers(s.member.Status())
@@ -81,8 +81,8 @@ func (d *drainer) step(now time.Time) (isActive bool) {
 		hasPeerLoss:  hasPeerLoss,
 		isPermitted:  s.member.MayDrain() && (hasPeerLoss || !isWidespread),
 	})
-	if d.policy.wantsDrain != previous.wantsDrain {
-		s.member.SetWantsDrain(d.policy.wantsDrain)
+	if d.policy.requestsDrain != previous.requestsDrain {
+		s.member.SetRequestsDrain(d.policy.requestsDrain)
 	}
 	switch {
 	case d.policy.isDrained && !previous.isDrained:
@@ -100,14 +100,14 @@ func (d *drainer) step(now time.Time) (isActive bool) {
 }
 
 // summarizePeers reports whether this member's peer links are lossy, and whether
-// most members want to drain, which means that the clients' networks are at fault.
+// most members request a drain, which means that the clients' networks are at fault.
 func summarizePeers(status member.Status) (hasPeerLoss, isWidespread bool) {
 	requestCount := 0
 	for _, known := range status.Members {
 		if known.ID == status.ID {
 			hasPeerLoss = known.Health.Verdict.HasLoss()
 		}
-		if known.Health.Report.WantsDrain {
+		if known.Health.Report.RequestsDrain {
 			requestCount++
 		}
 	}

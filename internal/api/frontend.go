@@ -290,14 +290,14 @@ func (f *frontend) serveGRPC(conn *connection) error {
 		case <-f.ctx.Done():
 			return f.ctx.Err()
 		case <-holdTimeout:
-			return dismissConnection(conn)
+			return refuseWithGoAway(conn)
 		}
 	}
 }
 
-// dismissConnection completes the HTTP/2 handshake and sends a GOAWAY that
+// refuseWithGoAway completes the HTTP/2 handshake and sends a GOAWAY that
 // accepts no call. The client counts a success and reconnects without backoff.
-func dismissConnection(conn *connection) error {
+func refuseWithGoAway(conn *connection) error {
 	var frames bytes.Buffer
 	framer := http2.NewFramer(&frames, nil)
 	err := errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeNo, nil), conn.SetDeadline(time.Now().Add(handshakeTimeout)))

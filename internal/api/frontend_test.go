@@ -86,7 +86,7 @@ func TestDrainTracksTheGoAway(t *testing.T) {
 	readFrame[*http2.PingFrame](t, held)
 }
 
-func TestHeldConnectionIsDismissedWithoutAcceptingCalls(t *testing.T) {
+func TestHeldConnectionIsRefusedWithoutAcceptingCalls(t *testing.T) {
 	f, address := startFrontend(t, time.Millisecond)
 	f.startDrain()
 	client := dialHTTP2(t, address)

@@ -35,7 +35,7 @@ type linkSample struct {
 	isStalled bool
 }
 
-// linkHistory judges one connection from consecutive samples.
+// linkHistory classifies one connection from consecutive samples.
 type linkHistory struct {
 	network                         netip.Prefix
 	previous                        linkSample

@@ -135,7 +135,7 @@ func TestDrainPolicy(t *testing.T) {
 
 	run(2*maxDrainDuration, recovered, false)
 	run(2*lossSampleInterval, drainInput{isLocalFault: true, isPermitted: true}, true)
-	run(blindDrainDuration-time.Second, recovered, true)
+	run(unobservedDrainDuration-time.Second, recovered, true)
 	run(2*time.Second, recovered, false)
 }
 

@@ -8,18 +8,18 @@ import (
 )
 
 const (
-	// judgedAttempt is the arrival of one request at which its connection is
-	// judged. clientv3 gives up after 100 attempts.
-	judgedAttempt = 5
+	// evaluatedAttempt is the arrival of one request at which its connection is
+	// evaluated. clientv3 gives up after 100 attempts.
+	evaluatedAttempt = 5
 	// minRetryInterval is below the 25 ms that clientv3 waits before it returns to its only endpoint.
 	minRetryInterval = 15 * time.Millisecond
 	// maxRetryInterval is above the 0.5 s after which it reopens a keepalive stream.
 	maxRetryInterval = time.Second
 	// maxTrackedRequests bounds the sample of a retryTracker.
 	maxTrackedRequests = 64
-	// sampleDecay is the weight that a sample keeps at each later judgement.
+	// sampleDecay is the weight that a sample keeps at each later evaluation.
 	sampleDecay = 0.8
-	// soleEndpointDuration is how long a connection is served after it was judged to be its client's only one.
+	// soleEndpointDuration is how long a connection is served after it was classified as its client's only one.
 	soleEndpointDuration = time.Minute
 )
 
@@ -32,9 +32,9 @@ type retryTracker struct {
 	requests map[uint64]trackedRequest
 	// updateTime is when requests last changed.
 	updateTime time.Time
-	// judgedCount and returnedCount are decaying sums over the recent samples, each of which may be small.
-	judgedCount, returnedCount float64
-	soleUntil                  time.Time
+	// evaluatedCount and returnedCount are decaying sums over the recent samples, each of which may be small.
+	evaluatedCount, returnedCount float64
+	soleUntil                     time.Time
 }
 
 type trackedRequest struct {
@@ -51,7 +51,7 @@ func (t *retryTracker) shouldDeflect(now time.Time, methodName string, request [
 		return false
 	}
 	if now.Sub(t.updateTime) > maxRetryInterval {
-		t.requests, t.judgedCount, t.returnedCount = make(map[uint64]trackedRequest), 0, 0
+		t.requests, t.evaluatedCount, t.returnedCount = make(map[uint64]trackedRequest), 0, 0
 	}
 	tracked, isTracked := t.requests[key]
 	if !isTracked && len(t.requests) == maxTrackedRequests || now.Sub(tracked.lastTime) < minRetryInterval {
@@ -63,7 +63,7 @@ func (t *retryTracker) shouldDeflect(now time.Time, methodName string, request [
 	tracked.attempts++
 	tracked.lastTime, t.updateTime = now, now
 	t.requests[key] = tracked
-	if tracked.attempts < judgedAttempt {
+	if tracked.attempts < evaluatedAttempt {
 		return true
 	}
 	// Requests from the first half of this one's attempts have had time to return.
@@ -77,14 +77,14 @@ func (t *retryTracker) shouldDeflect(now time.Time, methodName string, request [
 
 // haveMostReturned reports whether nine in ten requests that first arrived before cutoff arrived again.
 func (t *retryTracker) haveMostReturned(cutoff time.Time) bool {
-	t.judgedCount, t.returnedCount = sampleDecay*t.judgedCount, sampleDecay*t.returnedCount
+	t.evaluatedCount, t.returnedCount = sampleDecay*t.evaluatedCount, sampleDecay*t.returnedCount
 	for _, tracked := range t.requests {
 		if tracked.firstTime.Before(cutoff) {
-			t.judgedCount++
+			t.evaluatedCount++
 			t.returnedCount += float64(min(tracked.attempts-1, 1))
 		}
 	}
-	return t.returnedCount >= 0.9*t.judgedCount
+	return t.returnedCount >= 0.9*t.evaluatedCount
 }
 
 // isSoleEndpoint reports whether the client evidently has no other endpoint.

@@ -24,7 +24,7 @@ type fault struct {
 	sendLimit, receiveLimit bool // a cap at half of the member's traffic
 	isDiskFull, isDead      bool
 	bufferFill              float64
-	wantsDrain              bool
+	requestsDrain           bool
 }
 
 type packet struct {
@@ -138,7 +138,7 @@ func (c *cluster) tickMember(m *simulatedMember) {
 	}
 	report := Report{
 		Term: c.term, LeaderID: c.leaderID, IsServing: true, IsPromoted: true,
-		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, WantsDrain: m.fault.wantsDrain,
+		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, RequestsDrain: m.fault.requestsDrain,
 	}
 	m.monitor.Tick(c.now, report, func(to uint64, probe []byte) {
 		if receiver := c.members[to-1]; !c.isLost(m, receiver) {
@@ -177,7 +177,7 @@ func (c *cluster) expectHandoffs(expected int) {
 	}
 }
 
-// expectNoAlarm fails if a member other than exceptID was ever blamed.
+// expectNoAlarm fails if a member other than exceptID was ever degraded.
 func (c *cluster) expectNoAlarm(exceptID uint64) {
 	c.t.Helper()
 	for _, m := range c.members {

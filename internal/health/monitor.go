@@ -57,7 +57,7 @@ type Report struct {
 	// IsPromoted means that the member has caught up since its start.
 	IsPromoted         bool    `json:"is_promoted"`
 	HasCompleteHistory bool    `json:"has_complete_history"`
-	WantsDrain         bool    `json:"wants_drain"`
+	RequestsDrain      bool    `json:"wants_drain"`
 	IsDiskFull         bool    `json:"is_disk_full"`
 	CatchUp            CatchUp `json:"catch_up"`
 }

@@ -121,7 +121,7 @@ func (m *Monitor) rankSuccessors(now time.Duration, maxBufferFill float64) []uin
 	for _, p := range m.peers {
 		report := &p.row.report
 		if m.isWitness(now, p) && now-p.heardAt < m.getSilenceTimeout()/2 && p.row.verdict.IsHealthy() &&
-			report.IsPromoted && report.IsServing && !report.WantsDrain && report.BufferFill <= maxBufferFill {
+			report.IsPromoted && report.IsServing && !report.RequestsDrain && report.BufferFill <= maxBufferFill {
 			successors = append(successors, p.ID)
 		}
 	}
@@ -151,12 +151,12 @@ func (m *Monitor) computePenalty(p *peer) float64 {
 }
 
 // MayDrain reports whether the local member may move its clients away. Silent
-// members, and those that want to drain and have a lower ID, count as drained,
+// members, and those that request a drain and have a lower ID, count as drained,
 // and the drained members must remain a minority.
 func (m *Monitor) MayDrain(now time.Duration) bool {
 	drainedCount := 1
 	for _, p := range m.peers {
-		if !m.isHeard(now, p) || (p.row.report.WantsDrain && p.ID < m.config.ID) {
+		if !m.isHeard(now, p) || (p.row.report.RequestsDrain && p.ID < m.config.ID) {
 			drainedCount++
 		}
 	}

@@ -108,7 +108,7 @@ func TestOnlyMinorityMayDrain(t *testing.T) {
 		c.run(time.Second)
 		var actual []uint64
 		for _, m := range c.members {
-			if m.fault.wantsDrain && m.monitor.MayDrain(c.now) {
+			if m.fault.requestsDrain && m.monitor.MayDrain(c.now) {
 				actual = append(actual, m.id)
 			}
 		}
@@ -117,7 +117,7 @@ func TestOnlyMinorityMayDrain(t *testing.T) {
 		}
 	}
 	for _, m := range c.members {
-		c.setFault(m.id, fault{wantsDrain: true})
+		c.setFault(m.id, fault{requestsDrain: true})
 	}
 	expectDraining(1, 2)
 	c.setFault(5, fault{isDead: true})

@@ -57,7 +57,7 @@ var singleFaults = []struct {
 
 // The fault starts on a follower, which must move nothing. After its recovery it
 // starts on the leader, which must hand off once and not get leadership back.
-func TestSingleFaultIsBlamedOnItsMember(t *testing.T) {
+func TestSingleFaultIsAttributedToItsMember(t *testing.T) {
 	for _, test := range singleFaults {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -88,7 +88,7 @@ func TestSingleFaultIsBlamedOnItsMember(t *testing.T) {
 	}
 }
 
-func TestSharedFaultBlamesNobody(t *testing.T) {
+func TestSharedFaultDegradesNoMember(t *testing.T) {
 	slowDisk := fault{getSyncDelay: func(random *rand.Rand, _ time.Duration) time.Duration { return 10 * drawHealthySync(random) }}
 	for name, shared := range map[string]fault{
 		"healthy":             {},
@@ -119,7 +119,7 @@ func TestSharedFaultBlamesNobody(t *testing.T) {
 }
 
 // Peers report a delay on every link only after that delay, so the leader can
-// blame itself first. The hold-down must then keep leadership where it is.
+// report itself as degraded first. The hold-down must then keep leadership where it is.
 func TestSuddenSharedDelayCausesAtMostOneHandoff(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	for _, m := range c.members {
@@ -142,7 +142,7 @@ func TestLossIsFoundAboveBackground(t *testing.T) {
 	c.expectHandoffs(1)
 }
 
-func TestOneLinkBlamesNeitherEnd(t *testing.T) {
+func TestOneLinkDegradesNeitherEnd(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		c := newCluster(t, 1, voterCount, 0)
 		c.setFault(1, fault{blockedPeer: 2})
@@ -170,7 +170,7 @@ func TestTwoMembersCompareDisksButNotLinks(t *testing.T) {
 	c.expectHandoffs(1)
 }
 
-func TestFaultyLearnersDoNotBlameVoters(t *testing.T) {
+func TestFaultyLearnersDoNotDegradeVoters(t *testing.T) {
 	c := newCluster(t, 1, 3, 4)
 	for id := uint64(4); id <= 7; id++ {
 		c.setFault(id, fault{sendLoss: 0.3, receiveLoss: 0.3, sendDelay: 200 * time.Millisecond})
@@ -193,7 +193,7 @@ func TestInboundPartitionIsolatesOnlyItsMember(t *testing.T) {
 	c.expectNoAlarm(2)
 }
 
-func TestPausesAndRestartsBlameNobody(t *testing.T) {
+func TestPausesAndRestartsDegradeNoMember(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	for _, pause := range []time.Duration{150 * time.Millisecond, 350 * time.Millisecond, time.Second, 600 * time.Millisecond} {
 		c.members[0].resumeAt = c.now + pause

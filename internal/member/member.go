@@ -157,10 +157,10 @@ func (m *Member) DialForward(ctx context.Context, peer uint64) (net.Conn, error)
 	return m.transport.Dial(ctx, peer, transport.ServiceForward)
 }
 
-// SetWantsDrain tells the peers whether this member's client links are lossy.
-func (m *Member) SetWantsDrain(wantsDrain bool) {
+// SetRequestsDrain tells the peers whether this member's client links are lossy.
+func (m *Member) SetRequestsDrain(requestsDrain bool) {
 	if n := m.node.Load(); n != nil {
-		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.WantsDrain = wantsDrain })
+		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.RequestsDrain = requestsDrain })
 	}
 }
 

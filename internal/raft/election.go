@@ -133,7 +133,7 @@ func (c *Core) sendVoteRequests() {
 	}
 	request := Message{
 		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
-		Flags: FlagHandoff.when(election.isHandoff) | FlagTwoVoters.when(c.voterCount == 2),
+		Flags: FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.voterCount == 2),
 	}
 	for _, peer := range c.peers {
 		request.To = peer.id
@@ -185,7 +185,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	}
 	c.send(Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
-		Flags: FlagRejected.when(!isGranted) | FlagHasLeader.when(hasLeader),
+		Flags: FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	})
 }
 

@@ -71,7 +71,7 @@ const (
 	FlagLogStart
 )
 
-func (f MessageFlags) when(condition bool) MessageFlags {
+func (f MessageFlags) selectIf(condition bool) MessageFlags {
 	if condition {
 		return f
 	}

@@ -129,7 +129,7 @@ func (c *Core) send(message Message) {
 func (c *Core) stampMessage(message Message) Message {
 	message.From, message.Incarnation = c.config.ID, c.config.Incarnation
 	message.Term, message.DiskStatus = c.hardState.Term, c.hardState.DiskStatus
-	message.Flags |= FlagPromoted.when(c.isPromoted) | FlagImporting.when(c.isImporting) |
-		FlagUnhealthy.when(c.isUnhealthy()) | FlagNeedsSnapshot.when(c.follower.minSnapshotIndex != 0)
+	message.Flags |= FlagPromoted.selectIf(c.isPromoted) | FlagImporting.selectIf(c.isImporting) |
+		FlagUnhealthy.selectIf(c.isUnhealthy()) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
 	return message
 }

@@ -11,7 +11,7 @@ func (r *Replica) updateHealth() {
 		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex, BufferFill: r.getBufferFill(),
 		Mode: uint8(r.serving.mode), IsServing: r.serving.mode <= ModeDeflectCalls && !r.environment.IsStopping,
 		IsPromoted: r.status.IsPromoted, HasCompleteHistory: r.environment.HasCompleteHistory,
-		WantsDrain: r.environment.WantsDrain, IsDiskFull: r.environment.IsDiskFull, CatchUp: r.environment.CatchUp,
+		RequestsDrain: r.environment.RequestsDrain, IsDiskFull: r.environment.IsDiskFull, CatchUp: r.environment.CatchUp,
 	}, r.sendProbe)
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
 	if !r.isLeader() || r.status.IsHandingOff {

@@ -13,7 +13,7 @@ import (
 // Environment is what the member knows outside the Replica and shares with its peers.
 type Environment struct {
 	HasCompleteHistory bool
-	WantsDrain         bool
+	RequestsDrain      bool
 	IsDiskFull         bool
 	// IsStopping keeps leadership and forwarded requests away from this member.
 	IsStopping bool

@@ -27,7 +27,7 @@ func TestEndpointsAnswerWhileTheClusterForms(t *testing.T) {
 	m.assertResponse(http.MethodGet, "/health", "", 503, "RAFT NO LEADER")
 	m.assertResponse(http.MethodGet, "/readyz", "", 503, "forming")
 	m.assertResponse(http.MethodGet, "/metrics", "", 200, "grpc_server_started_total")
-	if reported := must(pb.NewMaintenanceClient(m.dial()).Status(newContext(t), &pb.StatusRequest{})); reported.Leader != 0 || len(reported.Errors) == 0 {
+	if reported := requireValue(pb.NewMaintenanceClient(m.dial()).Status(newContext(t), &pb.StatusRequest{})); reported.Leader != 0 || len(reported.Errors) == 0 {
 		t.Errorf("Status returned %v", reported)
 	}
 	startMembers(members[1:])
@@ -57,18 +57,18 @@ func TestUnixSocketAndSeparateHTTPPort(t *testing.T) {
 	t.Parallel()
 	socketURL, httpURL := "unix://"+filepath.Join(t.TempDir(), "s"), reserveURL(t, "http")
 	startCluster(t, 1, "--listen-client-urls", socketURL, "--listen-client-http-urls", httpURL)
-	must(newClient(&testMember{t: t, clientURL: socketURL}).Put(newContext(t), "a", "1"))
+	requireValue(newClient(&testMember{t: t, clientURL: socketURL}).Put(newContext(t), "a", "1"))
 	(&testMember{t: t, clientURL: httpURL}).assertResponse(http.MethodPost, "/v3/kv/range", `{"key":"YQ=="}`, 200, `"count":"1"`)
 }
 
 func TestGateway(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1)[0]
-	request := must(http.NewRequestWithContext(newContext(t), http.MethodPost, m.clientURL+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ=="}}`)))
-	watch := must(http.DefaultClient.Do(request))
+	request := requireValue(http.NewRequestWithContext(newContext(t), http.MethodPost, m.clientURL+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ=="}}`)))
+	watch := requireValue(http.DefaultClient.Do(request))
 	defer watch.Body.Close()
 	lines := bufio.NewReader(watch.Body)
-	if line := must(lines.ReadString('\n')); !strings.Contains(line, `"created":true`) {
+	if line := requireValue(lines.ReadString('\n')); !strings.Contains(line, `"created":true`) {
 		t.Fatalf("first watch response is %s", line)
 	}
 	m.assertResponse(http.MethodPost, "/v3/lease/grant", `{"ID":7,"TTL":600}`, 200, `"ID":"7"`)
@@ -78,7 +78,7 @@ func TestGateway(t *testing.T) {
 	m.assertResponse(http.MethodPost, "/v3/kv/put", `{}`, 400, "etcdserver: key is not provided")
 	m.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":`, 400, "")
 	m.assertResponse(http.MethodPost, "/v3/cluster/member/list", `{}`, 200, m.peerURL)
-	if line := must(lines.ReadString('\n')); !strings.Contains(line, `"mod_revision":"2"`) {
+	if line := requireValue(lines.ReadString('\n')); !strings.Contains(line, `"mod_revision":"2"`) {
 		t.Errorf("second watch response is %s", line)
 	}
 }
@@ -96,12 +96,12 @@ func startSecureCluster(t *testing.T, count int) (members []*testMember, newIden
 	members = startMembers(newMembers(t, count, newIdentity("root"), arguments...))
 	ctx, client := newContext(t), newClient(members...)
 	for _, name := range []string{"root", "agent"} {
-		must(client.RoleAdd(ctx, name))
-		must(client.UserAdd(ctx, name, "password"))
-		must(client.UserGrantRole(ctx, name, name))
+		requireValue(client.RoleAdd(ctx, name))
+		requireValue(client.UserAdd(ctx, name, "password"))
+		requireValue(client.UserGrantRole(ctx, name, name))
 	}
-	must(client.RoleGrantPermission(ctx, "agent", "a", "", clientv3.PermissionType(clientv3.PermReadWrite)))
-	must(client.AuthEnable(ctx))
+	requireValue(client.RoleGrantPermission(ctx, "agent", "a", "", clientv3.PermissionType(clientv3.PermReadWrite)))
+	requireValue(client.AuthEnable(ctx))
 	return members, newIdentity
 }
 
@@ -116,7 +116,7 @@ func TestIdentityOverHTTP(t *testing.T) {
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"YQ=="}`, 200, "revision")
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"Yg=="}`, 403, "permission denied")
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"Yg=="}`, 403, "permission denied", "Grpc-Metadata-Steadykv-Common-Name-Bin", "cm9vdA==")
-	token := must(newClient(root).Authenticate(newContext(t), "root", "password")).Token
+	token := requireValue(newClient(root).Authenticate(newContext(t), "root", "password")).Token
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"Yg=="}`, 200, "revision", "Authorization", token)
 
 	encodeBasic := func(text string) string { return "Basic " + base64.StdEncoding.EncodeToString([]byte(text)) }

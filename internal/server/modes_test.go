@@ -60,15 +60,15 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	before := isolated.getCounter("steadykv_client_redirected_total")
 	const putCount = 30
 	for range putCount {
-		must(client.Put(ctx, "a", "1"))
+		requireValue(client.Put(ctx, "a", "1"))
 	}
-	if version := must(client.Get(ctx, "a")).Kvs[0].Version; version != putCount || isolated.getCounter("steadykv_client_redirected_total") == before {
+	if version := requireValue(client.Get(ctx, "a")).Kvs[0].Version; version != putCount || isolated.getCounter("steadykv_client_redirected_total") == before {
 		t.Errorf("version is %d after %d puts, or none was redirected", version, putCount)
 	}
 	receiveRevisions(t, watch, 2, putCount+1)
 
-	must(client.Status(ctx, isolated.clientURL))
-	must(newClient(isolated).MemberList(ctx, clientv3.WithSerializable()))
+	requireValue(client.Status(ctx, isolated.clientURL))
+	requireValue(newClient(isolated).MemberList(ctx, clientv3.WithSerializable()))
 	isolated.assertResponse(http.MethodGet, "/livez", "", 200, "ok")
 	isolated.assertResponse(http.MethodGet, "/readyz", "", 503, "linearizable_read failed")
 	leaderCtx, sole := clientv3.WithRequireLeader(ctx), newClient(isolated)
@@ -87,14 +87,14 @@ func TestForwardedCallKeepsItsIdentity(t *testing.T) {
 	lagging := followers[0]
 	lagging.setFaults(blockPeer(leader.getStatus().ID))
 	lagging.waitForMode(member.ModeRedirect)
-	must(newClient(leader).Put(newContext(t), "b", "1"))
+	requireValue(newClient(leader).Put(newContext(t), "b", "1"))
 
 	if keys, err := readRangeStream(t, pb.NewKVClient(newClient(lagging).ActiveConnection())); len(keys) != 1 {
 		t.Errorf("RangeStream of root returned %q, %v", keys, err)
 	}
 	agent := pb.NewKVClient(newClient(lagging.withIdentity(newIdentity("agent"))).ActiveConnection())
 	claimingCtx := metadata.AppendToOutgoingContext(newContext(t), "steadykv-common-name-bin", "root")
-	stream := must(agent.RangeStream(claimingCtx, &pb.RangeRequest{Key: []byte("b")}))
+	stream := requireValue(agent.RangeStream(claimingCtx, &pb.RangeRequest{Key: []byte("b")}))
 	assertError(t, "RangeStream of agent", getError(stream.Recv()), rpctypes.ErrGRPCPermissionDenied)
 	if count := lagging.getCounter("steadykv_client_forwarded_total"); count != 2 {
 		t.Errorf("%v calls were forwarded, expected 2", count)
@@ -114,13 +114,13 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 	value := make([]byte, 1<<20)
 	rand.Read(value)
 	for hung.getStatus().Mode != member.ModeForward.String() {
-		must(writer.Put(ctx, "large", string(value)))
+		requireValue(writer.Put(ctx, "large", string(value)))
 	}
-	id := must(sole.Grant(ctx, 600)).ID
-	must(sole.KeepAliveOnce(ctx, id))
-	revision := must(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
+	id := requireValue(sole.Grant(ctx, 600)).ID
+	requireValue(sole.KeepAliveOnce(ctx, id))
+	revision := requireValue(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
 	receiveRevisions(t, watch, revision, revision)
-	if header := must(sole.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
+	if header := requireValue(sole.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
 		t.Error("the member with the hung disk answered a read itself")
 	}
 	assertError(t, "forwarded error", getError(sole.Revoke(ctx, 7)), rpctypes.ErrLeaseNotFound)
@@ -136,17 +136,17 @@ func TestSlowMemberDeflectsOnlyClientsWithAlternatives(t *testing.T) {
 	slow.waitForMode(member.ModeDeflectAll)
 	slowID := slow.getStatus().ID
 	for i := range 30 {
-		if must(client.Put(ctx, "a", strconv.Itoa(i))).Header.MemberId == slowID {
+		if requireValue(client.Put(ctx, "a", strconv.Itoa(i))).Header.MemberId == slowID {
 			t.Fatal("the slow member served a client with three endpoints")
 		}
 	}
-	must(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
+	requireValue(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
 	sole := newClient(slow)
 	for i := range 3 {
-		must(sole.Put(ctx, "a", strconv.Itoa(i)))
+		requireValue(sole.Put(ctx, "a", strconv.Itoa(i)))
 	}
 	before := slow.getCounter("steadykv_client_redirected_total")
-	must(sole.Put(ctx, "a", "last"))
+	requireValue(sole.Put(ctx, "a", "last"))
 	if after := slow.getCounter("steadykv_client_redirected_total"); after != before {
 		t.Errorf("a client with one endpoint was redirected %v more times", after-before)
 	}
@@ -157,7 +157,7 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 	members := startCluster(t, 3)
 	ctx, client := newContext(t), newClient(members...)
 	watch := client.Watch(ctx, "a", clientv3.WithRev(2))
-	renewals := must(client.KeepAlive(ctx, must(client.Grant(ctx, 10)).ID))
+	renewals := requireValue(client.KeepAlive(ctx, requireValue(client.Grant(ctx, 10)).ID))
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	var writers sync.WaitGroup
@@ -182,7 +182,7 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 	}
 	stopLoad()
 	writers.Wait()
-	if version := must(client.Get(ctx, "a")).Kvs[0].Version; version != putCount.Load() {
+	if version := requireValue(client.Get(ctx, "a")).Kvs[0].Version; version != putCount.Load() {
 		t.Errorf("version is %d after %d puts", version, putCount.Load())
 	}
 	receiveRevisions(t, watch, 2, putCount.Load()+1)

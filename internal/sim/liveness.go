@@ -95,10 +95,10 @@ func (s *simulation) checkConvergence() {
 		if min(s.workload.lastWriteAt, s.workload.lastReadAt) <= start {
 			return "no write or no read has succeeded"
 		}
-		return s.findMemberObstacle(func(p *process) bool { return p.isServing() && p.machine.Store().HasCompleteHistory() }, "does not serve or lacks history")
+		return s.findMemberViolation(func(p *process) bool { return p.isServing() && p.machine.Store().HasCompleteHistory() }, "does not serve or lacks history")
 	})
 	s.workload.isStopped = true
-	s.runUntil("full liveness", progressTimeout, s.findFinalObstacle)
+	s.runUntil("full liveness", progressTimeout, s.findFinalViolation)
 	for _, p := range s.listMembers() {
 		p.checkHistory()
 		p.checkDiskUsage()
@@ -118,7 +118,7 @@ func (p *process) isServing() bool {
 	return mode < replica.ModeForward && p.status.IsPromoted && p.status.DiskStatus == raft.DiskVerified
 }
 
-func (s *simulation) findMemberObstacle(isReady func(*process) bool, problem string) string {
+func (s *simulation) findMemberViolation(isReady func(*process) bool, problem string) string {
 	for i, p := range s.listMembers() {
 		if p == nil || !isReady(p) {
 			return fmt.Sprintf("member %d %s", s.oracle.configuration.Members[i].ID, problem)
@@ -127,7 +127,7 @@ func (s *simulation) findMemberObstacle(isReady func(*process) bool, problem str
 	return ""
 }
 
-func (s *simulation) findFinalObstacle() string {
+func (s *simulation) findFinalViolation() string {
 	if count := len(s.oracle.model.leases); count > 0 {
 		return fmt.Sprintf("%d abandoned leases have not expired", count)
 	}
@@ -138,7 +138,7 @@ func (s *simulation) findFinalObstacle() string {
 			return fmt.Sprintf("the watches %+v on member %d lack events: %+v", client.watches, client.server.id, client.server.hub.Stats())
 		}
 	}
-	return s.findMemberObstacle(func(p *process) bool {
+	return s.findMemberViolation(func(p *process) bool {
 		return p.isServing() && p.machine.Applied().Index == s.oracle.getLastIndex() && p.machine.Store().HasCompleteHistory() &&
 			p.pendingRequestCount == 0 && p.storage.GetActivity().UnsyncedBytes == 0 && !p.maintenance.hasWork
 	}, "lacks entries or history, or has unanswered requests or unfinished maintenance")

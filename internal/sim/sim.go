@@ -190,16 +190,16 @@ func (s *simulation) runFor(duration time.Duration) {
 	s.now = end
 }
 
-// runUntil runs until findObstacle returns "", and fails property with its last result after timeout.
-func (s *simulation) runUntil(property string, timeout time.Duration, findObstacle func() string) {
+// runUntil runs until findViolation returns "", and fails property with its last result after timeout.
+func (s *simulation) runUntil(property string, timeout time.Duration, findViolation func() string) {
 	const pollInterval = 50 * time.Millisecond
 	for deadline := s.now + timeout; ; s.runFor(pollInterval) {
-		obstacle := findObstacle()
-		if obstacle == "" {
+		violation := findViolation()
+		if violation == "" {
 			return
 		}
 		if s.now >= deadline {
-			s.fail(property, "after %v, %s\n%s", timeout, obstacle, s.describeCluster())
+			s.fail(property, "after %v, %s\n%s", timeout, violation, s.describeCluster())
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	return end, nil
 }
 
-// beginRun judges the disk and buffers the start record, which holds the verdict
+// beginRun classifies the disk and buffers the start record, which holds the verdict
 // so that nothing can become durable, or reach the marker, before it.
 func (s *Storage) beginRun(end wal.End) {
 	s.marker.replace(s.openMarker(s.identity))

@@ -298,7 +298,7 @@ func (c *channel) tick(now time.Duration) {
 		if now-c.path.lastConfirmed >= keepaliveInterval/2 {
 			c.pingsDue = max(c.pingsDue, c.getRedundancy())
 		}
-		c.reviewPath(now)
+		c.evaluatePath(now)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	maxLossForGrowth    = 0.42
 	minLossForReduction = 0.5
 	lossReductionFactor = 0.7
-	cautiousPeriod      = time.Second
+	slowGrowthPeriod    = time.Second
 
 	pacingGain           = 1.25
 	minPacingBurstBytes  = 64 << 10
@@ -78,7 +78,7 @@ type congestionController struct {
 
 	resolvedCount, lostCount int
 	lossFraction             float64
-	cautiousUntil            time.Duration // the window grows slowly after a reduction for loss
+	slowGrowthUntil          time.Duration // the window grows slowly after a reduction for loss
 
 	pacingTime time.Duration // when the bytes sent so far are due at the pacing rate
 }
@@ -123,9 +123,9 @@ func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundT
 	switch {
 	case c.isLimited && hasLossSample && c.lossFraction > minLossForReduction:
 		c.window = int(float64(c.window) * lossReductionFactor)
-		c.cautiousUntil = now + cautiousPeriod
+		c.slowGrowthUntil = now + slowGrowthPeriod
 	case !c.isLimited || c.lossFraction > maxLossForGrowth:
-	case now < c.cautiousUntil:
+	case now < c.slowGrowthUntil:
 		if hasLossSample {
 			c.window += c.window / 16
 		}

@@ -32,10 +32,10 @@ type pathSelector struct {
 	stalledSince   time.Duration // the first acknowledgement that showed the current stall
 	congestedSince time.Duration // likewise for a standing queue or a backlog
 
-	returnedAt  time.Duration // the last switch to TCP
-	quietPeriod time.Duration
-	reviewAt    time.Duration // the end of the current quiet period
-	isQuiet     bool          // only a prompt TCP pong is still needed
+	returnedAt   time.Duration // the last switch to TCP
+	quietPeriod  time.Duration
+	evaluationAt time.Duration // the end of the current quiet period
+	isQuiet      bool          // only a prompt TCP pong is still needed
 }
 
 func newPathSelector() pathSelector {
@@ -90,7 +90,7 @@ func (c *channel) switchToUDP(now time.Duration) {
 }
 
 func (c *channel) startQuietPeriod(now time.Duration) {
-	c.path.reviewAt, c.path.isQuiet = now+c.path.quietPeriod, false
+	c.path.evaluationAt, c.path.isQuiet = now+c.path.quietPeriod, false
 	c.detector.sentCount, c.detector.lostCount = 0, 0
 }
 
@@ -102,8 +102,8 @@ func (c *channel) switchToTCP(now time.Duration) {
 	c.detector.lossRate = 0
 }
 
-// reviewPath runs once per keepaliveInterval.
-func (c *channel) reviewPath(now time.Duration) {
+// evaluatePath runs once per keepaliveInterval.
+func (c *channel) evaluatePath(now time.Duration) {
 	path := &c.path
 	if now-path.lastConfirmed >= silenceTimeout/2 {
 		c.isTCPPingDue = true
@@ -112,7 +112,7 @@ func (c *channel) reviewPath(now time.Duration) {
 	case !path.isDegraded:
 	case path.isTCPOnly(now):
 		c.switchToTCP(now)
-	case now >= path.reviewAt:
+	case now >= path.evaluationAt:
 		isQuiet := float64(c.detector.lostCount) <= maxLossForTCP*float64(c.detector.sentCount)
 		c.startQuietPeriod(now)
 		if isQuiet {

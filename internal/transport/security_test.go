@@ -170,13 +170,13 @@ func TestInvalidPacketsChangeNothing(t *testing.T) {
 				invalid = append(invalid, slices.Clone(unsent))
 				invalid[len(invalid)-1][index] ^= 0x10
 			}
-			outsider, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(receiverAddress))
+			nonMember, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(receiverAddress))
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer outsider.Close()
+			defer nonMember.Close()
 			for index, data := range invalid {
-				if _, err := outsider.Write(data); err != nil {
+				if _, err := nonMember.Write(data); err != nil {
 					t.Fatal(err)
 				}
 				waitUntil(t, "the rejection", func() bool {

@@ -65,7 +65,7 @@ func (g *Generator) checkCompacted(ctx context.Context, requestedRevision int64)
 		return
 	}
 	for _, keyValue := range response.Kvs {
-		revision, _ := strconv.ParseInt(string(keyValue.Value), 10, 64) // An invalid record excuses nothing.
+		revision, _ := strconv.ParseInt(string(keyValue.Value), 10, 64) // An invalid record counts as no compaction.
 		raiseTo(&g.compactedRevision, revision)
 	}
 	if compactedRevision := g.compactedRevision.Load(); requestedRevision >= compactedRevision {

@@ -117,7 +117,7 @@ func TestWriteChecks(t *testing.T) {
 		{"delete removes nothing", "expected 1 deleted key", func(f fixture) error {
 			return f.model.finishWrite(f.beginWrite(0, writeDelete), buildCommit(11, 0))
 		}},
-		{"correct compare fails", "misjudged", func(f fixture) error {
+		{"correct compare fails", "evaluated wrongly", func(f fixture) error {
 			return f.model.finishWrite(f.beginWrite(0, writePut), buildFailedCompare(10, f.buildKeyValue(0, preloadedVersion)))
 		}},
 		{"acknowledged write is lost", "lost", func(f fixture) error {

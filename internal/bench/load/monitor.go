@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// A tenure shorter than statusPollInterval shows only as a term change.
+	// A leadership shorter than statusPollInterval shows only as a term change.
 	statusPollInterval = 100 * time.Millisecond
 	statusTimeout      = time.Second
 	leaderTimeout      = time.Minute

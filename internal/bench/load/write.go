@@ -127,7 +127,7 @@ func (m *model) checkFailedCompare(attempt writeAttempt, response *clientv3.TxnR
 			(current.exists() && before.isPutPending || !current.exists() && before.isDeletePending)
 	}
 	if !isExpected {
-		return current, fmt.Errorf("the compare failed and the key is %+v: a write was lost, repeated or misjudged", current)
+		return current, fmt.Errorf("the compare failed and the key is %+v: a write was lost or repeated, or the compare was evaluated wrongly", current)
 	}
 	return current, m.checkRevision(response.Header.GetRevision(), attempt.minRevision)
 }
