@@ -64,6 +64,14 @@ func (s *Server) convertReadError(err error) error {
 	return err
 }
 
+// convertStreamError is convertReadError for a stream, which no peer can continue once it hasSent.
+func (s *Server) convertStreamError(err error, hasSent bool) error {
+	if hasSent && s.isLocalReadFailure(err) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return s.convertReadError(err)
+}
+
 func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	if err := mvcc.ValidateRange(request); err != nil {
 		return nil, err
@@ -114,14 +122,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 		hasSent = true
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
 	})
-	switch {
-	case !s.isLocalReadFailure(err):
-		return err
-	case hasSent:
-		return status.Error(codes.Unavailable, err.Error())
-	default:
-		return errNeedsPeer
-	}
+	return s.convertStreamError(err, hasSent)
 }
 
 // write commits a transaction. No error after the commit may look retryable.

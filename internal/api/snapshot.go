@@ -24,7 +24,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if err := s.member.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
-	sender := snapshotSender{stream: stream, stallTimer: time.NewTimer(snapshotStallTimeout), header: s.newCurrentHeader()}
+	sender := &snapshotSender{stream: stream, stallTimer: time.NewTimer(snapshotStallTimeout), header: s.newCurrentHeader()}
 	done := make(chan error, 1)
 	// Only the return of the handler interrupts a blocked Send.
 	go func() {
@@ -37,7 +37,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	}()
 	select {
 	case err := <-done:
-		return err
+		return s.convertStreamError(err, sender.hasSent)
 	case <-sender.stallTimer.C:
 		return status.Errorf(codes.Aborted, "the backup made no progress for %v", snapshotStallTimeout)
 	}
@@ -47,13 +47,15 @@ type snapshotSender struct {
 	stream     pb.Maintenance_SnapshotServer
 	stallTimer *time.Timer
 	header     *pb.ResponseHeader
+	hasSent    bool
 }
 
 // Write sends chunk. RemainingBytes stays 0, because the compressed size is not known in advance.
-func (s snapshotSender) Write(chunk []byte) (int, error) {
+func (s *snapshotSender) Write(chunk []byte) (int, error) {
 	if err := s.stream.Context().Err(); err != nil {
 		return 0, context.Cause(s.stream.Context())
 	}
+	s.hasSent = true
 	if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: etcdClusterVersion}); err != nil {
 		return 0, err
 	}
