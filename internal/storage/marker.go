@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -127,7 +128,7 @@ func mapMarker(path, bootID string) (Marker, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	file, err := openPrivateFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +148,45 @@ func mapMarker(path, bootID string) (Marker, error) {
 		marker.layout.bootHash.Store(bootHash)
 	}
 	return marker, nil
+}
+
+// openPrivateFile opens or creates the file at path, unless another user could
+// change or replace it. Any user can create a directory in /dev/shm, and a false
+// marker makes a current disk stale or an old one verified.
+func openPrivateFile(path string) (*os.File, error) {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	if err := checkOwnership(directory); err != nil {
+		return nil, err
+	}
+	descriptor, err := unix.Openat(int(directory.Fd()), filepath.Base(path), unix.O_RDWR|unix.O_CREAT|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	file := os.NewFile(uintptr(descriptor), path)
+	if err := checkOwnership(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// checkOwnership accepts a file or directory of root or of this process's user.
+// Its group may write, as in a Kubernetes volume, and others only to a sticky directory.
+func checkOwnership(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != 0 && owner != os.Geteuid() {
+		return fmt.Errorf("%q belongs to user %d, expected root or user %d", file.Name(), owner, os.Geteuid())
+	}
+	if mode := info.Mode(); mode&0o002 != 0 && (!mode.IsDir() || mode&os.ModeSticky == 0) {
+		return fmt.Errorf("%q has mode %v, which lets every user change it", file.Name(), mode)
+	}
+	return nil
 }
 
 func (m *fileMarker) Load() MarkerValue { return m.layout.slots[m.layout.activeSlot.Load()%2] }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -74,5 +75,36 @@ func TestFileMarkerIsKeyedByBoot(t *testing.T) {
 		if err := marker.Close(); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestMarkerThatAnotherUserControlsIsRefused(t *testing.T) {
+	const otherUser = 12345
+	for name, test := range map[string]struct {
+		change     func(path string) error
+		isAccepted bool
+	}{
+		"writable directory":        {func(path string) error { return os.Chmod(filepath.Dir(path), 0o777) }, false},
+		"sticky directory":          {func(path string) error { return os.Chmod(filepath.Dir(path), 0o777|os.ModeSticky) }, true},
+		"writable file":             {func(path string) error { return os.Chmod(path, 0o666) }, false},
+		"directory of another user": {func(path string) error { return os.Chown(filepath.Dir(path), otherUser, -1) }, false},
+		"file of another user":      {func(path string) error { return os.Chown(path, otherUser, -1) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "member")
+			if err := os.WriteFile(path, nil, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if err := test.change(path); err != nil {
+				t.Skipf("only root can change an owner: %v", err)
+			}
+			marker, err := mapMarker(path, "boot")
+			if err == nil {
+				defer marker.Close()
+			}
+			if (err == nil) != test.isAccepted {
+				t.Errorf("error is %v, expected acceptance to be %v", err, test.isAccepted)
+			}
+		})
 	}
 }
