@@ -176,3 +176,34 @@ func TestMalformedNumberNamesItsTypeAndUnit(t *testing.T) {
 		t.Errorf("Load returned %v, expected the type and the unit", err)
 	}
 }
+
+func FuzzParseArguments(f *testing.F) {
+	f.Add("--name=a\n--initial-cluster=a=http://127.0.0.1:2380,b=https://[::1]:2381", "ETCD_AUTO_COMPACTION_RETENTION=1h")
+	f.Add("--election-timeout=1s", "ETCD_LISTEN_CLIENT_URLS=unix://client.sock\nETCD_UNKNOWN=1")
+	f.Fuzz(func(t *testing.T, arguments, environment string) {
+		// Load is not called, because --config-file would read a file that the input names.
+		p := newParser()
+		if p.parseArguments(strings.Split(arguments, "\n")) != nil || p.parseEnvironment(strings.Split(environment, "\n")) != nil || p.validate() != nil {
+			return
+		}
+		if !slices.ContainsFunc(p.InitialCluster, func(peer Peer) bool { return peer.Name == p.Name }) {
+			t.Errorf("accepted cluster %v lacks the member %q", p.InitialCluster, p.Name)
+		}
+	})
+}
+
+// Members compare peer URLs as text, so parsing a parsed URL must not change it.
+func FuzzParseURL(f *testing.F) {
+	for _, text := range []string{"http://127.0.0.1:2380/", "HTTPS://[fe80::1%25eth0]:1", "unix:///run/client.sock", "unixs://name:0"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		parsed, err := ParseURL(text)
+		if err != nil {
+			return
+		}
+		if again, err := ParseURL(parsed.String()); err != nil || again.String() != parsed.String() {
+			t.Errorf("%q became %q, and then %q with error %v", text, parsed.String(), again.String(), err)
+		}
+	})
+}
