@@ -49,7 +49,7 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	for range versionCount {
 		value := make([]byte, valueBytes)
 		rand.Read(value)
-		values[must(writer.Put(ctx, "a", string(value))).Header.Revision] = string(value)
+		values[requireValue(writer.Put(ctx, "a", string(value))).Header.Revision] = string(value)
 	}
 	startWithoutHistory(receiver, []*testMember{leader, followers[1]})
 
@@ -62,19 +62,19 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	}
 	assertForwarded("Range", func() {
 		for revision, expected := range values {
-			if string(must(client.Get(ctx, "a", clientv3.WithRev(revision))).Kvs[0].Value) != expected {
+			if string(requireValue(client.Get(ctx, "a", clientv3.WithRev(revision))).Kvs[0].Value) != expected {
 				t.Errorf("Range returned a wrong value at revision %d", revision)
 			}
 		}
 	})
 	assertForwarded("RangeStream", func() {
-		stream := must(pb.NewKVClient(receiver.dial()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Revision: 2}))
-		if string(must(stream.Recv()).RangeResponse.Kvs[0].Value) != values[2] {
+		stream := requireValue(pb.NewKVClient(receiver.dial()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Revision: 2}))
+		if string(requireValue(stream.Recv()).RangeResponse.Kvs[0].Value) != values[2] {
 			t.Error("RangeStream returned a wrong value")
 		}
 	})
 	assertForwarded("Txn", func() {
-		response := must(client.Txn(ctx).Then(clientv3.OpPut("b", ""), clientv3.OpGet("a", clientv3.WithRev(2))).Commit())
+		response := requireValue(client.Txn(ctx).Then(clientv3.OpPut("b", ""), clientv3.OpGet("a", clientv3.WithRev(2))).Commit())
 		if response.Header.Revision != versionCount+2 || string(response.Responses[1].GetResponseRange().Kvs[0].Value) != values[2] {
 			t.Errorf("Txn returned a wrong value, or revision %d, expected %d", response.Header.Revision, versionCount+2)
 		}
@@ -82,10 +82,10 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	receiveRevisions(t, client.Watch(ctx, "a", clientv3.WithRev(2)), 2, versionCount+1)
 	assertForwarded("Snapshot", func() {
 		path := filepath.Join(t.TempDir(), "backup")
-		if err := os.WriteFile(path, must(io.ReadAll(must(client.SnapshotWithVersion(ctx)).Snapshot)), 0o600); err != nil {
+		if err := os.WriteFile(path, requireValue(io.ReadAll(requireValue(client.SnapshotWithVersion(ctx)).Snapshot)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if summary := must(backup.Inspect(ctx, backup.Source{Path: path})); summary.VersionCount != versionCount+1 {
+		if summary := requireValue(backup.Inspect(ctx, backup.Source{Path: path})); summary.VersionCount != versionCount+1 {
 			t.Errorf("the backup has %d versions, expected %d", summary.VersionCount, versionCount+1)
 		}
 	})
