@@ -75,3 +75,16 @@ func FuzzResponse(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadFrame(f *testing.F) {
+	const maxBytes = 8
+	f.Add([]byte("\x03\x00\x00\x00abcd"))
+	f.Add([]byte("\x09\x00\x00\x00123456789"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := bytes.NewReader(data)
+		message, err := readFrame(reader, maxBytes)
+		if err == nil && (len(message) > maxBytes || !bytes.Equal(message, data[frameHeaderBytes:len(data)-reader.Len()])) {
+			t.Fatalf("read %q from %q, expected the at most %d bytes that were consumed after the header", message, data, maxBytes)
+		}
+	})
+}
