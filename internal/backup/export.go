@@ -37,7 +37,7 @@ func Export(ctx context.Context, directory, path string) (revision int64, err er
 	}
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
-	buffer := bufio.NewWriterSize(file, 1<<20)
+	buffer := bufio.NewWriterSize(file, fileBufferBytes)
 	if err := errors.Join(Write(buffer, machine), buffer.Flush(), file.Sync(), vfs.OS{}.SyncDirectory(filepath.Dir(path))); err != nil {
 		return 0, errors.Join(ctx.Err(), err, os.Remove(path))
 	}

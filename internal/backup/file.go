@@ -13,6 +13,9 @@ import (
 	"steadykv/internal/state"
 )
 
+// fileBufferBytes is the size of the buffer through which a backup is written or verified.
+const fileBufferBytes = 1 << 20
+
 // Source names a steadykv backup or an etcd snapshot.
 type Source struct {
 	Path string
@@ -86,7 +89,7 @@ func (f *verifiedFile) verify(ctx context.Context) error {
 			"(a database copied from an etcd data directory needs --skip-hash-check)", f.size)
 	}
 	digest := sha256.New()
-	if _, err := io.CopyBuffer(digest, f.newReader(ctx, "verifying"), make([]byte, 1<<20)); err != nil {
+	if _, err := io.CopyBuffer(digest, f.newReader(ctx, "verifying"), make([]byte, fileBufferBytes)); err != nil {
 		return err
 	}
 	if f.digest = digest.Sum(nil); needsTrailer && !bytes.Equal(f.digest, trailer) {

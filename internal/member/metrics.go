@@ -54,9 +54,7 @@ func listMetrics() []metric {
 	return []metric{
 		newGauge("etcd_server_has_leader", "1 if this member knows a leader.", func(s *sample) float64 { return convertBool(s.replica.Raft.Leader != 0) }),
 		newGauge("etcd_server_is_leader", "1 if this member leads.", func(s *sample) float64 { return convertBool(s.replica.Raft.Leader == s.node.identity.ID) }),
-		newGauge("etcd_server_is_learner", "1 if this member is a learner or awaits promotion.", func(s *sample) float64 {
-			return convertBool(!s.replica.Raft.IsPromoted || !s.replica.Raft.Configuration.IsVoter(s.node.identity.ID))
-		}),
+		newGauge("etcd_server_is_learner", "1 if this member is a learner or awaits promotion.", func(s *sample) float64 { return convertBool(s.node.isLearner(s.replica.Raft)) }),
 		newCounter("etcd_server_leader_changes_seen_total", "Terms in which this member saw a leader.", func(s *sample) float64 { return float64(s.replica.LeaderChanges) }),
 		newCounter("etcd_server_proposals_failed_total", "Writes that timed out or were shed.", func(s *sample) float64 { return float64(s.node.failedProposalCount.Load()) }),
 		newGauge("etcd_server_proposals_pending", "Writes of this member that are not applied yet.", func(s *sample) float64 { return float64(s.replica.PendingProposals) }),

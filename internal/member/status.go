@@ -84,7 +84,7 @@ func (m *Member) Status() Status {
 	status.Mode, status.ModeReason, status.Lag = current.Mode.String(), current.ModeReason, current.Lag
 	status.Term, status.Leader = core.Term, core.Leader
 	status.LeaderChanges, status.LeaderChangeReason = current.LeaderChanges, core.LeaderChangeReason.String()
-	status.IsLearner, status.DiskStatus = !core.IsPromoted || !core.Configuration.IsVoter(status.ID), core.DiskStatus.String()
+	status.IsLearner, status.DiskStatus = n.isLearner(core), core.DiskStatus.String()
 	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
 	status.CommitIndex, status.DurableIndex = max(core.CommitIndex, status.AppliedIndex), core.DurableIndex
 	status.UnsyncedBytes = core.UnsyncedBytes
@@ -114,6 +114,11 @@ func (m *Member) Status() Status {
 		status.Members = append(status.Members, n.describeMember(member, &current))
 	}
 	return status
+}
+
+// isLearner is true for a permanent learner and for a voter that awaits promotion.
+func (n *node) isLearner(status raft.Status) bool {
+	return !status.IsPromoted || !status.Configuration.IsVoter(n.identity.ID)
 }
 
 func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {
