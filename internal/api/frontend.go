@@ -130,10 +130,9 @@ func (f *frontend) listen(urls []url.URL, kind portKind, serverTLS *tls.Config) 
 		if config.UsesTLS(u) {
 			// gRPC clients offer only h2. HTTP clients also offer HTTP/1.1, so
 			// preferring it separates them without parsing HTTP/2 requests.
-			portTLS = serverTLS.Clone()
-			portTLS.NextProtos = map[portKind][]string{
+			portTLS = offerProtocols(serverTLS, map[portKind][]string{
 				portShared: {"http/1.1", "h2"}, portGRPC: {"h2"}, portHTTP: {"http/1.1"}, portMetrics: {"http/1.1"},
-			}[kind]
+			}[kind])
 		}
 		network, address := config.GetAddress(u)
 		if network == "unix" {
@@ -147,6 +146,23 @@ func (f *frontend) listen(urls []url.URL, kind portKind, serverTLS *tls.Config) 
 		go f.acceptConnections(listener, kind, portTLS)
 	}
 	return nil
+}
+
+// offerProtocols returns a copy of serverTLS that negotiates protocols, also in
+// the configuration that it selects for a handshake.
+func offerProtocols(serverTLS *tls.Config, protocols []string) *tls.Config {
+	portTLS := serverTLS.Clone()
+	portTLS.NextProtos = protocols
+	if selectConfig := serverTLS.GetConfigForClient; selectConfig != nil {
+		portTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			selected, err := selectConfig(hello)
+			if selected == nil {
+				return nil, err
+			}
+			return offerProtocols(selected, protocols), err
+		}
+	}
+	return portTLS
 }
 
 // removeStaleSocket removes the socket file at path unless a process listens on it.

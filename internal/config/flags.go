@@ -83,7 +83,7 @@ func (p *parser) defineSecurityFlags() {
 		t.flagPrefix = prefix
 		f.StringVar(&t.CertFile, prefix+"cert-file", "", "Certificate for "+name+" connections. It is reloaded when it changes.")
 		f.StringVar(&t.KeyFile, prefix+"key-file", "", "Private key of --"+prefix+"cert-file.")
-		f.StringVar(&t.TrustedCAFile, prefix+"trusted-ca-file", "", "Authorities that sign "+name+" certificates. Setting it makes a certificate mandatory.")
+		f.StringVar(&t.TrustedCAFile, prefix+"trusted-ca-file", "", "Authorities that sign "+name+" certificates. Setting it makes a certificate mandatory. It is reloaded when it changes.")
 		f.BoolVar(&t.RequireClientCert, prefix+"client-cert-auth", false, "Require a "+name+" certificate signed by --"+prefix+"trusted-ca-file.")
 		f.BoolVar(&t.IsSelfSigned, prefix+"auto-tls", false, "Encrypt "+name+" connections with a generated certificate, without authentication.")
 		f.StringVar(&t.CRLFile, name+"-crl-file", "", "Revocation list for "+name+" certificates. It is reloaded when it changes.")

@@ -60,9 +60,15 @@ func (p *parser) validateTLS() error {
 		t.CipherSuites, t.MinVersion, t.MaxVersion = suites, max(minVersion, tls.VersionTLS12), maxVersion
 	}
 	p.ClientTLS.SkipAddressCheck = true
+	for _, u := range slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs) {
+		if p.ClientTLS.TrustedCAFile != "" && !UsesTLS(u) {
+			p.addNotice("--trusted-ca-file", "clients of "+u.String()+" need no certificate, because that URL does not use TLS")
+		}
+	}
 	return errors.Join(
 		p.validateSide(&p.ClientTLS, "client", slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs, p.ListenMetricsURLs)),
 		p.validateSide(&p.PeerTLS, "peer", p.ListenPeerURLs),
+		p.validateClientSchemes(),
 		p.validatePeerSchemes(),
 	)
 }
@@ -107,6 +113,14 @@ func (p *parser) validateSide(t *TLS, side string, listenURLs []url.URL) error {
 	return nil
 }
 
+// validateClientSchemes rejects client certificates that only the metrics URLs would ask for.
+func (p *parser) validateClientSchemes() error {
+	if t := p.ClientTLS; t.IsEnabled && t.RequireClientCert && !slices.ContainsFunc(slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs), UsesTLS) {
+		return errors.New("--client-cert-auth cannot be honored: --listen-client-urls has no https URL")
+	}
+	return nil
+}
+
 // validatePeerSchemes rejects a mixture, because all peer links share one TLS configuration.
 func (p *parser) validatePeerSchemes() error {
 	texts := FormatURLs(p.ListenPeerURLs)
@@ -121,44 +135,56 @@ func (p *parser) validatePeerSchemes() error {
 	return nil
 }
 
-// Load reads the files and returns the configurations for accepted and for
-// dialed connections. Both are nil unless t.IsEnabled. Certificates, keys and
-// the revocation list are read again at the first handshake after they change.
-func (t *TLS) Load(logger *slog.Logger) (server, client *tls.Config, err error) {
+// LoadedTLS has the TLS configurations of one side. All fields are nil without TLS.
+type LoadedTLS struct {
+	// Server is for accepted connections, and Client for dialed ones.
+	Server, Client *tls.Config
+	// GetAuthorities, if not nil, returns the RootCAs for the next use of Client.
+	GetAuthorities func() *x509.CertPool
+}
+
+// Load reads the files. Each is read again at the first handshake after it changes.
+func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 	if !t.IsEnabled {
-		return nil, nil, nil
+		return LoadedTLS{}, nil
 	}
 	getServerCertificate, err := t.loadCertificate(t.CertFile, t.KeyFile, logger)
 	if err != nil {
-		return nil, nil, fmt.Errorf("--%[1]scert-file, --%[1]skey-file: %[2]w", t.flagPrefix, err)
+		return LoadedTLS{}, fmt.Errorf("--%[1]scert-file, --%[1]skey-file: %[2]w", t.flagPrefix, err)
 	}
 	getClientCertificate := getServerCertificate
 	if t.ClientCertFile != "" {
 		if getClientCertificate, err = t.loadCertificate(t.ClientCertFile, t.ClientKeyFile, logger); err != nil {
-			return nil, nil, fmt.Errorf("--%[1]sclient-cert-file, --%[1]sclient-key-file: %[2]w", t.flagPrefix, err)
+			return LoadedTLS{}, fmt.Errorf("--%[1]sclient-cert-file, --%[1]sclient-key-file: %[2]w", t.flagPrefix, err)
 		}
 	}
 	verify, err := t.loadVerifier(logger)
 	if err != nil {
-		return nil, nil, err
+		return LoadedTLS{}, err
 	}
-	server = &tls.Config{MinVersion: t.MinVersion, MaxVersion: t.MaxVersion, CipherSuites: t.CipherSuites, VerifyConnection: verify}
-	client = server.Clone()
+	server := &tls.Config{MinVersion: t.MinVersion, MaxVersion: t.MaxVersion, CipherSuites: t.CipherSuites, VerifyConnection: verify}
+	client := server.Clone()
 	server.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getServerCertificate(), nil }
 	client.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return getClientCertificate(), nil }
 	client.InsecureSkipVerify = t.IsSelfSigned
 	if t.TrustedCAFile == "" {
-		return server, client, nil
+		return LoadedTLS{Server: server, Client: client}, nil
 	}
-	authorities, err := ReadAuthorities(t.TrustedCAFile)
+	getAuthorities, err := watchFiles([]string{t.TrustedCAFile}, logger, func() (*x509.CertPool, error) { return ReadAuthorities(t.TrustedCAFile) })
 	if err != nil {
-		return nil, nil, fmt.Errorf("--%strusted-ca-file: %w", t.flagPrefix, err)
+		return LoadedTLS{}, fmt.Errorf("--%strusted-ca-file: %w", t.flagPrefix, err)
 	}
-	server.ClientAuth, server.ClientCAs, client.RootCAs = tls.RequireAndVerifyClientCert, authorities, authorities
-	if !t.SkipAddressCheck {
-		requireMatchingAddress(server)
+	server.ClientAuth, server.ClientCAs, client.RootCAs = tls.RequireAndVerifyClientCert, getAuthorities(), getAuthorities()
+	template := server.Clone()
+	server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := template.Clone()
+		config.ClientCAs = getAuthorities()
+		if address, isTCP := hello.Conn.RemoteAddr().(*net.TCPAddr); isTCP && !t.SkipAddressCheck {
+			requireMatchingAddress(config, address.IP)
+		}
+		return config, nil
 	}
-	return server, client, nil
+	return LoadedTLS{Server: server, Client: client, GetAuthorities: getAuthorities}, nil
 }
 
 func (t *TLS) loadCertificate(certFile, keyFile string, logger *slog.Logger) (func() *tls.Certificate, error) {
@@ -208,26 +234,19 @@ func (t *TLS) loadVerifier(logger *slog.Logger) (func(tls.ConnectionState) error
 	}, nil
 }
 
-// requireMatchingAddress makes server reject a certificate whose alternative
-// names exclude the source address of the connection.
-func requireMatchingAddress(server *tls.Config) {
-	template := server.Clone()
-	server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		address, isTCP := hello.Conn.RemoteAddr().(*net.TCPAddr)
-		if !isTCP {
-			return nil, nil
+// requireMatchingAddress makes config reject a certificate whose alternative
+// names exclude address, the source of the connection.
+func requireMatchingAddress(config *tls.Config, address net.IP) {
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); err != nil {
+			return err
 		}
-		config := template.Clone()
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if err := template.VerifyConnection(state); err != nil {
-				return err
-			}
-			if leaf := state.PeerCertificates[0]; !matchesAddress(leaf, address.IP) {
-				return fmt.Errorf("certificate %q does not name the source address %s; see --peer-skip-client-san-verification", leaf.Subject.CommonName, address.IP)
-			}
-			return nil
+		if leaf := state.PeerCertificates[0]; !matchesAddress(leaf, address) {
+			return fmt.Errorf("certificate %q does not name the source address %s; see --peer-skip-client-san-verification",
+				leaf.Subject.CommonName, address)
 		}
-		return config, nil
+		return nil
 	}
 }
 

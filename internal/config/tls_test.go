@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"testing"
 
 	"steadykv/internal/testcert"
@@ -43,11 +44,11 @@ func loadPeerTLS(t *testing.T, authority, identity *testcert.Certificate, extraF
 	t.Helper()
 	settings := load(t, fmt.Sprintf("--listen-peer-urls=https://127.0.0.1:1 --peer-cert-file=%s --peer-key-file=%s --peer-trusted-ca-file=%s %s",
 		identity.CertFile, identity.KeyFile, authority.CertFile, extraFlags))
-	server, client, err := settings.PeerTLS.Load(slog.New(slog.DiscardHandler))
+	loaded, err := settings.PeerTLS.Load(slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return server, client
+	return loaded.Server, loaded.Client
 }
 
 func TestCertificateRestrictions(t *testing.T) {
@@ -128,11 +129,21 @@ func TestFilesAreReloaded(t *testing.T) {
 }
 
 func TestSelfSignedPeersConnect(t *testing.T) {
-	server, client, err := load(t, "--listen-peer-urls=https://127.0.0.1:1 --peer-auto-tls").PeerTLS.Load(slog.New(slog.DiscardHandler))
+	loaded, err := load(t, "--listen-peer-urls=https://127.0.0.1:1 --peer-auto-tls").PeerTLS.Load(slog.New(slog.DiscardHandler))
 	if err == nil {
-		_, err = performHandshake(t, server, client)
+		_, err = performHandshake(t, loaded.Server, loaded.Client)
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestClientURLWithoutTLSIsReported(t *testing.T) {
+	const flags = "--cert-file=c --key-file=k --trusted-ca-file=ca --client-cert-auth --listen-client-urls=http://127.0.0.1:1"
+	if notices := load(t, flags+",https://127.0.0.1:2").Notices; len(notices) != 1 || !strings.Contains(notices[0].Reason, "http://127.0.0.1:1") {
+		t.Errorf("notices are %v, expected one that names the http URL", notices)
+	}
+	if _, err := Load(strings.Fields(flags+" --listen-metrics-urls=https://127.0.0.1:2"), nil); err == nil {
+		t.Error("--client-cert-auth was accepted although only the metrics URL uses TLS")
 	}
 }

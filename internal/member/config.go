@@ -2,6 +2,7 @@ package member
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"time"
 
@@ -25,6 +26,8 @@ type Config struct {
 	ClientURLs []string
 	// PeerServerTLS and PeerClientTLS are both nil without peer TLS.
 	PeerServerTLS, PeerClientTLS *tls.Config
+	// GetPeerAuthorities, if set, replaces the RootCAs of PeerClientTLS at each dial.
+	GetPeerAuthorities func() *x509.CertPool
 
 	// InitialCluster includes this member under Name. It, InitialClusterToken and
 	// JoinsExistingCluster are used only until the data directory has an identity.

@@ -66,7 +66,7 @@ func Start(config Config) (*Member, error) {
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
 	var err error
 	m.transport, err = transport.New(transport.Config{
-		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS,
+		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS, GetAuthorities: config.GetPeerAuthorities,
 		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	if err != nil {

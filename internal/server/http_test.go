@@ -87,12 +87,7 @@ func TestGateway(t *testing.T) {
 func startSecureCluster(t *testing.T, count int) (members []*testMember, newIdentity func(name string) *tls.Config) {
 	authority := testcert.NewAuthority(t)
 	newIdentity = func(name string) *tls.Config { return authority.NewClientConfig(authority.Issue(t, name)) }
-	certificate := authority.Issue(t, "root", "127.0.0.1")
-	var arguments []string
-	for _, prefix := range []string{"--", "--peer-"} {
-		arguments = append(arguments, prefix+"cert-file", certificate.CertFile, prefix+"key-file", certificate.KeyFile,
-			prefix+"trusted-ca-file", authority.CertFile, prefix+"client-cert-auth")
-	}
+	arguments := formatTLSFlags(authority.Issue(t, "root", "127.0.0.1"), authority.CertFile)
 	members = startMembers(newMembers(t, count, newIdentity("root"), arguments...))
 	ctx, client := newContext(t), newClient(members...)
 	for _, name := range []string{"root", "agent"} {

@@ -44,12 +44,13 @@ type runner struct {
 // itself. notify receives states in the format of sd_notify.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
 	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
-	var clientErr, peerErr error
-	r.apiOptions.ClientTLS, _, clientErr = settings.ClientTLS.Load(logger)
-	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, peerErr = settings.PeerTLS.Load(logger)
+	clientTLS, clientErr := settings.ClientTLS.Load(logger)
+	peerTLS, peerErr := settings.PeerTLS.Load(logger)
 	if err := errors.Join(clientErr, peerErr); err != nil {
 		return err
 	}
+	r.apiOptions.ClientTLS = clientTLS.Server
+	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, r.memberConfig.GetPeerAuthorities = peerTLS.Server, peerTLS.Client, peerTLS.GetAuthorities
 	if settings.DropUnsyncedWrites {
 		r.memberConfig.FS = vfs.Volatile{FS: r.memberConfig.FS}
 	}

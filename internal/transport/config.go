@@ -6,6 +6,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -90,6 +91,8 @@ type Config struct {
 	// ServerTLS is used for https:// listeners, and ClientTLS to dial https://
 	// peers. If ClientTLS is set, http:// peers are refused.
 	ServerTLS, ClientTLS *tls.Config
+	// GetAuthorities, if set, replaces the RootCAs of ClientTLS at each dial.
+	GetAuthorities func() *x509.CertPool
 	// Handler may be nil until SetIdentity.
 	Handler Handler
 	// Discover returns the answer to a Query. Nil, or a nil result, rejects the

@@ -91,6 +91,15 @@ func exchangeHandshake(stream net.Conn, request handshakeRequest) (handshakeResp
 	return readResponse(stream)
 }
 
+// getClientTLS returns the configuration for one dial, or nil without TLS.
+func (t *Transport) getClientTLS() *tls.Config {
+	config := t.config.ClientTLS.Clone()
+	if t.config.GetAuthorities != nil {
+		config.RootCAs = t.config.GetAuthorities()
+	}
+	return config
+}
+
 // dial tries each of the peer's URLs once, starting with the last that worked.
 func (l *link) dial(ctx context.Context, handshake handshakeFunc) error {
 	shaper := l.transport.shaper
@@ -105,7 +114,7 @@ func (l *link) dial(ctx context.Context, handshake handshakeFunc) error {
 	first := int(l.urlIndex.Load())
 	for attempt := range *urls {
 		index := (first + attempt) % len(*urls)
-		err := dialURL(ctx, (*urls)[index], l.transport.config.ClientTLS, func(socket *peerSocket, stream net.Conn) error {
+		err := dialURL(ctx, (*urls)[index], l.transport.getClientTLS(), func(socket *peerSocket, stream net.Conn) error {
 			socket.shaper, socket.peer = shaper, l.peer
 			return handshake(socket, stream)
 		})
@@ -123,7 +132,7 @@ func (l *link) dial(ctx context.Context, handshake handshakeFunc) error {
 
 // Query returns the result of Config.Discover on the member at peerURL.
 func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
-	return Query(ctx, peerURL, t.config.ClientTLS)
+	return Query(ctx, peerURL, t.getClientTLS())
 }
 
 // Query is Transport.Query for a caller that has no Transport.
