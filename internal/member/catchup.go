@@ -19,6 +19,8 @@ import (
 // catchUp is the state of a transfer to this member.
 type catchUp struct {
 	description atomic.Pointer[string]
+	// backlog, unless it is empty, says why the member lags although it needs no import.
+	backlog atomic.Pointer[string]
 }
 
 // runCatchUp imports a peer's state whenever the replica needs it, and backfills
@@ -104,8 +106,10 @@ func (n *node) reportCatchUp(progress snapshot.Progress, failure error) {
 }
 
 func (n *node) describeCatchUp() string {
-	if description := n.catchUp.description.Load(); description != nil {
-		return *description
+	for _, description := range []*string{n.catchUp.backlog.Load(), n.catchUp.description.Load()} {
+		if description != nil && *description != "" {
+			return *description
+		}
 	}
 	return ""
 }

@@ -23,6 +23,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	compactor := newCompactor(n.config.AutoCompactionPeriod, n.config.AutoCompactionRevisions, n.config.QuotaBytes)
 	var hashCheckedAt time.Duration
 	var hashedRevision int64
+	var backlog backlogSample
 	removedCount := 0
 	for sleep(ctx, housekeepingInterval) {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
@@ -45,6 +46,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		}
 		now, revision, stats := n.getTime(), store.Revision(), store.Stats()
 		compactor.observe(now, revision)
+		backlog = n.observeBacklog(backlog)
 		if status.Leader != n.identity.ID {
 			continue
 		}
