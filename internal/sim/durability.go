@@ -17,6 +17,8 @@ const (
 type syncedState struct {
 	hardState raft.HardState
 	lastIndex uint64
+	// isMarked is set once the process has synced, and so has updated the marker.
+	isMarked bool
 }
 
 // loggedWrite is one call of Append that is not synced yet.
@@ -52,6 +54,7 @@ func (p *process) recordBacklog(appended ...*appendedEntry) {
 func (p *process) recordSync(writeID uint64) {
 	for ; len(p.unsyncedWrites) > 0 && p.unsyncedWrites[0].id <= writeID; p.unsyncedWrites = p.unsyncedWrites[1:] {
 		write := p.unsyncedWrites[0]
+		p.synced.isMarked = true
 		for _, entry := range write.entries {
 			entry.syncedBy |= 1 << p.id
 			p.synced.lastIndex = entry.index
@@ -85,7 +88,7 @@ func (p *process) checkRestored(restored raft.Restored) {
 	if restored.IsImporting {
 		p.count("import resumed after a restart")
 	}
-	recovered := syncedState{restored.HardState, restored.Applied.Index}
+	recovered := syncedState{hardState: restored.HardState, lastIndex: restored.Applied.Index}
 	for _, entry := range restored.Entries {
 		record := p.recordEntry(entry)
 		record.syncedBy, p.unapplied = record.syncedBy|1<<p.id, append(p.unapplied, record)
@@ -103,6 +106,9 @@ func (p *process) checkRestored(restored raft.Restored) {
 	if recovered.hardState.Term < synced.Term || hasLostVote || recovered.lastIndex < p.synced.lastIndex {
 		if !p.damage.isPresent() {
 			p.fail("synced data survives", "member %d recovered %+v after it synced %+v", p.id, recovered, p.synced)
+		}
+		if p.synced.isMarked && max(restored.DiskStatus, restored.HardState.DiskStatus) == raft.DiskVerified {
+			p.fail("old disk is not trusted", "member %d recovered %+v after it synced %+v, and takes its disk for verified", p.id, recovered, p.synced)
 		}
 		p.damage.isLost, p.damage.isUndetected = true, restored.DiskStatus != raft.DiskStale
 	}

@@ -40,6 +40,7 @@ func listFaults() []fault {
 		{"disk stall", (*host).injectDiskStall},
 		{"full disk", (*host).injectFullDisk},
 		{"failed sync", (*host).injectFailedSync},
+		{"failed sync on all", (*host).injectSharedSyncFailure},
 		{"corrupt file", (*host).injectCorruption},
 		{"wiped disk", (*host).injectWipe},
 		{"rolled-back disk", (*host).injectRollback},
@@ -274,6 +275,9 @@ func (h *host) injectFullDisk() bool {
 // canLoseData reports whether the restart rules promise to survive the loss of h's
 // data: a majority keeps its own, and at most one member is unaware of its loss.
 func (h *host) canLoseData(mayBeUndetected bool) bool {
+	if slices.ContainsFunc(h.hosts, (*host).awaitsSharedSyncFailure) {
+		return false
+	}
 	isOtherDamaged := slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.damage.isPresent() })
 	if count := h.countOpenChanges(); count > 0 && (isOtherDamaged || h.oracle.configuration.CountVoters()-count < 3) {
 		return false
@@ -296,6 +300,23 @@ func (h *host) injectFailedSync() bool {
 	}
 	h.failsNextSync, h.damage.isLost = true, true
 	return true
+}
+
+// injectSharedSyncFailure fails the next sync of every member, as a fault of shared
+// storage does. Only a member without which the others have committed may discard its data.
+func (h *host) injectSharedSyncFailure() bool {
+	if h.countOpenChanges() > 0 || slices.ContainsFunc(h.hosts, func(other *host) bool { return other.damage.isPresent() }) {
+		return false
+	}
+	for _, other := range h.hosts {
+		other.failsNextSync = !other.isRemoved
+	}
+	return true
+}
+
+// awaitsSharedSyncFailure reports whether injectSharedSyncFailure may still make h discard its data.
+func (h *host) awaitsSharedSyncFailure() bool {
+	return (h.failsNextSync || h.hasFailedSync) && !h.damage.isLost && !h.isRemoved
 }
 
 // injectCorruption changes one byte. If it is in the log's last frame, recovery

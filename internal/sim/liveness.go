@@ -26,6 +26,12 @@ func (s *simulation) healFaults() {
 				p.clockGaps[i].end = min(p.clockGaps[i].end, s.now)
 			}
 		}
+		if h.awaitsSharedSyncFailure() {
+			if h.hasFailedSync {
+				h.killProcess()
+			}
+			h.failsNextSync, h.hasFailedSync = false, false
+		}
 		h.downUntil, h.pausedUntil, h.stalledUntil, h.crashCountdown = 0, 0, 0, 0
 		h.disk.SetCapacity(0)
 		for _, peer := range s.hosts {

@@ -13,7 +13,7 @@ const maxVoters = 5
 // injectMembershipChange asks h to add, promote, update or remove a member. Changes may overlap.
 func (h *host) injectMembershipChange() bool {
 	p := h.process
-	if p == nil {
+	if p == nil || slices.ContainsFunc(h.hosts, (*host).awaitsSharedSyncFailure) {
 		return false
 	}
 	s, configuration := h.simulation, h.oracle.configuration
@@ -52,6 +52,9 @@ func (h *host) injectMembershipChange() bool {
 		}
 	}))
 	p.finishStep()
+	if s.drawBool(0.3) {
+		choose(s, s.hosts...).injectMembershipChange()
+	}
 	return true
 }
 

@@ -145,6 +145,13 @@ func countVoters(configuration *raft.Configuration, isIncluded func(id uint64) b
 	return count
 }
 
+func countChangedVoters(before, after *raft.Configuration) int {
+	if before == after {
+		return 0
+	}
+	return before.CountVoters() + after.CountVoters() - 2*countVoters(before, after.IsVoter)
+}
+
 // splitBatch returns the commands of a batch.
 func splitBatch(header state.BatchHeader, data []byte) (commands [][]byte) {
 	// An empty batch ends with its one-byte count.
@@ -188,6 +195,10 @@ func (p *process) observeStatus(previous raft.Status) {
 	status := &p.status
 	if status.Role == raft.RoleLeader {
 		p.claimTerm(status.Term)
+	}
+	if status.Role == raft.RoleLeader && previous.Role == raft.RoleLeader && countChangedVoters(previous.Configuration, status.Configuration) > 0 &&
+		countChangedVoters(status.CommittedConfiguration, status.Configuration) > 1 {
+		p.fail("membership", "member %d appended %+v, but has committed only %+v", p.id, status.Configuration, status.CommittedConfiguration)
 	}
 	if status.IsHandingOff && !previous.IsHandingOff {
 		p.count("handoff started")
