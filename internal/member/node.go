@@ -245,6 +245,10 @@ func (n *node) runLogWriter(ctx context.Context) error {
 			if err != nil {
 				return n.awaitRepair(ctx, fmt.Errorf("sync the log: %w", err))
 			}
+			if n.hasDiskFailed.Load() {
+				// After a failure in maintenance, no further commit may depend on this disk.
+				return nil
+			}
 			n.replica.ReportSynced(writeID)
 			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())
 		}
@@ -260,21 +264,20 @@ func (n *node) runMaintenance(ctx context.Context) error {
 	return n.awaitRepair(ctx, err)
 }
 
-// awaitRepair follows a failed write or sync, after which the member acknowledges
-// nothing. It gives up its data only once the others have committed without it,
-// because a fault of shared storage can fail every member at the same time.
+// awaitRepair follows a failed write or sync, after which the member acknowledges nothing.
 func (n *node) awaitRepair(ctx context.Context, cause error) error {
 	n.logger.Error("the disk failed; waiting for the other members to commit without this one", "error", cause)
 	n.hasDiskFailed.Store(true)
-	for {
-		status := n.replica.GetRaftStatus()
-		if status.HasCommittedWithoutDisk() {
+	// The first delay lets the last report of a sync reach the status.
+	for failedAt := time.Now(); sleep(ctx, noSpaceRetryInterval); {
+		switch n.replica.ChooseDiskFailureAction(time.Since(failedAt)) {
+		case replica.ActionRepair:
 			return repairError{cause}
-		}
-		if status.Configuration.CountVoters() == 1 || !sleep(ctx, noSpaceRetryInterval) {
+		case replica.ActionExit:
 			return cause
 		}
 	}
+	return cause
 }
 
 func (n *node) getDiskUsage() (totalBytes, inUseBytes int64) {

@@ -247,7 +247,7 @@ func (p *process) stepWriter() bool {
 		p.hasWrittenBatch = false
 		writeID, err := p.storage.SyncBatch()
 		if err != nil || p.hasCrashed {
-			p.awaitRepair(&p.writer, err)
+			p.awaitRepair(err)
 			return false
 		}
 		p.recordSync(writeID)
@@ -265,23 +265,24 @@ func (p *process) stepWriter() bool {
 		p.count("write to a full disk")
 		p.writer.wakeAfter(retryInterval)
 	} else if err != nil {
-		p.awaitRepair(&p.writer, err)
+		p.awaitRepair(err)
 	}
 	return p.hasWrittenBatch
 }
 
-// awaitRepair replaces the step of the task whose write or sync failed. The member
-// gives up its data only once the others have committed without it.
-func (p *process) awaitRepair(failed *task, cause error) {
-	failed.step = func() bool {
-		isReplaceable := p.status.HasCommittedWithoutDisk()
-		if isReplaceable || p.status.Configuration.CountVoters() == 1 {
-			p.exit(cause, isReplaceable)
+// awaitRepair replaces the writer after a failed write or sync.
+func (p *process) awaitRepair(cause error) {
+	p.checkFailureIsInjected(cause)
+	failedAt := p.now
+	p.maintenance.step = func() bool { return false }
+	p.writer.step = func() bool {
+		if action := p.replica.ChooseDiskFailureAction(p.now - failedAt); action != replica.ActionWait {
+			p.exit(cause, action == replica.ActionRepair)
 		}
-		failed.wakeAfter(retryInterval)
+		p.writer.wakeAfter(retryInterval)
 		return false
 	}
-	failed.wake()
+	p.writer.wakeAfter(retryInterval)
 }
 
 func (p *process) stepMaintenance() bool {
@@ -292,7 +293,7 @@ func (p *process) stepMaintenance() bool {
 	if storage.IsCorruption(err) {
 		p.exit(err, true)
 	} else if err != nil && !vfs.IsNoSpace(err) {
-		p.awaitRepair(&p.maintenance, err)
+		p.awaitRepair(err)
 	}
 	if err == nil && !didWork && p.drawBool(1.0/64) && p.isSettled() {
 		p.checkDiskUsage()
@@ -366,14 +367,18 @@ func (p *process) keepHouse() {
 	p.maintenance.wake()
 }
 
-// exit ends the process after err, which only an injected fault may cause.
+func (p *process) checkFailureIsInjected(err error) {
+	if !p.hasCrashed && !p.hasFailedSync && !p.damage.isCorrupt {
+		p.fail("no spurious failure", "member %d has an intact disk, but fails with: %v", p.id, err)
+	}
+}
+
+// exit ends the process after err.
 func (p *process) exit(err error, needsRepair bool) {
 	if p.hasCrashed {
 		return
 	}
-	if !p.hasFailedSync && !p.damage.isCorrupt {
-		p.fail("no spurious failure", "member %d has an intact disk, but fails with: %v", p.id, err)
-	}
+	p.checkFailureIsInjected(err)
 	p.logger.Info("exiting", "member", p.id, "error", err, "needs_repair", needsRepair)
 	p.count("exit after a disk error")
 	p.replica.Stop(rpctypes.ErrGRPCStopped)

@@ -132,3 +132,13 @@ func TestIsolatedMemberRedirectsWritesThatItHeldBack(t *testing.T) {
 		}
 	})
 }
+
+func TestOneOfTwoVotersRecoversFromFailedSync(t *testing.T) {
+	counters := runScripted(t, 2, func(s *simulation) {
+		s.hosts[0].injectFailedSync()
+		s.runFor(time.Second)
+	})
+	if counters["exit after a disk error"] != 1 || counters["quarantine"] != 0 {
+		t.Errorf("expected one exit that keeps the data: %v", counters)
+	}
+}
