@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -137,6 +138,10 @@ func (m *testMember) start() {
 	})
 	m.ready, m.stop = ready, stop
 	m.t.Cleanup(func() { _ = stop() })
+}
+
+func (m *testMember) getDataDirectory() string {
+	return m.arguments[slices.Index(m.arguments, "--data-dir")+1]
 }
 
 func (m *testMember) waitReady() {

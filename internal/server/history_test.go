@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,7 +22,7 @@ import (
 func startWithoutHistory(receiver *testMember, sources []*testMember) {
 	t, slowLink := receiver.t, transport.LinkFault{BytesPerSecond: 2 << 20, Peers: []uint64{receiver.getStatus().ID}}
 	assertError(t, "result of Run", receiver.stop(), nil)
-	if err := os.RemoveAll(receiver.arguments[slices.Index(receiver.arguments, "--data-dir")+1]); err != nil {
+	if err := os.RemoveAll(receiver.getDataDirectory()); err != nil {
 		t.Fatal(err)
 	}
 	for _, source := range sources {

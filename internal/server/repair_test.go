@@ -1,0 +1,119 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// corruptValue inverts one byte of each copy of value in the segments of a stopped member.
+func corruptValue(m *testMember, value []byte) {
+	count := 0
+	for _, path := range requireValue(filepath.Glob(filepath.Join(m.getDataDirectory(), "segments", "*"))) {
+		content := requireValue(os.ReadFile(path))
+		if offset := bytes.Index(content, value[:32]); offset >= 0 {
+			content[offset] ^= 0xff
+			count++
+			if err := os.WriteFile(path, content, 0o600); err != nil {
+				m.t.Fatal(err)
+			}
+		}
+	}
+	if count == 0 {
+		m.t.Fatalf("no segment of %s has the value", m.name)
+	}
+}
+
+// The test is not parallel, because it counts goroutines.
+func TestRepairUnderOpenCallsLeavesNoGoroutine(t *testing.T) {
+	initialCount := runtime.NumGoroutine()
+	t.Run("repair", testRepairUnderOpenCalls)
+	defer func() {
+		if t.Failed() {
+			_ = pprof.Lookup("goroutine").WriteTo(t.Output(), 1)
+		}
+	}()
+	waitUntil(t, "the members' goroutines have ended", func() bool { return runtime.NumGoroutine() <= initialCount })
+}
+
+func testRepairUnderOpenCalls(t *testing.T) {
+	members := startCluster(t, 3, "--segment-bytes=262144")
+	leader, followers := findLeader(members)
+	ctx, writer, damaged := newContext(t), newClient(leader), followers[0]
+	putRandomValue := func(key string) []byte {
+		value := make([]byte, 64<<10)
+		rand.Read(value)
+		requireValue(writer.Put(ctx, key, string(value)))
+		return value
+	}
+	// A restart reads no old version below the checkpoint, so only a client's read finds this one damaged.
+	oldValue := putRandomValue("z")
+	for damaged.getCounter("steadykv_checkpoints_total") < 3 {
+		putRandomValue("z")
+	}
+	// A backup cannot fit these values into its stream's window, and blocks.
+	for range 64 {
+		putRandomValue("large")
+	}
+	assertError(t, "result of Run", damaged.stop(), nil)
+	corruptValue(damaged, oldValue)
+	startMembers([]*testMember{damaged})
+
+	client := newClient(damaged)
+	firstRevision := requireValue(client.Put(ctx, "a", "")).Header.Revision
+	watch := client.Watch(ctx, "a", clientv3.WithRev(firstRevision))
+	renewals := requireValue(client.KeepAlive(ctx, requireValue(client.Grant(ctx, 60)).ID))
+	requireValue(requireValue(pb.NewMaintenanceClient(damaged.dial()).Snapshot(ctx, &pb.SnapshotRequest{})).Recv())
+	callsCtx, stopCalls := context.WithCancel(ctx)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer stopCalls()
+	acknowledgedCount, unknownCount := int64(1), int64(0)
+	for _, call := range []func(){
+		func() {
+			if _, err := client.Put(ctx, "a", ""); err == nil {
+				acknowledgedCount++
+			} else {
+				unknownCount++
+			}
+		},
+		func() { _, _ = client.Get(callsCtx, "large") },
+		func() { damaged.request(http.MethodGet, "/metrics", "") },
+		func() { damaged.request(http.MethodPost, "/v3/kv/range", `{"key":"YQ=="}`) },
+	} {
+		callers.Go(func() {
+			for callsCtx.Err() == nil {
+				call()
+			}
+		})
+	}
+
+	if actual := requireValue(client.Get(ctx, "z", clientv3.WithRev(2))).Kvs[0].Value; !bytes.Equal(actual, oldValue) {
+		t.Error("the corrupt value was served")
+	}
+	waitUntil(t, "the member serves after its repair", func() bool {
+		_, metrics := damaged.request(http.MethodGet, "/metrics", "")
+		return strings.Contains(metrics, "\nsteadykv_serving_mode 0\n") && !strings.Contains(metrics, "\nsteadykv_last_repair_timestamp_seconds 0\n")
+	})
+	stopCalls()
+	callers.Wait()
+	last := requireValue(client.Get(ctx, "a")).Kvs[0]
+	if last.Version < acknowledgedCount || last.Version > acknowledgedCount+unknownCount {
+		t.Errorf("version is %d after %d acknowledged puts and %d with an unknown outcome", last.Version, acknowledgedCount, unknownCount)
+	}
+	receiveRevisions(t, watch, firstRevision, last.ModRevision)
+	if <-renewals == nil {
+		t.Error("the lease was lost")
+	}
+}
