@@ -21,3 +21,23 @@ Lag against the leader's commit index would make all five members end their watc
 delete. With the relative measure only a minority can lag.
 
 Calls move at 40 ms of lag, but streams only at 500 ms, because moving a stream recreates its watches one by one.
+
+## Overload
+
+On five machines whose links could not carry the leader's traffic (4 x 31 MB/s), the first version collapsed: the leader
+queued up to 16 MiB for each follower, its heartbeats were late behind them, and each of four elections sent every pending
+write again. 59-66% of writes failed in two of three 8 s runs. Each member now keeps at most 4 MiB of writes in flight, holds the
+rest, and sheds new ones once the oldest has waited 1 s. The next three runs on those machines failed no write.
+
+That window was then too strict for slow disks. In a healthy reference run, commits paused for up to 620 ms for some seconds
+while reads stayed fast, apparently because the device that all five members share had stalled. At one window for each sync, the
+members shed 29,594 writes. Entries that await the local disk have left the network, so they now widen the window, by up to 64 MiB.
+
+## Two stalls that the fault injection could not show
+
+- **Logging.** The consensus loop logs a handoff exactly when the disk stalls, and the log is often on that disk. No
+  injected fault delays standard error, so only reading found it. Lines now pass through a bounded queue.
+- **A killed member's sockets.** SIGKILL of one member failed 2,664-3,607 writes, a second of its share, although only about
+  30 were in flight. The kernel frees a process's memory before it closes its sockets: 0.82 s for 4 GB in small pages, and
+  0.03 s in huge pages. Values are now in huge pages that a goroutine populates ahead of use, and the next such kill failed 596.
+  The rest is probably the Go heap.

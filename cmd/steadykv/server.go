@@ -14,10 +14,11 @@ import (
 
 // runServer runs one member in this process until ctx ends.
 func runServer(ctx context.Context, settings *config.Config) error {
-	logger, err := settings.OpenLogger()
+	logger, flushLog, err := settings.OpenLogger()
 	if err != nil {
 		return err
 	}
+	defer flushLog()
 	defer runtime.KeepAlive(tuneRuntime())
 	logger.Info("starting steadykv", "version", getVersion(), "name", settings.Name, "data_dir", settings.DataDirectory,
 		"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))

@@ -7,9 +7,9 @@ import (
 	"os"
 )
 
-// OpenLogger returns the logger that the logging flags describe. Its files stay
-// open until the process exits.
-func (c *Config) OpenLogger() (*slog.Logger, error) {
+// OpenLogger returns the logger that the logging flags describe. It never blocks,
+// so the caller calls flush before it exits. Its files stay open until then.
+func (c *Config) OpenLogger() (logger *slog.Logger, flush func(), err error) {
 	var outputs []io.Writer
 	for _, name := range c.LogOutputs {
 		switch name {
@@ -20,7 +20,7 @@ func (c *Config) OpenLogger() (*slog.Logger, error) {
 		default:
 			file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 			if err != nil {
-				return nil, fmt.Errorf("--log-outputs: %w", err)
+				return nil, nil, fmt.Errorf("--log-outputs: %w", err)
 			}
 			outputs = append(outputs, file)
 		}
@@ -28,9 +28,15 @@ func (c *Config) OpenLogger() (*slog.Logger, error) {
 	if len(outputs) == 0 {
 		outputs = append(outputs, os.Stderr)
 	}
-	output, options := io.MultiWriter(outputs...), &slog.HandlerOptions{Level: c.LogLevel}
+	output := io.MultiWriter(outputs...)
+	queue := startLogQueue(output, c.newLogger(output))
+	return c.newLogger(queue), queue.close, nil
+}
+
+func (c *Config) newLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "console" {
-		return slog.New(slog.NewTextHandler(output, options)), nil
+		return slog.New(slog.NewTextHandler(output, options))
 	}
-	return slog.New(slog.NewJSONHandler(output, options)), nil
+	return slog.New(slog.NewJSONHandler(output, options))
 }
