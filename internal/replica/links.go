@@ -113,7 +113,8 @@ func (r *Replica) receiveRelayed(payload []byte) error {
 	if reader.Err() != nil || len(frame) < frameHeaderBytes || source == r.id {
 		return wire.ErrMalformed
 	}
-	if r.peers.FindMember(source) == nil {
+	// An unknown source can be a leader that joined while this member was down.
+	if r.peers.IsRemoved(source) {
 		return nil
 	}
 	return r.receive(source, frame, frameConfiguration)

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv/internal/localcluster"
+	"steadykv/internal/transport"
 	"steadykv/test/harness"
 	"steadykv/test/workload"
 )
@@ -48,6 +49,15 @@ func removeMember(t *testing.T, cluster *harness.Cluster, client *clientv3.Clien
 		return err == nil
 	})
 	harness.WaitUntil(t, member.Name+" exits", func() bool { return !member.IsRunning() })
+}
+
+func moveLeader(t *testing.T, cluster *harness.Cluster, successor *harness.Member) {
+	t.Helper()
+	id := cluster.GetMemberID(successor)
+	harness.WaitUntil(t, successor.Name+" leads", func() bool {
+		_, _ = cluster.NewClient(cluster.WaitForLeader()).MoveLeader(harness.NewContext(t), id) // A failure is repeated.
+		return cluster.ReadStatus(successor).Leader == id
+	})
 }
 
 func isQuorumRefusal(err error) bool {
@@ -129,15 +139,10 @@ func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
 
 func TestMemberReturnsToLeaderThatJoinedInItsAbsence(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
-	absent, original := cluster.Members[0], cluster.Members[1:]
+	absent := cluster.Members[0]
 	absent.Kill()
 	joined := joinAsKubeadm(t, cluster, cluster.Members)
-	joinedID := cluster.GetMemberID(joined)
-	harness.WaitUntil(t, "the new member leads", func() bool {
-		leader := cluster.WaitForLeader()
-		_, _ = cluster.NewClient(leader).MoveLeader(harness.NewContext(t), joinedID) // A failure is repeated.
-		return cluster.ReadStatus(original[0]).Leader == joinedID
-	})
+	moveLeader(t, cluster, joined)
 	cluster.StartMembers(absent)
 	load.Finish()
 }
@@ -195,5 +200,23 @@ func TestWipedSoleFounderDoesNotFormSecondCluster(t *testing.T) {
 	}
 	founder.InitialCluster, founder.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
 	cluster.StartMembers(founder)
+	load.Finish()
+}
+
+// The member sends no probes to a leader that it does not know, so the leader
+// takes their link for cut and relays through a peer.
+func TestMemberAcceptsRelayedFramesOfUnknownLeader(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	absent := cluster.Members[0]
+	absentID := cluster.GetMemberID(absent)
+	absent.Kill()
+	joined := joinAsKubeadm(t, cluster, cluster.Members)
+	moveLeader(t, cluster, joined)
+	blocked := []uint64{absentID}
+	cluster.SetFault(joined, harness.Fault{Link: transport.LinkFault{BlockedIn: blocked, BlockedOut: blocked}})
+	startWithoutWaiting(t, absent)
+	harness.WaitUntil(t, "the leader relays", func() bool { return cluster.CountInLog(joined, "route to a peer changed") > 0 })
+	cluster.SetFault(joined, harness.Fault{})
+	cluster.WaitForMembers(absent)
 	load.Finish()
 }
