@@ -47,6 +47,16 @@ cluster. Two alternatives were rejected. The restart marker does not survive the
 wipe. Stopping at any later contact would let a forgotten member of an old cluster stop a healthy one. The remaining
 limit, a wipe while no peer can dial, is in `docs/consensus.md`. Test: `TestWipedSoleFounderDoesNotFormSecondCluster`.
 
+**A returning member never heard a leader that it did not know.** Found by the random test (3 members, seed 41) minutes after
+relaying over cut links was added. The member sent no probes to the unknown leader, so the leader took their link for cut and
+relayed through a peer, and the member dropped relayed frames from an unknown source. It now drops only those of removed
+members. The existing test of this scenario passed because there the first direct heartbeat came before the route changed.
+Test: `TestMemberAcceptsRelayedFramesOfUnknownLeader`.
+
+**A member exited if its disk was full while it joined.** Found by the random test (5 members, seed 52). Only the log writer
+retried after `ENOSPC`, and the first writes of a new directory precede it. Earlier tests filled the disk of a running member.
+The server now starts the member again every second. Test: `TestMemberJoinsOnceItsDiskHasSpace`.
+
 ## Mistakes in the tests
 
 - The partition in `TestWatchSurvivesStateTransfer` missed 1 MiB with a 256 KiB log, and caused no transfer. The transport's

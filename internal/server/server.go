@@ -60,7 +60,8 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	}
 	for {
 		err := r.runMember(ctx)
-		if !errors.Is(err, member.ErrRestart) {
+		// A running member waits for free space itself, but one that is opening its directory fails.
+		if !errors.Is(err, member.ErrRestart) && !vfs.IsNoSpace(err) {
 			return err
 		}
 		logger.Error("restarting the member", "error", err)

@@ -40,7 +40,7 @@ func TestFailedSyncOnEveryMemberLosesNothing(t *testing.T) {
 			}
 			// A disk that works again lets a member record that its data is corrupt.
 			for _, member := range cluster.Members {
-				_, _ = member.Request(harness.NewContext(t), http.MethodPut, api.FaultsPath, strings.NewReader("{}")) // It may have exited.
+				clearFault(t, member)
 			}
 			time.Sleep(1500 * time.Millisecond)
 			cluster.Kill()
@@ -100,4 +100,25 @@ func TestBlockedLeaderSyncRevokesNoRenewedLease(t *testing.T) {
 	cluster.SetFault(leader, harness.Fault{})
 	load.WaitForWrites(4 * progressWrites)
 	load.Finish()
+}
+
+func TestMemberJoinsOnceItsDiskHasSpace(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	joining, peers := cluster.Members[0], cluster.Members[1:]
+	cluster.Kill()
+	harness.RequireNoError(t, joining.Wipe())
+	// Without a peer to ask, the member cannot finish joining before its disk is full.
+	startWithoutWaiting(t, joining)
+	harness.WaitUntil(t, "the member looks for its cluster", func() bool { return cluster.ReadStatus(joining).Phase == "forming" })
+	cluster.SetFault(joining, harness.Fault{Disk: vfs.DiskFault{NoSpace: true}})
+	cluster.StartMembers(peers...)
+	harness.WaitUntil(t, "the member reports the full disk twice", func() bool { return cluster.CountInLog(joining, "no space left on device") >= 2 })
+	harness.WaitUntil(t, "the fault is removed", func() bool { return clearFault(t, joining) })
+	load.Finish()
+}
+
+// clearFault returns false if the member has exited or is restarting.
+func clearFault(t *testing.T, member *harness.Member) bool {
+	_, err := member.Request(harness.NewContext(t), http.MethodPut, api.FaultsPath, strings.NewReader("{}"))
+	return err == nil
 }
