@@ -84,10 +84,6 @@ type Status struct {
 	IsImporting      bool
 }
 
-// HasCommittedWithoutDisk reports whether the other members have committed an
-// entry that this member's disk lacks, which shows that they can do without it.
-func (s Status) HasCommittedWithoutDisk() bool { return s.LeaderCommitIndex > s.DurableIndex }
-
 // Progress is the leader's view of one other member.
 type Progress struct {
 	ID            uint64

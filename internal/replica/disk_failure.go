@@ -23,7 +23,7 @@ const (
 // at the same time. elapsed is the time since the failure.
 func (r *Replica) ChooseDiskFailureAction(elapsed time.Duration) DiskFailureAction {
 	switch status := r.GetRaftStatus(); {
-	case status.HasCommittedWithoutDisk():
+	case status.LeaderCommitIndex > status.DurableIndex:
 		return ActionRepair
 	case status.Configuration.CountVoters() == 1 || elapsed >= diskFailureTimeout:
 		return ActionExit

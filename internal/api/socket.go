@@ -1,0 +1,125 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// socketBufferBytes is the size of the pooled read and write buffers. An idle
+// connection holds neither.
+const socketBufferBytes = 32 << 10
+
+var readBufferPool = sync.Pool{New: func() any { return new([socketBufferBytes]byte) }}
+
+// socket is an accepted connection below TLS.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+	io  socketIO
+
+	// buffer is held only while unread is not empty.
+	buffer *[socketBufferBytes]byte
+	unread []byte
+	// handshakeSlots is set during a TLS handshake, which holds one slot except
+	// while it waits for the client.
+	handshakeSlots chan struct{}
+}
+
+func newSocket(conn net.Conn) (*socket, error) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	s := &socket{Conn: conn, raw: raw}
+	s.io.initialize(raw)
+	return s, err
+}
+
+func (s *socket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if s.handshakeSlots != nil {
+			<-s.handshakeSlots
+			defer func() { s.handshakeSlots <- struct{}{} }()
+		}
+		buffer, length, err := s.io.read()
+		if err != nil {
+			return 0, err
+		}
+		s.buffer, s.unread = buffer, buffer[:length]
+	}
+	length := copy(destination, s.unread)
+	if s.unread = s.unread[length:]; len(s.unread) == 0 {
+		readBufferPool.Put(s.buffer)
+		s.buffer, s.unread = nil, nil
+	}
+	return length, nil
+}
+
+func (s *socket) Write(data []byte) (int, error) { return s.io.write(data) }
+
+// socketIO reads and writes a non-blocking socket. It takes a read buffer from
+// the pool only for the duration of a system call that may fill it.
+type socketIO struct {
+	raw syscall.RawConn
+
+	// The callbacks are stored so that no call allocates a closure.
+	tryRead, tryWrite func(descriptor uintptr) bool
+
+	readBuffer *[socketBufferBytes]byte
+	readLength int
+	readErr    error
+
+	writeMutex sync.Mutex
+	unwritten  []byte
+	writeErr   error
+}
+
+func (s *socketIO) initialize(raw syscall.RawConn) {
+	s.raw = raw
+	s.tryRead = func(descriptor uintptr) bool {
+		buffer := readBufferPool.Get().(*[socketBufferBytes]byte)
+		s.readLength, s.readErr = readDescriptor(descriptor, buffer[:])
+		if s.readErr == nil && s.readLength > 0 {
+			s.readBuffer = buffer
+			return true
+		}
+		readBufferPool.Put(buffer)
+		return !errors.Is(s.readErr, syscall.EAGAIN)
+	}
+	s.tryWrite = func(descriptor uintptr) bool {
+		for len(s.unwritten) > 0 {
+			var length int
+			if length, s.writeErr = writeDescriptor(descriptor, s.unwritten); s.writeErr != nil {
+				return !errors.Is(s.writeErr, syscall.EAGAIN)
+			}
+			s.unwritten = s.unwritten[length:]
+		}
+		return true
+	}
+}
+
+// read waits for data and returns it in a buffer from readBufferPool.
+func (s *socketIO) read() (*[socketBufferBytes]byte, int, error) {
+	if err := s.raw.Read(s.tryRead); err != nil {
+		return nil, 0, err
+	}
+	buffer := s.readBuffer
+	s.readBuffer = nil
+	if s.readErr == nil && buffer == nil {
+		return nil, 0, io.EOF
+	}
+	return buffer, s.readLength, s.readErr
+}
+
+func (s *socketIO) write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.unwritten, s.writeErr = data, nil
+	err := s.raw.Write(s.tryWrite)
+	if err == nil {
+		err = s.writeErr
+	}
+	length := len(data) - len(s.unwritten)
+	s.unwritten = nil
+	return length, err
+}
