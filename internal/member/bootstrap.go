@@ -14,6 +14,7 @@ import (
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/storage"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -132,14 +133,14 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		identity, err = formation.Advance(identity, answers, m.config.JoinsExistingCluster || hasQuarantine)
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.
-			sleep(m.ctx, 10*discoveryInterval)
+			_ = wait.Sleep(m.ctx, 10*discoveryInterval)
 			return identity, err
 		}
 		if time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
 			m.config.Logger.Warn("waiting for a running cluster, or for every initial member to start", "error", errors.Join(err, failures))
 		}
-		if !identity.IsFormed && !sleep(m.ctx, discoveryInterval) {
+		if !identity.IsFormed && wait.Sleep(m.ctx, discoveryInterval) != nil {
 			return identity, m.ctx.Err()
 		}
 	}
@@ -243,7 +244,7 @@ func (n *node) detectForeignDirectory(ctx context.Context) error {
 					"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, answer.ClusterID)
 			}
 		}
-		sleep(ctx, time.Second)
+		_ = wait.Sleep(ctx, time.Second)
 	}
 	return nil
 }

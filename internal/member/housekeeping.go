@@ -9,6 +9,7 @@ import (
 
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -25,10 +26,10 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	var hashedRevision int64
 	var backlog backlogSample
 	removedCount := 0
-	for sleep(ctx, housekeepingInterval) {
+	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
 		if status.IsRemoved {
-			sleep(ctx, removalGracePeriod)
+			_ = wait.Sleep(ctx, removalGracePeriod)
 			return ErrRemoved
 		}
 		// Only a committed removal may end a member's sessions.

@@ -18,6 +18,7 @@ import (
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
 	"steadykv/internal/vfs"
+	"steadykv/internal/wait"
 	"steadykv/internal/watch"
 )
 
@@ -171,12 +172,7 @@ func (n *node) runApplier(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) requestDispatch() {
-	select {
-	case n.dispatchNeeded <- struct{}{}:
-	default:
-	}
-}
+func (n *node) requestDispatch() { wait.Notify(n.dispatchNeeded) }
 
 func (n *node) runDispatcher(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -211,7 +207,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 		}
 		switch {
 		case isDiskFull:
-			sleep(ctx, noSpaceRetryInterval)
+			_ = wait.Sleep(ctx, noSpaceRetryInterval)
 		case err != nil:
 			return n.awaitRepair(ctx, fmt.Errorf("write the log: %w", err))
 		case !hasBatch:

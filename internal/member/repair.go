@@ -8,6 +8,7 @@ import (
 
 	"steadykv/internal/replica"
 	"steadykv/internal/storage"
+	"steadykv/internal/wait"
 )
 
 // repairError is a failure after which the local data cannot be trusted.
@@ -39,7 +40,7 @@ func (n *node) awaitRepair(ctx context.Context, cause error) error {
 	n.logger.Error("the disk failed; waiting for the other members to commit without this one", "error", cause)
 	n.hasDiskFailed.Store(true)
 	// The first delay lets the last report of a sync reach the status.
-	for failedAt := time.Now(); sleep(ctx, noSpaceRetryInterval); {
+	for failedAt := time.Now(); wait.Sleep(ctx, noSpaceRetryInterval) == nil; {
 		switch n.replica.ChooseDiskFailureAction(time.Since(failedAt)) {
 		case replica.ActionRepair:
 			return repairError{cause}

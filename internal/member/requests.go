@@ -11,6 +11,7 @@ import (
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -154,7 +155,7 @@ func (n *node) handOff(ctx context.Context, successor uint64, reason string) boo
 	}
 	ctx, cancel := context.WithTimeout(ctx, handoffTimeout)
 	defer cancel()
-	for sleep(ctx, handoffPollInterval) {
+	for wait.Sleep(ctx, handoffPollInterval) == nil {
 		if leader := n.replica.GetLeader(); leader != 0 && leader != n.identity.ID {
 			return true
 		}
@@ -166,15 +167,5 @@ func (n *node) handOff(ctx context.Context, successor uint64, reason string) boo
 func (m *Member) AcceptUnverifiedDisks() {
 	if n := m.node.Load(); n != nil {
 		n.replica.AcceptUnverifiedDisks()
-	}
-}
-
-// sleep returns false if ctx ends before duration has passed.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"steadykv/internal/lease"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
+	"steadykv/internal/wait"
 )
 
 // TickInterval is the longest time that may pass between calls of Step.
@@ -158,12 +159,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { wait.Notify(s) }
 
 // StepNeeded receives a value when Step has work to do before the next tick.
 func (r *Replica) StepNeeded() <-chan struct{} { return r.inbox.wake }

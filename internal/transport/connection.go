@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 
+	"steadykv/internal/wait"
 	"steadykv/internal/wire"
 )
 
@@ -84,7 +85,7 @@ type connection struct {
 func newConnection(socket *peerSocket, stream net.Conn) *connection {
 	socket.startBuffering()
 	c := &connection{socket: socket, stream: stream, wake: make(chan struct{}, 1), isWriting: true}
-	notify(c.wake)
+	wait.Notify(c.wake)
 	return c
 }
 
@@ -142,7 +143,7 @@ func (s *session) flushFrames() {
 			return
 		}
 	}
-	notify(c.wake)
+	wait.Notify(c.wake)
 }
 
 func (s *session) runWriter(c *connection) {
@@ -187,12 +188,5 @@ func (s *session) readFrames(source io.Reader) error {
 		s.channel.handleFrame(s.transport.getTime(), &f)
 		s.flushFrames()
 		s.mutex.Unlock()
-	}
-}
-
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }

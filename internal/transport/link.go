@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"steadykv/internal/wait"
 )
 
 const (
@@ -212,7 +214,7 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 		}
 		l.session.CompareAndSwap(s, nil)
 		t.unregisterSession(s)
-		notify(l.wake)
+		wait.Notify(l.wake)
 	})
 }
 

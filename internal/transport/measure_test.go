@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"steadykv/internal/wait"
 )
 
 // measure.sh runs TestMeasureLink once in each of two network namespaces.
@@ -50,7 +52,7 @@ func (h *echoHandler) HandleMessage(from uint64, message []byte) {
 	case measuredProbe:
 		h.transport.SendDatagram(from, append([]byte{measuredProbeReply}, message[1:]...))
 	case measuredStop:
-		notify(h.stop)
+		wait.Notify(h.stop)
 	default:
 		h.mutex.Lock()
 		defer h.mutex.Unlock()

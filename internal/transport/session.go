@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"steadykv/internal/wait"
 )
 
 const (
@@ -118,7 +120,7 @@ func (s *session) attachConnection(c *connection, isDialer bool) {
 		s.mutex.Unlock()
 		if isCurrent && s.ctx.Err() == nil {
 			s.link.logger.Info("lost the connection to a peer", "error", err)
-			notify(s.link.wake)
+			wait.Notify(s.link.wake)
 		}
 	})
 }
@@ -149,7 +151,7 @@ func (s *session) run() {
 		if silence > sessionTimeout {
 			s.cancel(errSessionTimeout)
 		} else if stats.Mode == ModeDown {
-			notify(s.link.wake)
+			wait.Notify(s.link.wake)
 		}
 	}
 }
@@ -179,7 +181,7 @@ func (s *session) send(parts [][]byte) bool {
 	isSmall := s.channel.getUnsentBytes() <= maxInlineUDPBytes
 	s.mutex.Unlock()
 	if !isSmall || s.flushPackets() {
-		notify(s.wake)
+		wait.Notify(s.wake)
 	}
 	return true
 }
@@ -274,7 +276,7 @@ func (s *session) handlePacket(socket *udpSocket, source netip.AddrPort, data []
 // respond transmits the acknowledgements and data that received packets made due.
 func (s *session) respond() {
 	if s.flushPackets() {
-		notify(s.wake)
+		wait.Notify(s.wake)
 	}
 }
 

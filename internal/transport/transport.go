@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"steadykv/internal/wait"
 )
 
 const (
@@ -189,7 +191,7 @@ func (t *Transport) updateLinks() {
 		if peer != identity.id && !t.removed[peer] {
 			l := t.ensureLink(peer)
 			l.urls.Store(&urls)
-			notify(l.wake)
+			wait.Notify(l.wake)
 		}
 	}
 }
