@@ -103,13 +103,9 @@ func (f *forwarder) close() {
 	}
 }
 
-// dialPeer returns a shared connection to a healthy peer, and a context in which
-// calls on it have the credentials of the caller in ctx.
-func (s *Server) dialPeer(ctx context.Context) (context.Context, *grpc.ClientConn, error) {
-	peer, err := s.forwarder.getPeer()
-	if err != nil {
-		return nil, nil, err
-	}
+// delegateCredentials returns a context in which calls to a peer, or over the
+// gateway's pipe, have the credentials of the caller in ctx.
+func (s *Server) delegateCredentials(ctx context.Context) context.Context {
 	presented, outgoing := s.getCredentials(ctx), metadata.MD{}
 	if presented.Token != "" {
 		outgoing.Set(rpctypes.TokenFieldNameGRPC, presented.Token)
@@ -117,7 +113,7 @@ func (s *Server) dialPeer(ctx context.Context) (context.Context, *grpc.ClientCon
 	if presented.CommonName != "" {
 		outgoing.Set(commonNameKey, presented.CommonName)
 	}
-	return metadata.NewOutgoingContext(ctx, outgoing), peer, nil
+	return metadata.NewOutgoingContext(ctx, outgoing)
 }
 
 // forward proxies the call to a peer without decoding it. A call is forwarded at most once.
@@ -125,10 +121,11 @@ func (c *call) forward() error {
 	if c.origin == originPeer {
 		return member.ErrRedirect
 	}
-	ctx, peer, err := c.server.dialPeer(c.ctx)
+	peer, err := c.server.forwarder.getPeer()
 	if err != nil {
 		return err
 	}
+	ctx := c.server.delegateCredentials(c.ctx)
 	var cancel context.CancelFunc
 	if c.method.unaryHandler != nil {
 		ctx, cancel = context.WithTimeout(ctx, forwardTimeout)

@@ -25,7 +25,7 @@ type gateway struct {
 }
 
 // newGateway takes over server, which must trust the credentials in its metadata.
-func newGateway(server *grpc.Server) (*gateway, error) {
+func newGateway(server *grpc.Server, schema lockSchema) (*gateway, error) {
 	queue := newConnectionQueue()
 	client, err := newInternalClient(func(context.Context, string) (net.Conn, error) {
 		clientEnd, serverEnd := net.Pipe()
@@ -50,6 +50,11 @@ func newGateway(server *grpc.Server) (*gateway, error) {
 			return metadata.Pairs(commonNameKey, getHTTPConnection(request).getCommonName())
 		}),
 	)}
+	for _, m := range lockMethods {
+		if err := g.mux.HandlePath(http.MethodPost, m.getPath(), g.newLockHandler(schema, m)); err != nil {
+			return nil, err
+		}
+	}
 	ctx := context.Background()
 	return g, errors.Join(
 		gw.RegisterKVHandler(ctx, g.mux, client),

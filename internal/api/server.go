@@ -72,6 +72,7 @@ type Server struct {
 
 	authorizer *authorizer
 	services   services
+	lockSchema lockSchema
 	methods    []*method
 	counters   serverCounters
 
@@ -124,13 +125,16 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
 	}
-	s.methods = listMethods(s.services)
+	if s.lockSchema, err = newLockSchema(); err != nil {
+		return nil, err
+	}
+	s.methods = append(listMethods(s.services), s.listLockMethods()...)
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
 	s.frontend = newFrontend(s.logger, func() *grpc.Server { return s.newGRPCServer(originClient) })
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}
-	if s.gateway, err = newGateway(s.newGRPCServer(originGateway)); err != nil {
+	if s.gateway, err = newGateway(s.newGRPCServer(originGateway), s.lockSchema); err != nil {
 		return nil, err
 	}
 	s.peerServer = s.newGRPCServer(originPeer)

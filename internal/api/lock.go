@@ -1,0 +1,261 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+)
+
+// defaultLockTTL is the TTL in seconds of the lease for a request that names none, as in etcd.
+const defaultLockTTL = 60
+
+// The texts are those that etcd's clients receive.
+var (
+	errSessionExpired   = errors.New("mutex: session is expired")
+	errNotLeader        = errors.New("election: not leader")
+	errNoLeader         = errors.New("election: no leader")
+	errMissingLeaderKey = errors.New(`"leader" field must be provided`)
+)
+
+// lockCall is one call of the Lock or Election service. It is a client of this
+// member with the caller's credentials, so permissions and routing apply as usual.
+//
+// The keys are those of clientv3's concurrency package: each contender has the
+// key NAME/LEASE, and the one with the lowest create revision is the holder.
+type lockCall struct {
+	ctx    context.Context
+	conn   *grpc.ClientConn
+	schema lockSchema
+	// send sends a response with values as its fields.
+	send func(values ...protoreflect.Value) error
+}
+
+// contender is the key of one caller. A later key with the same name has another createRevision.
+type contender struct {
+	key                   []byte
+	createRevision, lease int64
+}
+
+func (c lockCall) lock(request lockMessage) error {
+	header, holder, err := c.acquire(request.getField("name").Bytes(), request.getField("lease").Int(), nil)
+	if err != nil {
+		return err
+	}
+	return c.send(convertMessage(header), protoreflect.ValueOfBytes(holder.key))
+}
+
+func (c lockCall) unlock(request lockMessage) error {
+	response, err := pb.NewKVClient(c.conn).DeleteRange(c.ctx, &pb.DeleteRangeRequest{Key: request.getField("key").Bytes()})
+	if err != nil {
+		return err
+	}
+	return c.send(convertMessage(response.Header))
+}
+
+func (c lockCall) campaign(request lockMessage) error {
+	name := request.getField("name").Bytes()
+	header, leader, err := c.acquire(name, request.getField("lease").Int(), request.getField("value").Bytes())
+	if err != nil {
+		return err
+	}
+	return c.send(convertMessage(header), convertMessage(c.schema.newMessage("LeaderKey", protoreflect.ValueOfBytes(name),
+		protoreflect.ValueOfBytes(leader.key), protoreflect.ValueOfInt64(leader.createRevision), protoreflect.ValueOfInt64(leader.lease))))
+}
+
+// readLeaderKey returns the contender in the field "leader" of request.
+func readLeaderKey(request lockMessage) (contender, error) {
+	field := request.getField("leader").Message()
+	if !field.IsValid() {
+		return contender{}, errMissingLeaderKey
+	}
+	leader := lockMessage{field.(*dynamicpb.Message)}
+	return contender{leader.getField("key").Bytes(), leader.getField("rev").Int(), leader.getField("lease").Int()}, nil
+}
+
+func (c lockCall) proclaim(request lockMessage) error {
+	leader, err := readLeaderKey(request)
+	if err != nil {
+		return err
+	}
+	response, err := c.runIfPresent(leader, leader.newPut(request.getField("value").Bytes()))
+	if err != nil {
+		return err
+	}
+	if !response.Succeeded {
+		return errNotLeader
+	}
+	return c.send(convertMessage(response.Header))
+}
+
+func (c lockCall) resign(request lockMessage) error {
+	leader, err := readLeaderKey(request)
+	if err != nil {
+		return err
+	}
+	response, err := c.runIfPresent(leader, leader.newDelete())
+	if err != nil {
+		return err
+	}
+	return c.send(convertMessage(response.Header))
+}
+
+func (c lockCall) getLeader(request lockMessage) error {
+	response, err := pb.NewKVClient(c.conn).Range(c.ctx, newContenderRange(request.getField("name").Bytes(), pb.RangeRequest_ASCEND))
+	if err != nil {
+		return err
+	}
+	if len(response.Kvs) == 0 {
+		return errNoLeader
+	}
+	return c.send(convertMessage(response.Header), convertMessage(response.Kvs[0]))
+}
+
+// observe reads the leader at each revision that changes a contender, and sends it if it differs.
+func (c lockCall) observe(request lockMessage) error {
+	query := newContenderRange(request.getField("name").Bytes(), pb.RangeRequest_ASCEND)
+	var sentRevision int64
+	sendLeader := func(revision int64) (currentRevision int64, err error) {
+		query.Revision = revision
+		response, err := pb.NewKVClient(c.conn).Range(c.ctx, query)
+		if err == nil && len(response.Kvs) > 0 && response.Kvs[0].ModRevision != sentRevision {
+			sentRevision = response.Kvs[0].ModRevision
+			err = c.send(convertMessage(response.Header), convertMessage(response.Kvs[0]))
+		}
+		return response.GetHeader().GetRevision(), err
+	}
+	for {
+		revision, err := sendLeader(0)
+		if err == nil {
+			err = c.watchKeys(query.Key, query.RangeEnd, revision+1, func(event *mvccpb.Event) (bool, error) {
+				_, err := sendLeader(event.Kv.ModRevision)
+				return false, err
+			})
+		}
+		// After a compaction only the current leader is known.
+		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return err
+		}
+	}
+}
+
+// acquire creates the caller's key, or updates its value, and waits until no
+// older contender is left. If the wait fails, it deletes the key.
+func (c lockCall) acquire(name []byte, lease int64, value []byte) (*pb.ResponseHeader, contender, error) {
+	if lease == 0 {
+		granted, err := pb.NewLeaseClient(c.conn).LeaseGrant(c.ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
+		if err != nil {
+			return nil, contender{}, err
+		}
+		lease = granted.ID
+	}
+	self := contender{key: fmt.Appendf(nil, "%s/%x", name, lease), lease: lease}
+	get := newRangeOperation(&pb.RangeRequest{Key: self.key, KeysOnly: true})
+	response, err := pb.NewKVClient(c.conn).Txn(c.ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
+		Success: []*pb.RequestOp{get},
+		Failure: []*pb.RequestOp{self.newPut(value), get},
+	})
+	if err != nil {
+		return nil, self, err
+	}
+	self.createRevision = response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0].CreateRevision
+	header, err := c.waitForPredecessors(name, self)
+	if err != nil {
+		// If this fails too, the key remains until its lease ends.
+		c.ctx = context.WithoutCancel(c.ctx)
+		_, _ = c.runIfPresent(self, self.newDelete())
+	}
+	return header, self, err
+}
+
+// waitForPredecessors returns the header of a revision at which self is the oldest contender for name.
+func (c lockCall) waitForPredecessors(name []byte, self contender) (*pb.ResponseHeader, error) {
+	query := newContenderRange(name, pb.RangeRequest_DESCEND)
+	query.MaxCreateRevision = self.createRevision - 1
+	for {
+		response, err := c.runIfPresent(self, newRangeOperation(query))
+		if err != nil {
+			return nil, err
+		}
+		if !response.Succeeded {
+			return nil, errSessionExpired
+		}
+		predecessors := response.Responses[0].GetResponseRange().Kvs
+		if len(predecessors) == 0 {
+			return response.Header, nil
+		}
+		err = c.watchKeys(predecessors[0].Key, nil, response.Header.Revision+1, func(event *mvccpb.Event) (bool, error) {
+			return event.Type == mvccpb.Event_DELETE, nil
+		})
+		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return nil, err
+		}
+	}
+}
+
+// watchKeys calls handle for each event from startRevision until it reports that it is done, or fails.
+func (c lockCall) watchKeys(key, end []byte, startRevision int64, handle func(*mvccpb.Event) (isDone bool, err error)) error {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(c.conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	// Recv reports a failure of Send with its status.
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: key, RangeEnd: end, StartRevision: startRevision},
+	}})
+	for {
+		response, err := stream.Recv()
+		switch {
+		case err != nil:
+			return err
+		case response.CompactRevision != 0:
+			return rpctypes.ErrGRPCCompacted
+		case response.Canceled:
+			return status.Errorf(codes.Aborted, "steadykv: the watch of %q was canceled: %s", key, response.CancelReason)
+		}
+		for _, event := range response.Events {
+			if isDone, err := handle(event); isDone || err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// runIfPresent runs operation if the key of self still has its create revision.
+func (c lockCall) runIfPresent(self contender, operation *pb.RequestOp) (*pb.TxnResponse, error) {
+	return pb.NewKVClient(c.conn).Txn(c.ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: self.createRevision}}},
+		Success: []*pb.RequestOp{operation},
+	})
+}
+
+func (c contender) newPut(value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: c.key, Value: value, Lease: c.lease}}}
+}
+
+func (c contender) newDelete() *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: c.key}}}
+}
+
+func newRangeOperation(request *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+// newContenderRange selects the first contender for name, in order of create revision.
+func newContenderRange(name []byte, order pb.RangeRequest_SortOrder) *pb.RangeRequest {
+	return &pb.RangeRequest{
+		Key: fmt.Appendf(nil, "%s/", name), RangeEnd: fmt.Appendf(nil, "%s%c", name, '/'+1),
+		SortTarget: pb.RangeRequest_CREATE, SortOrder: order, Limit: 1,
+	}
+}
