@@ -109,7 +109,9 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	if err := formation.CheckRestored(recorded, identity); err != nil {
 		return identity, err
 	}
-	if m.config.JoinsExistingCluster && len(m.config.InitialCluster) == 1 {
+	// A restored directory is for a new cluster, whichever way its member joined the old one.
+	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
+	if joinsOnly && len(m.config.InitialCluster) == 1 {
 		return identity, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
 	}
 	// A sole founder has no peer to ask whether it was wiped after its cluster grew.
@@ -130,7 +132,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			return identity, err
 		}
 		answers, failures := m.queryInitialPeers(m.ctx)
-		identity, err = formation.Advance(identity, answers, m.config.JoinsExistingCluster || hasQuarantine)
+		identity, err = formation.Advance(identity, answers, joinsOnly || hasQuarantine)
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.
 			_ = wait.Sleep(m.ctx, 10*discoveryInterval)

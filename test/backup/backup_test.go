@@ -294,3 +294,20 @@ func TestMemberAddedAfterAnExportAndRestoreReceivesTheState(t *testing.T) {
 		t.Fatalf("the added member has {%v}, expected {%v}", actual, expected)
 	}
 }
+
+// A member that joined its old cluster still has this flag in its manifest, and etcd ignores it after a restore.
+func TestRestoredMembersFormAClusterDespiteStateExisting(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	putKey(t, cluster.NewClient(), "saved")
+	path := saveSnapshot(t, cluster)
+	cluster.Kill()
+	restoreMembers(t, path, cluster.Members)
+	for _, member := range cluster.Members[1:] {
+		member.InitialClusterState = "existing"
+	}
+	cluster.StartMembers(cluster.Members...)
+	if keys := readKeys(t, cluster.NewClient(), 0); keys.Count != 1 {
+		t.Fatalf("keys are {%v}, expected the saved one", keys)
+	}
+}
