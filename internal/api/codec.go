@@ -46,30 +46,39 @@ func encodeMessage(value any) (mem.BufferSlice, error) {
 	case *encodedMessage:
 		message.buffer.Ref()
 		return mem.BufferSlice{message.buffer}, nil
-	case proto.Message:
-		size, options := proto.Size(message), proto.MarshalOptions{UseCachedSize: true}
-		if mem.IsBelowBufferPoolingThreshold(size) {
-			data, err := options.MarshalAppend(make([]byte, 0, size), message)
-			return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	case *pb.RangeResponse:
+		if len(message.GetKvs()) >= minSharingKeys {
+			return encodeRange(message)
 		}
-		pool := mem.DefaultBufferPool()
-		buffer := pool.Get(size)
-		if _, err := options.MarshalAppend((*buffer)[:0], message); err != nil {
-			pool.Put(buffer)
-			return nil, err
+	case *pb.RangeStreamResponse:
+		if len(message.GetRangeResponse().GetKvs()) >= minSharingKeys {
+			return encodeRangeChunk(message)
 		}
-		return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, nil
 	}
-	return nil, fmt.Errorf("cannot encode a %T", value)
+	message, isProtobuf := value.(proto.Message)
+	if !isProtobuf {
+		return nil, fmt.Errorf("cannot encode a %T", value)
+	}
+	size, options := proto.Size(message), proto.MarshalOptions{UseCachedSize: true}
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		data, err := options.MarshalAppend(make([]byte, 0, size), message)
+		return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	}
+	buffer := messageBuffers.Get(size)
+	if _, err := options.MarshalAppend((*buffer)[:0], message); err != nil {
+		messageBuffers.Put(buffer)
+		return nil, err
+	}
+	return mem.BufferSlice{mem.NewBuffer(buffer, messageBuffers)}, nil
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	switch message := value.(type) {
 	case *encodedMessage:
-		message.buffer = data.MaterializeToBuffer(mem.DefaultBufferPool())
+		message.buffer = data.MaterializeToBuffer(messageBuffers)
 		return nil
 	case proto.Message:
-		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+		buffer := data.MaterializeToBuffer(messageBuffers)
 		defer buffer.Free()
 		return proto.Unmarshal(buffer.ReadOnlyData(), message)
 	}

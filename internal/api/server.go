@@ -24,6 +24,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	_ "google.golang.org/grpc/encoding/gzip" // clients may compress their calls
+	"google.golang.org/grpc/experimental"
 	grpchealth "google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -172,6 +173,7 @@ func (s *Server) newGRPCServer(from origin) *grpc.Server {
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.WriteBufferSize(socketBufferBytes),
 		grpc.WaitForHandlers(true),
+		experimental.BufferPool(messageBuffers),
 	}
 	if from == originClient {
 		options = append(options,
