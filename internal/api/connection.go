@@ -106,7 +106,8 @@ func getConnection(ctx context.Context) *connection {
 type establishedCredentials struct{}
 
 func (establishedCredentials) ServerHandshake(conn net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	return conn, conn.(*connection), nil
+	established := conn.(*connection)
+	return deferringConnection{established, newPingDeferrer(established)}, established, nil
 }
 
 func (establishedCredentials) ClientHandshake(context.Context, string, net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
