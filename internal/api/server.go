@@ -31,6 +31,7 @@ import (
 
 	"steadykv/internal/config"
 	"steadykv/internal/member"
+	"steadykv/internal/processors"
 	"steadykv/internal/vfs"
 )
 
@@ -78,6 +79,7 @@ type Server struct {
 	counters   serverCounters
 
 	inflightRequests, inflightBytes atomic.Int64
+	overload                        overloadGuard
 	// largeRangeSlots bounds the processors and the memory that lists occupy at once.
 	largeRangeSlots chan struct{}
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
@@ -122,6 +124,7 @@ func (s *Server) newServices() (_ services, err error) {
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
+	s.overload.takeSample = processors.NewMeter().TakeSample
 	s.largeRangeSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err

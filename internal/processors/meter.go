@@ -1,0 +1,67 @@
+package processors
+
+import (
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+// The process is congested while more than maxDelayedShare of the runnable
+// goroutines wait longer than maxSchedulingDelay for a processor.
+const (
+	maxSchedulingDelay = 4 * time.Millisecond
+	maxDelayedShare    = 0.1
+)
+
+// Sample describes the process between two calls of Meter.TakeSample.
+type Sample struct {
+	// CoreCount is the CPU time divided by the elapsed time.
+	CoreCount   float64
+	IsCongested bool
+}
+
+// counters are cumulative measurements of the process.
+type counters struct {
+	time                     time.Time
+	cpuTime                  time.Duration
+	delayCount, delayedCount uint64
+}
+
+// Meter measures the CPU load of the process. It is not safe for concurrent use.
+type Meter struct {
+	latencies []metrics.Sample
+	previous  counters
+}
+
+// NewMeter returns a Meter whose first sample starts now.
+func NewMeter() *Meter {
+	m := &Meter{latencies: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	m.previous = m.readCounters()
+	return m
+}
+
+// TakeSample ends the current sample and starts the next one.
+func (m *Meter) TakeSample() Sample {
+	start, end := m.previous, m.readCounters()
+	m.previous = end
+	return Sample{
+		// The kernel accounts CPU time in ticks, which a short sample would magnify.
+		CoreCount:   float64(end.cpuTime-start.cpuTime) / float64(max(end.time.Sub(start.time), samplePeriod)),
+		IsCongested: float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
+	}
+}
+
+func (m *Meter) readCounters() counters {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	result := counters{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	metrics.Read(m.latencies)
+	histogram := m.latencies[0].Value.Float64Histogram()
+	for i, count := range histogram.Counts {
+		result.delayCount += count
+		if histogram.Buckets[i] >= maxSchedulingDelay.Seconds() {
+			result.delayedCount += count
+		}
+	}
+	return result
+}
