@@ -131,11 +131,16 @@ func (m *Message) getVarintFields() [10]*uint64 {
 
 // GetSizeBound returns an upper bound of the length of the message's encoding.
 func (m *Message) GetSizeBound() int {
-	size := 4 + 4*8 + 12*binary.MaxVarintLen64
+	size := m.GetHeaderSizeBound()
 	for _, entry := range m.Entries {
-		size += 1 + 2*binary.MaxVarintLen64 + len(entry.Data)
+		size += len(entry.Data)
 	}
 	return size
+}
+
+// GetHeaderSizeBound is GetSizeBound without the data of the entries.
+func (m *Message) GetHeaderSizeBound() int {
+	return 4 + 4*8 + 12*binary.MaxVarintLen64 + len(m.Entries)*(1+2*binary.MaxVarintLen64)
 }
 
 // AppendMessage appends the encoding of message:
@@ -147,6 +152,39 @@ func (m *Message) GetSizeBound() int {
 //
 // Entry indexes are implicit: they follow Index.
 func AppendMessage(destination []byte, message *Message) []byte {
+	destination = appendMessageHeader(destination, message)
+	for _, entry := range message.Entries {
+		destination = append(appendEntryHeader(destination, entry), entry.Data...)
+	}
+	return destination
+}
+
+// minSharedEntryBytes is the size from which a part of its own is cheaper than a copy.
+const minSharedEntryBytes = 512
+
+// AppendMessageParts appends slices whose concatenation is AppendMessage(prefix,
+// message). They alias the data of large entries instead of copying it.
+func AppendMessageParts(parts [][]byte, prefix []byte, message *Message) [][]byte {
+	headers := appendMessageHeader(prefix, message)
+	for _, entry := range message.Entries {
+		if headers = appendEntryHeader(headers, entry); len(entry.Data) >= minSharedEntryBytes {
+			parts, headers = append(parts, headers, entry.Data), headers[len(headers):]
+		} else {
+			headers = append(headers, entry.Data...)
+		}
+	}
+	if len(headers) > 0 {
+		parts = append(parts, headers)
+	}
+	return parts
+}
+
+func appendEntryHeader(destination []byte, entry *Entry) []byte {
+	destination = append(binary.AppendUvarint(destination, entry.Term), byte(entry.Type))
+	return binary.AppendUvarint(destination, uint64(len(entry.Data)))
+}
+
+func appendMessageHeader(destination []byte, message *Message) []byte {
 	destination = append(destination, formatVersion, byte(message.Type), byte(message.DiskStatus), byte(message.Reason))
 	destination = binary.AppendUvarint(destination, uint64(message.Flags))
 	for _, field := range message.getIDFields() {
@@ -155,12 +193,7 @@ func AppendMessage(destination []byte, message *Message) []byte {
 	for _, field := range message.getVarintFields() {
 		destination = binary.AppendUvarint(destination, *field)
 	}
-	destination = binary.AppendUvarint(destination, uint64(len(message.Entries)))
-	for _, entry := range message.Entries {
-		destination = append(binary.AppendUvarint(destination, entry.Term), byte(entry.Type))
-		destination = wire.AppendBytes(destination, entry.Data)
-	}
-	return destination
+	return binary.AppendUvarint(destination, uint64(len(message.Entries)))
 }
 
 // DecodeMessage decodes the output of AppendMessage. Entry data aliases data.

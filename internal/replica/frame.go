@@ -39,8 +39,12 @@ func newFrame(kind frameKind, payloadBytes int) []byte {
 }
 
 func sealFrame(frame []byte) []byte {
-	binary.LittleEndian.PutUint32(frame[2:], uint32(len(frame)-frameHeaderBytes))
+	setFrameLength(frame, len(frame))
 	return frame
+}
+
+func setFrameLength(header []byte, frameBytes int) {
+	binary.LittleEndian.PutUint32(header[2:], uint32(frameBytes-frameHeaderBytes))
 }
 
 // isUrgentMessage reports whether message has more than new requests and probes.
@@ -116,12 +120,23 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 }
 
 func (r *Replica) sendRaftMessage(message *raft.Message) {
-	frame := sealFrame(raft.AppendMessage(newFrame(frameRaft, message.GetSizeBound()), message))
 	if message.IsDatagram() {
+		frame := sealFrame(raft.AppendMessage(newFrame(frameRaft, message.GetSizeBound()), message))
 		r.config.Network.SendDatagram(r.routeFrame(message.To, frame, true))
-	} else {
-		r.outbox.add(r, message.To, frame)
+		return
 	}
+	parts := raft.AppendMessageParts(r.outbox.parts, newFrame(frameRaft, message.GetHeaderSizeBound()), message)
+	setFrameLength(parts[0], countBytes(parts))
+	r.outbox.add(r, message.To, parts...)
+	clear(parts)
+	r.outbox.parts = parts[:0]
+}
+
+func countBytes(parts [][]byte) (byteCount int) {
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return byteCount
 }
 
 func (r *Replica) sendProbe(to uint64, probe []byte) {
@@ -129,7 +144,11 @@ func (r *Replica) sendProbe(to uint64, probe []byte) {
 }
 
 // outbox joins the frames of one Step into one sequenced message for each peer.
-type outbox struct{ messages []outgoingMessage }
+type outbox struct {
+	messages []outgoingMessage
+	// parts is scratch space for one frame.
+	parts [][]byte
+}
 
 type outgoingMessage struct {
 	to        uint64
@@ -137,18 +156,23 @@ type outgoingMessage struct {
 	byteCount int
 }
 
-func (o *outbox) add(r *Replica, to uint64, frame []byte) {
-	hop, routed := r.routeFrame(to, frame, false)
+// add queues the frame that is the concatenation of parts.
+func (o *outbox) add(r *Replica, to uint64, parts ...[]byte) {
+	if r.getNextHop(to) == to {
+		o.addDirect(r, to, parts...)
+		return
+	}
+	hop, routed := r.routeFrame(to, slices.Concat(parts...), false)
 	o.addDirect(r, hop, routed)
 }
 
-func (o *outbox) addDirect(r *Replica, to uint64, frame []byte) {
+func (o *outbox) addDirect(r *Replica, to uint64, parts ...[]byte) {
 	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
 	if index < 0 {
 		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})
 	}
 	message := &o.messages[index]
-	message.frames, message.byteCount = append(message.frames, frame), message.byteCount+len(frame)
+	message.frames, message.byteCount = append(message.frames, parts...), message.byteCount+countBytes(parts)
 	if message.byteCount >= maxCoalescedBytes {
 		message.send(r)
 	}
