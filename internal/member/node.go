@@ -26,6 +26,8 @@ const (
 	// noSpaceRetryInterval is the period at which a write to a full disk is repeated.
 	noSpaceRetryInterval = 100 * time.Millisecond
 	maxBatchDelay        = 1500 * time.Microsecond
+	// maxDispatchDelay bounds how long a busy applier runs without waking the dispatcher.
+	maxDispatchDelay = time.Millisecond
 	// stopTimeout bounds how long Stop waits for a disk that hangs.
 	stopTimeout = 5 * time.Second
 )
@@ -151,6 +153,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 }
 
 func (n *node) runApplier(ctx context.Context) error {
+	var dispatchedAt time.Time
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		entry, outcome, err := n.replica.ApplyNext()
@@ -159,9 +162,14 @@ func (n *node) runApplier(ctx context.Context) error {
 		}
 		if entry == nil {
 			waitForSignal(ctx, n.replica.ApplyNeeded())
+			dispatchedAt = time.Now()
 			continue
 		}
-		n.requestDispatch()
+		// Entries that commit together are dispatched together.
+		if !n.replica.HasUnappliedEntries() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
+			dispatchedAt = startedAt
+			n.requestDispatch()
+		}
 		if time.Since(startedAt) > slowApplyThreshold {
 			n.observations.slowApplies.Inc()
 		}

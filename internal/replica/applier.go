@@ -76,6 +76,9 @@ func (a *applier) removeWaiters(isSelected func(*queryBatch) bool) {
 // ApplyNeeded receives a value when ApplyNext has an entry to apply.
 func (r *Replica) ApplyNeeded() <-chan struct{} { return r.applier.wake }
 
+// HasUnappliedEntries reports whether ApplyNext has more to apply.
+func (r *Replica) HasUnappliedEntries() bool { return r.applier.hasBacklog() }
+
 // ApplyNext applies one committed entry and answers the requests that waited for
 // it. The entry is nil if there was none. An error means that the local state is corrupt.
 func (r *Replica) ApplyNext() (*raft.Entry, state.Outcome, error) {
