@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"steadykv/internal/wire"
@@ -110,5 +111,16 @@ func TestHasQuorum(t *testing.T) {
 		if actual := core.hasQuorum(test.votes); actual != test.expected {
 			t.Errorf("voters=%d votes=%v: quorum=%t, expected %t", test.voterCount, test.votes, actual, test.expected)
 		}
+	}
+}
+
+func TestAppendMessagePartsMatchesAppendMessage(t *testing.T) {
+	message := Message{Type: MessageAppend, From: 1, To: 2, Term: 3}
+	for _, dataBytes := range []int{0, minSharedEntryBytes, minSharedEntryBytes, minSharedEntryBytes - 1, 1, 5000} {
+		actual := slices.Concat(AppendMessageParts(nil, []byte("prefix"), &message)...)
+		if expected := AppendMessage([]byte("prefix"), &message); !slices.Equal(actual, expected) {
+			t.Fatalf("%d entries: parts are %x, expected %x", len(message.Entries), actual, expected)
+		}
+		message.Entries = append(message.Entries, &Entry{Term: 3, Type: EntryCommand, Data: slices.Repeat([]byte{byte(len(message.Entries))}, dataBytes)})
 	}
 }
