@@ -35,6 +35,9 @@ The slow writes all belong to the onset, so over 60 s the shares would be a fift
 first guess, 600 ms, reset connections whose GOAWAY was probably one retransmission away. 1,500 ms bounds the damage at
 about 0.6% of a minute. Which packets are lost dominates single runs, and writes can still fail with either value.
 
+The 1,500 ms are now a budget, weighted by the share of calling connections that are still stalled, with a limit of
+5 s; see [slow-links.md](slow-links.md).
+
 ## Clients with one endpoint
 
 A member that is slow but correct redirects clientv3 calls, unless the client has nowhere else to go.

@@ -1,0 +1,38 @@
+# Slow, stalled and cut links
+
+## Problem
+
+Disk faults and packet loss on peer links met the targets in the first full fault matrix. The rows below did not.
+Figures are single runs of 12 s with five members in network namespaces on one 8-core virtual machine, at 2,250
+writes/s, unless stated otherwise.
+
+## Changes
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A capped former leader's own writes waited behind up to 16 MiB of obsolete appends per peer | Unsent messages of the ended term are discarded | 75 failed writes | 0 |
+| An outbound delay gave its first round-trip sample only after that delay | Peers report overdue probes (`send_delay`) | detected in 203 ms (simulated) | 96 ms |
+| A follower with a cut link to the leader could neither propose nor apply | All its messages are relayed by a third member | 31-42 failed writes | 0 |
+| An isolated member sent writes into a dead link for 600 ms | It holds them back after about 40 ms and redirects them | 90-98 failed writes | 10-20 |
+| The same, for a follower that is isolated for 2 s of every 4 s | The same | p99 2,195 ms | 36 ms |
+| Load above the capacity of any leader's links caused a handoff after every hold-down | A backlog that follows the leadership is attributed to the load | 2 handoffs in 11 s | 1 in 60 s (simulated) |
+| With loss on client links, a GOAWAY waited for TCP's 200 ms timeout and its backoff, and a reset after 1.5 s failed the calls in flight | A shorter timeout on lossy connections, and a reset after up to 5 s if few are stalled | failed writes in 2 of 2 runs | see [the fault matrix](../docs/faults.md) |
+
+Relaying only proposals would not have helped: a member answers a write when it applies it, so it needs the appends too.
+
+An unthrottled load of 1.2 GB on five machines took 16.1 s before and 15.1 s after, so holding back writes did not
+reduce throughput.
+
+## Rejected
+
+- **Telling a cap from a bulk load by a drop in throughput.** A cap that exists before the load rises shows no drop, and
+  a pause during a bulk load shows one. One handoff is a cheaper test.
+- **A short retransmission timeout on all client connections.** Clients that delay acknowledgements for longer would
+  cause spurious retransmissions, which count as evidence for a drain.
+
+## Bugs found
+
+- **Relays to a dead member.** Peers notice a crash or a recovery a few probes apart, so each briefly chose another as
+  its relay. Found in the logs; a relay now needs 10 consecutive probes.
+- **The injected delay missed most TCP writes.** Only the first of consecutive writes waited. A client with one endpoint
+  behind a 200 ms delay had a median of 14 ms, which is impossible. The delay figures before that fix are too low.
