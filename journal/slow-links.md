@@ -34,5 +34,8 @@ reduce throughput.
 
 - **Relays to a dead member.** Peers notice a crash or a recovery a few probes apart, so each briefly chose another as
   its relay. Found in the logs; a relay now needs 10 consecutive probes.
+- **A returning follower caused a handoff.** Its catch-up from the log saturated the leader's interface, so all links
+  had a backlog. Seen only on separate machines, where the links share one interface. The leader now ignores backlogs
+  for 5 s after a return; the catch-up still delays the other followers.
 - **The injected delay missed most TCP writes.** Only the first of consecutive writes waited. A client with one endpoint
   behind a 200 ms delay had a median of 14 ms, which is impossible. The delay figures before that fix are too low.

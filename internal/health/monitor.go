@@ -104,6 +104,8 @@ type Monitor struct {
 	policy     policyState
 	// saturatedUntil ends the period in which slow links are attributed to the load.
 	saturatedUntil time.Duration
+	// catchUpUntil is catchUpPeriod after the last return of a silent peer.
+	catchUpUntil time.Duration
 
 	buffer  []byte
 	decoded probe
@@ -249,6 +251,9 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 	decoded := &m.decoded
 	if err := decodeProbe(data, decoded); err != nil {
 		return fmt.Errorf("probe from member %x: %w", from, err)
+	}
+	if p.hasProbe && !m.isHeard(now, p) {
+		m.catchUpUntil = now + catchUpPeriod
 	}
 	// An outage is reported as silence while it lasts, and not as loss afterwards.
 	if !m.isHeard(now, p) || p.incarnation != decoded.incarnation {

@@ -36,6 +36,8 @@ const (
 	// maxBacklogCPUWait is the scheduling delay above which a backlog says
 	// nothing about the link.
 	maxBacklogCPUWait = 0.25
+	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
+	catchUpPeriod = 5 * time.Second
 	// saturationWindows is the number of healthy windows that end a saturation.
 	saturationWindows = 3
 )
@@ -227,6 +229,9 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 	results[CodeSendBacklog] = sendBacklog.evaluate(majorityCount)
 	results[CodeReceiveBacklog] = receiveBacklog.evaluate(majorityCount)
 
+	if now < m.catchUpUntil && m.row.report.LeaderID == m.config.ID {
+		results[CodeSendBacklog], results[CodeReceiveBacklog] = measurement{}, measurement{}
+	}
 	m.excludeSaturation(now, results)
 
 	backgroundRate := max(b.loss[shortWindow].getRate(), b.loss[longWindow].getRate())

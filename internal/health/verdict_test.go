@@ -258,3 +258,15 @@ func TestRelayIsSelectedOnlyForCutLink(t *testing.T) {
 		t.Errorf("relay=%d after the recovery, expected 0", relay)
 	}
 }
+
+func TestBacklogWhilePeerCatchesUpCausesNoHandoff(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(2, fault{isDead: true})
+	c.run(2 * time.Second)
+	c.setFault(2, fault{})
+	c.setFault(1, fault{sendLimit: true})
+	c.run(catchUpPeriod)
+	c.expectHandoffs(0)
+	c.run(time.Second)
+	c.expectHandoffs(1)
+}
