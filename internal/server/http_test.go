@@ -84,10 +84,10 @@ func TestGateway(t *testing.T) {
 }
 
 // startSecureCluster starts members with mutual TLS and auth. The user agent may use only the key a.
-func startSecureCluster(t *testing.T, count int) (members []*testMember, newIdentity func(name string) *tls.Config) {
+func startSecureCluster(t *testing.T, count int, arguments ...string) (members []*testMember, newIdentity func(name string) *tls.Config) {
 	authority := testcert.NewAuthority(t)
 	newIdentity = func(name string) *tls.Config { return authority.NewClientConfig(authority.Issue(t, name)) }
-	arguments := formatTLSFlags(authority.Issue(t, "root", "127.0.0.1"), authority.CertFile)
+	arguments = append(arguments, formatTLSFlags(authority.Issue(t, "root", "127.0.0.1"), authority.CertFile)...)
 	members = startMembers(newMembers(t, count, newIdentity("root"), arguments...))
 	ctx, client := newContext(t), newClient(members...)
 	for _, name := range []string{"root", "agent"} {

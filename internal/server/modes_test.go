@@ -80,14 +80,25 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	assertError(t, "watch that requires a leader", response.Err(), rpctypes.ErrNoLeader)
 }
 
+const smallBufferFlag = "--max-unsynced-bytes=16777216"
+
+// hangDiskUntilForwarding overwrites one key until the unsynced entries nearly fill the buffer of hung.
+func hangDiskUntilForwarding(hung *testMember, writer *clientv3.Client) {
+	hung.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
+	hung.t.Cleanup(func() { hung.setFaults(api.Faults{}) })
+	value := make([]byte, 1<<20)
+	rand.Read(value)
+	for ctx := newContext(hung.t); hung.getStatus().Mode != member.ModeForward.String(); {
+		requireValue(writer.Put(ctx, "large", string(value)))
+	}
+}
+
 func TestForwardedCallKeepsItsIdentity(t *testing.T) {
 	t.Parallel()
-	members, newIdentity := startSecureCluster(t, 3)
+	members, newIdentity := startSecureCluster(t, 3, smallBufferFlag)
 	leader, followers := findLeader(members)
 	lagging := followers[0]
-	lagging.setFaults(blockPeer(leader.getStatus().ID))
-	lagging.waitForMode(member.ModeRedirect)
-	requireValue(newClient(leader).Put(newContext(t), "b", "1"))
+	hangDiskUntilForwarding(lagging, newClient(leader))
 
 	if keys, err := readRangeStream(t, pb.NewKVClient(newClient(lagging).ActiveConnection())); len(keys) != 1 {
 		t.Errorf("RangeStream of root returned %q, %v", keys, err)
@@ -103,19 +114,13 @@ func TestForwardedCallKeepsItsIdentity(t *testing.T) {
 
 func TestHungDiskForwardsEverything(t *testing.T) {
 	t.Parallel()
-	members := startCluster(t, 3, "--max-unsynced-bytes=16777216")
+	members := startCluster(t, 3, smallBufferFlag)
 	leader, followers := findLeader(members)
 	ctx, hung := newContext(t), followers[0]
 	writer, sole := newClient(leader), newClient(hung)
 	watch := sole.Watch(ctx, "a", clientv3.WithCreatedNotify())
 	<-watch
-	hung.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
-	defer hung.setFaults(api.Faults{})
-	value := make([]byte, 1<<20)
-	rand.Read(value)
-	for hung.getStatus().Mode != member.ModeForward.String() {
-		requireValue(writer.Put(ctx, "large", string(value)))
-	}
+	hangDiskUntilForwarding(hung, writer)
 	id := requireValue(sole.Grant(ctx, 600)).ID
 	requireValue(sole.KeepAliveOnce(ctx, id))
 	revision := requireValue(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -90,6 +92,9 @@ func sendRandomRequest(ctx context.Context, conn *grpc.ClientConn, random *rand.
 			_ = stream.SendMsg(request)
 		}
 	}
+	if err == nil && !method.IsStreamingClient() {
+		err = stream.CloseSend()
+	}
 	for err == nil {
 		err = stream.RecvMsg(dynamicpb.NewMessage(method.Output()))
 	}
@@ -114,12 +119,19 @@ func TestRandomRequestsDoNotStopAMember(t *testing.T) {
 	// These two calls would make most later ones fail early.
 	methods := listMethods("Alarm", "AuthEnable")
 	txn := methods[slices.IndexFunc(methods, func(method protoreflect.MethodDescriptor) bool { return method.Name() == "Txn" })]
+	successCount := 0
 	for range 20 {
 		for _, method := range slices.Concat(methods, slices.Repeat([]protoreflect.MethodDescriptor{txn}, 30)) {
-			if err := sendRandomRequest(ctx, conn, random, method); status.Code(err) == codes.Internal || status.Code(err) == codes.Unavailable {
+			switch err := sendRandomRequest(ctx, conn, random, method); {
+			case errors.Is(err, io.EOF):
+				successCount++
+			case status.Code(err) == codes.Internal, status.Code(err) == codes.Unavailable && !method.IsStreamingClient(), ctx.Err() != nil:
 				t.Fatalf("%s: %v", method.Name(), err)
 			}
 		}
+	}
+	if successCount < 300 {
+		t.Errorf("%d calls succeeded, expected at least 300", successCount)
 	}
 	for _, m := range members {
 		assertError(t, "result of Run", m.stop(), nil)

@@ -1,7 +1,7 @@
 package auth_test
 
 import (
-	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -168,23 +168,25 @@ func TestCertificateNameSelectsTheUser(t *testing.T) {
 func TestForwardedCallHasTheCallersCredentials(t *testing.T) {
 	t.Parallel()
 	authority := testcert.NewAuthority(t)
-	cluster := startCluster(t, harness.Options{MemberCount: 3, Authority: authority})
+	cluster := startCluster(t, harness.Options{MemberCount: 3, Authority: authority, Arguments: []string{"--max-unsynced-bytes=16777216"}})
 	leader := cluster.WaitForLeader()
-	isolated, leaderIDs := cluster.ListOthers(leader)[0], []uint64{cluster.GetMemberID(leader)}
-	rootConn := connect(t, cluster, isolated.Index)
+	hung, leaderConn := cluster.ListOthers(leader)[0], connect(t, cluster, leader.Index)
+	rootConn := connect(t, cluster, hung.Index)
 	agentToken, ctx := logIn(t, rootConn, "agent"), harness.NewContext(t)
 	var fault harness.Fault
-	fault.Link.BlockedIn, fault.Link.BlockedOut = leaderIDs, leaderIDs
-	cluster.SetFault(isolated, fault)
-	harness.WaitUntil(t, "the isolated member stops serving", func() bool {
-		return bytes.Contains(cluster.GetHTTP(isolated, "/steadykv/status"), []byte(`"redirect"`))
-	})
+	fault.Disk.Hang = true
+	cluster.SetFault(hung, fault)
+	value := make([]byte, 1<<20)
+	rand.Read(value)
+	for cluster.ReadStatus(hung).Mode != "forward" {
+		harness.RequireNoError(t, invoke(ctx, leaderConn, "KV/Put", &pb.PutRequest{Key: []byte("large"), Value: value}))
+	}
 
 	expectError(t, nil, invoke(ctx, rootConn, "KV/RangeStream", readSecret))
 	expectError(t, nil, invoke(agentToken, rootConn, "KV/RangeStream", readAgentKey))
 	expectError(t, rpctypes.ErrGRPCPermissionDenied, invoke(agentToken, rootConn, "KV/RangeStream", readSecret))
 	cluster.ClientTLS = authority.NewClientConfig(authority.Issue(t, "agent"))
-	agentConn := connect(t, cluster, isolated.Index)
+	agentConn := connect(t, cluster, hung.Index)
 	expectError(t, nil, invoke(ctx, agentConn, "KV/RangeStream", readAgentKey))
 	expectError(t, rpctypes.ErrGRPCPermissionDenied, invoke(ctx, agentConn, "KV/RangeStream", readSecret))
 }

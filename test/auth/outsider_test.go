@@ -64,7 +64,7 @@ func tryClientPort(t *testing.T, member *harness.Member, identity *tls.Config) m
 }
 
 // tryPeerPort returns the result of a discovery query, and of dialing each service as a member of clusterID.
-func tryPeerPort(t *testing.T, member *harness.Member, memberID, clusterID uint64, identity *tls.Config) (queryErr error, dialErrors []error) {
+func tryPeerPort(t *testing.T, member *harness.Member, memberID, clusterID uint64, identity *tls.Config) (dialErrors []error, queryErr error) {
 	peer, err := transport.New(transport.Config{ID: 2, ClusterID: clusterID, ClientTLS: identity, Handler: ignoredEvents{}})
 	harness.RequireNoError(t, err)
 	defer peer.Close()
@@ -77,7 +77,7 @@ func tryPeerPort(t *testing.T, member *harness.Member, memberID, clusterID uint6
 		dialErrors = append(dialErrors, err)
 	}
 	_, queryErr = peer.Query(ctx, peerURL)
-	return queryErr, dialErrors
+	return dialErrors, queryErr
 }
 
 func TestOutsidersGetNothingAndChangeNothing(t *testing.T) {
@@ -112,15 +112,15 @@ func TestOutsidersGetNothingAndChangeNothing(t *testing.T) {
 				t.Errorf("%s: %s succeeded", name, call)
 			}
 		}
-		queryErr, dialErrors := tryPeerPort(t, leader, before.ID, before.ClusterID, identity)
+		dialErrors, queryErr := tryPeerPort(t, leader, before.ID, before.ClusterID, identity)
 		if queryErr == nil || slices.Contains(dialErrors, nil) {
-			t.Errorf("%s: the peer port returned %v and %v, expected only errors", name, queryErr, dialErrors)
+			t.Errorf("%s: the peer port returned %v and %v, expected only errors", name, dialErrors, queryErr)
 		}
 	}
-	if queryErr, dialErrors := tryPeerPort(t, leader, before.ID, before.ClusterID, cluster.ClientTLS); queryErr == nil || slices.Contains(dialErrors, nil) {
-		t.Errorf("a client's certificate on the peer port returned %v and %v, expected only errors", queryErr, dialErrors)
+	if dialErrors, queryErr := tryPeerPort(t, leader, before.ID, before.ClusterID, cluster.ClientTLS); queryErr == nil || slices.Contains(dialErrors, nil) {
+		t.Errorf("a client's certificate on the peer port returned %v and %v, expected only errors", dialErrors, queryErr)
 	}
-	if _, dialErrors := tryPeerPort(t, leader, before.ID, before.ClusterID+1, memberIdentity); slices.Contains(dialErrors, nil) {
+	if dialErrors, _ := tryPeerPort(t, leader, before.ID, before.ClusterID+1, memberIdentity); slices.Contains(dialErrors, nil) {
 		t.Errorf("a member of another cluster got %v, expected only errors", dialErrors)
 	}
 
@@ -148,6 +148,6 @@ func TestOutsidersGetNothingAndChangeNothing(t *testing.T) {
 	for _, err := range tryClientPort(t, leader, cluster.ClientTLS) {
 		harness.RequireNoError(t, err)
 	}
-	queryErr, dialErrors := tryPeerPort(t, leader, before.ID, before.ClusterID, memberIdentity)
+	dialErrors, queryErr := tryPeerPort(t, leader, before.ID, before.ClusterID, memberIdentity)
 	harness.RequireNoError(t, errors.Join(append(dialErrors, queryErr)...))
 }
