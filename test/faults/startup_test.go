@@ -1,0 +1,63 @@
+package faults
+
+import (
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"steadykv/test/harness"
+)
+
+func TestWrongDataDirectoryIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	member, ownDirectory := cluster.Members[0], cluster.Members[0].DataDirectory
+	member.Kill()
+	expectRefusal := func(directory, expectedText string) {
+		t.Helper()
+		previousCount := cluster.CountInLog(member, expectedText)
+		member.DataDirectory = directory
+		startWithoutWaiting(t, member)
+		harness.WaitUntil(t, "the member exits", func() bool { return !member.IsRunning() })
+		if member.Wait() == nil || cluster.CountInLog(member, expectedText) == previousCount {
+			t.Fatalf("the start in %q did not fail with %q", directory, expectedText)
+		}
+	}
+	// The only member of a cluster is its leader at once.
+	for _, memberCount := range []int{1, 3} {
+		other := harness.StartCluster(t, harness.Options{MemberCount: memberCount})
+		other.Kill()
+		expectRefusal(other.Members[0].DataDirectory, "belongs to cluster")
+	}
+	peer := cluster.Members[1]
+	expectRefusal(peer.DataDirectory, "locked")
+	peer.Kill()
+	expectRefusal(peer.DataDirectory, "belongs to member")
+	member.DataDirectory = ownDirectory
+	cluster.StartMembers(member, peer)
+}
+
+func TestSystemdLearnsOfReadinessAndStop(t *testing.T) {
+	t.Parallel()
+	address := &net.UnixAddr{Net: "unixgram", Name: filepath.Join(t.TempDir(), "notify")}
+	socket, err := net.ListenUnixgram(address.Net, address)
+	harness.RequireNoError(t, err)
+	defer socket.Close()
+	harness.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(harness.Timeout)))
+	waitForState := func(expected string) {
+		for message := make([]byte, 1024); !strings.HasPrefix(string(message), expected); {
+			_, err := socket.Read(message)
+			harness.RequireNoError(t, err)
+		}
+	}
+	cluster := harness.NewCluster(t, harness.Options{})
+	member := cluster.Members[0]
+	member.Environment = append(member.Environment, "NOTIFY_SOCKET="+address.Name)
+	startWithoutWaiting(t, member)
+	waitForState("READY=1")
+	cluster.GetHTTP(member, "/readyz")
+	harness.RequireNoError(t, member.Terminate(harness.Timeout))
+	waitForState("STOPPING=1")
+}
