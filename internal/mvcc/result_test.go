@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,5 +29,35 @@ func TestCommittedTxnIsNotReportedAsCompacted(t *testing.T) {
 	clear(store.log.data[:address])
 	if _, err := result.Response(); status.Code(err) != codes.Unavailable {
 		t.Fatalf("error = %v, expected code %v", err, codes.Unavailable)
+	}
+}
+
+// A checkpoint omits compacted versions, so their segments can be freed before
+// TrimStep removes them from the index.
+func TestValueFreedBeforeItsTrimIsNotCorruption(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.mustApply(t, makePut("superseded", "first"), makePut("retained", "first"))
+	store = store.restart(t) // The values are now only in the log.
+	applyGet := func(key string) *Result {
+		get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
+		encoded := AppendTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{get}})
+		address, _ := store.log.write(encoded)
+		result, err := store.ApplyTxn(encoded, address, ApplyOptions{NeedsResponse: true})
+		requireNoError(t, err)
+		return result
+	}
+	superseded, retained := applyGet("superseded"), applyGet("retained")
+
+	store.mustApply(t, makePut("superseded", "second"))
+	store.mustApply(t, makePut("retained", "second"))
+	requireNoError(t, store.Compact(store.Revision()))
+	writeCheckpoint(store.OpenView())
+	clear(store.log.data)
+	if _, err := superseded.Response(); !errors.Is(err, ErrHistoryUnavailable) {
+		t.Errorf("error for a value that the checkpoint omits = %v, expected %v", err, ErrHistoryUnavailable)
+	}
+	// The previous value of an event at the compact revision is retained.
+	if _, err := retained.Response(); !errors.As(err, new(*CorruptionError)) {
+		t.Errorf("error for a value that the checkpoint refers to = %v, expected a CorruptionError", err)
 	}
 }

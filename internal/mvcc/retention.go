@@ -38,6 +38,12 @@ func (r *retention) removePin(revision int64) {
 	}
 }
 
+func (r *retention) getDiscarded() int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.discarded
+}
+
 func (r *retention) markDiscarded(revision int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -113,7 +113,7 @@ func (it *item) estimateValueBytes() int {
 func (it *item) needsFetch() bool { return it.stored == nil && it.record.length > 0 }
 
 // fetchValues sets the stored value of every item. The caller holds no lock.
-// It fails with ErrGRPCCompacted if a value was trimmed and its space reused.
+// It fails with ErrGRPCCompacted if a value was compacted and its space freed.
 func (s *Store) fetchValues(items []item) error {
 	var onDisk []*item
 	for i := range items {
@@ -197,10 +197,22 @@ func (s *Store) readValue(it *item) error {
 			return s.explainMissingVersion()
 		}
 		if it.needsFetch() && it.record.address == address {
+			if s.isDiscarded(it.record.getChangeID()) {
+				return s.explainMissingVersion()
+			}
 			return &CorruptionError{Address: address, Cause: err}
 		}
 	}
 	return nil
+}
+
+// isDiscarded reports whether the value of change may have been freed. A checkpoint
+// frees compacted values whether or not TrimStep has removed their versions.
+func (s *Store) isDiscarded(change changeID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	version, floor := s.findChange(change), s.retention.getDiscarded()
+	return version == nil || version.modRevision < floor && s.seekRevision(s.getLatest(version.keyID), floor-1) != version
 }
 
 func (s *Store) explainMissingVersion() error {
