@@ -6,11 +6,20 @@ linters:
   default: standard
   enable:
     - errorlint
+    - forbidigo
     - misspell
     - nolintlint
     - unconvert
     - usestdlibvars
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: '\.Unix(Nano|Micro|Milli)$'
+          msg: the wall clock can step; keep a time.Time, which has a monotonic reading
   exclusions:
+    rules:
+      - path: ^(internal/bench|test)/|_test\.go$
+        linters: [forbidigo]
     presets:
       - std-error-handling
 formatters:

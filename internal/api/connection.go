@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"time"
 
 	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -30,7 +31,7 @@ type connection struct {
 	// goAwayOffset is the number of TCP bytes up to the end of the first GOAWAY, or 0.
 	goAwayOffset atomic.Uint64
 	// lastCallTime is frontend.coarseTime at the latest call other than a watch or keepalive.
-	lastCallTime atomic.Int64
+	lastCallTime atomic.Pointer[time.Time]
 	retries      retryTracker
 }
 

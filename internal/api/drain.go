@@ -135,7 +135,7 @@ func closeStalledConnections(retired *generation, drainTime time.Time) {
 	for _, conn := range retired.listConnections() {
 		shortenRetransmissionTimeout(conn.socket.raw)
 		limitRetransmissionBackoff(conn.socket.raw)
-		if conn.lastCallTime.Load() > drainTime.Add(-recentCallWindow).UnixNano() {
+		if callTime := conn.lastCallTime.Load(); callTime != nil && drainTime.Sub(*callTime) < recentCallWindow {
 			callers = append(callers, conn)
 		}
 	}

@@ -92,8 +92,8 @@ type frontend struct {
 	// a fleet that reconnects at once cannot delay heartbeats.
 	handshakeSlots                   chan struct{}
 	warningLimiter, admissionLimiter *rate.Limiter
-	// coarseTime is the Unix time in nanoseconds of the supervisor's latest step.
-	coarseTime atomic.Int64
+	// coarseTime is the time of the supervisor's latest step, or nil before the first.
+	coarseTime atomic.Pointer[time.Time]
 	// ctx ends when the frontend closes.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -23,8 +23,9 @@ const (
 // Calls that wait for a disk or an election cost no CPU and are not shed. See
 // journal/overload.md.
 type overloadGuard struct {
-	// requestLimit applies until holdEndTime, which is in Unix nanoseconds.
-	requestLimit, holdEndTime atomic.Int64
+	// requestLimit applies for congestionHoldTime from congestionTime, unless that is nil.
+	requestLimit   atomic.Int64
+	congestionTime atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	takeSample func() processors.Sample
@@ -42,10 +43,11 @@ func (g *overloadGuard) shouldShed(requestCount int64, getTime func() time.Time)
 			g.sampleTime = now
 			g.requestLimit.Store(int64(maxRequestsPerProcessor * runtime.GOMAXPROCS(0)))
 			if g.takeSample().IsCongested {
-				g.holdEndTime.Store(now.Add(congestionHoldTime).UnixNano())
+				g.congestionTime.Store(new(now))
 			}
 		}
 		g.mutex.Unlock()
 	}
-	return now.UnixNano() < g.holdEndTime.Load() && requestCount > g.requestLimit.Load()
+	congestionTime := g.congestionTime.Load()
+	return congestionTime != nil && now.Sub(*congestionTime) < congestionHoldTime && requestCount > g.requestLimit.Load()
 }

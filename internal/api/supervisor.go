@@ -93,7 +93,7 @@ func (s *Server) supervise(ctx context.Context) {
 		case <-timer.C:
 		}
 		now := time.Now()
-		s.frontend.coarseTime.Store(now.UnixNano())
+		s.frontend.coarseTime.Store(&now)
 		// A member that is still loading does not know whether there is a leader.
 		if view := s.member.GetView(); view.Leader != 0 || view.ID == 0 {
 			lastLeaderTime, hasEndedStreams = now, false
