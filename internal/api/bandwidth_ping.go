@@ -85,13 +85,3 @@ func (d *pingDeferrer) startFrame() error {
 	d.unread = frame
 	return nil
 }
-
-// deferringConnection is a connection as gRPC reads it.
-type deferringConnection struct {
-	*connection
-	deferrer *pingDeferrer
-}
-
-func (c deferringConnection) Read(destination []byte) (int, error) {
-	return c.deferrer.Read(destination)
-}

@@ -103,12 +103,27 @@ func getConnection(ctx context.Context) *connection {
 	return conn
 }
 
-// establishedCredentials gives gRPC the connections whose TLS handshake is already complete.
-type establishedCredentials struct{}
+// grpcConnection is a connection as gRPC reads it.
+type grpcConnection struct {
+	*connection
+	deferrer *pingDeferrer
+	overload *overloadGuard
+}
 
-func (establishedCredentials) ServerHandshake(conn net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
+func (c grpcConnection) Read(destination []byte) (int, error) {
+	if c.socket.hasBacklog {
+		c.socket.hasBacklog = false
+		c.overload.yieldIfActive()
+	}
+	return c.deferrer.Read(destination)
+}
+
+// establishedCredentials gives gRPC the connections whose TLS handshake is already complete.
+type establishedCredentials struct{ overload *overloadGuard }
+
+func (c establishedCredentials) ServerHandshake(conn net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
 	established := conn.(*connection)
-	return deferringConnection{established, newPingDeferrer(established)}, established, nil
+	return grpcConnection{established, newPingDeferrer(established), c.overload}, established, nil
 }
 
 func (establishedCredentials) ClientHandshake(context.Context, string, net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {

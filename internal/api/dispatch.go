@@ -206,7 +206,7 @@ func (c *call) serveRequest() error {
 	requestCount := s.inflightRequests.Add(1)
 	defer s.inflightRequests.Add(-1)
 	isLimited := c.method.routing != routeToThisMember
-	if isLimited && (requestCount > int64(s.config.MaxInflightRequests) || s.overload.shouldShed(requestCount, time.Now)) {
+	if isLimited && requestCount > int64(s.config.MaxInflightRequests) {
 		return c.shed()
 	}
 	if err := c.receiveEncoded(&c.request); err != nil {

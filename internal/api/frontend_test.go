@@ -45,7 +45,7 @@ func readFrame[T http2.Frame](t *testing.T, framer *http2.Framer) T {
 }
 
 func startFrontend(t *testing.T, holdDuration time.Duration) (*frontend, net.Addr) {
-	f := newFrontend(slog.New(slog.DiscardHandler), func() *grpc.Server { return grpc.NewServer(grpc.Creds(establishedCredentials{})) })
+	f := newFrontend(slog.New(slog.DiscardHandler), func() *grpc.Server { return grpc.NewServer(grpc.Creds(establishedCredentials{new(overloadGuard)})) })
 	f.holdDuration = holdDuration
 	f.resume()
 	t.Cleanup(f.close)

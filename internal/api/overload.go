@@ -1,10 +1,16 @@
 package api
 
 import (
+	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/tap"
 
 	"steadykv/internal/processors"
 )
@@ -12,8 +18,10 @@ import (
 const (
 	// maxRequestsPerProcessor bounds the calls in flight during CPU congestion. It
 	// keeps a processor's run queue well below the election timeout.
-	maxRequestsPerProcessor = 1024
-	congestionSamplePeriod  = 20 * time.Millisecond
+	maxRequestsPerProcessor = 512
+	// minRequestLimit admits a thousand concurrent callers on any machine.
+	minRequestLimit        = 1024
+	congestionSamplePeriod = 20 * time.Millisecond
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = time.Second
 )
@@ -23,31 +31,56 @@ const (
 // Calls that wait for a disk or an election cost no CPU and are not shed. See
 // journal/overload.md.
 type overloadGuard struct {
-	// requestLimit applies for congestionHoldTime from congestionTime, unless that is nil.
-	requestLimit   atomic.Int64
-	congestionTime atomic.Pointer[time.Time]
+	// requestLimit applies while isActive.
+	requestLimit atomic.Int64
+	isActive     atomic.Bool
 
-	mutex      sync.Mutex
-	takeSample func() processors.Sample
-	sampleTime time.Time
+	mutex                      sync.Mutex
+	takeSample                 func() processors.Sample
+	sampleTime, congestionTime time.Time
 }
 
-// shouldShed reports whether to refuse a call that makes requestCount calls in flight.
-func (g *overloadGuard) shouldShed(requestCount int64, getTime func() time.Time) bool {
-	if requestCount <= maxRequestsPerProcessor/2 {
-		return false
+// refresh takes a sample if one is due.
+func (g *overloadGuard) refresh(now time.Time) {
+	if !g.mutex.TryLock() {
+		return
 	}
-	now := getTime()
-	if g.mutex.TryLock() {
-		if now.Sub(g.sampleTime) >= congestionSamplePeriod {
-			g.sampleTime = now
-			g.requestLimit.Store(int64(maxRequestsPerProcessor * runtime.GOMAXPROCS(0)))
-			if g.takeSample().IsCongested {
-				g.congestionTime.Store(new(now))
-			}
-		}
-		g.mutex.Unlock()
+	defer g.mutex.Unlock()
+	if now.Sub(g.sampleTime) < congestionSamplePeriod {
+		return
 	}
-	congestionTime := g.congestionTime.Load()
-	return congestionTime != nil && now.Sub(*congestionTime) < congestionHoldTime && requestCount > g.requestLimit.Load()
+	if g.sampleTime = now; g.takeSample().IsCongested {
+		g.congestionTime = now
+	}
+	g.requestLimit.Store(int64(max(minRequestLimit, maxRequestsPerProcessor*runtime.GOMAXPROCS(0))))
+	g.isActive.Store(now.Sub(g.congestionTime) < congestionHoldTime)
+}
+
+// shouldShed reports whether to refuse a call while requestCount others are in flight.
+func (g *overloadGuard) shouldShed(requestCount int64, now time.Time) bool {
+	g.refresh(now)
+	return g.isActive.Load() && requestCount >= g.requestLimit.Load()
+}
+
+// yieldIfActive keeps the reader of a full socket from using a whole time slice.
+// With many such readers, every other goroutine would wait for all of them.
+func (g *overloadGuard) yieldIfActive() {
+	if g.isActive.Load() {
+		runtime.Gosched()
+	}
+}
+
+// admitCall runs on a connection's reader, where a refusal costs no goroutine.
+func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if !s.overload.shouldShed(s.inflightRequests.Load(), time.Now()) {
+		return ctx, nil
+	}
+	index := slices.IndexFunc(s.methods, func(m *method) bool { return m.fullName == info.FullMethodName })
+	if index < 0 || s.methods[index].stream.ClientStreams || s.methods[index].routing == routeToThisMember {
+		return ctx, nil
+	}
+	counters := &s.methods[index].counters
+	counters.finish(counters.start(), codes.ResourceExhausted)
+	s.counters.shed.Add(1)
+	return nil, rpctypes.ErrGRPCRequestTooManyRequests
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
-	limit := int64(maxRequestsPerProcessor * runtime.GOMAXPROCS(0))
+	limit := int64(max(minRequestLimit, maxRequestsPerProcessor*runtime.GOMAXPROCS(0)))
 	var guard overloadGuard
 	now := time.Now()
 	for i, step := range []struct {
@@ -18,14 +18,14 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 		isCongested, expected bool
 	}{
 		{0, 10 * limit, false, false},
-		{congestionSamplePeriod, limit, true, false},
+		{congestionSamplePeriod, limit - 1, true, false},
 		{0, limit + 1, true, true},
 		{congestionHoldTime / 2, limit + 1, false, true},
 		{congestionHoldTime / 2, limit + 1, false, false},
 	} {
 		now = now.Add(step.elapsed)
 		guard.takeSample = func() processors.Sample { return processors.Sample{IsCongested: step.isCongested} }
-		if actual := guard.shouldShed(step.requestCount, func() time.Time { return now }); actual != step.expected {
+		if actual := guard.shouldShed(step.requestCount, now); actual != step.expected {
 			t.Errorf("step %d: shouldShed returned %t, expected %t", i, actual, step.expected)
 		}
 	}

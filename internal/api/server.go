@@ -180,7 +180,8 @@ func (s *Server) newGRPCServer(from origin) *grpc.Server {
 	}
 	if from == originClient {
 		options = append(options,
-			grpc.Creds(establishedCredentials{}),
+			grpc.Creds(establishedCredentials{&s.overload}),
+			grpc.InTapHandle(s.admitCall),
 			grpc.ReadBufferSize(0), // a socket has its own pooled buffer
 			grpc.NumStreamWorkers(streamWorkerCount),
 			grpc.MaxConcurrentStreams(uint32(s.config.MaxConcurrentStreams)),

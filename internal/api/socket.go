@@ -23,6 +23,8 @@ type socket struct {
 	// buffer is held only while unread is not empty.
 	buffer *[socketBufferBytes]byte
 	unread []byte
+	// hasBacklog is set by a read that fills buffer.
+	hasBacklog bool
 	// handshakeSlots is set during a TLS handshake, which holds one slot except
 	// while it waits for the client.
 	handshakeSlots chan struct{}
@@ -45,7 +47,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		s.buffer, s.unread = buffer, buffer[:length]
+		s.buffer, s.unread, s.hasBacklog = buffer, buffer[:length], length == len(buffer)
 	}
 	length := copy(destination, s.unread)
 	if s.unread = s.unread[length:]; len(s.unread) == 0 {
