@@ -34,7 +34,7 @@ sync, 3 s runs, alternating. **The 32-core machine was shared, with a load avera
 **Only `GOMAXPROCS=2` stands out from the noise**, at about 30% less. No other choice has a demonstrated end-to-end
 gain; they rest on the prototype and the profile. Runs with higher latency used less CPU, presumably because batches
 grow and wake-ups fall, so this table needs repeating on a quiet machine. Two processors would cap peak throughput, so
-the default stays 8. Adjusting the count to the utilization could give both, and was not tried.
+the default stayed 8. The count has since become adaptive; see [write-path.md](write-path.md).
 
 ## Many connections
 

@@ -113,7 +113,7 @@ type grpcConnection struct {
 func (c grpcConnection) Read(destination []byte) (int, error) {
 	if c.socket.hasBacklog {
 		c.socket.hasBacklog = false
-		c.overload.yieldIfActive()
+		c.overload.yieldIfCongested()
 	}
 	return c.deferrer.Read(destination)
 }

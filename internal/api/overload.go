@@ -22,6 +22,8 @@ const (
 	// minRequestLimit admits a thousand concurrent callers on any machine.
 	minRequestLimit        = 1024
 	congestionSamplePeriod = 20 * time.Millisecond
+	// minCongestionDuration exempts a burst, such as the one that follows an election.
+	minCongestionDuration = 100 * time.Millisecond
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = time.Second
 )
@@ -31,13 +33,15 @@ const (
 // Calls that wait for a disk or an election cost no CPU and are not shed. See
 // journal/overload.md.
 type overloadGuard struct {
-	// requestLimit applies while isActive.
+	// requestLimit is 0 unless the congestion has lasted for minCongestionDuration.
 	requestLimit atomic.Int64
-	isActive     atomic.Bool
+	isCongested  atomic.Bool
 
-	mutex                      sync.Mutex
-	takeSample                 func() processors.Sample
-	sampleTime, congestionTime time.Time
+	mutex      sync.Mutex
+	takeSample func() processors.Sample
+	// sampleTime is that of the last sample, congestionTime that of the last
+	// congested one, and onsetTime that of the first in its series.
+	sampleTime, congestionTime, onsetTime time.Time
 }
 
 // refresh takes a sample if one is due.
@@ -49,23 +53,34 @@ func (g *overloadGuard) refresh(now time.Time) {
 	if now.Sub(g.sampleTime) < congestionSamplePeriod {
 		return
 	}
-	if g.sampleTime = now; g.takeSample().IsCongested {
+	g.sampleTime = now
+	isCongested := g.takeSample().IsCongested
+	if isCongested {
+		if !g.isCongested.Load() || now.Sub(g.congestionTime) >= congestionHoldTime {
+			g.onsetTime = now
+		}
 		g.congestionTime = now
 	}
-	g.requestLimit.Store(int64(max(minRequestLimit, maxRequestsPerProcessor*runtime.GOMAXPROCS(0))))
-	g.isActive.Store(now.Sub(g.congestionTime) < congestionHoldTime)
+	isLimiting := g.congestionTime.Sub(g.onsetTime) >= minCongestionDuration && now.Sub(g.congestionTime) < congestionHoldTime
+	g.isCongested.Store(isCongested || isLimiting)
+	if isLimiting {
+		g.requestLimit.Store(int64(max(minRequestLimit, maxRequestsPerProcessor*runtime.GOMAXPROCS(0))))
+	} else {
+		g.requestLimit.Store(0)
+	}
 }
 
 // shouldShed reports whether to refuse a call while requestCount others are in flight.
 func (g *overloadGuard) shouldShed(requestCount int64, now time.Time) bool {
 	g.refresh(now)
-	return g.isActive.Load() && requestCount >= g.requestLimit.Load()
+	limit := g.requestLimit.Load()
+	return limit != 0 && requestCount >= limit
 }
 
-// yieldIfActive keeps the reader of a full socket from using a whole time slice.
+// yieldIfCongested keeps the reader of a full socket from using a whole time slice.
 // With many such readers, every other goroutine would wait for all of them.
-func (g *overloadGuard) yieldIfActive() {
-	if g.isActive.Load() {
+func (g *overloadGuard) yieldIfCongested() {
+	if g.isCongested.Load() {
 		runtime.Gosched()
 	}
 }

@@ -18,7 +18,10 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 		isCongested, expected bool
 	}{
 		{0, 10 * limit, false, false},
-		{congestionSamplePeriod, limit - 1, true, false},
+		{congestionSamplePeriod, 10 * limit, true, false},
+		{congestionSamplePeriod, 10 * limit, false, false},
+		{minCongestionDuration, 10 * limit, true, false},
+		{minCongestionDuration, limit - 1, true, false},
 		{0, limit + 1, true, true},
 		{congestionHoldTime / 2, limit + 1, false, true},
 		{congestionHoldTime / 2, limit + 1, false, false},
