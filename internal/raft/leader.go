@@ -158,7 +158,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
 	healthyCount, successorCount := 0, 0
 	for _, peer := range c.peers {
-		if c.canWinElection(peer) && peer.windowBytes > c.config.MaxUnsyncedBytes*3/4 {
+		if c.canWinElection(peer) && peer.freeBufferBytes > c.config.MaxUnsyncedBytes*3/4 {
 			if healthyCount++; c.canSucceed(peer) {
 				successorCount++
 			}

@@ -33,6 +33,9 @@ type progress struct {
 	windowBytes    int
 	sentCommit     uint64
 	sentRound      uint64
+	// freeBufferBytes is the WindowBytes of the last response. windowBytes ignores
+	// responses with a lower received index, which are all of them after an import.
+	freeBufferBytes int
 
 	// isProbing is true while it is unknown whether the peer has sentIndex. No entries are sent then.
 	isProbing bool
@@ -59,7 +62,7 @@ func (c *Core) resetProgress(peer *peer) {
 
 func (c *Core) resetIncarnation(peer *peer) {
 	peer.progress = progress{
-		diskStatus: DiskStale, windowBytes: c.config.MaxInflightBytes, epoch: peer.epoch,
+		diskStatus: DiskStale, windowBytes: c.config.MaxInflightBytes, freeBufferBytes: c.config.MaxInflightBytes, epoch: peer.epoch,
 		targetIndex: c.log.getLastIndex(), targetTime: c.clock,
 	}
 	c.rewind(peer, c.log.getLastIndex(), false)
@@ -120,7 +123,7 @@ func (c *Core) handleResponse(response *Message) {
 		peer.isProbing, peer.needsProbe = true, true
 	}
 	peer.incarnation, peer.diskStatus, peer.flags = response.Incarnation, response.DiskStatus, response.Flags
-	peer.contactTime, peer.round = c.clock, max(peer.round, response.Round)
+	peer.contactTime, peer.round, peer.freeBufferBytes = c.clock, max(peer.round, response.Round), int(response.WindowBytes)
 	if response.ReceivedIndex >= peer.receivedIndex {
 		peer.windowBytes = int(response.WindowBytes)
 		c.recordReceipt(peer, response.ReceivedIndex)

@@ -234,6 +234,29 @@ func TestLeaderWithoutSequencedChannelsYieldsToRestartedFollowers(t *testing.T) 
 	}
 }
 
+// An import resets a follower's received index until the next append, which never arrives here.
+func TestLeaderWithoutSequencedChannelsYieldsAfterFollowerImports(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	c.commitCommand()
+	importer, hasImported := c.getOtherNodes(leader)[0], false
+	c.block(func(message *Message) bool {
+		if message.From == importer.id && message.To == leader.id && message.Type == MessageHeartbeatResponse {
+			if hasImported {
+				message.ReceivedIndex, message.DurableIndex = 0, 0
+			} else {
+				message.WindowBytes = 0
+			}
+		}
+		return message.From == leader.id && !message.IsDatagram()
+	})
+	c.runFor(100 * time.Millisecond)
+	hasImported = true
+	if err := c.propose(leader, 1); err != nil {
+		c.failf("propose: %v", err)
+	}
+	c.runUntil("another member leads", 5*time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+}
+
 func TestVerifiedBareMajorityRecoversByItself(t *testing.T) {
 	c, _ := newRunningCluster(t, 5, 1, Config{})
 	c.crash(c.nodes...)
