@@ -83,6 +83,8 @@ type peer struct {
 	roundTrip         windowedMinimum
 	unacknowledgedAge time.Duration
 	row               row
+	// backgroundLoss is the part of background.loss on this peer's links.
+	backgroundLoss [windowCount]lossCount
 	// relayID has been needed for relayProbeCount consecutive probes.
 	relayID         uint64
 	relayProbeCount int

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -129,6 +130,9 @@ func (m *Monitor) isWitness(now time.Duration, p *peer) bool {
 func (m *Monitor) measureBackground(now time.Duration) (b background) {
 	var linkCount time.Duration
 	for _, p := range m.peers {
+		p.backgroundLoss = [windowCount]lossCount{}
+	}
+	for _, p := range m.peers {
 		if !m.isWitness(now, p) {
 			continue
 		}
@@ -137,10 +141,14 @@ func (m *Monitor) measureBackground(now time.Duration) (b background) {
 		b.meanSync.add(p.row.disk.MeanSync)
 		b.cpuWait.add(p.row.cpuWait)
 		for i := range p.row.links {
-			if l := &p.row.links[i]; !l.isSilent && m.isWitness(now, m.findPeer(l.peerID)) {
+			l := &p.row.links[i]
+			if other := m.findPeer(l.peerID); !l.isSilent && m.isWitness(now, other) {
 				linkCount++
-				b.loss[shortWindow].add(l.loss[shortWindow])
-				b.loss[longWindow].add(l.loss[longWindow])
+				for window, count := range l.loss {
+					b.loss[window].add(count)
+					p.backgroundLoss[window].add(count)
+					other.backgroundLoss[window].add(count)
+				}
 				b.roundTrip += l.roundTrip
 				b.unacknowledgedAge += l.unacknowledgedAge
 			}
@@ -148,7 +156,21 @@ func (m *Monitor) measureBackground(now time.Duration) (b background) {
 	}
 	b.roundTrip /= max(linkCount, 1)
 	b.unacknowledgedAge /= max(linkCount, 1)
+	if b.voterCount >= 3 {
+		m.excludeLossiestPeer(&b)
+	}
 	return b
+}
+
+// excludeLossiestPeer removes that peer's links from b.loss, so that it cannot mask a fault here.
+func (m *Monitor) excludeLossiestPeer(b *background) {
+	for window := range b.loss {
+		worst := slices.MaxFunc(m.peers, func(p, other *peer) int {
+			return cmp.Compare(p.backgroundLoss[window].lost, other.backgroundLoss[window].lost)
+		}).backgroundLoss[window]
+		b.loss[window].lost -= worst.lost
+		b.loss[window].expected -= worst.expected
+	}
 }
 
 // evaluateRules applies every rule to the local member's row and column of the matrix.

@@ -142,6 +142,17 @@ func TestLossIsFoundAboveBackground(t *testing.T) {
 	c.expectHandoffs(1)
 }
 
+func TestOneLossyPeerDoesNotMaskLeadersLoss(t *testing.T) {
+	for _, loss := range []float64{0.05, 0.3} {
+		c := newCluster(t, 1, 5, 0)
+		c.setFault(2, fault{sendLoss: 0.7, receiveLoss: 0.7})
+		c.run(5 * time.Second)
+		c.setFault(1, fault{sendLoss: loss, receiveLoss: loss})
+		c.run(12 * time.Second)
+		c.expectHandoffs(1)
+	}
+}
+
 func TestOneLinkDegradesNeitherEnd(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		c := newCluster(t, 1, voterCount, 0)
