@@ -194,7 +194,7 @@ func FuzzParseArguments(f *testing.F) {
 
 // Members compare peer URLs as text, so parsing a parsed URL must not change it.
 func FuzzParseURL(f *testing.F) {
-	for _, text := range []string{"http://127.0.0.1:2380/", "HTTPS://[fe80::1%25eth0]:1", "unix:///run/client.sock", "unixs://name:0"} {
+	for _, text := range []string{"http://127.0.0.1:2380/", "HTTPS://[fe80::1%25eth0]:1", "unix:///run/client.sock", "unixs://name:0", "https://[fe80::1%25et\xe80]:1"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -155,6 +155,10 @@ func (v *urlsValue) Set(text string) error {
 // ParseURL accepts http and https URLs with a port and no path, and unix and unixs URLs.
 func ParseURL(text string) (url.URL, error) {
 	parsed, err := url.Parse(text)
+	if err == nil {
+		// Members store and exchange the formatted URL, and net/url formats some hosts in a way that it cannot parse.
+		_, err = url.Parse(parsed.String())
+	}
 	if err != nil {
 		return url.URL{}, fmt.Errorf("%w; expected a URL such as %s", err, defaultClientURL)
 	}
