@@ -384,14 +384,16 @@ func (h *host) injectTransferReset() bool {
 }
 
 // acceptDisksIfSafe acts as the operator whom status asks to accept unverified
-// disks, and who knows that none of them is old. It reports whether one was asked.
+// disks, and who knows that none of them is old. The command reaches only the
+// member that gets it and the voters of its configuration. It reports whether one was asked.
 func (s *simulation) acceptDisksIfSafe() (isAsked bool) {
-	isSafe := !slices.ContainsFunc(s.hosts, func(h *host) bool {
-		return s.oracle.isPossibleVoter(h.id) && (h.damage.isUndetected || h.damage.isCorrupt && h.process == nil)
-	})
 	for _, h := range s.hosts {
 		if p := h.process; p != nil && p.status.NeedsOperator && s.now >= h.pausedUntil {
-			if isAsked = true; isSafe {
+			isAsked = true
+			if !slices.ContainsFunc(s.hosts, func(other *host) bool {
+				mayBeOld := other.damage.isUndetected || other.damage.isCorrupt && other.process == nil
+				return mayBeOld && (other == h || p.status.Configuration.IsVoter(other.id))
+			}) {
 				s.count("operator accepted disks")
 				p.replica.AcceptUnverifiedDisks()
 			}

@@ -53,28 +53,39 @@ func (s *simulation) checkMajorityLiveness() {
 	})
 	s.faults.isPermanent = true
 	isFaulty := map[uint64]bool{}
+	lacksMajority := func(configuration *raft.Configuration) bool {
+		return countVoters(configuration, func(id uint64) bool { return isFaulty[id] || s.getHost(id).damage.isPresent() }) > (configuration.CountVoters()-1)/2
+	}
 	for _, index := range s.random.Perm(len(s.hosts)) {
 		h := s.hosts[index]
-		isFaulty[h.id] = !slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(configuration *raft.Configuration) bool {
-			return countVoters(configuration, func(id uint64) bool {
-				return id == h.id || isFaulty[id] || s.getHost(id).damage.isPresent()
-			}) > (configuration.CountVoters()-1)/2
-		})
-		if isFaulty[h.id] {
+		isFaulty[h.id] = true
+		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), lacksMajority) {
+			delete(isFaulty, h.id)
+		} else {
 			permanent := choose(s, listPermanentFaults()...)
 			s.logger.Warn("the member stays faulty", "member", h.id, "fault", permanent.name)
 			s.count("faulty minority: " + permanent.name)
 			permanent.inject(h)
 		}
 	}
+	// A leader can still append a change whose request has timed out. If the faulty
+	// members are no minority of the result, the phase starts again.
+	isMinorityObsolete := func() bool {
+		return len(isFaulty) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), lacksMajority)
+	}
 	for range 2 {
 		start := s.now
 		s.runUntil("majority liveness", progressTimeout, func() string {
-			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() {
+			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() || isMinorityObsolete() {
 				return ""
 			}
 			return "no write or no read has succeeded"
 		})
+		if isMinorityObsolete() {
+			s.count("faulty minority selected again")
+			s.checkMajorityLiveness()
+			return
+		}
 		s.runFor(steadyPeriod)
 	}
 }
@@ -192,6 +203,7 @@ func (s *simulation) describeCluster() string {
 			status := p.replica.GetStatus()
 			fmt.Fprintf(&text, " mode=%s (%s) applied=%d complete_history=%t pending_requests=%d\n\t%+v", status.Mode, status.ModeReason,
 				status.AppliedIndex, p.machine.Store().HasCompleteHistory(), p.pendingRequestCount, status.Raft)
+			fmt.Fprintf(&text, "\n\tlatest configuration %+v", *status.Raft.Configuration)
 		}
 		text.WriteByte('\n')
 	}

@@ -78,10 +78,6 @@ func (o *oracle) isRemovalAppended(id uint64) bool {
 	return slices.ContainsFunc(o.listPossibleConfigurations(), func(c *raft.Configuration) bool { return c.IsRemoved(id) })
 }
 
-func (o *oracle) isPossibleVoter(id uint64) bool {
-	return slices.ContainsFunc(o.listPossibleConfigurations(), func(c *raft.Configuration) bool { return c.IsVoter(id) })
-}
-
 // checkApplied follows each entry that p applies.
 func (p *process) checkApplied(entry *raft.Entry) {
 	if entry.Index > p.oracle.getLastIndex() {
