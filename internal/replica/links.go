@@ -113,8 +113,8 @@ func (r *Replica) receiveRelayed(payload []byte) error {
 	if reader.Err() != nil || len(frame) < frameHeaderBytes || source == r.id {
 		return wire.ErrMalformed
 	}
-	// An unknown source can be a leader that joined while this member was down.
-	if r.peers.IsRemoved(source) {
+	// The leader can be a member that joined while this one was down, or whose removal did not commit.
+	if r.status.CommittedConfiguration.IsRemoved(source) {
 		return nil
 	}
 	return r.receive(source, frame, frameConfiguration)

@@ -117,6 +117,34 @@ func TestCutLinkToLeaderIsRelayed(t *testing.T) {
 	})
 }
 
+// The former leader does not probe the member whose removal it has appended, so that member relays to it.
+func TestMemberFollowsLeaderWhoseRemovalIsUncommitted(t *testing.T) {
+	runScripted(t, 3, func(s *simulation) {
+		former, removed := s.findLeader(), s.findFollower()
+		for _, peer := range s.hosts {
+			s.cutLink(former.host, peer, time.Hour)
+		}
+		isAnswered := false
+		former.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Answer, error) { isAnswered = true })
+		s.waitUntil("the request has timed out and its target leads", func() bool {
+			leader := s.findLeader()
+			if leader != nil && leader != former && leader != removed.process {
+				leader.replica.HandOff(removed.id, "the scenario asked for it")
+			}
+			return isAnswered && leader == removed.process
+		})
+		if !former.status.Configuration.IsRemoved(removed.id) {
+			s.fail("scenario", "member %d has not appended the removal of member %d", former.id, removed.id)
+		}
+		for _, peer := range s.hosts {
+			if peer != removed {
+				s.cutLink(former.host, peer, 0)
+			}
+		}
+		s.runFor(time.Second)
+	})
+}
+
 func TestIsolatedMemberRedirectsWritesThatItHeldBack(t *testing.T) {
 	runScripted(t, 5, func(s *simulation) {
 		follower := s.findFollower()
