@@ -222,31 +222,43 @@ func (n *node) validateDirectory() error {
 			return fmt.Errorf("data directory %q belongs to member %q, not to --name=%q", n.config.DataDirectory, n.identity.Name, n.config.Name)
 		}
 	}
+	// A sole voter elects itself and serves before detectForeignDirectory has an answer.
+	if configuration.CountVoters() == 1 {
+		return n.checkDirectoryWithPeers(n.ctx)
+	}
 	return nil
 }
 
-// detectForeignDirectory fails if, before this member has found a leader, most
-// of --initial-cluster reports a different cluster that includes its peer URLs.
+// detectForeignDirectory repeats checkDirectoryWithPeers until this member has found a leader.
 func (n *node) detectForeignDirectory(ctx context.Context) error {
+	for n.replica.GetLeader() == 0 && ctx.Err() == nil {
+		if err := n.checkDirectoryWithPeers(ctx); err != nil {
+			return err
+		}
+		_ = wait.Sleep(ctx, time.Second)
+	}
+	return nil
+}
+
+// checkDirectoryWithPeers fails if most of --initial-cluster reports a different
+// cluster that includes this member's peer URLs.
+func (n *node) checkDirectoryWithPeers(ctx context.Context) error {
 	var ownURLs []string
 	for _, peer := range n.config.InitialCluster {
 		if peer.Name == n.config.Name {
 			ownURLs = peer.PeerURLs
 		}
 	}
-	for n.replica.GetLeader() == 0 && ctx.Err() == nil {
-		answers, _ := n.queryInitialPeers(ctx)
-		counts := map[uint64]int{}
-		for _, answer := range answers {
-			if !answer.IsFormed || answer.ClusterID == n.identity.ClusterID || formation.FindByPeerURLs(answer.Position.Configuration, ownURLs) == nil {
-				continue
-			}
-			if counts[answer.ClusterID]++; counts[answer.ClusterID] > len(n.config.InitialCluster)/2 {
-				return fmt.Errorf("data directory %q belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; "+
-					"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, answer.ClusterID)
-			}
+	answers, _ := n.queryInitialPeers(ctx)
+	counts := map[uint64]int{}
+	for _, answer := range answers {
+		if !answer.IsFormed || answer.ClusterID == n.identity.ClusterID || formation.FindByPeerURLs(answer.Position.Configuration, ownURLs) == nil {
+			continue
 		}
-		_ = wait.Sleep(ctx, time.Second)
+		if counts[answer.ClusterID]++; counts[answer.ClusterID] > len(n.config.InitialCluster)/2 {
+			return fmt.Errorf("data directory %q belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; "+
+				"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, answer.ClusterID)
+		}
 	}
 	return nil
 }

@@ -29,7 +29,11 @@ func TestWrongDataDirectoryIsRefused(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
 		other := harness.StartCluster(t, harness.Options{MemberCount: memberCount})
 		other.Kill()
+		electionCount := cluster.CountInLog(member, "became leader")
 		expectRefusal(other.Members[0].DataDirectory, "belongs to cluster")
+		if cluster.CountInLog(member, "became leader") != electionCount {
+			t.Fatalf("the member led another cluster of %d members before it refused the directory", memberCount)
+		}
 	}
 	peer := cluster.Members[1]
 	expectRefusal(peer.DataDirectory, "locked")
