@@ -141,7 +141,7 @@ func TestMemberFollowsLeaderWhoseRemovalIsUncommitted(t *testing.T) {
 				s.cutLink(former.host, peer, 0)
 			}
 		}
-		s.runFor(time.Second)
+		s.waitUntil("the former leader follows the new one", func() bool { return former.status.Leader == removed.id })
 	})
 }
 
