@@ -93,7 +93,11 @@ func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
 		m.policy.retryCount++
 		last.time = now
 	case last.term != 0 && now-last.time < m.getHoldDown()+repeatResetFactor*m.config.HoldDown:
-		m.policy = policyState{last: handoffRecord{report.Term, min(last.repeatCount, maxHoldDownDoublings-1) + 1, now}}
+		repeatCount := last.repeatCount
+		if !isFilling { // No hold-down would prevent the next such handoff.
+			repeatCount = min(repeatCount, maxHoldDownDoublings-1) + 1
+		}
+		m.policy = policyState{last: handoffRecord{report.Term, repeatCount, now}}
 	default:
 		m.policy = policyState{last: handoffRecord{report.Term, 0, now}}
 	}

@@ -90,6 +90,21 @@ func TestFillingBufferOverridesHoldDown(t *testing.T) {
 	c.expectHandoffs(2) // no successor is better when every buffer fills
 }
 
+// The hold-down does not apply to these handoffs, so a longer one would only keep a later faulty leader in office.
+func TestFillingBuffersDoNotGrowHoldDown(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	for i := range 4 {
+		faultyID := c.leaderID
+		c.setFault(faultyID, fault{bufferFill: 0.6})
+		c.run(time.Second)
+		c.setFault(faultyID, fault{})
+		c.expectHandoffs(i + 1)
+	}
+	c.setFault(c.leaderID, heavyLoss)
+	c.run(DefaultHoldDown)
+	c.expectHandoffs(5)
+}
+
 func TestFailedHandoffIsRetriedWithBackoff(t *testing.T) {
 	c := newCluster(t, 1, 3, 0)
 	c.ignoresHandoff = true
