@@ -26,7 +26,7 @@ func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 	if !m.isConnected(now, target) {
 		for _, p := range m.peers {
 			reachesTarget := p.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(p.ID))
-			if m.isConnected(now, p) && reachesTarget && (selected == 0 || p.ID == target.relayID) {
+			if m.isConnected(now, p) && reachesTarget && !m.isRelayStalled(p, target) && (selected == 0 || p.ID == target.relayID) {
 				selected = p.ID
 			}
 		}
@@ -36,6 +36,12 @@ func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 	} else {
 		target.relayProbeCount++
 	}
+}
+
+// isRelayStalled reports whether sequenced messages to relay, or from there to
+// target, stay unacknowledged although probes pass. relay must hear target.
+func (m *Monitor) isRelayStalled(relay, target *peer) bool {
+	return max(relay.unacknowledgedAge, relay.row.findLink(target.ID).unacknowledgedAge) >= m.getSilenceTimeout()
 }
 
 func (m *Monitor) isConnected(now time.Duration, p *peer) bool {

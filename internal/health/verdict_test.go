@@ -270,6 +270,20 @@ func TestRelayIsSelectedOnlyForCutLink(t *testing.T) {
 	}
 }
 
+func TestRelayWithStalledMessagesIsReplaced(t *testing.T) {
+	for _, stall := range []fault{{sendLimit: true}, {receiveLimit: true}} {
+		c := newCluster(t, 1, 5, 0)
+		c.setFault(1, fault{blockedPeer: 2})
+		c.run(time.Second)
+		stalledID := c.members[0].monitor.GetRelay(2)
+		c.setFault(stalledID, stall)
+		c.run(2 * time.Second)
+		if relay := c.members[0].monitor.GetRelay(2); relay == 0 || relay == stalledID {
+			t.Errorf("relay=%d after fault %+v on member %d, expected another peer", relay, stall, stalledID)
+		}
+	}
+}
+
 func TestBacklogWhilePeerCatchesUpCausesNoHandoff(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	c.setFault(2, fault{isDead: true})
