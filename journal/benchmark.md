@@ -77,3 +77,10 @@ has not been shown from one process; `--shard-count` divides the load.
   server's own accounting. With a retained disk the two runs transferred different amounts (308 and 141 MB on etcd),
   so the control run requires an empty disk.
 - The open-file limit of 20,000 could not be raised, so 40,000 connections are spread over child processes.
+
+## A false alarm: 2,433 wrong answers
+
+One run on a starved host reported 2,433 wrong answers, and its messages were lost. A frozen leader and a compaction every
+300 ms reproduced such counts on `v0.1.0` and on main, each equal to the number of resynchronized watches. After 'compacted', the generator created
+the watch again under the same ID without canceling it. The server keeps that ID until it is canceled, as etcd does, and
+refused it as a duplicate. The generator now cancels first. No earlier run had resynchronized a watch.

@@ -88,6 +88,10 @@ func TestWatchResumesAfterLastEventAndResynchronizesWhenCompacted(t *testing.T) 
 	if revision := w.respond(&pb.WatchResponse{WatchId: 1, Canceled: true, CompactRevision: 13}); revision != 12 || w.counters.watchResyncs.Load() != 1 {
 		t.Errorf("compacted revision=%d, resyncs=%d, expected 12 and 1", revision, w.counters.watchResyncs.Load())
 	}
+	if id := w.stream.buildCancelRequest(0).GetCancelRequest().GetWatchId(); id != 1 {
+		t.Errorf("canceled watch_id=%d before its reuse, expected 1", id)
+	}
+	w.respond(&pb.WatchResponse{WatchId: 1, Canceled: true})
 	w.stream.buildCreateRequest(0)
 	w.respond(&pb.WatchResponse{WatchId: 1, Created: true, Header: &pb.ResponseHeader{Revision: 13}})
 	w.deliver(3)

@@ -41,6 +41,9 @@ type streamWatch struct {
 	watchChecker
 	// isCreated refers to the current gRPC stream.
 	isCreated bool
+	// needsCancel is set from a 'compacted' response until the watch's cancellation
+	// is confirmed. The server keeps the ID in use until then.
+	needsCancel bool
 }
 
 // startWatches creates all watches and waits for their confirmation.
@@ -114,6 +117,7 @@ func (s *watchStream) serveStream(ctx context.Context) error {
 	// Each watch is in creations at most once, so a send never blocks.
 	creations := make(chan int, len(s.watches))
 	for i := range s.watches {
+		s.watches[i].needsCancel = false
 		creations <- i
 	}
 	sender.Go(func() { s.sendRequests(stream, creations) })
@@ -145,6 +149,9 @@ func (s *watchStream) sendRequests(stream pb.Watch_WatchClient, creations <-chan
 		case <-stream.Context().Done():
 			return
 		case i := <-creations:
+			if cancellation := s.buildCancelRequest(i); cancellation != nil && stream.Send(cancellation) != nil {
+				return
+			}
 			request.RequestUnion = &pb.WatchRequest_CreateRequest{CreateRequest: s.buildCreateRequest(i)}
 		case <-progressTicks:
 			request.RequestUnion = &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}
@@ -153,6 +160,16 @@ func (s *watchStream) sendRequests(stream pb.Watch_WatchClient, creations <-chan
 			return
 		}
 	}
+}
+
+// buildCancelRequest returns nil unless the ID of watch i must be released.
+func (s *watchStream) buildCancelRequest(i int) *pb.WatchRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.watches[i].needsCancel {
+		return nil
+	}
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: int64(i + 1)}}}
 }
 
 // buildCreateRequest starts a new watch "now", because etcd takes a minute to
@@ -186,7 +203,12 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 		}
 		return 0
 	}
-	if response.WatchId < 1 || response.WatchId > int64(len(s.watches)) || s.watches[response.WatchId-1].isCreated == response.Created {
+	isKnownID := response.WatchId >= 1 && response.WatchId <= int64(len(s.watches))
+	if isKnownID && response.Canceled && response.CompactRevision == 0 && s.watches[response.WatchId-1].needsCancel {
+		s.watches[response.WatchId-1].needsCancel = false
+		return 0
+	}
+	if !isKnownID || s.watches[response.WatchId-1].isCreated == response.Created {
 		g.wrongAnswers.add(fmt.Errorf("unexpected watch response: watch_id=%d, created=%t, cancel_reason=%q", response.WatchId, response.Created, response.CancelReason))
 		return 0
 	}
@@ -195,6 +217,7 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 		g.counters.watchResyncs.Add(1)
 		compactedRevision = max(watch.nextRevision, 1)
 		watch.resynchronize()
+		watch.needsCancel = true
 		s.setCreated(watch, false)
 	case response.Canceled:
 		g.wrongAnswers.add(fmt.Errorf("the server canceled watch_id=%d: %q", response.WatchId, response.CancelReason))
