@@ -48,3 +48,10 @@ One run on five machines missed the promise, at 130 ms, with a lossy follower th
 a member that is blamed for loss in that mode for 10 s should help. A local imitation (30% loss, a 6 ms round trip shaped in the
 process, 2,250 writes/s, three alternating runs of 20 s) did not reproduce the miss: p99 was 46 ms without the change and 44-46 ms with it,
 and the member hardly ever lagged. The change is not in the code. It needs a measurement on machines that show the miss.
+
+## Forwarded streams must come back
+
+In a 27-minute series of faults on one cluster, watch p99 was 20-71 ms and CPU 0.60-0.69 ms a write before the `disk-hang` rows, and 54-105 ms (once
+4 s) and 0.73-0.76 ms after them. A stream that opened in `forward` stayed proxied after the member had recovered, so it depended on two
+members and on a TCP connection between them. The tests ended while the disk still hung. A recovered member now requests progress on each forwarded
+stream and ends it. That this explains the whole drift is likely but not measured.

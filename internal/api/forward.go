@@ -6,8 +6,10 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/member"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -24,6 +27,9 @@ const (
 	// forwardTimeout bounds a forwarded unary call whose peer stops answering.
 	// It exceeds the peer's own request timeout.
 	forwardTimeout = 10 * time.Second
+	// forwardProgressDelay is how long a forwarded stream outlasts the member's
+	// recovery, so that its last progress response arrives.
+	forwardProgressDelay = 500 * time.Millisecond
 	// Pings end the forwarded streams of a peer that has become silent. The interval is gRPC's minimum.
 	peerPingInterval   = 10 * time.Second
 	peerConnectTimeout = 2 * time.Second
@@ -139,8 +145,14 @@ func (c *call) forward() error {
 		return member.ErrRedirect
 	}
 	c.server.counters.forwarded.Add(1)
+	var isRecalled atomic.Bool
 	if c.method.stream.ClientStreams {
-		go c.forwardRequests(upstream, cancel)
+		shared := &sharedStream{ClientStream: upstream}
+		go c.forwardRequests(shared, cancel)
+		go func() {
+			isRecalled.Store(c.waitForRecovery(ctx, shared))
+			cancel()
+		}()
 	} else {
 		// RecvMsg reports a failure of SendMsg with its status.
 		_ = upstream.SendMsg(&c.request)
@@ -149,6 +161,8 @@ func (c *call) forward() error {
 		var response encodedMessage
 		if err := upstream.RecvMsg(&response); errors.Is(err, io.EOF) {
 			return nil
+		} else if err != nil && isRecalled.Load() {
+			return errStreamMoved
 		} else if err != nil {
 			return err
 		}
@@ -158,6 +172,47 @@ func (c *call) forward() error {
 			return err
 		}
 	}
+}
+
+// sharedStream lets two goroutines send on a stream.
+type sharedStream struct {
+	grpc.ClientStream
+	sendMutex sync.Mutex
+	isClosed  bool
+}
+
+func (s *sharedStream) SendMsg(message any) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	if s.isClosed {
+		return io.EOF
+	}
+	return s.ClientStream.SendMsg(message)
+}
+
+func (s *sharedStream) CloseSend() error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	s.isClosed = true
+	return s.ClientStream.CloseSend()
+}
+
+// waitForRecovery returns true once the member serves again, or false when ctx
+// ends. A stream that stayed forwarded would depend on two members for good. A
+// watch stream first gets progress, so that idle watches resume at a recent revision.
+func (c *call) waitForRecovery(ctx context.Context, upstream grpc.ClientStream) bool {
+	for mode, changed := c.server.member.GetMode(); mode != member.ModeServe; mode, changed = c.server.member.GetMode() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	if c.method.fullName == pb.Watch_Watch_FullMethodName {
+		// RecvMsg reports a failure of SendMsg.
+		_ = upstream.SendMsg(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	}
+	return wait.Sleep(ctx, forwardProgressDelay) == nil
 }
 
 func (c *call) forwardRequests(upstream grpc.ClientStream, cancel context.CancelFunc) {

@@ -130,6 +130,19 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 	}
 	assertError(t, "forwarded error", getError(sole.Revoke(ctx, 7)), rpctypes.ErrLeaseNotFound)
 	hung.assertResponse(http.MethodGet, "/readyz", "", 200, "ok")
+
+	hung.setFaults(api.Faults{})
+	waitUntil(t, "the recovered member serves the watch itself", func() bool { return hung.getCounter("etcd_debugging_mvcc_watcher_total") == 1 })
+	revision = requireValue(sole.Put(ctx, "a", "2")).Header.Revision
+	for response := range watch {
+		if len(response.Events) > 0 || response.Err() != nil {
+			if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
+				t.Errorf("response after the recovery is %+v, expected one event at revision %d", response, revision)
+			}
+			return
+		}
+	}
+	t.Error("the watch ended during the recovery")
 }
 
 func TestSlowMemberDeflectsOnlyClientsWithAlternatives(t *testing.T) {
