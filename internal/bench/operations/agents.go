@@ -94,11 +94,15 @@ func (a *agent) connect(ctx context.Context, endpoint string, tlsConfig *tls.Con
 
 func (a *agent) receiveEvent(revision int64) error {
 	response := <-a.events
+	// A member that moves a stream first reports the revision at which to resume.
+	for response.IsProgressNotify() && response.Header.GetRevision() < revision {
+		response = <-a.events
+	}
 	if err := response.Err(); err != nil {
 		return err
 	}
 	if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
-		return newWrongAnswer("received events %v, expected one at revision=%d", response.Events, revision)
+		return newWrongAnswer("received events %v at revision=%d, expected one at revision=%d", response.Events, response.Header.GetRevision(), revision)
 	}
 	return nil
 }
