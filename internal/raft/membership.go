@@ -104,9 +104,16 @@ func (c *Core) handleConfigurationCommit(previous *Configuration) {
 	c.detectPromotion()
 }
 
+// IsRemovalCommitted reports whether this member knows that the removal of id is
+// committed. InitialConfiguration does not prove that: it is a peer's latest one.
+func (c *Core) IsRemovalCommitted(id uint64) bool {
+	committed := c.getCommittedConfiguration()
+	return committed != c.config.InitialConfiguration && committed.IsRemoved(id)
+}
+
 // notifyIfRemoved reports whether the removal of id is committed, and tells that member.
 func (c *Core) notifyIfRemoved(id uint64) bool {
-	isRemoved := c.getCommittedConfiguration().IsRemoved(id)
+	isRemoved := c.IsRemovalCommitted(id)
 	if isRemoved {
 		c.send(Message{Type: MessageRemoved, To: id})
 	}

@@ -194,3 +194,21 @@ func TestLeaderKeepsItsRoleForOneTimeoutAfterAddingSecondVoter(t *testing.T) {
 		t.Errorf("role=%v, expected the leader to wait for the added voter", leader.core.role)
 	}
 }
+
+// An empty member starts from a peer's latest configuration, which may never commit.
+func TestEmptyMemberReportsNoRemovalFromItsInitialConfiguration(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	config := leader.core.config
+	others := c.getOtherNodes(leader)
+	config.ID, config.IsFounder = others[0].id, false
+	config.InitialConfiguration = Change{Type: ChangeRemove, Member: Member{ID: others[1].id}}.applyTo(leader.core.getConfiguration())
+	empty := New(config, Restored{DiskStatus: DiskStale}, 0)
+	for _, messageType := range []MessageType{MessagePreVoteRequest, MessageVoteRequest, MessageMembershipQuery} {
+		empty.Step(0, Message{Type: messageType, From: others[1].id, To: config.ID, Incarnation: 1, Term: 1})
+		for _, message := range empty.TakeOutput().Messages {
+			if message.Type == MessageRemoved {
+				t.Errorf("message type %d was answered with MessageRemoved", messageType)
+			}
+		}
+	}
+}

@@ -114,7 +114,7 @@ func (r *Replica) receiveRelayed(payload []byte) error {
 		return wire.ErrMalformed
 	}
 	// The leader can be a member that joined while this one was down, or whose removal did not commit.
-	if r.status.CommittedConfiguration.IsRemoved(source) {
+	if r.core.IsRemovalCommitted(source) {
 		return nil
 	}
 	return r.receive(source, frame, frameConfiguration)
