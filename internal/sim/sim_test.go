@@ -61,10 +61,13 @@ func TestSeeds(t *testing.T) {
 		}
 		return failureCount < maxReportedFailures
 	})
+	if t.Failed() {
+		return
+	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[name], name)
 	}
-	if *seedCount < defaultSeedCount || t.Failed() {
+	if *seedCount < defaultSeedCount {
 		return
 	}
 	for _, name := range listRequiredCounters() {
