@@ -28,7 +28,7 @@ A seed costs about 0.08 CPU-seconds.
 | 5 | **Wrong answer.** A transaction that had committed was answered with "compacted" if a compaction freed one of its response's values before the handler read it | Linearizable writes, 1 in 3,000 seeds, after starved goroutines and dependent transactions were added | The store's tests read each response at once | It is reported as committed with an unreadable response. `TestCommittedTxnIsNotReportedAsCompacted` |
 | 6 | A member that needed an import looked for sources only in its own old configuration, and found none if those members had been replaced | Full liveness, 1 in 3,000 seeds; fixed independently at the same time | No test replaced all peers of an absent member | The leader sends its configuration. `TestMemberImportsAfterAllItsPeersWereReplaced` |
 | 7 | After a failed sync a member waited for the others to commit without it. One of two voters waited for ever, and so did a candidate whose unsynced term made it ignore the leader | Liveness, 18 in 2,500 seeds, minutes after the wait was introduced | The tests on real processes restart the members themselves | It exits after 3 s and keeps its data. `TestOneOfTwoVotersRecoversFromFailedSync` |
-| 8 | After a failed sync in maintenance the log writer went on acknowledging, so a commit could depend on a disk that was about to be discarded | By reading, while mirroring that loop in the simulator | The loop is not shared with the simulator | The writer stops. No test reaches this window in the server |
+| 8 | After a failed sync in maintenance the log writer went on acknowledging, so a commit could depend on a disk that was about to be discarded | By reading, while mirroring that loop in the simulator | The loop is not shared with the simulator | The writer stops. `member.TestFailedMaintenanceSyncEndsAcknowledgements` |
 
 No run lost an acknowledged write or served a stale read.
 
