@@ -19,7 +19,7 @@ func (l *Log) AppendCold(value []byte) (uint64, error) {
 	writer := &l.cold
 	frameLimit := maxFrameBytes
 	if l.isColdSyncSlow {
-		frameLimit = maxBatchBytes
+		frameLimit = maxWriteBytes
 	}
 	fitsSegment := func() bool {
 		return getOffset(l.coldValuesAddress)+int64(len(l.coldValues)+len(value)) <= int64(l.config.SegmentBytes)

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxBatchBytes bounds one write and sync, unless a single Append is larger.
-	maxBatchBytes = 4 << 20
+	// maxWriteBytes bounds one write, unless a single Append is larger. One sync
+	// covers any number of writes.
+	maxWriteBytes = 4 << 20
 	// maxFrameBytes bounds the Appends that share a frame.
 	maxFrameBytes = 1 << 20
 	// maxSpareFrames bounds the synced frames kept for reuse.
@@ -97,11 +98,11 @@ type segmentWriter struct {
 
 // getBuffer returns length bytes of the reused write buffer.
 func (w *segmentWriter) getBuffer(length int) []byte {
-	if length > 2*maxBatchBytes {
+	if length > 2*maxWriteBytes {
 		return vfs.NewAlignedBuffer(length)
 	}
 	if length > len(w.buffer) {
-		w.buffer = vfs.NewAlignedBuffer(max(length, min(2*len(w.buffer), maxBatchBytes)))
+		w.buffer = vfs.NewAlignedBuffer(max(length, min(2*len(w.buffer), maxWriteBytes)))
 	}
 	return w.buffer[:length]
 }
@@ -195,7 +196,7 @@ func (l *Log) Pending() <-chan struct{} { return l.pending }
 
 func (l *Log) signalPending() { wait.Notify(l.pending) }
 
-// WriteBatch writes the oldest buffered frames, all to one segment, and reports
+// WriteBatch writes all buffered frames of the oldest segment, and reports
 // whether a batch awaits SyncBatch. It writes nothing more until then: recovery
 // relies on every earlier batch being synced. After an error that matches
 // vfs.IsNoSpace it can be called again; any other error is final.
@@ -208,24 +209,39 @@ func (l *Log) WriteBatch() (bool, error) {
 	if len(batch) == 0 {
 		return false, err
 	}
-	first, last := batch[0], batch[len(batch)-1]
-	if err := l.switchSegment(GetSegmentNumber(first.address)); err != nil {
+	if err := l.switchSegment(GetSegmentNumber(batch[0].address)); err != nil {
 		return false, l.recordWriteError(err)
 	}
-	buffer := writer.getBuffer(int(last.address-first.address) + last.frameBytes)
-	previous := writer.last
-	for _, frame := range batch {
-		header := frameHeader{runID: l.config.RunID, address: frame.address, syncedAddress: syncedAddress, previous: previous}
-		previous = frame.encode(buffer[frame.address-first.address:], header, l.config.Salt)
-	}
-	if _, err := writer.file.WriteAt(buffer, getOffset(first.address)); err != nil {
+	last, err := l.writeFrames(batch, syncedAddress)
+	if err != nil {
 		return false, l.recordWriteError(err)
 	}
-	writer.batch, writer.last = batch, previous
+	writer.batch, writer.last = batch, last
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.table.recordWrite(writer.segment, previous.end, len(buffer))
+	l.table.recordWrite(writer.segment, last.end, int(last.end-batch[0].address))
 	return true, nil
+}
+
+// writeFrames writes consecutive frames and returns the link to the last one.
+func (l *Log) writeFrames(frames []*frame, syncedAddress uint64) (link, error) {
+	previous := l.writer.last
+	for len(frames) > 0 {
+		start, count, length := frames[0].address, 1, frames[0].frameBytes
+		for ; count < len(frames) && length+frames[count].frameBytes <= maxWriteBytes; count++ {
+			length += frames[count].frameBytes
+		}
+		buffer := l.writer.getBuffer(length)
+		for _, frame := range frames[:count] {
+			header := frameHeader{runID: l.config.RunID, address: frame.address, syncedAddress: syncedAddress, previous: previous}
+			previous = frame.encode(buffer[frame.address-start:], header, l.config.Salt)
+		}
+		if _, err := l.writer.file.WriteAt(buffer, getOffset(start)); err != nil {
+			return link{}, err
+		}
+		frames = frames[count:]
+	}
+	return previous, nil
 }
 
 func (l *Log) takeBatch(batch []*frame) (_ []*frame, syncedAddress uint64, err error) {
@@ -235,10 +251,9 @@ func (l *Log) takeBatch(batch []*frame) (_ []*frame, syncedAddress uint64, err e
 	if l.failure != nil || len(l.frames) == 0 {
 		return nil, 0, l.failure
 	}
-	start := l.frames[0].address
+	number := GetSegmentNumber(l.frames[0].address)
 	for _, frame := range l.frames {
-		// A frame of another segment is at least 2^32 - SegmentBytes further on.
-		if len(batch) > 0 && frame.address-start+uint64(frame.usedBytes) > maxBatchBytes {
+		if GetSegmentNumber(frame.address) != number {
 			break
 		}
 		if frame == l.openFrame {

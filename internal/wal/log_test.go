@@ -32,11 +32,13 @@ type fixture struct {
 	start      Start
 	runID      uint64
 	recordID   uint64
+	// segmentBytes applies from the next reopen.
+	segmentBytes int
 }
 
 func newFixture(t testing.TB) *fixture {
 	memory := vfs.NewMemory()
-	f := &fixture{t: t, memory: memory, fileSystem: memory}
+	f := &fixture{t: t, memory: memory, fileSystem: memory, segmentBytes: testSegmentBytes}
 	f.requireNoError(memory.MakeDirectory(testDirectory))
 	f.mustReopen()
 	return f
@@ -53,7 +55,7 @@ func (f *fixture) reopen() (records []Record, err error) {
 	f.runID++
 	start := time.Now()
 	f.log = New(Config{
-		FS: f.fileSystem, Directory: testDirectory, SegmentBytes: testSegmentBytes, Alignment: vfs.SectorBytes, Salt: testSalt,
+		FS: f.fileSystem, Directory: testDirectory, SegmentBytes: f.segmentBytes, Alignment: vfs.SectorBytes, Salt: testSalt,
 		RunID: f.runID, Now: func() time.Duration { return time.Since(start) }, OnNewSegment: func() {},
 	})
 	_, err = f.log.Recover(f.start, func(record Record) error {
@@ -241,6 +243,52 @@ func TestCommitsDoOneWriteAndOneSyncAcrossSegments(t *testing.T) {
 		if !slices.Equal(operations, []vfs.Operation{vfs.OperationWrite, vfs.OperationSync}) {
 			t.Fatalf("a commit did %q", operations)
 		}
+	}
+}
+
+func TestOneSyncCoversABacklogOfSeveralWrites(t *testing.T) {
+	for seed := range uint64(8) {
+		f := newFixture(t)
+		f.segmentBytes = 4 * maxWriteBytes
+		f.mustReopen()
+		var model []Record
+		appendBacklog := func() {
+			for range 12 {
+				record, _ := f.appendRecord(maxWriteBytes / 8)
+				model = append(model, record)
+			}
+		}
+		appendBacklog()
+		if _, err := f.flush(); err != nil || f.log.GetActivity().SyncCount != 1 {
+			t.Fatalf("flush gave %v, with %+v, expected one sync", err, f.log.GetActivity())
+		}
+		durableCount := len(model)
+		appendBacklog()
+		_, err := f.log.WriteBatch()
+		f.requireNoError(err)
+		f.memory.LosePower(rand.New(rand.NewPCG(seed, 0)))
+		if recovered := f.mustReopen(); len(recovered) < durableCount || !slices.EqualFunc(recovered, model[:len(recovered)], areRecordsEqual) {
+			t.Fatalf("seed %d: recovered %d records, expected a prefix with at least %d", seed, len(recovered), durableCount)
+		}
+	}
+}
+
+func TestSegmentsShareADirectorySync(t *testing.T) {
+	f := newFixture(t)
+	syncCount := 0
+	f.memory.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSyncDirectory {
+			syncCount++
+		}
+		return nil
+	})
+	for range 3 * newFileCount {
+		_, err := f.log.AdjustPool(false)
+		f.requireNoError(err)
+		f.commitRecord(3000)
+	}
+	if syncCount > 4 {
+		t.Fatalf("%d segments took %d directory syncs, expected at most 4", 3*newFileCount, syncCount)
 	}
 }
 

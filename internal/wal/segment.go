@@ -14,8 +14,12 @@ import (
 
 const (
 	slotSuffix = ".segment"
-	// poolDivisor bounds the free files at one, plus one for this many segments.
+	// poolDivisor bounds the recycled files at one, plus one for this many segments.
 	poolDivisor = 16
+	// Maintenance adds newFileCount empty files, with one directory sync, to a pool
+	// of fewer than minPoolFiles. So the writer seldom waits for a directory sync.
+	minPoolFiles = 2
+	newFileCount = 8
 )
 
 // Segment describes a segment and the file that holds it.
@@ -91,20 +95,28 @@ func parseSlotName(name string) (uint32, bool) {
 	return uint32(slot), ok && err == nil
 }
 
-// createFile creates an empty file with a durable name.
-func (l *Log) createFile() (freeFile, error) {
-	l.mutex.Lock()
-	l.table.lastSlot++
-	slot := l.table.lastSlot
-	l.mutex.Unlock()
-	file, err := l.config.FS.Open(l.getSlotPath(slot), vfs.Create)
-	if err != nil {
-		return freeFile{}, err
+// createFiles creates count empty files with durable names.
+func (l *Log) createFiles(count int) (files []freeFile, err error) {
+	for len(files) < count && err == nil {
+		l.mutex.Lock()
+		l.table.lastSlot++
+		slot := l.table.lastSlot
+		l.mutex.Unlock()
+		var file vfs.File
+		if file, err = l.config.FS.Open(l.getSlotPath(slot), vfs.Create); err == nil {
+			files, err = append(files, freeFile{slot: slot}), file.Close()
+		}
 	}
-	if err := errors.Join(file.Close(), l.config.FS.SyncDirectory(l.config.Directory)); err != nil {
-		return freeFile{}, errors.Join(err, l.config.FS.Remove(l.getSlotPath(slot)))
+	if err == nil {
+		err = l.config.FS.SyncDirectory(l.config.Directory)
 	}
-	return freeFile{slot: slot}, nil
+	if err == nil {
+		return files, nil
+	}
+	for _, file := range files {
+		err = errors.Join(err, l.config.FS.Remove(l.getSlotPath(file.slot)))
+	}
+	return nil, err
 }
 
 // takeFile returns a file for a new segment. A cold segment gets a new one, as
@@ -118,7 +130,11 @@ func (l *Log) takeFile(isCold bool) (freeFile, error) {
 		return file, nil
 	}
 	l.mutex.Unlock()
-	return l.createFile()
+	files, err := l.createFiles(1)
+	if err != nil {
+		return freeFile{}, err
+	}
+	return files[0], nil
 }
 
 func (l *Log) beginSegment(writer *segmentWriter, description Segment) error {
@@ -174,36 +190,42 @@ func (l *Log) FreeSegment(number uint32) {
 	l.files.evict(number)
 }
 
-// AdjustPool creates or removes one free file, if that brings the pool closer to
-// its size. With needsSpace it removes every free file that occupies any.
+// AdjustPool removes one free file or creates a few, if that brings the pool closer
+// to its size. With needsSpace it removes every free file that occupies any.
 func (l *Log) AdjustPool(needsSpace bool) (didWork bool, err error) {
 	l.mutex.Lock()
-	table := &l.table
-	var excess []freeFile
-	switch last := len(table.pool) - 1; {
-	case len(table.unusable) > 0:
-		excess, table.unusable = append(excess, table.unusable[0]), table.unusable[1:]
-	case last > len(table.segments)/poolDivisor:
-		excess, table.pool = append(excess, table.pool[0]), table.pool[1:]
-	case last >= 0 && needsSpace && table.pool[last].fileBytes > 0:
-		excess, table.pool = append(excess, table.pool[last]), table.pool[:last]
-	}
-	isEmpty := len(table.pool) == 0
+	excess, hasExcess := l.table.takeExcessFile(needsSpace)
+	needsFiles := len(l.table.pool) < minPoolFiles && !needsSpace
 	l.mutex.Unlock()
-	if len(excess) > 0 {
-		return true, l.config.FS.Remove(l.getSlotPath(excess[0].slot))
+	if hasExcess {
+		return true, l.config.FS.Remove(l.getSlotPath(excess.slot))
 	}
-	if !isEmpty || needsSpace {
+	if !needsFiles {
 		return false, nil
 	}
-	file, err := l.createFile()
-	if err != nil {
-		return false, err
-	}
+	files, err := l.createFiles(newFileCount)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	table.addToPool(file)
-	return true, nil
+	for _, file := range files {
+		l.table.addToPool(file)
+	}
+	return err == nil, err
+}
+
+// takeExcessFile returns an unusable file, or the smallest recycled file if the
+// pool has too many.
+func (t *segmentTable) takeExcessFile(needsSpace bool) (file freeFile, ok bool) {
+	if len(t.unusable) > 0 {
+		file, t.unusable = t.unusable[0], t.unusable[1:]
+		return file, true
+	}
+	index := slices.IndexFunc(t.pool, func(file freeFile) bool { return file.fileBytes > 0 })
+	if index < 0 || !needsSpace && len(t.pool)-index <= 1+len(t.segments)/poolDivisor {
+		return freeFile{}, false
+	}
+	file = t.pool[index]
+	t.pool = slices.Delete(t.pool, index, index+1)
+	return file, true
 }
 
 // Usage describes the log's files.
