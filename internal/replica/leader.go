@@ -24,6 +24,8 @@ const (
 type leadership struct {
 	backlog      [][]byte
 	backlogBytes int
+	// receivedBatches has an element for each member that has proposed in this term.
+	receivedBatches map[uint64]receivedPrefix
 	// queries is in order of arrival, and so of round.
 	queries []leaderQuery
 	changes []leaderQuery
@@ -36,6 +38,10 @@ type leadership struct {
 	// nextAnnouncementAt paces announceConfiguration.
 	nextAnnouncementAt time.Duration
 }
+
+// receivedPrefix says that each batch of incarnation below nextSequence is in the
+// backlog or the log, or is no longer pending on its member.
+type receivedPrefix struct{ incarnation, nextSequence uint64 }
 
 type leaderQuery struct {
 	queryRequest
@@ -59,17 +65,33 @@ type expiryAttempt struct {
 func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
 
 func (r *Replica) receiveProposal(payload []byte) error {
-	_, err := state.DecodeBatchHeader(payload)
+	header, err := state.DecodeBatchHeader(payload)
 	if err == nil && r.isLeader() {
-		r.leadership.addToBacklog(payload)
+		r.leadership.addToBacklog(header, payload)
 	}
 	return err
 }
 
-func (l *leadership) addToBacklog(data []byte) {
-	if l.backlogBytes < maxBacklogBytes {
-		l.backlog, l.backlogBytes = append(l.backlog, data), l.backlogBytes+len(data)
+// addToBacklog drops a batch that it has already received. Members repeat batches
+// when commits are slow, and appending the copies would make commits slower still.
+// After a lost batch, the following ones can be appended once more.
+func (l *leadership) addToBacklog(header state.BatchHeader, data []byte) {
+	prefix := l.receivedBatches[header.Member]
+	if prefix.incarnation != header.Incarnation {
+		prefix = receivedPrefix{incarnation: header.Incarnation}
 	}
+	prefix.nextSequence = max(prefix.nextSequence, header.Floor)
+	if header.Sequence < prefix.nextSequence || l.backlogBytes >= maxBacklogBytes {
+		return
+	}
+	if header.Sequence == prefix.nextSequence {
+		prefix.nextSequence++
+	}
+	if l.receivedBatches == nil {
+		l.receivedBatches = map[uint64]receivedPrefix{}
+	}
+	l.receivedBatches[header.Member] = prefix
+	l.backlog, l.backlogBytes = append(l.backlog, data), l.backlogBytes+len(data)
 }
 
 func (r *Replica) receiveQuery(from uint64, payload []byte) error {

@@ -133,7 +133,7 @@ func (r *Replica) encodeBatch(pending *batch, floor uint64) []byte {
 func (r *Replica) sendBatch(pending *batch) {
 	pending.sentAt = r.now
 	if r.isLeader() {
-		r.leadership.addToBacklog(pending.frame[frameHeaderBytes:])
+		_ = r.receiveProposal(pending.frame[frameHeaderBytes:]) // encodeBatch wrote a valid header.
 	} else {
 		r.outbox.add(r, r.status.Leader, pending.frame)
 	}

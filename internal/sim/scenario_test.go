@@ -170,3 +170,16 @@ func TestOneOfTwoVotersRecoversFromFailedSync(t *testing.T) {
 		t.Errorf("expected one exit that keeps the data: %v", counters)
 	}
 }
+
+// Copies of a pending write would lengthen the delay that caused them, until the disks never catch up.
+func TestSlowCommitsAppendNoWriteTwice(t *testing.T) {
+	counters := runScripted(t, 3, func(s *simulation) {
+		for _, h := range s.hosts {
+			h.stalledUntil = s.now + 3*time.Second
+		}
+		s.runFor(3 * time.Second)
+	})
+	if count := counters["duplicate batch dropped"]; count != 0 {
+		t.Errorf("one leader appended %d duplicates, expected 0", count)
+	}
+}
