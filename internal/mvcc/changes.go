@@ -169,7 +169,7 @@ func (r *changeReader) addChange(version *versionRecord) {
 }
 
 func (r *changeReader) addItem(version *versionRecord) {
-	added := r.copyItem(version, true)
+	added := r.copyResponseItem(version, true)
 	r.items = append(r.items, added)
 	r.remainingBytes -= len(added.key) + added.estimateValueBytes()
 }

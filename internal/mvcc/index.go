@@ -22,8 +22,14 @@ func (c changeID) compare(other changeID) int {
 	return cmp.Or(cmp.Compare(c.revision, other.revision), cmp.Compare(c.sequence, other.sequence))
 }
 
-// getHash maps consecutive revisions to consecutive buckets, for locality.
-func (c changeID) getHash() uint32 { return uint32(c.revision) + c.sequence*0x9E3779B1 }
+// getHash maps consecutive revisions to consecutive buckets, for locality, and
+// also the further changes of one revision.
+func (c changeID) getHash() uint32 {
+	if c.sequence == 0 {
+		return uint32(c.revision)
+	}
+	return uint32(uint64(c.revision)*0x9E3779B97F4A7C15>>32) + c.sequence
+}
 
 // versionRecord is one put or delete. It is free if keyID is 0.
 type versionRecord struct {
@@ -38,6 +44,7 @@ type versionRecord struct {
 	sequence       uint32
 	keyID          uint32
 	previousID     uint32 // the next older version of the key
+	skipID         uint32 // see chain.go
 	timelineNext   uint32
 }
 
@@ -85,6 +92,8 @@ type index struct {
 	// inserts in any order in constant time, which loading and catch-up need.
 	timeline   hashIndex
 	leaseHeads map[int64]uint32
+	// unlinkedIDs are the versions from insertPrevious that await a skip link, by ascending rank.
+	unlinkedIDs []uint32
 
 	recentValues []recentValue
 	recentBytes  int64
@@ -158,23 +167,6 @@ func (x *index) getLatest(keyID uint32) *versionRecord {
 	return x.versions.get(x.keys.get(keyID).latestID)
 }
 
-// getPrevious returns the next older version of the same key, or nil.
-func (x *index) getPrevious(version *versionRecord) *versionRecord {
-	if version.previousID == 0 {
-		return nil
-	}
-	return x.versions.get(version.previousID)
-}
-
-// seekRevision returns the newest version at or below revision in the chain
-// that starts at version, or nil.
-func (x *index) seekRevision(version *versionRecord, revision int64) *versionRecord {
-	for version != nil && version.modRevision > revision {
-		version = x.getPrevious(version)
-	}
-	return version
-}
-
 // findLiveVersion returns nil if keyID is 0 or the key is absent at revision.
 func (x *index) findLiveVersion(keyID uint32, revision int64) *versionRecord {
 	if keyID == 0 {
@@ -195,7 +187,7 @@ func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
 	id := x.versions.allocate(&x.memory)
 	version := x.versions.get(id)
 	*version = *record
-	version.resident = block{}
+	version.resident, version.skipID = block{}, 0
 	x.timeline.insert(&x.memory, id)
 	x.stats.Versions++
 	x.stats.RetainedBytes += x.getVersionBytes(version)
@@ -227,10 +219,11 @@ func (x *index) pushVersion(keyID uint32, key []byte, record *versionRecord) *ve
 	record.keyID, record.previousID = keyID, supersededID
 	id, version := x.addVersion(record)
 	head.latestID = id
+	x.linkLatest(version)
 	x.moveLease(keyID, superseded.lease, version.lease)
 	removed := x.removeLive(superseded)
 	if delta := x.addLive(version) - removed; delta != 0 {
-		x.tree.addLiveCount(key, delta)
+		x.tree.addLiveCount(keyID, delta)
 	}
 	if superseded.isResident() {
 		x.queueEviction(supersededID, superseded.length)
@@ -243,6 +236,7 @@ func (x *index) insertPrevious(newer, record *versionRecord) *versionRecord {
 	record.keyID, record.previousID = newer.keyID, newer.previousID
 	id, version := x.addVersion(record)
 	newer.previousID = id
+	x.linkOldest(id, version)
 	return version
 }
 

@@ -147,7 +147,7 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 			}
 			count++
 			if query.matches(version) {
-				items = append(items, x.copyItem(version, includeValues))
+				items = append(items, x.copyResponseItem(version, includeValues))
 				matchCount++
 				hasSurplus = sortsItems && query.limit > 0 && int64(len(items))/2-maxSortSurplus > query.limit
 			}
@@ -280,7 +280,7 @@ func (s *Store) readStreamChunk(stream *rangeStream) (*pb.RangeResponse, error) 
 			query.keys.Key = bytes.Clone(key)
 			return false
 		}
-		items = append(items, x.copyItem(version, !query.isKeysOnly))
+		items = append(items, x.copyResponseItem(version, !query.isKeysOnly))
 		stream.sentCount++
 		if chunkBytes += len(key) + versionOverheadBytes; !query.isKeysOnly {
 			chunkBytes += items[len(items)-1].estimateValueBytes()

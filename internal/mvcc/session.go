@@ -16,9 +16,10 @@ const (
 	// bytesPerWork converts copied bytes to units of work, one of which is
 	// about the cost of visiting a key.
 	bytesPerWork = 1024
-	// maxApplyCopyBytes bounds the values that the applier copies for one
-	// response. Result.Response fetches the others.
+	// maxApplyCopyBytes and maxReadCopyBytes bound the values that the applier and
+	// a reader copy for one response. makeKeyValues fetches the others.
 	maxApplyCopyBytes = 1 << 20
+	maxReadCopyBytes  = 32 << 10
 
 	latestRevision = math.MaxInt64
 )
@@ -238,15 +239,37 @@ type item struct {
 	key    []byte
 	// stored is nil if the value is empty or has not been fetched.
 	stored []byte
+	// valueBytes is the uncompressed size of a resident value that was not copied.
+	valueBytes uint32
+	// isDecoded means that the value is in a response. stored is then nil.
+	isDecoded bool
 }
 
 // copyItem copies version, with its value if includeValue and it is resident.
 func (x *session) copyItem(version *versionRecord, includeValue bool) item {
 	key := x.getKey(version.keyID)
-	if !includeValue || !version.isResident() || x.mode == modeApply && x.buffer.totalBytes > maxApplyCopyBytes {
+	if !includeValue || !version.isResident() {
 		return item{record: *version, key: x.buffer.clone(key)}
 	}
 	x.work += int(version.length) / bytesPerWork
 	x.buffer.reserve(len(key) + int(version.length))
 	return item{record: *version, key: x.buffer.clone(key), stored: x.buffer.clone(x.getResidentValue(version))}
+}
+
+// copyResponseItem is copyItem for makeKeyValues, to which it leaves the values
+// of a large response. A reader must end the session after that call.
+func (x *session) copyResponseItem(version *versionRecord, includeValue bool) item {
+	maxCopyBytes := maxReadCopyBytes
+	if x.mode == modeApply {
+		maxCopyBytes = maxApplyCopyBytes
+	}
+	if !includeValue || !version.isResident() || x.buffer.totalBytes <= maxCopyBytes {
+		return x.copyItem(version, includeValue)
+	}
+	if x.mode != modeApply {
+		x.pin()
+	}
+	result := x.copyItem(version, false)
+	result.valueBytes = uint32(getDecodedLength(x.getResidentValue(version)))
+	return result
 }

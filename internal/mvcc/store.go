@@ -130,6 +130,8 @@ type Store struct {
 	keptLockWork int
 
 	retention retention
+	// extraDecoderCount counts the goroutines that decodeValues has running.
+	extraDecoderCount atomic.Int32
 }
 
 // New returns an empty store at revision 1.

@@ -87,7 +87,7 @@ func TestTreeMatchesSortedArray(t *testing.T) {
 			shouldBePresent, liveCount := random.IntN(100) < presentPercent, random.Int32N(2)
 			switch {
 			case shouldBePresent && isPresent[id]:
-				tree.addLiveCount(keys[id], liveCount-liveCounts[id])
+				tree.addLiveCount(uint32(id), liveCount-liveCounts[id])
 			case shouldBePresent:
 				tree.insert(uint32(id), liveCount, false)
 			default:

@@ -29,6 +29,13 @@ type keyTree struct {
 	getKey func(keyID uint32) []byte
 	// prefetch is told of the keys that a scan is about to visit.
 	prefetch func(entries []treeEntry) uint32
+	// path leads from root to the key of the last addLiveCount. An insert or removal empties it.
+	path []treePosition
+}
+
+type treePosition struct {
+	node  *treeNode
+	index int
 }
 
 func (n *treeNode) summarize() treeEntry {
@@ -66,6 +73,7 @@ func (t *keyTree) search(node *treeNode, key []byte) int {
 // insert adds keyID, which must be absent. If isLargest it compares no keys and
 // leaves nodes full, which suits loading in key order.
 func (t *keyTree) insert(keyID uint32, liveCount int32, isLargest bool) {
+	t.path = t.path[:0]
 	if sibling := t.insertBelow(&t.root, treeEntry{keyID, liveCount}, isLargest); sibling != nil {
 		first := t.root
 		t.root = treeNode{
@@ -114,6 +122,7 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 
 // remove deletes key, which must be present.
 func (t *keyTree) remove(key []byte) {
+	t.path = t.path[:0]
 	t.removeBelow(&t.root, key)
 	for len(t.root.children) == 1 {
 		t.root = *t.root.children[0]
@@ -140,16 +149,33 @@ func (t *keyTree) removeBelow(node *treeNode, key []byte) {
 	node.entries = slices.Delete(node.entries, index, index+1)
 }
 
-// addLiveCount adds delta to the live count of key, which must be present.
-func (t *keyTree) addLiveCount(key []byte, delta int32) {
-	for node := &t.root; ; {
-		index := t.search(node, key)
-		node.entries[index].liveCount += delta
-		if node.children == nil {
-			return
+// addLiveCount adds delta to the live count of keyID, which must be present. A
+// range delete calls it in key order, which takes one descent per leaf.
+func (t *keyTree) addLiveCount(keyID uint32, delta int32) {
+	if !t.advancePath(keyID) {
+		t.path = t.path[:0]
+		for node, key := &t.root, t.getKey(keyID); ; {
+			index := t.search(node, key)
+			if t.path = append(t.path, treePosition{node, index}); node.children == nil {
+				break
+			}
+			node = node.children[index]
 		}
-		node = node.children[index]
 	}
+	for _, position := range t.path {
+		position.node.entries[position.index].liveCount += delta
+	}
+}
+
+// advancePath moves path to keyID if that is further right in the same leaf.
+func (t *keyTree) advancePath(keyID uint32) bool {
+	if len(t.path) == 0 {
+		return false
+	}
+	leaf := &t.path[len(t.path)-1]
+	offset := slices.IndexFunc(leaf.node.entries[leaf.index:], func(entry treeEntry) bool { return entry.keyID == keyID })
+	leaf.index += max(offset, 0)
+	return offset >= 0
 }
 
 // countLiveBelow returns the number of live keys that are less than key.

@@ -317,7 +317,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 			stored = bytes.Clone(t.getResidentValue(previous))
 		}
 		if needsPrevious {
-			previousItems = []item{t.copyItem(previous, true)}
+			previousItems = []item{t.copyResponseItem(previous, true)}
 		}
 	}
 	version := t.pushVersion(keyID, key, &record)
@@ -332,7 +332,7 @@ func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previo
 		if latest := t.getLatest(keyID); !latest.isTombstone() {
 			keyIDs = append(keyIDs, keyID)
 			if needsPrevious {
-				previousItems = append(previousItems, t.copyItem(latest, true))
+				previousItems = append(previousItems, t.copyResponseItem(latest, true))
 			}
 		}
 		return true

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
@@ -99,18 +98,32 @@ func (it *item) decodeValue(buffer *byteBuffer) ([]byte, error) {
 	return value, nil
 }
 
-// estimateValueBytes returns the uncompressed size if the value has been
-// fetched, and the stored size otherwise.
-func (it *item) estimateValueBytes() int {
-	if len(it.stored) > storedHeaderBytes && it.stored[checksumBytes] == codecS2 {
-		if length, err := s2.DecodedLen(it.stored[storedHeaderBytes:]); err == nil {
+// getDecodedLength returns the length of the value in stored, which is not empty.
+func getDecodedLength(stored []byte) int {
+	payload := stored[storedHeaderBytes:]
+	if stored[checksumBytes] == codecS2 {
+		if length, err := s2.DecodedLen(payload); err == nil {
 			return length
 		}
 	}
-	return int(it.record.length)
+	return len(payload)
 }
 
-func (it *item) needsFetch() bool { return it.stored == nil && it.record.length > 0 }
+// isCompressed is false until the value has been fetched.
+func (it *item) isCompressed() bool {
+	return len(it.stored) > storedHeaderBytes && it.stored[checksumBytes] == codecS2
+}
+
+// estimateValueBytes returns the uncompressed size if the value was resident or
+// has been fetched, and the stored size otherwise.
+func (it *item) estimateValueBytes() int {
+	if len(it.stored) > storedHeaderBytes {
+		return getDecodedLength(it.stored)
+	}
+	return int(cmp.Or(it.valueBytes, it.record.length))
+}
+
+func (it *item) needsFetch() bool { return it.stored == nil && it.record.length > 0 && !it.isDecoded }
 
 // fetchValues sets the stored value of every item. The caller holds no lock.
 // It fails with ErrGRPCCompacted if a value was compacted and its space freed.
@@ -219,32 +232,4 @@ func (s *Store) explainMissingVersion() error {
 	x, err := s.beginSession(modeRead)
 	x.end()
 	return cmp.Or(err, rpctypes.ErrGRPCCompacted)
-}
-
-// makeKeyValues converts items, fetching and decompressing their values if
-// includeValues. The caller holds no lock.
-func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
-	if len(items) == 0 {
-		return nil, nil
-	}
-	if includeValues {
-		if err := s.fetchValues(items); err != nil {
-			return nil, err
-		}
-	}
-	var buffer byteBuffer
-	messages := make([]mvccpb.KeyValue, len(items))
-	keyValues := make([]*mvccpb.KeyValue, len(items))
-	for i := range items {
-		it, message := &items[i], &messages[i]
-		value, err := it.decodeValue(&buffer)
-		if err != nil {
-			return nil, err
-		}
-		message.Key, message.Value = it.key, value
-		message.CreateRevision, message.ModRevision = it.record.createRevision, it.record.modRevision
-		message.Version, message.Lease = it.record.version, it.record.lease
-		keyValues[i] = message
-	}
-	return keyValues, nil
 }

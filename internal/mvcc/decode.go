@@ -1,0 +1,159 @@
+package mvcc
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+const (
+	// decodeGroupBytes is the stored size of the values that one goroutine copies
+	// under one hold of the read lock, and then decompresses from its CPU's cache.
+	decodeGroupBytes = 64 << 10
+	// minGroupsPerDecoder is the work that justifies waking another thread.
+	minGroupsPerDecoder = 2
+	// maxExtraDecoders bounds the goroutines that join the caller for one response.
+	maxExtraDecoders = 5
+	// reservedProcessors are left to the caller and to other requests.
+	reservedProcessors = 2
+)
+
+var groupBuffers = sync.Pool{New: func() any { return new([2 * decodeGroupBytes]byte) }}
+
+// makeKeyValues converts items, fetching and decompressing their values if
+// includeValues. The caller holds no lock.
+func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
+	if len(items) == 0 {
+		return nil, nil
+	}
+	messages := make([]mvccpb.KeyValue, len(items))
+	keyValues := make([]*mvccpb.KeyValue, len(items))
+	for i := range items {
+		it, message := &items[i], &messages[i]
+		message.Key, message.Version, message.Lease = it.key, it.record.version, it.record.lease
+		message.CreateRevision, message.ModRevision = it.record.createRevision, it.record.modRevision
+		keyValues[i] = message
+	}
+	if !includeValues {
+		return keyValues, nil
+	}
+	// Only the caller reads the disk, so the order of disk reads is deterministic.
+	err := s.decodeValues(items, messages)
+	if err == nil && !areDecoded(items) {
+		if err = s.fetchValues(items); err == nil {
+			err = s.decodeValues(items, messages)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return keyValues, nil
+}
+
+func areDecoded(items []item) bool {
+	for i := range items {
+		if !items[i].isDecoded {
+			return false
+		}
+	}
+	return true
+}
+
+// countGroupItems returns the length of the group at the start of items.
+func countGroupItems(items []item) (count int) {
+	for storedBytes := 0; count < len(items) && storedBytes < decodeGroupBytes; count++ {
+		storedBytes += int(items[count].record.length)
+	}
+	return count
+}
+
+// decodeValues sets the value of each message whose item is fetched or resident.
+func (s *Store) decodeValues(items []item, messages []mvccpb.KeyValue) error {
+	if countGroupItems(items) == len(items) {
+		return s.decodeGroup(items, messages)
+	}
+	offsets := []int{0}
+	for end := 0; end < len(items); offsets = append(offsets, end) {
+		end += countGroupItems(items[end:])
+	}
+	groupErrors := make([]error, len(offsets)-1)
+	var takenCount atomic.Int64
+	decodeGroups := func() {
+		for i := int(takenCount.Add(1)) - 1; i < len(groupErrors); i = int(takenCount.Add(1)) - 1 {
+			groupErrors[i] = s.decodeGroup(items[offsets[i]:offsets[i+1]], messages[offsets[i]:])
+		}
+	}
+	var decoders sync.WaitGroup
+	for range min(len(groupErrors)/minGroupsPerDecoder-1, maxExtraDecoders) {
+		if int(s.extraDecoderCount.Add(1)) > runtime.GOMAXPROCS(0)-reservedProcessors {
+			s.extraDecoderCount.Add(-1)
+			break
+		}
+		decoders.Go(func() {
+			defer s.extraDecoderCount.Add(-1)
+			decodeGroups()
+		})
+	}
+	decodeGroups()
+	decoders.Wait()
+	return errors.Join(groupErrors...)
+}
+
+func (s *Store) decodeGroup(items []item, messages []mvccpb.KeyValue) (err error) {
+	hasResidentValues := false
+	for i := range items {
+		hasResidentValues = hasResidentValues || items[i].needsFetch() && items[i].record.isResident()
+	}
+	if hasResidentValues {
+		storage := groupBuffers.Get().(*[2 * decodeGroupBytes]byte)
+		defer groupBuffers.Put(storage)
+		s.copyResidentValues(items, &byteBuffer{unused: storage[:]})
+	}
+	valueBytes := 0
+	for i := range items {
+		if it := &items[i]; it.isCompressed() {
+			valueBytes += it.estimateValueBytes()
+		}
+	}
+	var buffer byteBuffer
+	buffer.reserve(min(valueBytes, maxBufferChunkBytes))
+	for i := 0; i < len(items) && err == nil; i++ {
+		if it := &items[i]; !it.isDecoded && !it.needsFetch() {
+			messages[i].Value, err = it.decodeValue(&buffer)
+			it.stored, it.isDecoded = nil, true
+		}
+	}
+	return err
+}
+
+// copyResidentValues fetches the items that are still resident. It copies
+// compressed values into scratch. Responses alias the others.
+func (s *Store) copyResidentValues(items []item, scratch *byteBuffer) {
+	rawBytes := 0
+	for i := range items {
+		if it := &items[i]; it.needsFetch() && it.valueBytes <= it.record.length {
+			rawBytes += int(it.record.length)
+		}
+	}
+	raw := byteBuffer{unused: make([]byte, rawBytes)}
+	x, _ := s.beginSession(modeInspect) // a closed store has no versions
+	defer x.end()
+	for i := range items {
+		it := &items[i]
+		if !it.needsFetch() || !it.record.isResident() {
+			continue
+		}
+		if version := x.findChange(it.record.getChangeID()); version != nil && version.isResident() {
+			if stored := x.getResidentValue(version); stored[checksumBytes] == codecS2 {
+				it.stored = scratch.clone(stored)
+			} else {
+				it.stored = raw.clone(stored)
+			}
+		}
+		x.work += int(it.record.length) / bytesPerWork
+		_ = x.yieldIfDue()
+	}
+}
