@@ -115,3 +115,22 @@ func BenchmarkCreate(b *testing.B) {
 		drainStream(stream, response)
 	}
 }
+
+// BenchmarkSelectRange looks up random keys among disjoint ranges that are not prefixes.
+func BenchmarkSelectRange(b *testing.B) {
+	const rangeCount, keysPerRange = 300_000, 7
+	var x index
+	random := rand.New(rand.NewPCG(1, 1))
+	formatObject := func(i int) string { return fmt.Sprintf("/registry/objects/%09d", i) }
+	for _, i := range random.Perm(rangeCount) {
+		x.insert(&watcher{}, formatObject(i*keysPerRange), formatObject((i+1)*keysPerRange))
+	}
+	keys := make([][]byte, 1<<17)
+	for i := range keys {
+		keys[i] = []byte(formatObject(random.IntN(rangeCount * keysPerRange)))
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		x.selectKey(keys[i%len(keys)])
+	}
+}

@@ -7,7 +7,8 @@
 // lagging watchers of a stream in one scan, and makes them live again.
 //
 // Dispatch and Replay are bounded, deterministic steps, and only RunReplay has
-// goroutines. The lock order is Hub.mutex, Stream.mutex, replayQueue.mutex.
+// goroutines. The lock order is Hub.mutex, Stream.mutex, and then the mutex
+// of the replayQueue or the wakeQueue.
 package watch
 
 import (
@@ -112,6 +113,7 @@ type Hub struct {
 	matchedStreams []*Stream
 
 	replays replayQueue
+	wakes   wakeQueue
 
 	streamCount, watcherCount, laggingCount atomic.Int64
 	queuedBytes, eventCount, demotionCount  atomic.Int64
@@ -210,7 +212,7 @@ func (h *Hub) dispatchEvents(events []*mvccpb.Event, next int64) int64 {
 	}
 	batch := eventBatch{events: events}
 	for _, s := range h.matchedStreams {
-		s.enqueueMatches(&batch, next-1)
+		s.enqueueMatches(&batch, next-1, len(h.matchedStreams) > maxWokenSenders)
 	}
 	clear(h.matchedStreams)
 	clear(h.matches)
@@ -240,7 +242,7 @@ func (h *Hub) addMatch(w *watcher, eventIndex int) {
 // enqueueMatches queues the stream's matches of the step that ends at revision.
 // If the queue is full, the matched watchers begin to lag instead. The caller
 // holds Hub.mutex.
-func (s *Stream) enqueueMatches(batch *eventBatch, revision int64) {
+func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, isFanOut bool) {
 	matches, first := s.hub.matches, s.firstMatch
 	s.firstMatch = 0
 	s.mutex.Lock()
@@ -257,6 +259,10 @@ func (s *Stream) enqueueMatches(batch *eventBatch, revision int64) {
 		} else if w.state == stateLive {
 			s.demote(w, batch.events[eventIndex].Kv.ModRevision)
 		}
+	}
+	if isFanOut && s.isSenderIdle && s.queue.publishedBytes == 0 && s.queue.bytes > 0 {
+		s.isInWakeQueue = true
+		s.hub.wakes.add(s)
 	}
 	s.publishQueue()
 }

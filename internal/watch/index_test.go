@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -44,19 +45,54 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 	}
 }
 
-func measureHeight(n *rangeNode) int {
-	if n == nil {
-		return 0
+func countNodes(n *rangeNode) (count int) {
+	for _, entry := range n.entries[:n.entryCount] {
+		if entry.child != nil {
+			count += countNodes(entry.child)
+		}
 	}
-	return 1 + max(measureHeight(n.left), measureHeight(n.right))
+	return count + 1
 }
 
-func TestIndexStaysBalancedForSortedRanges(t *testing.T) {
-	var x index
-	for i := range 50_000 {
-		x.insert(&watcher{}, fmt.Sprintf("%06d/", i), fmt.Sprintf("%06dz", i))
+// The keys have long common prefixes and trailing zero bytes, which make abbreviations equal.
+func TestRangeTreeGrowsAndShrinks(t *testing.T) {
+	const rangeCount = 5000
+	random := rand.New(rand.NewPCG(3, 4))
+	prefixes := []string{"", "/registry/pods/", "/registry/pods/default/", strings.Repeat("\xff", 2*maxNodePrefixBytes)}
+	generate := func() string {
+		return prefixes[random.IntN(len(prefixes))] + fmt.Sprint(random.IntN(3000)) + "\x00\x00"[:random.IntN(3)]
 	}
-	if height := measureHeight(x.root); height > 48 {
-		t.Errorf("height=%d, expected at most 48", height)
+	var tree rangeTree
+	var buckets []*bucket
+	checkMatches := func() {
+		key := []byte(generate())
+		actual := tree.appendMatches(nil, key)
+		expected := slices.DeleteFunc(slices.Clone(buckets), func(b *bucket) bool { return string(key) < b.key || !isBelowEnd(key, b.end) })
+		if len(actual) != len(expected) || slices.ContainsFunc(expected, func(b *bucket) bool { return !slices.Contains(actual, b) }) {
+			t.Fatalf("key=%q matches %d of %d ranges, expected %d", key, len(actual), len(buckets), len(expected))
+		}
+	}
+	for len(buckets) < rangeCount {
+		key := generate()
+		end := key + "\x005"[random.IntN(2):]
+		if random.IntN(100) == 0 {
+			end = []string{max(end, generate()), unboundedEnd}[random.IntN(2)]
+		}
+		if b := tree.insert(key, end); !slices.Contains(buckets, b) {
+			buckets = append(buckets, b)
+		}
+		checkMatches()
+	}
+	random.Shuffle(rangeCount, func(i, j int) { buckets[i], buckets[j] = buckets[j], buckets[i] })
+	for len(buckets) > 0 {
+		if nodeCount := countNodes(tree.root); nodeCount > len(buckets)/3+10 {
+			t.Fatalf("%d ranges take %d nodes", len(buckets), nodeCount)
+		}
+		tree.remove(buckets[0])
+		buckets = buckets[1:]
+		checkMatches()
+	}
+	if tree.root != nil {
+		t.Error("the tree has a root after the removal of all ranges")
 	}
 }

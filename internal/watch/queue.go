@@ -146,7 +146,7 @@ func (s *Stream) publishQueue() {
 	if q.bytes == q.publishedBytes {
 		return
 	}
-	if q.publishedBytes == 0 {
+	if q.publishedBytes == 0 && !s.isInWakeQueue {
 		s.Wake()
 	}
 	s.hub.queuedBytes.Add(int64(q.bytes - q.publishedBytes))
@@ -156,8 +156,9 @@ func (s *Stream) publishQueue() {
 	q.publishedBytes, q.unpublishedEvents = q.bytes, 0
 }
 
-// Ready receives a value when the queue stops being empty, and after Wake. The
-// receiver then calls Next until it returns false.
+// Ready receives a value after the queue stops being empty, and after Wake. The
+// receiver must then call Next until it returns false, or Close: the Ready of
+// other streams may wait for that.
 func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
 // Wake makes Ready receive a value, so that a sender can wait on that channel alone.
@@ -183,6 +184,8 @@ func (s *Stream) NextUnless(response *pb.WatchResponse, isBlocked func() bool) b
 	response.Events = response.Events[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.leaveWakeQueue()
+	s.isSenderIdle = false
 	if isBlocked != nil && isBlocked() {
 		return false
 	}
@@ -200,6 +203,7 @@ func (s *Stream) NextUnless(response *pb.WatchResponse, isBlocked func() bool) b
 	}
 	s.publishQueue()
 	s.scheduleReplay()
+	s.isSenderIdle = !found
 	return found
 }
 

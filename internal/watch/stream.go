@@ -91,6 +91,10 @@ type Stream struct {
 	dispatchedRevision int64
 	replay             *replay // nil unless a watcher lags
 	isFinished         bool
+	// isSenderIdle is set from a Next that finds nothing until the following one.
+	isSenderIdle, isInWakeQueue bool
+
+	wake wakeState
 }
 
 // NewStream returns an empty stream, which the caller must close.
@@ -146,7 +150,8 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		s.Reject(reasonEmptyRange)
 		return
 	}
-	w, key, end := newWatcher(s, request), string(keys.Key), string(keys.End)
+	bounds := string(keys.Key) + string(keys.End) // one object for the garbage collector
+	w, key, end := newWatcher(s, request), bounds[:len(keys.Key)], bounds[len(keys.Key):]
 	s.lockWithHub()
 	defer s.unlockWithHub()
 	if s.isFinished {
@@ -286,6 +291,7 @@ func (s *Stream) Close() {
 	h.queuedBytes.Add(int64(-s.queue.publishedBytes))
 	s.addLaggingCount(-s.laggingCount)
 	s.watchers, s.activeCount, s.queue, s.isFinished = nil, 0, responseQueue{}, true
+	s.leaveWakeQueue()
 	s.mutex.Unlock()
 
 	// No watcher of a finished stream changes its state, so Hub.mutex suffices.
