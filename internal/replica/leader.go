@@ -16,8 +16,8 @@ const (
 	// It drops what exceeds them, and the senders send it again.
 	maxBacklogBytes  = 256 << 20
 	maxLeaderQueries = 1 << 16
-	// maxExpiriesPerTick paces a mass expiry at 50,000 leases a second.
-	maxExpiriesPerTick = 500
+	// maxExpiriesPerTick bounds one entry of a mass expiry to about 10 ms of apply time.
+	maxExpiriesPerTick = 2000
 )
 
 // leadership is the state of a leader for one term.
