@@ -4,19 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"sync/atomic"
 	"time"
 
-	grpccredentials "google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
+	"steadykv/internal/grpcserver"
 )
 
-// goAwayMarker is the debug data of the GOAWAY frame that grpc.Server.GracefulStop sends.
-var goAwayMarker = []byte("graceful_stop")
-
-// connection is a client connection above TLS. It is also the gRPC AuthInfo of its calls.
+// connection is a client connection above TLS.
 type connection struct {
 	net.Conn
 	socket *socket
@@ -27,6 +22,7 @@ type connection struct {
 	// The remaining fields are used only for gRPC.
 	generation *generation
 	monitor    *lossMonitor
+	overload   *overloadGuard
 	isSampled  atomic.Bool
 	// goAwayOffset is the number of TCP bytes up to the end of the first GOAWAY, or 0.
 	goAwayOffset atomic.Uint64
@@ -35,9 +31,11 @@ type connection struct {
 	retries      retryTracker
 }
 
-func (c *connection) AuthType() string { return "steadykv" }
-
 func (c *connection) Read(destination []byte) (int, error) {
+	if c.socket.hasBacklog && c.overload != nil {
+		c.socket.hasBacklog = false
+		c.overload.yieldIfCongested()
+	}
 	if len(c.prefix) == 0 {
 		return c.Conn.Read(destination)
 	}
@@ -56,7 +54,7 @@ func (c *connection) Write(data []byte) (int, error) {
 		c.monitor.offer(c)
 	}
 	length, err := c.Conn.Write(data)
-	if err == nil && c.generation.isDraining.Load() && c.goAwayOffset.Load() == 0 && bytes.Contains(data, goAwayMarker) {
+	if err == nil && c.generation.isDraining.Load() && c.goAwayOffset.Load() == 0 && bytes.Contains(data, []byte(grpcserver.DrainReason)) {
 		c.goAwayOffset.Store(countWrittenBytes(c.socket.raw))
 	}
 	return length, err
@@ -92,46 +90,11 @@ func (c *connection) getCommonName() string {
 	return c.tlsState.VerifiedChains[0][0].Subject.CommonName
 }
 
+type connectionKey struct{}
+
 // getConnection returns the client connection of a gRPC call. It is nil for
 // calls from the gateway and from peers.
 func getConnection(ctx context.Context) *connection {
-	caller, ok := peer.FromContext(ctx)
-	if !ok {
-		return nil
-	}
-	conn, _ := caller.AuthInfo.(*connection)
+	conn, _ := ctx.Value(connectionKey{}).(*connection)
 	return conn
 }
-
-// grpcConnection is a connection as gRPC reads it.
-type grpcConnection struct {
-	*connection
-	deferrer *pingDeferrer
-	overload *overloadGuard
-}
-
-func (c grpcConnection) Read(destination []byte) (int, error) {
-	if c.socket.hasBacklog {
-		c.socket.hasBacklog = false
-		c.overload.yieldIfCongested()
-	}
-	return c.deferrer.Read(destination)
-}
-
-// establishedCredentials gives gRPC the connections whose TLS handshake is already complete.
-type establishedCredentials struct{ overload *overloadGuard }
-
-func (c establishedCredentials) ServerHandshake(conn net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	established := conn.(*connection)
-	return grpcConnection{established, newPingDeferrer(established), c.overload}, established, nil
-}
-
-func (establishedCredentials) ClientHandshake(context.Context, string, net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	return nil, nil, errors.ErrUnsupported
-}
-
-func (establishedCredentials) Info() grpccredentials.ProtocolInfo {
-	return grpccredentials.ProtocolInfo{}
-}
-func (c establishedCredentials) Clone() grpccredentials.TransportCredentials { return c }
-func (establishedCredentials) OverrideServerName(string) error               { return errors.ErrUnsupported }

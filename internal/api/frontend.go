@@ -14,15 +14,16 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
 	"steadykv/internal/config"
+	"steadykv/internal/grpcserver"
 )
 
 const (
@@ -33,8 +34,6 @@ const (
 	defaultHoldDuration = 10 * time.Second
 	tcpKeepalive        = 30 * time.Second
 	acceptRetryDelay    = 50 * time.Millisecond
-	frameHeaderBytes    = 9
-	maxSettingsBytes    = 1024
 	warningsPerSecond   = 1
 	// New gRPC connections are paced, so that a fleet that reconnects at once does
 	// not starve established clients. maxAdmissionDelay is below gRPC's connect timeout.
@@ -53,11 +52,9 @@ const (
 	portMetrics
 )
 
-// generation is one grpc.Server and its connections. gRPC can send GOAWAY only
-// to all connections of a server, so each drain retires a generation.
+// generation is one gRPC server and its connections. Each drain retires a generation.
 type generation struct {
-	server     *grpc.Server
-	queue      *connectionQueue
+	server     *grpcserver.Server
 	isDraining atomic.Bool
 	// stopped is closed when a drain has finished.
 	stopped chan struct{}
@@ -82,8 +79,9 @@ func (g *generation) listConnections() []*connection {
 // gRPC or to HTTP according to its first bytes.
 type frontend struct {
 	logger        *slog.Logger
-	newGRPCServer func() *grpc.Server
+	newGRPCServer func() *grpcserver.Server
 	monitor       *lossMonitor
+	overload      *overloadGuard
 	httpQueue     *connectionQueue
 	metricsQueue  *connectionQueue
 	listeners     []net.Listener
@@ -106,10 +104,11 @@ type frontend struct {
 	generations []*generation
 }
 
-func newFrontend(logger *slog.Logger, newGRPCServer func() *grpc.Server) *frontend {
+func newFrontend(logger *slog.Logger, overload *overloadGuard, newGRPCServer func() *grpcserver.Server) *frontend {
 	f := &frontend{
 		logger:           logger,
 		newGRPCServer:    newGRPCServer,
+		overload:         overload,
 		monitor:          newLossMonitor(),
 		holdDuration:     defaultHoldDuration,
 		httpQueue:        newConnectionQueue(),
@@ -257,25 +256,11 @@ func (f *frontend) startTLS(conn *connection, portTLS *tls.Config) error {
 	return err
 }
 
-// readPreface reads until the protocol is known and returns the bytes that it
-// consumed. For HTTP/2 they include the SETTINGS frame, so that gRPC's handshake,
-// which a GOAWAY to all connections waits for, never waits for a client.
+// readPreface reads until the protocol is known and returns the bytes that it consumed.
 func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
-	const methodBytes = len("PRI ")
-	prefix = make([]byte, len(http2.ClientPreface)+frameHeaderBytes)
-	if _, err := io.ReadFull(reader, prefix[:methodBytes]); err != nil || string(prefix[:methodBytes]) != http2.ClientPreface[:methodBytes] {
-		return prefix[:methodBytes], false, err
-	}
-	if _, err := io.ReadFull(reader, prefix[methodBytes:]); err != nil {
-		return nil, false, err
-	}
-	header, _ := http2.ReadFrameHeader(bytes.NewReader(prefix[len(http2.ClientPreface):]))
-	if header.Type != http2.FrameSettings || header.Length > maxSettingsBytes {
-		return nil, false, fmt.Errorf("first HTTP/2 frame is %v with %d bytes, expected SETTINGS", header.Type, header.Length)
-	}
-	settings := make([]byte, header.Length)
-	_, err = io.ReadFull(reader, settings)
-	return append(prefix, settings...), true, err
+	prefix = make([]byte, len("PRI "))
+	_, err = io.ReadFull(reader, prefix)
+	return prefix, strings.HasPrefix(http2.ClientPreface, string(prefix)), err
 }
 
 // serveGRPC gives conn to the current generation. During a drain it holds conn instead.
@@ -291,11 +276,11 @@ func (f *frontend) serveGRPC(conn *connection) error {
 		current, resumed := f.current, f.resumed
 		f.mutex.Unlock()
 		if current != nil {
-			conn.generation, conn.monitor = current, f.monitor
+			conn.generation, conn.monitor, conn.overload = current, f.monitor, f.overload
 			current.mutex.Lock()
 			current.connections[conn] = struct{}{}
 			current.mutex.Unlock()
-			current.queue.offer(conn)
+			current.server.AddConnection(context.WithValue(f.ctx, connectionKey{}, conn), conn)
 			return nil
 		}
 		if holdTimeout == nil {
@@ -331,11 +316,7 @@ func refuseWithGoAway(conn *connection) error {
 
 // resume starts a generation, which receives the held connections and new ones.
 func (f *frontend) resume() {
-	next := &generation{
-		server: f.newGRPCServer(), queue: newConnectionQueue(),
-		stopped: make(chan struct{}), connections: make(map[*connection]struct{}),
-	}
-	go func() { _ = next.server.Serve(next.queue) }()
+	next := &generation{server: f.newGRPCServer(), stopped: make(chan struct{}), connections: make(map[*connection]struct{})}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.current = next

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc"
+
+	"steadykv/internal/grpcserver"
 )
 
 // dialHTTP2 sends the client preface to address.
@@ -45,7 +46,7 @@ func readFrame[T http2.Frame](t *testing.T, framer *http2.Framer) T {
 }
 
 func startFrontend(t *testing.T, holdDuration time.Duration) (*frontend, net.Addr) {
-	f := newFrontend(slog.New(slog.DiscardHandler), func() *grpc.Server { return grpc.NewServer(grpc.Creds(establishedCredentials{new(overloadGuard)})) })
+	f := newFrontend(slog.New(slog.DiscardHandler), new(overloadGuard), func() *grpcserver.Server { return grpcserver.New(grpcserver.Config{}) })
 	f.holdDuration = holdDuration
 	f.resume()
 	t.Cleanup(f.close)
@@ -55,7 +56,6 @@ func startFrontend(t *testing.T, holdDuration time.Duration) (*frontend, net.Add
 	return f, f.listeners[0].Addr()
 }
 
-// TestDrainTracksTheGoAway also pins goAwayMarker, which is internal to gRPC.
 func TestDrainTracksTheGoAway(t *testing.T) {
 	f, address := startFrontend(t, time.Hour)
 	client := dialHTTP2(t, address)
@@ -65,8 +65,8 @@ func TestDrainTracksTheGoAway(t *testing.T) {
 		t.Error("hasReceivedGoAway is true before the drain")
 	}
 	f.startDrain()
-	if data := readFrame[*http2.GoAwayFrame](t, client).DebugData(); string(data) != string(goAwayMarker) {
-		t.Errorf("GOAWAY has the debug data %q, expected %q", data, goAwayMarker)
+	if data := readFrame[*http2.GoAwayFrame](t, client).DebugData(); string(data) != grpcserver.DrainReason {
+		t.Errorf("GOAWAY has the debug data %q, expected %q", data, grpcserver.DrainReason)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()

@@ -15,27 +15,33 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
+
+	"steadykv/internal/grpcserver"
+)
+
+// Static flow-control windows avoid the pings with which a gRPC client estimates the bandwidth.
+const (
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 4 << 20
 )
 
 // gateway translates the JSON API under /v3/ into gRPC calls over an in-process pipe.
 type gateway struct {
 	mux    *runtime.ServeMux
 	client *grpc.ClientConn
-	server *grpc.Server
+	server *grpcserver.Server
 }
 
 // newGateway takes over server, which must trust the credentials in its metadata.
-func newGateway(server *grpc.Server, schema lockSchema) (*gateway, error) {
-	queue := newConnectionQueue()
+func newGateway(server *grpcserver.Server, schema lockSchema) (*gateway, error) {
 	client, err := newInternalClient(func(context.Context, string) (net.Conn, error) {
 		clientEnd, serverEnd := net.Pipe()
-		queue.offer(serverEnd)
+		server.AddConnection(context.Background(), serverEnd)
 		return clientEnd, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	go func() { _ = server.Serve(queue) }()
 	g := &gateway{client: client, server: server, mux: runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/tap"
 
 	"steadykv/internal/processors"
 )
@@ -86,16 +84,16 @@ func (g *overloadGuard) yieldIfCongested() {
 }
 
 // admitCall runs on a connection's reader, where a refusal costs no goroutine.
-func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+func (s *Server) admitCall(fullMethodName string) error {
 	if !s.overload.shouldShed(s.inflightRequests.Load(), time.Now()) {
-		return ctx, nil
+		return nil
 	}
-	index := slices.IndexFunc(s.methods, func(m *method) bool { return m.fullName == info.FullMethodName })
+	index := slices.IndexFunc(s.methods, func(m *method) bool { return m.fullName == fullMethodName })
 	if index < 0 || s.methods[index].stream.ClientStreams || s.methods[index].routing == routeToThisMember {
-		return ctx, nil
+		return nil
 	}
 	counters := &s.methods[index].counters
 	counters.finish(counters.start(), codes.ResourceExhausted)
 	s.counters.shed.Add(1)
-	return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	return rpctypes.ErrGRPCRequestTooManyRequests
 }

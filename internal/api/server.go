@@ -12,7 +12,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"runtime"
@@ -24,12 +23,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	_ "google.golang.org/grpc/encoding/gzip" // clients may compress their calls
-	"google.golang.org/grpc/experimental"
 	grpchealth "google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 
 	"steadykv/internal/config"
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/processors"
 	"steadykv/internal/vfs"
@@ -46,12 +44,7 @@ const (
 	// messageOverheadBytes lets a slightly oversized request reach the
 	// dispatcher and get etcd's error instead of gRPC's.
 	messageOverheadBytes = 512 << 10
-	// Static flow-control windows avoid the pings with which gRPC estimates the bandwidth.
-	streamWindowBytes     = 1 << 20
-	connectionWindowBytes = 4 << 20
-	maxHeaderListBytes    = 64 << 10
-	// streamWorkerCount goroutines keep their grown stacks between calls.
-	streamWorkerCount = 256
+	maxHeaderListBytes   = 64 << 10
 )
 
 // Options has what a Server needs besides its flags.
@@ -90,7 +83,7 @@ type Server struct {
 	forwarder forwarder
 	gateway   *gateway
 	// peerServer serves the calls that other members forward.
-	peerServer  *grpc.Server
+	peerServer  *grpcserver.Server
 	httpServers []*http.Server
 
 	stopSupervisor context.CancelFunc
@@ -134,7 +127,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	}
 	s.methods = append(listMethods(s.services), s.listLockMethods()...)
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
-	s.frontend = newFrontend(s.logger, func() *grpc.Server { return s.newGRPCServer(originClient) })
+	s.frontend = newFrontend(s.logger, &s.overload, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}
@@ -142,7 +135,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 		return nil, err
 	}
 	s.peerServer = s.newGRPCServer(originPeer)
-	go func() { _ = s.peerServer.Serve(s.member.ForwardListener()) }()
+	go s.peerServer.Serve(s.member.ForwardListener())
 	s.serveHTTP(s.frontend.httpQueue, s.newClientHandler(options))
 	s.serveHTTP(s.frontend.metricsQueue, s.newMonitoringHandler(options))
 	s.frontend.resume()
@@ -166,44 +159,22 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	return s, nil
 }
 
-func (s *Server) newGRPCServer(from origin) *grpc.Server {
-	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec{sentBytes: &s.counters.sentBytes}),
-		grpc.MaxRecvMsgSize(s.config.MaxRequestBytes + messageOverheadBytes),
-		grpc.MaxSendMsgSize(math.MaxInt32),
-		grpc.MaxHeaderListSize(maxHeaderListBytes),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.WriteBufferSize(socketBufferBytes),
-		grpc.WaitForHandlers(true),
-		experimental.BufferPool(messageBuffers),
+func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
+	settings := grpcserver.Config{
+		Codec: codec{sentBytes: &s.counters.sentBytes}, Buffers: messageBuffers,
+		MaxMessageBytes: s.config.MaxRequestBytes + messageOverheadBytes,
 	}
 	if from == originClient {
-		options = append(options,
-			grpc.Creds(establishedCredentials{&s.overload}),
-			grpc.InTapHandle(s.admitCall),
-			grpc.ReadBufferSize(0), // a socket has its own pooled buffer
-			grpc.NumStreamWorkers(streamWorkerCount),
-			grpc.MaxConcurrentStreams(uint32(s.config.MaxConcurrentStreams)),
-			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: s.config.KeepaliveMinTime, PermitWithoutStream: true}),
-			grpc.KeepaliveParams(s.getKeepaliveParameters()),
-		)
-	} else {
-		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: peerPingInterval / 2, PermitWithoutStream: true}))
+		settings.Admit, settings.MaxConcurrentStreams = s.admitCall, uint32(s.config.MaxConcurrentStreams)
+		settings.MinPingInterval = s.config.KeepaliveMinTime
+		settings.KeepaliveInterval, settings.KeepaliveTimeout = s.config.KeepaliveInterval, s.config.KeepaliveTimeout
 	}
-	server := grpc.NewServer(options...)
+	server := grpcserver.New(settings)
 	for _, description := range s.describeServices(from) {
 		server.RegisterService(description, nil)
 	}
 	grpc_health_v1.RegisterHealthServer(server, grpchealth.NewServer())
 	return server
-}
-
-func (s *Server) getKeepaliveParameters() keepalive.ServerParameters {
-	if s.config.KeepaliveInterval <= 0 || s.config.KeepaliveTimeout <= 0 {
-		return keepalive.ServerParameters{Time: math.MaxInt64}
-	}
-	return keepalive.ServerParameters{Time: s.config.KeepaliveInterval, Timeout: s.config.KeepaliveTimeout}
 }
 
 func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {

@@ -1,0 +1,80 @@
+package grpcserver
+
+import (
+	"io"
+	"math"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// DrainReason is the debug data of the first GOAWAY frame of GracefulStop.
+const DrainReason = "graceful_stop"
+
+// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
+const drainPingTimeout = 5 * time.Second
+
+type drainState uint8
+
+const (
+	drainNone drainState = iota
+	// drainAnnounced still accepts calls, because they may be in transit.
+	drainAnnounced
+	// drainRefusing has named the last call that it accepts.
+	drainRefusing
+	// drainComplete has written everything, and waits for the client to close.
+	drainComplete
+)
+
+// startDrain begins the two-step shutdown of RFC 9113, section 6.8, which fails no call.
+func (c *connection) startDrain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.drain != drainNone {
+		return
+	}
+	c.drain = drainAnnounced
+	c.output.addGoAway(math.MaxInt32, http2.ErrCodeNo, DrainReason)
+	c.output.addFrame(http2.FramePing, 0, 0, drainPing[:])
+	c.startFlush()
+	time.AfterFunc(drainPingTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.refuseNewStreams()
+	})
+}
+
+func (c *connection) refuseNewStreams() {
+	if c.drain == drainAnnounced && !c.isClosed {
+		c.drain, c.lastAcceptedID = drainRefusing, c.lastStreamID
+		c.output.addGoAway(c.lastAcceptedID, http2.ErrCodeNo, "")
+		c.startFlush()
+	}
+}
+
+// closeIfDrained lets the client close first, because a close with unread input
+// resets the connection and discards the last responses.
+func (c *connection) closeIfDrained() {
+	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
+		c.drain = drainComplete
+		time.AfterFunc(closeTimeout, c.close)
+	}
+}
+
+// sendFinalGoAway reports a client's violation of the protocol, and waits for it to close.
+func (c *connection) sendFinalGoAway(code http2.ErrCode) {
+	reason := ""
+	if code == http2.ErrCodeEnhanceYourCalm {
+		reason = "too_many_pings" // gRPC clients then double their ping interval
+	}
+	c.mutex.Lock()
+	if c.drain < drainRefusing {
+		c.lastAcceptedID = c.lastStreamID
+	}
+	c.drain = drainComplete
+	c.output.addGoAway(c.lastAcceptedID, code, reason)
+	c.startFlush()
+	c.mutex.Unlock()
+	defer time.AfterFunc(closeTimeout, c.close).Stop()
+	_, _ = io.Copy(io.Discard, c.conn)
+}

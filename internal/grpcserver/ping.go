@@ -1,0 +1,101 @@
+package grpcserver
+
+import (
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// pingDeferralBytes is the data that a client receives between two answered
+	// bandwidth pings. The client sets its window to twice that.
+	pingDeferralBytes = 256 << 10
+	// maxPingStrikes is the number of early pings that a client may send in a row.
+	maxPingStrikes = 2
+)
+
+var (
+	// bandwidthPing is the payload with which grpc-go estimates the bandwidth-delay product.
+	bandwidthPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
+	keepalivePing = [8]byte{}
+	drainPing     = [8]byte{'d', 'r', 'a', 'i', 'n'}
+)
+
+// pings is a connection's state for PING frames in both directions.
+type pings struct {
+	// deferralBytes is the data to send before the bandwidth ping is answered, or 0.
+	// A grpc-go client sends that ping after any DATA frame if none is outstanding,
+	// so with prompt answers every response and watch event costs two more packets.
+	deferralBytes int
+
+	lastPingTime time.Time
+	strikeCount  int
+
+	keepaliveTimer *time.Timer
+	// hasReceivedFrame is cleared by each expiry of keepaliveTimer.
+	hasReceivedFrame bool
+	// idleCheckCount is the number of consecutive expiries that found it clear.
+	idleCheckCount int
+}
+
+func (c *connection) handlePing(frame *http2.PingFrame) error {
+	p := &c.pings
+	switch {
+	case frame.IsAck():
+		if frame.Data == drainPing {
+			c.refuseNewStreams()
+		}
+		return nil
+	case frame.Data == bandwidthPing && p.deferralBytes == 0:
+		p.deferralBytes = pingDeferralBytes
+		return nil
+	}
+	c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
+	if time.Since(p.lastPingTime) < c.server.config.MinPingInterval {
+		p.strikeCount++
+	}
+	p.lastPingTime = time.Now()
+	if p.strikeCount > maxPingStrikes {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	return nil
+}
+
+// countResponseBytes follows each frame of a response, which permits further pings.
+func (c *connection) countResponseBytes(dataBytes int) {
+	p := &c.pings
+	p.strikeCount, p.lastPingTime = 0, time.Time{}
+	if p.deferralBytes > 0 && p.deferralBytes <= dataBytes {
+		c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthPing[:])
+	}
+	p.deferralBytes = max(0, p.deferralBytes-dataBytes)
+}
+
+// keepaliveCheckCount is the number of checks in a KeepaliveInterval, which spare each frame a clock reading.
+const keepaliveCheckCount = 8
+
+func (c *connection) startKeepalive() {
+	if config := &c.server.config; config.KeepaliveInterval > 0 && config.KeepaliveTimeout > 0 && !c.isClosed {
+		c.pings.keepaliveTimer = time.AfterFunc(config.KeepaliveInterval/keepaliveCheckCount, c.checkKeepalive)
+	}
+}
+
+func (c *connection) checkKeepalive() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, config := &c.pings, &c.server.config
+	if p.idleCheckCount++; p.hasReceivedFrame {
+		p.hasReceivedFrame, p.idleCheckCount = false, 0
+	}
+	switch {
+	case c.isClosed:
+	case p.idleCheckCount < keepaliveCheckCount:
+		p.keepaliveTimer.Reset(config.KeepaliveInterval / keepaliveCheckCount)
+	case p.idleCheckCount == keepaliveCheckCount:
+		c.output.addFrame(http2.FramePing, 0, 0, keepalivePing[:])
+		c.startFlush()
+		p.keepaliveTimer.Reset(config.KeepaliveTimeout)
+	default:
+		go c.close()
+	}
+}

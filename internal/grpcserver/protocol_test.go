@@ -1,0 +1,276 @@
+package grpcserver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+)
+
+// rawClient writes frames that a gRPC library would not. Reads report the failures of its writes.
+type rawClient struct {
+	*http2.Framer
+	conn net.Conn
+}
+
+func dialRaw(t *testing.T, server *Server) rawClient {
+	conn, err := net.Dial("tcp", startListener(t, server))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	c := rawClient{http2.NewFramer(conn, conn), conn}
+	c.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	_, err = io.WriteString(conn, http2.ClientPreface)
+	if err := errors.Join(err, conn.SetDeadline(time.Now().Add(testTimeout)), c.WriteSettings()); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// writeRequest opens a stream. overrides holds further names and values.
+func writeRequest(framer *http2.Framer, id uint32, path string, overrides ...string) {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	fields := append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", contentType}, overrides...)
+	for i := 0; i < len(fields); i += 2 {
+		_ = encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]})
+	}
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+}
+
+func encodeMessage(byteCount int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(byteCount)), make([]byte, byteCount)...)
+}
+
+// readFrame skips frames until it finds one of type T.
+func readFrame[T http2.Frame](t *testing.T, c rawClient) T {
+	t.Helper()
+	for {
+		frame, err := c.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if found, ok := frame.(T); ok {
+			return found
+		}
+	}
+}
+
+func waitForCancellation(call grpc.ServerStream) error {
+	<-call.Context().Done()
+	return call.Context().Err()
+}
+
+func TestMalformedRequestsGetAStatus(t *testing.T) {
+	for name, test := range map[string]struct {
+		overrides []string
+		data      []byte
+		expected  string
+	}{
+		"content type":         {[]string{"content-type", "text/html"}, nil, "3"},
+		"timeout":              {[]string{"grpc-timeout", "1x"}, nil, "13"},
+		"encoding":             {[]string{"grpc-encoding", "unknown"}, nil, "12"},
+		"binary metadata":      {[]string{"name-bin", "*"}, nil, "13"},
+		"no message":           {nil, nil, "13"},
+		"truncated message":    {nil, encodeMessage(10)[:9], "13"},
+		"undeclared encoding":  {nil, []byte{1, 0, 0, 0, 0}, "13"},
+		"invalid gzip message": {[]string{"grpc-encoding", "gzip"}, []byte{1, 0, 0, 0, 1, 0}, "13"},
+	} {
+		c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
+		writeRequest(c.Framer, 1, unaryPath, test.overrides...)
+		_ = c.WriteData(1, true, test.data)
+		if fields := readFrame[*http2.MetaHeadersFrame](t, c).Fields; len(fields) != 4 || fields[2].Value != test.expected {
+			t.Errorf("%s: trailers are %v, expected grpc-status %s", name, fields, test.expected)
+		}
+	}
+}
+
+func TestMessageMaySpanPaddedFramesOfOneByte(t *testing.T) {
+	c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
+	writeRequest(c.Framer, 1, unaryPath)
+	message := encodeMessage(3)
+	for i := range message {
+		_ = c.WriteDataPadded(1, i == len(message)-1, message[i:i+1], make([]byte, i))
+	}
+	if data := readFrame[*http2.DataFrame](t, c).Data(); !bytes.Equal(data, message) {
+		t.Errorf("response is %x, expected %x", data, message)
+	}
+}
+
+func TestViolationsResetTheStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		write    func(c rawClient)
+		expected http2.ErrCode
+	}{
+		"too many streams":   {func(c rawClient) { writeRequest(c.Framer, 3, streamPath) }, http2.ErrCodeRefusedStream},
+		"data after the end": {func(c rawClient) { _, _ = c.WriteData(1, true, nil), c.WriteData(1, true, nil) }, http2.ErrCodeStreamClosed},
+		"window overflow":    {func(c rawClient) { _ = c.WriteWindowUpdate(1, math.MaxInt32) }, http2.ErrCodeFlowControl},
+		"data beyond the window": {func(c rawClient) {
+			for range streamWindowBytes/maxFrameBytes + 1 {
+				_ = c.WriteData(1, false, encodeMessage(maxFrameBytes-messagePrefixBytes))
+			}
+		}, http2.ErrCodeFlowControl},
+	} {
+		c := dialRaw(t, newTestServer(Config{MaxConcurrentStreams: 1}, nil, waitForCancellation))
+		writeRequest(c.Framer, 1, streamPath)
+		test.write(c)
+		if code := readFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != test.expected {
+			t.Errorf("%s: stream was reset with %v, expected %v", name, code, test.expected)
+		}
+	}
+}
+
+func TestViolationsEndTheConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		write    func(c rawClient)
+		expected http2.ErrCode
+	}{
+		"reused stream":   {func(c rawClient) { writeRequest(c.Framer, 1, streamPath) }, http2.ErrCodeProtocol},
+		"large frame":     {func(c rawClient) { _ = c.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
+		"window overflow": {func(c rawClient) { _ = c.WriteWindowUpdate(0, math.MaxInt32) }, http2.ErrCodeFlowControl},
+		"frequent pings": {func(c rawClient) {
+			for range maxPingStrikes + 2 {
+				_ = c.WritePing(false, keepalivePing)
+			}
+		}, http2.ErrCodeEnhanceYourCalm},
+	} {
+		c := dialRaw(t, newTestServer(Config{MinPingInterval: time.Hour}, nil, waitForCancellation))
+		writeRequest(c.Framer, 1, streamPath)
+		test.write(c)
+		if frame := readFrame[*http2.GoAwayFrame](t, c); frame.ErrCode != test.expected || frame.LastStreamID != 1 {
+			t.Errorf("%s: GOAWAY has %v and stream %d, expected %v and 1", name, frame.ErrCode, frame.LastStreamID, test.expected)
+		}
+	}
+}
+
+func TestDeadlineInsideAResponseResetsTheStream(t *testing.T) {
+	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error { return call.SendMsg(new(make([]byte, 2*initialWindowBytes))) }, nil))
+	writeRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
+	if code := readFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeInternal {
+		t.Errorf("stream was reset with %v, expected %v", code, http2.ErrCodeInternal)
+	}
+}
+
+func TestBandwidthPingIsAnsweredAfterEnoughData(t *testing.T) {
+	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error { return call.SendMsg(new(make([]byte, 2*pingDeferralBytes))) }, nil))
+	_, _ = c.WritePing(false, bandwidthPing), c.WritePing(false, keepalivePing)
+	if data := readFrame[*http2.PingFrame](t, c).Data; data != keepalivePing {
+		t.Fatalf("first answer has the payload %x, expected the keepalive's", data)
+	}
+	_, _ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}), c.WriteWindowUpdate(0, 1<<20)
+	writeRequest(c.Framer, 1, unaryPath)
+	for dataBytes := 0; ; {
+		switch frame := readFrame[http2.Frame](t, c).Header(); frame.Type {
+		case http2.FrameData:
+			dataBytes += int(frame.Length)
+		case http2.FramePing:
+			if dataBytes != pingDeferralBytes {
+				t.Errorf("the answer followed %d bytes, expected %d", dataBytes, pingDeferralBytes)
+			}
+			return
+		}
+	}
+}
+
+func TestKeepaliveClosesASilentConnection(t *testing.T) {
+	c := dialRaw(t, newTestServer(Config{KeepaliveInterval: 10 * time.Millisecond, KeepaliveTimeout: time.Second}, nil, nil))
+	_ = c.WritePing(true, readFrame[*http2.PingFrame](t, c).Data)
+	readFrame[*http2.PingFrame](t, c)
+	if _, err := c.ReadFrame(); !errors.Is(err, io.EOF) {
+		t.Errorf("after an unanswered ping the client read %v, expected EOF", err)
+	}
+}
+
+func TestCallInTransitDuringADrainIsServed(t *testing.T) {
+	server := newTestServer(Config{}, echoMessage, nil)
+	c := dialRaw(t, server)
+	readFrame[*http2.SettingsFrame](t, c)
+	go server.GracefulStop()
+	ping := readFrame[*http2.PingFrame](t, c).Data
+	writeRequest(c.Framer, 1, unaryPath)
+	_ = c.WritePing(true, ping)
+	if id := readFrame[*http2.GoAwayFrame](t, c).LastStreamID; id != 1 {
+		t.Errorf("final GOAWAY names stream %d, expected 1", id)
+	}
+	writeRequest(c.Framer, 3, unaryPath)
+	if frame := readFrame[*http2.RSTStreamFrame](t, c); frame.StreamID != 3 || frame.ErrCode != http2.ErrCodeRefusedStream {
+		t.Errorf("read %v, expected the refusal of stream 3", frame)
+	}
+	_ = c.WriteData(1, true, encodeMessage(1))
+	readFrame[*http2.DataFrame](t, c)
+	if _, err := io.Copy(io.Discard, c.conn); err != nil {
+		t.Errorf("the drained connection ended with %v", err)
+	}
+}
+
+func TestClientThatDoesNotReadIsNotRead(t *testing.T) {
+	server := newTestServer(Config{}, nil, nil)
+	defer server.Stop()
+	clientEnd, serverEnd := net.Pipe()
+	server.AddConnection(t.Context(), serverEnd)
+	input := bytes.NewBufferString(http2.ClientPreface)
+	for framer := http2.NewFramer(input, nil); input.Len() < 4*maxOutputBytes; {
+		_ = framer.WritePing(false, keepalivePing)
+	}
+	_ = clientEnd.SetDeadline(time.Now().Add(time.Second))
+	if byteCount, err := clientEnd.Write(input.Bytes()); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the server read %d bytes of pings with error %v, expected it to pause", byteCount, err)
+	}
+}
+
+// Any input gets well-formed frames, and leaves no handler running.
+func FuzzConnection(f *testing.F) {
+	var seed bytes.Buffer
+	framer := http2.NewFramer(&seed, nil)
+	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 7}, http2.Setting{ID: http2.SettingHeaderTableSize})
+	writeRequest(framer, 1, streamPath, "grpc-timeout", "99999999H", "name-bin", "AA==")
+	writeRequest(framer, 3, unaryPath, "grpc-encoding", "gzip")
+	_, _ = framer.WriteData(1, false, append(encodeMessage(9), encodeMessage(0)...)), framer.WriteData(3, true, encodeMessage(2))
+	_, _, _ = framer.WriteWindowUpdate(1, 100), framer.WritePing(false, bandwidthPing), framer.WriteRSTStream(3, http2.ErrCodeCancel)
+	f.Add(seed.Bytes())
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		server := newTestServer(Config{MaxConcurrentStreams: 4}, echoMessage, echoMessages)
+		defer server.Stop()
+		clientEnd, serverEnd := net.Pipe()
+		server.AddConnection(t.Context(), serverEnd)
+		go func() {
+			_, _ = clientEnd.Write(append([]byte(http2.ClientPreface), frames...))
+			serverEnd.Close()
+		}()
+		reader := http2.NewFramer(nil, clientEnd)
+		reader.SetMaxReadFrameSize(maxFrameBytes)
+		reader.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+		for {
+			if _, err := reader.ReadFrame(); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+				return
+			} else if err != nil {
+				t.Fatalf("malformed output: %v", err)
+			}
+		}
+	})
+}
+
+func FuzzParseTimeout(f *testing.F) {
+	f.Add("99999999H")
+	f.Add("15m")
+	f.Fuzz(func(t *testing.T, text string) {
+		timeout, isValid := parseTimeout(text)
+		if !isValid {
+			return
+		}
+		unit := map[byte]string{'H': "h", 'M': "m", 'S': "s", 'm': "ms", 'u': "us", 'n': "ns"}[text[len(text)-1]]
+		if expected, err := time.ParseDuration(text[:len(text)-1] + unit); err == nil && timeout != expected || err != nil && timeout < math.MaxInt64-time.Hour {
+			t.Errorf("parsed %q as %v, expected %v (%v)", text, timeout, expected, err)
+		}
+	})
+}

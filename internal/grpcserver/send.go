@@ -1,0 +1,156 @@
+package grpcserver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+)
+
+// outgoingMessage is the part of a message that is not in the output yet.
+type outgoingMessage struct {
+	// head precedes tail. It starts as the message's prefix.
+	head      []byte
+	tail      mem.BufferSlice
+	byteCount int
+}
+
+// moveTo adds the next byteCount bytes to o.
+func (m *outgoingMessage) moveTo(o *output, byteCount int) {
+	m.byteCount -= byteCount
+	for byteCount > len(m.head) {
+		o.addPayload(m.head)
+		byteCount -= len(m.head)
+		m.head, m.tail = m.tail[0].ReadOnlyData(), m.tail[1:]
+	}
+	o.addPayload(m.head[:byteCount])
+	m.head = m.head[byteCount:]
+}
+
+// SendMsg returns once all of message is in the connection's output or beyond.
+func (s *stream) SendMsg(message any) error {
+	encoded, err := s.connection.server.config.Codec.Marshal(message)
+	if err != nil {
+		return status.Errorf(codes.Internal, "encode the response: %v", err)
+	}
+	defer encoded.Free()
+	var prefix [messagePrefixBytes]byte
+	body := encoded
+	if s.compressor != nil {
+		if body, err = s.compress(encoded); err != nil {
+			return status.Errorf(codes.Internal, "compress the response: %v", err)
+		}
+		prefix[0] = 1
+	}
+	bodyBytes := body.Len()
+	if bodyBytes > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
+	}
+	binary.BigEndian.PutUint32(prefix[1:], uint32(bodyBytes))
+	return s.sendData(&outgoingMessage{head: prefix[:], tail: body, byteCount: messagePrefixBytes + bodyBytes})
+}
+
+func (s *stream) compress(data mem.BufferSlice) (mem.BufferSlice, error) {
+	var compressed bytes.Buffer
+	writer, err := s.compressor.Compress(&compressed)
+	if err != nil {
+		return nil, err
+	}
+	for _, buffer := range data {
+		_, writeErr := writer.Write(buffer.ReadOnlyData())
+		err = errors.Join(err, writeErr)
+	}
+	err = errors.Join(err, writer.Close())
+	return mem.BufferSlice{mem.SliceBuffer(compressed.Bytes())}, err
+}
+
+func (s *stream) sendData(message *outgoingMessage) error {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.isInsideMessage {
+		return s.getContextError() // which interrupted the previous message
+	}
+	for message.byteCount > 0 {
+		if err := s.waitForTurn(); err != nil {
+			return err
+		}
+		if !s.hasSentHeaders {
+			s.hasSentHeaders = true
+			c.output.addHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.compressor))
+		}
+		for message.byteCount > 0 && s.sendWindow > 0 && c.canSendData() {
+			frameBytes := min(message.byteCount, maxFrameBytes, s.sendWindow, c.sendWindow)
+			s.sendWindow, c.sendWindow = s.sendWindow-frameBytes, c.sendWindow-frameBytes
+			c.output.startFrame(http2.FrameData, 0, s.id, frameBytes)
+			message.moveTo(&c.output, frameBytes)
+			s.isInsideMessage = message.byteCount > 0
+			c.countResponseBytes(frameBytes)
+		}
+		// The end of a single response shares a write with its trailers.
+		if message.byteCount > 0 || s.method.hasServerStream {
+			c.flush()
+		}
+	}
+	return nil
+}
+
+// waitForTurn waits until the connection can take data and no stream has waited
+// longer. A small response therefore waits for one write of each large one.
+func (s *stream) waitForTurn() error {
+	c := s.connection
+	for s.sendWindow <= 0 {
+		if err := s.waitForChange(); err != nil {
+			return err
+		}
+	}
+	if len(c.senders) > 0 || !c.canSendData() {
+		c.senders = append(c.senders, s)
+		defer c.removeSender(s)
+		for c.senders[0] != s || !c.canSendData() {
+			if err := s.waitForChange(); err != nil {
+				return err
+			}
+		}
+	}
+	if s.isRemoved {
+		return s.getContextError()
+	}
+	return nil
+}
+
+func (c *connection) removeSender(s *stream) {
+	if index := slices.Index(c.senders, s); index == 0 {
+		c.senders[0], c.senders = nil, c.senders[1:]
+	} else {
+		c.senders = slices.Delete(c.senders, index, index+1)
+	}
+	c.wakeFirstSender()
+}
+
+// finish ends the call with the result of its handler.
+func (s *stream) finish(result error) {
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case s.isRemoved:
+	case s.isInsideMessage:
+		c.resetStream(s.id, http2.ErrCodeInternal)
+	default:
+		trailers := make([]hpack.HeaderField, 0, 4)
+		if !s.hasSentHeaders {
+			trailers = appendResponseHeaders(trailers, "200", nil)
+		}
+		c.endResponse(s.id, appendStatus(trailers, result), s.isRequestComplete)
+		c.removeStream(s)
+	}
+	c.flush()
+}
