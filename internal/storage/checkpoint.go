@@ -189,11 +189,12 @@ func (s *Storage) publishCheckpoint() error {
 	s.checkpointBytes.Store(c.blocks.writtenBytes)
 	s.checkpointCount.Add(1)
 	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()
+	s.maintenance.checkpointDuration = s.maintenance.checkpointTime - c.started
 	s.maintenance.trimmedRevision = s.machine.Store().Stats().TrimmedRevision
 	s.maintenance.garbageBytes = s.estimateGarbageBytes()
 	s.maintenance.checkpointRevision, s.maintenance.hasCleaned = c.revision, false
 	s.config.Logger.Debug("wrote a checkpoint", "cause", string(c.cause), "bytes", c.blocks.writtenBytes,
-		"freed_segments", len(dead), "duration", s.config.Now()-c.started)
+		"freed_segments", len(dead), "duration", s.maintenance.checkpointDuration)
 	s.planCleaning(c, cleanable)
 	return nil
 }

@@ -46,10 +46,11 @@ type maintenanceState struct {
 	// hasCleaned and hasTransferred report events since the last checkpoint.
 	hasCleaned     bool
 	hasTransferred bool
-	// The next five describe the last checkpoint.
+	// The next six describe the last checkpoint.
 	checkpointRevision int64
 	replaySegment      uint32
 	checkpointTime     time.Duration
+	checkpointDuration time.Duration
 	trimmedRevision    int64
 	garbageBytes       int64
 	// writeDuration is the time spent on writes that no pause has followed yet.
@@ -92,7 +93,9 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if s.maintenance.checkpoint != nil {
 		return s.stepCheckpoint()
 	}
-	if s.isLogTooLong() {
+	// Under load the next checkpoint may be due as soon as one ends. Trimming and
+	// cleaning then get as much time as that one took.
+	if started-s.maintenance.checkpointTime >= s.maintenance.checkpointDuration && s.isLogTooLong() {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
 	store := s.machine.Store()
@@ -110,6 +113,9 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	if s.maintenance.relocator != nil {
 		return true, s.stepCleaning()
+	}
+	if s.isLogTooLong() {
+		return true, s.beginCheckpoint(causeLogSize)
 	}
 	return false, nil
 }

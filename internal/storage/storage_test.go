@@ -258,3 +258,25 @@ func FuzzReplay(fuzzer *testing.F) {
 		}
 	})
 }
+
+// TestFrequentCheckpointsDoNotStarveCleaning writes so fast that the next
+// checkpoint is due when one ends. Long-lived values keep every segment live.
+func TestFrequentCheckpointsDoNotStarveCleaning(t *testing.T) {
+	f := newRunningFixture(t)
+	for round := range 40 {
+		for index := range 5 {
+			f.commitOperations(f.newPut(fmt.Sprint("key", round, index), 10), f.newPut("hot", testSegmentBytes*3/4))
+		}
+		f.commitOperations(f.newCompaction())
+		// The round ends when the next checkpoint has begun.
+		for previous := f.storage.maintenance.checkpoint; f.storage.maintenance.checkpoint == nil || f.storage.maintenance.checkpoint == previous; {
+			_, err := f.storage.Maintain()
+			f.requireNoError(err)
+			f.now += time.Millisecond
+		}
+		f.now += time.Second
+	}
+	if stats := f.storage.Stats(); stats.RelocatedBytes == 0 || stats.TotalBytes > stats.WrittenBytes/4 {
+		t.Fatalf("%+v, expected at most a quarter of the written bytes to remain", stats)
+	}
+}
