@@ -13,6 +13,9 @@ import (
 const (
 	// minBatchWork is the work that a scan does before it yields to the applier.
 	minBatchWork = 16
+	// minMaintenanceBatchWork replaces it for background work. A busy applier takes the
+	// lock for maxKeptLockWork, and trimming must free versions as fast as it adds them.
+	minMaintenanceBatchWork = 256
 	// bytesPerWork converts copied bytes to units of work, one of which is
 	// about the cost of visiting a key.
 	bytesPerWork = 1024
@@ -133,7 +136,11 @@ func (x *session) runUnlocked(function func()) error {
 // addWork counts one unit of work and reports whether the batch is complete.
 func (x *session) addWork() (isBatchComplete bool) {
 	x.work++
-	return x.work >= x.config.BatchKeys || x.work >= minBatchWork && x.isApplyWaiting.Load()
+	minWork := minBatchWork
+	if x.mode >= modeInspect {
+		minWork = minMaintenanceBatchWork
+	}
+	return x.work >= x.config.BatchKeys || x.work >= minWork && x.isApplyWaiting.Load()
 }
 
 // yield lets other goroutines take the lock.
