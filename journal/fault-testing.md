@@ -14,7 +14,7 @@ They were written by someone who had not written the server, from the promises i
 The lease check compares the *send* time of an acknowledged renewal with the time at which a client *saw* the lease
 gone. Delay moves both in the safe direction, so a slow machine cannot cause a false alarm.
 
-With the default sizes, a test would write 512 MiB before any state transfer and 64 MiB before any checkpoint.
+With the default sizes, a test would write 512 MiB before any state transfer and 256 MiB before any checkpoint.
 `--max-log-bytes` and `--segment-bytes` were added so that both happen within seconds.
 
 To test the whole chain, defects were put into the real server. Each failed the first run of one test:

@@ -12,7 +12,7 @@ import (
 
 const (
 	defaultSegmentBytes      = 32 << 20
-	defaultMinReplaySegments = 2
+	defaultMinReplaySegments = 8
 	defaultStepBytes         = 1 << 20
 	defaultRestoredLogBytes  = 64 << 20
 	maxSupportedSegmentBytes = 1 << 30
@@ -40,7 +40,7 @@ type Config struct {
 	// SegmentBytes is the size of a log segment.
 	SegmentBytes int
 	// MinReplayBytes is the least growth of the log that causes a checkpoint. It
-	// defaults to two segments.
+	// defaults to eight segments.
 	MinReplayBytes int64
 	// StepBytes is how much of a checkpoint one Maintain call writes and syncs.
 	StepBytes int
