@@ -18,6 +18,7 @@ type connection struct {
 	// prefix holds the bytes that protocol detection consumed.
 	prefix   []byte
 	tlsState *tls.ConnectionState
+	backlog  responseBacklog
 
 	// The remaining fields are used only for gRPC.
 	generation *generation

@@ -156,6 +156,9 @@ func (c *call) receiveEncoded(message *encodedMessage) error {
 
 func (c *call) SendMsg(message any) error {
 	c.method.counters.sentMessages.Add(1)
+	if !c.method.stream.ClientStreams {
+		return c.sendCounted(message)
+	}
 	return c.ServerStream.SendMsg(message)
 }
 
@@ -227,6 +230,9 @@ func (c *call) serveRequest() error {
 	}
 	if c.connection != nil {
 		c.connection.lastCallTime.Store(s.frontend.coarseTime.Load())
+		if err := s.responses.waitForReader(c.ctx, c.connection); err != nil {
+			return err
+		}
 	}
 	return c.route()
 }

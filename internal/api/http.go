@@ -67,7 +67,9 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
 	if s.config.EnableGateway {
 		for _, prefix := range []string{"/v3/", "/v3beta/", "/v3alpha/"} {
-			mux.Handle(prefix, s.gateway)
+			mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
+				s.gateway.ServeHTTP(countedWriter{writer, s.responses, getHTTPConnection(request)}, request)
+			})
 		}
 	}
 	if options.FaultyDisk != nil {

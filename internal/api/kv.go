@@ -11,12 +11,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
 )
-
-// largeRangeKeys is the size of a Range above which it needs one of Server.largeRangeSlots.
-const largeRangeKeys = 256
 
 // oversizedKey marks the context of a KV request above MaxRequestBytes. As in
 // etcd, such a request may still read.
@@ -80,30 +78,17 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 	if err != nil {
 		return nil, err
 	}
-	if isLargeRange(store, request) {
-		select {
-		case s.largeRangeSlots <- struct{}{}:
-			defer func() { <-s.largeRangeSlots }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	reserved, err := s.responses.reserveRead(ctx, store.MeasureRange(request))
+	if err != nil {
+		return nil, err
 	}
+	defer reserved.release()
 	response, err := store.Range(request)
 	if err != nil {
 		return nil, s.convertReadError(err)
 	}
 	s.fillHeader(response.Header)
 	return response, nil
-}
-
-// isLargeRange estimates from the current number of keys, which takes no scan,
-// whether request returns more than largeRangeKeys.
-func isLargeRange(store *mvcc.Store, request *pb.RangeRequest) bool {
-	if len(request.RangeEnd) == 0 || request.CountOnly || request.Limit > 0 && request.Limit <= largeRangeKeys {
-		return false
-	}
-	counted, err := store.Range(&pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: true})
-	return err == nil && counted.Count > largeRangeKeys
 }
 
 func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStreamingServer[pb.RangeStreamResponse]) error {
@@ -123,6 +108,15 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
 	})
 	return s.convertStreamError(err, hasSent)
+}
+
+// reserveWrite reserves the memory for a write's response before the write is proposed.
+func (s kvService) reserveWrite(ctx context.Context, measure func(*mvcc.Store) int64) (reservation, error) {
+	machine := s.member.Machine()
+	if machine == nil {
+		return reservation{}, member.ErrRedirect
+	}
+	return s.responses.reserve(ctx, measure(machine.Store()))
 }
 
 // write commits a transaction. No error after the commit may look retryable.
@@ -159,6 +153,11 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 	if err := mvcc.ValidateDeleteRange(request); err != nil {
 		return nil, err
 	}
+	reserved, err := s.reserveWrite(ctx, func(store *mvcc.Store) int64 { return measureDelete(store, request) })
+	if err != nil {
+		return nil, err
+	}
+	defer reserved.release()
 	txn, err := s.write(ctx, state.NewDeleteRangeCommand(request))
 	if err != nil {
 		return nil, err
@@ -176,12 +175,22 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		if readsHistory(request) && !s.member.Machine().Store().HasCompleteHistory() {
 			return nil, errNeedsPeer
 		}
+		reserved, err := s.reserveWrite(ctx, func(store *mvcc.Store) int64 { return measureTxn(store, request, false) })
+		if err != nil {
+			return nil, err
+		}
+		defer reserved.release()
 		return s.write(ctx, state.NewTxnCommand(request))
 	}
 	store, err := s.waitForStore(ctx)
 	if err != nil {
 		return nil, err
 	}
+	reserved, err := s.responses.reserveRead(ctx, mvcc.RangeSize{MemoryBytes: measureTxn(store, request, true)})
+	if err != nil {
+		return nil, err
+	}
+	defer reserved.release()
 	response, err := store.ReadTxn(request)
 	if err != nil {
 		return nil, s.convertReadError(err)

@@ -11,10 +11,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,8 +73,7 @@ type Server struct {
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        overloadGuard
-	// largeRangeSlots bounds the processors and the memory that lists occupy at once.
-	largeRangeSlots chan struct{}
+	responses                       *responseMemory
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
 	streams      streamRegistry
@@ -118,7 +117,7 @@ func (s *Server) newServices() (_ services, err error) {
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
 	s.overload.takeSample = processors.NewMeter().TakeSample
-	s.largeRangeSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
+	s.responses = newResponseMemory(settings.MaxInflightResponseBytes, s.reportStalledReader)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
 	}
@@ -175,6 +174,11 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	}
 	grpc_health_v1.RegisterHealthServer(server, grpchealth.NewServer())
 	return server
+}
+
+func (s *Server) reportStalledReader(conn *connection, unsentBytes int64) {
+	s.frontend.logWarning("closing the connection of a client that does not read its responses", conn.RemoteAddr(),
+		fmt.Errorf("%d bytes are unsent, and --max-inflight-response-bytes=%d is exhausted", unsentBytes, s.config.MaxInflightResponseBytes))
 }
 
 func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -74,6 +75,8 @@ type socketIO struct {
 	writeMutex sync.Mutex
 	unwritten  []byte
 	writeErr   error
+	// writtenBytes counts the bytes that the kernel has accepted.
+	writtenBytes atomic.Int64
 }
 
 func (s *socketIO) initialize(raw syscall.RawConn) {
@@ -95,6 +98,7 @@ func (s *socketIO) initialize(raw syscall.RawConn) {
 				return !errors.Is(s.writeErr, syscall.EAGAIN)
 			}
 			s.unwritten = s.unwritten[length:]
+			s.writtenBytes.Add(int64(length))
 		}
 		return true
 	}

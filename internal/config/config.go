@@ -45,14 +45,15 @@ type Config struct {
 	AutoCompactionPeriod    time.Duration
 	AutoCompactionRevisions int64
 
-	MaxRequestBytes      int
-	MaxTxnOperations     int
-	MaxConcurrentStreams uint
-	MaxInflightRequests  int
-	MaxInflightBytes     int64
-	KeepaliveMinTime     time.Duration
-	KeepaliveInterval    time.Duration
-	KeepaliveTimeout     time.Duration
+	MaxRequestBytes          int
+	MaxTxnOperations         int
+	MaxConcurrentStreams     uint
+	MaxInflightRequests      int
+	MaxInflightBytes         int64
+	MaxInflightResponseBytes int64
+	KeepaliveMinTime         time.Duration
+	KeepaliveInterval        time.Duration
+	KeepaliveTimeout         time.Duration
 
 	ClientTLS, PeerTLS TLS
 	AuthToken          string

@@ -67,6 +67,7 @@ func (p *parser) defineClientFlags() {
 	f.UintVar(&p.MaxConcurrentStreams, "max-concurrent-streams", 0, "Maximum number of concurrent calls on one connection (default: no limit).")
 	f.IntVar(&p.MaxInflightRequests, "max-inflight-requests", 20000, "Concurrent requests above which calls fail with `too many requests`.")
 	f.Int64Var(&p.MaxInflightBytes, "max-inflight-bytes", 256<<20, "Total size of concurrent requests above which calls fail with `too many requests`.")
+	f.Int64Var(&p.MaxInflightResponseBytes, "max-inflight-response-bytes", 1<<30, "Total size of large responses, being built or unread, above which further ones wait.")
 	f.DurationVar(&p.KeepaliveMinTime, "grpc-keepalive-min-time", 5*time.Second, "Minimum interval between a client's pings.")
 	f.DurationVar(&p.KeepaliveInterval, "grpc-keepalive-interval", 2*time.Hour, "Idle time after which the server pings a client. 0 disables pings.")
 	f.DurationVar(&p.KeepaliveTimeout, "grpc-keepalive-timeout", 20*time.Second, "Time after an unanswered ping at which the connection is closed. 0 disables pings.")

@@ -160,6 +160,7 @@ func (p *parser) validateLimits() error {
 		validateRange("max-txn-ops", p.MaxTxnOperations, 1, math.MaxInt32),
 		validateRange("max-concurrent-streams", p.MaxConcurrentStreams, 0, math.MaxUint32),
 		validateRange("max-inflight-requests", p.MaxInflightRequests, 1, math.MaxInt32),
+		validateRange("max-inflight-response-bytes", p.MaxInflightResponseBytes, 16<<20, math.MaxInt64),
 		validateRange("max-inflight-bytes", p.MaxInflightBytes, int64(p.MaxRequestBytes), math.MaxInt64),
 		validateRange("max-unsynced-bytes", p.MaxUnsyncedBytes, 16<<20, math.MaxInt),
 		validateRange("max-log-bytes", p.MaxLogBytes, 64<<10, math.MaxInt),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"strconv"
@@ -20,6 +21,9 @@ const (
 	historyTimeout = 10 * time.Second
 	// maxHistoryRequestBytes holds the ranges of all lagging watches of one stream.
 	maxHistoryRequestBytes = 256 << 20
+	// maxHistoryResponseBytes holds one revision, which is never split, up to the
+	// largest message that gRPC can send.
+	maxHistoryResponseBytes = math.MaxInt32
 )
 
 // serveHistory answers the peers whose watches need history that they have not backfilled.
@@ -35,6 +39,7 @@ func (n *node) serveHistory(ctx context.Context) error {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		_, _ = writer.Write(body) // The peer repeats a request whose response is lost.
 	})
 	err := server.Serve(n.transport.Listen(transport.ServiceHistory))
@@ -69,10 +74,18 @@ func (n *node) newHistoryFetcher() func(context.Context, []byte) ([]byte, error)
 			return nil, err
 		}
 		defer response.Body.Close()
-		answer, err := io.ReadAll(response.Body)
+		answer, err := readHistoryResponse(response, maxHistoryResponseBytes)
 		if err == nil && response.StatusCode != http.StatusOK {
 			return nil, fmt.Errorf("history from peer %x: %q", peer, answer)
 		}
 		return answer, err
 	}
+}
+
+// readHistoryResponse returns the body of response, or an error if it exceeds maxBytes.
+func readHistoryResponse(response *http.Response, maxBytes int64) ([]byte, error) {
+	if response.ContentLength > maxBytes {
+		return nil, fmt.Errorf("history response has %d bytes, expected at most %d", response.ContentLength, maxBytes)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBytes))
 }
