@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ const agentsCommandName = "run-agents"
 func newOperationsCommand() *cobra.Command {
 	o := newOptions()
 	var names []string
+	var agentWrapper string
 	const summary = "Time each other kind of request, small and large, under background load"
 	command := &cobra.Command{
 		Use:     "operations",
@@ -28,9 +30,9 @@ func newOperationsCommand() *cobra.Command {
 			if err := errors.Join(findErr, err); err != nil {
 				return err
 			}
-			suite := operations.Suite{Operations: selected, Scale: o.scale, Warmup: o.timing.Warmup, AgentCommand: []string{
-				self, agentsCommandName, "--cacert=" + o.tlsInfo.TrustedCAFile, "--cert=" + o.tlsInfo.CertFile, "--key=" + o.tlsInfo.KeyFile,
-			}}
+			suite := operations.Suite{Operations: selected, Scale: o.scale, Warmup: o.timing.Warmup, AgentCommand: append(strings.Fields(agentWrapper),
+				self, agentsCommandName, "--cacert="+o.tlsInfo.TrustedCAFile, "--cert="+o.tlsInfo.CertFile, "--key="+o.tlsInfo.KeyFile,
+			)}
 			return o.runWithTargets(command, func(targets []scenario.Target) error {
 				report := newReport(o, targets, operations.FormatTable)
 				err := o.runAlternately(command, targets, func(target scenario.Target) error {
@@ -44,6 +46,7 @@ func newOperationsCommand() *cobra.Command {
 	o.registerLocalCluster(flags)
 	o.registerExternalCluster(flags)
 	flags.StringSliceVar(&names, "operations", []string{"all"}, `operations to time, or "all"`)
+	flags.StringVar(&agentWrapper, "agent-wrapper", "", `command that starts the processes with many connections, such as "taskset -c 16-31" to keep them off the members' CPUs`)
 	o.register(flags)
 	cobra.CheckErr(flags.MarkHidden("duration")) // Each measurement lasts as long as its operation.
 	return command
