@@ -44,6 +44,7 @@ type Core struct {
 	election electionState
 	follower followerState
 	leader   leaderState
+	stall    commitStall
 
 	isPromoted bool
 	// promotionIndex is the committed entry that names this incarnation, or 0.
@@ -141,7 +142,9 @@ func (c *Core) Step(now time.Duration, message Message) {
 	case MessageRemoved:
 		c.handleRemoved()
 	case MessageAcceptDisk:
-		c.acceptOwnDisk(message.From)
+		if c.leaderID == 0 || c.leaderID == message.From {
+			c.acceptOwnDisk()
+		}
 	default:
 		if c.reconcileTerm(&message) {
 			c.handleCurrentTermMessage(&message)
@@ -235,6 +238,7 @@ func (c *Core) commitTo(index uint64) {
 	if index <= c.commitIndex {
 		return
 	}
+	c.observeCommitIndex(index)
 	c.commitIndex = index
 	for len(c.configurations) > 1 && c.configurations[1].index <= index {
 		previous := c.getCommittedConfiguration()

@@ -65,6 +65,8 @@ func (c *Core) isUnhealthy() bool {
 	return c.isDegraded || c.isDiskStalled() || c.clock < c.election.demotionDeadline
 }
 
+func (c *Core) declinesLeadership() bool { return c.isUnhealthy() || c.stall.hasFailedAsLeader }
+
 func (c *Core) resetElectionTimer() {
 	c.election.deadline = c.clock + c.config.ElectionTimeout + c.drawDuration(c.config.ElectionTimeout/2)
 }
@@ -101,7 +103,7 @@ func (c *Core) handleElectionTimeout() {
 		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
 	}
 	c.updateNeedsOperator()
-	isDeclining := c.isUnhealthy() && c.clock-c.election.leaderContactTime < declineTimeouts*c.config.ElectionTimeout
+	isDeclining := c.declinesLeadership() && c.clock-c.election.leaderContactTime < declineTimeouts*c.config.ElectionTimeout
 	switch {
 	case !c.canCampaign():
 		for _, peer := range c.peers {

@@ -46,6 +46,8 @@ func (c *Core) followLeader(message *Message) bool {
 	c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
 	c.resetElectionTimer()
 	c.detectLostEntries(message.DurableIndex)
+	c.observeLeader()
+	c.observeCommitIndex(message.CommitIndex)
 	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)
 	c.replicatedIndex = message.ReplicatedIndex
 	if message.Round > c.follower.round {
@@ -143,7 +145,7 @@ func (c *Core) getAcknowledgedIndex() uint64 {
 func (c *Core) newResponse(messageType MessageType, leaderID uint64) Message {
 	return Message{
 		Type: messageType, To: leaderID, Round: c.follower.round,
-		ReceivedIndex: c.follower.receivedIndex, DurableIndex: c.getAcknowledgedIndex(),
+		CommitIndex: c.commitIndex, ReceivedIndex: c.follower.receivedIndex, DurableIndex: c.getAcknowledgedIndex(),
 		WindowBytes: uint64(max(0, c.config.MaxUnsyncedBytes-c.getUnsyncedBytes())),
 	}
 }

@@ -99,7 +99,7 @@ func (c *Core) tickHandoff() {
 func (c *Core) handleHandoff(message *Message) {
 	// The leader appends nothing during a handoff, so a longer log marks a delayed request.
 	isObsolete := message.From != c.leaderID || message.Index < c.follower.receivedIndex
-	if isObsolete || !c.isPromoted || !c.isVoter || !c.canCampaign() || c.isUnhealthy() {
+	if isObsolete || !c.isPromoted || !c.isVoter || !c.canCampaign() || c.declinesLeadership() {
 		return
 	}
 	c.election.handoffDeadline, c.election.reason = c.clock+c.config.ElectionTimeout/4, message.Reason

@@ -33,6 +33,7 @@ func (c *Core) becomeLeader() {
 	c.becomeFollower()
 	c.role, c.leaderID, c.changeReason, c.needsOperator = RoleLeader, c.config.ID, c.election.reason, false
 	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
+	c.observeLeader()
 	for _, peer := range c.peers {
 		c.resetProgress(peer)
 		if vote := peer.vote; vote.isGranted {
@@ -140,6 +141,7 @@ func (c *Core) tickLeader() {
 	c.maintainConfiguration()
 	if reason := c.findDemotionReason(); reason != ReasonNone {
 		c.election.demotionDeadline = c.clock + declineTimeouts*c.config.ElectionTimeout
+		c.stall.hasFailedAsLeader = reason == ReasonNoCommitProgress
 		if !c.startHandoff(nil, reason) {
 			c.resign(reason)
 		}

@@ -45,8 +45,11 @@ type progress struct {
 	epoch       uint64
 	advanceTime time.Duration
 
-	// The peer is caught up if it reached the leader's last index as of
-	// targetTime, targetIndex, within catchUpTimeouts election timeouts.
+	// commitIndex is the peer's own, which an import raises too.
+	commitIndex uint64
+	// The peer is caught up if it reached the leader's commit index as of
+	// targetTime, targetIndex, within catchUpTimeouts election timeouts. It may do
+	// so by imports alone, if the log is trimmed faster than a slow leader can probe it.
 	targetIndex uint64
 	targetTime  time.Duration
 	isCaughtUp  bool
@@ -104,8 +107,8 @@ func (c *Core) tickProgress(peer *peer) {
 	}
 
 	isInTime := c.clock-peer.targetTime <= catchUpTimeouts*c.config.ElectionTimeout
-	if peer.receivedIndex >= peer.targetIndex && c.isActive(peer) {
-		peer.isCaughtUp, peer.targetIndex, peer.targetTime = isInTime, c.log.getLastIndex(), c.clock
+	if max(peer.receivedIndex, peer.commitIndex) >= peer.targetIndex && c.isActive(peer) {
+		peer.isCaughtUp, peer.targetIndex, peer.targetTime = isInTime, c.commitIndex, c.clock
 	} else if !isInTime {
 		peer.isCaughtUp = false
 	}
@@ -124,6 +127,7 @@ func (c *Core) handleResponse(response *Message) {
 	}
 	peer.incarnation, peer.diskStatus, peer.flags = response.Incarnation, response.DiskStatus, response.Flags
 	peer.contactTime, peer.round, peer.freeBufferBytes = c.clock, max(peer.round, response.Round), int(response.WindowBytes)
+	peer.commitIndex = max(peer.commitIndex, response.CommitIndex)
 	if response.ReceivedIndex >= peer.receivedIndex {
 		peer.windowBytes = int(response.WindowBytes)
 		c.recordReceipt(peer, response.ReceivedIndex)

@@ -125,17 +125,19 @@ func (c *Core) detectUnverifiedCommit() {
 // AcceptUnverifiedDisks is the operator's statement that no unverified disk is
 // old. This member, and each one that answers its polls in the next 50 election
 // timeouts, becomes verified, so a bare majority can elect a leader. It has no
-// effect on stale disks. While there is a leader it has an effect only there, and
-// only if the leader reports NeedsOperator; its followers then become verified.
+// effect on stale disks. While there is a leader it has an effect
+// only on a member that reports NeedsOperator; if that is the leader, its followers become verified too.
 func (c *Core) AcceptUnverifiedDisks() {
 	if c.leaderID == 0 || c.needsOperator {
 		c.acceptDeadline = c.clock + acceptTimeouts*c.config.ElectionTimeout
-		c.acceptOwnDisk(c.config.ID)
+		c.acceptOwnDisk()
+	} else if c.isUnverifiedInStall() {
+		c.acceptOwnDisk()
 	}
 }
 
-func (c *Core) acceptOwnDisk(requesterID uint64) {
-	if c.hardState.DiskStatus == DiskUnverified && (c.leaderID == 0 || c.leaderID == requesterID) {
+func (c *Core) acceptOwnDisk() {
+	if c.hardState.DiskStatus == DiskUnverified {
 		c.config.Logger.Warn("operator accepted this member's unverified disk", "last_index", c.log.getLastIndex())
 		c.setDiskStatus(DiskVerified)
 	}

@@ -320,3 +320,72 @@ func TestRestoreKeepsOnlyEntriesThatMatchAppliedPosition(t *testing.T) {
 		}
 	}
 }
+
+// Two members whose sequenced messages are stuck have the longest logs, and the
+// other three are no quorum, because one of them was rebooted.
+func TestStuckLeadersInTurnDoNotHideNeedForOperator(t *testing.T) {
+	for seed := range uint64(20) {
+		c, leader := newRunningCluster(t, 5, seed, Config{})
+		others := c.getOtherNodes(leader)
+		stuck, rebooted := []uint64{leader.id, others[0].id}, others[1]
+		c.block(func(m *Message) bool { return !m.IsDatagram() && !slices.Contains(stuck, m.To) })
+		if err := c.propose(leader, 1); err != nil {
+			c.failf("propose: %v", err)
+		}
+		c.runFor(10 * time.Millisecond)
+		c.block(func(m *Message) bool {
+			return !m.IsDatagram() && (slices.Contains(stuck, m.From) || slices.Contains(stuck, m.To))
+		})
+		c.cutPower(rebooted)
+		c.start(rebooted)
+		c.runFor(7 * time.Second)
+		// An operator must see the request whenever it looks, and the command must work at any time.
+		for range 1000 + c.random.IntN(1000) {
+			if c.step(); !rebooted.core.Status().NeedsOperator {
+				c.failf("member %d does not ask for the operator's command", rebooted.id)
+			}
+		}
+		rebooted.core.AcceptUnverifiedDisks()
+		if duration := c.commitCommand(); duration > 2*time.Second || rebooted.core.Status().NeedsOperator {
+			c.failf("first commit after %v, expected at most 2s and no further request for the operator's command", duration)
+		}
+	}
+}
+
+func TestLeadersThatCommitCauseNoRequestForOperator(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	rebooted := c.getOtherNodes(leader)[0]
+	c.block(func(m *Message) bool { return !m.IsDatagram() && m.To == rebooted.id })
+	c.cutPower(rebooted)
+	c.start(rebooted)
+	for range 2 * stalledLeaderCount {
+		c.getLeader().core.StartHandoff(c.now, nil)
+		c.runFor(300 * time.Millisecond)
+		if status := rebooted.core.Status(); status.NeedsOperator || status.IsPromoted {
+			c.failf("member %d asks for the operator's command or is promoted", rebooted.id)
+		}
+	}
+}
+
+// The leader trims its log within one round trip, so each of its probes is obsolete on arrival.
+func TestMemberThatKeepsUpByImportsIsPromoted(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{MaxLogBytes: 20000})
+	rebooted, source := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	c.route = func(m *Message) time.Duration {
+		if m.From == leader.id && m.To == rebooted.id || m.From == rebooted.id && m.To == leader.id {
+			return 150 * time.Millisecond
+		}
+		return 0
+	}
+	c.cutPower(rebooted)
+	c.runWithLoad(time.Second, 100)
+	c.start(rebooted)
+	c.runUntil("the rebooted member is promoted", 5*time.Second, func() bool {
+		// The log then starts inside a burst, where no import ends.
+		for range 7 {
+			_ = c.propose(leader, 100) // ErrBusy is back pressure.
+		}
+		c.stepImport(rebooted, source)
+		return rebooted.core.Status().DiskStatus == DiskVerified
+	})
+}

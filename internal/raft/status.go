@@ -72,7 +72,8 @@ type Status struct {
 	IsPromoted bool
 	DiskStatus DiskStatus
 	// NeedsOperator is true while a majority would elect a leader, or would let
-	// this leader commit, if AcceptUnverifiedDisks were called.
+	// this leader commit, if AcceptUnverifiedDisks were called. It is also true
+	// on a voter with an unverified disk while one leader after another commits nothing.
 	NeedsOperator bool
 	// IsRemoved is true once this member knows that its removal is committed.
 	IsRemoved bool
@@ -108,7 +109,7 @@ func (c *Core) Status() Status {
 		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),
 
 		IsPromoted: c.isPromoted, DiskStatus: c.hardState.DiskStatus,
-		NeedsOperator: c.needsOperator, IsRemoved: c.isRemoved,
+		NeedsOperator: c.needsOperator || c.isUnverifiedInStall(), IsRemoved: c.isRemoved,
 
 		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
 		IsImporting: c.isImporting,

@@ -385,19 +385,20 @@ func (h *host) injectTransferReset() bool {
 
 // acceptDisksIfSafe acts as the operator whom status asks to accept unverified
 // disks, and who knows that none of them is old. The command reaches only the
-// member that gets it and the voters of its configuration. It reports whether one was asked.
-func (s *simulation) acceptDisksIfSafe() (isAsked bool) {
+// member that gets it and the voters of its configuration. It reports whether the operator had to refuse.
+func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 	for _, h := range s.hosts {
 		if p := h.process; p != nil && p.status.NeedsOperator && s.now >= h.pausedUntil {
-			isAsked = true
-			if !slices.ContainsFunc(s.hosts, func(other *host) bool {
+			if slices.ContainsFunc(s.hosts, func(other *host) bool {
 				mayBeOld := other.damage.isUndetected || other.damage.isCorrupt && other.process == nil
 				return mayBeOld && (other == h || p.status.Configuration.IsVoter(other.id))
 			}) {
+				isRefused = true
+			} else {
 				s.count("operator accepted disks")
 				p.replica.AcceptUnverifiedDisks()
 			}
 		}
 	}
-	return isAsked
+	return isRefused
 }
