@@ -21,12 +21,34 @@ const (
 	handoffBufferFill = 0.5
 )
 
+// faultKinds is a set of groups of conditions. A fault that follows the
+// leadership, as the effects of overload do, has the same kind on each leader.
+type faultKinds uint8
+
+const (
+	faultKindDisk faultKinds = 1 << iota
+	faultKindCPU
+	faultKindLoss
+	faultKindDelay
+	faultKindPartition
+)
+
+var faultKindByCode = [codeCount]faultKinds{
+	CodeDiskFull: faultKindDisk, CodeDiskHung: faultKindDisk, CodeDiskStalled: faultKindDisk, CodeDiskSlow: faultKindDisk,
+	CodeCPUStarved: faultKindCPU,
+	CodeSendLoss:   faultKindLoss, CodeReceiveLoss: faultKindLoss,
+	CodeLinkDelay: faultKindDelay, CodeSendDelay: faultKindDelay, CodeSendBacklog: faultKindDelay, CodeReceiveBacklog: faultKindDelay,
+	CodeIsolated: faultKindPartition, CodeSendBlocked: faultKindPartition,
+}
+
 // handoffRecord is the cluster's latest handoff. Probes spread it, so that the
 // hold-down binds whichever member leads next.
 type handoffRecord struct {
 	// term is the term that the handoff ended, 0 before the first handoff.
 	term        uint64
 	repeatCount uint8
+	// faultKinds has the kinds that caused this handoff and those that it repeats.
+	faultKinds faultKinds
 	// time is the local time of the handoff, or its age inside a probe.
 	time time.Duration
 }
@@ -48,7 +70,7 @@ type Handoff struct {
 	// Successors lists the eligible voters, healthiest first. It is never empty.
 	Successors []uint64
 	Reason     Verdict
-	// HoldDown is the time for which the next leader will not hand off.
+	// HoldDown is the time for which the next leader will not hand off for the same kind of fault.
 	HoldDown time.Duration
 }
 
@@ -71,6 +93,9 @@ func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
 	reason, report, last := m.row.verdict, &m.row.report, &m.policy.last
 	isFilling := report.BufferFill >= handoffBufferFill
 	isRetry := last.term == report.Term
+	kinds := m.getCurrentFaultKinds(now)
+	// Saturated links can cause conditions of several kinds.
+	isDistinctFault := kinds&^last.faultKinds != 0 && now >= m.saturatedUntil
 	maxSuccessorFill := handoffBufferFill / 2
 	switch {
 	case isRetry && now-last.time < retryInterval<<min(m.policy.retryCount, maxRetryDoublings):
@@ -78,7 +103,7 @@ func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
 	case isFilling:
 		reason = Verdict{CodeBufferFilling, 0, report.BufferFill, handoffBufferFill, reason.conditions | 1<<CodeBufferFilling}
 		maxSuccessorFill = report.BufferFill / 2
-	case !m.hasCurrentFault(now), !isRetry && m.GetHoldDownRemaining(now) > 0:
+	case kinds == 0, !isRetry && !isDistinctFault && m.GetHoldDownRemaining(now) > 0:
 		return Handoff{}, false
 	case now-m.termStart < m.getSilenceTimeout():
 		// The probes that announce the previous leader's handoff may be in flight.
@@ -94,25 +119,28 @@ func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
 		last.time = now
 	case last.term != 0 && now-last.time < m.getHoldDown()+repeatResetFactor*m.config.HoldDown:
 		repeatCount := last.repeatCount
-		if !isFilling { // No hold-down would prevent the next such handoff.
+		if !isFilling && !isDistinctFault { // No hold-down would prevent the next such handoff.
 			repeatCount = min(repeatCount, maxHoldDownDoublings-1) + 1
 		}
-		m.policy = policyState{last: handoffRecord{report.Term, repeatCount, now}}
+		m.policy = policyState{last: handoffRecord{report.Term, repeatCount, kinds | last.faultKinds, now}}
 	default:
-		m.policy = policyState{last: handoffRecord{report.Term, 0, now}}
+		m.policy = policyState{last: handoffRecord{report.Term, 0, kinds, now}}
 	}
 	return Handoff{successors, reason, m.getHoldDown()}, true
 }
 
-// hasCurrentFault reports whether an active condition was measured in the last
+// getCurrentFaultKinds covers the active conditions that were measured in the last
 // tick. A verdict that only waits for its healthy window causes no handoff.
-func (m *Monitor) hasCurrentFault(now time.Duration) bool {
+func (m *Monitor) getCurrentFaultKinds(now time.Duration) (kinds faultKinds) {
 	for code := range m.conditions {
 		if condition := &m.conditions[code]; condition.isActive && now-condition.exceededAt < m.config.ProbeInterval {
-			return true
+			kinds |= faultKindByCode[code]
 		}
 	}
-	return false
+	if kinds&faultKindDelay != 0 && !m.row.verdict.HasSlowLinks() { // The loss explains the backlog.
+		return kinds&^faultKindDelay | faultKindLoss
+	}
+	return kinds
 }
 
 // RankSuccessors returns the voters that could take over, healthiest first.

@@ -57,7 +57,7 @@ func TestSeparateFaultsDoNotGrowHoldDown(t *testing.T) {
 
 func TestRecoveryMovesNothing(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
-	c.setFault(1, heavyLoss)
+	c.setFault(1, periodicStall)
 	c.run(5 * time.Second)
 	c.setFault(1, fault{})
 	// A fault that ends during the hold-down causes no handoff afterwards.
@@ -100,9 +100,41 @@ func TestFillingBuffersDoNotGrowHoldDown(t *testing.T) {
 		c.setFault(faultyID, fault{})
 		c.expectHandoffs(i + 1)
 	}
+	if holdDown := c.handoffs[3].HoldDown; holdDown != DefaultHoldDown {
+		t.Errorf("holdDown=%v, expected %v", holdDown, DefaultHoldDown)
+	}
 	c.setFault(c.leaderID, heavyLoss)
 	c.run(DefaultHoldDown)
 	c.expectHandoffs(5)
+}
+
+func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
+	c := newCluster(t, 1, 7, 0)
+	faults := []fault{{isDiskFull: true}, {receiveLoss: 0.3}, {sendDelay: 200 * time.Millisecond}}
+	runWithLeaderFault := func(f fault) {
+		faultyID := c.leaderID
+		c.setFault(faultyID, f)
+		c.run(time.Second)
+		c.setFault(faultyID, fault{})
+	}
+	for i, f := range faults {
+		runWithLeaderFault(f)
+		if c.expectHandoffs(i + 1); c.handoffs[i].HoldDown != DefaultHoldDown {
+			t.Errorf("handoff %d: holdDown=%v, expected %v", i, c.handoffs[i].HoldDown, DefaultHoldDown)
+		}
+	}
+	for _, f := range faults {
+		runWithLeaderFault(f)
+	}
+	c.expectHandoffs(len(faults))
+}
+
+func TestEachConditionHasAFaultKind(t *testing.T) {
+	for code := CodeIsolated; code < codeCount; code++ {
+		if faultKindByCode[code] == 0 && code != CodeBufferFilling {
+			t.Errorf("%v has no fault kind, so it causes no handoff", code)
+		}
+	}
 }
 
 func TestFailedHandoffIsRetriedWithBackoff(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 //
 //	version   byte 1
 //	header    u64 incarnation, uv sequence, v send time in nanoseconds
-//	handoff   uv term, byte repeat count, time age
+//	handoff   uv term, byte repeat count, byte fault kinds, time age
 //	report    uv term, u64 leader, uv applied index, uv durable index, v revision,
 //	          share buffer fill, byte mode, 5 booleans (serving, promoted,
 //	          complete history, requests drain, disk full)
@@ -113,7 +113,7 @@ func appendProbeBody(data []byte, p *probe) []byte {
 	data = binary.LittleEndian.AppendUint64(append(data, probeVersion), p.incarnation)
 	data = binary.AppendUvarint(data, p.sequence)
 	data = binary.AppendVarint(data, int64(p.sentAt))
-	data = append(binary.AppendUvarint(data, p.handoff.term), p.handoff.repeatCount)
+	data = append(binary.AppendUvarint(data, p.handoff.term), p.handoff.repeatCount, byte(p.handoff.faultKinds))
 	data = appendDuration(data, p.handoff.time)
 	data = appendReport(data, &p.row.report)
 	data = appendDuration(data, p.row.disk.PendingAge)
@@ -176,7 +176,7 @@ func decodeProbe(data []byte, p *probe) error {
 		reader.Fail("unsupported probe version")
 	}
 	p.incarnation, p.sequence, p.sentAt = reader.Uint64(), reader.Uvarint(), time.Duration(reader.Varint())
-	p.handoff = handoffRecord{reader.Uvarint(), reader.Byte(), readDuration(reader)}
+	p.handoff = handoffRecord{reader.Uvarint(), reader.Byte(), faultKinds(reader.Byte()), readDuration(reader)}
 	p.row.report = readReport(reader)
 	p.row.disk = Disk{readDuration(reader), readDuration(reader), readDuration(reader)}
 	p.row.cpuWait = readShare(reader)
