@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -182,4 +183,28 @@ func TestSlowCommitsAppendNoWriteTwice(t *testing.T) {
 	if count := counters["duplicate batch dropped"]; count != 0 {
 		t.Errorf("one leader appended %d duplicates, expected 0", count)
 	}
+}
+
+func TestMassExpiryEndsWithinOneSecond(t *testing.T) {
+	const leaseCount, ttlSeconds = 40_000, 2
+	runScripted(t, 3, func(s *simulation) {
+		s.parameters.linkLatency = 5 * time.Millisecond
+		leader, grantedCount := s.findLeader(), 0
+		var clients []*leaseClient
+		for range leaseCount {
+			client := &leaseClient{id: int64(len(s.workload.leases) + 1), ttl: ttlSeconds * time.Second, renewedAt: s.now}
+			s.workload.leases, clients = append(s.workload.leases, client), append(clients, client)
+			leader.submitWrite(&write{
+				command:   state.NewLeaseGrantCommand(client.id, ttlSeconds),
+				execute:   func() outcome { return s.oracle.model.grantLease(client.id) },
+				onSuccess: func() { grantedCount++ },
+			})
+		}
+		leader.finishStep()
+		s.waitUntil("all leases are granted", func() bool { return grantedCount == leaseCount })
+		s.runFor((ttlSeconds + 1) * time.Second)
+		if index := slices.IndexFunc(clients, func(c *leaseClient) bool { return c.expiry == nil }); index >= 0 {
+			t.Errorf("lease %d of %d exists 1 s after its TTL", index, leaseCount)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,9 +16,11 @@ import (
 )
 
 const (
-	// longTTL outlasts a trial, and expiryTTL its preparation.
-	longTTL   = 2 * operationTimeout
-	expiryTTL = 15 * time.Second
+	// longTTL outlasts all trials, so that a lease whose revocation timed out disturbs none.
+	longTTL   = time.Hour
+	expiryTTL = 10 * time.Second
+	// grantRoundSize is the number of grants between two checks for a due renewal.
+	grantRoundSize = 4096
 )
 
 // leaseSet holds t.size leases, which are revoked at the end of the trial.
@@ -63,26 +66,51 @@ func (s *leaseSet) revokeLease(ctx context.Context, index int) error {
 	return err
 }
 
-// grantWithKeys grants all leases and attaches one scratch key to each.
+// grantWithKeys grants all leases and attaches one scratch key to each. If that
+// takes a good part of ttl, it renews the earlier leases.
 func (s *leaseSet) grantWithKeys(ctx context.Context, ttl time.Duration) error {
-	return load.RunParallel(ctx, s.size, concurrentRequestCount, func(ctx context.Context, i int) error {
-		if err := s.grantLease(ctx, i, ttl); err != nil {
+	renewedAt := time.Now()
+	for firstIndex := 0; firstIndex < s.size; firstIndex += grantRoundSize {
+		endIndex := min(firstIndex+grantRoundSize, s.size)
+		err := load.RunParallel(ctx, endIndex-firstIndex, concurrentRequestCount, func(ctx context.Context, i int) error {
+			return s.grantLease(ctx, firstIndex+i, ttl)
+		})
+		if err == nil {
+			err = s.attachKeys(ctx, firstIndex, endIndex)
+		}
+		if err == nil && time.Since(renewedAt) > ttl/3 {
+			renewedAt, err = time.Now(), s.renewFirst(ctx, endIndex)
+		}
+		if err != nil {
 			return err
 		}
-		_, err := s.getClient(i).Put(ctx, s.formatKey(i), "alive", clientv3.WithLease(s.ids[i]))
+	}
+	return nil
+}
+
+func (s *leaseSet) attachKeys(ctx context.Context, firstIndex, endIndex int) error {
+	var puts []clientv3.Op
+	for i := firstIndex; i < endIndex; i++ {
+		puts = append(puts, clientv3.OpPut(s.formatKey(i), "alive", clientv3.WithLease(s.ids[i])))
+	}
+	batches := slices.Collect(slices.Chunk(puts, maxTxnPuts))
+	return load.RunParallel(ctx, len(batches), clientCount, func(ctx context.Context, batch int) error {
+		_, err := s.getClient(batch).Txn(ctx).Then(batches[batch]...).Commit()
 		return err
 	})
 }
 
-// renewAll renews each lease once, with one renewal in flight per stream.
-func (s *leaseSet) renewAll(ctx context.Context) error {
-	streamCount := min(s.size, concurrentRequestCount)
+func (s *leaseSet) renewAll(ctx context.Context) error { return s.renewFirst(ctx, s.size) }
+
+// renewFirst renews the first leaseCount leases, with one renewal in flight per stream.
+func (s *leaseSet) renewFirst(ctx context.Context, leaseCount int) error {
+	streamCount := min(leaseCount, concurrentRequestCount)
 	return load.RunParallel(ctx, streamCount, streamCount, func(ctx context.Context, firstIndex int) error {
 		stream, err := pb.NewLeaseClient(s.getClient(firstIndex).ActiveConnection()).LeaseKeepAlive(ctx, load.GetStreamOptions()...)
 		if err != nil {
 			return err
 		}
-		for i := firstIndex; i < s.size; i += streamCount {
+		for i := firstIndex; i < leaseCount; i += streamCount {
 			s.sentAt[i] = time.Now()
 			sendErr := stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(s.ids[i])})
 			response, err := stream.Recv()

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	operationTimeout = 5 * time.Minute
+	// operationTimeout bounds a trial with its preparation, and then each finalizer.
+	operationTimeout = 90 * time.Second
 	// clientCount is the number of clients that an operation spreads its requests over.
 	clientCount = 32
 	// concurrentRequestCount is the concurrency of a large batch of small requests.
@@ -176,7 +177,9 @@ func runTrial(ctx context.Context, operation Operation, t *trial, result *Result
 	})
 	defer func() {
 		for _, finalize := range slices.Backward(t.finalizers) {
-			err = errors.Join(err, finalize(ctx))
+			finalizerContext, cancel := context.WithTimeout(ctx, operationTimeout)
+			err = errors.Join(err, finalize(finalizerContext))
+			cancel()
 		}
 	}()
 	trialContext, cancel := context.WithTimeout(ctx, operationTimeout)
