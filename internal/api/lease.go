@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/lease"
 	"steadykv/internal/member"
 	"steadykv/internal/state"
@@ -117,6 +118,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	k := &keepAliveStream{pending: make(chan struct{}, maxPendingRenewals), changed: make(chan struct{}, 1)}
 	go func() { k.record(renewal{}, s.receiveRenewals(stream, k)) }()
 	var answers []renewal
+	flush := grpcserver.DeferWrites(ctx)
 	for {
 		select {
 		case <-ctx.Done():
@@ -134,6 +136,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 			}
 			<-k.pending
 		}
+		flush()
 		if err != nil || isClosed && len(k.pending) == 0 {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
 	"steadykv/internal/member"
 	"steadykv/internal/wait"
@@ -44,8 +45,8 @@ func (s watchService) Watch(client pb.Watch_WatchServer) error {
 }
 
 // watchSession connects a gRPC stream to a watch.Stream. It takes two goroutines:
-// the handler sends, and another one receives. The sender waits on the stream's
-// Ready channel alone, which is cheaper to wake than a select.
+// the handler sends, and another one receives. The sender waits in
+// Stream.Wait alone, which is cheaper to wake than a select.
 type watchSession struct {
 	client     pb.Watch_WatchServer
 	stream     *watch.Stream
@@ -84,6 +85,7 @@ func serveWatches(hub *watch.Hub, client pb.Watch_WatchServer, fillHeader func(*
 	progressInterval = max(progressInterval, minWatchProgressInterval)
 	progressInterval += rand.N(progressInterval / 10)
 	var idleTimer *time.Timer
+	flush := grpcserver.DeferWrites(ctx)
 	for ctx.Err() == nil {
 		if idleTimer == nil && w.needsIdleTimer.Load() {
 			idleTimer = time.AfterFunc(progressInterval, w.markIdleDue)
@@ -97,7 +99,8 @@ func serveWatches(hub *watch.Hub, client pb.Watch_WatchServer, fillHeader func(*
 		if didSend, err := w.sendResponse(); err != nil {
 			return err
 		} else if !didSend {
-			<-w.stream.Ready()
+			flush()
+			w.stream.Wait()
 		}
 	}
 

@@ -125,6 +125,9 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 	} else {
 		s.ctx, s.cancel = context.WithCancel(ctx)
 	}
+	if s.method.hasServerStream {
+		s.ctx = context.WithValue(s.ctx, streamKey{}, s)
+	}
 	c.streams[id] = s
 	if !selected.hasServerStream {
 		c.unaryCallCount++

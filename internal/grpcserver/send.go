@@ -2,6 +2,7 @@ package grpcserver
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -95,11 +96,35 @@ func (s *stream) sendData(message *outgoingMessage) error {
 			c.countResponseBytes(frameBytes)
 		}
 		// The end of a single response shares a write with its trailers.
-		if message.byteCount > 0 || s.method.hasServerStream {
+		// Without room for another message, the client must see what it has to acknowledge.
+		canDefer := s.defersWrites && s.sendWindow > 0 && c.canSendData()
+		if message.byteCount > 0 || s.method.hasServerStream && !canDefer {
 			c.flush()
 		}
 	}
 	return nil
+}
+
+// streamKey is the context key of a call with a server stream.
+type streamKey struct{}
+
+// DeferWrites lets consecutive messages of the call of ctx share a write. They may
+// stay in the output until the handler returns or calls flush, which can block.
+// For a context of another server it does nothing.
+func DeferWrites(ctx context.Context) (flush func()) {
+	s, isKnown := ctx.Value(streamKey{}).(*stream)
+	if !isKnown {
+		return func() {}
+	}
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.defersWrites = true
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.flush()
+	}
 }
 
 // waitForTurn waits until the connection can take data and no stream has waited

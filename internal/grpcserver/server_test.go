@@ -86,7 +86,11 @@ func startListener(t *testing.T, server *Server) string {
 }
 
 func dialServer(t *testing.T, server *Server, options ...grpc.DialOption) (context.Context, *grpc.ClientConn) {
-	client, err := grpc.NewClient(startListener(t, server), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	return dialAddress(t, startListener(t, server), options...)
+}
+
+func dialAddress(t *testing.T, address string, options ...grpc.DialOption) (context.Context, *grpc.ClientConn) {
+	client, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(bytesCodec{}), grpc.MaxCallRecvMsgSize(1<<30)))...)
 	if err != nil {
 		t.Fatal(err)

@@ -36,6 +36,7 @@ type stream struct {
 
 	sendWindow                      int
 	hasSentHeaders, isInsideMessage bool
+	defersWrites                    bool
 }
 
 func (s *stream) Context() context.Context { return s.ctx }

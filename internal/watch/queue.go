@@ -5,8 +5,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-
-	"steadykv/internal/wait"
 )
 
 const (
@@ -156,14 +154,6 @@ func (s *Stream) publishQueue() {
 	q.publishedBytes, q.unpublishedEvents = q.bytes, 0
 }
 
-// Ready receives a value after the queue stops being empty, and after Wake. The
-// receiver must then call Next until it returns false, or Close: the Ready of
-// other streams may wait for that.
-func (s *Stream) Ready() <-chan struct{} { return s.ready }
-
-// Wake makes Ready receive a value, so that a sender can wait on that channel alone.
-func (s *Stream) Wake() { wait.Notify(s.ready) }
-
 // IsBacklogged reports whether so many responses without events are queued that
 // the caller should pass no more requests until Next has taken some.
 func (s *Stream) IsBacklogged() bool {
@@ -184,8 +174,6 @@ func (s *Stream) NextUnless(response *pb.WatchResponse, isBlocked func() bool) b
 	response.Events = response.Events[:0]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leaveWakeQueue()
-	s.isSenderIdle = false
 	if isBlocked != nil && isBlocked() {
 		return false
 	}
@@ -203,7 +191,6 @@ func (s *Stream) NextUnless(response *pb.WatchResponse, isBlocked func() bool) b
 	}
 	s.publishQueue()
 	s.scheduleReplay()
-	s.isSenderIdle = !found
 	return found
 }
 

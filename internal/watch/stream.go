@@ -91,7 +91,7 @@ type Stream struct {
 	dispatchedRevision int64
 	replay             *replay // nil unless a watcher lags
 	isFinished         bool
-	// isSenderIdle is set from a Next that finds nothing until the following one.
+	// isSenderIdle is set during Wait.
 	isSenderIdle, isInWakeQueue bool
 
 	wake wakeState
@@ -291,7 +291,6 @@ func (s *Stream) Close() {
 	h.queuedBytes.Add(int64(-s.queue.publishedBytes))
 	s.addLaggingCount(-s.laggingCount)
 	s.watchers, s.activeCount, s.queue, s.isFinished = nil, 0, responseQueue{}, true
-	s.leaveWakeQueue()
 	s.mutex.Unlock()
 
 	// No watcher of a finished stream changes its state, so Hub.mutex suffices.

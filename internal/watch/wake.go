@@ -1,6 +1,10 @@
 package watch
 
-import "sync"
+import (
+	"sync"
+
+	"steadykv/internal/wait"
+)
 
 // maxWokenSenders bounds the senders that a dispatch step wakes at once, and those
 // that a wakeQueue has woken and that have not run yet.
@@ -13,7 +17,7 @@ type wakeState struct{ isListed, isWaiting, isWoken bool }
 // has no priorities, so thousands of runnable senders would delay every request
 // and the consensus loop until all had run.
 //
-// It holds only senders that wait for Ready. One that is blocked on its client
+// It holds only senders that are in Wait. One that is blocked on its client
 // would not run, and would stop the queue.
 type wakeQueue struct {
 	mutex sync.Mutex
@@ -31,7 +35,7 @@ func (q *wakeQueue) add(s *Stream) {
 	q.wakeGroup()
 }
 
-// remove records that the sender of s has run, or that s is closed.
+// remove records that the sender of s has run.
 func (q *wakeQueue) remove(s *Stream) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -58,10 +62,22 @@ func (q *wakeQueue) wakeGroup() {
 	}
 }
 
-// leaveWakeQueue removes s from the wakeQueue if it is there. The caller holds mutex.
-func (s *Stream) leaveWakeQueue() {
-	if s.isInWakeQueue {
+// Wait blocks until the queue has stopped being empty or Wake was called, since the
+// last Wait. The sender then calls Next until it returns false.
+func (s *Stream) Wait() {
+	s.setSenderIdle(true)
+	<-s.ready
+	s.setSenderIdle(false)
+}
+
+func (s *Stream) setSenderIdle(isIdle bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isSenderIdle = isIdle; s.isInWakeQueue {
 		s.isInWakeQueue = false
 		s.hub.wakes.remove(s)
 	}
 }
+
+// Wake ends the current or the next Wait.
+func (s *Stream) Wake() { wait.Notify(s.ready) }

@@ -1,57 +1,60 @@
 package watch
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-func takeReady(stream *Stream) bool {
-	select {
-	case <-stream.Ready():
-		return true
-	default:
-		return false
-	}
+// addWatchedStream returns a stream with a watch of the key "a" and an empty queue.
+func addWatchedStream(hub *Hub) *Stream {
+	stream := hub.NewStream()
+	stream.Create(&pb.WatchCreateRequest{Key: []byte("a")})
+	stream.Wait()
+	drainStream(stream, &pb.WatchResponse{})
+	return stream
 }
 
-func TestFanOutWakesEverySenderInBoundedGroups(t *testing.T) {
-	const streamCount = 10 * maxWokenSenders
-	source, response := newFakeSource(), &pb.WatchResponse{}
+func TestFanOutWakesOneGroupAtFirst(t *testing.T) {
+	source := newFakeSource()
 	hub := NewHub(Config{Source: source})
-	addStream := func() *Stream {
-		stream := hub.NewStream()
-		stream.Create(&pb.WatchCreateRequest{Key: []byte("a")})
-		takeReady(stream)
-		stream.Next(response)
-		return stream
-	}
-	// The senders of the other half never return from sending the "created" response.
-	waiting := map[*Stream]bool{}
-	for range streamCount {
-		addStream()
-		stream := addStream()
-		drainStream(stream, response)
-		waiting[stream] = true
+	for range 10 * maxWokenSenders {
+		addWatchedStream(hub).setSenderIdle(true)
 	}
 	source.write(nil, "a")
 	runSteps(t, hub)
-	for len(waiting) > 0 {
-		var woken []*Stream
-		for stream := range waiting {
-			if takeReady(stream) {
-				woken = append(woken, stream)
-			}
-		}
-		if len(woken) == 0 || len(woken) > maxWokenSenders {
-			t.Fatalf("%d of %d waiting senders are ready, expected 1 to %d", len(woken), len(waiting), maxWokenSenders)
-		}
-		for i, stream := range woken {
-			if delete(waiting, stream); i%2 == 0 {
-				stream.Close()
-			} else if !stream.Next(response) || len(response.Events) != 1 {
-				t.Fatalf("response=%v, expected one event", response)
-			}
-		}
+	wokenCount := 0
+	for _, stream := range hub.streams {
+		wokenCount += len(stream.ready)
 	}
+	if wokenCount == 0 || wokenCount > maxWokenSenders {
+		t.Errorf("%d senders were woken, expected 1 to %d", wokenCount, maxWokenSenders)
+	}
+}
+
+func TestFanOutReachesWaitingSendersBesideBlockedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const senderCount = 10 * maxWokenSenders
+		source := newFakeSource()
+		hub := NewHub(Config{Source: source})
+		var deliveredCount atomic.Int64
+		for range senderCount {
+			addWatchedStream(hub) // Its sender never calls Wait again.
+			stream := addWatchedStream(hub)
+			go func() {
+				if stream.Wait(); stream.Next(&pb.WatchResponse{}) {
+					deliveredCount.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		source.write(nil, "a")
+		runSteps(t, hub)
+		synctest.Wait()
+		if count := deliveredCount.Load(); count != senderCount {
+			t.Errorf("%d senders received the event, expected %d", count, senderCount)
+		}
+	})
 }
