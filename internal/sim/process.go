@@ -45,13 +45,11 @@ type process struct {
 	// knownPeers has a bit for each member of any configuration that the process has seen.
 	knownPeers uint
 
-	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender task
-	// hasWrittenBatch is set between WriteBatch and SyncBatch.
-	hasWrittenBatch bool
-	isDiskFull      bool
-	unsyncedWrites  []loggedWrite
-	unapplied       []*appendedEntry
-	catchUp         catchUp
+	consensus, applier, maintenance, dispatcher, replayer, receiver, sender task
+	writers                                                                 [storage.WriterCount]logWriter
+	unsyncedWrites                                                          []loggedWrite
+	unapplied                                                               []*appendedEntry
+	catchUp                                                                 catchUp
 	// pendingRequestCount counts the client requests that have no answer yet.
 	pendingRequestCount int
 	// pendingChangeCount counts the membership changes among them.
@@ -59,6 +57,13 @@ type process struct {
 	// clockGaps lists the pauses and clock jumps, for the check of lease expiry.
 	clockGaps []clockGap
 	stats     storage.Stats
+}
+
+type logWriter struct {
+	task
+	// hasWrittenBatch is set between WriteBatch and SyncBatch.
+	hasWrittenBatch bool
+	isDiskFull      bool
 }
 
 func (h *host) startProcess(founders *raft.Configuration) error {
@@ -99,7 +104,9 @@ func (p *process) startTasks() {
 	background := p.parameters.backgroundLatency
 	p.consensus = task{process: p, step: p.stepConsensus, latency: p.parameters.stepLatency}
 	p.applier = task{process: p, step: p.stepApplier, latency: p.parameters.applyLatency}
-	p.writer = task{process: p, step: p.stepWriter, latency: p.parameters.syncLatency / 2, usesDisk: true}
+	for index := range p.writers {
+		p.writers[index].task = task{process: p, step: func() bool { return p.stepWriter(index) }, latency: p.parameters.syncLatency / 2, usesDisk: true}
+	}
 	p.maintenance = task{process: p, step: p.stepMaintenance, latency: background, usesDisk: true}
 	p.dispatcher = task{process: p, step: p.stepDispatcher, latency: background}
 	p.replayer = task{process: p, step: p.stepReplayer, latency: background}
@@ -166,13 +173,17 @@ func (p *process) stepApplier() bool {
 }
 
 // stepWriter writes or syncs, so that other events can come between the two.
-func (p *process) stepWriter() bool {
-	if p.hasWrittenBatch {
-		p.hasWrittenBatch = false
-		writeID, err := p.storage.SyncBatch()
+func (p *process) stepWriter(index int) bool {
+	writer := &p.writers[index]
+	if writer.hasWrittenBatch {
+		writer.hasWrittenBatch = false
+		writeID, err := p.storage.SyncBatch(index)
 		if err != nil || p.hasCrashed {
 			p.awaitRepair(err)
 			return false
+		}
+		if writeID == 0 && slices.ContainsFunc(p.writers[:], func(other logWriter) bool { return other.hasWrittenBatch }) {
+			p.count("overlapping syncs")
 		}
 		p.recordSync(writeID)
 		p.replica.ReportSynced(writeID)
@@ -180,18 +191,18 @@ func (p *process) stepWriter() bool {
 		return true
 	}
 	var err error
-	p.hasWrittenBatch, err = p.storage.WriteBatch()
-	if isFull := vfs.IsNoSpace(err); isFull != p.isDiskFull {
-		p.isDiskFull = isFull
+	writer.hasWrittenBatch, err = p.storage.WriteBatch(index)
+	if isFull := vfs.IsNoSpace(err); isFull != writer.isDiskFull {
+		writer.isDiskFull = isFull
 		p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
 	}
-	if p.isDiskFull {
+	if writer.isDiskFull {
 		p.count("write to a full disk")
-		p.writer.wakeAfter(retryInterval)
+		writer.wakeAfter(retryInterval)
 	} else if err != nil {
 		p.awaitRepair(err)
 	}
-	return p.hasWrittenBatch
+	return writer.hasWrittenBatch
 }
 
 // awaitRepair replaces the writer after a failed write or sync.
@@ -199,14 +210,18 @@ func (p *process) awaitRepair(cause error) {
 	p.checkFailureIsInjected(cause)
 	failedAt := p.now
 	p.maintenance.step = func() bool { return false }
-	p.writer.step = func() bool {
+	for index := range p.writers {
+		p.writers[index].step = p.maintenance.step
+	}
+	writer := &p.writers[0]
+	writer.step = func() bool {
 		if action := p.replica.ChooseDiskFailureAction(p.now - failedAt); action != replica.ActionWait {
 			p.exit(cause, action == replica.ActionRepair)
 		}
-		p.writer.wakeAfter(retryInterval)
+		writer.wakeAfter(retryInterval)
 		return false
 	}
-	p.writer.wakeAfter(retryInterval)
+	writer.wakeAfter(retryInterval)
 }
 
 func (p *process) stepMaintenance() bool {

@@ -63,7 +63,11 @@ func (p *process) finishStep() {
 	wakeOnSignal(p.replica.StepNeeded(), &p.consensus)
 	wakeOnSignal(p.replica.ApplyNeeded(), &p.applier)
 	wakeOnSignal(p.replica.ImportNeeded(), &p.receiver)
-	wakeOnSignal(p.storage.Pending(), &p.writer)
+	for index := range p.writers {
+		if writer := &p.writers[index].task; !writer.isScheduled {
+			wakeOnSignal(p.storage.Pending(), writer)
+		}
+	}
 }
 
 func wakeOnSignal(signal <-chan struct{}, waiter *task) {

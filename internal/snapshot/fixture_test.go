@@ -155,11 +155,11 @@ func (m *testMember) losePower(random *rand.Rand) {
 
 func (m *testMember) sync() {
 	for {
-		hasBatch, err := m.storage.WriteBatch()
+		hasBatch, err := m.storage.WriteBatch(0)
 		if requireNoError(m.t, err); !hasBatch {
 			return
 		}
-		_, err = m.storage.SyncBatch()
+		_, err = m.storage.SyncBatch(0)
 		requireNoError(m.t, err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"steadykv/internal/raft"
 	"steadykv/internal/vfs"
@@ -68,10 +69,11 @@ func (s *scenario) runStep() error {
 		}
 		s.unapplied = s.unapplied[count:]
 	case action < 58:
-		_, err := s.storage.WriteBatch()
+		s.now += time.Millisecond
+		_, err := s.storage.WriteBatch(s.random.IntN(WriterCount))
 		return err
 	case action < 71:
-		writeID, err := s.storage.SyncBatch()
+		writeID, err := s.storage.SyncBatch(s.random.IntN(WriterCount))
 		s.durableWriteID, s.hasAcknowledged = max(s.durableWriteID, writeID), s.hasAcknowledged || writeID > 0
 		return err
 	case action < 72:
