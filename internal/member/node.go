@@ -87,7 +87,7 @@ func (n *node) run() {
 	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
-		n.runConsensus, n.runApplier, n.runLogWriters, n.runDispatcher, n.runReplay, n.runMaintenance,
+		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.runHousekeeping, n.detectForeignDirectory,
 	} {
 		workers.Go(func() {
@@ -203,24 +203,11 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 	}
 }
 
-func (n *node) runLogWriters(ctx context.Context) error {
-	var writers sync.WaitGroup
-	for index := range storage.WriterCount {
-		writers.Go(func() {
-			if err := n.runLogWriter(ctx, index); err != nil && ctx.Err() == nil {
-				n.fail(err)
-			}
-		})
-	}
-	writers.Wait()
-	return nil
-}
-
 // runLogWriter is the group commit: each sync covers all that was appended before its write.
-func (n *node) runLogWriter(ctx context.Context, index int) error {
+func (n *node) runLogWriter(ctx context.Context) error {
 	isDiskFull := false
 	for ctx.Err() == nil {
-		hasBatch, err := n.storage.WriteBatch(index)
+		hasBatch, err := n.storage.WriteBatch()
 		if isFull := vfs.IsNoSpace(err); isFull != isDiskFull {
 			isDiskFull = isFull
 			n.logger.Warn("free space of the data directory changed", "is_full", isFull, "directory", n.config.DataDirectory)
@@ -234,7 +221,7 @@ func (n *node) runLogWriter(ctx context.Context, index int) error {
 		case !hasBatch:
 			waitForSignal(ctx, n.storage.Pending())
 		default:
-			writeID, err := n.storage.SyncBatch(index)
+			writeID, err := n.storage.SyncBatch()
 			if err != nil {
 				return n.awaitRepair(ctx, fmt.Errorf("sync the log: %w", err))
 			}

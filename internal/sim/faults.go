@@ -178,7 +178,7 @@ func (h *host) injectPause() bool {
 func (h *host) injectStarvation() bool {
 	p := h.process
 	if p != nil {
-		choose(h.simulation, &p.applier, &p.applier, &p.writers[0].task, &p.maintenance, &p.dispatcher, &p.replayer, &p.receiver, &p.sender).starvedUntil = h.drawEnd()
+		choose(h.simulation, &p.applier, &p.applier, &p.writer, &p.maintenance, &p.dispatcher, &p.replayer, &p.receiver, &p.sender).starvedUntil = h.drawEnd()
 	}
 	return p != nil
 }

@@ -45,11 +45,13 @@ type process struct {
 	// knownPeers has a bit for each member of any configuration that the process has seen.
 	knownPeers uint
 
-	consensus, applier, maintenance, dispatcher, replayer, receiver, sender task
-	writers                                                                 [storage.WriterCount]logWriter
-	unsyncedWrites                                                          []loggedWrite
-	unapplied                                                               []*appendedEntry
-	catchUp                                                                 catchUp
+	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender task
+	// hasWrittenBatch is set between WriteBatch and SyncBatch.
+	hasWrittenBatch bool
+	isDiskFull      bool
+	unsyncedWrites  []loggedWrite
+	unapplied       []*appendedEntry
+	catchUp         catchUp
 	// pendingRequestCount counts the client requests that have no answer yet.
 	pendingRequestCount int
 	// pendingChangeCount counts the membership changes among them.
@@ -57,13 +59,6 @@ type process struct {
 	// clockGaps lists the pauses and clock jumps, for the check of lease expiry.
 	clockGaps []clockGap
 	stats     storage.Stats
-}
-
-type logWriter struct {
-	task
-	// hasWrittenBatch is set between WriteBatch and SyncBatch.
-	hasWrittenBatch bool
-	isDiskFull      bool
 }
 
 func (h *host) startProcess(founders *raft.Configuration) error {
@@ -104,9 +99,7 @@ func (p *process) startTasks() {
 	background := p.parameters.backgroundLatency
 	p.consensus = task{process: p, step: p.stepConsensus, latency: p.parameters.stepLatency}
 	p.applier = task{process: p, step: p.stepApplier, latency: p.parameters.applyLatency}
-	for index := range p.writers {
-		p.writers[index].task = task{process: p, step: func() bool { return p.stepWriter(index) }, latency: p.parameters.syncLatency / 2, usesDisk: true}
-	}
+	p.writer = task{process: p, step: p.stepWriter, latency: p.parameters.syncLatency / 2, usesDisk: true}
 	p.maintenance = task{process: p, step: p.stepMaintenance, latency: background, usesDisk: true}
 	p.dispatcher = task{process: p, step: p.stepDispatcher, latency: background}
 	p.replayer = task{process: p, step: p.stepReplayer, latency: background}
@@ -173,17 +166,13 @@ func (p *process) stepApplier() bool {
 }
 
 // stepWriter writes or syncs, so that other events can come between the two.
-func (p *process) stepWriter(index int) bool {
-	writer := &p.writers[index]
-	if writer.hasWrittenBatch {
-		writer.hasWrittenBatch = false
-		writeID, err := p.storage.SyncBatch(index)
+func (p *process) stepWriter() bool {
+	if p.hasWrittenBatch {
+		p.hasWrittenBatch = false
+		writeID, err := p.storage.SyncBatch()
 		if err != nil || p.hasCrashed {
 			p.awaitRepair(err)
 			return false
-		}
-		if writeID == 0 && slices.ContainsFunc(p.writers[:], func(other logWriter) bool { return other.hasWrittenBatch }) {
-			p.count("overlapping syncs")
 		}
 		p.recordSync(writeID)
 		p.replica.ReportSynced(writeID)
@@ -191,18 +180,18 @@ func (p *process) stepWriter(index int) bool {
 		return true
 	}
 	var err error
-	writer.hasWrittenBatch, err = p.storage.WriteBatch(index)
-	if isFull := vfs.IsNoSpace(err); isFull != writer.isDiskFull {
-		writer.isDiskFull = isFull
+	p.hasWrittenBatch, err = p.storage.WriteBatch()
+	if isFull := vfs.IsNoSpace(err); isFull != p.isDiskFull {
+		p.isDiskFull = isFull
 		p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
 	}
-	if writer.isDiskFull {
+	if p.isDiskFull {
 		p.count("write to a full disk")
-		writer.wakeAfter(retryInterval)
+		p.writer.wakeAfter(retryInterval)
 	} else if err != nil {
 		p.awaitRepair(err)
 	}
-	return writer.hasWrittenBatch
+	return p.hasWrittenBatch
 }
 
 // awaitRepair replaces the writer after a failed write or sync.
@@ -210,18 +199,14 @@ func (p *process) awaitRepair(cause error) {
 	p.checkFailureIsInjected(cause)
 	failedAt := p.now
 	p.maintenance.step = func() bool { return false }
-	for index := range p.writers {
-		p.writers[index].step = p.maintenance.step
-	}
-	writer := &p.writers[0]
-	writer.step = func() bool {
+	p.writer.step = func() bool {
 		if action := p.replica.ChooseDiskFailureAction(p.now - failedAt); action != replica.ActionWait {
 			p.exit(cause, action == replica.ActionRepair)
 		}
-		writer.wakeAfter(retryInterval)
+		p.writer.wakeAfter(retryInterval)
 		return false
 	}
-	writer.wakeAfter(retryInterval)
+	p.writer.wakeAfter(retryInterval)
 }
 
 func (p *process) stepMaintenance() bool {

@@ -80,7 +80,7 @@ func TestSeeds(t *testing.T) {
 // listRequiredCounters returns the faults and code paths that the default seeds must reach.
 func listRequiredCounters() []string {
 	names := []string{
-		"write acknowledged", "write redirected", "write with unknown outcome", "duplicate batch dropped", "write to a full disk", "overlapping syncs",
+		"write acknowledged", "write redirected", "write with unknown outcome", "duplicate batch dropped", "write to a full disk",
 		"read answered", "historical read", "read needs a peer", "compaction", "checkpoint", "relocated bytes",
 		"watch event", "watch compacted", "watch history from a peer",
 		"renewal acknowledged", "renewal of an ended lease", "lease expired",

@@ -63,11 +63,7 @@ func (p *process) finishStep() {
 	wakeOnSignal(p.replica.StepNeeded(), &p.consensus)
 	wakeOnSignal(p.replica.ApplyNeeded(), &p.applier)
 	wakeOnSignal(p.replica.ImportNeeded(), &p.receiver)
-	for index := range p.writers {
-		if writer := &p.writers[index].task; !writer.isScheduled {
-			wakeOnSignal(p.storage.Pending(), writer)
-		}
-	}
+	wakeOnSignal(p.storage.Pending(), &p.writer)
 }
 
 func wakeOnSignal(signal <-chan struct{}, waiter *task) {

@@ -155,11 +155,11 @@ func (m *testMember) losePower(random *rand.Rand) {
 
 func (m *testMember) sync() {
 	for {
-		hasBatch, err := m.storage.WriteBatch(0)
+		hasBatch, err := m.storage.WriteBatch()
 		if requireNoError(m.t, err); !hasBatch {
 			return
 		}
-		_, err = m.storage.SyncBatch(0)
+		_, err = m.storage.SyncBatch()
 		requireNoError(m.t, err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"steadykv/internal/raft"
 	"steadykv/internal/vfs"
@@ -69,11 +68,10 @@ func (s *scenario) runStep() error {
 		}
 		s.unapplied = s.unapplied[count:]
 	case action < 58:
-		s.now += time.Millisecond
-		_, err := s.storage.WriteBatch(s.random.IntN(WriterCount))
+		_, err := s.storage.WriteBatch()
 		return err
 	case action < 71:
-		writeID, err := s.storage.SyncBatch(s.random.IntN(WriterCount))
+		writeID, err := s.storage.SyncBatch()
 		s.durableWriteID, s.hasAcknowledged = max(s.durableWriteID, writeID), s.hasAcknowledged || writeID > 0
 		return err
 	case action < 72:

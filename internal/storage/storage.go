@@ -2,7 +2,7 @@
 // state machine whose values live in that log, and recovery from both.
 // docs/storage.md describes the layout and the algorithms.
 //
-// Four kinds of caller may run concurrently. The consensus loop calls Append. Each
+// Four kinds of caller may run concurrently. The consensus loop calls Append. One
 // writer calls WriteBatch and SyncBatch. Maintain and ApplyTransfer exclude each
 // other and wait for the disk. Everything else is safe from any goroutine.
 package storage
@@ -129,22 +129,19 @@ func (s *Storage) appendStaged() recordLocation {
 	return recordLocation{frameAddress, s.records[len(s.records)-1].Address}
 }
 
-// WriterCount is the number of writer indexes for WriteBatch and SyncBatch.
-const WriterCount = wal.WriterCount
-
-// Pending receives a value when WriteBatch may have something to write. A writer
-// waits for it only after a WriteBatch that found no batch.
+// Pending receives a value when WriteBatch may have something to write. SyncBatch
+// signals it again if more is buffered. A failed WriteBatch does not.
 func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
 
 // WriteBatch writes the oldest buffered records and reports whether a batch
 // awaits SyncBatch. After an error for which vfs.IsNoSpace is true, nothing is
 // lost and it can be called again. Any other error is final.
-func (s *Storage) WriteBatch(writerIndex int) (bool, error) { return s.log.WriteBatch(writerIndex) }
+func (s *Storage) WriteBatch() (bool, error) { return s.log.WriteBatch() }
 
-// SyncBatch syncs the written batch, updates the marker and returns the highest
-// write ID that became durable, or 0. An error is final.
-func (s *Storage) SyncBatch(writerIndex int) (writeID uint64, err error) {
-	return s.log.SyncBatch(writerIndex, func(syncedAddress uint64) {
+// SyncBatch syncs the written batch, updates the marker and returns the batch's
+// highest write ID, or 0 if it has none. An error is final.
+func (s *Storage) SyncBatch() (writeID uint64, err error) {
+	return s.log.SyncBatch(func(syncedAddress uint64) {
 		s.marker.store(MarkerValue{RunID: s.config.RunID, Address: syncedAddress})
 	})
 }
@@ -155,25 +152,23 @@ func (s *Storage) SyncBatch(writerIndex int) (writeID uint64, err error) {
 func (s *Storage) WriteInitialStatus(restored *raft.Restored) error {
 	restored.HardState.DiskStatus = restored.DiskStatus
 	s.Append(&restored.HardState, nil, 0)
-	return s.flushLog()
+	if _, err := s.WriteBatch(); err != nil {
+		return err
+	}
+	_, err := s.SyncBatch()
+	return err
 }
 
 // flushLog writes and syncs until nothing is buffered.
 func (s *Storage) flushLog() error {
-	for hasBatch := true; hasBatch; {
-		hasBatch = false
-		for index := range WriterCount {
-			didWrite, err := s.WriteBatch(index)
-			if didWrite {
-				hasBatch = true
-				_, err = s.SyncBatch(index)
-			}
-			if err != nil {
-				return err
-			}
+	for {
+		if didWrite, err := s.WriteBatch(); !didWrite {
+			return err
+		}
+		if _, err := s.SyncBatch(); err != nil {
+			return err
 		}
 	}
-	return nil
 }
 
 // Activity describes the log writer: the age of the batch in flight, the last

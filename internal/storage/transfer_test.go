@@ -90,7 +90,7 @@ func TestInterruptedCatchUpResumesInBoundedSpace(t *testing.T) {
 				peakBytes = max(peakBytes, c.storage.Stats().TotalBytes)
 				if c.random.IntN(25) == 0 {
 					checkpointCount += c.storage.Stats().CheckpointCount
-					_, err := c.storage.WriteBatch(0)
+					_, err := c.storage.WriteBatch()
 					c.requireNoError(err)
 					c.memory.LosePower(c.random)
 					c.requireNoError(c.open())

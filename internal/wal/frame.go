@@ -82,24 +82,19 @@ func (h frameHeader) getLink() link { return link{h.address + uint64(h.frameByte
 func finishFrame(frame []byte, payloadBytes int, header frameHeader, salt uint32) link {
 	payload := frame[frameHeaderBytes : frameHeaderBytes+payloadBytes]
 	clear(frame[frameHeaderBytes+payloadBytes:])
-	header.frameBytes, header.payloadBytes, header.payloadChecksum = uint32(len(frame)), uint32(payloadBytes), Checksum(0, payload)
-	header.encode(frame, salt)
-	return header.getLink()
-}
-
-// encode sets h.checksum and stores h at the start of frame.
-func (h *frameHeader) encode(frame []byte, salt uint32) {
+	header.frameBytes = uint32(len(frame))
 	copy(frame, frameMagic)
-	fields := binary.LittleEndian.AppendUint64(frame[8:8], h.runID)
-	fields = binary.LittleEndian.AppendUint64(fields, h.address)
-	fields = binary.LittleEndian.AppendUint64(fields, h.syncedAddress)
-	fields = binary.LittleEndian.AppendUint64(fields, h.previous.end)
-	fields = binary.LittleEndian.AppendUint32(fields, h.previous.checksum)
-	fields = binary.LittleEndian.AppendUint32(fields, h.frameBytes)
-	fields = binary.LittleEndian.AppendUint32(fields, h.payloadBytes)
-	fields = binary.LittleEndian.AppendUint32(fields, h.payloadChecksum)
-	h.checksum = Checksum(salt, fields)
-	binary.LittleEndian.PutUint32(frame[4:], h.checksum)
+	fields := binary.LittleEndian.AppendUint64(frame[8:8], header.runID)
+	fields = binary.LittleEndian.AppendUint64(fields, header.address)
+	fields = binary.LittleEndian.AppendUint64(fields, header.syncedAddress)
+	fields = binary.LittleEndian.AppendUint64(fields, header.previous.end)
+	fields = binary.LittleEndian.AppendUint32(fields, header.previous.checksum)
+	fields = binary.LittleEndian.AppendUint32(fields, header.frameBytes)
+	fields = binary.LittleEndian.AppendUint32(fields, uint32(payloadBytes))
+	fields = binary.LittleEndian.AppendUint32(fields, Checksum(0, payload))
+	header.checksum = Checksum(salt, fields)
+	binary.LittleEndian.PutUint32(frame[4:], header.checksum)
+	return header.getLink()
 }
 
 // decodeFrameHeader reports whether data, read at offset of a segment file,

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -47,16 +48,16 @@ type Config struct {
 	OnNewSegment func()
 }
 
-// Log is an open log. For each writer index, one goroutine at a time may call
-// WriteBatch and SyncBatch. One may call the maintenance methods (AppendCold,
+// Log is an open log. One goroutine at a time may call the writer's methods
+// (WriteBatch, SyncBatch), and one the maintenance methods (AppendCold,
 // SyncCold, SealColdSegment, FreeSegment, AdjustPool). The rest are safe from
 // any goroutine.
 type Log struct {
 	config         Config
 	pending        chan struct{}
-	writers        [WriterCount]logWriter // each owned by its caller
-	cold           segmentWriter          // owned by maintenance
-	isColdSyncSlow bool                   // owned by maintenance
+	writer         segmentWriter // owned by the writer
+	cold           segmentWriter // owned by maintenance
+	isColdSyncSlow bool          // owned by maintenance
 	files          fileCache
 
 	// mutex guards the fields below. It is never held across I/O.
@@ -75,15 +76,10 @@ type Log struct {
 	// failure is final.
 	failure  error
 	activity Activity
-	// batches are in flight, in address order. They hold the first takenCount of frames.
-	batches    []*batch
-	takenCount int
-	// lastLink is that of the last taken frame, and lastSegment the newest log segment.
-	lastLink    link
-	lastSegment *segment
-	// meanBatchDuration is a moving average of Activity.LastBatchDuration.
-	meanBatchDuration time.Duration
-	table             segmentTable
+	// batchStart is when the batch in flight began, if isBatchInFlight.
+	batchStart      time.Duration
+	isBatchInFlight bool
+	table           segmentTable
 	// coldValues is the payload of the next cold frame, which starts at
 	// coldValuesAddress. Only maintenance changes them.
 	coldValues        []byte
@@ -96,6 +92,8 @@ type segmentWriter struct {
 	file    vfs.File
 	buffer  []byte
 	last    link
+	// batch is the frames that are written and not yet synced.
+	batch []*frame
 }
 
 // getBuffer returns length bytes of the reused write buffer.
@@ -118,8 +116,6 @@ type frame struct {
 	// prefixes has, for each record, the encoded bytes that precede its data.
 	prefixes []byte
 	records  []bufferedRecord
-	// header is complete once the frame is in a batch.
-	header frameHeader
 }
 
 type bufferedRecord struct {
@@ -136,7 +132,6 @@ func (l *Log) Append(records []Record, tag uint64) (frameAddress uint64) {
 	for index := range records {
 		length += records[index].getEncodedLength()
 	}
-	now := l.config.Now()
 	l.mutex.Lock()
 	target := l.reserveSpace(length)
 	target.tag = max(target.tag, tag)
@@ -149,7 +144,8 @@ func (l *Log) Append(records []Record, tag uint64) (frameAddress uint64) {
 	}
 	l.unsyncedBytes += int64(length)
 	frameAddress = target.address
-	needsSignal := l.isBatchDue(now)
+	// SyncBatch signals for what is appended while a batch is in flight.
+	needsSignal := !l.isBatchInFlight
 	l.mutex.Unlock()
 	if needsSignal {
 		l.signalPending()
@@ -200,6 +196,99 @@ func (l *Log) Pending() <-chan struct{} { return l.pending }
 
 func (l *Log) signalPending() { wait.Notify(l.pending) }
 
+// WriteBatch writes all buffered frames of the oldest segment, and reports
+// whether a batch awaits SyncBatch. It writes nothing more until then: recovery
+// relies on every earlier batch being synced. After an error that matches
+// vfs.IsNoSpace it can be called again; any other error is final.
+func (l *Log) WriteBatch() (bool, error) {
+	writer := &l.writer
+	if len(writer.batch) > 0 {
+		return true, nil
+	}
+	batch, syncedAddress, err := l.takeBatch(writer.batch)
+	if len(batch) == 0 {
+		return false, err
+	}
+	if err := l.switchSegment(GetSegmentNumber(batch[0].address)); err != nil {
+		return false, l.recordWriteError(err)
+	}
+	last, err := l.writeFrames(batch, syncedAddress)
+	if err != nil {
+		return false, l.recordWriteError(err)
+	}
+	writer.batch, writer.last = batch, last
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.table.recordWrite(writer.segment, last.end, int(last.end-batch[0].address))
+	return true, nil
+}
+
+// writeFrames writes consecutive frames and returns the link to the last one.
+func (l *Log) writeFrames(frames []*frame, syncedAddress uint64) (link, error) {
+	previous := l.writer.last
+	for len(frames) > 0 {
+		start, count, length := frames[0].address, 1, frames[0].frameBytes
+		for ; count < len(frames) && length+frames[count].frameBytes <= maxWriteBytes; count++ {
+			length += frames[count].frameBytes
+		}
+		buffer := l.writer.getBuffer(length)
+		for _, frame := range frames[:count] {
+			header := frameHeader{runID: l.config.RunID, address: frame.address, syncedAddress: syncedAddress, previous: previous}
+			previous = frame.encode(buffer[frame.address-start:], header, l.config.Salt)
+		}
+		if _, err := l.writer.file.WriteAt(buffer, getOffset(start)); err != nil {
+			return link{}, err
+		}
+		frames = frames[count:]
+	}
+	return previous, nil
+}
+
+func (l *Log) takeBatch(batch []*frame) (_ []*frame, syncedAddress uint64, err error) {
+	now := l.config.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure != nil || len(l.frames) == 0 {
+		return nil, 0, l.failure
+	}
+	number := GetSegmentNumber(l.frames[0].address)
+	for _, frame := range l.frames {
+		if GetSegmentNumber(frame.address) != number {
+			break
+		}
+		if frame == l.openFrame {
+			l.closeFrame()
+		}
+		batch = append(batch, frame)
+	}
+	if !l.isBatchInFlight {
+		l.isBatchInFlight, l.batchStart = true, now
+	}
+	return batch, l.syncedAddress, nil
+}
+
+func (f *frame) encode(buffer []byte, header frameHeader, salt uint32) link {
+	offset, prefixStart := frameHeaderBytes, 0
+	for _, record := range f.records {
+		offset += copy(buffer[offset:], f.prefixes[prefixStart:record.prefixEnd])
+		offset += copy(buffer[offset:], record.data)
+		prefixStart = record.prefixEnd
+	}
+	return finishFrame(buffer[:f.frameBytes], f.usedBytes-frameHeaderBytes, header, salt)
+}
+
+func (l *Log) switchSegment(number uint32) error {
+	if l.writer.segment != nil && l.writer.segment.Number == number {
+		return nil
+	}
+	l.sealSegment(&l.writer)
+	if err := l.beginSegment(&l.writer, Segment{Number: number}); err != nil {
+		return err
+	}
+	l.config.OnNewSegment()
+	return nil
+}
+
 func (l *Log) recordWriteError(err error) error {
 	if vfs.IsNoSpace(err) {
 		return fmt.Errorf("write the log: %w", err)
@@ -222,6 +311,46 @@ func (l *Log) wakeWaiters() {
 		close(l.synced)
 		l.synced = nil
 	}
+}
+
+// SyncBatch syncs the batch that WriteBatch wrote and returns its highest tag,
+// or 0. It calls beforePublish with the new synced address before anyone can
+// observe it. An error is final, and never matches vfs.IsNoSpace, because the
+// kernel may have dropped the data.
+func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64)) (tag uint64, err error) {
+	writer := &l.writer
+	if len(writer.batch) == 0 {
+		return 0, l.Err()
+	}
+	batch := writer.batch
+	writer.batch = batch[:0]
+	if err := writer.file.Sync(); err != nil {
+		return 0, l.recordFailure(fmt.Errorf("sync the log: %s", err.Error()))
+	}
+	beforePublish(writer.last.end)
+	now := l.config.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, synced := range batch {
+		tag = max(tag, synced.tag)
+		l.unsyncedBytes -= int64(synced.usedBytes - frameHeaderBytes)
+		if len(l.spareFrames) < maxSpareFrames {
+			clear(synced.records)
+			*synced = frame{prefixes: synced.prefixes[:0], records: synced.records[:0]}
+			l.spareFrames = append(l.spareFrames, synced)
+		}
+	}
+	l.frames = slices.Delete(l.frames, 0, len(batch))
+	clear(batch)
+	l.syncedAddress = writer.last.end
+	l.isBatchInFlight = false
+	l.activity.LastBatchDuration = now - l.batchStart
+	l.activity.SyncCount++
+	l.wakeWaiters()
+	if len(l.frames) > 0 {
+		l.signalPending()
+	}
+	return tag, nil
 }
 
 // Err returns the error that stopped the writer for good, or nil.
@@ -264,7 +393,7 @@ func (l *Log) WaitSynced(ctx context.Context, address uint64) error {
 
 // Activity describes the writer.
 type Activity struct {
-	// InFlightAge is how long the oldest batch has been in its write and sync,
+	// InFlightAge is how long the current batch has been in its write and sync,
 	// retries on a full disk included. It is 0 when the writer is idle.
 	InFlightAge time.Duration
 	// LastBatchDuration is the write plus the sync of the last finished batch.
@@ -280,8 +409,8 @@ func (l *Log) GetActivity() Activity {
 	defer l.mutex.Unlock()
 	activity := l.activity
 	activity.UnsyncedBytes = l.unsyncedBytes
-	if len(l.batches) > 0 {
-		activity.InFlightAge = max(now-l.batches[0].start, 0)
+	if l.isBatchInFlight {
+		activity.InFlightAge = max(now-l.batchStart, 0)
 	}
 	return activity
 }
@@ -308,10 +437,8 @@ func (l *Log) findBuffered(address uint64) ([]byte, bool) {
 // maintenance must have stopped.
 func (l *Log) Close() {
 	_ = l.recordFailure(ErrClosed)
-	for index := range l.writers {
-		l.writers[index].batch = nil
-		l.writers[index].closeFile()
-	}
+	l.writer.batch = nil
+	l.sealSegment(&l.writer)
 	l.sealSegment(&l.cold)
 	l.files.closeAll()
 }

@@ -34,8 +34,6 @@ type fixture struct {
 	recordID   uint64
 	// segmentBytes applies from the next reopen.
 	segmentBytes int
-	// elapsed is added to the clock.
-	elapsed time.Duration
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -58,7 +56,7 @@ func (f *fixture) reopen() (records []Record, err error) {
 	start := time.Now()
 	f.log = New(Config{
 		FS: f.fileSystem, Directory: testDirectory, SegmentBytes: f.segmentBytes, Alignment: vfs.SectorBytes, Salt: testSalt,
-		RunID: f.runID, Now: func() time.Duration { return time.Since(start) + f.elapsed }, OnNewSegment: func() {},
+		RunID: f.runID, Now: func() time.Duration { return time.Since(start) }, OnNewSegment: func() {},
 	})
 	_, err = f.log.Recover(f.start, func(record Record) error {
 		records = append(records, Record{bytes.Clone(record.Header), bytes.Clone(record.Data), record.Address})
@@ -83,20 +81,14 @@ func (f *fixture) appendRecord(length int) (record Record, frameAddress uint64) 
 }
 
 func (f *fixture) flush() (tag uint64, err error) {
-	for hasBatch := true; hasBatch; {
-		hasBatch = false
-		for index := range WriterCount {
-			didWrite, err := f.log.WriteBatch(index)
-			if didWrite {
-				hasBatch = true
-				tag, err = f.log.SyncBatch(index, func(uint64) {})
-			}
-			if err != nil {
-				return 0, err
-			}
+	for {
+		if didWrite, err := f.log.WriteBatch(); !didWrite {
+			return tag, err
+		}
+		if tag, err = f.log.SyncBatch(func(uint64) {}); err != nil {
+			return 0, err
 		}
 	}
-	return tag, nil
 }
 
 func (f *fixture) commitRecord(length int) (Record, uint64) {
@@ -155,11 +147,10 @@ func runCrashScenario(t *testing.T, seed uint64) (cutTailCount int) {
 			model = append(model, record)
 			f.checkReadable(model[random.IntN(len(model))])
 		case action < 12:
-			f.elapsed += time.Second
-			_, err := f.log.WriteBatch(random.IntN(WriterCount))
+			_, err := f.log.WriteBatch()
 			f.requireNoError(err)
 		case action < 15:
-			_, err := f.log.SyncBatch(random.IntN(WriterCount), func(uint64) {})
+			_, err := f.log.SyncBatch(func(uint64) {})
 			f.requireNoError(err)
 		case action < 16:
 			_, err := f.log.AdjustPool(false)
@@ -273,7 +264,7 @@ func TestOneSyncCoversABacklogOfSeveralWrites(t *testing.T) {
 		}
 		durableCount := len(model)
 		appendBacklog()
-		_, err := f.log.WriteBatch(0)
+		_, err := f.log.WriteBatch()
 		f.requireNoError(err)
 		f.memory.LosePower(rand.New(rand.NewPCG(seed, 0)))
 		if recovered := f.mustReopen(); len(recovered) < durableCount || !slices.EqualFunc(recovered, model[:len(recovered)], areRecordsEqual) {
@@ -298,27 +289,6 @@ func TestSegmentsShareADirectorySync(t *testing.T) {
 	}
 	if syncCount > 4 {
 		t.Fatalf("%d segments took %d directory syncs, expected at most 4", 3*newFileCount, syncCount)
-	}
-}
-
-func TestLaterSyncDoesNotCoverAFailedOne(t *testing.T) {
-	f := newFixture(t)
-	for index := range WriterCount {
-		f.elapsed += time.Second
-		f.appendRecord(100)
-		if didWrite, err := f.log.WriteBatch(index); !didWrite {
-			t.Fatalf("writer %d took no batch, error %v", index, err)
-		}
-	}
-	rejectPublication := func(address uint64) { t.Errorf("address %#x was published", address) }
-	if tag, err := f.log.SyncBatch(1, rejectPublication); tag != 0 || err != nil {
-		t.Fatalf("the second batch gave tag %d and error %v before the first was synced", tag, err)
-	}
-	f.memory.SetHook(func(vfs.Operation, string) error { return syscall.EIO })
-	_, firstErr := f.log.SyncBatch(0, rejectPublication)
-	f.memory.SetHook(nil)
-	if _, thirdErr := f.log.SyncBatch(2, rejectPublication); firstErr == nil || thirdErr == nil {
-		t.Fatalf("the first and third batches gave %v and %v, expected errors", firstErr, thirdErr)
 	}
 }
 

@@ -38,8 +38,6 @@ type foundFile struct {
 	first frameHeader
 	// isKept is true once the file is known to hold a segment.
 	isKept bool
-	// replayedEnd is the end address of the file's last replayed frame, or 0.
-	replayedEnd uint64
 }
 
 type recovery struct {
@@ -79,12 +77,9 @@ func (l *Log) Recover(start Start, visit func(Record) error) (End, error) {
 	if err := r.checkTail(lastFile, end.end); err != nil {
 		return End{}, err
 	}
-	// After a process crash the last batches may be readable but not durable.
-	for _, file := range r.files {
-		if file.replayedEnd <= last.syncedAddress {
-			continue
-		}
-		if err := r.switchFile(file); err != nil {
+	if lastFile != nil {
+		// After a process crash the last batch may be readable but not durable.
+		if err := r.switchFile(lastFile); err != nil {
 			return End{}, err
 		}
 		if err := r.handle.Sync(); err != nil {
@@ -96,7 +91,7 @@ func (l *Log) Recover(start Start, visit func(Record) error) (End, error) {
 			l.releaseFile(file.freeFile, false)
 		}
 	}
-	l.lastLink, l.syncedAddress = end, end.end
+	l.writer.last, l.syncedAddress = end, end.end
 	return End{RunID: last.runID, Address: end.end}, nil
 }
 
@@ -257,7 +252,6 @@ func (r *recovery) replayFrames(address uint64, visit func(Record) error) (lastF
 	next, err := r.readFirstFrame(address)
 	for next != nil {
 		lastFile, last = next.file, next.header
-		lastFile.replayedEnd = last.getLink().end
 		if !lastFile.isKept {
 			r.keepFile(lastFile, Segment{Number: GetSegmentNumber(last.address)})
 		}

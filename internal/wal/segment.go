@@ -159,17 +159,11 @@ func (l *Log) sealSegment(writer *segmentWriter) {
 	if writer.segment == nil {
 		return
 	}
+	writer.file.Close() // what matters in it is synced
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	writer.segment.isOpen = false
-	l.mutex.Unlock()
-	writer.closeFile()
-}
-
-func (w *segmentWriter) closeFile() {
-	if w.file != nil {
-		w.file.Close() // what matters in it is synced
-	}
-	w.segment, w.file = nil, nil
+	writer.segment, writer.file = nil, nil
 }
 
 // ListSegments returns the segments that have a file, by number.
