@@ -17,7 +17,10 @@ type fault struct {
 	inject func(*host) bool
 }
 
-const membershipFault = "membership change"
+const (
+	membershipFault    = "membership change"
+	transferResetFault = "transfer reset"
+)
 
 func listFaults() []fault {
 	return []fault{
@@ -45,7 +48,7 @@ func listFaults() []fault {
 		{"wiped disk", (*host).injectWipe},
 		{"rolled-back disk", (*host).injectRollback},
 		{"handoff", (*host).injectHandoff},
-		{"transfer reset", (*host).injectTransferReset},
+		{transferResetFault, (*host).injectTransferReset},
 		{membershipFault, (*host).injectMembershipChange},
 	}
 }
@@ -229,13 +232,16 @@ func (h *host) injectLinkPartition() bool {
 // injectDegradedLinks adds loss, duplication, reordering and delay to the links of h.
 func (h *host) injectDegradedLinks() bool {
 	s := h.simulation
-	end, loss, reordering, delay := s.drawEnd(), choose(s, 0.05, 0.3, 0.7), choose(s, 0, 0.2), choose[time.Duration](s, 0, 0, 30, 150)*time.Millisecond
+	h.degradeLinks(s.drawEnd(), choose(s, 0.05, 0.3, 0.7), choose(s, 0, 0.2), choose[time.Duration](s, 0, 0, 30, 150)*time.Millisecond)
+	return len(s.hosts) > 1
+}
+
+func (h *host) degradeLinks(end time.Duration, loss, reordering float64, delay time.Duration) {
 	for _, peer := range h.hosts {
 		for _, l := range []*link{h.getLink(peer.id), peer.getLink(h.id)} {
 			l.degradedUntil, l.lossProbability, l.reorderProbability, l.extraDelay = end, loss, reordering, delay
 		}
 	}
-	return len(s.hosts) > 1
 }
 
 // injectChannelStall holds the sequenced messages from h, to h or both, while datagrams pass.

@@ -15,11 +15,18 @@ import (
 // compactions, and then checks convergence. It returns the counters.
 func runScripted(t *testing.T, founderCount int, script func(*simulation)) map[string]int {
 	t.Helper()
+	return runConfigured(t, founderCount, func(*parameters) {}, script)
+}
+
+// runConfigured is runScripted with the parameters that configure leaves.
+func runConfigured(t *testing.T, founderCount int, configure func(*parameters), script func(*simulation)) map[string]int {
+	t.Helper()
 	result := runScenario(1, Options{}, func(s *simulation) {
 		p := &s.parameters
 		p.founderCount, p.raft.MaxLogBytes, p.chunkBytes, p.triggerProbability = founderCount, 32<<10, 256, 0
 		p.keyCount, p.maxValueBytes, p.requestInterval, p.compactionInterval = 12, 300, 8*time.Millisecond, 1000*time.Hour
 		p.applyLatency, p.backgroundLatency, p.syncLatency, p.linkLatency = time.Microsecond, 2*time.Millisecond, time.Millisecond, time.Millisecond
+		configure(p)
 		s.foundCluster()
 		s.startWorkload()
 		s.runFor(4 * time.Second)

@@ -45,6 +45,8 @@ type write struct {
 
 	isApplied, isRedirected bool
 	expected                outcome
+	// acknowledgedAt is 0 until the client has a response.
+	acknowledgedAt time.Duration
 }
 
 func (s *simulation) startWorkload() {
@@ -252,6 +254,7 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 		p.fail("linearizable writes", "member %d answered %v, expected %v", p.id, actual, expected)
 	}
 	p.count("write acknowledged")
+	request.acknowledgedAt = p.now
 	p.workload.lastWriteAt = max(p.workload.lastWriteAt, request.submittedAt)
 	if request.onSuccess != nil && actual.err == nil {
 		request.onSuccess()
