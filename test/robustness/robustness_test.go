@@ -4,12 +4,15 @@ package robustness
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/anishathalye/porcupine"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/tests/v3/robustness/client"
 	"go.etcd.io/etcd/tests/v3/robustness/identity"
 	"go.etcd.io/etcd/tests/v3/robustness/model"
@@ -26,8 +29,9 @@ import (
 const (
 	validationTimeout = 5 * time.Minute
 	// revisionsPerFault is the progress that each fault waits for.
-	revisionsPerFault = 40
-	pauseDuration     = 1500 * time.Millisecond
+	revisionsPerFault  = 40
+	compactionInterval = 50 * time.Millisecond
+	pauseDuration      = 1500 * time.Millisecond
 )
 
 func TestEtcdValidatorAcceptsHistory(t *testing.T) {
@@ -35,7 +39,7 @@ func TestEtcdValidatorAcceptsHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reports, observerID := recordHistory(t, mix)
-			observer := &reports[slices.IndexFunc(reports, func(r report.ClientReport) bool { return r.ClientID == observerID })].Watch[0]
+			observer := &findReport(reports, observerID).Watch[0]
 			committed := listCommittedRequests(reports, observer)
 			runValidator := func() validate.RobustnessResult {
 				return validate.ValidateAndReturnVisualize(zap.NewNop(), validate.Config{ExpectRevisionUnique: mix.ExpectUniqueRevision()}, reports, committed, validationTimeout)
@@ -90,12 +94,11 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	harness.RequireNoError(t, traffic.SimulateWatchTraffic(t.Context(), &workers, &traffic.WatchDefault, endpoints, clients, mix, traffic.RunWatchLoopParam{
 		Config: traffic.WatchDefault, QPSLimiter: limiter, KeyStore: keys, Storage: storage, Finish: finish.Done(), Logger: zap.NewNop(),
 	}))
+	compactor, err := clients.NewClient(endpoints)
+	harness.RequireNoError(t, err)
+	workers.Go(func() { runCompactor(finish, t, compactor, observedRevision.Load) })
 	for _, inject := range listFaults(t, cluster) {
 		waitForRevision(observedRevision.Load() + revisionsPerFault)
-		// etcd's own compactor could pass the observer, and each compaction that a
-		// fault interrupts multiplies the validator's search.
-		_, err := observer.Compact(harness.NewContext(t), observedRevision.Load())
-		harness.RequireNoError(t, err)
 		leader := cluster.WaitForLeader()
 		inject(leader)
 		waitForRevision(observedRevision.Load() + revisionsPerFault)
@@ -112,7 +115,49 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	last, err := observer.Put(harness.NewContext(t), "last", "true")
 	harness.RequireNoError(t, err)
 	waitForRevision(last.Header.Revision)
-	return clients.Reports(), observer.ID
+	reports = clients.Reports()
+	compactions := &findReport(reports, compactor.ID).KeyValue
+	attemptCount := len(*compactions)
+	*compactions = mergeRepeatedCompactions(*compactions)
+	t.Logf("%d compactions in %d attempts", len(*compactions), attemptCount)
+	return reports, observer.ID
+}
+
+func findReport(reports []report.ClientReport, clientID int) *report.ClientReport {
+	return &reports[slices.IndexFunc(reports, func(r report.ClientReport) bool { return r.ClientID == clientID })]
+}
+
+// runCompactor compacts throughout the faults, but never past the observer, as etcd's
+// own compactor would. It repeats each request until the revision is compacted.
+func runCompactor(finish context.Context, t *testing.T, compactor *client.RecordingClient, getObservedRevision func() int64) {
+	for compactedRevision := int64(1); finish.Err() == nil; time.Sleep(compactionInterval) {
+		revision := getObservedRevision()
+		for revision > compactedRevision && t.Context().Err() == nil {
+			ctx, cancel := context.WithTimeout(t.Context(), traffic.RequestTimeout)
+			_, err := compactor.Compact(ctx, revision)
+			cancel()
+			if err == nil || errors.Is(err, rpctypes.ErrCompacted) {
+				compactedRevision = revision
+			} else {
+				time.Sleep(compactionInterval)
+			}
+		}
+	}
+}
+
+// mergeRepeatedCompactions turns the attempts for one revision into one operation
+// that took effect between the first call and the last return. Each attempt with
+// an unknown outcome would stay open for ever, and double the validator's search.
+func mergeRepeatedCompactions(attempts []porcupine.Operation) (merged []porcupine.Operation) {
+	getRevision := func(operation porcupine.Operation) int64 { return operation.Input.(model.EtcdRequest).Compact.Revision }
+	for _, attempt := range attempts {
+		if last := len(merged) - 1; last >= 0 && getRevision(merged[last]) == getRevision(attempt) {
+			merged[last].Return, merged[last].Output = attempt.Return, model.MaybeEtcdResponse{Persisted: true}
+		} else {
+			merged = append(merged, attempt)
+		}
+	}
+	return merged
 }
 
 func listFaults(t *testing.T, cluster *harness.Cluster) []func(leader *harness.Member) {
