@@ -3,8 +3,8 @@
 The simulator, the random faults on real processes and the fuzzers ran on 34 virtual machines with 8 cores each, and
 again after each group of fixes. The author of this check had not written the server.
 
-**No run lost an acknowledged write or gave a wrong answer under faults. The last run found no violation, but five of the
-1,478,000 seeds of the last four runs fail a liveness check for causes that remain; see "Open".**
+**No run lost an acknowledged write or gave a wrong answer under faults.** Five of the 1,478,000 seeds of the runs below
+failed a liveness check; bugs 12 to 15 are their causes.
 
 ## Runs
 
@@ -37,6 +37,14 @@ by 1 s to 27 h. Its fuzzers executed 34 million inputs.
 | 9 | Handoffs for a filling buffer doubled the hold-down, which does not limit them. A later lossy leader then stayed for up to 640 s | Seeds 12509492, 22313100 | No test had another fault after such a series | `health.TestFillingBuffersDoNotGrowHoldDown` |
 | 10 | A URL with an invalid byte in its IPv6 zone was accepted, but its formatted form did not parse | `FuzzParseURL`, after 10 s | Earlier fuzzing was shorter | It is rejected; the input is in the seed corpus |
 | 11 | The overload hold and the drain's recent calls used the wall clock, so a backward step prolonged shedding | Reading | No test stepped the clock | They use the monotonic clock. There is no test; a lint rule forbids `UnixNano` in the server |
+| 12 | **Slow commits tripled the load.** Members repeat their pending batches every 500 ms, and the leader appended each copy, so a disk that fell behind never caught up | Seeds 31911891, 32607418: 4,608 and 4,734 duplicates for about 1,500 writes | Duplicates are dropped when applied, so every answer was right | The leader drops a batch that it has received in its term. `sim.TestSlowCommitsAppendNoWriteTwice` |
+| 13 | **Nothing committed, and status did not ask for the operator.** Two members with stuck sequenced channels led in turn; the other three included a rebooted disk | Seed 11826015 | Both detectors started again with each leader | An unverified voter counts leaders without a commit, and a failed leader declines until the next commit. `raft.TestStuckLeadersInTurnDoNotHideNeedForOperator` |
+| 14 | A rebooted member that kept up by imports was never promoted, because a slow leader trimmed its log within each round trip. That leader could not hand off without it | Seed 11522426 | Catch-up tests had fast links to the leader | Reaching the commit index by any means counts. `raft.TestMemberThatKeepsUpByImportsIsPromoted` |
+| 15 | The hold-down kept a leader with 150 ms of delay after an unrelated handoff for loss | Seed 32620671 | The policy's tests had one kind of fault at a time | See "Hold-down" below. `health.TestEachKindOfFaultGetsOneHandoffPerHoldDown` |
+
+The seeds of bugs 12 to 15 pass on their own commits with the fix enabled only after the random faults, so that they reach
+the same state; that of bug 15 needed no such switch. Bug 12 was first attributed to a load that exceeded the simulated disk. That guess was wrong:
+the log had four times as many entries as the clients had writes.
 
 Each new test fails without its fix. Ten more failed seeds of `b37ba95` pass after the fixes and the corrections below,
 and were not analysed one by one. Seeds reproduce only on the commit of their run: 1xxxxxxx is `b37ba95`, 2xxxxxxx is
@@ -52,15 +60,29 @@ No timeout, workload or limit changed.
 - A leader appended a timed-out addition just after the faulty minority was selected, which made that minority half of
   the voters (seed 12202463). The phase now starts again with a minority of the new configuration.
 
-## Open
+A second reader, who had not written them, reviewed both and found them valid. The command does reach only the asking
+member and the voters of its latest configuration, and accepting more often exposes more states to the safety checks. The
+phase restarts only while a possible configuration has no healthy majority, for which nothing is promised, and then has the same timeout.
 
-These seeds fail a liveness check for causes that no fix addressed. The checks were not relaxed.
+That review found a gap next to them: a request for the operator passed phase 2 even if accepting the disks did not
+help. It now passes only if the operator must refuse.
 
-| Seeds | State | Why it is not fixed |
+## Hold-down
+
+The hold-down exists for a fault that follows the leadership, as overload does. The options for a second fault:
+
+| Option | Handoffs for one fault that follows the leader, in its first 10 s | Verdict |
 |---|---|---|
-| 32620671 | Links degrade on a leader just after a handoff. It commits, but too slowly for the clients' timeout, until the 10 s hold-down ends | The hold-down is what bounds leader changes; the check's timeout is 10 s too |
-| 11522426, 11826015 | The healthy majority includes a rebooted disk, so every quorum needs a faulty member. In the first, the slow leader cannot hand off and commits too slowly. In the second, two members with stuck sequenced channels lead in turn and **nothing commits**, yet status does not ask for the operator | It follows from the restart rules. Reporting the second state needs a change to elections |
-| 31911891, 32607418 | One of two voters keeps forwarding because its disk (4 KiB segments, syncs of up to 15 ms) stays behind the workload. Commits continue | The drawn load appears to exceed the drawn disk |
+| Every fault waits | 1 | Bug 15 |
+| Each member gets one handoff | 4 of five members | Flapping |
+| The second handoff is always allowed | 2 | Breaks the promise for every such fault |
+| **Each kind of fault gets one handoff** | 1 for each kind that it causes; 1 if it saturates links | Chosen |
+
+These counts follow from the rules; only the chosen one was built. `TestRecoveryMovesNothing` used loss and then a disk stall, which
+now is a second handoff, so it uses two stalls.
+
+**Limit:** slow links on two successive leaders within 10 s look the same as a load that saturates every member's links, so the
+second leader stays. Disk faults and loss are masked meanwhile, but delay is not. A seed can still fail phase 2 in this way.
 
 ## Failures that were not the server's
 
@@ -72,8 +94,16 @@ These seeds fail a liveness check for causes that no fix addressed. The checks w
 ## Review of earlier test changes
 
 - **`TestWatchSurvivesStateTransfer` writes 20 MiB.** This is stricter: 1 MiB caused no transfer, and the test asserts that one occurs.
-- **etcd's validator gets compactions only between faults.** This is weaker, and so is its pause, which no longer waits
-  for progress. `test/chaos` and `TestPausedMembersServeNoStaleRead` cover both. The earlier version ran 16 times here:
-  15 passed, one of them after 163 s, and in one the search timed out after 5 minutes, which leaves that history
-  unchecked. None reported a violation. The change is kept.
+- **etcd's validator gets compactions throughout the faults.** With etcd's own compactor, 1 of 16 searches timed out after
+  5 minutes and one took 163 s, because each compaction with an unknown outcome stays open. The compactor now repeats a
+  request until it has an answer, and the attempts become one operation. All 17 runs passed, each history in under 10 s.
+  The pause does not wait for progress; `test/chaos` and `TestPausedMembersServeNoStaleRead` cover that.
 - The log writer's stop after a failed maintenance sync now has a test, `member.TestFailedMaintenanceSyncEndsAcknowledgements`.
+
+## Review of the promises
+
+Every test that the documents name exists, each row of the known failures has one, and each checker of `test/history`
+rejects a bad history. Two gaps were closed:
+
+- No test asserted the latency of promise 5. `sim.TestOneSlowMemberDelaysNoWrite` does, in simulated time.
+- Nothing showed that every kind of fault meets a handoff, a catch-up and a compaction. `sim.TestEachFaultDuringEachActivity` runs each pair.
