@@ -25,6 +25,19 @@ func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
 func (discardNetwork) DiscardUnsent(uint64)                      {}
 func (discardNetwork) SetConfiguration(*raft.Configuration)      {}
 
+// newFollower returns member 1 of a new cluster of three.
+func newFollower(t *testing.T, network Network) *Replica {
+	machine := state.NewMachine(state.Config{})
+	t.Cleanup(machine.Close)
+	return New(Config{
+		Raft: raft.Config{
+			ID: 1, Incarnation: 1, IsFounder: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+			InitialConfiguration: raft.NewConfiguration([]raft.Member{{ID: 1}, {ID: 2}, {ID: 3}}),
+		},
+		Log: discardLog{}, Machine: machine, Network: network,
+	}, raft.Restored{}, 0)
+}
+
 // Arbitrary bytes from a peer never crash a follower or reach its state machine without a commit.
 func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &raft.Message{Type: raft.MessageHeartbeat, From: 2, To: 1, Term: 1})))
@@ -35,15 +48,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		machine := state.NewMachine(state.Config{})
-		defer machine.Close()
-		r := New(Config{
-			Raft: raft.Config{
-				ID: 1, Incarnation: 1, IsFounder: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
-				InitialConfiguration: raft.NewConfiguration([]raft.Member{{ID: 1}, {ID: 2}, {ID: 3}}),
-			},
-			Log: discardLog{}, Machine: machine, Network: discardNetwork{},
-		}, raft.Restored{}, 0)
+		r := newFollower(t, discardNetwork{})
 		r.HandleMessage(2, message)
 		r.Step(TickInterval)
 		if status := r.GetRaftStatus(); status.Role == raft.RoleLeader || status.CommitIndex > status.LastIndex {

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
 
@@ -42,6 +44,9 @@ type batch struct {
 	// frame is nil until the batch is first sent. From then on it may commit.
 	frame             []byte
 	createdAt, sentAt time.Duration
+	// appendedTerm is the term of the latest entry of this batch in the local log, or 0.
+	// Only a change of term can lose that entry.
+	appendedTerm uint64
 }
 
 // proposals holds this member's batches until they are applied.
@@ -88,9 +93,7 @@ func (r *Replica) sendProposals() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.sent) > 0 && r.needsResend(p.sent[0].sentAt) {
-		for _, pending := range p.sent {
-			r.sendBatch(pending)
-		}
+		r.resendBatches()
 	}
 	// The outcome of a batch that enters a stalled link may never be known. One
 	// that waits here can still be redirected.
@@ -107,6 +110,40 @@ func (r *Replica) sendProposals() {
 		p.sentBytes += len(pending.frame)
 		r.sendBatch(pending)
 	}
+}
+
+// resendBatches repeats the batches that the current leader may not have. The
+// others only await slow disks, and their copies would fill the leader's links.
+func (r *Replica) resendBatches() {
+	isDue := false
+	for _, pending := range r.proposals.sent {
+		if pending.appendedTerm == r.status.Term {
+			continue
+		}
+		if isDue = isDue || r.needsResend(pending.sentAt); !isDue {
+			return
+		}
+		r.sendBatch(pending)
+	}
+}
+
+// markAppended records which of entries are batches of incarnation.
+func (p *proposals) markAppended(entries []*raft.Entry, incarnation uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, entry := range entries {
+		header, err := state.DecodeBatchHeader(entry.Data)
+		if entry.Type != raft.EntryCommand || err != nil || header.Incarnation != incarnation {
+			continue
+		}
+		if index, isPending := p.findSent(header.Sequence); isPending {
+			p.sent[index].appendedTerm = entry.Term
+		}
+	}
+}
+
+func (p *proposals) findSent(sequence uint64) (index int, isPending bool) {
+	return slices.BinarySearchFunc(p.sent, sequence, func(pending *batch, sequence uint64) int { return cmp.Compare(pending.sequence, sequence) })
 }
 
 // needsResend reports whether a request that was sent at sentAt may be lost. A
@@ -142,8 +179,8 @@ func (r *Replica) sendBatch(pending *batch) {
 // complete delivers the results of the batch with sequence, unless it was abandoned.
 func (p *proposals) complete(sequence uint64, results []state.Result) {
 	p.mutex.Lock()
-	index := slices.IndexFunc(p.sent, func(pending *batch) bool { return pending.sequence == sequence })
-	if index < 0 {
+	index, isPending := p.findSent(sequence)
+	if !isPending {
 		p.mutex.Unlock()
 		return
 	}

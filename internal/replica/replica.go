@@ -276,6 +276,7 @@ func (r *Replica) executeOutput() {
 	if output.WriteID != 0 {
 		r.config.Log.Append(output.HardState, output.Entries, output.WriteID)
 		r.monitor.ObserveWrite(r.now, output.WriteID)
+		r.proposals.markAppended(output.Entries, r.config.Raft.Incarnation)
 	}
 	r.applier.enqueue(output.Committed)
 }
