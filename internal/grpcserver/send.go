@@ -77,7 +77,7 @@ func (s *stream) sendData(message *outgoingMessage) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s.isInsideMessage {
-		return s.getContextError() // which interrupted the previous message
+		return status.Error(codes.Internal, "the previous message of this stream is incomplete")
 	}
 	for message.byteCount > 0 {
 		if err := s.waitForTurn(); err != nil {
