@@ -23,8 +23,11 @@ type fault struct {
 	sendDelay               time.Duration
 	sendLimit, receiveLimit bool // a cap at half of the member's traffic
 	isDiskFull, isDead      bool
-	bufferFill              float64
-	requestsDrain           bool
+	isCPUCongested          bool
+	// queueDelay is added to the age of the messages that the member sends.
+	queueDelay    time.Duration
+	bufferFill    float64
+	requestsDrain bool
 }
 
 type packet struct {
@@ -128,6 +131,7 @@ func (c *cluster) tickMember(m *simulatedMember) {
 	for _, other := range c.members {
 		age := time.Duration(c.random.IntN(2000)) * time.Microsecond
 		age += min(m.fault.sendDelay+other.fault.sendDelay, c.now-max(m.faultStart, other.faultStart))
+		age += min(m.fault.queueDelay, c.now-m.faultStart)
 		if m.fault.sendLimit {
 			age += (c.now - m.faultStart) / 2
 		}
@@ -139,6 +143,7 @@ func (c *cluster) tickMember(m *simulatedMember) {
 	report := Report{
 		Term: c.term, LeaderID: c.leaderID, IsServing: true, IsPromoted: true,
 		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, RequestsDrain: m.fault.requestsDrain,
+		IsCPUCongested: m.fault.isCPUCongested,
 	}
 	m.monitor.Tick(c.now, report, func(to uint64, probe []byte) {
 		if receiver := c.members[to-1]; !c.isLost(m, receiver) {

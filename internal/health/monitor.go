@@ -60,6 +60,8 @@ type Report struct {
 	RequestsDrain      bool    `json:"wants_drain"`
 	IsDiskFull         bool    `json:"is_disk_full"`
 	CatchUp            CatchUp `json:"catch_up"`
+	// IsCPUCongested means that goroutines have recently queued for a processor.
+	IsCPUCongested bool `json:"is_cpu_congested"`
 }
 
 // CatchUp is the progress of a state transfer.

@@ -15,8 +15,8 @@ import (
 //	header    u64 incarnation, uv sequence, v send time in nanoseconds
 //	handoff   uv term, byte repeat count, byte fault kinds, time age
 //	report    uv term, u64 leader, uv applied index, uv durable index, v revision,
-//	          share buffer fill, byte mode, 5 booleans (serving, promoted,
-//	          complete history, requests drain, disk full)
+//	          share buffer fill, byte mode, 6 booleans (serving, promoted,
+//	          complete history, requests drain, disk full, CPU congested)
 //	catch-up  byte phase, uv transferred bytes, uv remaining bytes, uv bytes/s
 //	disk      time pending age, time peak, time mean
 //	cpu       share
@@ -150,7 +150,7 @@ func appendReport(data []byte, report *Report) []byte {
 	data = binary.AppendUvarint(data, report.DurableIndex)
 	data = binary.AppendVarint(data, report.Revision)
 	data = append(appendShare(data, report.BufferFill), report.Mode)
-	for _, flag := range [...]bool{report.IsServing, report.IsPromoted, report.HasCompleteHistory, report.RequestsDrain, report.IsDiskFull} {
+	for _, flag := range [...]bool{report.IsServing, report.IsPromoted, report.HasCompleteHistory, report.RequestsDrain, report.IsDiskFull, report.IsCPUCongested} {
 		data = wire.AppendBool(data, flag)
 	}
 	data = binary.AppendUvarint(append(data, report.CatchUp.Phase), report.CatchUp.TransferredBytes)
@@ -164,7 +164,7 @@ func readReport(reader *wire.Reader) Report {
 		AppliedIndex: reader.Uvarint(), DurableIndex: reader.Uvarint(), Revision: reader.Varint(),
 		BufferFill: readShare(reader), Mode: reader.Byte(),
 		IsServing: reader.Bool(), IsPromoted: reader.Bool(), HasCompleteHistory: reader.Bool(),
-		RequestsDrain: reader.Bool(), IsDiskFull: reader.Bool(),
+		RequestsDrain: reader.Bool(), IsDiskFull: reader.Bool(), IsCPUCongested: reader.Bool(),
 		CatchUp: CatchUp{reader.Byte(), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()},
 	}
 }

@@ -18,7 +18,7 @@ func buildLargestProbe() *probe {
 		incarnation: large, sequence: large, sentAt: math.MaxInt64, echoIncarnation: large, echoTime: math.MinInt64,
 		handoff: handoffRecord{large, 255, 255, long},
 		row: row{
-			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}},
+			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}, true},
 			disk:   Disk{long, long, long}, cpuWait: 1, verdict: Verdict{codeCount - 1, long, 1.5, 0.5, 1<<codeCount - 1},
 		},
 	}

@@ -37,6 +37,10 @@ const (
 	// maxBacklogCPUWait is the scheduling delay above which a backlog says
 	// nothing about the link.
 	maxBacklogCPUWait = 0.25
+	// The thresholds of a link rise by these margins while the CPU at either end is
+	// congested. Probes and messages then also wait in run queues.
+	congestedRoundTripMargin = 100 * time.Millisecond
+	congestedAgeMargin       = time.Second
 	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
 	catchUpPeriod = 5 * time.Second
 	// saturationWindows is the number of healthy windows that end a saturation.
@@ -225,6 +229,10 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 			continue
 		}
 		sendLoss.add(remote.loss)
+		roundTripThreshold, ageThreshold := roundTripThreshold, ageThreshold
+		if m.row.report.IsCPUCongested || p.row.report.IsCPUCongested {
+			roundTripThreshold, ageThreshold = roundTripThreshold+congestedRoundTripMargin, ageThreshold+congestedAgeMargin
+		}
 		delayed.add(p.roundTrip.get(), roundTripThreshold)
 		if max(m.row.cpuWait, p.row.cpuWait) < maxBacklogCPUWait {
 			sendBacklog.add(local.unacknowledgedAge, ageThreshold)

@@ -51,6 +51,8 @@ var singleFaults = []struct {
 	{"200 ms delay", fault{sendDelay: 200 * time.Millisecond}, CodeLinkDelay, 150 * time.Millisecond},
 	{"outbound cap", fault{sendLimit: true}, CodeSendBacklog, 500 * time.Millisecond},
 	{"inbound cap", fault{receiveLimit: true}, CodeReceiveBacklog, 500 * time.Millisecond},
+	{"outbound cap and CPU congestion", fault{sendLimit: true, isCPUCongested: true}, CodeSendBacklog, 2500 * time.Millisecond},
+	{"200 ms delay and CPU congestion", fault{sendDelay: 200 * time.Millisecond, isCPUCongested: true}, CodeLinkDelay, 300 * time.Millisecond},
 	{"outbound partition", fault{sendLoss: 1}, CodeSendBlocked, 600 * time.Millisecond},
 	{"CPU starvation", pauseEveryTick(200 * time.Millisecond), CodeCPUStarved, 5 * time.Second},
 }
@@ -294,4 +296,17 @@ func TestBacklogWhilePeerCatchesUpCausesNoHandoff(t *testing.T) {
 	c.expectHandoffs(0)
 	c.run(time.Second)
 	c.expectHandoffs(1)
+}
+
+func TestBacklogFromCPUCongestionCausesNoHandoff(t *testing.T) {
+	for _, congestedIDs := range [][]uint64{{1}, {2, 3, 4, 5}} {
+		c := newCluster(t, 1, 5, 0)
+		for _, id := range congestedIDs {
+			c.setFault(id, fault{isCPUCongested: true})
+		}
+		c.setFault(1, fault{isCPUCongested: congestedIDs[0] == 1, queueDelay: 500 * time.Millisecond})
+		c.run(10 * time.Second)
+		c.expectHandoffs(0)
+		c.expectNoAlarm(0)
+	}
 }

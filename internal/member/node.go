@@ -88,7 +88,7 @@ func (n *node) run() {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
-		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.runHousekeeping, n.detectForeignDirectory,
+		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.runHousekeeping, n.detectForeignDirectory, n.reportCongestion,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

@@ -12,6 +12,7 @@ func (r *Replica) updateHealth() {
 		Mode: uint8(r.serving.mode), IsServing: r.serving.mode <= ModeDeflectCalls && !r.environment.IsStopping,
 		IsPromoted: r.status.IsPromoted, HasCompleteHistory: r.environment.HasCompleteHistory,
 		RequestsDrain: r.environment.RequestsDrain, IsDiskFull: r.environment.IsDiskFull, CatchUp: r.environment.CatchUp,
+		IsCPUCongested: r.environment.IsCPUCongested,
 	}, r.sendProbe)
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
 	if !r.isLeader() || r.status.IsHandingOff {

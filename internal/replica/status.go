@@ -15,6 +15,7 @@ type Environment struct {
 	HasCompleteHistory bool
 	RequestsDrain      bool
 	IsDiskFull         bool
+	IsCPUCongested     bool
 	// IsStopping keeps leadership and forwarded requests away from this member.
 	IsStopping bool
 	CatchUp    health.CatchUp
