@@ -179,6 +179,9 @@ func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) erro
 		code, err = c.convertError(err)
 	}
 	m.counters.finish(startTime, code)
+	if from == originClient && m.countsAsLoad() {
+		s.overload.finishCall(err == nil)
+	}
 	return err
 }
 

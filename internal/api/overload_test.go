@@ -9,7 +9,7 @@ import (
 )
 
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
-	limit := int64(max(minRequestLimit, maxRequestsPerProcessor*runtime.GOMAXPROCS(0)))
+	limit := int64(max(minOnsetCalls, onsetCallsPerProcessor*runtime.GOMAXPROCS(0)))
 	var guard overloadGuard
 	now := time.Now()
 	for i, step := range []struct {
@@ -28,7 +28,8 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 	} {
 		now = now.Add(step.elapsed)
 		guard.takeSample = func() processors.Sample { return processors.Sample{IsCongested: step.isCongested} }
-		if actual := guard.shouldShed(step.requestCount, now); actual != step.expected {
+		guard.callCount.Store(step.requestCount)
+		if actual := guard.shouldShed(now); actual != step.expected {
 			t.Errorf("step %d: shouldShed returned %t, expected %t", i, actual, step.expected)
 		}
 	}

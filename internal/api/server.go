@@ -65,11 +65,12 @@ type Server struct {
 	member *member.Member
 	logger *slog.Logger
 
-	authorizer *authorizer
-	services   services
-	lockSchema lockSchema
-	methods    []*method
-	counters   serverCounters
+	authorizer    *authorizer
+	services      services
+	lockSchema    lockSchema
+	methods       []*method
+	methodsByName map[string]*method
+	counters      serverCounters
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        overloadGuard
@@ -125,6 +126,10 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 		return nil, err
 	}
 	s.methods = append(listMethods(s.services), s.listLockMethods()...)
+	s.methodsByName = make(map[string]*method)
+	for _, m := range s.methods {
+		s.methodsByName[m.fullName] = m
+	}
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
 	s.frontend = newFrontend(s.logger, &s.overload, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
 	if err := options.Registry.Register(newCollector(s)); err != nil {
