@@ -180,7 +180,7 @@ func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) erro
 	}
 	m.counters.finish(startTime, code)
 	if from == originClient && m.countsAsLoad() {
-		s.overload.finishCall(err == nil)
+		s.overload.callCount.Add(-1)
 	}
 	return err
 }

@@ -14,22 +14,16 @@ import (
 )
 
 const (
-	// An overload starts at onsetCallsPerProcessor calls in flight, and never below
-	// minOnsetCalls, which admits a thousand concurrent callers on any machine.
-	onsetCallsPerProcessor = 512
-	minOnsetCalls          = 1024
-	// During an overload, admitted calls take about targetLatency.
-	targetLatency = 100 * time.Millisecond
-	minCallLimit  = 64
-	// rateAveragingPeriod is the time constant of the completion rate's moving average.
-	rateAveragingPeriod    = 250 * time.Millisecond
+	// maxCallsPerProcessor bounds the calls in flight during CPU congestion. It
+	// keeps a processor's run queue well below the election timeout.
+	maxCallsPerProcessor = 512
+	// minCallLimit admits a thousand concurrent callers on any machine.
+	minCallLimit           = 1024
 	congestionSamplePeriod = 20 * time.Millisecond
 	// minCongestionDuration exempts a burst, such as the one that follows an election.
 	minCongestionDuration = 100 * time.Millisecond
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = time.Second
-	// overloadEndDelay without a refusal ends an overload.
-	overloadEndDelay = 200 * time.Millisecond
 )
 
 // overloadGuard sheds calls while the CPU is the bottleneck. The Go scheduler has
@@ -41,18 +35,14 @@ type overloadGuard struct {
 	// those whose goroutine has not run yet.
 	callCount atomic.Int64
 	// callLimit is 0 unless the congestion has lasted for minCongestionDuration.
-	callLimit            atomic.Int64
-	isCongested, hasShed atomic.Bool
-	// completedCount counts the calls that succeeded since the last sample.
-	completedCount atomic.Int64
+	callLimit   atomic.Int64
+	isCongested atomic.Bool
 
 	mutex      sync.Mutex
 	takeSample func() processors.Sample
 	// sampleTime is that of the last sample, congestionTime that of the last
-	// congested one, onsetTime that of the first in its series, and shedTime that
-	// of the last one with a refusal.
-	sampleTime, congestionTime, onsetTime, shedTime time.Time
-	completionsPerSecond                            float64
+	// congested one, and onsetTime that of the first in its series.
+	sampleTime, congestionTime, onsetTime time.Time
 }
 
 // refresh takes a sample if one is due.
@@ -61,16 +51,10 @@ func (g *overloadGuard) refresh(now time.Time) {
 		return
 	}
 	defer g.mutex.Unlock()
-	elapsed := now.Sub(g.sampleTime)
-	if elapsed < congestionSamplePeriod {
+	if now.Sub(g.sampleTime) < congestionSamplePeriod {
 		return
 	}
 	g.sampleTime = now
-	rate := float64(g.completedCount.Swap(0)) / elapsed.Seconds()
-	g.completionsPerSecond += (rate - g.completionsPerSecond) * min(float64(elapsed)/float64(rateAveragingPeriod), 1)
-	if g.hasShed.Swap(false) {
-		g.shedTime = now
-	}
 	isCongested := g.takeSample().IsCongested
 	if isCongested {
 		if !g.isCongested.Load() || now.Sub(g.congestionTime) >= congestionHoldTime {
@@ -80,32 +64,18 @@ func (g *overloadGuard) refresh(now time.Time) {
 	}
 	isLimiting := g.congestionTime.Sub(g.onsetTime) >= minCongestionDuration && now.Sub(g.congestionTime) < congestionHoldTime
 	g.isCongested.Store(isCongested || isLimiting)
-	limit := int64(max(minOnsetCalls, onsetCallsPerProcessor*runtime.GOMAXPROCS(0)))
-	switch {
-	case !isLimiting:
-		limit = 0
-	case now.Sub(g.shedTime) < overloadEndDelay:
-		// By Little's law, this many calls in flight take targetLatency each.
-		limit = min(max(int64(g.completionsPerSecond*targetLatency.Seconds()), minCallLimit), limit)
+	if isLimiting {
+		g.callLimit.Store(int64(max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0))))
+	} else {
+		g.callLimit.Store(0)
 	}
-	g.callLimit.Store(limit)
 }
 
 // shouldShed reports whether to refuse a call.
 func (g *overloadGuard) shouldShed(now time.Time) bool {
 	g.refresh(now)
-	if limit := g.callLimit.Load(); limit == 0 || g.callCount.Load() < limit {
-		return false
-	}
-	g.hasShed.Store(true)
-	return true
-}
-
-func (g *overloadGuard) finishCall(hasSucceeded bool) {
-	g.callCount.Add(-1)
-	if hasSucceeded {
-		g.completedCount.Add(1)
-	}
+	limit := g.callLimit.Load()
+	return limit != 0 && g.callCount.Load() >= limit
 }
 
 // yieldIfCongested keeps the reader of a full socket from using a whole time slice.
