@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ type connection struct {
 	// The remaining fields are used only for gRPC.
 	generation *generation
 	monitor    *lossMonitor
-	overload   *overloadGuard
+	frontend   *frontend
 	isSampled  atomic.Bool
 	// goAwayOffset is the number of TCP bytes up to the end of the first GOAWAY, or 0.
 	goAwayOffset atomic.Uint64
@@ -33,12 +34,16 @@ type connection struct {
 }
 
 func (c *connection) Read(destination []byte) (int, error) {
-	if c.socket.hasBacklog && c.overload != nil {
+	if c.socket.hasBacklog && c.frontend != nil {
 		c.socket.hasBacklog = false
-		c.overload.yieldIfCongested()
+		c.frontend.overload.yieldIfCongested()
 	}
 	if len(c.prefix) == 0 {
-		return c.Conn.Read(destination)
+		length, err := c.Conn.Read(destination)
+		if err != nil && c.frontend != nil && !errors.Is(err, net.ErrClosed) && !c.generation.isDraining.Load() {
+			c.frontend.disconnections.waitForTurn(c.frontend.ctx)
+		}
+		return length, err
 	}
 	length := copy(destination, c.prefix)
 	if c.prefix = c.prefix[length:]; len(c.prefix) == 0 {

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/url"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -35,11 +34,6 @@ const (
 	tcpKeepalive        = 30 * time.Second
 	acceptRetryDelay    = 50 * time.Millisecond
 	warningsPerSecond   = 1
-	// New gRPC connections are paced, so that a fleet that reconnects at once does
-	// not starve established clients. maxAdmissionDelay is below gRPC's connect timeout.
-	admissionsPerSecond = 4000
-	admissionBurst      = 50
-	maxAdmissionDelay   = 15 * time.Second
 )
 
 // portKind selects the protocols of a listener.
@@ -78,18 +72,18 @@ func (g *generation) listConnections() []*connection {
 // frontend accepts client connections, completes TLS, and passes each one to
 // gRPC or to HTTP according to its first bytes.
 type frontend struct {
-	logger        *slog.Logger
-	newGRPCServer func() *grpcserver.Server
-	monitor       *lossMonitor
-	overload      *overloadGuard
-	httpQueue     *connectionQueue
-	metricsQueue  *connectionQueue
-	listeners     []net.Listener
-	holdDuration  time.Duration
-	// handshakeSlots bounds the processors that TLS handshakes occupy, so that
-	// a fleet that reconnects at once cannot delay heartbeats.
-	handshakeSlots                   chan struct{}
-	warningLimiter, admissionLimiter *rate.Limiter
+	logger         *slog.Logger
+	newGRPCServer  func() *grpcserver.Server
+	monitor        *lossMonitor
+	overload       *overloadGuard
+	httpQueue      *connectionQueue
+	metricsQueue   *connectionQueue
+	listeners      []net.Listener
+	holdDuration   time.Duration
+	handshakeSlots *handshakeSlots
+	// disconnections paces the cleanup after clients that have closed their connections.
+	disconnections *connectionPacer
+	warningLimiter *rate.Limiter
 	// coarseTime is the time of the supervisor's latest step, or nil before the first.
 	coarseTime atomic.Pointer[time.Time]
 	// ctx ends when the frontend closes.
@@ -106,17 +100,17 @@ type frontend struct {
 
 func newFrontend(logger *slog.Logger, overload *overloadGuard, newGRPCServer func() *grpcserver.Server) *frontend {
 	f := &frontend{
-		logger:           logger,
-		newGRPCServer:    newGRPCServer,
-		overload:         overload,
-		monitor:          newLossMonitor(),
-		holdDuration:     defaultHoldDuration,
-		httpQueue:        newConnectionQueue(),
-		metricsQueue:     newConnectionQueue(),
-		handshakeSlots:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		warningLimiter:   rate.NewLimiter(warningsPerSecond, 10),
-		admissionLimiter: rate.NewLimiter(admissionsPerSecond, admissionBurst),
-		resumed:          make(chan struct{}),
+		logger:         logger,
+		newGRPCServer:  newGRPCServer,
+		overload:       overload,
+		monitor:        newLossMonitor(),
+		holdDuration:   defaultHoldDuration,
+		httpQueue:      newConnectionQueue(),
+		metricsQueue:   newConnectionQueue(),
+		handshakeSlots: newHandshakeSlots(overload),
+		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
+		disconnections: newConnectionPacer(overload),
+		resumed:        make(chan struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
@@ -177,7 +171,7 @@ func removeStaleSocket(path string) {
 }
 
 func (f *frontend) acceptConnections(listener net.Listener, kind portKind, portTLS *tls.Config) {
-	for {
+	for pacer := newConnectionPacer(f.overload); ; pacer.waitForTurn(f.ctx) {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -246,11 +240,10 @@ const tlsHandshakeRecord = 0x16
 
 func (f *frontend) startTLS(conn *connection, portTLS *tls.Config) error {
 	secured := tls.Server(conn.socket, portTLS)
-	f.handshakeSlots <- struct{}{}
-	conn.socket.handshakeSlots = f.handshakeSlots
+	conn.socket.handshake = &handshake{slots: f.handshakeSlots}
 	err := secured.Handshake()
-	conn.socket.handshakeSlots = nil
-	<-f.handshakeSlots
+	conn.socket.handshake.releaseSlot()
+	conn.socket.handshake = nil
 	state := secured.ConnectionState()
 	conn.Conn, conn.tlsState = secured, &state
 	return err
@@ -265,18 +258,13 @@ func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
 
 // serveGRPC gives conn to the current generation. During a drain it holds conn instead.
 func (f *frontend) serveGRPC(conn *connection) error {
-	admissionCtx, cancel := context.WithTimeout(f.ctx, maxAdmissionDelay)
-	defer cancel()
-	if err := f.admissionLimiter.Wait(admissionCtx); err != nil {
-		return fmt.Errorf("more than %d new connections per second: %w", admissionsPerSecond, err)
-	}
 	var holdTimeout <-chan time.Time
 	for {
 		f.mutex.Lock()
 		current, resumed := f.current, f.resumed
 		f.mutex.Unlock()
 		if current != nil {
-			conn.generation, conn.monitor, conn.overload = current, f.monitor, f.overload
+			conn.generation, conn.monitor, conn.frontend = current, f.monitor, f
 			current.mutex.Lock()
 			current.connections[conn] = struct{}{}
 			current.mutex.Unlock()

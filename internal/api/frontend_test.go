@@ -46,7 +46,7 @@ func readFrame[T http2.Frame](t *testing.T, framer *http2.Framer) T {
 }
 
 func startFrontend(t *testing.T, holdDuration time.Duration) (*frontend, net.Addr) {
-	f := newFrontend(slog.New(slog.DiscardHandler), new(overloadGuard), func() *grpcserver.Server { return grpcserver.New(grpcserver.Config{}) })
+	f := newFrontend(slog.New(slog.DiscardHandler), newFixedGuard(false), func() *grpcserver.Server { return grpcserver.New(grpcserver.Config{}) })
 	f.holdDuration = holdDuration
 	f.resume()
 	t.Cleanup(f.close)

@@ -71,6 +71,12 @@ func (g *overloadGuard) refresh(now time.Time) {
 	}
 }
 
+// checkCongestion reports whether the CPU is congested.
+func (g *overloadGuard) checkCongestion() bool {
+	g.refresh(time.Now())
+	return g.isCongested.Load()
+}
+
 // shouldShed reports whether to refuse a call.
 func (g *overloadGuard) shouldShed(now time.Time) bool {
 	g.refresh(now)

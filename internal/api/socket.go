@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -26,9 +27,9 @@ type socket struct {
 	unread []byte
 	// hasBacklog is set by a read that fills buffer.
 	hasBacklog bool
-	// handshakeSlots is set during a TLS handshake, which holds one slot except
-	// while it waits for the client.
-	handshakeSlots chan struct{}
+	// handshake is set during a TLS handshake. It holds a slot while it computes its
+	// first reply, which is most of its cost, and never while it waits for the client.
+	handshake *handshake
 }
 
 func newSocket(conn net.Conn) (*socket, error) {
@@ -40,11 +41,19 @@ func newSocket(conn net.Conn) (*socket, error) {
 
 func (s *socket) Read(destination []byte) (int, error) {
 	if len(s.unread) == 0 {
-		if s.handshakeSlots != nil {
-			<-s.handshakeSlots
-			defer func() { s.handshakeSlots <- struct{}{} }()
+		if s.handshake != nil {
+			s.handshake.releaseSlot()
 		}
 		buffer, length, err := s.io.read()
+		if err == nil && s.handshake != nil && s.io.writtenBytes.Load() == 0 {
+			// A waiting handshake retains its few bytes instead of a whole buffer.
+			hello := bytes.Clone(buffer[:length])
+			readBufferPool.Put(buffer)
+			if err = s.handshake.acquireSlot(); err == nil {
+				s.unread = hello
+				return s.Read(destination)
+			}
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -52,7 +61,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 	}
 	length := copy(destination, s.unread)
 	if s.unread = s.unread[length:]; len(s.unread) == 0 {
-		readBufferPool.Put(s.buffer)
+		if s.buffer != nil {
+			readBufferPool.Put(s.buffer)
+		}
 		s.buffer, s.unread = nil, nil
 	}
 	return length, nil

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// The Go runtime polls only 128 sockets every 10 ms while no processor is idle. The
+// work for a fleet that connects or disconnects at once is therefore spread out, so
+// that established clients and peers are still read. See journal/overload.md.
+const (
+	connectionsPerSecond          = 4000
+	congestedConnectionsPerSecond = 1000
+	connectionBurst               = 32
+	// maxHandshakeDelay is below gRPC's connect timeout of 20 s, after which a handshake is wasted.
+	maxHandshakeDelay = 15 * time.Second
+)
+
+// connectionPacer admits events in FIFO order, at a rate that depends on the CPU's headroom.
+type connectionPacer struct {
+	overload *overloadGuard
+	// turn is held by the first waiter. The others reserve no time, so a delay of
+	// the process does not release them together.
+	turn    chan struct{}
+	limiter *rate.Limiter
+}
+
+func newConnectionPacer(overload *overloadGuard) *connectionPacer {
+	return &connectionPacer{overload: overload, turn: make(chan struct{}, 1), limiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
+}
+
+// waitForTurn returns at once after ctx has ended.
+func (p *connectionPacer) waitForTurn(ctx context.Context) {
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	if p.overload.checkCongestion() {
+		p.limiter.SetLimit(congestedConnectionsPerSecond)
+	} else {
+		p.limiter.SetLimit(connectionsPerSecond)
+	}
+	_ = p.limiter.Wait(ctx)
+}
+
+// handshakeSlots keeps TLS handshakes to half of the processors.
+type handshakeSlots struct {
+	overload *overloadGuard
+	held     chan struct{}
+}
+
+func newHandshakeSlots(overload *overloadGuard) *handshakeSlots {
+	return &handshakeSlots{overload: overload, held: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+}
+
+// handshake is one connection's use of handshakeSlots.
+type handshake struct {
+	slots *handshakeSlots
+	// acquiredAt is zero unless a slot is held.
+	acquiredAt time.Time
+}
+
+func (h *handshake) acquireSlot() error {
+	select {
+	case h.slots.held <- struct{}{}:
+		h.acquiredAt = time.Now()
+		return nil
+	case <-time.After(maxHandshakeDelay):
+		return fmt.Errorf("other handshakes occupied the CPU for %v", maxHandshakeDelay)
+	}
+}
+
+// releaseSlot frees the slot, if one is held. Without CPU headroom, the slot first
+// stays unused for as long as it was held.
+func (h *handshake) releaseSlot() {
+	if h.acquiredAt.IsZero() {
+		return
+	}
+	held, heldDuration := h.slots.held, time.Since(h.acquiredAt)
+	h.acquiredAt = time.Time{}
+	if 2*cap(held) > runtime.GOMAXPROCS(0) || h.slots.overload.checkCongestion() {
+		time.AfterFunc(min(heldDuration, congestionSamplePeriod), func() { <-held })
+	} else {
+		<-held
+	}
+}

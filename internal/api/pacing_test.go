@@ -1,0 +1,76 @@
+package api
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"steadykv/internal/processors"
+	"steadykv/internal/wait"
+)
+
+func newFixedGuard(isCongested bool) *overloadGuard {
+	return &overloadGuard{takeSample: func() processors.Sample { return processors.Sample{IsCongested: isCongested} }}
+}
+
+// The next two tests run on synctest's clock.
+func TestConnectionPacerSlowsDownDuringCongestion(t *testing.T) {
+	for isCongested, eventsPerSecond := range map[bool]int{false: connectionsPerSecond, true: congestedConnectionsPerSecond} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer, startTime := newConnectionPacer(newFixedGuard(isCongested)), time.Now()
+			var events sync.WaitGroup
+			for range connectionBurst + eventsPerSecond {
+				events.Go(func() { pacer.waitForTurn(t.Context()) })
+			}
+			events.Wait()
+			if elapsed := time.Since(startTime).Round(time.Millisecond); elapsed != time.Second {
+				t.Errorf("isCongested=%t: %d events after the burst took %v, expected 1s", isCongested, eventsPerSecond, elapsed)
+			}
+		})
+	}
+}
+
+func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
+	const handshakeDuration = 3 * time.Millisecond
+	for _, isCongested := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			slots := &handshakeSlots{overload: newFixedGuard(isCongested), held: make(chan struct{}, 1)}
+			first, second, third := handshake{slots: slots}, handshake{slots: slots}, handshake{slots: slots}
+			_ = first.acquireSlot()
+			time.Sleep(handshakeDuration)
+			first.releaseSlot()
+			releaseTime, expected := time.Now(), time.Duration(0)
+			if isCongested || runtime.GOMAXPROCS(0) == 1 {
+				expected = handshakeDuration
+			}
+			if err := second.acquireSlot(); err != nil || time.Since(releaseTime) != expected {
+				t.Errorf("isCongested=%t: acquireSlot returned %v after %v, expected nil after %v", isCongested, err, time.Since(releaseTime), expected)
+			}
+			if third.acquireSlot() == nil {
+				t.Error("acquireSlot succeeded while the only slot was held")
+			}
+		})
+	}
+}
+
+func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
+	f, address := startFrontend(t, time.Hour)
+	readFrame[*http2.SettingsFrame](t, dialHTTP2(t, address))
+	conn := f.listGenerations()[0].listConnections()[0]
+	limiter := f.disconnections.limiter
+	limiter.SetLimit(0)
+	if err := conn.socket.Conn.(*net.TCPConn).CloseRead(); err != nil {
+		t.Fatal(err)
+	}
+	if err := wait.Until(t.Context(), 10*time.Second, "the connection is removed", func() bool { return f.countConnections() == 0 }); err != nil {
+		t.Fatal(err)
+	}
+	if limiter.Limit() != connectionsPerSecond {
+		t.Error("the connection was removed without a turn of the pacer")
+	}
+}
