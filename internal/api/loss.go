@@ -21,8 +21,11 @@ const (
 	minStallDuration = 80 * time.Millisecond
 	// A period is lossy if one segment in lossySegmentRatio was retransmitted or arrived after a gap.
 	lossySegmentRatio = 16
-	// minLossyPeriods consecutive periods with traffic make a connection lossy.
+	// minLossyPeriods make a connection lossy, unless lossySegmentRatio segments pass without loss between or after them.
 	minLossyPeriods = 2
+	// maxPathQueueDelay is the queue above which loss is attributed to congestion,
+	// which a drain would only move to the paths of the other members.
+	maxPathQueueDelay = 25 * time.Millisecond
 	// minLossyNetworks is the number of client networks that prove, without other evidence, that the loss is local.
 	minLossyNetworks = 3
 )
@@ -33,6 +36,8 @@ type linkSample struct {
 	acknowledgedBytes       uint64
 	// isStalled means that sent data is overdue for an acknowledgement.
 	isStalled bool
+	// queueDelay is the smoothed round trip minus the minimum.
+	queueDelay time.Duration
 }
 
 // linkHistory classifies one connection from consecutive samples.
@@ -41,21 +46,23 @@ type linkHistory struct {
 	previous                        linkSample
 	startTime, activeTime, lossTime time.Time
 	lossyPeriods                    int
+	cleanSegmentCount               uint32 // since the last lossy period
 }
 
 func (h *linkHistory) observe(now time.Time, sample linkSample) {
 	segments, losses := sample.segmentCount-h.previous.segmentCount, sample.lossCount-h.previous.lossCount
 	h.previous = sample
 	switch {
-	case sample.isStalled || losses > 0 && losses*lossySegmentRatio >= segments:
-		h.lossyPeriods++
-		h.activeTime, h.lossTime = now, now
-	case segments >= lossySegmentRatio:
-		h.lossyPeriods, h.activeTime = 0, now
-	case segments > 0:
+	case !sample.isStalled && segments == 0 && losses == 0:
+	case !sample.isStalled && losses*lossySegmentRatio < segments:
+		h.cleanSegmentCount, h.activeTime = h.cleanSegmentCount+segments, now
+	case sample.queueDelay > maxPathQueueDelay:
 		h.activeTime = now
+	default:
+		h.lossyPeriods++
+		h.cleanSegmentCount, h.activeTime, h.lossTime = 0, now, now
 	}
-	if now.Sub(h.lossTime) > lossEvidenceLifetime {
+	if h.cleanSegmentCount >= lossySegmentRatio || now.Sub(h.lossTime) > lossEvidenceLifetime {
 		h.lossyPeriods = 0
 	}
 }

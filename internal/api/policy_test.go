@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,7 @@ func TestLinkHistory(t *testing.T) {
 		segments, losses uint32
 		isStalled        bool
 	}
+	burst := []period{{20, 6, false}, {20, 6, false}}
 	for name, test := range map[string]struct {
 		periods []period
 		isLossy bool
@@ -59,7 +61,9 @@ func TestLinkHistory(t *testing.T) {
 		"retransmission timeout":   {[]period{{0, 0, true}, {0, 0, true}}, true},
 		"client waits to resend":   {[]period{{20, 6, false}, {0, 0, false}, {1, 0, false}, {4, 1, false}}, true},
 		"recovered":                {[]period{{20, 6, false}, {20, 6, false}, {200, 0, false}}, false},
-		"idle long after the loss": {append([]period{{20, 6, false}, {20, 6, false}}, make([]period, 40)...), false},
+		"recovered at a low rate":  {slices.Concat(burst, slices.Repeat([]period{{4, 0, false}}, 4)), false},
+		"rare loss at a low rate":  {slices.Repeat([]period{{8, 0, false}, {8, 0, false}, {8, 1, false}}, 3), false},
+		"idle long after the loss": {slices.Concat(burst, make([]period, 40)), false},
 	} {
 		// The counters wrap around during the test.
 		sample, now := linkSample{segmentCount: 1<<32 - 10, lossCount: 1<<32 - 1}, time.Unix(0, 0)
@@ -71,6 +75,19 @@ func TestLinkHistory(t *testing.T) {
 		}
 		if link.isLossy() != test.isLossy {
 			t.Errorf("%s: isLossy is %v", name, link.isLossy())
+		}
+	}
+}
+
+func TestLossBehindAQueueIsNotEvidence(t *testing.T) {
+	for queueDelay, isLossExpected := range map[time.Duration]bool{time.Millisecond: true, 60 * time.Millisecond: false} {
+		var link sampledLink
+		for period := range uint32(10) {
+			now := time.Unix(0, 0).Add(time.Duration(period) * lossSampleInterval)
+			link.observe(now, linkSample{segmentCount: 8 * period, lossCount: period, queueDelay: queueDelay})
+		}
+		if link.isLossy() != isLossExpected {
+			t.Errorf("queueDelay=%v: isLossy is %v", queueDelay, link.isLossy())
 		}
 	}
 }

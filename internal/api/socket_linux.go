@@ -81,6 +81,7 @@ func readLinkSample(raw syscall.RawConn) (sample linkSample, ok bool) {
 			lossCount:         info.Total_retrans + info.Rcv_ooopack,
 			acknowledgedBytes: info.Bytes_acked,
 			isStalled:         info.Unacked > 0 && (info.Retransmits > 0 || silence > minStallDuration+4*roundTrip),
+			queueDelay:        roundTrip - time.Duration(info.Min_rtt)*time.Microsecond,
 		}
 	})
 	return sample, ok && err == nil
