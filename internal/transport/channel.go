@@ -18,8 +18,10 @@ const (
 	// Pings back off only after this many, because loss is the usual cause.
 	probesBeforeBackoff = 8
 
-	// minLossForRedundancy is the loss rate from which packets are duplicated.
-	minLossForRedundancy = 0.02
+	// From minLossForThirdCopy, two copies are both lost too often.
+	minLossForThirdCopy = 0.15
+	// minRoundTripForCopies is the round trip from which every retransmission has copies.
+	minRoundTripForCopies = 2 * time.Millisecond
 	// sparseQueueBytes is the queue size up to which new data is duplicated too.
 	sparseQueueBytes = 4 << 10
 	// maxFrameBytes bounds the data that a datagram can wait for on TCP.
@@ -146,10 +148,17 @@ func (c *channel) handleFrame(now time.Duration, f *frame) {
 
 // getRedundancy returns the number of copies of a latency-critical packet.
 func (c *channel) getRedundancy() int {
-	if c.detector.lossRate >= minLossForRedundancy {
+	switch {
+	case c.detector.lossRate >= minLossForThirdCopy && c.isRoundTripLong():
+		return 3
+	case c.detector.isLossy():
 		return 2
 	}
 	return 1
+}
+
+func (c *channel) isRoundTripLong() bool {
+	return c.detector.roundTrip.smoothed >= minRoundTripForCopies
 }
 
 // newPacket numbers a packet and fills in its acknowledgement fields.
@@ -173,9 +182,9 @@ func (c *channel) takePacket(now time.Duration) (p packet, length int, ok bool) 
 		p = c.newPacket(now, kindData, data)
 		p.offset = max(data.offset, c.queue.start)
 		c.lastProbe = now
-		if c.detector.lossRate >= minLossForRedundancy {
+		if c.detector.isLossy() {
 			// Pings after the last data reveal its loss without a timeout.
-			c.pingsDue = 2
+			c.pingsDue = c.getRedundancy()
 		}
 		return p, int(data.offset + uint64(data.length) - p.offset), true
 	}
@@ -228,8 +237,10 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 	}
 	data.attempts++
 	// A copy saves a round trip whenever it alone arrives. It is worth its
-	// bandwidth for small messages, and for the few segments that were lost twice.
-	if c.queue.getSize() <= sparseQueueBytes || data.attempts > 2 && c.getUnsentBytes() < c.detector.congestion.window {
+	// bandwidth for small messages, for the few segments that were lost twice,
+	// and on a long path for those that were lost once.
+	isUrgent := data.attempts > 2 || data.attempts > 1 && c.isRoundTripLong()
+	if c.queue.getSize() <= sparseQueueBytes || isUrgent && c.getUnsentBytes() < c.detector.congestion.window {
 		c.repeated, c.repeatCount = data, c.getRedundancy()-1
 	}
 	return data

@@ -18,6 +18,8 @@ type linkModel struct {
 	bytesPerSecond        float64
 	maxQueueDelay         time.Duration
 	isUDPBlocked, isTCPUp bool
+	// isOrdered keeps jitter from reordering packets, so that it adds more delay at higher rates.
+	isOrdered bool
 }
 
 type simulatedEvent struct {
@@ -32,11 +34,12 @@ type simulatedEnd struct {
 	codec       packetCodec
 	peer        *simulatedEnd
 
-	timerDue     time.Duration
-	isInBurst    bool
-	linkIdleAt   time.Duration
-	lastFrameDue time.Duration
-	heldFrames   []func() // TCP data that waits for isTCPUp
+	timerDue      time.Duration
+	isInBurst     bool
+	linkIdleAt    time.Duration
+	lastFrameDue  time.Duration
+	lastPacketDue time.Duration
+	heldFrames    []func() // TCP data that waits for isTCPUp
 
 	sent        [][]byte // not yet delivered
 	sentTimes   []time.Duration
@@ -149,7 +152,12 @@ func (s *simulation) transmitPacket(end *simulatedEnd, data []byte) {
 		return
 	}
 	for isDue := true; isDue; isDue = s.random.Float64() < model.duplication {
-		s.schedule(end.linkIdleAt+model.roundTrip/2+time.Duration(s.random.Int64N(int64(model.jitter)+1)), func() {
+		due := end.linkIdleAt + model.roundTrip/2 + time.Duration(s.random.Int64N(int64(model.jitter)+1))
+		if model.isOrdered {
+			due = max(due, end.lastPacketDue+1)
+			end.lastPacketDue = due
+		}
+		s.schedule(due, func() {
 			p, payload, ok := end.codec.decodePacket(data)
 			if !ok {
 				s.t.Fatalf("cannot decode packet %x", data)
@@ -240,6 +248,9 @@ func TestChannelLatency(t *testing.T) {
 		{"sparse", linkModel{roundTrip: millisecond, loss: 0.3}, 100, 10 * millisecond, 10 * millisecond, 20},
 		{"bursts", linkModel{roundTrip: millisecond, loss: 0.3, burstLength: 10}, 20000, millisecond, 50 * millisecond, 2},
 		{"reordering", linkModel{roundTrip: millisecond, jitter: 2 * millisecond}, 20000, millisecond, 10 * millisecond, 1.5},
+		{"loss on a slow path", linkModel{roundTrip: 4 * millisecond, loss: 0.3}, 20000, millisecond, 13 * millisecond, 2.3},
+		{"loss and reordering", linkModel{roundTrip: 4 * millisecond, loss: 0.3, jitter: 3 * millisecond}, 20000, millisecond, 30 * millisecond, 2.3},
+		{"loss and jitter", linkModel{roundTrip: 4 * millisecond, loss: 0.3, jitter: 4 * millisecond, isOrdered: true}, 20000, millisecond, 45 * millisecond, 2.3},
 		{"long path", linkModel{roundTrip: 400 * millisecond, loss: 0.01}, 100000, 10 * millisecond, 2 * time.Second, 1.5},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -14,7 +14,13 @@ const (
 	maxWindowBytes     = receiveWindowBytes / 2
 	// targetQueueDelay is the queue that the sender tolerates at a bottleneck.
 	targetQueueDelay = 5 * time.Millisecond
+	// lossyQueueDelay is added on a lossy link, which needs a window for several
+	// round trips of data and must not lose it to the path's jitter.
+	lossyQueueDelay  = 5 * time.Millisecond
 	minRoundDuration = 2 * time.Millisecond
+	// queueConfirmation is how long every sample must show a queue before the
+	// first reduction. Jitter and bursts of other flows end sooner.
+	queueConfirmation = 20 * time.Millisecond
 	// drainInterval separates the rounds that empty the queue, so that an
 	// overestimate of the base round trip does not last.
 	drainInterval = 5 * time.Second
@@ -26,6 +32,9 @@ const (
 	minLossForReduction = 0.5
 	lossReductionFactor = 0.7
 	slowGrowthPeriod    = time.Second
+	// lossSampleLifetime keeps one outlier from blocking the growth of a small
+	// window, which needs many round trips for the next sample.
+	lossSampleLifetime = 50 * time.Millisecond
 
 	pacingGain           = 1.25
 	minPacingBurstBytes  = 64 << 10
@@ -77,10 +86,18 @@ type congestionController struct {
 	unreducedWindow   int
 
 	resolvedCount, lostCount int
-	lossFraction             float64
+	noGrowthUntil            time.Duration // set by a sample above maxLossForGrowth
+	isLossy                  bool          // lossyQueueDelay applies
 	slowGrowthUntil          time.Duration // the window grows slowly after a reduction for loss
 
 	pacingTime time.Duration // when the bytes sent so far are due at the pacing rate
+}
+
+func (c *congestionController) getDelayLimit(roundTrip *roundTripEstimator) time.Duration {
+	if c.isLossy {
+		return roundTrip.getDelayLimit() + lossyQueueDelay
+	}
+	return roundTrip.getDelayLimit()
 }
 
 // recordOutcome counts one data packet as delivered or lost.
@@ -100,7 +117,8 @@ func (c *congestionController) addSample(now, sentAt, sample time.Duration, roun
 		c.roundEnd, c.roundMinimum = now+max(minRoundDuration, roundTrip.base/4), sample
 	}
 	c.roundMinimum = min(c.roundMinimum, sample)
-	if now >= c.roundEnd {
+	isUnconfirmed := c.previousMinimum == 0 && c.roundMinimum > c.getDelayLimit(roundTrip) && now < c.roundEnd+queueConfirmation
+	if now >= c.roundEnd && !isUnconfirmed {
 		c.roundStart = now
 		c.adjustWindow(now, roundTrip)
 		c.window = min(max(c.window, minWindowBytes), maxWindowBytes)
@@ -109,22 +127,25 @@ func (c *congestionController) addSample(now, sentAt, sample time.Duration, roun
 }
 
 func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundTripEstimator) {
-	hasLossSample := c.resolvedCount >= lossSampleSize
+	hasLossSample, lossFraction := c.resolvedCount >= lossSampleSize, 0.0
 	if hasLossSample {
-		c.lossFraction = float64(c.lostCount) / float64(c.resolvedCount)
-		c.resolvedCount, c.lostCount = 0, 0
+		lossFraction = float64(c.lostCount) / float64(c.resolvedCount)
+		c.resolvedCount, c.lostCount, c.noGrowthUntil = 0, 0, 0
 	}
-	limit := roundTrip.getDelayLimit()
+	if lossFraction > maxLossForGrowth {
+		c.noGrowthUntil = now + lossSampleLifetime
+	}
+	limit := c.getDelayLimit(roundTrip)
 	if c.roundMinimum > limit {
 		c.reduceForDelay(roundTrip)
 		return
 	}
 	c.previousMinimum = 0
 	switch {
-	case c.isLimited && hasLossSample && c.lossFraction > minLossForReduction:
+	case c.isLimited && lossFraction > minLossForReduction:
 		c.window = int(float64(c.window) * lossReductionFactor)
 		c.slowGrowthUntil = now + slowGrowthPeriod
-	case !c.isLimited || c.lossFraction > maxLossForGrowth:
+	case !c.isLimited || now < c.noGrowthUntil:
 	case now < c.slowGrowthUntil:
 		if hasLossSample {
 			c.window += c.window / 16
@@ -135,7 +156,8 @@ func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundT
 	case now-c.lastDrainTime > drainInterval:
 		c.window, c.lastDrainTime = c.window/2, now
 	default:
-		c.window += c.window / 16
+		// The round trip grows at most in proportion to the window, so it stays below limit.
+		c.window += int(float64(c.window) * max(1-float64(c.roundMinimum)/float64(limit), 1.0/16))
 	}
 }
 
@@ -155,8 +177,13 @@ func (c *congestionController) reduceForDelay(roundTrip *roundTripEstimator) {
 		c.window, c.previousMinimum = max(c.unreducedWindow, roundTrip.getInitialWindow()), 0
 		return
 	}
-	factor := min(max(float64(roundTrip.getDelayLimit())/float64(c.roundMinimum), 0.5), 0.8)
-	c.window = int(float64(min(c.window, c.peakInFlight)) * factor)
+	factor := min(max(float64(c.getDelayLimit(roundTrip))/float64(c.roundMinimum), 0.5), 0.8)
+	reduced := int(float64(min(c.window, c.peakInFlight)) * factor)
+	if !c.isLimited {
+		// A sender with little data has not caused the queue, and will need its window later.
+		reduced = max(reduced, min(c.window, roundTrip.getInitialWindow()))
+	}
+	c.window = reduced
 	c.previousMinimum = c.roundMinimum
 }
 

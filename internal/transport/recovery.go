@@ -8,6 +8,8 @@ const (
 	maxTrackedPackets = 1 << 16
 	// lossRateWeight is the number of packets over which lossRate is averaged.
 	lossRateWeight = 64
+	// minLossyRate is the lossRate from which packets are duplicated.
+	minLossyRate = 0.02
 )
 
 // segment is a range of the stream that fits in one packet.
@@ -46,6 +48,8 @@ type lossDetector struct {
 	inFlightBytes    int
 	lostSegments     []*segment // awaiting retransmission, oldest loss first
 	reorderingWindow time.Duration
+	// reorderingDecayAt limits the decay of reorderingWindow to one step for each round trip with loss.
+	reorderingDecayAt time.Duration
 
 	lossRate             float64
 	sentCount, lostCount int // since the channel last reset them
@@ -57,6 +61,8 @@ type lossDetector struct {
 func newLossDetector() lossDetector {
 	return lossDetector{firstNumber: 1, cursor: 1, congestion: congestionController{window: initialWindowBytes}}
 }
+
+func (d *lossDetector) isLossy() bool { return d.lossRate >= minLossyRate }
 
 func (d *lossDetector) getNextNumber() uint64 { return d.firstNumber + uint64(len(d.packets)) }
 
@@ -94,7 +100,10 @@ func (d *lossDetector) resolvePacket(sent *sentPacket, state packetState) {
 	if state == stateLost {
 		d.lossRate += 1.0 / lossRateWeight
 		d.lostCount++
-		d.reorderingWindow -= d.reorderingWindow / lossRateWeight
+		if sent.sentAt >= d.reorderingDecayAt {
+			d.reorderingWindow -= d.reorderingWindow / 16
+			d.reorderingDecayAt = sent.sentAt + d.roundTrip.smoothed
+		}
 	}
 	data := sent.segment
 	if data == nil {
@@ -139,6 +148,7 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		d.reorderingWindow = min(max(d.reorderingWindow, lateness), d.roundTrip.smoothed)
 	}
 	if newestData != nil {
+		d.congestion.isLossy = d.isLossy()
 		d.congestion.addSample(now, newestData.sentAt, now-newestData.sentAt-p.delay, &d.roundTrip)
 	}
 	d.detectLosses(now)
