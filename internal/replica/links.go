@@ -46,8 +46,9 @@ func (r *Replica) updateLinks() {
 }
 
 // isDiverting reports whether waiting requests would be served sooner elsewhere.
+// Loss alone does not justify that, because some clients cannot retry.
 func (r *Replica) isDiverting() bool {
-	return r.links.isCommitPathStalled && (r.serving.mode == ModeDeflectCalls || r.serving.mode == ModeDeflectAll)
+	return r.links.isCommitPathStalled && (r.serving.mode == ModeDeflectCalls && r.serving.reason != reasonLoss || r.serving.mode == ModeDeflectAll)
 }
 
 func (r *Replica) isStalled(peer uint64) bool {

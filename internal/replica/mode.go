@@ -40,6 +40,9 @@ const (
 	deflectCallsSilence = maxStepGap + TickInterval
 	// recoveryDelay is how long a mode that lag caused outlasts it.
 	recoveryDelay = 500 * time.Millisecond
+	// lossyRecoveryDelay applies to calls on a member with lossy links. It will
+	// lag again, and each episode delays the calls that it has accepted.
+	lossyRecoveryDelay = 10 * time.Second
 	// maxLagSamples covers more than redirectLag at one sample a tick.
 	maxLagSamples = 512
 	// leaderlessTimeouts is the number of election timeouts for which requests
@@ -49,6 +52,8 @@ const (
 	// requests in flight to finish.
 	forwardBufferFill = 0.75
 )
+
+const reasonLoss = "slow because of packet loss"
 
 type modeState struct {
 	mode    Mode
@@ -69,6 +74,7 @@ type serving struct {
 	quorumHeardAt   time.Duration
 	quorumProbedAt  time.Duration
 	lagModeUntil    [ModeRedirect + 1]time.Duration
+	lossModeUntil   time.Duration
 	lagSamples      []lagSample
 	lag             time.Duration
 	peerIndexes     []uint64
@@ -82,6 +88,9 @@ func (r *Replica) GetMode() (Mode, <-chan struct{}) {
 
 func (r *Replica) updateMode() {
 	r.measureLag()
+	if r.monitor.GetVerdict().HasLoss() && (r.serving.lag >= deflectCallsLag || r.status.Leader != 0 && r.links.isCommitPathStalled) {
+		r.serving.lossModeUntil = r.runningTime + lossyRecoveryDelay
+	}
 	r.setMode(r.chooseMode())
 }
 
@@ -124,6 +133,8 @@ func (r *Replica) chooseMode() (Mode, string) {
 		return lagMode, "lagging behind its peers"
 	case r.links.isCommitPathStalled && r.isQuorumSilent():
 		return ModeDeflectCalls, "no recent probes from a quorum"
+	case r.runningTime < s.lossModeUntil && verdict.HasLoss():
+		return ModeDeflectCalls, reasonLoss
 	}
 	return ModeServe, ""
 }

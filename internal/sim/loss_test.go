@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"steadykv/internal/replica"
+)
+
+func TestLossyFollowerDeflectsCallsAfterOneStall(t *testing.T) {
+	runScripted(t, 5, func(s *simulation) {
+		leader, follower := s.findLeader(), s.findFollower()
+		checkMode := func(after time.Duration, expected replica.Mode) {
+			s.runFor(after)
+			if status := follower.process.replica.GetStatus(); status.Mode != expected {
+				s.fail("scenario", "mode=%v reason=%q, expected %v", status.Mode, status.ModeReason, expected)
+			}
+		}
+		for _, peer := range s.hosts {
+			for _, l := range []*link{follower.getLink(peer.id), peer.getLink(follower.id)} {
+				l.degradedUntil, l.lossProbability = s.now+5*time.Second, 0.1
+			}
+		}
+		s.runFor(3 * time.Second)
+		leader.getLink(follower.id).channelStalledUntil = s.now + 80*time.Millisecond
+		checkMode(2*time.Second, replica.ModeDeflectCalls)
+		checkMode(11*time.Second, replica.ModeServe)
+	})
+}
