@@ -57,7 +57,6 @@ collected for about 0.6 s of a list, while the stock client spent more than that
 
 ## Not tried
 
-- An HTTP/2 server of our own, which would remove three goroutine hand-offs per call.
 - Decompressing a page in parallel.
 - A skip pointer in version chains. A historical read walks a hot key's chain under the read lock.
 - A bound on the bytes of unary responses that clients have not read.
