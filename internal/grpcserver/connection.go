@@ -65,7 +65,8 @@ func newConnection(ctx context.Context, server *Server, conn net.Conn) *connecti
 		{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
 	}
 	if limit := server.config.MaxConcurrentStreams; limit != 0 {
-		settings = append(settings, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: limit})
+		// Some clients read the value as a signed integer.
+		settings = append(settings, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: min(limit, math.MaxInt32)})
 	}
 	c.output.addSettings(settings)
 	c.output.addWindowUpdate(0, connectionWindowBytes-initialWindowBytes)

@@ -156,8 +156,15 @@ func TestViolationsEndTheConnection(t *testing.T) {
 func TestDeadlineInsideAResponseResetsTheStream(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error { return call.SendMsg(new(make([]byte, 2*initialWindowBytes))) }, nil))
 	writeRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
-	if code := readFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeInternal {
-		t.Errorf("stream was reset with %v, expected %v", code, http2.ErrCodeInternal)
+	if code := readFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeCancel {
+		t.Errorf("stream was reset with %v, expected %v", code, http2.ErrCodeCancel)
+	}
+}
+
+func TestAnnouncedStreamLimitFitsASignedInteger(t *testing.T) {
+	c := dialRaw(t, newTestServer(Config{MaxConcurrentStreams: math.MaxUint32}, nil, nil))
+	if limit, _ := readFrame[*http2.SettingsFrame](t, c).Value(http2.SettingMaxConcurrentStreams); limit != math.MaxInt32 {
+		t.Errorf("announced limit is %d, expected %d", limit, math.MaxInt32)
 	}
 }
 

@@ -61,8 +61,7 @@ func (in *input) consume(data []byte, config *Config) ([]byte, error) {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", messageBytes, config.MaxMessageBytes)
 	}
 	if in.partial == nil {
-		in.partial = config.Buffers.Get(min(messageBytes, maxInitialMessageBytes))
-		*in.partial = (*in.partial)[:0]
+		in.partial = newMessageBuffer(config.Buffers, messageBytes)
 	}
 	count := min(len(data), messageBytes-len(*in.partial))
 	if len(*in.partial)+count > cap(*in.partial) {
@@ -76,6 +75,17 @@ func (in *input) consume(data []byte, config *Config) ([]byte, error) {
 		in.partial, in.prefixLength = nil, 0
 	}
 	return data[count:], nil
+}
+
+// newMessageBuffer returns an empty buffer for the start of a message. A small one
+// has the exact size, because mem.Buffer would not return it to pool.
+func newMessageBuffer(pool mem.BufferPool, messageBytes int) *[]byte {
+	if mem.IsBelowBufferPoolingThreshold(messageBytes) {
+		return new(make([]byte, 0, messageBytes))
+	}
+	buffer := pool.Get(min(messageBytes, maxInitialMessageBytes))
+	*buffer = (*buffer)[:0]
+	return buffer
 }
 
 // acknowledgeData reopens the window unless a complete message waits for the handler.

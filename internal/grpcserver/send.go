@@ -168,7 +168,8 @@ func (s *stream) finish(result error) {
 	switch {
 	case s.isRemoved:
 	case s.isInsideMessage:
-		c.resetStream(s.id, http2.ErrCodeInternal)
+		// The deadline has passed, which clients report as such only for this code.
+		c.resetStream(s.id, http2.ErrCodeCancel)
 	default:
 		trailers := make([]hpack.HeaderField, 0, 4)
 		if !s.hasSentHeaders {
