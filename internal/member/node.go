@@ -243,8 +243,3 @@ func (n *node) runMaintenance(ctx context.Context) error {
 	}
 	return n.awaitRepair(ctx, err)
 }
-
-func (n *node) getDiskUsage() (totalBytes, inUseBytes int64) {
-	stats := n.storage.Stats()
-	return stats.TotalBytes, stats.InUseBytes
-}

@@ -88,7 +88,8 @@ func (m *Member) Status() Status {
 	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
 	status.CommitIndex, status.DurableIndex = max(core.CommitIndex, status.AppliedIndex), core.DurableIndex
 	status.UnsyncedBytes = core.UnsyncedBytes
-	status.DiskBytes, status.InUseBytes = n.getDiskUsage()
+	disk := n.storage.Stats()
+	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
 	status.CatchUp = n.describeCatchUp()
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
