@@ -97,7 +97,8 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	compactor, err := clients.NewClient(endpoints)
 	harness.RequireNoError(t, err)
 	workers.Go(func() { runCompactor(finish, t, compactor, observedRevision.Load) })
-	for _, inject := range listFaults(t, cluster) {
+	faults := listFaults(t, cluster)
+	for _, inject := range faults {
 		waitForRevision(observedRevision.Load() + revisionsPerFault)
 		leader := cluster.WaitForLeader()
 		inject(leader)
@@ -120,6 +121,9 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	attemptCount := len(*compactions)
 	*compactions = mergeRepeatedCompactions(*compactions)
 	t.Logf("%d compactions in %d attempts", len(*compactions), attemptCount)
+	if len(*compactions) < len(faults) {
+		t.Errorf("%d compactions succeeded, expected at least %d", len(*compactions), len(faults))
+	}
 	return reports, observer.ID
 }
 
