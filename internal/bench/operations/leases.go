@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -20,7 +21,10 @@ const (
 	longTTL   = time.Hour
 	expiryTTL = 10 * time.Second
 	// grantRoundSize is the number of grants between two checks for a due renewal.
-	grantRoundSize = 4096
+	grantRoundSize = 512
+	// maxGrantDuration bounds a trial on etcd, which grants a few hundred leases a
+	// second if a sync takes milliseconds.
+	maxGrantDuration = 10 * time.Second
 )
 
 // leaseSet holds t.size leases, which are revoked at the end of the trial.
@@ -35,7 +39,7 @@ type leaseSet struct {
 func (t *trial) newLeaseSet() *leaseSet {
 	s := &leaseSet{t, make([]clientv3.LeaseID, t.size), make([]time.Time, t.size), make([]time.Time, t.size)}
 	t.addFinalizer(func(ctx context.Context) error {
-		return load.RunParallel(ctx, t.size, concurrentRequestCount, func(ctx context.Context, i int) error {
+		return load.RunParallel(ctx, len(s.ids), concurrentRequestCount, func(ctx context.Context, i int) error {
 			if err := s.revokeLease(ctx, i); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 				return err
 			}
@@ -66,10 +70,11 @@ func (s *leaseSet) revokeLease(ctx context.Context, index int) error {
 	return err
 }
 
-// grantWithKeys grants all leases and attaches one scratch key to each. If that
-// takes a good part of ttl, it renews the earlier leases.
+// grantWithKeys grants the leases and attaches one scratch key to each. If that
+// takes a good part of ttl, it renews the earlier leases. After maxGrantDuration
+// it reduces the trial's size to the leases that it has.
 func (s *leaseSet) grantWithKeys(ctx context.Context, ttl time.Duration) error {
-	renewedAt := time.Now()
+	startedAt, renewedAt := time.Now(), time.Now()
 	for firstIndex := 0; firstIndex < s.size; firstIndex += grantRoundSize {
 		endIndex := min(firstIndex+grantRoundSize, s.size)
 		err := load.RunParallel(ctx, endIndex-firstIndex, concurrentRequestCount, func(ctx context.Context, i int) error {
@@ -84,8 +89,26 @@ func (s *leaseSet) grantWithKeys(ctx context.Context, ttl time.Duration) error {
 		if err != nil {
 			return err
 		}
+		if time.Since(startedAt) > maxGrantDuration {
+			s.size = endIndex
+		}
 	}
 	return nil
+}
+
+// grantAll reduces the trial's size to the grants that started within maxGrantDuration.
+func (s *leaseSet) grantAll(ctx context.Context) error {
+	startedAt := time.Now()
+	var grantCount atomic.Int64
+	err := load.RunParallel(ctx, s.size, concurrentRequestCount, func(ctx context.Context, i int) error {
+		if time.Since(startedAt) > maxGrantDuration {
+			return nil
+		}
+		grantCount.Add(1)
+		return s.grantLease(ctx, i, longTTL)
+	})
+	s.size = int(grantCount.Load())
+	return err
 }
 
 func (s *leaseSet) attachKeys(ctx context.Context, firstIndex, endIndex int) error {
@@ -127,8 +150,7 @@ func (s *leaseSet) renewFirst(ctx context.Context, leaseCount int) error {
 }
 
 func prepareLeaseGrants(_ context.Context, t *trial) (timedFunction, error) {
-	leases := t.newLeaseSet()
-	return measureParallel(t.size, concurrentRequestCount, func(ctx context.Context, i int) error { return leases.grantLease(ctx, i, longTTL) }), nil
+	return measureElapsed(t.newLeaseSet().grantAll), nil
 }
 
 func prepareLeaseRenewals(ctx context.Context, t *trial) (timedFunction, error) {
@@ -138,7 +160,8 @@ func prepareLeaseRenewals(ctx context.Context, t *trial) (timedFunction, error) 
 
 func prepareLeaseRevocations(ctx context.Context, t *trial) (timedFunction, error) {
 	leases := t.newLeaseSet()
-	return t.measureThenCount(measureParallel(t.size, concurrentRequestCount, leases.revokeLease), 0), leases.grantWithKeys(ctx, longTTL)
+	err := leases.grantWithKeys(ctx, longTTL)
+	return t.measureThenCount(measureParallel(t.size, concurrentRequestCount, leases.revokeLease), 0), err
 }
 
 // prepareLeaseExpiry aligns the deadlines with one burst of renewals.
