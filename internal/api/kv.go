@@ -1,12 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -100,7 +102,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 		return err
 	}
 	hasSent := false
-	err = store.RangeStream(request, func(chunk *pb.RangeResponse) error {
+	err = streamRangeAhead(store, request, func(chunk *pb.RangeResponse) error {
 		if chunk.Header != nil {
 			s.fillHeader(chunk.Header)
 		}
@@ -108,6 +110,19 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
 	})
 	return s.convertStreamError(err, hasSent)
+}
+
+// streamRangeAhead is store.RangeStream, but reads the next chunk while send writes one.
+func streamRangeAhead(store *mvcc.Store, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+	var sender errgroup.Group
+	readErr := store.RangeStream(request, func(chunk *pb.RangeResponse) error {
+		err := sender.Wait()
+		if err == nil {
+			sender.Go(func() error { return send(chunk) })
+		}
+		return err
+	})
+	return cmp.Or(sender.Wait(), readErr)
 }
 
 // reserveWrite reserves the memory for a write's response before the write is proposed.

@@ -106,7 +106,7 @@ func (s *Server) newServices() (_ services, err error) {
 	}
 	return s.authorizer.protectServices(services{
 		kv:          kvService{Server: s},
-		watch:       watchService{Server: s},
+		watch:       watchService{Server: s, requestLimiter: newWatchRequestLimiter()},
 		lease:       leaseService{Server: s},
 		cluster:     clusterService{Server: s},
 		maintenance: maintenanceService{Server: s},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
@@ -18,8 +19,20 @@ import (
 	"steadykv/internal/watch"
 )
 
-// minWatchProgressInterval is the shortest period of progress_notify, as in etcd.
-const minWatchProgressInterval = 100 * time.Millisecond
+const (
+	// minWatchProgressInterval is the shortest period of progress_notify, as in etcd.
+	minWatchProgressInterval = 100 * time.Millisecond
+	// maxWatchRequestRate, per second, keeps a mass creation of watches to about one
+	// processor. A stream pays for watchRequestGroupSize requests after it has made them.
+	maxWatchRequestRate   = 200_000
+	watchRequestGroupSize = 64
+	// watchRequestBurst is the work of a few milliseconds.
+	watchRequestBurst = 16 * watchRequestGroupSize
+)
+
+func newWatchRequestLimiter() *rate.Limiter {
+	return rate.NewLimiter(maxWatchRequestRate, watchRequestBurst)
+}
 
 // watchAuthorizer is implemented by a watch stream whose caller has permissions
 // to check. The text of an error becomes the cancel_reason of the watch.
@@ -34,6 +47,7 @@ type watchAuthorizer interface {
 type watchService struct {
 	pb.UnimplementedWatchServer
 	*Server
+	requestLimiter *rate.Limiter
 }
 
 func (s watchService) Watch(client pb.Watch_WatchServer) error {
@@ -41,7 +55,7 @@ func (s watchService) Watch(client pb.Watch_WatchServer) error {
 	if hub == nil {
 		return member.ErrRedirect
 	}
-	return serveWatches(hub, client, s.fillHeader, s.config.WatchProgressInterval)
+	return serveWatches(hub, s.requestLimiter, client, s.fillHeader, s.config.WatchProgressInterval)
 }
 
 // watchSession connects a gRPC stream to a watch.Stream. It takes two goroutines:
@@ -66,7 +80,7 @@ type watchSession struct {
 }
 
 // serveWatches serves client until its context ends or it fails.
-func serveWatches(hub *watch.Hub, client pb.Watch_WatchServer, fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) error {
+func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_WatchServer, fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) error {
 	w := &watchSession{client: client, stream: hub.NewStream(), fillHeader: fillHeader, hasSent: make(chan struct{}, 1)}
 	w.authorizer, _ = client.(watchAuthorizer)
 	defer w.stream.Close()
@@ -76,7 +90,7 @@ func serveWatches(hub *watch.Hub, client pb.Watch_WatchServer, fillHeader func(*
 	context.AfterFunc(ctx, w.stream.Wake)
 	go func() {
 		// The watches outlive the client's half of the stream.
-		if err := w.receiveRequests(ctx); !errors.Is(err, io.EOF) {
+		if err := w.receiveRequests(ctx, requestLimiter); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
@@ -148,8 +162,8 @@ func (w *watchSession) takeResponse() bool {
 	}
 }
 
-func (w *watchSession) receiveRequests(ctx context.Context) error {
-	for {
+func (w *watchSession) receiveRequests(ctx context.Context, limiter *rate.Limiter) error {
+	for requestCount := 1; ; requestCount++ {
 		request, err := w.client.Recv()
 		if err != nil {
 			return err
@@ -162,6 +176,12 @@ func (w *watchSession) receiveRequests(ctx context.Context) error {
 			w.stream.Cancel(request.GetCancelRequest().WatchId)
 		case request.GetProgressRequest() != nil:
 			w.stream.RequestProgress()
+		}
+		if requestCount%watchRequestGroupSize == 0 {
+			now := time.Now()
+			if delay := limiter.ReserveN(now, watchRequestGroupSize).DelayFrom(now); delay > 0 && wait.Sleep(ctx, delay) != nil {
+				return context.Cause(ctx)
+			}
 		}
 		for w.stream.IsBacklogged() {
 			select {

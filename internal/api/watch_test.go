@@ -94,7 +94,7 @@ func (f *watchFixture) Watch(client pb.Watch_WatchServer) error {
 	stream.ctx, stream.cancel = context.WithCancelCause(client.Context())
 	defer stream.cancel(nil)
 	f.sessions <- stream
-	return serveWatches(f.hub, stream, func(header *pb.ResponseHeader) { header.MemberId = 7 }, minWatchProgressInterval)
+	return serveWatches(f.hub, newWatchRequestLimiter(), stream, func(header *pb.ResponseHeader) { header.MemberId = 7 }, minWatchProgressInterval)
 }
 
 func (f *watchFixture) ReadValue(address uint64, destination []byte) error {
