@@ -31,7 +31,7 @@ costs were unknown. They turned out to be the larger part:
   trades that against restart time.
 - **The pool is small, so recycling helps less than planned.** A compaction frees five minutes of segments at once.
   Keeping them all would double a quiet store, so most are deleted and most segments are new files. Maintenance creates
-  the next file ahead, so a commit is still one write and one sync.
+  the next files ahead, so a commit is still one write and one sync.
 - **Files are slots.** A segment's number is in its frames, not in its name, so recycling needs no rename and no
   directory sync.
 - **Batches are padded to the device's direct I/O alignment**, usually 512 bytes, and a synced sector is never
@@ -52,6 +52,37 @@ Not built: delta encoding of updates, and a scrubber.
 - A sync per MiB would make a 250 MB checkpoint take over a minute on a disk with 300 ms syncs, with trimming blocked
   meanwhile. Syncs are now spaced by three times their own duration.
 - Fuzzing found that an empty checkpoint block passes a chained CRC.
+
+## Maintenance under load
+
+50,000 writes/s of 4 KB on 100,000 keys passed for 6 s and failed over 60 s. Five members and the generator ran on 22
+cores for 55 s, with a compaction every 15 s, one run each:
+
+| Variant | Failed writes | Write p50, p99, ms | Data directory at the end | Checkpoints per member |
+|---|---|---|---|---|
+| Before | 0 | 50, 471 | 6.4 GB, growing at the write rate | 36 |
+| After | 0 | 32, 483 | 4.9 GB, level for the last 10 s | 19 |
+| After, on tmpfs | 20% | 3,965, fail | 4.2 GB | |
+
+The guess that five members saturate the one disk was wrong. They wrote 590 MB/s, the disk took 1,100 MB/s during a
+preload, and the failures occurred without it. In all three runs the members and the generator used 20 of the 22 cores.
+The members' CPU per write was 0.25 ms in the first two and 0.36 ms in the third, so the rate is at this machine's limit
+and a small loss of speed makes the backlog grow until requests time out. In the first two, the worst second was the first.
+
+The debug log showed a bug, though: until the load ended, every checkpoint had the cause "log size" and freed nothing. The
+next one was due as soon as one ended, and it had priority over trimming and cleaning. The tests missed that because they
+ran maintenance to completion between writes. There are three changes, which the cluster runs measured only together:
+
+- After a checkpoint, trimming and cleaning have priority for as long as it took. In the regression test the directory
+  keeps under a quarter of the written bytes, against 92% before.
+- Background work yields to a waiting applier after 256 units, not 16. Beside an applier at full speed, in three
+  alternating runs on a loaded machine, trimming freed 0.47, 0.15 and 1.65 versions per write before, and 0.74, 1.38 and
+  0.81 after.
+- The least log growth between checkpoints is 256 MiB, not 64. At the replay speed below, a small store's restart takes
+  about half a second longer.
+
+The scan remains the main cost of maintenance: 9 µs per write and member in a profile at the reference size. It follows
+each key's chain, with a cache miss per version. A checkpoint in table order would avoid that, and was not built.
 
 ## Restart time
 

@@ -64,6 +64,5 @@ collected for about 0.6 s of a list, while the stock client spent more than that
 ## A short run is not a sustained rate
 
 The first search, with 2 s steps, found 100,000 writes/s at 256 B and 52,600 at 4 KB, against 11,500 for etcd at 256 B.
-Over 60 s, 50,000 at 4 KB failed in all three runs, with 9-17% of the writes refused or late. Checkpoints and cleaning on
-a machine without spare CPU are the suspects, and the overload guard may turn such a backlog into refusals. Neither was
-confirmed, and `v0.1.0` was not run for 60 s.
+Over 60 s, 50,000 at 4 KB failed in all three runs, with 9-17% of the writes refused or late. Later runs show that the CPUs are
+saturated ([log-as-store.md](log-as-store.md#maintenance-under-load)). `v0.1.0` was not run for 60 s.
