@@ -157,8 +157,10 @@ func (c *channel) getRedundancy() int {
 	return 1
 }
 
+// isRoundTripLong excludes a path with a long queue, where copies would add to the loss.
 func (c *channel) isRoundTripLong() bool {
-	return c.detector.roundTrip.smoothed >= minRoundTripForCopies
+	roundTrip := &c.detector.roundTrip
+	return roundTrip.smoothed >= minRoundTripForCopies && !roundTrip.isLongQueue(roundTrip.latest)
 }
 
 // newPacket numbers a packet and fills in its acknowledgement fields.

@@ -19,7 +19,8 @@ const (
 	lossyQueueDelay  = 5 * time.Millisecond
 	minRoundDuration = 2 * time.Millisecond
 	// queueConfirmation is how long every sample must show a queue before the
-	// first reduction. Jitter and bursts of other flows end sooner.
+	// first reduction. Jitter and bursts of other flows end sooner. A queue that
+	// is longer than this needs no confirmation.
 	queueConfirmation = 20 * time.Millisecond
 	// drainInterval separates the rounds that empty the queue, so that an
 	// overestimate of the base round trip does not last.
@@ -57,6 +58,11 @@ func (e *roundTripEstimator) addSample(sample time.Duration) {
 	e.base = min(e.base, sample)
 	e.variation += ((e.smoothed - sample).Abs() - e.variation) / 4
 	e.smoothed += (sample - e.smoothed) / 8
+}
+
+// isLongQueue reports whether sample is too long to be jitter.
+func (e *roundTripEstimator) isLongQueue(sample time.Duration) bool {
+	return sample > e.getDelayLimit()+queueConfirmation
 }
 
 // getDelayLimit returns the round trip above which the path counts as congested.
@@ -117,7 +123,8 @@ func (c *congestionController) addSample(now, sentAt, sample time.Duration, roun
 		c.roundEnd, c.roundMinimum = now+max(minRoundDuration, roundTrip.base/4), sample
 	}
 	c.roundMinimum = min(c.roundMinimum, sample)
-	isUnconfirmed := c.previousMinimum == 0 && c.roundMinimum > c.getDelayLimit(roundTrip) && now < c.roundEnd+queueConfirmation
+	isUnconfirmed := c.previousMinimum == 0 && now < c.roundEnd+queueConfirmation &&
+		c.roundMinimum > c.getDelayLimit(roundTrip) && !roundTrip.isLongQueue(c.roundMinimum)
 	if now >= c.roundEnd && !isUnconfirmed {
 		c.roundStart = now
 		c.adjustWindow(now, roundTrip)

@@ -37,11 +37,19 @@ func TestWindowSurvivesDelayThatTheSenderDidNotCause(t *testing.T) {
 		"idle sender": {queueConfirmation + 2*minRoundDuration, false},
 	} {
 		path := newControlledPath(initialWindowBytes)
-		path.addSamples(test.duration, 30*time.Millisecond, test.isLimited)
+		path.addSamples(test.duration, 15*time.Millisecond, test.isLimited)
 		path.addSamples(2*minRoundDuration, 0, false)
 		if path.window != initialWindowBytes {
 			t.Errorf("%s: window=%d, expected %d", name, path.window, initialWindowBytes)
 		}
+	}
+}
+
+func TestLongQueueReducesWindowAtOnce(t *testing.T) {
+	path := newControlledPath(initialWindowBytes)
+	path.addSamples(2*minRoundDuration, 50*time.Millisecond, true)
+	if path.window >= initialWindowBytes {
+		t.Errorf("window=%d, expected less than %d", path.window, initialWindowBytes)
 	}
 }
 
