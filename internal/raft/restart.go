@@ -107,8 +107,8 @@ func (c *Core) detectUnverifiedCommit() {
 	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), p.durableIndex >= nextIndex })
 	if c.hasQuorum(votes) || votes[DiskVerified]+votes[DiskUnverified] <= c.voterCount/2 {
 		c.leader.unblockedTime = c.clock
-	} else {
-		// A majority has the entry, so this leader is not the cause of the delay.
+	} else if !c.hasHealthyPeerQuorum() {
+		// A majority has the entry, and another leader would find no quorum either.
 		c.leader.progressTime = c.clock
 	}
 	c.needsOperator = c.clock-c.leader.unblockedTime > blockedCommitTimeouts*c.config.ElectionTimeout
@@ -120,6 +120,11 @@ func (c *Core) detectUnverifiedCommit() {
 			c.send(Message{Type: MessageAcceptDisk, To: peer.id, ToIncarnation: peer.incarnation})
 		}
 	}
+}
+
+// hasHealthyPeerQuorum reports whether the healthy peers could commit without this leader.
+func (c *Core) hasHealthyPeerQuorum() bool {
+	return c.hasQuorum(c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), c.canWinElection(p) }))
 }
 
 // AcceptUnverifiedDisks is the operator's statement that no unverified disk is

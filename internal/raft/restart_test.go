@@ -389,3 +389,20 @@ func TestMemberThatKeepsUpByImportsIsPromoted(t *testing.T) {
 		return rebooted.core.Status().DiskStatus == DiskVerified
 	})
 }
+
+// The entry is on a bare majority that includes an unverified disk, but the other voters are a quorum without that disk.
+func TestUnverifiedHolderOfEntryDoesNotKeepStuckLeader(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	others := c.getOtherNodes(leader)
+	rebooted, holder := others[0], others[1]
+	c.block(func(m *Message) bool {
+		return m.From == leader.id && !m.IsDatagram() && m.To != rebooted.id && m.To != holder.id
+	})
+	c.cutPower(rebooted)
+	if err := c.propose(leader, 1); err != nil {
+		c.failf("propose: %v", err)
+	}
+	c.start(rebooted)
+	c.runUntil("another member leads", time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+	c.commitCommand()
+}
