@@ -59,8 +59,6 @@ tests are poll intervals, pacing or fault durations, or run under `synctest`.
 
 - The simulator still has its own loops for the log writer, housekeeping and the catch-up client, because it takes one
   step where a member blocks. Formation, automatic compaction and `snapshot.Client` run only in real-time tests.
-- `Member.newHistoryFetcher` reads a peer's response without a size limit, bounded only by `historyTimeout`. A page
-  holds whole revisions, so any limit would stall a watch at one large DeleteRange.
 - The default of `MaxUnsyncedBytes` is written in `config` and `replica` (512 MiB) and in `raft` (256 MiB, which a
   server never uses).
 - `formatID` is one line in each of `raft`, `replica` and `transport`, and `requireNoError` is in five test packages.
@@ -71,3 +69,42 @@ tests are poll intervals, pacing or fault durations, or run under `synctest`.
 - The bbolt pages of an etcd snapshot are not fuzzed, only some of the records in them. bbolt's panics are recovered.
 - The JSON key `wants_drain` of the status endpoint keeps its name, because the review changed no behavior. `victim`
   stays as the usual term in fault injection and in segment cleaning.
+
+## The changes after `261c3ce`
+
+Another model that had written none of them read the changes to the server's code and to every existing test. The clone
+detector found three pairs, all imports or constants.
+
+### The gRPC transport
+
+Reading found no hang and no leak, and three defects. Each has a test that fails without its fix.
+
+| Defect | Why tests missed it |
+|---|---|
+| A waiting message of a few bytes held a buffer of 256, so a stream's window of 1 MiB could pin about 50 MiB | The window was tested only with full frames |
+| A deadline inside a response reset the stream with `INTERNAL_ERROR`. Clients map only `CANCEL` to `DeadlineExceeded` | A client's own timer almost always fires first, and the test expected the wrong code |
+| etcd's default for `--max-concurrent-streams`, 2^32 - 1, was announced as it is, which is -1 in a signed integer. grpc-go omits it | Our default is 0 |
+
+In one manual run, grpc-core 1.51 passed 32 concurrent callers with values up to 1.4 MB, a watch, a response of 29 MB,
+an expired deadline and an oversized request: by default, with gzip, and with a window of 1 KiB and no header table.
+nghttp2, through curl, read the same response. grpc-java and Envoy were not run.
+
+### Existing tests and checkers
+
+| Change | Verdict |
+|---|---|
+| `sim.acceptDisksIfSafe` excuses a lack of progress only if the operator had to refuse | Stricter |
+| `test/robustness` compacts throughout the faults | Stricter in coverage: about 50 compactions instead of 6. Weaker in one respect: the compactor retries any error, and a retried compaction is checked only for its effect. Nothing asserted that it ran; the test now does |
+| `health.TestRecoveryMovesNothing` uses one kind of fault twice | Narrower, because a second kind now gets its handoff. `TestEachKindOfFaultGetsOneHandoffPerHoldDown` covers that |
+| `transport.TestWindowSurvivesDelayThatTheSenderDidNotCause` uses 15 ms instead of 30 | Weaker, because a queue above 25 ms now reduces the window at once. `TestLongQueueReducesWindowAtOnce` covers that |
+| `watch.TestIndexStaysBalancedForSortedRanges` is removed with the treap | Acceptable: a B+ tree is balanced by construction. Its successor bounds the node count, but inserts in random order only |
+| The tests of the ping deferrer are removed with it | Weaker: `TestBandwidthPingIsAnsweredAfterEnoughData` covers one deferral, not a second one |
+
+### Left
+
+- A reset stream stops counting against `--max-concurrent-streams` at once, while grpc-go counts it until its handler
+  returns. The in-flight limits still bound the requests.
+- A request counts against `--max-inflight-bytes` only once it is complete, as with grpc-go.
+- The server for forwarded calls reads frames without a buffer of its own. The cost was not measured.
+- `api` and `member` each sample CPU congestion, with different periods and hold times. The simulator reports none, so
+  only the tests of `health` reach the raised link thresholds.
