@@ -19,7 +19,7 @@ func tuneRuntime(ctx context.Context) (heapBallast []byte) {
 		heapBallast = make([]byte, heapBallastBytes)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		processors.Start(ctx)
+		processors.Start(ctx, heapBallast != nil)
 	}
 	return heapBallast
 }
