@@ -17,9 +17,10 @@ const heapBallastBytes = 256 << 20
 func tuneRuntime(ctx context.Context) (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		heapBallast = make([]byte, heapBallastBytes)
+		go processors.RunCollector(ctx)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		processors.Start(ctx, heapBallast != nil)
+		processors.Start(ctx)
 	}
 	return heapBallast
 }

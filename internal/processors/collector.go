@@ -1,14 +1,25 @@
 package processors
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
+
+	"steadykv/internal/wait"
 )
 
-// heapGoalPercent is the GOGC under a collector. The runtime starts no collection
-// before 70% of that growth, which is after the heap has doubled.
-const heapGoalPercent = 150
+const (
+	// Collections start early until activeDuration after the process last had
+	// minGoroutineCount goroutines, which covers the reconnection of a fleet.
+	minGoroutineCount = 5000
+	activeDuration    = 30 * time.Second
+	// The runtime starts no collection before 70% of earlyGCPercent, which is after
+	// the heap has doubled.
+	earlyGCPercent   = 150
+	defaultGCPercent = 100
+)
 
 // heapSample holds the runtime's counters, of which liveBytes is as of the last collection.
 type heapSample struct{ cycleCount, liveBytes, allocatedBytes uint64 }
@@ -16,7 +27,15 @@ type heapSample struct{ cycleCount, liveBytes, allocatedBytes uint64 }
 // collectionPolicy starts a collection once the heap has doubled.
 type collectionPolicy struct {
 	// cycleStart is the first sample after the last collection.
-	cycleStart heapSample
+	cycleStart  heapSample
+	activeUntil time.Time
+}
+
+func (p *collectionPolicy) isActive(now time.Time, goroutineCount int) bool {
+	if goroutineCount >= minGoroutineCount {
+		p.activeUntil = now.Add(activeDuration)
+	}
+	return now.Before(p.activeUntil)
 }
 
 func (p *collectionPolicy) isDue(sample heapSample) bool {
@@ -26,26 +45,28 @@ func (p *collectionPolicy) isDue(sample heapSample) bool {
 	return sample.allocatedBytes-p.cycleStart.allocatedBytes >= sample.liveBytes
 }
 
-// collector starts garbage collections before the runtime would, with many processors.
+// RunCollector starts garbage collections well before the heap goal while the process
+// has many goroutines. It sets GOGC, and returns when ctx ends.
 //
-// GOMAXPROCS cannot change during a collection. On few processors, marking the
-// state of thousands of connections occupies all of them and stalls requests for
-// over 100 ms. See journal/overload.md.
-type collector struct {
-	policy   collectionPolicy
-	counters []metrics.Sample
-}
-
-func newCollector() *collector {
-	debug.SetGCPercent(heapGoalPercent)
-	return &collector{counters: []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}}
-}
-
-// collectIfDue leaves GOMAXPROCS at processorCount if it collects.
-func (c *collector) collectIfDue(processorCount int) {
-	metrics.Read(c.counters)
-	if c.policy.isDue(heapSample{c.counters[0].Value.Uint64(), c.counters[1].Value.Uint64(), c.counters[2].Value.Uint64()}) {
-		runtime.GOMAXPROCS(processorCount)
-		runtime.GC()
+// The runtime starts a collection a few percent before its goal, so goroutines that
+// allocate must assist with much of the marking. With thousands of connections that
+// stalls requests for over 100 ms. With few, starting early gains nothing. See
+// journal/overload.md.
+func RunCollector(ctx context.Context) {
+	counters := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var policy collectionPolicy
+	for wasActive := false; wait.Sleep(ctx, samplePeriod) == nil; {
+		metrics.Read(counters)
+		isDue := policy.isDue(heapSample{counters[0].Value.Uint64(), counters[1].Value.Uint64(), counters[2].Value.Uint64()})
+		isActive := policy.isActive(time.Now(), runtime.NumGoroutine())
+		switch {
+		case isActive && !wasActive:
+			debug.SetGCPercent(earlyGCPercent)
+		case !isActive && wasActive:
+			debug.SetGCPercent(defaultGCPercent)
+		}
+		if wasActive = isActive; isActive && isDue {
+			runtime.GC()
+		}
 	}
 }

@@ -1,6 +1,9 @@
 package processors
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestCollectionIsDueOnceTheHeapHasDoubled(t *testing.T) {
 	var policy collectionPolicy
@@ -17,6 +20,20 @@ func TestCollectionIsDueOnceTheHeapHasDoubled(t *testing.T) {
 	} {
 		if actual := policy.isDue(step.sample); actual != step.expected {
 			t.Errorf("isDue(%+v) returned %t, expected %t", step.sample, actual, step.expected)
+		}
+	}
+}
+
+func TestCollectionsStartEarlyOnlyWithManyGoroutines(t *testing.T) {
+	var policy collectionPolicy
+	now := time.Now()
+	for i, step := range []struct {
+		goroutineCount int
+		expected       bool
+	}{{minGoroutineCount - 1, false}, {minGoroutineCount, true}, {1, true}, {1, false}} {
+		now = now.Add(activeDuration / 2)
+		if actual := policy.isActive(now, step.goroutineCount); actual != step.expected {
+			t.Errorf("step %d: isActive returned %t, expected %t", i, actual, step.expected)
 		}
 	}
 }

@@ -33,8 +33,6 @@ type policy struct {
 	// demands holds the count that each sample of the window calls for.
 	demands     [windowLength]int
 	sampleCount int
-	// collector is nil if the runtime starts the collections.
-	collector *collector
 }
 
 func (p *policy) selectCount(s Sample) int {
@@ -49,9 +47,8 @@ func (p *policy) selectCount(s Sample) int {
 	return p.count
 }
 
-// Start adjusts GOMAXPROCS, up to its current value, until ctx ends. If
-// schedulesCollections, it also takes over the timing of garbage collections.
-func Start(ctx context.Context, schedulesCollections bool) {
+// Start adjusts GOMAXPROCS, up to its current value, until ctx ends.
+func Start(ctx context.Context) {
 	limit := runtime.GOMAXPROCS(0)
 	if limit <= minCount {
 		return
@@ -59,9 +56,6 @@ func Start(ctx context.Context, schedulesCollections bool) {
 	p := &policy{count: min(limit, initialCount), limit: limit}
 	p.demands[windowLength-1] = p.count
 	runtime.GOMAXPROCS(p.count)
-	if schedulesCollections {
-		p.collector = newCollector()
-	}
 	go p.run(ctx)
 }
 
@@ -76,8 +70,5 @@ func (p *policy) run(ctx context.Context) {
 		}
 		// A change stops the world for some tens of microseconds.
 		runtime.GOMAXPROCS(p.selectCount(meter.TakeSample()))
-		if p.collector != nil {
-			p.collector.collectIfDue(min(p.limit, maxCount))
-		}
 	}
 }
