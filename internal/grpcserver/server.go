@@ -8,6 +8,7 @@
 package grpcserver
 
 import (
+	"bufio"
 	"context"
 	"maps"
 	"net"
@@ -21,8 +22,11 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// maxIdleWorkers goroutines keep their grown stacks between calls.
-const maxIdleWorkers = 1024
+const (
+	// maxIdleWorkers goroutines keep their grown stacks between calls.
+	maxIdleWorkers  = 1024
+	readBufferBytes = 32 << 10
+)
 
 // Config holds the parameters of New.
 type Config struct {
@@ -106,12 +110,19 @@ func (s *Server) Serve(listener net.Listener) {
 		if err != nil {
 			return
 		}
-		s.AddConnection(context.Background(), conn)
+		s.AddConnection(context.Background(), bufferedConn{conn, bufio.NewReaderSize(conn, readBufferBytes)})
 	}
 }
 
+type bufferedConn struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (c bufferedConn) Read(destination []byte) (int, error) { return c.reader.Read(destination) }
+
 // AddConnection takes over conn, or closes it if the Server is stopping. The
-// contexts of its calls have the values of ctx.
+// contexts of its calls have the values of ctx. conn should buffer its reads.
 func (s *Server) AddConnection(ctx context.Context, conn net.Conn) {
 	c := newConnection(ctx, s, conn)
 	s.mutex.Lock()
