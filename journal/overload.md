@@ -10,7 +10,7 @@ On one machine the generator saturates before the cluster does, which hid this. 
 members `GOMAXPROCS=1` and offers 40,000-45,000 writes/s of 4 KB for 5-8 s, without a ramp. That cluster sustains at
 least 14,000.
 
-## Options
+## The first guard
 
 | Variant | Runs | Committed per second | Leader changes | Peak RSS |
 |---|---|---|---|---|
@@ -28,11 +28,86 @@ each 32 KiB.
 
 The bound applies only after 100 ms in which more than a tenth of the runnable goroutines waited over 4 ms. Calls that
 wait for a disk or an election use no CPU, and shedding them would turn a masked fault into failed writes. That 100 ms
-condition was added after the table; [performance.md](../docs/performance.md) has the final figures.
+condition was added after the table.
+
+## Leader changes and throughput
+
+That guard still left a leader change in most runs. There were two causes.
+
+- Health measured CPU wait by the lateness of ticks, but a goroutine that a timer wakes skips the run queue. A leader
+  whose messages waited for a processor therefore handed off with `send_backlog`. Members now share their congestion, and
+  it raises the thresholds of their links. A leader with a capped link at 15,000 writes/s still handed off at the normal
+  threshold, with a write p99 of 295 ms against 266 ms before (one run each).
+- The guard counted a call only once its goroutine ran, so a long run queue hid the calls in it. The reader now counts
+  them. The earlier test passed the count as an argument.
+
+The two were not measured apart. Each run offers 32,000-34,000 writes/s for 4 s to members with `GOMAXPROCS=1`, twice a
+rate that they sustain, and then a quarter of that. The machine was shared with builds.
+
+| Variant | Committed per second | Leader changes | Refused writes after the overload | Renewal p99, s |
+|---|---|---|---|---|
+| Before | 10,400, 16,200, 13,800 | 1, 0, 1 | 347, 717, 782 | 1.5, 0.6, 1.2 |
+| Both fixes (chosen) | 15,000, 16,600, 19,100, 20,700, 19,600 | 0, 0, 1, 0, 0 | 1, 0, 1,076, 21, 302 | 1.1, 0.4, 0.9, 0.4, 0.6 |
+| Also a limit of 100 ms times the completion rate (`858e930`) | 15,400 | 0 | 443 | 0.3 |
+| Chosen, `GOMAXPROCS=2`, 54,000 offered | 49,100 | 0 | 0 | 0.2 |
+| Chosen, `GOMAXPROCS=4`, all members on 6 CPUs, 28,000 and 36,000 offered | 19,000, 22,200 | 0, 0 | 3, 603 | 0.9, 0.8 |
+
+No run lost a lease, and peak RSS stayed below 1.3 GB. The last four runs of the second row include unrelated changes to
+the write path. With two processors, the generator could not offer twice the capacity.
+
+The limit that follows latency fell as low as 64 on members that had been deflecting calls, and they then refused writes
+that they could have served. It was dropped after one run, whose 443 refusals are within the later spread of the fixed limit.
+
+## Reconnection
+
+With the server, 8,000 agents for each member and the measuring client on the same CPUs, other clients' write p99 is
+385-614 ms even after the changes below. Most of that is the agents' competition for CPUs, which `--agent-wrapper` removes.
+But agents on 8 CPUs need 5 s to reconnect, which is no storm. A separate program therefore opened raw connections to one
+member, each with a read and a watch, and then closed and reopened all at once, beside a writer at 1,000/s (one run each).
+
+| Member's CPUs | Connections | Writer p99 before | After | Reconnection, before and after |
+|---|---|---|---|---|
+| 4 | 16,000 | 183 ms | 6 ms | 4.2 s, 4.0 s |
+| 4 | TLS with RSA: 8,000 before, 6,000 after | 71 ms | 13 ms | 7.7 s, 5.4 s |
+| 1 | 8,000 | 1,636 ms | 90 ms | 2.7 s, 2.3 s |
+| 1 | TLS with RSA: 3,000 before, 1,500 after | Most writes failed | 54 ms | 7.1 s, 7.1 s |
+
+Only the start of a gRPC connection had been paced. Accepts, handshakes and above all the cleanup after a close still
+kept every processor busy. The Go runtime then polls 128 sockets every 10 ms, so an established client waits behind
+thousands of events. All three are now paced. A handshake also queued a second time, behind all others, after the
+client's reply; now only its first reply needs a slot. On one CPU, handshakes take twice as long as before.
+
+The remaining peak was a garbage collection of 100-190 ms on three processors, two thirds of it in assists.
+`GOMAXPROCS` cannot change during one. Write p99 in ms during `steadykv-bench operations --operations reconnect`:
+
+| Variant | Agents on their own CPUs | Agents at `nice 19` | 15,000 writes/s and 300,000 watches, against the default |
+|---|---|---|---|
+| grpc-go's transport, before pacing | 250 | | |
+| Own transport, before pacing | 116 | | |
+| Pacing | 116, 110, 102 | 126, 99 | |
+| Collections start at twice the live heap, with `GOGC=150` | 72, 43 | 51 | 27 against 21 |
+| Also on up to 16 processors (`b7cd0c7`) | 69, 45 | 74 | 38 against 28 |
+| Early only from 5,000 goroutines (chosen) | 37, 93, 22 | 197, 95 | Does not apply |
+
+None of these runs changed the leader or failed a write. The guess that an early start would remove the assists was wrong:
+they remained the larger part of some collections.
+
+## Response memory
+
+| Option | Result |
+|---|---|
+| A bound on concurrent large ranges (before) | Bounds neither their size nor the responses that are unread |
+| Estimate from the number of keys | Not built: 256 values of 1.5 MB look small |
+| Measure with a scan, then wait for a budget (chosen) | A second pass over the index, whose cost was not measured |
+| Refuse beyond the budget | Not built: kube-apiserver's unpaginated lists must succeed |
+
+Pages and whole lists have separate budgets, because in one queue each page would wait for a list of gigabytes. A client
+that has stopped reading is disconnected only while others need its memory.
 
 ## Open
 
-- The remaining leader change coincides with a `send_backlog` verdict. Health measures CPU wait by the lateness of ticks,
-  which probably understates the run queue, because a goroutine woken by a timer runs next. Passing the congestion
-  signal to health should prevent the handoff, but must not suppress one for a link that is really too slow.
-- Throughput under overload is well below the capacity. Members that lag redirect calls, which adds load.
+- One overload ended in `quorum_lost` 0.6 s after the load fell, as a compaction began. The leader, with one processor,
+  handled no answer from a quorum for 250 ms. The cause is not known.
+- Writes that arrive just after an overload are refused until the calls in flight fall below the limit.
+- CPU congestion moves peer links to UDP, which costs more CPU.
+- Single writes still take up to 280 ms during a reconnection.
