@@ -17,14 +17,16 @@ import (
 )
 
 const (
-	// longTTL outlasts all trials, so that a lease whose revocation timed out disturbs none.
+	// longTTL outlasts all trials, so that a lease that the cleanup left disturbs none.
 	longTTL   = time.Hour
 	expiryTTL = 10 * time.Second
 	// grantRoundSize is the number of grants between two checks for a due renewal.
-	grantRoundSize = 512
-	// maxGrantDuration bounds a trial on etcd, which grants a few hundred leases a
-	// second if a sync takes milliseconds.
-	maxGrantDuration = 10 * time.Second
+	grantRoundSize = 2048
+	// With a sync of 2 ms, etcd ends fewer than 200 leases a second. These bounds
+	// keep its trials short.
+	maxRevocationDuration   = 10 * time.Second
+	maxExpiryDelay          = 10 * time.Second
+	maxLeaseCleanupDuration = 3 * time.Second
 )
 
 // leaseSet holds t.size leases, which are revoked at the end of the trial.
@@ -39,12 +41,8 @@ type leaseSet struct {
 func (t *trial) newLeaseSet() *leaseSet {
 	s := &leaseSet{t, make([]clientv3.LeaseID, t.size), make([]time.Time, t.size), make([]time.Time, t.size)}
 	t.addFinalizer(func(ctx context.Context) error {
-		return load.RunParallel(ctx, len(s.ids), concurrentRequestCount, func(ctx context.Context, i int) error {
-			if err := s.revokeLease(ctx, i); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-				return err
-			}
-			return nil
-		})
+		_, err := s.revokeUntil(ctx, time.Now().Add(maxLeaseCleanupDuration))
+		return err
 	})
 	return s
 }
@@ -61,20 +59,28 @@ func (s *leaseSet) grantLease(ctx context.Context, index int, ttl time.Duration)
 	return nil
 }
 
-func (s *leaseSet) revokeLease(ctx context.Context, index int) error {
-	if s.ids[index] == clientv3.NoLease {
-		return nil
-	}
-	_, err := s.getClient(index).Revoke(ctx, s.ids[index])
-	s.ids[index] = clientv3.NoLease
-	return err
+// revokeUntil revokes the remaining leases, but starts no request after deadline.
+// It does not count a lease that the server no longer has.
+func (s *leaseSet) revokeUntil(ctx context.Context, deadline time.Time) (int, error) {
+	var revokedCount atomic.Int64
+	err := load.RunParallel(ctx, len(s.ids), concurrentRequestCount, func(ctx context.Context, i int) error {
+		if s.ids[i] == clientv3.NoLease || time.Now().After(deadline) {
+			return nil
+		}
+		_, err := s.getClient(i).Revoke(ctx, s.ids[i])
+		if s.ids[i] = clientv3.NoLease; errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return nil
+		}
+		revokedCount.Add(1)
+		return err
+	})
+	return int(revokedCount.Load()), err
 }
 
 // grantWithKeys grants the leases and attaches one scratch key to each. If that
-// takes a good part of ttl, it renews the earlier leases. After maxGrantDuration
-// it reduces the trial's size to the leases that it has.
+// takes a good part of ttl, it renews the earlier leases.
 func (s *leaseSet) grantWithKeys(ctx context.Context, ttl time.Duration) error {
-	startedAt, renewedAt := time.Now(), time.Now()
+	renewedAt := time.Now()
 	for firstIndex := 0; firstIndex < s.size; firstIndex += grantRoundSize {
 		endIndex := min(firstIndex+grantRoundSize, s.size)
 		err := load.RunParallel(ctx, endIndex-firstIndex, concurrentRequestCount, func(ctx context.Context, i int) error {
@@ -89,26 +95,8 @@ func (s *leaseSet) grantWithKeys(ctx context.Context, ttl time.Duration) error {
 		if err != nil {
 			return err
 		}
-		if time.Since(startedAt) > maxGrantDuration {
-			s.size = endIndex
-		}
 	}
 	return nil
-}
-
-// grantAll reduces the trial's size to the grants that started within maxGrantDuration.
-func (s *leaseSet) grantAll(ctx context.Context) error {
-	startedAt := time.Now()
-	var grantCount atomic.Int64
-	err := load.RunParallel(ctx, s.size, concurrentRequestCount, func(ctx context.Context, i int) error {
-		if time.Since(startedAt) > maxGrantDuration {
-			return nil
-		}
-		grantCount.Add(1)
-		return s.grantLease(ctx, i, longTTL)
-	})
-	s.size = int(grantCount.Load())
-	return err
 }
 
 func (s *leaseSet) attachKeys(ctx context.Context, firstIndex, endIndex int) error {
@@ -150,7 +138,8 @@ func (s *leaseSet) renewFirst(ctx context.Context, leaseCount int) error {
 }
 
 func prepareLeaseGrants(_ context.Context, t *trial) (timedFunction, error) {
-	return measureElapsed(t.newLeaseSet().grantAll), nil
+	leases := t.newLeaseSet()
+	return measureParallel(t.size, concurrentRequestCount, func(ctx context.Context, i int) error { return leases.grantLease(ctx, i, longTTL) }), nil
 }
 
 func prepareLeaseRenewals(ctx context.Context, t *trial) (timedFunction, error) {
@@ -158,10 +147,18 @@ func prepareLeaseRenewals(ctx context.Context, t *trial) (timedFunction, error) 
 	return measureElapsed(leases.renewAll), leases.grantWithKeys(ctx, longTTL)
 }
 
+// prepareLeaseRevocations reduces the trial's size to the revocations that start
+// within maxRevocationDuration.
 func prepareLeaseRevocations(ctx context.Context, t *trial) (timedFunction, error) {
 	leases := t.newLeaseSet()
-	err := leases.grantWithKeys(ctx, longTTL)
-	return t.measureThenCount(measureParallel(t.size, concurrentRequestCount, leases.revokeLease), 0), err
+	return func(ctx context.Context) (duration time.Duration, err error) {
+		startTime := time.Now()
+		if t.size, err = leases.revokeUntil(ctx, startTime.Add(maxRevocationDuration)); err != nil {
+			return 0, err
+		}
+		duration = time.Since(startTime)
+		return duration, t.checkKeyCount(ctx, len(leases.ids)-t.size)
+	}, leases.grantWithKeys(ctx, longTTL)
 }
 
 // prepareLeaseExpiry aligns the deadlines with one burst of renewals.
@@ -175,6 +172,8 @@ func prepareLeaseExpiry(ctx context.Context, t *trial) (timedFunction, error) {
 		return nil, err
 	}
 	return func(ctx context.Context) (longestDelay time.Duration, err error) {
+		ctx, cancel := context.WithTimeout(ctx, expiryTTL+maxExpiryDelay)
+		defer cancel()
 		err = t.receiveEvents(ctx, revision, mvccpb.Event_DELETE, func(i int, _ *mvccpb.Event) error {
 			if age := time.Since(leases.sentAt[i]); age < expiryTTL {
 				return newWrongAnswer("lease %x expired %s after its renewal, expected at least %s", leases.ids[i], age, expiryTTL)

@@ -54,10 +54,11 @@ func List() []Operation {
 		{"watch-stuck", "watches", "10 s without reading prev_kv watches on all keys", 1, 100, prepareStuckWatches},
 		{"lease-grant", "leases", "all grants", 100, 40_000, prepareLeaseGrants},
 		{"lease-renew", "leases", "one renewal of each", 100, 40_000, prepareLeaseRenewals},
-		{"lease-revoke", "leases", "all revocations", 100, 40_000, prepareLeaseRevocations},
-		{"lease-expiry", "leases", "longest delay from the end of a TTL to the delete event", 1, 40_000, prepareLeaseExpiry},
+		{"lease-revoke", "leases", "all revocations, or those of 10 s", 100, 40_000, prepareLeaseRevocations},
 		{"connect", "connections", "connect, get and create a watch, all at once", 100, 40_000, prepareConnections},
 		{"reconnect", "connections", "close all, then the same as connect", 100, 40_000, prepareReconnections},
+		// Last, because expiries that outlast the trial would disturb the next ones.
+		{"lease-expiry", "leases", "longest delay from the end of a TTL to the delete event", 1, 40_000, prepareLeaseExpiry},
 	}
 }
 
