@@ -4,7 +4,8 @@ The simulator, the random faults on real processes and the fuzzers ran on 34 vir
 again after each group of fixes. The author of this check had not written the server.
 
 **No run lost an acknowledged write or gave a wrong answer under faults.** Five of the 1,478,000 seeds of the runs below
-failed a liveness check; bugs 12 to 15 are their causes.
+failed a liveness check; bugs 12 to 15 are their causes. After those fixes, on one machine, 20,000 seeds passed at `ff78210`
+and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
 
 ## Runs
 
@@ -41,14 +42,15 @@ by 1 s to 27 h. Its fuzzers executed 34 million inputs.
 | 13 | **Nothing committed, and status did not ask for the operator.** Two members with stuck sequenced channels led in turn; the other three included a rebooted disk | Seed 11826015 | Both detectors started again with each leader | An unverified voter counts leaders without a commit, and a failed leader declines until the next commit. `raft.TestStuckLeadersInTurnDoNotHideNeedForOperator` |
 | 14 | A rebooted member that kept up by imports was never promoted, because a slow leader trimmed its log within each round trip. That leader could not hand off without it | Seed 11522426 | Catch-up tests had fast links to the leader | Reaching the commit index by any means counts. `raft.TestMemberThatKeepsUpByImportsIsPromoted` |
 | 15 | The hold-down kept a leader with 150 ms of delay after an unrelated handoff for loss | Seed 32620671 | The policy's tests had one kind of fault at a time | See "Hold-down" below. `health.TestEachKindOfFaultGetsOneHandoffPerHoldDown` |
+| 16 | A leader with stuck sequenced channels stayed in office because a bare majority, with an unverified disk, had its entry, although the other voters were a quorum | Seed 42102538 | Its request for the operator passed the check until that was made stricter | It steps down in that case. `raft.TestUnverifiedHolderOfEntryDoesNotKeepStuckLeader` |
 
-The seeds of bugs 12 to 15 pass on their own commits with the fix enabled only after the random faults, so that they reach
+The seeds of bugs 12 to 16 pass on their own commits with the fix enabled only after the random faults, so that they reach
 the same state; that of bug 15 needed no such switch. Bug 12 was first attributed to a load that exceeded the simulated disk. That guess was wrong:
 the log had four times as many entries as the clients had writes.
 
 Each new test fails without its fix. Ten more failed seeds of `b37ba95` pass after the fixes and the corrections below,
 and were not analysed one by one. Seeds reproduce only on the commit of their run: 1xxxxxxx is `b37ba95`, 2xxxxxxx is
-`21426c6` and 3xxxxxxx is `8838df5`.
+`21426c6`, 3xxxxxxx is `8838df5` and 42xxxxxx is `734bfad`.
 
 ## Corrections to the checks
 
