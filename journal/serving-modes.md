@@ -55,3 +55,10 @@ In a 27-minute series of faults on one cluster, watch p99 was 20-71 ms and CPU 0
 4 s) and 0.73-0.76 ms after them. A stream that opened in `forward` stayed proxied after the member had recovered, so it depended on two
 members and on a TCP connection between them. The tests ended while the disk still hung. A recovered member now requests progress on each forwarded
 stream and ends it. That this explains the whole drift is likely but not measured.
+
+## A diversion failed callers that cannot retry
+
+When its links stall for some milliseconds, a deflecting member redirects the requests that it has not sent yet. The
+replica does not know their callers, so the JSON gateway, `/readyz` and clients other than clientv3 got that error too. Two
+server tests each failed once that way on loaded CPUs, just after their clusters formed. No fault test had used such a
+caller on the faulty member. The API now repeats their requests for up to a second, while the member still serves.

@@ -291,6 +291,11 @@ func (c *call) route() error {
 		return member.ErrRedirect
 	}
 	err := c.serveLocally()
+	// These methods have sent nothing when they redirect.
+	isRepeatable := c.method.unaryHandler != nil || routing == routeWithoutRedirect
+	if errors.Is(err, member.ErrRedirect) && isRepeatable && c.origin != originPeer && !c.canRedirect(time.Now()) {
+		err = repeatDiverted(c.ctx, err, s.member.GetMode, c.serveLocally)
+	}
 	if errors.Is(err, errNeedsPeer) {
 		return c.forward()
 	}

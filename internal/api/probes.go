@@ -90,7 +90,8 @@ func (s *Server) checkServing(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return s.member.WaitLinearizable(ctx)
+	read := func() error { return s.member.WaitLinearizable(ctx) }
+	return repeatDiverted(ctx, read(), s.member.GetMode, read)
 }
 
 func (s *Server) checkVoter(context.Context) error {
