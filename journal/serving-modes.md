@@ -42,12 +42,10 @@ members shed 29,594 writes. Entries that await the local disk have left the netw
   0.03 s in huge pages. Values are now in huge pages that a goroutine populates ahead of use, and the next such kill failed 596.
   The rest is probably the Go heap.
 
-## Tried and left out: a longer deflection under loss
+## A longer deflection under loss
 
-One run on five machines missed the promise, at 130 ms, with a lossy follower that entered and left `deflect_calls` repeatedly. Keeping
-a member that is blamed for loss in that mode for 10 s should help. A local imitation (30% loss, a 6 ms round trip shaped in the
-process, 2,250 writes/s, three alternating runs of 20 s) did not reproduce the miss: p99 was 46 ms without the change and 44-46 ms with it,
-and the member hardly ever lagged. The change is not in the code. It needs a measurement on machines that show the miss.
+A member with lossy links deflects calls for 10 s after it lags. A local imitation (30% loss, a 6 ms round trip shaped in the process) showed no gain,
+46 against 44-46 ms, because the member hardly ever lagged. Separate machines did; see [lossy-follower.md](lossy-follower.md).
 
 ## Forwarded streams must come back
 

@@ -29,6 +29,8 @@ reduce throughput.
   a pause during a bulk load shows one. One handoff is a cheaper test.
 - **A short retransmission timeout on all client connections.** Clients that delay acknowledgements for longer would
   cause spurious retransmissions, which count as evidence for a drain.
+- **A faster takeover under `delay`.** The commit gap is the injected 200 ms: nothing that the leader sends arrives sooner, its handoff included.
+  Followers could act alone after about 100 ms of silence, but would then also depose a leader at every such pause.
 
 ## Bugs found
 
