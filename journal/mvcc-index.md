@@ -55,7 +55,22 @@ presumably because a saturated applier lets a reader in only once per entry.
 - **Timeline inserts during a checkpoint load** cost one dependent cache miss each, 4.2 s of a 13 s restart. They now
   run in one pass afterwards.
 
+## Old revisions of a hot key
+
+A read walked the key's chain under the lock, one step for each later write. One version in 16 now has a skip link to the
+nearest older version of a lower pseudo-random rank. In a chain of 100,000 versions, a test finds any revision in under
+1,000 steps. The links cost 8 bytes per version. Their effect on apply time was not measured.
+
+- Ranks from the `version` field need no hash, but that field restarts at each delete.
+- Trimming does not repair links. Any older version of the same key is a correct target, so a reader validates the link.
+
+## Range deletes
+
+Deleting 100,000 keys of 4 KB held the applier for 103, 122, 155 and 131 ms. In the profile, 42% went to timeline inserts,
+whose hash scattered the changes of one revision, and 25% to one tree descent per key. With consecutive buckets and one
+descent per leaf it took 46, 77, 75 and 69 ms, on the same busy machine. The two changes were not timed apart.
+
 ## Known limits
 
-A read at an old revision walks the key's chain under the lock, so it is linear in the writes to that key since. A
+A range delete pauses the applier for a time linear in its keys, so several hundred thousand delay writes beyond 100 ms. A
 sort with a limit over more than 131,072 keys may order ties differently from etcd.

@@ -47,6 +47,23 @@ The time is cache misses. Wrong guess: skipping the subtree's largest end on ste
 keys of one length it measured 5.5-5.6 µs against 3.5-5.8 µs, and was dropped. A watch takes 270 to 320 bytes, its
 share of the stream included. One key watched on 40,000 streams costs about 0.1 µs per queued and dequeued event.
 
+Ranges that are not prefixes stayed in the treap. With 300,000 of them it took 9% of all CPU at the reference load: three
+cache misses per level, for every change, on every member. A B+ tree replaced it. Its nodes hold 8 bytes of each key and end,
+taken after the node's common prefix. `BenchmarkSelectRange` fell from 5.9, 6.1 and 4.9 µs to 1.8, 1.7 and 1.8 µs. In a later
+profile with 300,000 watches, the tree took 2.5% and the whole dispatcher 8%, against 14%.
+
+## Fan-out
+
+One put to a key with 8,000 streams on a member made 8,000 goroutines runnable, and requests and the consensus loop queued
+behind them. A step that matches more than 64 streams now wakes their senders in groups.
+[large-operations.md](large-operations.md) has the figures.
+
+Only a sender inside `Stream.Wait` joins a group. The first version also counted one whose last `Next` was empty. Once
+senders flushed between that call and the wait, 17 stuck clients could have stopped every fan-out. That was noticed before
+the two changes were combined.
+
+Responses that are queued together share a write (`grpcserver.DeferWrites`). Its own gain was not measured.
+
 ## Encoding
 
 Events are shared protobuf messages, encoded for each stream. Encoding each once was considered. In a profile of 4 KiB

@@ -57,8 +57,6 @@ collected for about 0.6 s of a list, while the stock client spent more than that
 
 ## Not tried
 
-- Decompressing a page in parallel.
-- A skip pointer in version chains. A historical read walks a hot key's chain under the read lock.
 - A bound on the bytes of unary responses that clients have not read.
 
 ## A short run is not a sustained rate
