@@ -144,7 +144,8 @@ func TestLockAndElectionOverJSON(t *testing.T) {
 		for _, step := range []struct{ path, body, expectedText string }{
 			{"lock/lock", `{"name":"bQ==","lease":"1"}`, `"key":"bS8x"`},
 			{"lock/unlock", `{"key":"bS8x"}`, `"revision":"3"`},
-			{"lock/lock", `{"name":"bQ=="}`, `"key":"bS8`},
+			// The prefix "mm/" has 3 bytes, so its base64 form does not depend on the generated lease ID.
+			{"lock/lock", `{"name":"bW0="}`, `"key":"bW0v`},
 			{"lock/lock", `{"name":`, `"code":3`},
 			{"election/leader", `{"name":"ZQ=="}`, `election: no leader`},
 			{"election/campaign", `{"name":"ZQ==","lease":2,"value":"YQ=="}`, `"leader":{"name":"ZQ==","key":"ZS8y","rev":"5","lease":"2"}`},
