@@ -1,11 +1,13 @@
 # The long check
 
-The simulator, the random faults on real processes and the fuzzers ran on 34 virtual machines with 8 cores each, and
-again after each group of fixes. The author of this check had not written the server.
+The simulator, the random faults on real processes and the fuzzers ran on virtual machines with 8 cores each, and
+again after each group of fixes: on 34 machines, and on 14 in the last run. The authors of this check had not written the server.
 
-**No run lost an acknowledged write or gave a wrong answer under faults.** Five of the 1,478,000 seeds of the runs below
-failed a liveness check; bugs 12 to 15 are their causes. After those fixes, on one machine, 20,000 seeds passed at `ff78210`
-and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
+**No run lost an acknowledged write or gave a wrong answer under faults. The last run, at `9213f0e`, found no bug in the server.**
+It had three failures: one of the simulator's oracle, one of a test's expected text, and one of the fuzz engine.
+
+Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
+machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
 
 ## Runs
 
@@ -16,12 +18,42 @@ and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9
 | `b37ba95` | 434,000 | 24 | 182 min; 2 of 28 clusters ended by a port conflict | 38; 1 failed | 6 runs each; 2 tests failed once |
 | `21426c6` | 358,000 | 2 | 158 min, no failure | 38; 1 ended by the engine | 6 runs each, no failure |
 | `8838df5`, stopped early | 304,000 | 4 | 1,058 windows, no failure | 36 finished, no failure | 5 runs each, no failure |
-| **`4f06306`, after the last fix** | **382,000** | **0** | **158 min, no failure** | 38; 2 ended by the engine | 9 and 8 runs, no failure; a ninth validator run was stopped unfinished |
+| `4f06306` | 382,000 | 0 | 158 min, no failure | 38; 2 ended by the engine | 9 and 8 runs, no failure; a ninth validator run was stopped unfinished |
+| **`9213f0e`, after the last fix** | **337,500** | **1, a false report of the oracle** | **152 min, no failure** | 39, twice for 60 s; 1 ended by the engine | 8 and 22 runs, no failure |
 
-Random faults are `test/chaos` on 14 clusters of 3 members and 14 of 5, with a different seed on each machine; the
-minutes are summed over the clusters. The last run checked 1,362 windows with 3.2 million operations.
-Of its minutes, 57 had race-instrumented servers, and during 23 the wall clock was stepped 454 times, in both directions,
-by 1 s to 27 h. Its fuzzers executed 34 million inputs.
+Random faults are `test/chaos`, with as many clusters of 3 members as of 5 and a different seed for each pair; the
+minutes are summed over the clusters. The wall clock was stepped in both directions, by 1 s to 27 h.
+
+| Commit | Clusters | Windows | Operations | Minutes with race-instrumented servers | Minutes with clock steps | Fuzz inputs |
+|---|---|---|---|---|---|---|
+| `4f06306` | 28 | 1,362 | 3.2 million | 57 | 23, with 454 steps | 34 million |
+| `9213f0e` | 10 | 999 | 3.2 million | 30 | 61, with a step every 1 to 4 s | 27 million, then 13 million |
+
+At `9213f0e`, `test/compat` also ran 22 times with race-instrumented servers, with the one failure below, and its random
+sequences passed with 40 seeds.
+
+The fuzz engine spends up to 60 s on minimizing each input that adds coverage. In the first pass, `backup.FuzzReadBackup` thus executed
+3 inputs, `wal.FuzzRecover` 162 and `snapshot.FuzzRequest` 7,329. Earlier runs may have had the same gap. With
+`-fuzzminimizetime 5x`, each function executed at least 73,000 in the second pass, and those three at least 880,000 in a third, on 8 cores.
+
+## Power loss
+
+At `9213f0e`, five members on five machines had 300,000 keys and 2,250 writes/s, and 30 more clients recorded every
+acknowledged write. A power loss drops the unsynced writes in the page cache. The restart markers were deleted before each restart.
+
+| Event | Restart after | Gap in acknowledged writes |
+|---|---|---|
+| Two followers, 1 s apart | 8 s | under 0.1 s |
+| All five, three times | 4 s | 6.8, 6.6 and 7.0 s |
+| The leader, and a follower 1 s later | 8 s | 0.23 s |
+
+Each member had all 405,488 recorded writes with their revisions (338,622 after the first four events, 66,866 after the last), and the same `HashKV`.
+The benchmark found no wrong answer and no lost lease. No operator command was needed.
+
+- Opening a directory of 0.9 to 1.2 GB took 1.4 to 2.9 s of each full outage.
+- The first event was meant for the leader, but the preload had caused a handoff for 2.9% loss. The last event replaces it.
+- Watch delivery had a p99 of 28 s and a maximum of 38 s. A machine without power closes no connection, so an idle watch probably
+  waited for its client's 30 s keepalive. That cause was not verified. No watch was resynchronized.
 
 ## Bugs in the server
 
@@ -50,7 +82,7 @@ the log had four times as many entries as the clients had writes.
 
 Each new test fails without its fix. Ten more failed seeds of `b37ba95` pass after the fixes and the corrections below,
 and were not analysed one by one. Seeds reproduce only on the commit of their run: 1xxxxxxx is `b37ba95`, 2xxxxxxx is
-`21426c6`, 3xxxxxxx is `8838df5` and 42xxxxxx is `734bfad`.
+`21426c6`, 3xxxxxxx is `8838df5`, 42xxxxxx is `734bfad` and 41xxxxxx is `9213f0e`.
 
 ## Corrections to the checks
 
@@ -68,6 +100,16 @@ phase restarts only while a possible configuration has no healthy majority, for 
 
 That review found a gap next to them: a request for the operator passed phase 2 even if accepting the disks did not
 help. It now passes only if the operator must refuse.
+
+The last run needed two more corrections, which no second reader has reviewed:
+
+- Seed 41623360 reported that a redirected write was applied. The oracle identifies a write by its bytes and its proposer.
+  A client's compaction at revision 8 was redirected, and 2.6 s later the same member, as leader, compacted lost history at that
+  revision. Once history is lost, the oracle now attributes a compaction to the leader if the client's is already redirected or applied.
+  The seed then has the same trace and passes, with one such compaction applied. The other 2,499 seeds of its batch,
+  5,000 new ones and the planted defects pass too. In such a run, the oracle cannot detect a redirected compaction that is applied.
+- `compat.TestLockAndElectionOverJSON` compared a base64 prefix that included two bits of a random lease ID, and rejected a correct key
+  in 1 of 22 runs and 1 of 100 repetitions. Its prefix now ends on a base64 group, and 100 repetitions passed.
 
 ## Hold-down
 
@@ -91,7 +133,8 @@ second leader stays. Disk faults and loss are masked meanwhile, but delay is not
 - Three test runs failed with `address already in use`. Those machines had ephemeral ports among the harness's ports,
   11000 to 20999. Later runs used a network namespace with Linux's default range, and had no conflict.
 - Three fuzz runs ended with the engine's `context deadline exceeded` at the end of their 70 s, without a failing input:
-  `wal.FuzzRecover`, and in the last run `config.FuzzParseArguments` and `transport.FuzzFrames`. Each passed when repeated.
+  `wal.FuzzRecover`, and at `4f06306` `config.FuzzParseArguments` and `transport.FuzzFrames`. Each passed when repeated.
+  At `9213f0e`, `transport.FuzzPacket` ended in that way in the second pass, after passing the first; it was not repeated.
 
 ## Review of earlier test changes
 
