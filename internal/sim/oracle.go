@@ -160,7 +160,7 @@ func splitBatch(header state.BatchHeader, data []byte) (commands [][]byte) {
 
 // commitCommand executes command on the model. Hash checks and reports change nothing.
 func (p *process) commitCommand(entry *appendedEntry, incarnation uint64, command []byte) {
-	if request := p.workload.writes[string(command)]; request != nil && request.proposer == incarnation && !p.isLeaderCompaction(request) {
+	if request := p.workload.writes[string(command)]; request != nil && request.proposer == incarnation {
 		p.commitWrite(request)
 		return
 	}
@@ -174,12 +174,6 @@ func (p *process) commitCommand(entry *appendedEntry, incarnation uint64, comman
 	case state.NewLeaseExpiryCommand(0, nil)[0]:
 		p.commitExpiries(entry, reader)
 	}
-}
-
-// isLeaderCompaction reports whether a committed command that equals the finished request
-// can be the leader's compaction of lost history, which has the same bytes as a client's.
-func (s *simulation) isLeaderCompaction(request *write) bool {
-	return s.oracle.hasLostHistory && request.command[0] == state.NewCompactCommand(0)[0] && (request.isRedirected || request.isApplied)
 }
 
 func (p *process) commitExpiries(entry *appendedEntry, reader *wire.Reader) {

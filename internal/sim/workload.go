@@ -182,7 +182,8 @@ func (s *simulation) drawRevision() int64 {
 }
 
 func (p *process) submitCompaction(revision int64) {
-	if command := state.NewCompactCommand(revision); p.workload.writes[string(command)] == nil {
+	// The guard distinguishes this command from the leader's own compaction of lost history.
+	if command := state.NewCompactCommand(revision).WithGuard(state.Guard{}); p.workload.writes[string(command)] == nil {
 		p.submitWrite(&write{command: command, execute: func() outcome {
 			p.count("compaction")
 			p.triggerFault("compaction", p.hosts...)
