@@ -105,9 +105,8 @@ The last run needed two more corrections, which no second reader has reviewed:
 
 - Seed 41623360 reported that a redirected write was applied. The oracle identifies a write by its bytes and its proposer.
   A client's compaction at revision 8 was redirected, and 2.6 s later the same member, as leader, compacted lost history at that
-  revision. Once history is lost, the oracle now attributes a compaction to the leader if the client's is already redirected or applied.
-  The seed then has the same trace and passes, with one such compaction applied. The other 2,499 seeds of its batch,
-  5,000 new ones and the planted defects pass too. In such a run, the oracle cannot detect a redirected compaction that is applied.
+  revision. The first correction excused such a compaction once history was lost, which was weaker. A client's compaction now has
+  a guard instead, so its bytes differ and the oracle is unchanged. The seed passes, with both compactions.
 - `compat.TestLockAndElectionOverJSON` compared a base64 prefix that included two bits of a random lease ID, and rejected a correct key
   in 1 of 22 runs and 1 of 100 repetitions. Its prefix now ends on a base64 group, and 100 repetitions passed.
 
