@@ -77,3 +77,15 @@ and the same model runs with real goroutines under the race detector. It passed 
 bugs that it does not cover, both about revoked permissions: discarding the rest of a fragmented response would make
 clientv3 lose other watches' events, and checking permissions before taking the stream's lock could let one later event
 through.
+
+## Resumed streams that never caught up
+
+On five machines at 37,500 writes/s, a lagging member ended about 190 streams of 1,500 watches each. They resumed on two members and
+stayed in replay until the load stopped: watch p99 was 83 s, and the next compaction canceled 96,646 watches. Each stream has its own
+cursor and scans every change, one step at a time in round robin. Once the number of streams times the write rate exceeds the speed of a
+scan, all of them fall behind together. Each watch that a client recreated also moved its stream's cursor back. At the reference load a
+member moves about 40 streams, which stays below that limit, and no test replayed many streams under continuous writes.
+
+A stream that can reach the dispatcher within 512 steps now keeps its worker until it has, and its new watches wait for its next turn. Each finished
+stream leaves the competition. Streams that lag by more than a million changes still share the workers, so that they cannot delay recent ones,
+and enough of them can still fall behind. One cursor for many streams would remove that limit, and was not built.

@@ -24,6 +24,10 @@ const (
 	// maxReplayRanges bounds the ranges that a query lists. Beyond it, the store
 	// scans all changes, and a peer sends the changes of all keys.
 	maxReplayRanges = 1024
+	// maxTurnSteps bounds the consecutive steps of a stream that is about to catch up.
+	// In strict round robin, each stream scans every new change, so none finishes once
+	// their number times the write rate exceeds the speed of a scan.
+	maxTurnSteps = 512
 	// replayRetryDelay is the pause of a RunReplay worker after a failed read.
 	replayRetryDelay = 20 * time.Millisecond
 )
@@ -35,6 +39,8 @@ type replay struct {
 	hasEndedWatchers bool
 	// isScheduled is true while the stream is in the replayQueue or in a step.
 	isScheduled bool
+	// turnStepCount is the number of steps in the current turn, or 0 between turns.
+	turnStepCount int
 
 	// Owned by the step, which reads history without a lock.
 	watchers []*watcher
@@ -44,31 +50,40 @@ type replay struct {
 	cursor int64
 }
 
-// replayQueue holds the streams that can take a replay step, in round-robin order.
+// replayQueue holds the streams that can take a replay step.
 type replayQueue struct {
-	mutex   sync.Mutex
-	streams []*Stream
-	pending chan struct{}
+	mutex sync.Mutex
+	// continuing streams are in their turn, and precede the waiting ones.
+	continuing, waiting []*Stream
+	pending             chan struct{}
 }
 
 func (q *replayQueue) signal() { wait.Notify(q.pending) }
 
-func (q *replayQueue) push(s *Stream) {
+func (q *replayQueue) push(s *Stream, isContinuing bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.streams = append(q.streams, s)
+	if isContinuing {
+		q.continuing = append(q.continuing, s)
+	} else {
+		q.waiting = append(q.waiting, s)
+	}
 	q.signal()
 }
 
 func (q *replayQueue) pop() *Stream {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.streams) == 0 {
+	streams := &q.continuing
+	if len(*streams) == 0 {
+		streams = &q.waiting
+	}
+	if len(*streams) == 0 {
 		return nil
 	}
-	s := q.streams[0]
-	q.streams[0], q.streams = nil, q.streams[1:]
-	if len(q.streams) > 0 {
+	s := (*streams)[0]
+	(*streams)[0], *streams = nil, (*streams)[1:]
+	if len(q.continuing)+len(q.waiting) > 0 {
 		q.signal()
 	}
 	return s
@@ -108,7 +123,14 @@ func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.replay.isScheduled = false
+	r := s.replay
+	r.isScheduled = false
+	// The turn continues if its remaining steps can reach the dispatcher.
+	r.turnStepCount++
+	reach := int64(maxTurnSteps-r.turnStepCount) * int64(h.config.MaxStepChanges)
+	if err != nil || len(r.watchers) == 0 || !s.hasReplayRoom() || max(h.revision.Load()-r.cursor, 0) >= reach {
+		r.turnStepCount = 0
+	}
 	if s.laggingCount == 0 {
 		s.replay = nil
 	}
@@ -116,11 +138,13 @@ func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	return true, err
 }
 
+func (s *Stream) hasReplayRoom() bool { return s.queue.bytes <= s.getQueueLimit()/replayQueueDivisor }
+
 // scheduleReplay requests a step if the queue has room. The caller holds mutex.
 func (s *Stream) scheduleReplay() {
-	if r := s.replay; r != nil && !r.isScheduled && !s.isFinished && s.queue.bytes <= s.getQueueLimit()/replayQueueDivisor {
+	if r := s.replay; r != nil && !r.isScheduled && !s.isFinished && s.hasReplayRoom() {
 		r.isScheduled = true
-		s.hub.replays.push(s)
+		s.hub.replays.push(s, r.turnStepCount > 0)
 	}
 }
 
@@ -203,7 +227,8 @@ func (s *Stream) stepReplay(ctx context.Context) error {
 	h := s.hub
 	s.mutex.Lock()
 	r, isFinished := s.replay, s.isFinished
-	if !isFinished {
+	// Incoming watchers would move the cursor back, so they wait for the next turn.
+	if !isFinished && r.turnStepCount == 0 {
 		r.updateMembers()
 	}
 	s.mutex.Unlock()
