@@ -24,8 +24,6 @@ const (
 	connectionWindowBytes = 4 << 20
 	maxHeaderListBytes    = 64 << 10
 	prefaceTimeout        = 30 * time.Second
-	// closeTimeout is how long a client has to read the last frames and close.
-	closeTimeout = time.Second
 )
 
 // connection is one HTTP/2 connection. Only serve reads from conn.

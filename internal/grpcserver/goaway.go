@@ -11,8 +11,15 @@ import (
 // DrainReason is the debug data of the first GOAWAY frame of GracefulStop.
 const DrainReason = "graceful_stop"
 
-// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
-const drainPingTimeout = 5 * time.Second
+const (
+	// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
+	drainPingTimeout = 5 * time.Second
+	// drainCloseTimeout is how long a client has to read the last responses and close.
+	// It allows for several retransmissions, because packet loss is a cause of drains.
+	drainCloseTimeout = 4 * time.Second
+	// errorCloseTimeout is the same for a client that has violated the protocol.
+	errorCloseTimeout = time.Second
+)
 
 type drainState uint8
 
@@ -57,7 +64,7 @@ func (c *connection) refuseNewStreams() {
 func (c *connection) closeIfDrained() {
 	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
 		c.drain = drainComplete
-		time.AfterFunc(closeTimeout, c.close)
+		time.AfterFunc(drainCloseTimeout, c.close)
 	}
 }
 
@@ -75,6 +82,6 @@ func (c *connection) sendFinalGoAway(code http2.ErrCode) {
 	c.output.addGoAway(c.lastAcceptedID, code, reason)
 	c.startFlush()
 	c.mutex.Unlock()
-	defer time.AfterFunc(closeTimeout, c.close).Stop()
+	defer time.AfterFunc(errorCloseTimeout, c.close).Stop()
 	_, _ = io.Copy(io.Discard, c.conn)
 }
