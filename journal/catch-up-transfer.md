@@ -43,7 +43,7 @@ must be able to fall after a leader change, and history that no member has must 
 ## Measurements
 
 `steadykv-bench catch-up --members 3 --scale 0.1 --random-values --write-rate 3000 --empty-disk`, 50 MB/s token bucket,
-one run each on a shared, busy machine. Full scale was not measured here.
+one run each on a shared, busy machine.
 
 | Run | Time to voter | Received | Link use | Peak disk ratio | Write p99 | Failed writes |
 |---|---|---|---|---|---|---|
@@ -52,3 +52,27 @@ one run each on a shared, busy machine. Full scale was not measured here.
 
 Both had equal hashes, no wrong answer and no leader change. The failed writes fell in the intervals with a kill. They
 may be requests in flight to the killed member, whose client traffic shares the capped link; this was not confirmed.
+
+## Full size
+
+The reference load on five members and one 32-vCPU machine, with a link of 50 MB/s, one run each. The commands are those of
+[benchmarks.md](../docs/benchmarks.md#catch-up) without `--scale` and `--link-rate`, and with `--write-rate 4000` for incompressible values.
+
+| Member | Commit | Voter after | Kills | Received | Link use | Peak disk use, relative to peers | Write p99 | Failed writes |
+|---|---|---|---|---|---|---|---|---|
+| Missed 20 minutes of writes | 8a0b006 | 62 s | 1 | 2.53 GB | 82% | 0.56 | 23 ms | 233 |
+| Empty disk | 4d63de0 | 69 s | 1 | 3.11 GB | 90% | 0.69 | 18 ms | 1,407 |
+| Empty disk, incompressible values, 4,000 writes/s | 85547cc | 187 s | 4 | 8.69 GB | 93% | 0.82 | 15 ms | 352 |
+| Empty disk, killed every 1.5 s, 100 times | f973919 | 180 s | 100 | 3.78 GB | 42% | 0.68 | 30 ms | 18,641 |
+
+The goal of 90% link use is missed in the first row. No run had a leader change or a wrong answer, and each ended with equal hashes. The failed writes were sent to the
+member in the moment of a kill, before the kernel had closed its sockets. With incompressible values at 15,000 writes/s
+(200,000 keys), the member cannot catch up, and its status names the write rate of 60 MB/s as the cause.
+
+| Interruption, with an empty disk and 8 GB to fetch | Count | Repeated transfer, mean | Peak disk use | Hashes |
+|---|---|---|---|---|
+| SIGKILL of the member every second, no writes | 100 | 2.6 MB | 0.99 | equal |
+| In turn, SIGKILL of the source, leader change and compaction; 20 writes/s | 11 | under 0.1 MB | 0.98 | equal |
+
+After each catch-up the benchmark kills the member once more under load. With 8.7 GB or more on disk it served again after
+1.3 s, and no run took more than 3.1 s. A restart just before a checkpoint is slower: see [storage](../docs/storage.md#measurements).
