@@ -77,7 +77,7 @@ ran maintenance to completion between writes. There are three changes, which the
   keeps under a quarter of the written bytes, against 92% before.
 - Background work yields to a waiting applier after 256 units, not 16. Beside an applier at full speed, in three
   alternating runs on a loaded machine, trimming freed 0.47, 0.15 and 1.65 versions per write before, and 0.74, 1.38 and
-  0.81 after.
+  0.81 after. That constant was [too large for small entries](#cleaning-delayed-the-applier).
 - The least log growth between checkpoints is 256 MiB, not 64. At the replay speed below, a small store's restart takes
   about half a second longer.
 
@@ -99,3 +99,17 @@ The first run of each series was the slowest, probably because the guest touches
 host. What remains is 2.9 s of checkpoint load and 3.7 s of applying, both bound by cache misses and page faults. The
 3 s goal would need a parallel load and a shorter replay, which costs checkpoint CPU all the time; it was not pursued.
 Replay time follows the number of writes, not their size, so a revision count also triggers checkpoints.
+
+## Cleaning delayed the applier
+
+In 30 minutes at the reference load, each member deflected calls for lag about once per compaction, 92 times in all, and 112 seconds had a write
+p99 above 40 ms. The first guess was trimming. A benchmark of trimming beside a paced applier showed no difference between batches of 16 and 256
+units, and metrics polled during the run showed no link to garbage collections or syncs.
+
+A profile of the 100 ms before three such log lines did: maintenance was in the cleaner's last phase, which looks up recent revisions at about
+2 µs each. The applier releases the lock after every entry, and got it back only after 256 of those lookups. Entries of a few writes arrive more often
+than that. Background work now does twice the work of the applier's latest batch, and at least 16 units.
+`mvcc.TestBackgroundWorkYieldsInProportionToTheApplier` checks it. The storage runs that chose 256 were short, and their appliers had large entries.
+
+The cost: beside an applier at full speed with entries of 6 puts, trimming freed 0.24 versions per write with a factor of 1, against 1.3 with the
+constant. With entries of 150 puts both freed 0.5-0.7. A saturated member has large entries, and the factor of 2 adds margin; it was not measured apart.

@@ -13,9 +13,10 @@ import (
 const (
 	// minBatchWork is the work that a scan does before it yields to the applier.
 	minBatchWork = 16
-	// minMaintenanceBatchWork replaces it for background work. A busy applier takes the
-	// lock for maxKeptLockWork, and trimming must free versions as fast as it adds them.
-	minMaintenanceBatchWork = 256
+	// maintenanceWorkFactor raises that for background work, relative to the applier's
+	// latest batch. Trimming must keep up with an applier that has large entries, and
+	// an applier that takes the lock for each small entry must not wait long for it.
+	maintenanceWorkFactor = 2
 	// bytesPerWork converts copied bytes to units of work, one of which is
 	// about the cost of visiting a key.
 	bytesPerWork = 1024
@@ -138,7 +139,7 @@ func (x *session) addWork() (isBatchComplete bool) {
 	x.work++
 	minWork := minBatchWork
 	if x.mode >= modeInspect {
-		minWork = minMaintenanceBatchWork
+		minWork = max(minWork, maintenanceWorkFactor*x.lastApplyWork)
 	}
 	return x.work >= x.config.BatchKeys || x.work >= minWork && x.isApplyWaiting.Load()
 }

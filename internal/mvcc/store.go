@@ -128,6 +128,8 @@ type Store struct {
 	// keptLockWork is positive while the applier holds mutex between two calls,
 	// and is the work done under it. Only the applier accesses it.
 	keptLockWork int
+	// lastApplyWork is the work of the applier's latest hold of mutex.
+	lastApplyWork int
 
 	retention retention
 	// extraDecoderCount counts the goroutines that decodeValues has running.

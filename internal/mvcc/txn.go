@@ -43,7 +43,7 @@ func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (
 	t.steps = s.plan[:0]
 	result, err := t.run(encoded)
 	clear(t.steps) // drops the references to encoded
-	s.plan = t.steps
+	s.plan, s.lastApplyWork = t.steps, t.work
 	if options.KeepsLock && t.work < maxKeptLockWork {
 		s.keptLockWork, t.isLocked = t.work+1, false
 	}
