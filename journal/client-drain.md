@@ -50,3 +50,10 @@ A member that is slow but correct redirects clientv3 calls, unless the client ha
    after 100 ms. A client that only ever repeats one request still looks like it has one endpoint.
 
 The same test decides between the redirect error and `no leader`, which closes all of a client's watches.
+
+## Closing a drained connection
+
+The server closed a drained connection 1 s after its last write to the kernel. Under loss the client's next packet can then cause a reset, which discards
+the last responses and the watch progress. At the reference load with a compaction every 45 s, two runs resynchronized 2,317 and 785 idle watches, and some of their
+errors were resets after a GOAWAY. The wait is now 4 s. The four runs after that had 1,149, 0, 2,869 and 0, so no gain is shown. The remaining
+resets are probably those of connections on which the GOAWAY does not arrive in time.

@@ -113,3 +113,6 @@ than that. Background work now does twice the work of the applier's latest batch
 
 The cost: beside an applier at full speed with entries of 6 puts, trimming freed 0.24 versions per write with a factor of 1, against 1.3 with the
 constant. With entries of 150 puts both freed 0.5-0.7. A saturated member has large entries, and the factor of 2 adds margin; it was not measured apart.
+
+In the first four minutes of three series of the fault matrix, 15 and 14 seconds had a write p99 above 40 ms before this change, and 2 after it.
+Over each whole series, members deflected calls for lag 48 and 85 times before, and once after. The series did not alternate, and the host's speed varies.
