@@ -59,8 +59,16 @@ collected for about 0.6 s of a list, while the stock client spent more than that
 
 - A bound on the bytes of unary responses that clients have not read.
 
-## A short run is not a sustained rate
+## Sustained rates
 
-The first search, with 2 s steps, found 100,000 writes/s at 256 B and 52,600 at 4 KB, against 11,500 for etcd at 256 B.
-Over 60 s, 50,000 at 4 KB failed in all three runs, with 9-17% of the writes refused or late. Later runs show that the CPUs are
-saturated ([log-as-store.md](log-as-store.md#maintenance-under-load)). `v0.1.0` was not run for 60 s.
+Short steps overstate both servers. At `9213f0e`, random 4 KB values passed 3 s at 38,000 writes/s with a p99 of 18-32 ms,
+and then failed over 60 s at 38,000 and at 33,440 in all three runs. They passed at 27,000 on a fresh cluster. etcd failed
+every 60 s run that it finished at its best rate for 3 s. [Performance](../docs/performance.md#write-rate) has the figures.
+
+An earlier failure at 50,000 compressible writes/s was CPU saturation ([log-as-store.md](log-as-store.md#maintenance-under-load)).
+These results have no known cause:
+
+- The failures with random values. Five members then write about 700 MB/s to one disk, but the disk was not monitored.
+- One of three runs with compressible 4 KB values had a p99 of 266 ms at 38,000 and 299 ms at 33,440, with 20 of 32 cores in use.
+- At the reference load, two of three runs had a p99 of 27 ms and one had 13 ms. `v0.1.0` had 17, 13 and 13 ms on 70% more CPU.
+  Three runs do not tell a regression from noise.
