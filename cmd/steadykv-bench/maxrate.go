@@ -38,6 +38,7 @@ func newMaxRateCommand() *cobra.Command {
 	flags.DurationVar(&search.StepDuration, "step-duration", 8*time.Second, "length of each step of the search, which starts at --write-rate; --duration confirms the result")
 	flags.Float64Var(&search.MaxRate, "max-write-rate", 1_000_000, "highest rate to try")
 	flags.DurationVar(&search.OverloadDuration, "overload-duration", 10*time.Second, "length of the overload; 0 omits it")
+	flags.Float64Var(&search.OverloadRate, "overload-rate", 0, "writes per second during the overload (default: twice the most that any step served)")
 	o.register(flags)
 	return command
 }

@@ -102,9 +102,15 @@ func TestFaultsIsolatesTheLeader(t *testing.T) {
 
 func TestMaxRateConfirmsTheRateCap(t *testing.T) {
 	t.Parallel()
-	results, _ := runBench[struct{ Sustained, Overload, Recovery phaseResult }](t,
+	results, _ := runBench[struct {
+		Sustained phaseResult
+		Overload  struct {
+			OfferedRate     float64                 `json:"offered_rate"`
+			RecoverySeconds []struct{ Count int64 } `json:"recovery_seconds"`
+		}
+	}](t,
 		"max-rate --members=1 --step-duration=1s --overload-duration=1s --max-write-rate=300 --latency-limit=1m", "--server="+harness.BuildSteadykv(t))
-	if r := results[0]; r.Sustained.Writes.Count == 0 || r.Overload.Writes.Count <= r.Sustained.Writes.Count || r.Recovery.Writes.Count == 0 {
+	if r := results[0]; r.Sustained.Writes.Count == 0 || r.Overload.OfferedRate <= 300 || r.Overload.RecoverySeconds[0].Count == 0 {
 		t.Errorf("result=%+v, expected a sustained phase, a larger overload and a recovery", r)
 	}
 }

@@ -19,10 +19,11 @@ type Phase struct {
 	// WriteRate, if positive, replaces Config.WriteRate.
 	WriteRate float64
 	Warmup    time.Duration
-	// WarmupSurplusRate adds writes during the warm-up, so that the measurement
-	// starts at the very end of an overload.
-	WarmupSurplusRate float64
-	Duration          time.Duration
+	Duration  time.Duration
+	// SurplusRate adds writes for the first SurplusDuration of the measurement, so
+	// that one phase covers an overload and the instant at which it ends.
+	SurplusRate     float64
+	SurplusDuration time.Duration
 	// OnStart, if set, runs from the start of the measurement, which lasts until
 	// Duration has elapsed and OnStart has returned. It may inject a fault.
 	OnStart func(context.Context) error
@@ -122,18 +123,18 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	defer traffic.stop()
 	previous := g.takeCheckpoint()
 	defer CallPeriodically(progressInterval, func() { previous = g.reportProgress(traffic, previous, result) })()
-	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.WarmupSurplusRate})
-	defer surplus.stop()
 	if err := wait.Sleep(ctx, phase.Warmup); err != nil {
 		return start, end, err
 	}
-	surplus.stopScheduling()
 
 	g.requestErrors.clearMessages()
 	start = g.takeCheckpoint()
 	current := &measurement{startTime: time.Now()}
 	current.endOffset.Store(math.MaxInt64)
 	g.measurement.Store(current)
+	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.SurplusRate})
+	defer surplus.stop()
+	defer time.AfterFunc(phase.SurplusDuration, surplus.stopScheduling).Stop()
 	if phase.OnStart != nil {
 		if err := phase.OnStart(ctx); err != nil {
 			return start, end, err

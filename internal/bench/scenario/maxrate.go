@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"steadykv/internal/bench/latency"
@@ -19,9 +18,6 @@ const (
 	ratePrecision       = 1.06
 	confirmationBackoff = 0.88
 	minSearchRate       = 10
-	overloadFactor      = 2
-	// recoveryFactor leaves the capacity to drain the backlog of an overload.
-	recoveryFactor = 0.5
 )
 
 // RateSearch finds the highest write rate whose p99 stays below LatencyLimit.
@@ -32,8 +28,10 @@ type RateSearch struct {
 	LatencyLimit time.Duration
 	// MaxRate ends the search even if the server could go further.
 	MaxRate float64
-	// OverloadDuration, if positive, adds phases at and after twice the rate found.
+	// OverloadDuration, if positive, adds an overload and StepDuration of recovery.
 	OverloadDuration time.Duration
+	// OverloadRate is, if 0, twice the highest rate that any step served.
+	OverloadRate float64
 }
 
 // RateResult is the outcome of a RateSearch.
@@ -41,10 +39,8 @@ type RateResult struct {
 	Server string         `json:"server"`
 	Steps  []*load.Result `json:"steps"`
 	// Sustained is the confirmed phase, or nil if no rate passed.
-	Sustained *load.Result `json:"sustained"`
-	Overload  *load.Result `json:"overload,omitempty"`
-	// Recovery starts at the instant when an overload ends.
-	Recovery *load.Result `json:"recovery,omitempty"`
+	Sustained *load.Result    `json:"sustained"`
+	Overload  *OverloadResult `json:"overload,omitempty"`
 }
 
 // Run searches on a new session of target, starting at its write rate. After an
@@ -73,13 +69,7 @@ func (r RateSearch) Run(ctx context.Context, target Target) (RateResult, error) 
 		if r.OverloadDuration <= 0 {
 			return nil
 		}
-		if result.Overload, err = runPhase("overload", overloadFactor*rate, r.OverloadDuration); err != nil {
-			return err
-		}
-		result.Recovery, err = session.Generator.RunPhase(ctx, load.Phase{
-			Name: target.Label + " recovery", WriteRate: math.Round(recoveryFactor * rate), Duration: r.StepDuration,
-			Warmup: r.OverloadDuration, WarmupSurplusRate: (overloadFactor - recoveryFactor) * rate,
-		})
+		result.Overload, err = r.runOverload(ctx, session, result.Steps)
 		return err
 	})
 	return result, err
@@ -115,22 +105,15 @@ func (r RateSearch) findRate(startRate float64, testRate func(rate float64, dura
 	return 0, nil
 }
 
-// FormatRateTables lists every phase, then the sustained rate of each run.
+// FormatRateTables lists every step and overload, then the sustained rate of each run.
 func FormatRateTables(results []RateResult) string {
 	phases := NewTable("Phase", "Offered/s", "Committed/s", "Seconds", "p99 ms", "Worst second", "Failed", "Leader changes", "Lost leases",
 		"Peak RSS", "Server cores", "Generator cores", "Schedule lag p99")
-	var details string
 	for _, result := range results {
-		for _, r := range slices.Concat(result.Steps, []*load.Result{result.Overload, result.Recovery}) {
-			if r != nil {
-				phases.AddRow(r.Name, r.OfferedWriteRate, math.Round(r.CommitRate), r.Seconds, r.Writes.P99, r.WorstSecondP99, r.Writes.FailedCount,
-					len(r.LeaderChanges), r.LostLeases, load.FormatBytes(r.PeakResidentBytes),
-					fmt.Sprintf("%.1f", r.ServerCores), fmt.Sprintf("%.1f", r.GeneratorCores), r.ScheduleLag.P99)
-			}
-		}
-		if result.Recovery != nil {
-			details += fmt.Sprintf("- %s errors in overload: %v; p99 of each second after it: %s\n", result.Server, result.Overload.Errors,
-				FormatEach(result.Recovery.WriteSeconds, func(s latency.Summary) latency.Milliseconds { return s.P99 }))
+		for _, r := range result.Steps {
+			phases.AddRow(r.Name, r.OfferedWriteRate, math.Round(r.CommitRate), r.Seconds, r.Writes.P99, r.WorstSecondP99, r.Writes.FailedCount,
+				len(r.LeaderChanges), r.LostLeases, load.FormatBytes(r.PeakResidentBytes),
+				fmt.Sprintf("%.1f", r.ServerCores), fmt.Sprintf("%.1f", r.GeneratorCores), r.ScheduleLag.P99)
 		}
 	}
 	summary := NewTable("Server", "Sustained writes/s, each run")
@@ -142,5 +125,5 @@ func FormatRateTables(results []RateResult) string {
 			return fmt.Sprintf("%.0f", r.Sustained.OfferedWriteRate)
 		}))
 	}
-	return fmt.Sprintf("%s\n%s\n%s", phases, details, summary)
+	return fmt.Sprintf("%s\n%s\n%s", phases, formatOverloadTable(results), summary)
 }
