@@ -21,7 +21,7 @@ func newOperationsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "operations",
 		Short:   summary,
-		Long:    summary + ".\n\nOperations (--scale multiplies the large size):\n" + operations.Describe(),
+		Long:    summary + ".\n\nOperations (--scale multiplies the large size; a small one of a few ms is repeated, and its median is reported):\n" + operations.Describe(),
 		Example: "  steadykv-bench operations --server steadykv --server etcd --write-rate 5000 --operations list,count",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

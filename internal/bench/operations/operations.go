@@ -32,9 +32,11 @@ type Operation struct {
 	// Unit says what the size counts, and Description what the time covers.
 	Unit, Description    string
 	smallSize, largeSize int
-	// prepare does the untimed part and returns the timed one.
-	prepare func(ctx context.Context, t *trial) (timedFunction, error)
+	prepare              prepareFunction
 }
+
+// prepareFunction does the untimed part of a trial and returns the timed one.
+type prepareFunction func(ctx context.Context, t *trial) (timedFunction, error)
 
 // timedFunction returns the figure of a trial.
 type timedFunction func(context.Context) (time.Duration, error)
@@ -46,15 +48,15 @@ func List() []Operation {
 		{"list", "keys", "one list in pages of 10,000 keys", 500, 1_000_000, prepareList},
 		{"range-stream", "keys", "one RangeStream", 500, 1_000_000, prepareRangeStream},
 		{"count", "keys", "20 count-only ranges", 500, 1_000_000, prepareCounts},
-		{"range-delete", "keys", "one DeleteRange", 100, 100_000, prepareRangeDelete},
+		{"range-delete", "keys", "one DeleteRange", 100, 100_000, repeatIfSmall(prepareRangeDelete)},
 		{"transaction", "puts per Txn", "200 transactions", 4, maxTxnPuts, prepareTransactions},
-		{"watch-create", "watches", "creation on 32 streams", 100, 300_000, prepareWatchCreation},
-		{"watch-replay", "events", "one watch from an old revision", 100, 100_000, prepareWatchReplay},
+		{"watch-create", "watches", "creation on 32 streams", 100, 300_000, repeatIfSmall(prepareWatchCreation)},
+		{"watch-replay", "events", "one watch from an old revision", 100, 100_000, repeatIfSmall(prepareWatchReplay)},
 		{"watch-fan-out", "connections", "10 puts to one key, each delivered to all", 100, 40_000, prepareFanOut},
 		{"watch-stuck", "watches", "10 s without reading prev_kv watches on all keys", 1, 100, prepareStuckWatches},
-		{"lease-grant", "leases", "all grants", 100, 40_000, prepareLeaseGrants},
-		{"lease-renew", "leases", "one renewal of each", 100, 40_000, prepareLeaseRenewals},
-		{"lease-revoke", "leases", "all revocations, or those of 10 s", 100, 40_000, prepareLeaseRevocations},
+		{"lease-grant", "leases", "all grants", 100, 40_000, repeatIfSmall(prepareLeaseGrants)},
+		{"lease-renew", "leases", "one renewal of each", 100, 40_000, repeatIfSmall(prepareLeaseRenewals)},
+		{"lease-revoke", "leases", "all revocations, or those of 10 s", 100, 40_000, repeatIfSmall(prepareLeaseRevocations)},
 		{"connect", "connections", "connect, get and create a watch, all at once", 100, 40_000, prepareConnections},
 		{"reconnect", "connections", "close all, then the same as connect", 100, 40_000, prepareReconnections},
 		// Last, because expiries that outlast the trial would disturb the next ones.
@@ -130,6 +132,16 @@ func (t *trial) addFinalizer(finalize func(context.Context) error) {
 	t.finalizers = append(t.finalizers, finalize)
 }
 
+// runFinalizers calls the finalizers in reverse order.
+func (t *trial) runFinalizers(ctx context.Context) (err error) {
+	for _, finalize := range slices.Backward(t.finalizers) {
+		finalizerContext, cancel := context.WithTimeout(ctx, operationTimeout)
+		err = errors.Join(err, finalize(finalizerContext))
+		cancel()
+	}
+	return err
+}
+
 // Run passes each result to onResult. An operation that fails does not stop the
 // others; the error covers them all.
 func (s Suite) Run(ctx context.Context, target scenario.Target, onResult func(Result) error) error {
@@ -176,13 +188,7 @@ func runTrial(ctx context.Context, operation Operation, t *trial, result *Result
 		})
 		return err
 	})
-	defer func() {
-		for _, finalize := range slices.Backward(t.finalizers) {
-			finalizerContext, cancel := context.WithTimeout(ctx, operationTimeout)
-			err = errors.Join(err, finalize(finalizerContext))
-			cancel()
-		}
-	}()
+	defer func() { err = errors.Join(err, t.runFinalizers(ctx)) }()
 	trialContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	run, err := operation.prepare(trialContext, t)
@@ -227,8 +233,7 @@ func FormatTable(results []Result) string {
 		for _, result := range results {
 			times = append(times, result.Time)
 		}
-		slices.Sort(times)
-		return times[len(times)/2]
+		return computeMedian(times)
 	}
 	for _, rows := range scenario.GroupBy(results, func(r Result) string { return fmt.Sprint(r.Operation, r.Size) }) {
 		servers := scenario.GroupBy(rows, func(r Result) string { return r.Server })
