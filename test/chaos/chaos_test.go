@@ -31,6 +31,8 @@ const (
 	maxStepPause = 500 * time.Millisecond
 	// progressWrites is the number of writes that shows that the cluster commits.
 	progressWrites = 20
+	// watchGroupCount streams of watches resume on other members as the faults move them.
+	watchGroupCount = 8
 )
 
 func TestRandomFaults(t *testing.T) {
@@ -94,7 +96,7 @@ func newRun(t *testing.T, voterCount int) *run {
 		r.targets = append(r.targets, &target{Member: member, id: r.cluster.GetMemberID(member)})
 	}
 	t.Cleanup(r.reportFailure)
-	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64()})
+	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount})
 	r.load.Fill(100, 32<<10)
 	return r
 }

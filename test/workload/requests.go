@@ -33,6 +33,12 @@ func (w *worker) chooseKey() string {
 	return fmt.Sprintf("%s%03d", coldPrefix, w.random.IntN(coldKeyCount))
 }
 
+// choosePrefix returns a key without up to two of its last bytes.
+func (w *worker) choosePrefix() string {
+	key := w.chooseKey()
+	return key[:len(key)-w.random.IntN(3)]
+}
+
 // choosePastRevision returns a revision of this window that a watch has received.
 func (w *worker) choosePastRevision() (revision int64) {
 	age := w.random.Int64N(maxRevisionAge)

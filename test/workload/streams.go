@@ -28,6 +28,16 @@ const (
 	maxRenewalCount = 30
 )
 
+// watchStream is one gRPC stream of watches, across its reconnections.
+type watchStream struct {
+	clientv3.Watcher
+	endpoints []string
+}
+
+func getDefaultStream(client *clientv3.Client) watchStream {
+	return watchStream{client.Watcher, client.Endpoints()}
+}
+
 // watchAllKeys extends the change log until the window ends. After a compaction
 // that passed it, it starts again from the end of the change log.
 func (w *Workload) watchAllKeys(client *clientv3.Client, watchedRevision *atomic.Int64) {
@@ -35,7 +45,7 @@ func (w *Workload) watchAllKeys(client *clientv3.Client, watchedRevision *atomic
 		// The last revision is received again, so that watchedRevision reaches it.
 		var startRevision int64
 		w.updateRecord(func(h *history.History) { startRevision = max(h.InitialRevision+1, h.GetLastRevision()) })
-		w.watchPrefix(w.ctx, client, "", startRevision, func(h *history.History, response history.WatchResponse) {
+		w.watchPrefix(w.ctx, getDefaultStream(client), "", startRevision, func(h *history.History, response history.WatchResponse) {
 			for events := response.Events; len(events) > 0; {
 				revision, count := events[0].ModRevision, 1
 				for count < len(events) && events[count].ModRevision == revision {
@@ -57,17 +67,16 @@ func (w *worker) watchBriefly() {
 	ctx, cancel := context.WithTimeout(w.loopCtx, briefWatchDuration)
 	defer cancel()
 	time.AfterFunc(briefWatchDuration/2, func() { _ = w.client.RequestProgress(ctx) }) // It fails only without a stream.
-	key := w.chooseKey()
 	startRevision := w.choosePastRevision() + 1 + w.random.Int64N(maxFutureRevisions)
-	w.workload.watchPrefix(ctx, w.client, key[:len(key)-w.random.IntN(3)], startRevision, func(*history.History, history.WatchResponse) {})
+	w.workload.watchPrefix(ctx, getDefaultStream(w.client), w.choosePrefix(), startRevision, func(*history.History, history.WatchResponse) {})
 	<-ctx.Done()
 }
 
 // watchPrefix records one watch until it ends. It calls observe with the record locked.
-func (w *Workload) watchPrefix(ctx context.Context, client *clientv3.Client, prefix string, startRevision int64, observe func(*history.History, history.WatchResponse)) {
-	watch := &history.Watch{Endpoints: client.Endpoints(), Prefix: prefix, StartRevision: startRevision}
+func (w *Workload) watchPrefix(ctx context.Context, stream watchStream, prefix string, startRevision int64, observe func(*history.History, history.WatchResponse)) {
+	watch := &history.Watch{Endpoints: stream.endpoints, Prefix: prefix, StartRevision: startRevision}
 	w.updateRecord(func(h *history.History) { h.Watches = append(h.Watches, watch) })
-	responses := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(startRevision), clientv3.WithPrevKV())
+	responses := stream.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(startRevision), clientv3.WithPrevKV())
 	for {
 		// clientv3 may leave the channel of a canceled watch open until it has reconnected.
 		var received clientv3.WatchResponse

@@ -42,6 +42,8 @@ type Options struct {
 	// the client with all endpoints, and wait for up to harness.Timeout.
 	RequiresEveryWrite bool
 	DisablesCompaction bool
+	// WatchGroupCount adds streams whose watches last for the window and must reach its end.
+	WatchGroupCount int
 	// HeldTTL is the TTL of the lease that is renewed throughout.
 	HeldTTL time.Duration
 	// SelectMembers returns the members of the first window. The default is all.
@@ -63,6 +65,7 @@ type Workload struct {
 	requestWorkers, streamWorkers sync.WaitGroup
 	shared                        *clientv3.Client
 	pinned                        map[*harness.Member]*pinnedClient
+	watchGroups                   []*watchGroup
 	writeCount                    atomic.Int64
 
 	// mutex guards record and all that it points to.
@@ -121,6 +124,10 @@ func (w *Workload) Resume(members ...*harness.Member) {
 		repeat(compactionInterval, (*worker).compact, w.shared)
 	}
 	w.streamWorkers.Go(func() { w.watchAllKeys(w.shared, new(atomic.Int64)) })
+	w.watchGroups = nil
+	for range w.options.WatchGroupCount {
+		w.watchGroups = append(w.watchGroups, w.startWatchGroup())
+	}
 	for _, member := range members {
 		client := &pinnedClient{Client: w.newClient(member)}
 		w.pinned[member] = client
@@ -147,6 +154,9 @@ func (w *Workload) closeClients() {
 	w.cancel()
 	w.requestWorkers.Wait()
 	w.streamWorkers.Wait()
+	for _, group := range w.watchGroups {
+		group.stream.Close()
+	}
 	w.shared.Close()
 	for _, client := range w.pinned {
 		client.Close()
@@ -277,6 +287,9 @@ func (w *Workload) collectFinalState(members []*harness.Member) error {
 	})
 	if err != nil {
 		return errors.Join(err, lastErr)
+	}
+	if err := w.waitForWatchGroups(revision); err != nil {
+		return err
 	}
 	w.updateRecord(func(h *history.History) { h.Finals, h.Hashes = finals, hashes })
 	revision = slices.MaxFunc(finals, func(a, b *history.Operation) int { return cmp.Compare(a.Revision, b.Revision) }).Revision
