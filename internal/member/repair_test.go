@@ -55,17 +55,28 @@ func startMembers(t *testing.T, fileSystems ...vfs.FS) (members []*Member) {
 		peers = append(peers, formation.Peer{Name: fmt.Sprint("member", i), PeerURLs: []string{fmt.Sprint("http://127.0.0.1:", port)}})
 	}
 	for i, peer := range peers {
-		m, err := Start(Config{
+		members = append(members, startMember(t, Config{
 			Name: peer.Name, FS: fileSystems[i], DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir(), SegmentBytes: 64 << 10,
 			ListenPeerURLs: peer.PeerURLs, InitialCluster: peers, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(m.Stop)
-		members = append(members, m)
+		}))
 	}
 	return members
+}
+
+// startMember starts a member that stops with the test, unless the test has stopped it.
+func startMember(t *testing.T, config Config) *Member {
+	m, err := Start(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		select {
+		case <-m.stopping:
+		default:
+			m.Stop()
+		}
+	})
+	return m
 }
 
 // Of two voters, each is part of every commit.
