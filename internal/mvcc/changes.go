@@ -13,6 +13,10 @@ import (
 const (
 	defaultMaxChanges     = 4096
 	defaultMaxChangeBytes = 4 << 20
+	// maxListedKeys bounds the keys whose chains one query follows.
+	maxListedKeys = 4096
+	// windowDivisor shortens the revisions of a query whose keys have too many changes.
+	windowDivisor = 4
 )
 
 // ChangeQuery selects events for ReadChanges. The limits are checked between
@@ -26,8 +30,11 @@ type ChangeQuery struct {
 	// must not retain key or call the store. Nil selects all, without PrevKv.
 	Select func(key []byte) (isSelected, needsPrevious bool)
 	// Ranges, which may overlap, is an optional promise that Select accepts only
-	// keys in them. If they hold few changes, the others are not scanned.
+	// keys in them. If they hold few keys, the changes of others are not scanned.
 	Ranges []keyrange.Range
+	// MaxRangeKeys, if positive, forbids a scan. If Ranges hold more keys, or
+	// too many for one query, nextRevision is FromRevision.
+	MaxRangeKeys int64
 	// IncludesCompacted reads below the compact revision as long as that
 	// history has not been discarded. See RetainHistory.
 	IncludesCompacted bool
@@ -86,12 +93,12 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 	if !isComplete {
 		return ErrHistoryUnavailable
 	}
-	changes, isListed, err := r.listChanges(query.Ranges)
-	if err != nil {
+	newestVersions, isListed, err := r.listNewestVersions(query.Ranges, cmp.Or(query.MaxRangeKeys, r.lastRevision-r.nextRevision))
+	switch {
+	case isListed:
+		return r.collectListed(newestVersions)
+	case err != nil || query.MaxRangeKeys > 0:
 		return err
-	}
-	if isListed {
-		return r.collectListed(changes)
 	}
 	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision++ {
 		r.remainingChanges--
@@ -102,35 +109,60 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 	return nil
 }
 
-// listChanges finds the changes of ranges through their keys' chains. It gives
-// up if that takes more steps than one scan of the timeline would.
-func (r *changeReader) listChanges(ranges []keyrange.Range) (changes []changeID, isListed bool, err error) {
-	budget := min(r.lastRevision-r.nextRevision, int64(max(r.remainingChanges, defaultMaxChanges)))
-	if len(ranges) == 0 || int64(len(ranges)) > budget {
+// listNewestVersions returns the newest version from nextRevision to lastRevision
+// of each key in ranges, unless they hold more than maxKeys keys. The session's pin
+// keeps these versions valid across yields.
+func (r *changeReader) listNewestVersions(ranges []keyrange.Range, maxKeys int64) (versions []*versionRecord, isListed bool, err error) {
+	remainingKeys := min(maxKeys, maxListedKeys)
+	if len(ranges) == 0 || int64(len(ranges)) > remainingKeys || r.lastRevision < r.nextRevision {
 		return nil, false, nil
 	}
 	for _, keys := range ranges {
-		if !keys.IsSingleKey() && r.countLatest(keys) > budget {
+		if !keys.IsSingleKey() && r.countLatest(keys) > remainingKeys {
 			return nil, false, nil
 		}
 		err := r.scanKeys(keys, func(keyID uint32, _ []byte) bool {
-			budget--
-			for version := r.getLatest(keyID); version != nil && version.modRevision >= r.nextRevision && budget >= 0; version = r.getPrevious(version) {
-				if budget--; version.modRevision <= r.lastRevision {
-					changes = append(changes, version.getChangeID())
-				}
+			if version := r.seekRevision(r.getLatest(keyID), r.lastRevision); version != nil && version.modRevision >= r.nextRevision {
+				versions = append(versions, version)
 			}
-			return budget >= 0
+			remainingKeys--
+			return remainingKeys >= 0
 		})
-		if err != nil || budget < 0 {
+		if err != nil || remainingKeys < 0 {
 			return nil, false, err
 		}
 	}
-	slices.SortFunc(changes, changeID.compare)
-	return slices.Compact(changes), true, nil
+	return versions, true, nil
 }
 
-func (r *changeReader) collectListed(changes []changeID) error {
+// listChanges returns the changes from nextRevision to lastRevision in the chains
+// that start at newestVersions. A chain leads from new to old, so the oldest changes
+// are found by lowering lastRevision whenever there are more than remainingChanges.
+func (r *changeReader) listChanges(newestVersions []*versionRecord) (changes []changeID, err error) {
+	for _, version := range newestVersions {
+		for ; ; version = r.getPrevious(version) {
+			if version = r.seekRevision(version, r.lastRevision); version == nil || version.modRevision < r.nextRevision {
+				break
+			}
+			changes = append(changes, version.getChangeID())
+			for len(changes) > r.remainingChanges && r.lastRevision > r.nextRevision {
+				r.lastRevision = r.nextRevision + (r.lastRevision-r.nextRevision)/windowDivisor
+				changes = slices.DeleteFunc(changes, func(change changeID) bool { return change.revision > r.lastRevision })
+			}
+			if err := r.yieldIfDue(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	slices.SortFunc(changes, changeID.compare)
+	return slices.Compact(changes), nil
+}
+
+func (r *changeReader) collectListed(newestVersions []*versionRecord) error {
+	changes, err := r.listChanges(newestVersions)
+	if err != nil {
+		return err
+	}
 	for i, change := range changes {
 		if i > 0 && change.revision != changes[i-1].revision && r.remainingBytes <= 0 {
 			r.nextRevision = change.revision

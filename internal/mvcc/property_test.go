@@ -125,13 +125,14 @@ func (c *modelChecker) checkChanges() {
 	}
 	if c.isOneIn(2) {
 		query.Ranges = []keyrange.Range{keys, {Key: c.makeKey()}}
+		query.MaxRangeKeys = int64(c.IntN(3) * c.IntN(20))
 	}
 	events, nextRevision, err := c.subject.ReadChanges(query)
 	if query.FromRevision < c.model.compactRevision && (err != nil || !query.IncludesCompacted) {
 		requireSameOutcome(c, nil, nil, nil, err, rpctypes.ErrGRPCCompacted)
 		return
 	}
-	if nextRevision == query.FromRevision && nextRevision <= c.revision && query.ToRevision == 0 {
+	if nextRevision == query.FromRevision && nextRevision <= c.revision && query.ToRevision == 0 && query.MaxRangeKeys == 0 {
 		c.Fatalf("no progress from revision %d", nextRevision)
 	}
 	expected := slices.DeleteFunc(slices.Concat(c.model.events[query.FromRevision:nextRevision]...), func(event *mvccpb.Event) bool {

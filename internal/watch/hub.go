@@ -3,8 +3,9 @@
 //
 // A watcher is live or lagging. The dispatcher tails the store once for all live
 // watchers. A watcher lags if it starts in the past, if its stream's queue is
-// full, or if the store jumps over history; replay then reads history for all
-// lagging watchers of a stream in one scan, and makes them live again.
+// full, or if the store jumps over history. Replay then reads the history of each
+// narrow watcher through the key index, reads the rest for all lagging watchers of
+// a stream in one scan, and makes them live again.
 //
 // Dispatch and Replay are bounded, deterministic steps, and only RunReplay has
 // goroutines. The lock order is Hub.mutex, Stream.mutex, and then the mutex

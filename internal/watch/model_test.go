@@ -257,7 +257,7 @@ func runModel(t *testing.T, seed uint64, counts map[string]int) {
 			}
 			source.firstAvailable, source.trimRevision = source.Revision()+1, source.compactRevision
 		case choice < 199:
-			isPeerDown = random.IntN(3) == 0
+			isPeerDown, source.requiresScan = random.IntN(3) == 0, random.IntN(3) == 0
 		default:
 			for client.stream.Finish(); client.receive(t); {
 			}
@@ -270,6 +270,7 @@ func runModel(t *testing.T, seed uint64, counts map[string]int) {
 		client.checkComplete(t)
 		client.stream.Close()
 	}
+	counts["seeks"] += source.seekCount
 	counts["demotions"] += int(hub.Stats().Demotions)
 	checkEmpty(t, hub)
 }
@@ -282,7 +283,7 @@ func TestRandomOperationsMatchLinearScan(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-	for _, name := range []string{"events", "progress", "compacted", "fragment", "remote", "demotions"} {
+	for _, name := range []string{"events", "progress", "compacted", "fragment", "remote", "seeks", "demotions"} {
 		if counts[name] < 100 {
 			t.Errorf("only %d cases of %q were checked", counts[name], name)
 		}

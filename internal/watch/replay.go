@@ -34,9 +34,9 @@ const (
 
 // replay is the shared cursor of a stream's lagging watchers.
 type replay struct {
-	// Guarded by Stream.mutex.
-	incoming         []*watcher
-	hasEndedWatchers bool
+	// Guarded by Stream.mutex. Watchers pass from seeking to incoming to watchers.
+	seeking, incoming []*watcher
+	hasEndedWatchers  bool
 	// isScheduled is true while the stream is in the replayQueue or in a step.
 	isScheduled bool
 	// turnStepCount is the number of steps in the current turn, or 0 between turns.
@@ -45,8 +45,8 @@ type replay struct {
 	// Owned by the step, which reads history without a lock.
 	watchers []*watcher
 	index    index
-	// cursor is the next revision to read. A watcher continues at the larger of
-	// cursor and its nextRevision.
+	// cursor is the next revision to read, or math.MaxInt64 without watchers. A
+	// watcher continues at the larger of cursor and its nextRevision.
 	cursor int64
 }
 
@@ -156,10 +156,10 @@ func (s *Stream) addLaggingCount(delta int) {
 // addLagging passes w, which is in no index, to the replay. The caller holds mutex.
 func (s *Stream) addLagging(w *watcher) {
 	if s.replay == nil {
-		s.replay = &replay{}
+		s.replay = &replay{cursor: math.MaxInt64}
 	}
 	w.state = stateLagging
-	s.replay.incoming = append(s.replay.incoming, w)
+	s.replay.seeking = append(s.replay.seeking, w)
 	s.addLaggingCount(1)
 	s.scheduleReplay()
 }
@@ -226,11 +226,13 @@ func (r *replay) listRanges() []keyrange.Range {
 func (s *Stream) stepReplay(ctx context.Context) error {
 	h := s.hub
 	s.mutex.Lock()
-	r, isFinished := s.replay, s.isFinished
-	// Incoming watchers would move the cursor back, so they wait for the next turn.
-	if !isFinished && r.turnStepCount == 0 {
+	r := s.replay
+	// New watchers would move the cursor back, so they wait for the next turn.
+	if r.turnStepCount == 0 && !s.isFinished {
+		s.seekWatchers(r)
 		r.updateMembers()
 	}
+	isFinished := s.isFinished
 	s.mutex.Unlock()
 	if isFinished {
 		return nil

@@ -9,6 +9,7 @@ import (
 func TestManyResumedStreamsCatchUpUnderWrites(t *testing.T) {
 	const streamCount, stepChanges, maxStepCount = 40, 16, 5000
 	source, first := newTestStream(Config{MaxStepChanges: stepChanges})
+	source.requiresScan = true
 	hub := first.hub
 	for range 4 * stepChanges {
 		source.write(testValue, "other")
@@ -33,6 +34,7 @@ func TestManyResumedStreamsCatchUpUnderWrites(t *testing.T) {
 func TestNewWatchesDoNotRestartAReplay(t *testing.T) {
 	const stepChanges, stepCount = 16, 8
 	source, stream := newTestStream(Config{MaxStepChanges: stepChanges})
+	source.requiresScan = true
 	for range (stepCount - 2) * stepChanges {
 		source.write(testValue, "other")
 	}
@@ -50,6 +52,7 @@ func TestNewWatchesDoNotRestartAReplay(t *testing.T) {
 
 func TestDistantReplayDoesNotDelayARecentOne(t *testing.T) {
 	source, distant := newTestStream(Config{MaxStepChanges: 1})
+	source.requiresScan = true
 	for range 2 * maxTurnSteps {
 		source.write(testValue, "other")
 	}

@@ -24,8 +24,10 @@ type fakeSource struct {
 	current   map[string]*mvccpb.KeyValue
 	// History below firstAvailable is missing, and below trimRevision it is gone.
 	compactRevision, trimRevision, firstAvailable, retainedRevision int64
-	readCount                                                       int
+	readCount, seekCount                                            int
 	readError                                                       error
+	// requiresScan makes every range exceed ChangeQuery.MaxRangeKeys, as an unbounded one does.
+	requiresScan bool
 }
 
 func newFakeSource() *fakeSource {
@@ -83,6 +85,12 @@ func (f *fakeSource) RetainHistory(fromRevision int64) {
 func (f *fakeSource) ReadChanges(query mvcc.ChangeQuery) (events []*mvccpb.Event, next int64, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if query.MaxRangeKeys > 0 {
+		if f.requiresScan || query.Ranges[0].IsUnbounded() {
+			return nil, query.FromRevision, nil
+		}
+		f.seekCount++
+	}
 	f.readCount++
 	switch from := query.FromRevision; {
 	case f.readError != nil:
@@ -92,11 +100,17 @@ func (f *fakeSource) ReadChanges(query mvcc.ChangeQuery) (events []*mvccpb.Event
 	case from < f.firstAvailable:
 		return nil, 0, mvcc.ErrHistoryUnavailable
 	}
+	isInRanges := func(key []byte) bool {
+		return slices.ContainsFunc(query.Ranges, func(r keyrange.Range) bool { return r.Contains(key) })
+	}
 	changeCount, byteCount := 0, 0
 	for next = query.FromRevision; next <= query.ToRevision && changeCount < query.MaxChanges && byteCount < query.MaxBytes; next++ {
 		for _, event := range f.revisions[next] {
-			changeCount++
-			if len(query.Ranges) > 0 && !slices.ContainsFunc(query.Ranges, func(r keyrange.Range) bool { return r.Contains(event.Kv.Key) }) {
+			isSkipped := len(query.Ranges) > 0 && !isInRanges(event.Kv.Key)
+			if !isSkipped || query.MaxRangeKeys == 0 {
+				changeCount++
+			}
+			if isSkipped {
 				continue
 			}
 			if isSelected, needsPrevious := query.Select(event.Kv.Key); isSelected {

@@ -231,6 +231,7 @@ func TestStuckStreamsHaveBoundedMemory(t *testing.T) {
 func TestLaggingWatchesShareOneScan(t *testing.T) {
 	const watchCount = 3 * maxLockedWatchers
 	source, stream := newTestStream(Config{MaxStepChanges: 1024})
+	source.requiresScan = true
 	for i := range watchCount {
 		source.write(testValue, fmt.Sprint(i))
 	}
