@@ -24,10 +24,13 @@ const (
 	// maxReplayRanges bounds the ranges that a query lists. Beyond it, the store
 	// scans all changes, and a peer sends the changes of all keys.
 	maxReplayRanges = 1024
-	// maxTurnSteps bounds the consecutive steps of a stream that is about to catch up.
+	// maxTurnSteps bounds the preferred steps of a stream that is about to catch up.
 	// In strict round robin, each stream scans every new change, so none finishes once
 	// their number times the write rate exceeds the speed of a scan.
 	maxTurnSteps = 512
+	// blockedStepTimeout is the time after which a step is assumed to wait for the
+	// disk or a peer, and no longer excludes the steps of other RunReplay workers.
+	blockedStepTimeout = 10 * time.Millisecond
 	// replayRetryDelay is the pause of a RunReplay worker after a failed read.
 	replayRetryDelay = 20 * time.Millisecond
 )
@@ -53,8 +56,9 @@ type replay struct {
 // replayQueue holds the streams that can take a replay step.
 type replayQueue struct {
 	mutex sync.Mutex
-	// continuing streams are in their turn, and precede the waiting ones.
+	// continuing streams are in their turn, and get every other step.
 	continuing, waiting []*Stream
+	isWaitingNext       bool
 	pending             chan struct{}
 }
 
@@ -71,13 +75,20 @@ func (q *replayQueue) push(s *Stream, isContinuing bool) {
 	q.signal()
 }
 
+func (q *replayQueue) hasContinuing() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.continuing) > 0
+}
+
 func (q *replayQueue) pop() *Stream {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	streams := &q.continuing
-	if len(*streams) == 0 {
+	if len(*streams) == 0 || q.isWaitingNext && len(q.waiting) > 0 {
 		streams = &q.waiting
 	}
+	q.isWaitingNext = streams == &q.continuing
 	if len(*streams) == 0 {
 		return nil
 	}
@@ -90,12 +101,21 @@ func (q *replayQueue) pop() *Stream {
 }
 
 // RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.
+// One step runs at a time unless it blocks, so that replay takes about one processor
+// and leaves the others, and the store's lock, to the applier.
 func (h *Hub) RunReplay(ctx context.Context) {
 	var workers sync.WaitGroup
+	semaphore := make(chan struct{}, 1)
+	release := func() { <-semaphore }
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
 			for ctx.Err() == nil {
+				semaphore <- struct{}{}
+				timer := time.AfterFunc(blockedStepTimeout, release)
 				didWork, err := h.Replay(ctx)
+				if timer.Stop() {
+					release()
+				}
 				if err != nil {
 					time.Sleep(replayRetryDelay)
 				} else if !didWork {
@@ -125,10 +145,12 @@ func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	defer s.mutex.Unlock()
 	r := s.replay
 	r.isScheduled = false
-	// The turn continues if its remaining steps can reach the dispatcher.
+	// The turn continues if its remaining steps can reach the dispatcher. None begins
+	// while another stream is in its turn.
+	isRefused := r.turnStepCount == 0 && h.replays.hasContinuing()
 	r.turnStepCount++
 	reach := int64(maxTurnSteps-r.turnStepCount) * int64(h.config.MaxStepChanges)
-	if err != nil || len(r.watchers) == 0 || !s.hasReplayRoom() || max(h.revision.Load()-r.cursor, 0) >= reach {
+	if err != nil || isRefused || len(r.watchers) == 0 || !s.hasReplayRoom() || max(h.revision.Load()-r.cursor, 0) >= reach {
 		r.turnStepCount = 0
 	}
 	if s.laggingCount == 0 {

@@ -2,7 +2,14 @@ package watch
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"steadykv/internal/mvcc"
 )
 
 // Together the streams scan more slowly than the store is written.
@@ -50,21 +57,64 @@ func TestNewWatchesDoNotRestartAReplay(t *testing.T) {
 	}
 }
 
-func TestDistantReplayDoesNotDelayARecentOne(t *testing.T) {
-	source, distant := newTestStream(Config{MaxStepChanges: 1})
-	source.requiresScan = true
-	for range 2 * maxTurnSteps {
-		source.write(testValue, "other")
-	}
-	runSteps(t, distant.hub)
-	distant.Create(newRequest("idle", 2))
-	distant.hub.NewStream().Create(newRequest("idle", source.Revision()))
-	for range 2 {
-		if _, err := distant.hub.Replay(t.Context()); err != nil {
-			t.Fatal(err)
+// The shorter replay is in its turn, and the longer one is too distant for a turn.
+func TestLongReplayDoesNotDelayARecentOne(t *testing.T) {
+	for _, writeCount := range []int{maxTurnSteps / 2, 2 * maxTurnSteps} {
+		source, distant := newTestStream(Config{MaxStepChanges: 1})
+		source.requiresScan = true
+		for range writeCount {
+			source.write(testValue, "other")
+		}
+		runSteps(t, distant.hub)
+		distant.Create(newRequest("idle", 2))
+		distant.hub.NewStream().Create(newRequest("idle", source.Revision()))
+		for range 3 {
+			if _, err := distant.hub.Replay(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if count := distant.hub.Stats().LaggingWatchers; count != 1 {
+			t.Errorf("writeCount=%d: %d watchers lag after three steps, expected 1", writeCount, count)
 		}
 	}
-	if count := distant.hub.Stats().LaggingWatchers; count != 1 {
-		t.Errorf("%d watchers lag after one step for each stream, expected 1", count)
+}
+
+// blockingSource blocks each seek until unblocked is closed.
+type blockingSource struct {
+	*fakeSource
+	unblocked    chan struct{}
+	blockedCount atomic.Int32
+}
+
+func (s *blockingSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
+	if query.MaxRangeKeys > 0 {
+		s.blockedCount.Add(1)
+		<-s.unblocked
+		s.blockedCount.Add(-1)
 	}
+	return s.fakeSource.ReadChanges(query)
+}
+
+func TestReplayRunsOneStepAtATimeUnlessItBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &blockingSource{fakeSource: newFakeSource(), unblocked: make(chan struct{})}
+		for range 4 {
+			source.write(testValue, "other")
+		}
+		hub := NewHub(Config{Source: source, MaxStepChanges: 1})
+		for range DefaultReplayWorkers {
+			hub.NewStream().Create(newRequest("idle", 2))
+		}
+		go hub.RunReplay(t.Context())
+		for expected := range int32(DefaultReplayWorkers) {
+			if synctest.Wait(); source.blockedCount.Load() != expected+1 {
+				t.Errorf("%d steps run after %d timeouts, expected %d", source.blockedCount.Load(), expected, expected+1)
+			}
+			time.Sleep(blockedStepTimeout)
+		}
+		close(source.unblocked)
+		if synctest.Wait(); hub.Stats().LaggingWatchers != 0 {
+			t.Errorf("%d watchers lag after the reads returned", hub.Stats().LaggingWatchers)
+		}
+	})
 }
