@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"steadykv/internal/processors"
+	"steadykv/internal/testhttp2"
 	"steadykv/internal/wait"
 )
 
@@ -60,7 +61,7 @@ func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
 
 func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	f, address := startFrontend(t, time.Hour)
-	readFrame[*http2.SettingsFrame](t, dialHTTP2(t, address))
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, testhttp2.Dial(t, address))
 	conn := f.listGenerations()[0].listConnections()[0]
 	limiter := f.disconnections.limiter
 	limiter.SetLimit(0)

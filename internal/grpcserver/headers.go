@@ -3,8 +3,8 @@ package grpcserver
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"math"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -162,7 +162,22 @@ func appendStatus(fields []hpack.HeaderField, err error) []hpack.HeaderField {
 	fields = append(fields, hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(result.Code()))})
 	if message := result.Message(); message != "" {
 		message = strings.ToValidUTF8(message[:min(len(message), maxStatusMessageBytes)], "?")
-		fields = append(fields, hpack.HeaderField{Name: "grpc-message", Value: url.PathEscape(message)})
+		fields = append(fields, hpack.HeaderField{Name: "grpc-message", Value: encodeStatusMessage(message)})
 	}
 	return fields
+}
+
+// encodeStatusMessage percent-encodes only the bytes that gRPC and HTTP/2 forbid,
+// because grpc-js does not decode the escapes of punctuation such as a comma.
+func encodeStatusMessage(message string) string {
+	encoded := make([]byte, 0, len(message))
+	for i, b := range []byte(message) {
+		isOuterSpace := b == ' ' && (i == 0 || i == len(message)-1)
+		if b < ' ' || b > '~' || b == '%' || isOuterSpace {
+			encoded = fmt.Appendf(encoded, "%%%02X", b)
+		} else {
+			encoded = append(encoded, b)
+		}
+	}
+	return string(encoded)
 }

@@ -2,7 +2,6 @@ package grpcserver
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -14,57 +13,15 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
+
+	"steadykv/internal/testhttp2"
 )
 
-// rawClient writes frames that a gRPC library would not. Reads report the failures of its writes.
-type rawClient struct {
-	*http2.Framer
-	conn net.Conn
+func dialRaw(t *testing.T, server *Server) testhttp2.Client {
+	return testhttp2.Dial(t, startListener(t, server))
 }
 
-func dialRaw(t *testing.T, server *Server) rawClient {
-	conn, err := net.Dial("tcp", startListener(t, server))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { conn.Close() })
-	c := rawClient{http2.NewFramer(conn, conn), conn}
-	c.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	_, err = io.WriteString(conn, http2.ClientPreface)
-	if err := errors.Join(err, conn.SetDeadline(time.Now().Add(testTimeout)), c.WriteSettings()); err != nil {
-		t.Fatal(err)
-	}
-	return c
-}
-
-// writeRequest opens a stream. overrides holds further names and values.
-func writeRequest(framer *http2.Framer, id uint32, path string, overrides ...string) {
-	var block bytes.Buffer
-	encoder := hpack.NewEncoder(&block)
-	fields := append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", contentType}, overrides...)
-	for i := 0; i < len(fields); i += 2 {
-		_ = encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]})
-	}
-	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
-}
-
-func encodeMessage(byteCount int) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(byteCount)), make([]byte, byteCount)...)
-}
-
-// readFrame skips frames until it finds one of type T.
-func readFrame[T http2.Frame](t *testing.T, c rawClient) T {
-	t.Helper()
-	for {
-		frame, err := c.ReadFrame()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if found, ok := frame.(T); ok {
-			return found
-		}
-	}
-}
+func encodeMessage(byteCount int) []byte { return testhttp2.AddMessagePrefix(make([]byte, byteCount)) }
 
 func waitForCancellation(call grpc.ServerStream) error {
 	<-call.Context().Done()
@@ -87,44 +44,54 @@ func TestMalformedRequestsGetAStatus(t *testing.T) {
 		"invalid gzip message": {[]string{"grpc-encoding", "gzip"}, []byte{1, 0, 0, 0, 1, 0}, "13"},
 	} {
 		c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
-		writeRequest(c.Framer, 1, unaryPath, test.overrides...)
+		testhttp2.WriteRequest(c.Framer, 1, unaryPath, test.overrides...)
 		_ = c.WriteData(1, true, test.data)
-		if fields := readFrame[*http2.MetaHeadersFrame](t, c).Fields; len(fields) != 4 || fields[2].Value != test.expected {
+		if fields := testhttp2.ReadFrame[*http2.MetaHeadersFrame](t, c).Fields; len(fields) != 4 || fields[2].Value != test.expected {
 			t.Errorf("%s: trailers are %v, expected grpc-status %s", name, fields, test.expected)
 		}
 	}
 }
 
+// grpc-js decodes grpc-message with decodeURI, which leaves escapes such as %2C in the text.
+func TestStatusMessageEscapesOnlyWhatTheProtocolRequires(t *testing.T) {
+	const message, expected = " failed, see a/b?c;d#e: 5%\n\u00e9 ", "%20failed, see a/b?c;d#e: 5%25%0A%C3%A9%20"
+	c := dialRaw(t, newTestServer(Config{}, func(grpc.ServerStream) error { return errors.New(message) }, nil))
+	testhttp2.WriteRequest(c.Framer, 1, unaryPath)
+	if fields := testhttp2.ReadFrame[*http2.MetaHeadersFrame](t, c).Fields; fields[len(fields)-1].Value != expected {
+		t.Errorf("trailers are %v, expected grpc-message %q", fields, expected)
+	}
+}
+
 func TestMessageMaySpanPaddedFramesOfOneByte(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
-	writeRequest(c.Framer, 1, unaryPath)
+	testhttp2.WriteRequest(c.Framer, 1, unaryPath)
 	message := encodeMessage(3)
 	for i := range message {
 		_ = c.WriteDataPadded(1, i == len(message)-1, message[i:i+1], make([]byte, i))
 	}
-	if data := readFrame[*http2.DataFrame](t, c).Data(); !bytes.Equal(data, message) {
+	if data := testhttp2.ReadFrame[*http2.DataFrame](t, c).Data(); !bytes.Equal(data, message) {
 		t.Errorf("response is %x, expected %x", data, message)
 	}
 }
 
 func TestViolationsResetTheStream(t *testing.T) {
 	for name, test := range map[string]struct {
-		write    func(c rawClient)
+		write    func(c testhttp2.Client)
 		expected http2.ErrCode
 	}{
-		"too many streams":   {func(c rawClient) { writeRequest(c.Framer, 3, streamPath) }, http2.ErrCodeRefusedStream},
-		"data after the end": {func(c rawClient) { _, _ = c.WriteData(1, true, nil), c.WriteData(1, true, nil) }, http2.ErrCodeStreamClosed},
-		"window overflow":    {func(c rawClient) { _ = c.WriteWindowUpdate(1, math.MaxInt32) }, http2.ErrCodeFlowControl},
-		"data beyond the window": {func(c rawClient) {
+		"too many streams":   {func(c testhttp2.Client) { testhttp2.WriteRequest(c.Framer, 3, streamPath) }, http2.ErrCodeRefusedStream},
+		"data after the end": {func(c testhttp2.Client) { _, _ = c.WriteData(1, true, nil), c.WriteData(1, true, nil) }, http2.ErrCodeStreamClosed},
+		"window overflow":    {func(c testhttp2.Client) { _ = c.WriteWindowUpdate(1, math.MaxInt32) }, http2.ErrCodeFlowControl},
+		"data beyond the window": {func(c testhttp2.Client) {
 			for range streamWindowBytes/maxFrameBytes + 1 {
 				_ = c.WriteData(1, false, encodeMessage(maxFrameBytes-messagePrefixBytes))
 			}
 		}, http2.ErrCodeFlowControl},
 	} {
 		c := dialRaw(t, newTestServer(Config{MaxConcurrentStreams: 1}, nil, waitForCancellation))
-		writeRequest(c.Framer, 1, streamPath)
+		testhttp2.WriteRequest(c.Framer, 1, streamPath)
 		test.write(c)
-		if code := readFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != test.expected {
+		if code := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != test.expected {
 			t.Errorf("%s: stream was reset with %v, expected %v", name, code, test.expected)
 		}
 	}
@@ -132,22 +99,22 @@ func TestViolationsResetTheStream(t *testing.T) {
 
 func TestViolationsEndTheConnection(t *testing.T) {
 	for name, test := range map[string]struct {
-		write    func(c rawClient)
+		write    func(c testhttp2.Client)
 		expected http2.ErrCode
 	}{
-		"reused stream":   {func(c rawClient) { writeRequest(c.Framer, 1, streamPath) }, http2.ErrCodeProtocol},
-		"large frame":     {func(c rawClient) { _ = c.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
-		"window overflow": {func(c rawClient) { _ = c.WriteWindowUpdate(0, math.MaxInt32) }, http2.ErrCodeFlowControl},
-		"frequent pings": {func(c rawClient) {
+		"reused stream":   {func(c testhttp2.Client) { testhttp2.WriteRequest(c.Framer, 1, streamPath) }, http2.ErrCodeProtocol},
+		"large frame":     {func(c testhttp2.Client) { _ = c.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
+		"window overflow": {func(c testhttp2.Client) { _ = c.WriteWindowUpdate(0, math.MaxInt32) }, http2.ErrCodeFlowControl},
+		"frequent pings": {func(c testhttp2.Client) {
 			for range maxPingStrikes + 2 {
 				_ = c.WritePing(false, keepalivePing)
 			}
 		}, http2.ErrCodeEnhanceYourCalm},
 	} {
 		c := dialRaw(t, newTestServer(Config{MinPingInterval: time.Hour}, nil, waitForCancellation))
-		writeRequest(c.Framer, 1, streamPath)
+		testhttp2.WriteRequest(c.Framer, 1, streamPath)
 		test.write(c)
-		if frame := readFrame[*http2.GoAwayFrame](t, c); frame.ErrCode != test.expected || frame.LastStreamID != 1 {
+		if frame := testhttp2.ReadFrame[*http2.GoAwayFrame](t, c); frame.ErrCode != test.expected || frame.LastStreamID != 1 {
 			t.Errorf("%s: GOAWAY has %v and stream %d, expected %v and 1", name, frame.ErrCode, frame.LastStreamID, test.expected)
 		}
 	}
@@ -155,15 +122,15 @@ func TestViolationsEndTheConnection(t *testing.T) {
 
 func TestDeadlineInsideAResponseResetsTheStream(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error { return call.SendMsg(new(make([]byte, 2*initialWindowBytes))) }, nil))
-	writeRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
-	if code := readFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeCancel {
+	testhttp2.WriteRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
+	if code := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeCancel {
 		t.Errorf("stream was reset with %v, expected %v", code, http2.ErrCodeCancel)
 	}
 }
 
 func TestAnnouncedStreamLimitFitsASignedInteger(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{MaxConcurrentStreams: math.MaxUint32}, nil, nil))
-	if limit, _ := readFrame[*http2.SettingsFrame](t, c).Value(http2.SettingMaxConcurrentStreams); limit != math.MaxInt32 {
+	if limit, _ := testhttp2.ReadFrame[*http2.SettingsFrame](t, c).Value(http2.SettingMaxConcurrentStreams); limit != math.MaxInt32 {
 		t.Errorf("announced limit is %d, expected %d", limit, math.MaxInt32)
 	}
 }
@@ -171,13 +138,13 @@ func TestAnnouncedStreamLimitFitsASignedInteger(t *testing.T) {
 func TestBandwidthPingIsAnsweredAfterEnoughData(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error { return call.SendMsg(new(make([]byte, 2*pingDeferralBytes))) }, nil))
 	_, _ = c.WritePing(false, bandwidthPing), c.WritePing(false, keepalivePing)
-	if data := readFrame[*http2.PingFrame](t, c).Data; data != keepalivePing {
+	if data := testhttp2.ReadFrame[*http2.PingFrame](t, c).Data; data != keepalivePing {
 		t.Fatalf("first answer has the payload %x, expected the keepalive's", data)
 	}
 	_, _ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}), c.WriteWindowUpdate(0, 1<<20)
-	writeRequest(c.Framer, 1, unaryPath)
+	testhttp2.WriteRequest(c.Framer, 1, unaryPath)
 	for dataBytes := 0; ; {
-		switch frame := readFrame[http2.Frame](t, c).Header(); frame.Type {
+		switch frame := testhttp2.ReadFrame[http2.Frame](t, c).Header(); frame.Type {
 		case http2.FrameData:
 			dataBytes += int(frame.Length)
 		case http2.FramePing:
@@ -191,8 +158,8 @@ func TestBandwidthPingIsAnsweredAfterEnoughData(t *testing.T) {
 
 func TestKeepaliveClosesASilentConnection(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{KeepaliveInterval: 10 * time.Millisecond, KeepaliveTimeout: time.Second}, nil, nil))
-	_ = c.WritePing(true, readFrame[*http2.PingFrame](t, c).Data)
-	readFrame[*http2.PingFrame](t, c)
+	_ = c.WritePing(true, testhttp2.ReadFrame[*http2.PingFrame](t, c).Data)
+	testhttp2.ReadFrame[*http2.PingFrame](t, c)
 	if _, err := c.ReadFrame(); !errors.Is(err, io.EOF) {
 		t.Errorf("after an unanswered ping the client read %v, expected EOF", err)
 	}
@@ -201,21 +168,21 @@ func TestKeepaliveClosesASilentConnection(t *testing.T) {
 func TestCallInTransitDuringADrainIsServed(t *testing.T) {
 	server := newTestServer(Config{}, echoMessage, nil)
 	c := dialRaw(t, server)
-	readFrame[*http2.SettingsFrame](t, c)
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, c)
 	go server.GracefulStop()
-	ping := readFrame[*http2.PingFrame](t, c).Data
-	writeRequest(c.Framer, 1, unaryPath)
+	ping := testhttp2.ReadFrame[*http2.PingFrame](t, c).Data
+	testhttp2.WriteRequest(c.Framer, 1, unaryPath)
 	_ = c.WritePing(true, ping)
-	if id := readFrame[*http2.GoAwayFrame](t, c).LastStreamID; id != 1 {
+	if id := testhttp2.ReadFrame[*http2.GoAwayFrame](t, c).LastStreamID; id != 1 {
 		t.Errorf("final GOAWAY names stream %d, expected 1", id)
 	}
-	writeRequest(c.Framer, 3, unaryPath)
-	if frame := readFrame[*http2.RSTStreamFrame](t, c); frame.StreamID != 3 || frame.ErrCode != http2.ErrCodeRefusedStream {
+	testhttp2.WriteRequest(c.Framer, 3, unaryPath)
+	if frame := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c); frame.StreamID != 3 || frame.ErrCode != http2.ErrCodeRefusedStream {
 		t.Errorf("read %v, expected the refusal of stream 3", frame)
 	}
 	_ = c.WriteData(1, true, encodeMessage(1))
-	readFrame[*http2.DataFrame](t, c)
-	if _, err := io.Copy(io.Discard, c.conn); err != nil {
+	testhttp2.ReadFrame[*http2.DataFrame](t, c)
+	if _, err := io.Copy(io.Discard, c.Conn); err != nil {
 		t.Errorf("the drained connection ended with %v", err)
 	}
 }
@@ -240,8 +207,8 @@ func FuzzConnection(f *testing.F) {
 	var seed bytes.Buffer
 	framer := http2.NewFramer(&seed, nil)
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 7}, http2.Setting{ID: http2.SettingHeaderTableSize})
-	writeRequest(framer, 1, streamPath, "grpc-timeout", "99999999H", "name-bin", "AA==")
-	writeRequest(framer, 3, unaryPath, "grpc-encoding", "gzip")
+	testhttp2.WriteRequest(framer, 1, streamPath, "grpc-timeout", "99999999H", "name-bin", "AA==")
+	testhttp2.WriteRequest(framer, 3, unaryPath, "grpc-encoding", "gzip")
 	_, _ = framer.WriteData(1, false, append(encodeMessage(9), encodeMessage(0)...)), framer.WriteData(3, true, encodeMessage(2))
 	_, _, _ = framer.WriteWindowUpdate(1, 100), framer.WritePing(false, bandwidthPing), framer.WriteRSTStream(3, http2.ErrCodeCancel)
 	f.Add(seed.Bytes())
