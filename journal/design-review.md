@@ -108,4 +108,3 @@ nghttp2, through curl, read the same response. grpc-java and Envoy were not run.
 - The server for forwarded calls reads frames without a buffer of its own. The cost was not measured.
 - `api` and `member` each sample CPU congestion, with different periods and hold times. The simulator reports none, so
   only the tests of `health` reach the raised link thresholds.
-- A `RangeStream` with a sort order is one chunk, which is built without a reservation of response memory.

@@ -97,6 +97,14 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	if err := mvcc.ValidateRangeStream(request); err != nil {
 		return err
 	}
+	if mvcc.IsSingleChunk(request) {
+		// That chunk can have any size, so it needs the reservation of a Range.
+		response, err := s.Range(stream.Context(), request)
+		if err != nil {
+			return err
+		}
+		return stream.Send(&pb.RangeStreamResponse{RangeResponse: response})
+	}
 	store, err := s.waitForStore(stream.Context())
 	if err != nil {
 		return err

@@ -226,18 +226,24 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	return s.makeRangeResponse(&query, items, count, x.baseRevision)
 }
 
+// IsSingleChunk reports whether RangeStream answers request with the response of Range.
+func IsSingleChunk(request *pb.RangeRequest) bool {
+	query := makeRangeQuery(request)
+	return request.CountOnly || len(request.RangeEnd) == 0 || query.isSorted()
+}
+
 // RangeStream sends the result of request in chunks, all of one revision. Only
 // the last chunk has Header, Count and More. Nothing is pinned while send
 // blocks, so a compaction can fail the stream, as in etcd.
 func (s *Store) RangeStream(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
-	stream := rangeStream{query: makeRangeQuery(request)}
-	if request.CountOnly || len(request.RangeEnd) == 0 || stream.query.isSorted() {
+	if IsSingleChunk(request) {
 		response, err := s.Range(request)
 		if err != nil {
 			return err
 		}
 		return send(response)
 	}
+	stream := rangeStream{query: makeRangeQuery(request)}
 	for {
 		chunk, err := s.readStreamChunk(&stream)
 		if err != nil {

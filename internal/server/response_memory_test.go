@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -14,10 +13,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/testhttp2"
 )
 
 const (
@@ -52,14 +52,9 @@ func (m *testMember) sendUnreadCalls(method string, request proto.Message, callC
 	_ = framer.WriteSettings()
 	encoded := requireValue(proto.Marshal(request))
 	for i := range callCount {
-		var block bytes.Buffer
-		encoder := hpack.NewEncoder(&block)
-		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", method}, {":authority", "test"}, {"content-type", "application/grpc"}} {
-			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true})
-		}
 		streamID := uint32(2*i + 1)
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true})
-		_ = framer.WriteData(streamID, true, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...))
+		testhttp2.WriteRequest(framer, streamID, method)
+		_ = framer.WriteData(streamID, true, testhttp2.AddMessagePrefix(encoded))
 	}
 	conn := m.dialTCP()
 	requireValue(frames.WriteTo(conn))
@@ -72,6 +67,7 @@ func (m *testMember) waitForNoResponseBytes() {
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	listTxn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: listRequest}}}}
+	sortedList := &pb.RangeRequest{Key: listRequest.Key, RangeEnd: listRequest.RangeEnd, SortTarget: pb.RangeRequest_MOD}
 	for _, c := range []struct {
 		name, method string
 		request      proto.Message
@@ -79,6 +75,7 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	}{
 		{"lists", pb.KV_Range_FullMethodName, listRequest, 50},
 		{"transactions", pb.KV_Txn_FullMethodName, listTxn, 50},
+		{"sorted streams", pb.KV_RangeStream_FullMethodName, sortedList, 50},
 		{"gets", pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("list/0")}, 200},
 	} {
 		t.Run(c.name, func(t *testing.T) {
