@@ -2,7 +2,6 @@ package api
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,12 +17,9 @@ const (
 	// keeps a processor's run queue well below the election timeout.
 	maxCallsPerProcessor = 512
 	// minCallLimit admits a thousand concurrent callers on any machine.
-	minCallLimit           = 1024
-	congestionSamplePeriod = 20 * time.Millisecond
-	// minCongestionDuration exempts a burst, such as the one that follows an election.
-	minCongestionDuration = 100 * time.Millisecond
+	minCallLimit = 1024
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
-	congestionHoldTime = time.Second
+	congestionHoldTime = 700 * time.Millisecond
 )
 
 // overloadGuard sheds calls while the CPU is the bottleneck. The Go scheduler has
@@ -34,60 +30,41 @@ type overloadGuard struct {
 	// callCount is the number of calls between admission and their end, including
 	// those whose goroutine has not run yet.
 	callCount atomic.Int64
-	// callLimit is 0 unless the congestion has lasted for minCongestionDuration.
-	callLimit   atomic.Int64
-	isCongested atomic.Bool
-
-	mutex      sync.Mutex
-	takeSample func() processors.Sample
-	// sampleTime is that of the last sample, congestionTime that of the last
-	// congested one, and onsetTime that of the first in its series.
-	sampleTime, congestionTime, onsetTime time.Time
+	monitor   *processors.Monitor
+	// limitedUntil is congestionHoldTime after the last sustained congestion, as an offset from startTime.
+	limitedUntil atomic.Int64
+	startTime    time.Time
 }
 
-// refresh takes a sample if one is due.
-func (g *overloadGuard) refresh(now time.Time) {
-	if !g.mutex.TryLock() {
-		return
-	}
-	defer g.mutex.Unlock()
-	if now.Sub(g.sampleTime) < congestionSamplePeriod {
-		return
-	}
-	g.sampleTime = now
-	isCongested := g.takeSample().IsCongested
-	if isCongested {
-		if !g.isCongested.Load() || now.Sub(g.congestionTime) >= congestionHoldTime {
-			g.onsetTime = now
-		}
-		g.congestionTime = now
-	}
-	isLimiting := g.congestionTime.Sub(g.onsetTime) >= minCongestionDuration && now.Sub(g.congestionTime) < congestionHoldTime
-	g.isCongested.Store(isCongested || isLimiting)
-	if isLimiting {
-		g.callLimit.Store(int64(max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0))))
-	} else {
-		g.callLimit.Store(0)
-	}
+func newOverloadGuard(monitor *processors.Monitor) *overloadGuard {
+	return &overloadGuard{monitor: monitor, startTime: time.Now()}
 }
 
-// checkCongestion reports whether the CPU is congested.
+// isLimiting reports whether the bound on calls applies.
+func (g *overloadGuard) isLimiting(now time.Time) bool {
+	offset := now.Sub(g.startTime)
+	if g.monitor.GetCongestion(now).IsSustained {
+		g.limitedUntil.Store(int64(offset + congestionHoldTime))
+	}
+	return int64(offset) < g.limitedUntil.Load()
+}
+
+// checkCongestion reports whether the CPU is congested, or would be without the bound on calls.
 func (g *overloadGuard) checkCongestion() bool {
-	g.refresh(time.Now())
-	return g.isCongested.Load()
+	now := time.Now()
+	return g.isLimiting(now) || g.monitor.GetCongestion(now).IsCurrent
 }
 
 // shouldShed reports whether to refuse a call.
 func (g *overloadGuard) shouldShed(now time.Time) bool {
-	g.refresh(now)
-	limit := g.callLimit.Load()
-	return limit != 0 && g.callCount.Load() >= limit
+	count := g.callCount.Load()
+	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0))
 }
 
 // yieldIfCongested keeps the reader of a full socket from using a whole time slice.
 // With many such readers, every other goroutine would wait for all of them.
 func (g *overloadGuard) yieldIfCongested() {
-	if g.isCongested.Load() {
+	if g.checkCongestion() {
 		runtime.Gosched()
 	}
 }

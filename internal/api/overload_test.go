@@ -14,7 +14,8 @@ import (
 
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 	limit := int64(max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0)))
-	var guard overloadGuard
+	var sample processors.Sample
+	guard := newOverloadGuard(processors.NewMonitor(func() processors.Sample { return sample }))
 	now := time.Now()
 	for i, step := range []struct {
 		elapsed               time.Duration
@@ -22,16 +23,14 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 		isCongested, expected bool
 	}{
 		{0, 10 * limit, false, false},
-		{congestionSamplePeriod, 10 * limit, true, false},
-		{congestionSamplePeriod, 10 * limit, false, false},
-		{minCongestionDuration, 10 * limit, true, false},
-		{minCongestionDuration, limit - 1, true, false},
-		{0, limit + 1, true, true},
-		{congestionHoldTime / 2, limit + 1, false, true},
-		{congestionHoldTime / 2, limit + 1, false, false},
+		{50 * time.Millisecond, 10 * limit, true, false},
+		{50 * time.Millisecond, limit - 1, true, false},
+		{0, limit, true, true},
+		{congestionHoldTime * 3 / 4, limit, false, true},
+		{congestionHoldTime / 4, limit, false, false},
 	} {
 		now = now.Add(step.elapsed)
-		guard.takeSample = func() processors.Sample { return processors.Sample{IsCongested: step.isCongested} }
+		sample.IsCongested = step.isCongested
 		guard.callCount.Store(step.requestCount)
 		if actual := guard.shouldShed(now); actual != step.expected {
 			t.Errorf("step %d: shouldShed returned %t, expected %t", i, actual, step.expected)
@@ -41,13 +40,12 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 
 // No handler runs in this test, as behind a long run queue.
 func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
-	s := &Server{methodsByName: make(map[string]*method)}
+	s := &Server{methodsByName: make(map[string]*method), overload: newFixedGuard(false)}
 	for _, m := range listMethods(services{}) {
 		s.methodsByName[m.fullName] = m
 	}
-	const limit = 10
-	s.overload.sampleTime = time.Now().Add(time.Hour)
-	s.overload.callLimit.Store(limit)
+	limit := max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0))
+	s.overload.limitedUntil.Store(int64(time.Hour))
 	for i := range 2 * limit {
 		if err := s.admitCall(pb.KV_Txn_FullMethodName); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) != (i >= limit) {
 			t.Errorf("call %d returned %v with a limit of %d", i, err, limit)

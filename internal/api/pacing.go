@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"steadykv/internal/processors"
 )
 
 // The Go runtime polls only 128 sockets every 10 ms while no processor is idle. The
@@ -81,7 +83,7 @@ func (h *handshake) releaseSlot() {
 	held, heldDuration := h.slots.held, time.Since(h.acquiredAt)
 	h.acquiredAt = time.Time{}
 	if 2*cap(held) > runtime.GOMAXPROCS(0) || h.slots.overload.checkCongestion() {
-		time.AfterFunc(min(heldDuration, congestionSamplePeriod), func() { <-held })
+		time.AfterFunc(min(heldDuration, processors.MonitorPeriod), func() { <-held })
 	} else {
 		<-held
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 func newFixedGuard(isCongested bool) *overloadGuard {
-	return &overloadGuard{takeSample: func() processors.Sample { return processors.Sample{IsCongested: isCongested} }}
+	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }))
 }
 
 // The next two tests run on synctest's clock.

@@ -29,7 +29,6 @@ import (
 	"steadykv/internal/config"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
-	"steadykv/internal/processors"
 	"steadykv/internal/vfs"
 )
 
@@ -73,7 +72,7 @@ type Server struct {
 	counters      serverCounters
 
 	inflightRequests, inflightBytes atomic.Int64
-	overload                        overloadGuard
+	overload                        *overloadGuard
 	responses                       *responseMemory
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
@@ -117,7 +116,7 @@ func (s *Server) newServices() (_ services, err error) {
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
-	s.overload.takeSample = processors.NewMeter().TakeSample
+	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
 	s.responses = newResponseMemory(settings.MaxInflightResponseBytes, s.reportStalledReader)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
@@ -131,7 +130,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 		s.methodsByName[m.fullName] = m
 	}
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
-	s.frontend = newFrontend(s.logger, &s.overload, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
+	s.frontend = newFrontend(s.logger, s.overload, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}

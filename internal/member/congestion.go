@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"math/bits"
 	"time"
 
 	"steadykv/internal/processors"
@@ -10,21 +9,16 @@ import (
 	"steadykv/internal/wait"
 )
 
-const (
-	congestionSamplePeriod = 50 * time.Millisecond
-	// The CPU counts as congested if minCongestedSamples of the last 8 samples are.
-	minCongestedSamples = 2
-)
+const congestionReportPeriod = 50 * time.Millisecond
+
+// GetCPUMonitor returns the monitor of the process's CPU congestion.
+func (m *Member) GetCPUMonitor() *processors.Monitor { return m.cpuMonitor }
 
 // reportCongestion tells the health monitor whether goroutines queue for a processor.
 // The monitor cannot see that, because a goroutine that a timer wakes skips the queue.
 func (n *node) reportCongestion(ctx context.Context) error {
-	var history uint8 // one bit per sample
-	for meter, wasCongested := processors.NewMeter(), false; wait.Sleep(ctx, congestionSamplePeriod) == nil; {
-		if history <<= 1; meter.TakeSample().IsCongested {
-			history |= 1
-		}
-		if isCongested := bits.OnesCount8(history) >= minCongestedSamples; isCongested != wasCongested {
+	for wasCongested := false; wait.Sleep(ctx, congestionReportPeriod) == nil; {
+		if isCongested := n.cpuMonitor.GetCongestion(time.Now()).IsSustained; isCongested != wasCongested {
 			wasCongested = isCongested
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = isCongested })
 		}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"steadykv/internal/formation"
+	"steadykv/internal/processors"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/transport"
@@ -44,11 +45,12 @@ var (
 
 // Member is one running member. Its methods are safe for concurrent use.
 type Member struct {
-	config    Config
-	transport *transport.Transport
-	collector *collector
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
+	config     Config
+	transport  *transport.Transport
+	collector  *collector
+	cpuMonitor *processors.Monitor
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
 	// finished is closed when run returns, and stopping by Stop.
 	finished, stopping chan struct{}
 
@@ -64,6 +66,7 @@ type Member struct {
 func Start(config Config) (*Member, error) {
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
+	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
 	var err error
 	m.transport, err = transport.New(transport.Config{
 		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS, GetAuthorities: config.GetPeerAuthorities,
