@@ -93,17 +93,9 @@ type congestionController struct {
 
 	resolvedCount, lostCount int
 	noGrowthUntil            time.Duration // set by a sample above maxLossForGrowth
-	isLossy                  bool          // lossyQueueDelay applies
 	slowGrowthUntil          time.Duration // the window grows slowly after a reduction for loss
 
 	pacingTime time.Duration // when the bytes sent so far are due at the pacing rate
-}
-
-func (c *congestionController) getDelayLimit(roundTrip *roundTripEstimator) time.Duration {
-	if c.isLossy {
-		return roundTrip.getDelayLimit() + lossyQueueDelay
-	}
-	return roundTrip.getDelayLimit()
 }
 
 // recordOutcome counts one data packet as delivered or lost.
@@ -114,8 +106,9 @@ func (c *congestionController) recordOutcome(isLost bool) {
 	}
 }
 
-// addSample takes the round trip of a data packet that was sent at sentAt.
-func (c *congestionController) addSample(now, sentAt, sample time.Duration, roundTrip *roundTripEstimator) {
+// addSample takes the round trip of a data packet that was sent at sentAt. A
+// round trip above limit indicates a queue.
+func (c *congestionController) addSample(now, sentAt, sample, limit time.Duration, roundTrip *roundTripEstimator) {
 	if sentAt < c.roundStart {
 		return
 	}
@@ -124,16 +117,16 @@ func (c *congestionController) addSample(now, sentAt, sample time.Duration, roun
 	}
 	c.roundMinimum = min(c.roundMinimum, sample)
 	isUnconfirmed := c.previousMinimum == 0 && now < c.roundEnd+queueConfirmation &&
-		c.roundMinimum > c.getDelayLimit(roundTrip) && !roundTrip.isLongQueue(c.roundMinimum)
+		c.roundMinimum > limit && !roundTrip.isLongQueue(c.roundMinimum)
 	if now >= c.roundEnd && !isUnconfirmed {
 		c.roundStart = now
-		c.adjustWindow(now, roundTrip)
+		c.adjustWindow(now, limit, roundTrip)
 		c.window = min(max(c.window, minWindowBytes), maxWindowBytes)
 		c.roundEnd, c.peakInFlight, c.isLimited = 0, 0, false
 	}
 }
 
-func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundTripEstimator) {
+func (c *congestionController) adjustWindow(now, limit time.Duration, roundTrip *roundTripEstimator) {
 	hasLossSample, lossFraction := c.resolvedCount >= lossSampleSize, 0.0
 	if hasLossSample {
 		lossFraction = float64(c.lostCount) / float64(c.resolvedCount)
@@ -142,9 +135,8 @@ func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundT
 	if lossFraction > maxLossForGrowth {
 		c.noGrowthUntil = now + lossSampleLifetime
 	}
-	limit := c.getDelayLimit(roundTrip)
 	if c.roundMinimum > limit {
-		c.reduceForDelay(roundTrip)
+		c.reduceForDelay(limit, roundTrip)
 		return
 	}
 	c.previousMinimum = 0
@@ -170,7 +162,7 @@ func (c *congestionController) adjustWindow(now time.Duration, roundTrip *roundT
 
 // reduceForDelay shrinks the window, unless that has proved not to help: then the
 // path has become longer, or the queue is another flow's, and the base is raised.
-func (c *congestionController) reduceForDelay(roundTrip *roundTripEstimator) {
+func (c *congestionController) reduceForDelay(limit time.Duration, roundTrip *roundTripEstimator) {
 	switch {
 	case c.previousMinimum == 0:
 		c.unreducedWindow, c.uselessReductions = c.window, 0
@@ -184,7 +176,7 @@ func (c *congestionController) reduceForDelay(roundTrip *roundTripEstimator) {
 		c.window, c.previousMinimum = max(c.unreducedWindow, roundTrip.getInitialWindow()), 0
 		return
 	}
-	factor := min(max(float64(c.getDelayLimit(roundTrip))/float64(c.roundMinimum), 0.5), 0.8)
+	factor := min(max(float64(limit)/float64(c.roundMinimum), 0.5), 0.8)
 	reduced := int(float64(min(c.window, c.peakInFlight)) * factor)
 	if !c.isLimited {
 		// A sender with little data has not caused the queue, and will need its window later.

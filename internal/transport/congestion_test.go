@@ -24,7 +24,7 @@ func (p *controlledPath) addSamples(duration, queueDelay time.Duration, isLimite
 		if isLimited {
 			p.peakInFlight = p.window
 		}
-		p.addSample(p.now, p.now, p.roundTrip.base+queueDelay, &p.roundTrip)
+		p.addSample(p.now, p.now, p.roundTrip.base+queueDelay, p.roundTrip.getDelayLimit(), &p.roundTrip)
 	}
 }
 

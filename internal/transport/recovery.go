@@ -64,6 +64,13 @@ func newLossDetector() lossDetector {
 
 func (d *lossDetector) isLossy() bool { return d.lossRate >= minLossyRate }
 
+func (d *lossDetector) getDelayLimit() time.Duration {
+	if d.isLossy() {
+		return d.roundTrip.getDelayLimit() + lossyQueueDelay
+	}
+	return d.roundTrip.getDelayLimit()
+}
+
 func (d *lossDetector) getNextNumber() uint64 { return d.firstNumber + uint64(len(d.packets)) }
 
 func (d *lossDetector) getPacket(number uint64) *sentPacket { return &d.packets[number-d.firstNumber] }
@@ -148,8 +155,7 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		d.reorderingWindow = min(max(d.reorderingWindow, lateness), d.roundTrip.smoothed)
 	}
 	if newestData != nil {
-		d.congestion.isLossy = d.isLossy()
-		d.congestion.addSample(now, newestData.sentAt, now-newestData.sentAt-p.delay, &d.roundTrip)
+		d.congestion.addSample(now, newestData.sentAt, now-newestData.sentAt-p.delay, d.getDelayLimit(), &d.roundTrip)
 	}
 	d.detectLosses(now)
 	d.discardPackets(min(d.cursor, p.getBitmapStart()))
