@@ -17,9 +17,8 @@ func (m *Member) GetCPUMonitor() *processors.Monitor { return m.cpuMonitor }
 // reportCongestion tells the health monitor whether goroutines queue for a processor.
 // The monitor cannot see that, because a goroutine that a timer wakes skips the queue.
 func (n *node) reportCongestion(ctx context.Context) error {
-	for wasCongested := false; wait.Sleep(ctx, congestionReportPeriod) == nil; {
-		if isCongested := n.cpuMonitor.GetCongestion(time.Now()).IsSustained; isCongested != wasCongested {
-			wasCongested = isCongested
+	for wait.Sleep(ctx, congestionReportPeriod) == nil {
+		if isCongested := n.cpuMonitor.GetCongestion(time.Now()).IsSustained; n.isCPUCongested.Swap(isCongested) != isCongested {
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = isCongested })
 		}
 	}

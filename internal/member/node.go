@@ -52,6 +52,7 @@ type node struct {
 	dispatchNeeded      chan struct{}
 	failedProposalCount atomic.Uint64
 	hasDiskFailed       atomic.Bool
+	isCPUCongested      atomic.Bool
 	observations        observations
 	catchUp             catchUp
 }
@@ -147,6 +148,10 @@ func (n *node) runConsensus(ctx context.Context) error {
 		case <-ticker.C:
 			if ctx.Err() != nil {
 				return nil
+			}
+			// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
+			if n.isCPUCongested.Load() {
+				n.transport.ReceivePending()
 			}
 		}
 	}

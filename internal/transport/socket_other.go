@@ -3,7 +3,9 @@
 package transport
 
 import (
+	"errors"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,17 +40,21 @@ func (u *udpSocket) sendPackets(address netip.AddrPort, data []byte, _ int) erro
 	return err
 }
 
-type packetReader struct {
-	socket *udpSocket
-	buffer []byte
-}
+type packetReader struct{ buffer [receiveBufferBytes]byte }
 
-func newPacketReader(socket *udpSocket) *packetReader {
-	return &packetReader{socket: socket, buffer: make([]byte, receiveBufferBytes)}
-}
+func newPacketReader() *packetReader { return &packetReader{} }
 
-func (r *packetReader) readBatch(handle func(source netip.AddrPort, data []byte)) {
-	if count, source, err := r.socket.conn.ReadFromUDPAddrPort(r.buffer); err == nil {
-		handle(source, r.buffer[:count])
+func (r *packetReader) readBatch(descriptor uintptr, handle func(source netip.AddrPort, data []byte)) bool {
+	count, source, err := unix.Recvfrom(int(descriptor), r.buffer[:], 0)
+	switch source := source.(type) {
+	case *unix.SockaddrInet4:
+		handle(netip.AddrPortFrom(netip.AddrFrom4(source.Addr), uint16(source.Port)), r.buffer[:count])
+	case *unix.SockaddrInet6:
+		address := netip.AddrFrom16(source.Addr).Unmap()
+		if source.ZoneId != 0 {
+			address = address.WithZone(strconv.Itoa(int(source.ZoneId)))
+		}
+		handle(netip.AddrPortFrom(address, uint16(source.Port)), r.buffer[:count])
 	}
+	return !errors.Is(err, unix.EAGAIN)
 }

@@ -43,6 +43,7 @@ type Transport struct {
 	tasks      sync.WaitGroup
 	listeners  []net.Listener
 	udpSockets []*udpSocket
+	receivers  []*receiver
 	identity   atomic.Pointer[identity]
 	// dialingClusterID is that of the last member that dialed before SetIdentity.
 	dialingClusterID atomic.Uint64
@@ -94,7 +95,10 @@ func New(config Config) (*Transport, error) {
 		t.SetIdentity(config.ID, config.ClusterID, config.Handler)
 	}
 	for _, socket := range t.udpSockets {
-		t.tasks.Go(func() { t.runReceiver(socket) })
+		t.receivers = append(t.receivers, &receiver{transport: t, socket: socket, reader: newPacketReader()})
+	}
+	for _, r := range t.receivers {
+		t.tasks.Go(r.run)
 	}
 	for index, listener := range t.listeners {
 		t.tasks.Go(func() { t.runAcceptor(listener, serverTLS[index]) })
@@ -303,10 +307,13 @@ func (t *Transport) GetLinkStats(peer uint64) LinkStats {
 
 // Close ends all sessions and connections. No Handler call follows its return.
 func (t *Transport) Close() error {
-	t.mutex.Lock()
 	var err error
-	if t.ctx.Err() == nil {
-		t.cancel()
+	t.mutex.Lock()
+	wasOpen := t.ctx.Err() == nil
+	t.cancel()
+	t.mutex.Unlock()
+	// Closing a UDP socket waits for the packets being handled, which may need t.mutex.
+	if wasOpen {
 		for _, listener := range t.listeners {
 			err = errors.Join(err, listener.Close())
 		}
@@ -314,7 +321,6 @@ func (t *Transport) Close() error {
 			err = errors.Join(err, socket.conn.Close())
 		}
 	}
-	t.mutex.Unlock()
 	t.tasks.Wait()
 	return err
 }

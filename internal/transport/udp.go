@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -94,28 +93,5 @@ func (u *udpSocket) sendBatch(address netip.AddrPort, batch *packetBatch) {
 			continue
 		}
 		data, sizes = data[length:], sizes[count:]
-	}
-}
-
-// runReceiver passes the packets of socket to their sessions until it is closed.
-func (t *Transport) runReceiver(socket *udpSocket) {
-	var responders []*session
-	handlePacket := func(source netip.AddrPort, data []byte) {
-		s := t.findSession(readToken(data))
-		switch {
-		case s == nil:
-			t.metrics.rejectedPackets.Inc()
-		case t.shaper.isActive() && t.shaper.interceptPacket(s, socket, source, data):
-		case s.handlePacket(socket, source, data) && !slices.Contains(responders, s):
-			responders = append(responders, s)
-		}
-	}
-	for reader := newPacketReader(socket); t.ctx.Err() == nil; {
-		reader.readBatch(handlePacket)
-		for _, s := range responders {
-			s.respond()
-		}
-		clear(responders)
-		responders = responders[:0]
 	}
 }

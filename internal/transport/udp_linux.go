@@ -119,13 +119,12 @@ type receiveSlot struct {
 
 // packetReader receives batches of packets from one socket.
 type packetReader struct {
-	socket  *udpSocket
 	headers [receiveBatchSize]receiveHeader
 	slots   [receiveBatchSize]receiveSlot
 }
 
-func newPacketReader(socket *udpSocket) *packetReader {
-	r := &packetReader{socket: socket}
+func newPacketReader() *packetReader {
+	r := &packetReader{}
 	for index := range r.slots {
 		slot := &r.slots[index]
 		slot.data = make([]byte, receiveBufferBytes)
@@ -143,18 +142,14 @@ func (r *packetReader) resetHeader(index int) {
 	}
 }
 
-// readBatch waits for packets and passes each to handle. It calls handle for
-// none after an error, which for UDP is either transient or a closed socket.
-func (r *packetReader) readBatch(handle func(source netip.AddrPort, data []byte)) {
-	count := 0
-	_ = r.socket.raw.Read(func(descriptor uintptr) bool {
-		result, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&r.headers)), receiveBatchSize, 0, 0, 0)
-		if errno == 0 {
-			count = int(result)
-		}
+// readBatch passes the available packets of descriptor to handle, without blocking.
+// It returns false if there were none. Another error is transient for UDP.
+func (r *packetReader) readBatch(descriptor uintptr, handle func(source netip.AddrPort, data []byte)) bool {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&r.headers)), receiveBatchSize, 0, 0, 0)
+	if errno != 0 {
 		return errno != unix.EAGAIN
-	})
-	for index := range count {
+	}
+	for index := range int(count) {
 		slot, header := &r.slots[index], &r.headers[index]
 		source, size := slot.source.decode(), decodeSegmentSize(slot.control[:header.Controllen])
 		if size <= 0 {
@@ -165,4 +160,5 @@ func (r *packetReader) readBatch(handle func(source netip.AddrPort, data []byte)
 		}
 		r.resetHeader(index)
 	}
+	return true
 }
