@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/payload"
 )
 
@@ -36,8 +37,10 @@ type Generator struct {
 	cancelBackground  context.CancelFunc
 	background        sync.WaitGroup
 
-	phaseCount  uint64
-	measurement atomic.Pointer[measurement]
+	phaseCount uint64
+	// recentWrites covers the time since the last progress line.
+	recentWrites atomic.Pointer[latency.Histogram]
+	measurement  atomic.Pointer[measurement]
 	// compactedRevision caches the value of compactionKey.
 	compactedRevision atomic.Int64
 	counters          struct {

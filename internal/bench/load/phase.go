@@ -119,10 +119,11 @@ func (g *Generator) RunPhase(ctx context.Context, phase Phase) (*Result, error) 
 }
 
 func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) (start, end checkpoint, err error) {
+	g.recentWrites.Store(new(latency.Histogram))
 	traffic := g.startTraffic(ctx, [...]float64{requestWrite: phase.WriteRate, requestRead: g.config.ReadRate, requestList: g.config.ListRate})
 	defer traffic.stop()
 	previous := g.takeCheckpoint()
-	defer CallPeriodically(progressInterval, func() { previous = g.reportProgress(traffic, previous, result) })()
+	defer CallPeriodically(progressInterval, func() { previous = g.reportProgress(previous, result) })()
 	if err := wait.Sleep(ctx, phase.Warmup); err != nil {
 		return start, end, err
 	}
@@ -163,8 +164,8 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 
 // reportProgress prints the figures since previous, adds a resource sample to
 // result, and returns the new checkpoint.
-func (g *Generator) reportProgress(traffic *traffic, previous checkpoint, result *Result) checkpoint {
-	writes, now := latency.Summarize(traffic.recentWrites.Swap(new(latency.Histogram))), g.takeCheckpoint()
+func (g *Generator) reportProgress(previous checkpoint, result *Result) checkpoint {
+	writes, now := latency.Summarize(g.recentWrites.Swap(new(latency.Histogram))), g.takeCheckpoint()
 	seconds := now.time.Sub(previous.time).Seconds()
 	sample := newResourceSample(previous, now)
 	state := "unmeasured"

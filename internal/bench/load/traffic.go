@@ -13,8 +13,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"steadykv/internal/bench/latency"
 )
 
 const (
@@ -64,14 +62,11 @@ type traffic struct {
 	schedulers     []*scheduler
 	stopScheduling context.CancelFunc
 	goroutines     sync.WaitGroup
-	// recentWrites covers the time since the last progress line.
-	recentWrites atomic.Pointer[latency.Histogram]
 }
 
 func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]float64) *traffic {
 	t := &traffic{generator: g}
 	ctx, t.stopScheduling = context.WithCancel(ctx)
-	t.recentWrites.Store(new(latency.Histogram))
 	g.phaseCount++
 	seeds := rand.New(rand.NewPCG(g.config.Seed, g.phaseCount))
 	for kind, rate := range rates {
@@ -183,7 +178,7 @@ func (s *scheduler) runWorker(w *worker, next request) {
 func (t *traffic) recordResult(finished request, err error) {
 	duration := time.Since(finished.scheduledAt)
 	if finished.kind == requestWrite {
-		t.recentWrites.Load().Record(duration, err)
+		t.generator.recentWrites.Load().Record(duration, err)
 	}
 	if err != nil {
 		t.generator.requestErrors.add(fmt.Errorf("%s: %w", finished.kind, err))
