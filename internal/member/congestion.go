@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"steadykv/internal/health"
 	"steadykv/internal/processors"
 	"steadykv/internal/replica"
 	"steadykv/internal/wait"
@@ -14,13 +15,17 @@ const congestionReportPeriod = 50 * time.Millisecond
 // GetCPUMonitor returns the monitor of the process's CPU congestion.
 func (m *Member) GetCPUMonitor() *processors.Monitor { return m.cpuMonitor }
 
-// reportCongestion tells the health monitor whether goroutines queue for a processor.
-// The monitor cannot see that, because a goroutine that a timer wakes skips the queue.
+// reportCongestion tells health and the transport whether goroutines queue for a
+// processor. They cannot see that, because a goroutine that a timer wakes skips the queue.
 func (n *node) reportCongestion(ctx context.Context) error {
 	for wait.Sleep(ctx, congestionReportPeriod) == nil {
-		if isCongested := n.cpuMonitor.GetCongestion(time.Now()).IsSustained; n.isCPUCongested.Swap(isCongested) != isCongested {
+		isCongested := n.cpuMonitor.GetCongestion(time.Now()).IsSustained
+		if n.isCPUCongested.Swap(isCongested) != isCongested {
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = isCongested })
 		}
+		n.replica.VisitPeerReports(func(id uint64, report health.Report) {
+			n.transport.SetCPUCongested(id, isCongested || report.IsCPUCongested)
+		})
 	}
 	return nil
 }

@@ -89,6 +89,18 @@ func (r *Replica) UpdateEnvironment(update func(*Environment)) {
 	update(&r.environment)
 }
 
+// VisitPeerReports calls visit with the last report of each peer that is heard.
+// visit must not call the Replica.
+func (r *Replica) VisitPeerReports(visit func(id uint64, report health.Report)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, member := range r.peers.Members {
+		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard {
+			visit(member.ID, peer.Report)
+		}
+	}
+}
+
 // MayDrain reports whether this member may move its clients to the others.
 func (r *Replica) MayDrain() bool {
 	r.mutex.Lock()

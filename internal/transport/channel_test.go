@@ -346,3 +346,31 @@ func TestDiscardUnsentKeepsMessagesInTransit(t *testing.T) {
 		t.Errorf("received %d messages, err=%v, expected the first and the third", len(messages), err)
 	}
 }
+
+// A TCP reader that waits for a processor looks like a stalled connection.
+func TestChannelStaysOnTCPDuringCPUCongestion(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, linkModel{roundTrip: 200 * time.Microsecond, isTCPUp: true})
+	sender := s.ends[0].channel
+	sender.detector.isCPUCongested = true
+	s.offerLoad(1000, time.Millisecond, 200*time.Millisecond)
+	s.model.isTCPUp = false
+	for i, isUDPExpected := range []bool{false, true} {
+		if s.offerLoad(1000, time.Millisecond, maxSchedulingDelay*3/4<<i); sender.path.isDegraded != isUDPExpected {
+			t.Errorf("isDegraded is %t at %v, expected %t", sender.path.isDegraded, s.now, isUDPExpected)
+		}
+	}
+}
+
+func TestChannelKeepsItsWindowDuringCPUCongestion(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, linkModel{roundTrip: 200 * time.Microsecond})
+	s.offerLoad(20000, time.Millisecond, 200*time.Millisecond)
+	detector := &s.ends[0].channel.detector
+	detector.isCPUCongested, s.model.roundTrip = true, 40*time.Millisecond
+	for initialWindow := detector.congestion.window; s.now < time.Second; s.offerLoad(20000, time.Millisecond, time.Millisecond) {
+		if window := detector.congestion.window; window < initialWindow {
+			t.Fatalf("window fell from %d to %d bytes at %v", initialWindow, window, s.now)
+		}
+	}
+}

@@ -16,8 +16,11 @@ const (
 	targetQueueDelay = 5 * time.Millisecond
 	// lossyQueueDelay is added on a lossy link, which needs a window for several
 	// round trips of data and must not lose it to the path's jitter.
-	lossyQueueDelay  = 5 * time.Millisecond
-	minRoundDuration = 2 * time.Millisecond
+	lossyQueueDelay = 5 * time.Millisecond
+	// maxSchedulingDelay is added while either end queues for a processor. A smaller
+	// window or a move to UDP would not shorten that queue.
+	maxSchedulingDelay = 200 * time.Millisecond
+	minRoundDuration   = 2 * time.Millisecond
 	// queueConfirmation is how long every sample must show a queue before the
 	// first reduction. Jitter and bursts of other flows end sooner. A queue that
 	// is longer than this needs no confirmation.

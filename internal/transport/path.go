@@ -58,8 +58,8 @@ func (c *channel) isTCPDegraded(now time.Duration) bool {
 	if c.detector.lossRate >= minLossForUDP {
 		return true
 	}
-	// The acknowledged packet was sent this long after the oldest queued message.
-	lead := c.queue.getOldestAge(c.detector.largestSentAt)
+	// The acknowledged packet was sent this long after the oldest queued message was due to be read.
+	lead := c.queue.getOldestAge(c.detector.largestSentAt) - c.detector.getSchedulingDelay()
 	hasQueue := lead > 0 && roundTrip.latest > roundTrip.getDelayLimit()+targetQueueDelay
 	if !hasQueue && lead < maxTCPBacklog {
 		path.congestedSince = never
@@ -124,7 +124,7 @@ func (c *channel) evaluatePath(now time.Duration) {
 // handleTCPPong returns to TCP after a quiet period, provided that the
 // connection has left its retransmission backoff and no backlog remains.
 func (c *channel) handleTCPPong(now time.Duration) {
-	limit := 2*c.detector.roundTrip.base + acknowledgementDelay
+	limit := 2*c.detector.roundTrip.base + acknowledgementDelay + c.detector.getSchedulingDelay()
 	if c.path.isDegraded && c.path.isQuiet && c.tcpRoundTrip < limit && c.queue.getOldestAge(now) < limit {
 		c.switchToTCP(now)
 	}

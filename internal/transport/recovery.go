@@ -54,6 +54,9 @@ type lossDetector struct {
 	lossRate             float64
 	sentCount, lostCount int // since the channel last reset them
 
+	// isCPUCongested applies to either end of the link.
+	isCPUCongested bool
+
 	roundTrip  roundTripEstimator
 	congestion congestionController
 }
@@ -68,7 +71,15 @@ func (d *lossDetector) getDelayLimit() time.Duration {
 	if d.isLossy() {
 		return d.roundTrip.getDelayLimit() + lossyQueueDelay
 	}
-	return d.roundTrip.getDelayLimit()
+	return d.roundTrip.getDelayLimit() + d.getSchedulingDelay()
+}
+
+// getSchedulingDelay returns the delay that is attributed to the CPUs and not to the path.
+func (d *lossDetector) getSchedulingDelay() time.Duration {
+	if d.isCPUCongested && !d.isLossy() {
+		return maxSchedulingDelay
+	}
+	return 0
 }
 
 func (d *lossDetector) getNextNumber() uint64 { return d.firstNumber + uint64(len(d.packets)) }

@@ -274,12 +274,20 @@ func (t *Transport) Send(to uint64, parts ...[]byte) bool {
 
 // DiscardUnsent drops the sequenced messages to peer whose transmission has not
 // begun, so that later messages do not wait behind them.
-func (t *Transport) DiscardUnsent(peer uint64) {
+func (t *Transport) DiscardUnsent(peer uint64) { t.updateChannel(peer, (*channel).discardUnsent) }
+
+// SetCPUCongested reports whether goroutines queue for a processor at either end of
+// the link to peer. It applies to the current session, so the caller repeats it.
+func (t *Transport) SetCPUCongested(peer uint64, isCongested bool) {
+	t.updateChannel(peer, func(c *channel) { c.detector.isCPUCongested = isCongested })
+}
+
+func (t *Transport) updateChannel(peer uint64, update func(*channel)) {
 	if l := t.getLink(peer); l != nil {
 		if s := l.getSession(); s != nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.channel.discardUnsent()
+			update(s.channel)
 		}
 	}
 }
