@@ -317,8 +317,12 @@ func (c *call) serveLocally() error {
 // canRedirect reports whether the caller is clientv3, which repeats a call
 // elsewhere after the redirect error, and may have another endpoint.
 func (c *call) canRedirect(now time.Time) bool {
-	return c.connection != nil && c.method.routing == routeAnywhere && !c.connection.retries.isSoleEndpoint(now) &&
-		len(metadata.ValueFromIncomingContext(c.ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
+	return c.connection != nil && c.method.routing == routeAnywhere && !c.connection.retries.isSoleEndpoint(now) && isClientV3(c.ctx)
+}
+
+// isClientV3 reports whether the caller in ctx is etcd's Go client, which alone sends its API version.
+func isClientV3(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
 }
 
 // shouldDeflect reports whether to redirect a call that this member could answer, but not well.

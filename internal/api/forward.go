@@ -132,6 +132,9 @@ func (c *call) forward() error {
 		return err
 	}
 	ctx := c.server.delegateCredentials(c.ctx)
+	if isClientV3(c.ctx) {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
+	}
 	var cancel context.CancelFunc
 	if c.method.unaryHandler != nil {
 		ctx, cancel = context.WithTimeout(ctx, forwardTimeout)
@@ -198,8 +201,8 @@ func (s *sharedStream) CloseSend() error {
 }
 
 // waitForRecovery returns true once the member serves again, or false when ctx
-// ends. A stream that stayed forwarded would depend on two members for good. A
-// watch stream first gets progress, so that idle watches resume at a recent revision.
+// ends. A stream that stayed forwarded would depend on two members for good. A watch
+// stream of clientv3 first gets progress, so that idle watches resume at a recent revision.
 func (c *call) waitForRecovery(ctx context.Context, upstream grpc.ClientStream) bool {
 	for mode, changed := c.server.member.GetMode(); mode != member.ModeServe; mode, changed = c.server.member.GetMode() {
 		select {
@@ -208,7 +211,7 @@ func (c *call) waitForRecovery(ctx context.Context, upstream grpc.ClientStream) 
 			return false
 		}
 	}
-	if c.method.fullName == pb.Watch_Watch_FullMethodName {
+	if c.method.fullName == pb.Watch_Watch_FullMethodName && isClientV3(c.ctx) {
 		// RecvMsg reports a failure of SendMsg.
 		_ = upstream.SendMsg(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	}

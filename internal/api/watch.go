@@ -118,7 +118,11 @@ func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_
 		}
 	}
 
-	// A client that the member sends away gets the revision at which to resume.
+	// clientv3 gets the revision at which to resume. Other clients do not expect
+	// progress that they did not request: Node's etcd3 throws an uncaught exception.
+	if !isClientV3(ctx) {
+		return context.Cause(ctx)
+	}
 	w.stream.Finish()
 	for {
 		if didSend, err := w.sendResponse(); err != nil || !didSend {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/keyrange"
@@ -63,6 +64,7 @@ func (s *watchTestStream) checkWatch(keys keyrange.Range) error {
 
 func newWatchFixture(t testing.TB, config watch.Config) *watchFixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
 	f := &watchFixture{t: t, ctx: ctx, sessions: make(chan *watchTestStream, 1024)}
 	f.store = mvcc.New(mvcc.Config{Values: f})
 	config.Source = f.store

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"steadykv/internal/api"
 	"steadykv/internal/member"
@@ -143,6 +147,40 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 		}
 	}
 	t.Error("the watch ended during the recovery")
+}
+
+// Node's etcd3 throws an uncaught exception for a progress response that it did not request.
+func TestOnlyClientV3GetsProgressBeforeItsWatchEnds(t *testing.T) {
+	t.Parallel()
+	members := startCluster(t, 3, smallBufferFlag)
+	leader, followers := findLeader(members)
+	hung := followers[0]
+	var servingIDs []uint64
+	assertWatchEnd := func(cause string, endWatches func()) {
+		streams := map[bool]pb.Watch_WatchClient{}
+		servingIDs = nil
+		for isClientV3, conn := range map[bool]*grpc.ClientConn{true: newClient(hung).ActiveConnection(), false: hung.dial()} {
+			stream := requireValue(pb.NewWatchClient(conn).Watch(newContext(t)))
+			assertError(t, "send", stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}), nil)
+			streams[isClientV3], servingIDs = stream, append(servingIDs, requireValue(stream.Recv()).Header.MemberId)
+		}
+		endWatches()
+		for isClientV3, stream := range streams {
+			if response, err := stream.Recv(); isClientV3 && err != nil || !isClientV3 && status.Code(err) != codes.Unavailable {
+				t.Errorf("%s: with isClientV3=%t the watch returned %v, %v", cause, isClientV3, response, err)
+			}
+		}
+	}
+	assertWatchEnd("change of mode", func() { hangDiskUntilForwarding(hung, newClient(leader)) })
+	assertWatchEnd("recovery of the forwarding member", func() { hung.setFaults(api.Faults{}) })
+	hangDiskUntilForwarding(hung, newClient(leader))
+	assertWatchEnd("stop of the serving peer", func() {
+		for _, peer := range []*testMember{leader, followers[1]} {
+			if slices.Contains(servingIDs, peer.getStatus().ID) {
+				assertError(t, "result of Run", peer.stop(), nil)
+			}
+		}
+	})
 }
 
 func TestSlowMemberDeflectsOnlyClientsWithAlternatives(t *testing.T) {
