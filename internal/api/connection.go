@@ -26,6 +26,8 @@ type connection struct {
 	monitor    *lossMonitor
 	frontend   *frontend
 	isSampled  atomic.Bool
+	// sliceStart is when the reader began to work on a backlog without yielding, or zero.
+	sliceStart time.Time
 	// goAwayOffset is the number of TCP bytes up to the end of the first GOAWAY, or 0.
 	goAwayOffset atomic.Uint64
 	// lastCallTime is frontend.coarseTime at the latest call other than a watch or keepalive.
@@ -34,9 +36,8 @@ type connection struct {
 }
 
 func (c *connection) Read(destination []byte) (int, error) {
-	if c.socket.hasBacklog && c.frontend != nil {
-		c.socket.hasBacklog = false
-		c.frontend.overload.yieldIfCongested()
+	if c.frontend != nil && len(c.socket.unread) == 0 {
+		c.limitTimeSlice()
 	}
 	if len(c.prefix) == 0 {
 		length, err := c.Conn.Read(destination)
@@ -50,6 +51,18 @@ func (c *connection) Read(destination []byte) (int, error) {
 		c.prefix = nil
 	}
 	return length, nil
+}
+
+// limitTimeSlice runs before each read from the kernel.
+func (c *connection) limitTimeSlice() {
+	switch {
+	case !c.socket.hasBacklog:
+		c.sliceStart = time.Time{}
+	case c.sliceStart.IsZero():
+		c.sliceStart = time.Now()
+	default:
+		c.sliceStart = c.frontend.overload.yieldIfCongested(c.sliceStart)
+	}
 }
 
 func (c *connection) Write(data []byte) (int, error) {

@@ -20,6 +20,11 @@ const (
 	minCallLimit = 1024
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = 700 * time.Millisecond
+	// The readers of full sockets share readerRoundDuration of each pass through a
+	// processor's run queue. With the runtime's 10 ms each, everything else would wait
+	// for them. With much less, requests would time out unread instead of being refused.
+	readerRoundDuration = 20 * time.Millisecond
+	maxReaderSlice      = 2 * time.Millisecond
 )
 
 // overloadGuard sheds calls while the CPU is the bottleneck. The Go scheduler has
@@ -29,8 +34,9 @@ const (
 type overloadGuard struct {
 	// callCount is the number of calls between admission and their end, including
 	// those whose goroutine has not run yet.
-	callCount atomic.Int64
-	monitor   *processors.Monitor
+	callCount          atomic.Int64
+	yieldedReaderCount atomic.Int64
+	monitor            *processors.Monitor
 	// limitedUntil is congestionHoldTime after the last sustained congestion, as an offset from startTime.
 	limitedUntil atomic.Int64
 	startTime    time.Time
@@ -61,12 +67,21 @@ func (g *overloadGuard) shouldShed(now time.Time) bool {
 	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0))
 }
 
-// yieldIfCongested keeps the reader of a full socket from using a whole time slice.
-// With many such readers, every other goroutine would wait for all of them.
-func (g *overloadGuard) yieldIfCongested() {
-	if g.checkCongestion() {
-		runtime.Gosched()
+// getReaderSlice returns how long the reader of a full socket may run before it yields.
+func (g *overloadGuard) getReaderSlice() time.Duration {
+	return min(maxReaderSlice, readerRoundDuration*time.Duration(runtime.GOMAXPROCS(0))/time.Duration(g.yieldedReaderCount.Load()+1))
+}
+
+// yieldIfCongested ends the time slice of a full socket's reader, which began at
+// sliceStart, once it is used up. It returns the start of the current slice.
+func (g *overloadGuard) yieldIfCongested(sliceStart time.Time) time.Time {
+	if !g.checkCongestion() || time.Since(sliceStart) < g.getReaderSlice() {
+		return sliceStart
 	}
+	g.yieldedReaderCount.Add(1)
+	defer g.yieldedReaderCount.Add(-1)
+	runtime.Gosched()
+	return time.Now()
 }
 
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.

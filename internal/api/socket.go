@@ -25,7 +25,7 @@ type socket struct {
 	// buffer is held only while unread is not empty.
 	buffer *[socketBufferBytes]byte
 	unread []byte
-	// hasBacklog is set by a read that fills buffer.
+	// hasBacklog is true if the last read filled buffer.
 	hasBacklog bool
 	// handshake is set during a TLS handshake. It holds a slot while it computes its
 	// first reply, which is most of its cost, and never while it waits for the client.
