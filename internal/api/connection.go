@@ -21,7 +21,7 @@ type connection struct {
 	tlsState *tls.ConnectionState
 	backlog  responseBacklog
 
-	// The remaining fields are used only for gRPC.
+	// The remaining fields are used only for gRPC. The first three are nil for a connection of net/http.
 	generation *generation
 	monitor    *lossMonitor
 	frontend   *frontend

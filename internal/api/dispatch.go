@@ -259,7 +259,7 @@ func (c *call) serveLongLived() error {
 		return member.ErrRedirect
 	}
 	defer c.server.streams.remove(c)
-	if c.connection != nil && c.connection.generation.isDraining.Load() {
+	if c.connection != nil && c.connection.generation != nil && c.connection.generation.isDraining.Load() {
 		return member.ErrRedirect
 	}
 	err := c.route()

@@ -36,6 +36,12 @@ const (
 	warningsPerSecond   = 1
 )
 
+// The names of the protocols in a TLS handshake.
+const (
+	protocolHTTP1 = "http/1.1"
+	protocolHTTP2 = "h2"
+)
+
 // portKind selects the protocols of a listener.
 type portKind uint8
 
@@ -70,7 +76,7 @@ func (g *generation) listConnections() []*connection {
 }
 
 // frontend accepts client connections, completes TLS, and passes each one to
-// gRPC or to HTTP according to its first bytes.
+// gRPC or to HTTP according to its first bytes and the protocols that it offers.
 type frontend struct {
 	logger         *slog.Logger
 	newGRPCServer  func() *grpcserver.Server
@@ -121,10 +127,8 @@ func (f *frontend) listen(urls []url.URL, kind portKind, serverTLS *tls.Config) 
 	for _, u := range urls {
 		var portTLS *tls.Config
 		if config.UsesTLS(u) {
-			// gRPC clients offer only h2. HTTP clients also offer HTTP/1.1, so
-			// preferring it separates them without parsing HTTP/2 requests.
 			portTLS = offerProtocols(serverTLS, map[portKind][]string{
-				portShared: {"http/1.1", "h2"}, portGRPC: {"h2"}, portHTTP: {"http/1.1"}, portMetrics: {"http/1.1"},
+				portShared: {protocolHTTP2, protocolHTTP1}, portGRPC: {protocolHTTP2}, portHTTP: {protocolHTTP1}, portMetrics: {protocolHTTP1},
 			}[kind])
 		}
 		network, address := config.GetAddress(u)
@@ -141,19 +145,21 @@ func (f *frontend) listen(urls []url.URL, kind portKind, serverTLS *tls.Config) 
 	return nil
 }
 
-// offerProtocols returns a copy of serverTLS that negotiates protocols, also in
-// the configuration that it selects for a handshake.
+// offerProtocols returns a copy of serverTLS that negotiates protocols, also in the
+// configuration that it selects for a handshake, and that sets socket.offersHTTP1.
 func offerProtocols(serverTLS *tls.Config, protocols []string) *tls.Config {
 	portTLS := serverTLS.Clone()
 	portTLS.NextProtos = protocols
-	if selectConfig := serverTLS.GetConfigForClient; selectConfig != nil {
-		portTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			selected, err := selectConfig(hello)
-			if selected == nil {
-				return nil, err
-			}
-			return offerProtocols(selected, protocols), err
+	portTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		hello.Conn.(*socket).offersHTTP1 = slices.Contains(hello.SupportedProtos, protocolHTTP1)
+		if serverTLS.GetConfigForClient == nil {
+			return nil, nil
 		}
+		selected, err := serverTLS.GetConfigForClient(hello)
+		if selected == nil {
+			return nil, err
+		}
+		return offerProtocols(selected, protocols), err
 	}
 	return portTLS
 }
@@ -219,6 +225,9 @@ func (f *frontend) routeConnection(accepted net.Conn, kind portKind, portTLS *tl
 		return err
 	}
 	switch {
+	case kind == portShared && socket.offersHTTP1:
+		// gRPC libraries offer only HTTP/2. Any other client may send both kinds of request.
+		f.httpQueue.offer(conn)
 	case isGRPC && (kind == portShared || kind == portGRPC):
 		return f.serveGRPC(conn)
 	case isGRPC:

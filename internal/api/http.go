@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -85,6 +86,17 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 	}
 	maxBodyBytes := jsonExpansionFactor * int64(s.config.MaxRequestBytes+messageOverheadBytes)
 	return s.restrictAccess(http.MaxBytesHandler(mux, maxBodyBytes))
+}
+
+// routeCalls serves the gRPC calls of an HTTP/2 connection, and passes other requests to next.
+func (s *Server) routeCalls(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if !grpcserver.IsCall(request) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		s.httpCallServer.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), connectionKey{}, getHTTPConnection(request))))
+	}
 }
 
 // restrictAccess applies --host-whitelist and --cors. A browser's request from

@@ -8,11 +8,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -44,6 +46,9 @@ const (
 	// dispatcher and get etcd's error instead of gRPC's.
 	messageOverheadBytes = 512 << 10
 	maxHeaderListBytes   = 64 << 10
+	// httpStreamWindowBytes is a quarter of net/http's connection window, so that
+	// one stream that is not read does not block the others.
+	httpStreamWindowBytes = 256 << 10
 )
 
 // Options has what a Server needs besides its flags.
@@ -82,8 +87,10 @@ type Server struct {
 	forwarder forwarder
 	gateway   *gateway
 	// peerServer serves the calls that other members forward.
-	peerServer  *grpcserver.Server
-	httpServers []*http.Server
+	peerServer *grpcserver.Server
+	// httpCallServer serves the calls that arrive on connections of httpServers.
+	httpCallServer *grpcserver.Server
+	httpServers    []*http.Server
 
 	stopSupervisor context.CancelFunc
 	supervisor     sync.WaitGroup
@@ -139,7 +146,8 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	}
 	s.peerServer = s.newGRPCServer(originPeer)
 	go s.peerServer.Serve(s.member.ForwardListener())
-	s.serveHTTP(s.frontend.httpQueue, s.newClientHandler(options))
+	s.httpCallServer = s.newGRPCServer(originClient)
+	s.serveHTTP(s.frontend.httpQueue, s.routeCalls(s.newClientHandler(options)))
 	s.serveHTTP(s.frontend.metricsQueue, s.newMonitoringHandler(options))
 	s.frontend.resume()
 
@@ -186,7 +194,12 @@ func (s *Server) reportStalledReader(conn *connection, unsentBytes int64) {
 }
 
 func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // the frontend has completed TLS
 	server := &http.Server{
+		Protocols:         &protocols,
+		HTTP2:             s.newHTTP2Config(),
 		Handler:           handler,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       10 * time.Minute,
@@ -198,6 +211,17 @@ func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
 	}
 	s.httpServers = append(s.httpServers, server)
 	go func() { _ = server.Serve(listener) }()
+}
+
+func (s *Server) newHTTP2Config() *http.HTTP2Config {
+	settings := &http.HTTP2Config{
+		MaxConcurrentStreams:      int(min(cmp.Or(s.config.MaxConcurrentStreams, math.MaxInt32), math.MaxInt32)),
+		MaxReceiveBufferPerStream: httpStreamWindowBytes,
+	}
+	if s.config.KeepaliveTimeout > 0 {
+		settings.SendPingTimeout, settings.PingTimeout = s.config.KeepaliveInterval, s.config.KeepaliveTimeout
+	}
+	return settings
 }
 
 // Drain moves all clients away and waits until their calls have finished or ctx
@@ -237,6 +261,7 @@ func (s *Server) Close() {
 		server.Close()
 	}
 	s.frontend.close()
+	s.httpCallServer.Stop()
 	s.gateway.close()
 	s.peerServer.Stop()
 	s.forwarder.close()

@@ -27,6 +27,8 @@ type socket struct {
 	unread []byte
 	// hasBacklog is true if the last read filled buffer.
 	hasBacklog bool
+	// offersHTTP1 is set if the client named HTTP/1.1 in its TLS handshake.
+	offersHTTP1 bool
 	// handshake is set during a TLS handshake. It holds a slot while it computes its
 	// first reply, which is most of its cost, and never while it waits for the client.
 	handshake *handshake

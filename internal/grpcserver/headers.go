@@ -3,6 +3,7 @@ package grpcserver
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -45,8 +46,7 @@ func parseHeaders(fields []hpack.HeaderField) (h requestHeaders, err error) {
 		case ":method":
 			h.isPost = value == "POST"
 		case "content-type":
-			suffix, hasPrefix := strings.CutPrefix(value, contentType)
-			h.isGRPC = hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
+			h.isGRPC = isGRPCContentType(value)
 		case "grpc-timeout":
 			if h.timeout, h.hasTimeout = parseTimeout(value); !h.hasTimeout {
 				err = status.Errorf(codes.Internal, "malformed grpc-timeout %q", value)
@@ -72,6 +72,11 @@ func parseHeaders(fields []hpack.HeaderField) (h requestHeaders, err error) {
 	return h, err
 }
 
+func isGRPCContentType(value string) bool {
+	suffix, hasPrefix := strings.CutPrefix(value, contentType)
+	return hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
+}
+
 // parseTimeout parses up to eight digits and a unit. It saturates at the longest time.Duration.
 func parseTimeout(text string) (time.Duration, bool) {
 	const units, maxDigitCount = "HMSmun", 8
@@ -87,6 +92,24 @@ func parseTimeout(text string) (time.Duration, bool) {
 	return min(time.Duration(count), math.MaxInt64/unit) * unit, true
 }
 
+var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection serves only gRPC; use HTTP/1.1")
+
+// admitCall returns the method that fields name, or the status error that refuses the call.
+func (s *Server) admitCall(fields []hpack.HeaderField) (requestHeaders, *method, error) {
+	headers, err := parseHeaders(fields)
+	selected := s.methods[headers.path]
+	switch {
+	case !headers.isGRPC || !headers.isPost:
+		err = errNotGRPC
+	case err != nil:
+	case selected == nil:
+		err = status.Errorf(codes.Unimplemented, "unknown method %s", headers.path)
+	case s.config.Admit != nil:
+		err = s.config.Admit(headers.path)
+	}
+	return headers, selected, err
+}
+
 // openStream starts the call that frame describes, or refuses it.
 func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 	id := frame.StreamID
@@ -97,34 +120,19 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 	if limit := c.server.config.MaxConcurrentStreams; c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit) {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
-	headers, err := parseHeaders(frame.Fields)
-	selected, httpStatus := c.server.methods[headers.path], "200"
-	switch {
-	case frame.Truncated:
-		err = status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes)
-	case !headers.isGRPC || !headers.isPost:
-		httpStatus, err = "415", status.Error(codes.InvalidArgument, "HTTP/2 is served only for gRPC; use HTTP/1.1")
-	case err != nil:
-	case selected == nil:
-		err = status.Errorf(codes.Unimplemented, "unknown method %s", headers.path)
-	case c.server.config.Admit != nil:
-		err = c.server.config.Admit(headers.path)
+	if frame.Truncated {
+		c.refuseCall(frame, status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes))
+		return nil
 	}
+	headers, selected, err := c.server.admitCall(frame.Fields)
 	if err != nil {
-		c.endResponse(id, appendStatus(appendResponseHeaders(nil, httpStatus, nil), err), frame.StreamEnded())
+		c.refuseCall(frame, err)
 		return nil
 	}
 
-	s := &stream{
-		connection: c, id: id, method: selected, compressor: headers.compressor,
-		sendWindow: c.initialSendWindow, isRequestComplete: frame.StreamEnded(),
-	}
+	s := &stream{connection: c, id: id, sendWindow: c.initialSendWindow, isRequestComplete: frame.StreamEnded()}
 	s.changed.L = &c.mutex
-	if ctx := metadata.NewIncomingContext(c.ctx, headers.metadata); headers.hasTimeout {
-		s.ctx, s.cancel = context.WithTimeout(ctx, headers.timeout)
-	} else {
-		s.ctx, s.cancel = context.WithCancel(ctx)
-	}
+	s.callState, s.cancel = newCallState(c.ctx, headers, selected)
 	if s.method.hasServerStream {
 		s.ctx = context.WithValue(s.ctx, streamKey{}, s)
 	}
@@ -134,6 +142,14 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 	}
 	c.server.startHandler(s)
 	return nil
+}
+
+func (c *connection) refuseCall(frame *http2.MetaHeadersFrame, err error) {
+	httpStatus := "200"
+	if errors.Is(err, errNotGRPC) {
+		httpStatus = "415"
+	}
+	c.endResponse(frame.StreamID, appendStatus(appendResponseHeaders(nil, httpStatus, nil), err), frame.StreamEnded())
 }
 
 // endResponse sends trailers, and tells a client that is still sending to stop.

@@ -39,15 +39,34 @@ func (s *stream) receiveData(frame *http2.DataFrame) error {
 	if in.unacknowledgedBytes += int(frame.Length); in.unacknowledgedBytes > streamWindowBytes {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 	}
-	for data := frame.Data(); len(data) > 0 && in.err == nil; {
-		data, in.err = in.consume(data, &s.connection.server.config)
-	}
+	in.addData(frame.Data(), &s.connection.server.config)
 	s.isRequestComplete = frame.StreamEnded()
 	s.acknowledgeData()
 	if len(in.messages) > 0 || in.err != nil || s.isRequestComplete {
 		s.changed.Broadcast()
 	}
 	return nil
+}
+
+func (in *input) addData(data []byte, config *Config) {
+	for len(data) > 0 && in.err == nil {
+		data, in.err = in.consume(data, config)
+	}
+}
+
+// takeMessage removes the first message. Without one and without an error, more data must arrive.
+func (in *input) takeMessage(isRequestComplete bool, called *method) (first receivedMessage, isReady bool, err error) {
+	switch {
+	case len(in.messages) > 0:
+		first, in.messages[0], in.messages = in.messages[0], receivedMessage{}, in.messages[1:]
+		return first, true, nil
+	case in.err != nil || !isRequestComplete:
+		return first, false, in.err
+	case in.prefixLength > 0 || !called.hasClientStream:
+		return first, false, status.Error(codes.Internal, "the request ended before its message was complete")
+	default:
+		return first, false, io.EOF
+	}
 }
 
 // consume takes the bytes of one message from data, and returns the rest.
@@ -98,56 +117,54 @@ func (s *stream) acknowledgeData() {
 }
 
 func (s *stream) RecvMsg(message any) error {
-	received, err := s.takeMessage()
+	received, err := s.waitForMessage()
 	if err != nil {
 		return err
 	}
+	return s.decodeRequest(&s.connection.server.config, received, message)
+}
+
+func (s *stream) waitForMessage() (receivedMessage, error) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	for !s.isRemoved {
+		received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.method)
+		if isReady {
+			s.acknowledgeData()
+			return received, nil
+		}
+		if err == nil {
+			err = s.waitForChange()
+		}
+		if err != nil {
+			return receivedMessage{}, err
+		}
+	}
+	return receivedMessage{}, s.getContextError()
+}
+
+// decodeRequest decodes received into message and frees it.
+func (s *callState) decodeRequest(config *Config, received receivedMessage, message any) (err error) {
 	defer received.buffer.Free()
 	data := mem.BufferSlice{received.buffer}
 	if received.isCompressed {
-		if data, err = s.decompress(data); err != nil {
+		if data, err = s.decompress(data, config.MaxMessageBytes); err != nil {
 			return err
 		}
 	}
-	if err := s.connection.server.config.Codec.Unmarshal(data, message); err != nil {
+	if err := config.Codec.Unmarshal(data, message); err != nil {
 		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}
 	return nil
 }
 
-func (s *stream) takeMessage() (receivedMessage, error) {
-	s.connection.mutex.Lock()
-	defer s.connection.mutex.Unlock()
-	for in := &s.input; ; {
-		switch {
-		case s.isRemoved:
-			return receivedMessage{}, s.getContextError()
-		case len(in.messages) > 0:
-			first := in.messages[0]
-			in.messages[0], in.messages = receivedMessage{}, in.messages[1:]
-			s.acknowledgeData()
-			return first, nil
-		case in.err != nil:
-			return receivedMessage{}, in.err
-		case s.isRequestComplete && (in.prefixLength > 0 || !s.method.hasClientStream):
-			return receivedMessage{}, status.Error(codes.Internal, "the request ended before its message was complete")
-		case s.isRequestComplete:
-			return receivedMessage{}, io.EOF
-		}
-		if err := s.waitForChange(); err != nil {
-			return receivedMessage{}, err
-		}
-	}
-}
-
-func (s *stream) decompress(compressed mem.BufferSlice) (mem.BufferSlice, error) {
+func (s *callState) decompress(compressed mem.BufferSlice, maxBytes int) (mem.BufferSlice, error) {
 	if s.compressor == nil {
 		return nil, status.Error(codes.Internal, "the message is compressed, but the request has no grpc-encoding")
 	}
 	source := compressed.Reader()
 	defer source.Close()
 	var data []byte
-	maxBytes := s.connection.server.config.MaxMessageBytes
 	reader, err := s.compressor.Decompress(source)
 	if err == nil {
 		data, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))

@@ -37,28 +37,37 @@ func (m *outgoingMessage) moveTo(o *output, byteCount int) {
 
 // SendMsg returns once all of message is in the connection's output or beyond.
 func (s *stream) SendMsg(message any) error {
-	encoded, err := s.connection.server.config.Codec.Marshal(message)
+	prefix, body, err := s.encodeResponse(&s.connection.server.config, message)
 	if err != nil {
-		return status.Errorf(codes.Internal, "encode the response: %v", err)
+		return err
 	}
-	defer encoded.Free()
-	var prefix [messagePrefixBytes]byte
-	body := encoded
+	defer body.Free()
+	return s.sendData(&outgoingMessage{head: prefix[:], tail: body, byteCount: messagePrefixBytes + body.Len()})
+}
+
+// encodeResponse returns message as it is sent. The caller frees body.
+func (s *callState) encodeResponse(config *Config, message any) (prefix [messagePrefixBytes]byte, body mem.BufferSlice, err error) {
+	if body, err = config.Codec.Marshal(message); err != nil {
+		return prefix, nil, status.Errorf(codes.Internal, "encode the response: %v", err)
+	}
 	if s.compressor != nil {
-		if body, err = s.compress(encoded); err != nil {
-			return status.Errorf(codes.Internal, "compress the response: %v", err)
+		if body, err = s.compress(body); err != nil {
+			return prefix, nil, status.Errorf(codes.Internal, "compress the response: %v", err)
 		}
 		prefix[0] = 1
 	}
 	bodyBytes := body.Len()
 	if bodyBytes > math.MaxInt32 {
-		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
+		body.Free()
+		return prefix, nil, status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
 	}
 	binary.BigEndian.PutUint32(prefix[1:], uint32(bodyBytes))
-	return s.sendData(&outgoingMessage{head: prefix[:], tail: body, byteCount: messagePrefixBytes + bodyBytes})
+	return prefix, body, nil
 }
 
-func (s *stream) compress(data mem.BufferSlice) (mem.BufferSlice, error) {
+// compress frees data.
+func (s *callState) compress(data mem.BufferSlice) (mem.BufferSlice, error) {
+	defer data.Free()
 	var compressed bytes.Buffer
 	writer, err := s.compressor.Compress(&compressed)
 	if err != nil {

@@ -4,7 +4,8 @@
 // A connection has one goroutine, which reads. A handler writes its own
 // responses to the socket, and blocks while the client does not read them, so no
 // response waits in a queue. Frames are parsed by golang.org/x/net/http2. Handlers
-// cannot send metadata. See journal/grpc-server.md for the comparison with grpc-go.
+// cannot send metadata. ServeHTTP serves the same handlers on a connection of
+// net/http. See journal/grpc-server.md for the comparison with grpc-go.
 package grpcserver
 
 import (

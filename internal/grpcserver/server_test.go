@@ -109,28 +109,30 @@ func generateMessage(random *rand.Rand) []byte {
 
 // Calls of all sizes share a connection with calls that are canceled midway.
 func TestConcurrentCallsReceiveTheirOwnMessages(t *testing.T) {
-	for name, options := range map[string][]grpc.DialOption{
-		"dynamic windows":  nil,
-		"smallest windows": {grpc.WithStaticStreamWindowSize(64 << 10), grpc.WithStaticConnWindowSize(64 << 10)},
-		"gzip":             {grpc.WithDefaultCallOptions(grpc.UseCompressor(gzip.Name))},
-	} {
-		t.Run(name, func(t *testing.T) {
-			ctx, client := dialServer(t, newTestServer(Config{MaxConcurrentStreams: 12}, echoMessage, echoMessages), options...)
-			var callers sync.WaitGroup
-			for seed := range uint64(18) {
-				callers.Go(func() {
-					random := rand.New(rand.NewPCG(seed, 0))
-					check := []func(context.Context, *grpc.ClientConn, *rand.Rand) error{checkUnaryEcho, checkStreamEcho, abandonCall}[seed%3]
-					for range 4 {
-						if err := check(ctx, client, random); err != nil {
-							t.Errorf("seed %d: %v", seed, err)
+	runOnEachTransport(t, func(t *testing.T, start func(*testing.T, *Server) string) {
+		for name, options := range map[string][]grpc.DialOption{
+			"dynamic windows":  nil,
+			"smallest windows": {grpc.WithStaticStreamWindowSize(64 << 10), grpc.WithStaticConnWindowSize(64 << 10)},
+			"gzip":             {grpc.WithDefaultCallOptions(grpc.UseCompressor(gzip.Name))},
+		} {
+			t.Run(name, func(t *testing.T) {
+				ctx, client := dialAddress(t, start(t, newTestServer(Config{MaxConcurrentStreams: 12}, echoMessage, echoMessages)), options...)
+				var callers sync.WaitGroup
+				for seed := range uint64(18) {
+					callers.Go(func() {
+						random := rand.New(rand.NewPCG(seed, 0))
+						check := []func(context.Context, *grpc.ClientConn, *rand.Rand) error{checkUnaryEcho, checkStreamEcho, abandonCall}[seed%3]
+						for range 4 {
+							if err := check(ctx, client, random); err != nil {
+								t.Errorf("seed %d: %v", seed, err)
+							}
 						}
-					}
-				})
-			}
-			callers.Wait()
-		})
-	}
+					})
+				}
+				callers.Wait()
+			})
+		}
+	})
 }
 
 func checkUnaryEcho(ctx context.Context, client *grpc.ClientConn, random *rand.Rand) error {
@@ -178,67 +180,71 @@ func abandonCall(ctx context.Context, client *grpc.ClientConn, random *rand.Rand
 }
 
 func TestErrorsReachTheClient(t *testing.T) {
-	const text = "etcdserver: 100% \"quoted\"\n, schön+"
-	refusal := status.Error(codes.ResourceExhausted, "refused")
-	var isRefusing atomic.Bool
-	ctx, client := dialServer(t, newTestServer(Config{Admit: func(string) error {
-		if isRefusing.Load() {
-			return refusal
+	runOnEachTransport(t, func(t *testing.T, start func(*testing.T, *Server) string) {
+		const text = "etcdserver: 100% \"quoted\"\n, schön+"
+		refusal := status.Error(codes.ResourceExhausted, "refused")
+		var isRefusing atomic.Bool
+		ctx, client := dialAddress(t, start(t, newTestServer(Config{Admit: func(string) error {
+			if isRefusing.Load() {
+				return refusal
+			}
+			return nil
+		}}, func(call grpc.ServerStream) error {
+			var message []byte
+			if err := call.RecvMsg(&message); err != nil {
+				return err
+			}
+			return status.Error(codes.NotFound, string(message))
+		}, nil)))
+		for _, test := range []struct {
+			path, request string
+			options       []grpc.CallOption
+			code          codes.Code
+			message       string
+		}{
+			{unaryPath, text, nil, codes.NotFound, text},
+			{unaryPath, strings.Repeat("\n", 1<<20), nil, codes.NotFound, strings.Repeat("\n", maxStatusMessageBytes)},
+			{"/test/Missing", "", nil, codes.Unimplemented, "unknown method /test/Missing"},
+			{unaryPath, strings.Repeat("x", testMaxMessageBytes+1), nil, codes.ResourceExhausted, "grpc: received message larger than max (3145729 vs. 3145728)"},
+			{
+				unaryPath, strings.Repeat("x", testMaxMessageBytes+1), []grpc.CallOption{grpc.UseCompressor(gzip.Name)},
+				codes.ResourceExhausted, "grpc: received message after decompression larger than max 3145728",
+			},
+			{unaryPath, strings.Repeat("x", 2<<20), nil, codes.ResourceExhausted, "refused"},
+		} {
+			isRefusing.Store(test.message == "refused")
+			actual := status.Convert(client.Invoke(ctx, test.path, new([]byte(test.request)), new([]byte), test.options...))
+			if actual.Code() != test.code || actual.Message() != test.message {
+				t.Errorf("status is %v %.100q, expected %v %.100q", actual.Code(), actual.Message(), test.code, test.message)
+			}
 		}
-		return nil
-	}}, func(call grpc.ServerStream) error {
-		var message []byte
-		if err := call.RecvMsg(&message); err != nil {
-			return err
-		}
-		return status.Error(codes.NotFound, string(message))
-	}, nil))
-	for _, test := range []struct {
-		path, request string
-		options       []grpc.CallOption
-		code          codes.Code
-		message       string
-	}{
-		{unaryPath, text, nil, codes.NotFound, text},
-		{unaryPath, strings.Repeat("\n", 1<<20), nil, codes.NotFound, strings.Repeat("\n", maxStatusMessageBytes)},
-		{"/test/Missing", "", nil, codes.Unimplemented, "unknown method /test/Missing"},
-		{unaryPath, strings.Repeat("x", testMaxMessageBytes+1), nil, codes.ResourceExhausted, "grpc: received message larger than max (3145729 vs. 3145728)"},
-		{
-			unaryPath, strings.Repeat("x", testMaxMessageBytes+1), []grpc.CallOption{grpc.UseCompressor(gzip.Name)},
-			codes.ResourceExhausted, "grpc: received message after decompression larger than max 3145728",
-		},
-		{unaryPath, strings.Repeat("x", 2<<20), nil, codes.ResourceExhausted, "refused"},
-	} {
-		isRefusing.Store(test.message == "refused")
-		actual := status.Convert(client.Invoke(ctx, test.path, new([]byte(test.request)), new([]byte), test.options...))
-		if actual.Code() != test.code || actual.Message() != test.message {
-			t.Errorf("status is %v %.100q, expected %v %.100q", actual.Code(), actual.Message(), test.code, test.message)
-		}
-	}
+	})
 }
 
 func TestHandlerSeesMetadataDeadlineAndCancellation(t *testing.T) {
-	contexts := make(chan context.Context)
-	ctx, client := dialServer(t, newTestServer(Config{}, nil, func(call grpc.ServerStream) error {
-		contexts <- call.Context()
-		return echoMessages(call)
-	}))
-	callCtx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "token", "a", "token", "b", "name-bin", "\x00\xff"))
-	defer cancel()
-	if _, err := client.NewStream(callCtx, bidirectional, streamPath); err != nil {
-		t.Fatal(err)
-	}
-	handlerCtx := <-contexts
-	if received, _ := metadata.FromIncomingContext(handlerCtx); strings.Join(append(received["token"], received["name-bin"]...), " ") != "a b \x00\xff" {
-		t.Errorf("metadata is %q", received)
-	}
-	if deadline, _ := handlerCtx.Deadline(); time.Until(deadline) <= 0 || time.Until(deadline) > testTimeout {
-		t.Errorf("deadline is %v, expected one within %v", deadline, testTimeout)
-	}
-	cancel()
-	if <-handlerCtx.Done(); !errors.Is(handlerCtx.Err(), context.Canceled) {
-		t.Errorf("context ended with %v, expected a cancellation", handlerCtx.Err())
-	}
+	runOnEachTransport(t, func(t *testing.T, start func(*testing.T, *Server) string) {
+		contexts := make(chan context.Context)
+		ctx, client := dialAddress(t, start(t, newTestServer(Config{}, nil, func(call grpc.ServerStream) error {
+			contexts <- call.Context()
+			return echoMessages(call)
+		})))
+		callCtx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "token", "a", "token", "b", "name-bin", "\x00\xff"))
+		defer cancel()
+		if _, err := client.NewStream(callCtx, bidirectional, streamPath); err != nil {
+			t.Fatal(err)
+		}
+		handlerCtx := <-contexts
+		if received, _ := metadata.FromIncomingContext(handlerCtx); strings.Join(append(received["token"], received["name-bin"]...), " ") != "a b \x00\xff" {
+			t.Errorf("metadata is %q", received)
+		}
+		if deadline, _ := handlerCtx.Deadline(); time.Until(deadline) <= 0 || time.Until(deadline) > testTimeout {
+			t.Errorf("deadline is %v, expected one within %v", deadline, testTimeout)
+		}
+		cancel()
+		if <-handlerCtx.Done(); !errors.Is(handlerCtx.Err(), context.Canceled) {
+			t.Errorf("context ended with %v, expected a cancellation", handlerCtx.Err())
+		}
+	})
 }
 
 func TestUnreadStreamBlocksOnlyItsHandler(t *testing.T) {

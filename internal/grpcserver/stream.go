@@ -13,15 +13,39 @@ import (
 // messagePrefixBytes is the size of the compression flag and the length that precede a message.
 const messagePrefixBytes = 5
 
-// stream is one call. It implements grpc.ServerStream.
-type stream struct {
-	connection *connection
-	id         uint32
-	method     *method
-	ctx        context.Context
-	cancel     context.CancelFunc
+// callState is the part of a call that does not depend on its transport.
+type callState struct {
+	method *method
+	ctx    context.Context
 	// compressor is nil unless the client names one. It applies to responses too.
 	compressor encoding.Compressor
+}
+
+func newCallState(parent context.Context, headers requestHeaders, selected *method) (callState, context.CancelFunc) {
+	state, cancel := callState{method: selected, compressor: headers.compressor}, context.CancelFunc(nil)
+	if ctx := metadata.NewIncomingContext(parent, headers.metadata); headers.hasTimeout {
+		state.ctx, cancel = context.WithTimeout(ctx, headers.timeout)
+	} else {
+		state.ctx, cancel = context.WithCancel(ctx)
+	}
+	return state, cancel
+}
+
+func (s *callState) Context() context.Context { return s.ctx }
+
+func (*callState) SetHeader(metadata.MD) error  { return errors.ErrUnsupported }
+func (*callState) SendHeader(metadata.MD) error { return errors.ErrUnsupported }
+func (*callState) SetTrailer(metadata.MD)       {}
+
+// getContextError returns the status error for a call that was canceled or whose deadline has passed.
+func (s *callState) getContextError() error { return status.FromContextError(s.ctx.Err()).Err() }
+
+// stream is one call on a connection. It implements grpc.ServerStream.
+type stream struct {
+	callState
+	connection *connection
+	id         uint32
+	cancel     context.CancelFunc
 
 	// The connection's mutex guards the fields below.
 
@@ -38,15 +62,6 @@ type stream struct {
 	hasSentHeaders, isInsideMessage bool
 	defersWrites                    bool
 }
-
-func (s *stream) Context() context.Context { return s.ctx }
-
-func (*stream) SetHeader(metadata.MD) error  { return errors.ErrUnsupported }
-func (*stream) SendHeader(metadata.MD) error { return errors.ErrUnsupported }
-func (*stream) SetTrailer(metadata.MD)       {}
-
-// getContextError returns the status error for a call that was canceled or whose deadline has passed.
-func (s *stream) getContextError() error { return status.FromContextError(s.ctx.Err()).Err() }
 
 // waitForChange waits for s.changed, or fails if the context has ended.
 func (s *stream) waitForChange() error {

@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/api"
 	"steadykv/internal/testcert"
@@ -124,4 +126,26 @@ func TestIdentityOverHTTP(t *testing.T) {
 	anonymous := newIdentity("root")
 	anonymous.Certificates = nil
 	root.withIdentity(anonymous).assertResponse(http.MethodGet, "/version", "", 0, "")
+}
+
+// Proxies and general HTTP clients offer both protocols, whether they send gRPC or not.
+func TestClientThatAlsoOffersHTTP1CanUseGRPC(t *testing.T) {
+	t.Parallel()
+	members, newIdentity := startSecureCluster(t, 1)
+	identity := newIdentity("agent")
+	identity.NextProtos = []string{"h2", "http/1.1"}
+	ctx, agent := newContext(t), members[0].withIdentity(identity)
+	client := newClient(agent)
+	revision := requireValue(client.Put(ctx, "a", strings.Repeat("v", 1<<20))).Header.Revision
+	assertError(t, "put without permission", getError(client.Put(ctx, "b", "1")), rpctypes.ErrPermissionDenied)
+	claimingCtx := metadata.AppendToOutgoingContext(ctx, "steadykv-common-name-bin", "root")
+	assertError(t, "put that claims a name", getError(client.Put(claimingCtx, "b", "1")), rpctypes.ErrPermissionDenied)
+	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"YQ=="}`, 200, "revision")
+
+	watch := client.Watch(ctx, "a", clientv3.WithRev(revision))
+	receiveRevisions(t, watch, revision, revision+1)
+	assertError(t, "result of Run", members[0].stop(), nil)
+	startMembers(members)
+	requireValue(client.Put(ctx, "a", "3"))
+	receiveRevisions(t, watch, revision+2, revision+2)
 }
