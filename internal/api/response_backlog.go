@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/grpcserver"
 )
 
 const (
@@ -37,18 +39,14 @@ func (m *responseMemory) waitForReader(ctx context.Context, conn *connection) er
 	return m.small.reserve(ctx, 0)
 }
 
-// startSend counts a response of byteCount bytes until finishSend. conn may be nil.
+// startSend counts byteCount bytes as waiting for the client of conn, until finishSend.
 func (m *responseMemory) startSend(conn *connection, byteCount int64) {
-	m.selectBudget(byteCount).add(byteCount)
-	if conn != nil {
-		conn.backlog.unsentBytes.Add(byteCount)
-		m.scheduleProgressCheck(conn)
-	}
+	conn.backlog.unsentBytes.Add(byteCount)
+	m.scheduleProgressCheck(conn)
 }
 
 func (m *responseMemory) finishSend(conn *connection, byteCount int64) {
-	m.selectBudget(byteCount).release(byteCount)
-	if conn != nil && conn.backlog.unsentBytes.Add(-byteCount) == 0 {
+	if conn.backlog.unsentBytes.Add(-byteCount) == 0 {
 		conn.backlog.hasEmptied.Store(true)
 	}
 }
@@ -83,9 +81,20 @@ func (c *call) sendCounted(message any) error {
 		return status.Errorf(codes.Internal, "encode the response: %v", err)
 	}
 	byteCount := int64(buffers.Len()) + blockedCallBytes
-	c.server.responses.startSend(c.connection, byteCount)
-	defer c.server.responses.finishSend(c.connection, byteCount)
-	return c.ServerStream.SendMsg(rawMessage{buffers})
+	responses := c.server.responses
+	budget := responses.selectBudget(byteCount)
+	budget.add(byteCount)
+	defer budget.release(byteCount)
+	// Compression can take seconds, which must not count as a stall of the client.
+	response, err := grpcserver.Compress(c.ServerStream, rawMessage{buffers})
+	if err != nil {
+		return err
+	}
+	if c.connection != nil {
+		responses.startSend(c.connection, byteCount)
+		defer responses.finishSend(c.connection, byteCount)
+	}
+	return c.ServerStream.SendMsg(response)
 }
 
 // countedWriter counts the writes of the JSON gateway while they block.
@@ -98,7 +107,11 @@ type countedWriter struct {
 func (w countedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w countedWriter) Write(data []byte) (int, error) {
-	w.memory.startSend(w.connection, int64(len(data)))
-	defer w.memory.finishSend(w.connection, int64(len(data)))
+	byteCount := int64(len(data))
+	budget := w.memory.selectBudget(byteCount)
+	budget.add(byteCount)
+	defer budget.release(byteCount)
+	w.memory.startSend(w.connection, byteCount)
+	defer w.memory.finishSend(w.connection, byteCount)
 	return w.ResponseWriter.Write(data)
 }

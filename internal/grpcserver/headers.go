@@ -132,7 +132,7 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 
 	s := &stream{connection: c, id: id, sendWindow: c.initialSendWindow, isRequestComplete: frame.StreamEnded()}
 	s.changed.L = &c.mutex
-	s.callState, s.cancel = newCallState(c.ctx, headers, selected)
+	s.callState, s.cancel = c.server.newCallState(c.ctx, headers, selected)
 	if s.method.hasServerStream {
 		s.ctx = context.WithValue(s.ctx, streamKey{}, s)
 	}

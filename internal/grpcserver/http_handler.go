@@ -26,7 +26,7 @@ func IsCall(request *http.Request) bool {
 // ServeHTTP serves a call on a connection of net/http, which may also carry other
 // requests. That server owns flow control, pings and GOAWAY, and must be closed before Stop.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	call := &httpStream{config: &s.config, writer: writer, controller: http.NewResponseController(writer), body: request.Body}
+	call := &httpStream{writer: writer, controller: http.NewResponseController(writer), body: request.Body}
 	// net/http would add both to a response that consists of trailers.
 	writer.Header()["Date"], writer.Header()["Content-Length"] = nil, nil
 	call.finish(s.runHTTPCall(call, request))
@@ -48,7 +48,7 @@ func (s *Server) runHTTPCall(call *httpStream, request *http.Request) error {
 		return err
 	}
 	var cancel context.CancelFunc
-	call.callState, cancel = newCallState(request.Context(), headers, selected)
+	call.callState, cancel = s.newCallState(request.Context(), headers, selected)
 	defer cancel()
 	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
 		_ = call.controller.SetReadDeadline(deadline) // HTTP/2 supports it
@@ -69,7 +69,6 @@ func (s *Server) addTask() bool {
 // httpStream is a call of ServeHTTP. It implements grpc.ServerStream.
 type httpStream struct {
 	callState
-	config     *Config
 	controller *http.ResponseController
 
 	body              io.Reader
@@ -90,7 +89,7 @@ func (s *httpStream) RecvMsg(message any) error {
 			return err
 		}
 		if isReady {
-			return s.decodeRequest(s.config, received, message)
+			return s.decodeRequest(received, message)
 		}
 		length, err := s.body.Read(s.readBuffer[:])
 		s.input.addData(s.readBuffer[:length], s.config)
@@ -109,7 +108,7 @@ func convertTransportError(err error) error {
 }
 
 func (s *httpStream) SendMsg(message any) error {
-	prefix, body, err := s.encodeResponse(s.config, message)
+	prefix, body, err := s.encodeResponse(message)
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func (s *stream) receiveData(frame *http2.DataFrame) error {
 	if in.unacknowledgedBytes += int(frame.Length); in.unacknowledgedBytes > streamWindowBytes {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 	}
-	in.addData(frame.Data(), &s.connection.server.config)
+	in.addData(frame.Data(), s.config)
 	s.isRequestComplete = frame.StreamEnded()
 	s.acknowledgeData()
 	if len(in.messages) > 0 || in.err != nil || s.isRequestComplete {
@@ -121,7 +121,7 @@ func (s *stream) RecvMsg(message any) error {
 	if err != nil {
 		return err
 	}
-	return s.decodeRequest(&s.connection.server.config, received, message)
+	return s.decodeRequest(received, message)
 }
 
 func (s *stream) waitForMessage() (receivedMessage, error) {
@@ -144,27 +144,28 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 }
 
 // decodeRequest decodes received into message and frees it.
-func (s *callState) decodeRequest(config *Config, received receivedMessage, message any) (err error) {
+func (s *callState) decodeRequest(received receivedMessage, message any) (err error) {
 	defer received.buffer.Free()
 	data := mem.BufferSlice{received.buffer}
 	if received.isCompressed {
-		if data, err = s.decompress(data, config.MaxMessageBytes); err != nil {
+		if data, err = s.decompress(data); err != nil {
 			return err
 		}
 	}
-	if err := config.Codec.Unmarshal(data, message); err != nil {
+	if err := s.config.Codec.Unmarshal(data, message); err != nil {
 		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}
 	return nil
 }
 
-func (s *callState) decompress(compressed mem.BufferSlice, maxBytes int) (mem.BufferSlice, error) {
+func (s *callState) decompress(compressed mem.BufferSlice) (mem.BufferSlice, error) {
 	if s.compressor == nil {
 		return nil, status.Error(codes.Internal, "the message is compressed, but the request has no grpc-encoding")
 	}
 	source := compressed.Reader()
 	defer source.Close()
 	var data []byte
+	maxBytes := s.config.MaxMessageBytes
 	reader, err := s.compressor.Decompress(source)
 	if err == nil {
 		data, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
@@ -37,7 +38,7 @@ func (m *outgoingMessage) moveTo(o *output, byteCount int) {
 
 // SendMsg returns once all of message is in the connection's output or beyond.
 func (s *stream) SendMsg(message any) error {
-	prefix, body, err := s.encodeResponse(&s.connection.server.config, message)
+	prefix, body, err := s.encodeResponse(message)
 	if err != nil {
 		return err
 	}
@@ -45,15 +46,48 @@ func (s *stream) SendMsg(message any) error {
 	return s.sendData(&outgoingMessage{head: prefix[:], tail: body, byteCount: messagePrefixBytes + body.Len()})
 }
 
-// encodeResponse returns message as it is sent. The caller frees body.
-func (s *callState) encodeResponse(config *Config, message any) (prefix [messagePrefixBytes]byte, body mem.BufferSlice, err error) {
-	if body, err = config.Codec.Marshal(message); err != nil {
-		return prefix, nil, status.Errorf(codes.Internal, "encode the response: %v", err)
+// compressedMessage is a response that Compress has encoded and compressed.
+type compressedMessage struct{ body mem.BufferSlice }
+
+// Compress does the compression of call.SendMsg(message) in advance, and returns
+// the message to send instead. For a call without compression that is message.
+func Compress(call grpc.ServerStream, message any) (any, error) {
+	if own, isOwn := call.(interface{ compressResponse(any) (any, error) }); isOwn {
+		return own.compressResponse(message)
+	}
+	return message, nil
+}
+
+func (s *callState) compressResponse(message any) (any, error) {
+	if s.compressor == nil {
+		return message, nil
+	}
+	body, err := s.encodeBody(message)
+	return compressedMessage{body}, err
+}
+
+func (s *callState) encodeBody(message any) (mem.BufferSlice, error) {
+	if compressed, isCompressed := message.(compressedMessage); isCompressed {
+		return compressed.body, nil
+	}
+	body, err := s.config.Codec.Marshal(message)
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "encode the response: %v", err)
 	}
 	if s.compressor != nil {
 		if body, err = s.compress(body); err != nil {
-			return prefix, nil, status.Errorf(codes.Internal, "compress the response: %v", err)
+			return nil, status.Errorf(codes.Internal, "compress the response: %v", err)
 		}
+	}
+	return body, nil
+}
+
+// encodeResponse returns message as it is sent. The caller frees body.
+func (s *callState) encodeResponse(message any) (prefix [messagePrefixBytes]byte, body mem.BufferSlice, err error) {
+	if body, err = s.encodeBody(message); err != nil {
+		return prefix, nil, err
+	}
+	if s.compressor != nil {
 		prefix[0] = 1
 	}
 	bodyBytes := body.Len()

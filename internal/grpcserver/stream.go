@@ -15,14 +15,15 @@ const messagePrefixBytes = 5
 
 // callState is the part of a call that does not depend on its transport.
 type callState struct {
+	config *Config
 	method *method
 	ctx    context.Context
 	// compressor is nil unless the client names one. It applies to responses too.
 	compressor encoding.Compressor
 }
 
-func newCallState(parent context.Context, headers requestHeaders, selected *method) (callState, context.CancelFunc) {
-	state, cancel := callState{method: selected, compressor: headers.compressor}, context.CancelFunc(nil)
+func (s *Server) newCallState(parent context.Context, headers requestHeaders, selected *method) (callState, context.CancelFunc) {
+	state, cancel := callState{config: &s.config, method: selected, compressor: headers.compressor}, context.CancelFunc(nil)
 	if ctx := metadata.NewIncomingContext(parent, headers.metadata); headers.hasTimeout {
 		state.ctx, cancel = context.WithTimeout(ctx, headers.timeout)
 	} else {

@@ -9,11 +9,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/protobuf/proto"
 
@@ -128,5 +130,29 @@ func TestConcurrentListsAboveTheLimitSucceed(t *testing.T) {
 		})
 	}
 	lists.Wait()
+	m.waitForNoResponseBytes()
+}
+
+// slowCompressor is gzip with the duration that a list of some gigabytes has.
+type slowCompressor struct{ encoding.Compressor }
+
+func init() { encoding.RegisterCompressor(slowCompressor{encoding.GetCompressor(gzip.Name)}) }
+
+func (slowCompressor) Name() string { return "slow-gzip" }
+
+func (c slowCompressor) Compress(destination io.Writer) (io.WriteCloser, error) {
+	// The member closes a connection that accepts too little in 2 s.
+	time.Sleep(2500 * time.Millisecond)
+	return c.Compressor.Compress(destination)
+}
+
+func TestCompressionTimeIsNotAStallOfTheClient(t *testing.T) {
+	t.Parallel()
+	m, _ := startListMember(t)
+	response, err := pb.NewKVClient(m.dial()).Range(newContext(t), listRequest,
+		grpc.MaxCallRecvMsgSize(2*listKeyCount*listValueBytes), grpc.UseCompressor(slowCompressor{}.Name()))
+	if err != nil || len(response.Kvs) != listKeyCount {
+		t.Errorf("the list returned %d keys and the error %v, expected %d keys", len(response.GetKvs()), err, listKeyCount)
+	}
 	m.waitForNoResponseBytes()
 }
