@@ -189,6 +189,9 @@ func (p *process) checkDiskUsage() {
 		liveBytes += int64(len(event.Kv.Value) + versionOverheadBytes)
 	}
 	limit := 2*liveBytes + p.peakBacklogBytes + 2*config.MinReplayBytes + checkpointFactor*stats.CheckpointBytes + spareSegmentCount*int64(config.SegmentBytes)
+	if config.PoolHorizon == 0 {
+		limit += stats.FreeBytes // the default keeps free files while the log is written
+	}
 	if usedBytes := p.disk.Stats().UsedBytes; usedBytes > limit {
 		p.fail("bounded disk", "member %d uses %d bytes for %d live bytes, expected at most %d: %+v", p.id, usedBytes, liveBytes, limit, stats)
 	}

@@ -52,6 +52,7 @@ func (s *simulation) drawParameters() parameters {
 		storage: storage.Config{
 			Directory: "/data", SegmentBytes: segmentBytes, MinReplayBytes: int64(choose(s, 1, 2, 6) * segmentBytes),
 			StepBytes: choose(s, 256, 4*kibibyte), RestoredLogBytes: choose(s, 1, 2*kibibyte, 1024*kibibyte),
+			PoolHorizon: choose(s, time.Nanosecond, time.Nanosecond, 0),
 			Machine: state.Config{
 				MaxSessions: choose(s, maxHosts+2, 0),
 				Store: mvcc.Config{

@@ -179,7 +179,7 @@ func (s *Storage) publishCheckpoint() error {
 	if err := c.blocks.file.Sync(); err != nil {
 		return err
 	}
-	if err := vfs.PublishFile(s.config.FS, s.directory.getPath(checkpointName)); err != nil {
+	if err := s.replaceCheckpoint(); err != nil {
 		return err
 	}
 	s.closeCheckpoint()

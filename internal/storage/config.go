@@ -15,6 +15,7 @@ const (
 	defaultMinReplaySegments = 8
 	defaultStepBytes         = 1 << 20
 	defaultRestoredLogBytes  = 64 << 20
+	defaultPoolHorizon       = 10 * time.Minute
 	maxSupportedSegmentBytes = 1 << 30
 )
 
@@ -44,6 +45,9 @@ type Config struct {
 	MinReplayBytes int64
 	// StepBytes is how much of a checkpoint one Maintain call writes and syncs.
 	StepBytes int
+	// PoolHorizon keeps the free files that the log will fill within that time, at its
+	// recent write rate. It defaults to two of Kubernetes' compaction intervals.
+	PoolHorizon time.Duration
 	// RestoredLogBytes bounds the applied entries in raft.Restored, with which
 	// a restarted leader can serve its followers.
 	RestoredLogBytes int
@@ -66,6 +70,7 @@ func (c Config) applyDefaults() Config {
 	c.SegmentBytes = min(cmp.Or(c.SegmentBytes, defaultSegmentBytes), maxSupportedSegmentBytes)
 	c.MinReplayBytes = cmp.Or(c.MinReplayBytes, defaultMinReplaySegments*int64(c.SegmentBytes))
 	c.StepBytes = cmp.Or(c.StepBytes, defaultStepBytes)
+	c.PoolHorizon = cmp.Or(c.PoolHorizon, defaultPoolHorizon)
 	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, defaultRestoredLogBytes)
 	return c
 }

@@ -233,6 +233,15 @@ func (f *fixture) maintainUntilIdle() {
 	f.t.Fatal("maintenance does not come to rest")
 }
 
+// waitUntilQuiet lets maintenance collect all garbage and then see an idle log.
+func (f *fixture) waitUntilQuiet() {
+	f.t.Helper()
+	for _, delay := range []time.Duration{garbageInterval, rateWindow, rateWindow} {
+		f.now += delay
+		f.maintainUntilIdle()
+	}
+}
+
 // writeHistory commits putCount puts to keyCount keys, with maintenance.
 func (f *fixture) writeHistory(putCount, keyCount int) {
 	f.t.Helper()

@@ -41,6 +41,7 @@ const (
 type maintenanceState struct {
 	checkpoint *checkpoint
 	relocator  *mvcc.Relocator
+	release    releaseState
 	// deferredVictims are the segments that exceeded the last cleaning budget.
 	deferredVictims map[uint32]bool
 	// hasCleaned and hasTransferred report events since the last checkpoint.
@@ -70,10 +71,9 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	if didWork, err = s.stepMaintenance(); err == nil {
 		return didWork, nil
 	}
-	for isFreeing := vfs.IsNoSpace(err); isFreeing; {
-		var poolErr error
-		isFreeing, poolErr = s.log.AdjustPool(true)
-		err = errors.Join(err, poolErr)
+	if vfs.IsNoSpace(err) {
+		s.maintenance.release.closeCheckpoint()
+		err = errors.Join(err, s.log.EmptyPool())
 	}
 	return false, classifyError(err)
 }
@@ -86,8 +86,11 @@ func (s *Storage) stepMaintenance() (bool, error) {
 
 	started := s.config.Now()
 	// The writer creates a file itself if the disk is too full for a spare one.
-	if didWork, err := s.log.AdjustPool(false); !vfs.IsNoSpace(err) && (didWork || err != nil) {
+	if didWork, err := s.log.RefillPool(); !vfs.IsNoSpace(err) && (didWork || err != nil) {
 		s.maintenance.writeDuration += s.config.Now() - started
+		return true, err
+	}
+	if didWork, err := s.stepRelease(); didWork || err != nil {
 		return true, err
 	}
 	if s.maintenance.checkpoint != nil {
@@ -188,9 +191,12 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 func (s *Storage) takePause(didWork bool) (time.Duration, <-chan struct{}) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	releaseDelay := s.maintenance.release.nextStepTime - s.config.Now()
 	switch writeDuration := s.maintenance.writeDuration; {
 	case !didWork && s.maintenance.checkpoint != nil:
 		return logWaitInterval, s.maintenanceSignal
+	case !didWork && releaseDelay > 0:
+		return releaseDelay, s.maintenanceSignal
 	case !didWork:
 		return idleInterval, s.maintenanceSignal
 	case writeDuration < minPause:

@@ -223,6 +223,8 @@ func (s *Storage) WaitTransferDurable(ctx context.Context) error {
 type Stats struct {
 	// TotalBytes is the size of the segments, the free files and the checkpoint.
 	TotalBytes int64
+	// FreeBytes is the part of TotalBytes in free files.
+	FreeBytes int64
 	// InUseBytes is the part of TotalBytes that retained data needs.
 	InUseBytes      int64
 	CheckpointBytes int64
@@ -239,6 +241,7 @@ func (s *Storage) Stats() Stats {
 	usage, checkpointBytes := s.log.GetUsage(), s.checkpointBytes.Load()
 	return Stats{
 		TotalBytes:      usage.SegmentBytes + usage.FreeBytes + checkpointBytes,
+		FreeBytes:       usage.FreeBytes,
 		InUseBytes:      min(s.machine.Store().Stats().RetainedBytes, usage.SegmentBytes+checkpointBytes),
 		CheckpointBytes: checkpointBytes,
 		SegmentCount:    usage.SegmentCount,
@@ -321,6 +324,7 @@ func (s *Storage) CloseWithoutFlush() {
 		return
 	}
 	s.closeCheckpoint()
+	s.maintenance.release.closeCheckpoint()
 	s.closeData()
 	s.marker.replace(nil)
 	s.lock.Close()

@@ -62,8 +62,7 @@ func TestDiskUseIsFlatAndShrinksWhenQuiet(t *testing.T) {
 		t.Fatalf("disk use grows: %v", peaks)
 	}
 	f.commitOperations(f.newCompaction())
-	f.now += garbageInterval
-	f.maintainUntilIdle()
+	f.waitUntilQuiet()
 	stats := f.storage.Stats()
 	if stats.TotalBytes != f.memory.Stats().UsedBytes-int64(len(encodeSmallFile(0, []byte(testIdentity)))+len(encodeSmallFile(0, make([]byte, 4)))) {
 		t.Fatalf("%+v does not match %+v", stats, f.memory.Stats())

@@ -188,6 +188,11 @@ func (f *faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
+func (f *faultyFile) Truncate(size int64) error {
+	f.faulty.waitWhileStalled()
+	return f.File.Truncate(size)
+}
+
 func (f *faultyFile) Sync() error {
 	if err := f.faulty.injectSyncFault(f.path); err != nil {
 		return err

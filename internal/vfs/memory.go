@@ -20,6 +20,7 @@ const (
 	OperationCreate        Operation = "create"
 	OperationWrite         Operation = "write"
 	OperationSync          Operation = "sync"
+	OperationTruncate      Operation = "truncate"
 	OperationRemove        Operation = "remove"
 	OperationRename        Operation = "rename"
 	OperationSyncDirectory Operation = "sync directory"
@@ -434,6 +435,16 @@ func (f *memoryFile) Sync() error {
 			f.inode.durable = writeBytes(f.inode.durable, write.data, write.offset)
 		}
 		f.inode.unsynced = nil
+		return nil
+	})
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	return f.runLocked(func() error {
+		if err := f.memory.runHook(OperationTruncate, f.path); err != nil {
+			return err
+		}
+		f.inode.data, f.inode.durable = f.inode.data[:size], f.inode.durable[:size]
 		return nil
 	})
 }

@@ -72,6 +72,8 @@ type File interface {
 	// Sync makes the contents and the size durable. After a failure, the
 	// unsynced contents are undefined.
 	Sync() error
+	// Truncate shortens a file that has no unsynced writes. It may be durable at once.
+	Truncate(size int64) error
 	// Size returns the length in bytes.
 	Size() (int64, error)
 	// Alignment returns the unit of writes to a file opened with Direct.

@@ -50,8 +50,8 @@ type Config struct {
 
 // Log is an open log. One goroutine at a time may call the writer's methods
 // (WriteBatch, SyncBatch), and one the maintenance methods (AppendCold,
-// SyncCold, SealColdSegment, FreeSegment, AdjustPool). The rest are safe from
-// any goroutine.
+// SyncCold, SealColdSegment, FreeSegment and those of the pool). The rest are
+// safe from any goroutine.
 type Log struct {
 	config         Config
 	pending        chan struct{}

@@ -153,7 +153,9 @@ func runCrashScenario(t *testing.T, seed uint64) (cutTailCount int) {
 			_, err := f.log.SyncBatch(func(uint64) {})
 			f.requireNoError(err)
 		case action < 16:
-			_, err := f.log.AdjustPool(false)
+			_, err := f.log.RefillPool()
+			f.requireNoError(err)
+			_, err = f.log.ShrinkPool(int64(random.IntN(4) * testSegmentBytes))
 			f.requireNoError(err)
 		case action < 17:
 			f.log.StartSegment()
@@ -231,7 +233,7 @@ func TestCommitsDoOneWriteAndOneSyncAcrossSegments(t *testing.T) {
 	f := newFixture(t)
 	for range 50 {
 		f.memory.SetHook(nil)
-		_, err := f.log.AdjustPool(false)
+		_, err := f.log.RefillPool()
 		f.requireNoError(err)
 		var operations []vfs.Operation
 		f.memory.SetHook(func(operation vfs.Operation, _ string) error {
@@ -283,7 +285,7 @@ func TestSegmentsShareADirectorySync(t *testing.T) {
 		return nil
 	})
 	for range 3 * newFileCount {
-		_, err := f.log.AdjustPool(false)
+		_, err := f.log.RefillPool()
 		f.requireNoError(err)
 		f.commitRecord(3000)
 	}
@@ -366,7 +368,7 @@ func TestDescriptorsAndPoolAreBounded(t *testing.T) {
 	}
 	f.freeSegmentsBefore(frameAddress)
 	for didWork := true; didWork; {
-		didWork, _ = f.log.AdjustPool(false)
+		didWork, _ = f.log.ShrinkPool(0)
 	}
 	if err := f.log.ReadValue(records[0].Address, make([]byte, 1)); !errors.Is(err, ErrSegmentFreed) {
 		t.Fatalf("reading a freed segment gave %v", err)

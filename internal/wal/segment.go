@@ -14,7 +14,7 @@ import (
 
 const (
 	slotSuffix = ".segment"
-	// poolDivisor bounds the recycled files at one, plus one for this many segments.
+	// An idle log keeps one recycled file, plus one for poolDivisor segments.
 	poolDivisor = 16
 	// Maintenance adds newFileCount empty files, with one directory sync, to a pool
 	// of fewer than minPoolFiles. So the writer seldom waits for a directory sync.
@@ -119,11 +119,11 @@ func (l *Log) createFiles(count int) (files []freeFile, err error) {
 	return nil, err
 }
 
-// takeFile returns a file for a new segment. A cold segment gets a new one, as
-// it is off the commit path and often stays short.
+// takeFile returns a file for a new segment. A cold segment is off the commit path
+// and often stays short, so it gets a recycled one only from a large pool.
 func (l *Log) takeFile(isCold bool) (freeFile, error) {
 	l.mutex.Lock()
-	if last := len(l.table.pool) - 1; last >= 0 && !isCold {
+	if last := len(l.table.pool) - 1; last >= 0 && (!isCold || l.table.countRecycledFiles() > l.table.getIdlePoolSize()) {
 		defer l.mutex.Unlock()
 		file := l.table.pool[last]
 		l.table.pool = l.table.pool[:last]
@@ -190,16 +190,11 @@ func (l *Log) FreeSegment(number uint32) {
 	l.files.evict(number)
 }
 
-// AdjustPool removes one free file or creates a few, if that brings the pool closer
-// to its size. With needsSpace it removes every free file that occupies any.
-func (l *Log) AdjustPool(needsSpace bool) (didWork bool, err error) {
+// RefillPool creates a few empty files if the pool has too few files.
+func (l *Log) RefillPool() (didWork bool, err error) {
 	l.mutex.Lock()
-	excess, hasExcess := l.table.takeExcessFile(needsSpace)
-	needsFiles := len(l.table.pool) < minPoolFiles && !needsSpace
+	needsFiles := len(l.table.pool) < minPoolFiles
 	l.mutex.Unlock()
-	if hasExcess {
-		return true, l.config.FS.Remove(l.getSlotPath(excess.slot))
-	}
 	if !needsFiles {
 		return false, nil
 	}
@@ -212,20 +207,67 @@ func (l *Log) AdjustPool(needsSpace bool) (didWork bool, err error) {
 	return err == nil, err
 }
 
+// ShrinkPool removes one free file, unless all are needed to write expectedBytes
+// or belong to the pool of an idle log.
+func (l *Log) ShrinkPool(expectedBytes int64) (didWork bool, err error) {
+	l.mutex.Lock()
+	keptCount := max(l.table.getIdlePoolSize(), int(expectedBytes/int64(l.config.SegmentBytes)))
+	l.mutex.Unlock()
+	return l.removeExcessFile(keptCount)
+}
+
+// EmptyPool removes every free file that occupies space.
+func (l *Log) EmptyPool() (err error) {
+	for didWork := true; didWork; {
+		var removalErr error
+		didWork, removalErr = l.removeExcessFile(0)
+		err = errors.Join(err, removalErr)
+	}
+	return err
+}
+
+func (l *Log) removeExcessFile(keptCount int) (didWork bool, err error) {
+	l.mutex.Lock()
+	excess, hasExcess := l.table.takeExcessFile(keptCount)
+	l.mutex.Unlock()
+	if !hasExcess {
+		return false, nil
+	}
+	return true, l.config.FS.Remove(l.getSlotPath(excess.slot))
+}
+
+func (t *segmentTable) getIdlePoolSize() int { return 1 + len(t.segments)/poolDivisor }
+
+// countRecycledFiles counts the files at the end of the pool that are not empty.
+func (t *segmentTable) countRecycledFiles() int {
+	if index := slices.IndexFunc(t.pool, func(file freeFile) bool { return file.fileBytes > 0 }); index >= 0 {
+		return len(t.pool) - index
+	}
+	return 0
+}
+
 // takeExcessFile returns an unusable file, or the smallest recycled file if the
-// pool has too many.
-func (t *segmentTable) takeExcessFile(needsSpace bool) (file freeFile, ok bool) {
+// pool has more than keptCount.
+func (t *segmentTable) takeExcessFile(keptCount int) (file freeFile, ok bool) {
 	if len(t.unusable) > 0 {
 		file, t.unusable = t.unusable[0], t.unusable[1:]
 		return file, true
 	}
-	index := slices.IndexFunc(t.pool, func(file freeFile) bool { return file.fileBytes > 0 })
-	if index < 0 || !needsSpace && len(t.pool)-index <= 1+len(t.segments)/poolDivisor {
+	recycledCount := t.countRecycledFiles()
+	if recycledCount <= keptCount {
 		return freeFile{}, false
 	}
+	index := len(t.pool) - recycledCount
 	file = t.pool[index]
 	t.pool = slices.Delete(t.pool, index, index+1)
 	return file, true
+}
+
+// GetWrittenBytes returns Usage.WrittenBytes in constant time.
+func (l *Log) GetWrittenBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.table.writtenBytes
 }
 
 // Usage describes the log's files.

@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"time"
+
+	"steadykv/internal/vfs"
+)
+
+// Returning space to the file system can stall the log's syncs, above all on a
+// mount with "discard". So a busy store reuses its files, and the rest is released
+// in small, spaced steps. See journal/log-as-store.md.
+const (
+	// rateWindow is the period over which the log's write rate is measured.
+	rateWindow = 5 * time.Second
+	// After a step of release, the next waits for releaseSpacingFactor times as long
+	// as it took, and at most maxReleaseSpacing.
+	releaseSpacingFactor = 20
+	maxReleaseSpacing    = 500 * time.Millisecond
+	// truncationSteps is the multiple of Config.StepBytes that one step cuts off a replaced checkpoint.
+	truncationSteps = 4
+)
+
+// releaseState is the part of maintenanceState that returns space to the file system.
+type releaseState struct {
+	nextStepTime time.Duration
+	// replacedCheckpoint, unless nil, has no name any more. This handle keeps its space allocated.
+	replacedCheckpoint vfs.File
+	// windowStart and windowStartBytes begin the current rateWindow.
+	windowStart      time.Duration
+	windowStartBytes int64
+	// previousRate is the log's write rate in the previous window, in bytes per second.
+	previousRate float64
+}
+
+// measureWriteRate returns the log's recent write rate. It is 0 after two idle windows.
+func (r *releaseState) measureWriteRate(now time.Duration, writtenBytes int64) (bytesPerSecond float64) {
+	elapsed := now - r.windowStart
+	rate := float64(writtenBytes-r.windowStartBytes) / max(elapsed, rateWindow).Seconds()
+	if elapsed >= rateWindow {
+		r.windowStart, r.windowStartBytes, r.previousRate = now, writtenBytes, rate
+	}
+	return max(rate, r.previousRate)
+}
+
+// stepRelease shortens the replaced checkpoint or removes a free file, if a step is due.
+func (s *Storage) stepRelease() (didWork bool, err error) {
+	r, started := &s.maintenance.release, s.config.Now()
+	poolBytes := int64(r.measureWriteRate(started, s.log.GetWrittenBytes()) * s.config.PoolHorizon.Seconds())
+	switch {
+	case started < r.nextStepTime:
+		return false, nil
+	case r.replacedCheckpoint != nil:
+		didWork, err = true, r.shortenCheckpoint(int64(truncationSteps*s.config.StepBytes))
+	default:
+		didWork, err = s.log.ShrinkPool(poolBytes)
+	}
+	if now := s.config.Now(); didWork {
+		r.nextStepTime = now + min(releaseSpacingFactor*(now-started), maxReleaseSpacing)
+	}
+	return didWork, err
+}
+
+func (r *releaseState) shortenCheckpoint(stepBytes int64) error {
+	size, err := r.replacedCheckpoint.Size()
+	if err == nil && size > stepBytes {
+		return r.replacedCheckpoint.Truncate(size - stepBytes)
+	}
+	r.closeCheckpoint()
+	return err
+}
+
+func (r *releaseState) closeCheckpoint() {
+	if r.replacedCheckpoint != nil {
+		r.replacedCheckpoint.Close() // its contents are obsolete
+		r.replacedCheckpoint = nil
+	}
+}
+
+// replaceCheckpoint publishes the temporary checkpoint, and leaves the space of the previous one to stepRelease.
+func (s *Storage) replaceCheckpoint() (err error) {
+	path := s.directory.getPath(checkpointName)
+	var previous vfs.File
+	if s.checkpointBytes.Load() > 0 {
+		if previous, err = s.config.FS.Open(path, 0); err != nil {
+			return err
+		}
+	}
+	r := &s.maintenance.release
+	r.closeCheckpoint()
+	r.replacedCheckpoint = previous
+	if err = vfs.PublishFile(s.config.FS, path); err != nil {
+		r.closeCheckpoint() // recovery may still need it, so it must not be truncated
+	}
+	return err
+}
