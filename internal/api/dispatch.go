@@ -199,11 +199,19 @@ func (c *call) convertError(err error) (codes.Code, error) {
 	switch code := converted.Code(); {
 	case errors.Is(c.ServerStream.Context().Err(), context.Canceled):
 		return codes.Canceled, rpctypes.ErrGRPCTimeout
+	case c.connection != nil && c.hasExpired() && !isClientV3(c.ctx):
+		return codes.DeadlineExceeded, status.FromContextError(context.DeadlineExceeded).Err()
 	case code == codes.Canceled || code == codes.DeadlineExceeded:
 		return codes.Unavailable, rpctypes.ErrGRPCTimeout
 	default:
 		return code, converted.Err()
 	}
+}
+
+// hasExpired reports whether the caller's own deadline has passed.
+func (c *call) hasExpired() bool {
+	deadline, hasDeadline := c.ServerStream.Context().Deadline()
+	return hasDeadline && !time.Now().Before(deadline)
 }
 
 // serveRequest serves a method with one request, within the in-flight limits.

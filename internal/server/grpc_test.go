@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,6 +20,7 @@ import (
 
 	"steadykv/internal/api"
 	"steadykv/internal/member"
+	"steadykv/internal/testhttp2"
 	"steadykv/internal/vfs"
 )
 
@@ -242,6 +244,21 @@ func TestOverloadShedsRequestsButNotRenewals(t *testing.T) {
 		assertError(t, "admitted puts", errors.Join(<-results, <-results), nil)
 		if version := requireValue(client.Get(ctx, "a")).Kvs[0].Version; version != 2 {
 			t.Errorf("%s: version is %d, expected 2", limit, version)
+		}
+	}
+}
+
+// The member's timer can fire before the client's, and the client then reports the member's status.
+func TestExpiredDeadlineHasItsCodeExceptForClientV3(t *testing.T) {
+	t.Parallel()
+	m := startCluster(t, 1)[0]
+	for header, expected := range map[string]codes.Code{"user-agent": codes.DeadlineExceeded, rpctypes.MetadataClientAPIVersionKey: codes.Unavailable} {
+		for _, method := range []string{pb.Watch_Watch_FullMethodName, pb.KV_Put_FullMethodName} {
+			client := testhttp2.Dial(t, strings.TrimPrefix(m.clientURL, "http://"))
+			testhttp2.WriteRequest(client.Framer, 1, method, "grpc-timeout", "10m", header, "3.7")
+			if trailers := testhttp2.ReadFrame[*http2.MetaHeadersFrame](t, client).Fields; trailers[2].Value != strconv.Itoa(int(expected)) {
+				t.Errorf("%s with the header %s ended with %v, expected %v", method, header, trailers, expected)
+			}
 		}
 	}
 }
