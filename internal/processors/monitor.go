@@ -14,6 +14,9 @@ const (
 	// historyPeriods. That exempts a burst, such as the one after an election.
 	historyPeriods      = 20
 	minSustainedPeriods = 5
+	// It remains so down to minRemainingPeriods. A wait is counted only when it
+	// ends, so the samples during a long pass through the run queue look idle.
+	minRemainingPeriods = 2
 	// maxPeriodsPerSample keeps one pause of the process from counting as sustained.
 	maxPeriodsPerSample = 3
 )
@@ -22,19 +25,20 @@ const (
 type Congestion struct {
 	// IsCurrent refers to the last sample.
 	IsCurrent bool
-	// IsSustained means 100 ms of congestion within the last 400 ms.
+	// IsSustained starts with 100 ms of congestion within 400 ms, and ends below 40 ms.
 	IsSustained bool
 }
 
 // Monitor tracks CPU congestion for admission control and health. Its callers take
 // the samples, so it has no goroutine. It is safe for concurrent use.
 type Monitor struct {
-	// history has one bit for each MonitorPeriod, of which the lowest is the latest.
-	history atomic.Uint32
+	isCurrent, isSustained atomic.Bool
 
 	mutex      sync.Mutex
 	takeSample func() Sample
 	sampleTime time.Time
+	// history has one bit for each MonitorPeriod, of which the lowest is the latest.
+	history uint32
 }
 
 // NewMonitor returns a Monitor of the samples of takeSample, such as Meter.TakeSample.
@@ -49,14 +53,15 @@ func (m *Monitor) GetCongestion(now time.Time) Congestion {
 		}
 		m.mutex.Unlock()
 	}
-	history := m.history.Load()
-	return Congestion{IsCurrent: history&1 != 0, IsSustained: bits.OnesCount32(history) >= minSustainedPeriods}
+	return Congestion{IsCurrent: m.isCurrent.Load(), IsSustained: m.isSustained.Load()}
 }
 
 func (m *Monitor) addSample(periodCount int) {
-	history := m.history.Load() << min(periodCount, historyPeriods)
-	if m.takeSample().IsCongested {
-		history |= 1<<min(periodCount, maxPeriodsPerSample) - 1
+	isCongested := m.takeSample().IsCongested
+	if m.history <<= min(periodCount, historyPeriods); isCongested {
+		m.history |= 1<<min(periodCount, maxPeriodsPerSample) - 1
 	}
-	m.history.Store(history & (1<<historyPeriods - 1))
+	congestedCount := bits.OnesCount32(m.history & (1<<historyPeriods - 1))
+	m.isCurrent.Store(isCongested)
+	m.isSustained.Store(congestedCount >= minSustainedPeriods || m.isSustained.Load() && congestedCount >= minRemainingPeriods)
 }

@@ -19,7 +19,7 @@ func TestMonitorSeparatesBurstsFromSustainedCongestion(t *testing.T) {
 		{MonitorPeriod, true, Congestion{IsCurrent: true}},
 		{MonitorPeriod, false, Congestion{}},
 		{MonitorPeriod, true, Congestion{IsCurrent: true, IsSustained: true}},
-		{14 * MonitorPeriod, false, Congestion{IsSustained: true}},
+		{17 * MonitorPeriod, false, Congestion{IsSustained: true}},
 		{MonitorPeriod, false, Congestion{}},
 	} {
 		now, sample.IsCongested = now.Add(step.elapsed), step.isCongested
