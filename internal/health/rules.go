@@ -41,6 +41,9 @@ const (
 	// congested. Probes and messages then also wait in run queues.
 	congestedRoundTripMargin = 100 * time.Millisecond
 	congestedAgeMargin       = time.Second
+	// congestedSyncMargin applies while the local CPU is congested, because the
+	// measured duration of a sync then includes the log writer's waits for a processor.
+	congestedSyncMargin = 400 * time.Millisecond
 	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
 	catchUpPeriod = 5 * time.Second
 	// saturationWindows is the number of healthy windows that end a saturation.
@@ -202,9 +205,13 @@ func (m *Monitor) evaluateDisk(b *background, results *[codeCount]measurement) {
 	if b.voterCount == 0 {
 		return
 	}
-	results[CodeDiskStalled] = compareDurations(m.row.disk.PendingAge, max(stalledSyncDuration, relative))
+	var margin time.Duration
+	if m.row.report.IsCPUCongested {
+		margin = congestedSyncMargin
+	}
+	results[CodeDiskStalled] = compareDurations(m.row.disk.PendingAge, max(stalledSyncDuration+margin, relative))
 	if hasSlowSync && m.disk.slowCounts[0]+m.disk.slowCounts[1] >= minSlowSyncCount {
-		results[CodeDiskSlow] = compareDurations(m.row.disk.PeakSync, max(slowSyncDuration, relative))
+		results[CodeDiskSlow] = compareDurations(m.row.disk.PeakSync, max(slowSyncDuration+margin, relative))
 	}
 }
 

@@ -298,6 +298,16 @@ func TestBacklogWhilePeerCatchesUpCausesNoHandoff(t *testing.T) {
 	c.expectHandoffs(1)
 }
 
+func TestSlowSyncsFromCPUCongestionCauseNoHandoff(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{300 * time.Millisecond: 0, time.Second: 1} {
+		c, slow := newCluster(t, 1, 5, 0), delayEverySync(delay)
+		slow.isCPUCongested = true
+		c.setFault(1, slow)
+		c.run(10 * time.Second)
+		c.expectHandoffs(expectedCount)
+	}
+}
+
 func TestBacklogFromCPUCongestionCausesNoHandoff(t *testing.T) {
 	for _, congestedIDs := range [][]uint64{{1}, {2, 3, 4, 5}} {
 		c := newCluster(t, 1, 5, 0)
