@@ -72,8 +72,7 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 		return didWork, nil
 	}
 	if vfs.IsNoSpace(err) {
-		s.maintenance.release.closeCheckpoint()
-		err = errors.Join(err, s.log.EmptyPool())
+		err = errors.Join(err, s.releaseAll())
 	}
 	return false, classifyError(err)
 }

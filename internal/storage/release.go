@@ -47,6 +47,8 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 	r, started := &s.maintenance.release, s.config.Now()
 	poolBytes := int64(r.measureWriteRate(started, s.log.GetWrittenBytes()) * s.config.PoolHorizon.Seconds())
 	switch {
+	case s.writerNeedsSpace.Swap(false):
+		return false, s.releaseAll()
 	case started < r.nextStepTime:
 		return false, nil
 	case r.replacedCheckpoint != nil:
@@ -58,6 +60,12 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 		r.nextStepTime = now + min(releaseSpacingFactor*(now-started), maxReleaseSpacing)
 	}
 	return didWork, err
+}
+
+// releaseAll returns all free space at once, for a full disk.
+func (s *Storage) releaseAll() error {
+	s.maintenance.release.closeCheckpoint()
+	return s.log.EmptyPool()
 }
 
 func (r *releaseState) shortenCheckpoint(stepBytes int64) error {

@@ -92,3 +92,27 @@ func TestCheckpointIsNotTruncatedWhileRecoveryMayNeedIt(t *testing.T) {
 		t.Fatalf("the previous checkpoint is corrupt: %s", reason)
 	}
 }
+
+// The writer's segment is in a new file, which must grow, while the pool holds the free space.
+func TestFullDiskOfTheWriterEmptiesThePool(t *testing.T) {
+	f := newRunningFixture(t)
+	f.writeHistory(300, 3)
+	f.commitOperations(f.newCompaction())
+	f.now += garbageInterval
+	f.maintainUntilIdle()
+	freeBytes := f.storage.Stats().FreeBytes
+	if freeBytes < 4*testSegmentBytes {
+		t.Fatalf("FreeBytes=%d, expected a large pool", freeBytes)
+	}
+	f.memory.SetCapacity(f.memory.Stats().UsedBytes)
+	f.appendOperations(f.newPut("key", testSegmentBytes/2))
+	if err := f.storage.flushLog(); !vfs.IsNoSpace(err) {
+		t.Fatalf("the write returned %v, expected a full disk", err)
+	}
+	for range 100 {
+		_, _ = f.storage.Maintain()
+	}
+	if err := f.storage.flushLog(); err != nil {
+		t.Errorf("with %d bytes in free files: %v", f.storage.Stats().FreeBytes, err)
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
+	"steadykv/internal/vfs"
 	"steadykv/internal/wal"
 )
 
@@ -56,6 +57,8 @@ type Storage struct {
 	maintenanceMutex  sync.Mutex
 	maintenance       maintenanceState
 	maintenanceSignal chan struct{}
+	// writerNeedsSpace asks maintenance to release all free space.
+	writerNeedsSpace atomic.Bool
 
 	checkpointBytes        atomic.Int64
 	checkpointCount        atomic.Int64
@@ -136,7 +139,14 @@ func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
 // WriteBatch writes the oldest buffered records and reports whether a batch
 // awaits SyncBatch. After an error for which vfs.IsNoSpace is true, nothing is
 // lost and it can be called again. Any other error is final.
-func (s *Storage) WriteBatch() (bool, error) { return s.log.WriteBatch() }
+func (s *Storage) WriteBatch() (bool, error) {
+	didWrite, err := s.log.WriteBatch()
+	if vfs.IsNoSpace(err) {
+		s.writerNeedsSpace.Store(true)
+		s.signalMaintenance()
+	}
+	return didWrite, err
+}
 
 // SyncBatch syncs the written batch, updates the marker and returns the batch's
 // highest write ID, or 0 if it has none. An error is final.
