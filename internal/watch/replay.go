@@ -361,5 +361,8 @@ func (s *Stream) promoteWatchers(r *replay) {
 		}
 	}
 	r.watchers = slices.Delete(r.watchers, remainingCount, len(r.watchers))
+	if remainingCount == 0 {
+		r.cursor = math.MaxInt64
+	}
 	s.answerProgress()
 }

@@ -10,8 +10,9 @@ import (
 // with the lag, and thus with the time that a stream waits for the scans of others.
 
 const (
-	// maxStepSeeks bounds the seeks of one step.
-	maxStepSeeks = 64
+	// maxStepSeeks bounds the seeks of one step. Each step waits for Hub.mutex, which
+	// takes longer than many seeks on a busy member.
+	maxStepSeeks = 512
 	// maxSeekOverhead bounds the keys that the seeks of a stream visit, as a multiple
 	// of the revisions that one scan for all its watchers would read.
 	maxSeekOverhead = 16
