@@ -50,11 +50,12 @@ type Core struct {
 	// promotionIndex is the committed entry that names this incarnation, or 0.
 	promotionIndex uint64
 	// acceptDeadline ends the effect of AcceptUnverifiedDisks.
-	acceptDeadline time.Duration
-	needsOperator  bool
-	isDegraded     bool
-	isImporting    bool
-	isRemoved      bool
+	acceptDeadline    time.Duration
+	needsOperator     bool
+	isDegraded        bool
+	isLeaderCongested bool
+	isImporting       bool
+	isRemoved         bool
 
 	// messages is the next output; spareMessages is the previous one, for reuse.
 	messages      []Message

@@ -9,6 +9,10 @@ import (
 // without a leader before it campaigns, since it may be the only one that can win.
 const declineTimeouts = 4
 
+// congestionTimeouts is how many more election timeouts a leader without CPU
+// headroom may be silent. It delays the replacement of one that fails then.
+const congestionTimeouts = 2
+
 // electionState is the state of pre-votes (a poll) and votes (a campaign). A
 // campaign stays open during later polls, so votes from slow disks still count.
 type electionState struct {
@@ -61,6 +65,18 @@ func newVoteRecord(response *Message) voteRecord {
 // SetDegraded makes the member decline leadership, for a limited time per election.
 func (c *Core) SetDegraded(isDegraded bool) { c.isDegraded = isDegraded }
 
+// SetLeaderCongested reports whether the leader, which may be this member, is short of
+// CPU. Its pauses are then expected, and an election would only add to the load.
+func (c *Core) SetLeaderCongested(isCongested bool) { c.isLeaderCongested = isCongested }
+
+// getSilenceMargin returns the extension of the timeouts that end a leadership.
+func (c *Core) getSilenceMargin() time.Duration {
+	if c.isLeaderCongested && c.leaderID != 0 {
+		return congestionTimeouts * c.config.ElectionTimeout
+	}
+	return 0
+}
+
 func (c *Core) isUnhealthy() bool {
 	return c.isDegraded || c.isDiskStalled() || c.clock < c.election.demotionDeadline
 }
@@ -88,7 +104,7 @@ func (c *Core) tickElection() {
 	if election.isPolling && election.isHandoff && c.clock >= election.handoffDeadline {
 		election.isPolling = false
 	}
-	if c.clock >= election.deadline {
+	if c.clock >= election.deadline+c.getSilenceMargin() {
 		c.handleElectionTimeout()
 	} else if c.clock >= election.nextRequestTime {
 		c.sendVoteRequests()

@@ -123,7 +123,7 @@ func (c *Core) tickLeader() {
 		c.leader.voterChangeTime = c.clock
 	}
 	contactTime := time.Duration(c.getQuorumValue(uint64(c.clock), func(p *peer) uint64 { return uint64(p.contactTime) }))
-	if c.clock-max(contactTime, c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4 {
+	if c.clock-max(contactTime, c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4+c.getSilenceMargin() {
 		c.resign(ReasonQuorumLost)
 		return
 	}
@@ -172,7 +172,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		return ReasonNone
 	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2:
 		return ReasonBufferFull
-	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout:
+	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout+c.getSilenceMargin():
 		return ReasonNoCommitProgress
 	default:
 		return ReasonNone

@@ -15,6 +15,8 @@ func (r *Replica) updateHealth() {
 		IsCPUCongested: r.environment.IsCPUCongested,
 	}, r.sendProbe)
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
+	leader, _ := r.monitor.GetPeer(r.now, r.status.Leader)
+	r.core.SetLeaderCongested(leader.Report.IsCPUCongested || r.isLeader() && r.environment.IsCPUCongested)
 	if !r.isLeader() || r.status.IsHandingOff {
 		return
 	}
