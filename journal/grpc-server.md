@@ -83,8 +83,10 @@ installed and were not run.
 | net/http with grpc-go's `ServeHTTP`, as in etcd | Not built. It reads a request stream into an unbounded queue |
 | net/http with a stream of our own (chosen) | About 160 lines, which share admission, framing and status with the transport. These connections are not drained on loss. Their cost was not measured |
 
-### Left
+### Calls to a starting member
 
-A restarted member accepts connections while it loads, and redirects their calls, which only clientv3 retries. In the restarts a
+A restarted member accepts connections while it loads, and redirected their calls, which only clientv3 retries. In the restarts a
 Python client with round robin and three writers that paused 50 ms after an error had 28 and 29 failed puts, and one with etcd,
-which does not answer a connection until it is ready. Holding connections would also hold `Status` and clientv3's redirects.
+which does not answer a connection until it is ready. Holding connections would also hold `Status` and clientv3's redirects, so
+the member now holds only the other clients' calls. The wait ends 10 s after its start, because during a long catch-up a client with
+failover is better served by an error. `server.TestStartingMemberHoldsCallsOfClientsThatDoNotRetry` checks it; the Python restarts were not repeated.

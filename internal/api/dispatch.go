@@ -16,6 +16,9 @@ import (
 	"steadykv/internal/member"
 )
 
+// maxStartupWait is how long after its start a member holds calls that it cannot serve yet.
+const maxStartupWait = 10 * time.Second
+
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
 // and whose request another member may be able to serve.
 var errNeedsPeer = errors.New("request needs a peer")
@@ -288,6 +291,14 @@ func (c *call) route() error {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	mode, _ := s.member.GetMode()
+	if mode == member.ModeRedirect && routing == routeAnywhere && c.origin != originPeer && !isClientV3(c.ctx) {
+		// Only clientv3 retries a redirect. Other clients expect etcd, which answers once it has started.
+		select {
+		case <-s.startup.Done():
+		case <-c.ctx.Done():
+		}
+		mode, _ = s.member.GetMode()
+	}
 	switch {
 	case mode == member.ModeServe || routing == routeToThisMember:
 	case mode == member.ModeForward || mode == member.ModeRedirect && routing == routeWithoutRedirect:

@@ -82,6 +82,9 @@ type Server struct {
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
 	streams      streamRegistry
+	// startup ends when the member first leaves ModeRedirect, or after maxStartupWait.
+	startup    context.Context
+	endStartup context.CancelFunc
 
 	frontend  *frontend
 	forwarder forwarder
@@ -123,6 +126,7 @@ func (s *Server) newServices() (_ services, err error) {
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
+	s.startup, s.endStartup = context.WithTimeout(context.Background(), maxStartupWait)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
 	s.responses = newResponseMemory(settings.MaxInflightResponseBytes, s.reportStalledReader)
 	if s.services, err = s.newServices(); err != nil {

@@ -78,15 +78,18 @@ func (r *streamRegistry) close() {
 func (s *Server) supervise(ctx context.Context) {
 	drainer := drainer{server: s}
 	lastLeaderTime, hasEndedStreams := time.Now(), false
-	_, modeChanged := s.member.GetMode()
+	mode, modeChanged := s.member.GetMode()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	defer s.endStartup()
 	for {
+		if mode != member.ModeRedirect {
+			s.endStartup()
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-modeChanged:
-			var mode member.Mode
 			mode, modeChanged = s.member.GetMode()
 			s.moveStreams(mode)
 			continue

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -245,4 +246,22 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 	if <-renewals == nil {
 		t.Error("the lease was lost")
 	}
+}
+
+func TestStartingMemberHoldsCallsOfClientsThatDoNotRetry(t *testing.T) {
+	t.Parallel()
+	members := newMembers(t, 3, nil)
+	first := members[0]
+	first.start()
+	result := make(chan error, 1)
+	go func() {
+		_, err := pb.NewKVClient(first.dial()).Put(newContext(t), &pb.PutRequest{Key: []byte("a")}, grpc.WaitForReady(true))
+		result <- err
+	}()
+	waitUntil(t, "the put has arrived", func() bool {
+		_, metrics := first.request(http.MethodGet, "/metrics", "")
+		return strings.Contains(metrics, `grpc_server_started_total{grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"} 1`)
+	})
+	startMembers(members[1:])
+	assertError(t, "put", <-result, nil)
 }
