@@ -234,6 +234,7 @@ func (s *Server) Drain(ctx context.Context) {
 	s.stopSupervisor()
 	s.supervisor.Wait()
 	s.moveClients()
+	s.endStartup()
 	var servers sync.WaitGroup
 	for _, server := range s.httpServers {
 		servers.Go(func() { _ = server.Shutdown(ctx) })

@@ -81,7 +81,6 @@ func (s *Server) supervise(ctx context.Context) {
 	mode, modeChanged := s.member.GetMode()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	defer s.endStartup()
 	for {
 		if mode != member.ModeRedirect {
 			s.endStartup()
