@@ -106,8 +106,11 @@ func (d *syncDelayer) serveNotifications(descriptor int) {
 		if _, err := unix.Poll(events, -1); err != nil {
 			continue // EINTR
 		}
-		if events[0].Revents&unix.POLLIN == 0 {
+		if events[0].Revents&(unix.POLLHUP|unix.POLLNVAL) != 0 {
 			return
+		}
+		if events[0].Revents&unix.POLLIN == 0 {
+			continue // POLLERR: a signal interrupted the kernel's wait for the filter's lock.
 		}
 		var notification syncNotification
 		if callIoctl(descriptor, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&notification)) != 0 {
