@@ -163,7 +163,7 @@ func (p *agentPool) connectAll(ctx context.Context) error {
 
 // putAndDeliver writes the watched key and waits until every agent has the event.
 func (p *agentPool) putAndDeliver(ctx context.Context, _ int) error {
-	response, err := p.getClient(0).Txn(ctx).Then(p.buildPuts(0, 1)...).Commit()
+	response, err := retryRejected(ctx, p.getClient(0).Txn(ctx).Then(p.buildPuts(0, 1)...).Commit)
 	if err != nil {
 		return err
 	}

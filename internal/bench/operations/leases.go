@@ -67,7 +67,7 @@ func (s *leaseSet) revokeUntil(ctx context.Context, deadline time.Time) (int, er
 		if s.ids[i] == clientv3.NoLease || time.Now().After(deadline) {
 			return nil
 		}
-		_, err := s.getClient(i).Revoke(ctx, s.ids[i])
+		_, err := retryRejected(ctx, func() (*clientv3.LeaseRevokeResponse, error) { return s.getClient(i).Revoke(ctx, s.ids[i]) })
 		if s.ids[i] = clientv3.NoLease; errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			return nil
 		}

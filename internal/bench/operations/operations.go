@@ -10,11 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
 	"steadykv/internal/bench/scenario"
+	"steadykv/internal/wait"
 )
 
 const (
@@ -219,6 +221,16 @@ func measureElapsed(run func(context.Context) error) timedFunction {
 // measureParallel is measureElapsed for load.RunParallel.
 func measureParallel(taskCount, workerCount int, task func(context.Context, int) error) timedFunction {
 	return measureElapsed(func(ctx context.Context) error { return load.RunParallel(ctx, taskCount, workerCount, task) })
+}
+
+// retryRejected repeats request while it fails with "too many requests", which
+// means that it had no effect.
+func retryRejected[Response any](ctx context.Context, request func() (Response, error)) (response Response, err error) {
+	waitErr := wait.Until(ctx, operationTimeout, "the server accepts the request", func() bool {
+		response, err = request()
+		return !errors.Is(err, rpctypes.ErrTooManyRequests)
+	})
+	return response, errors.Join(waitErr, err)
 }
 
 func newWrongAnswer(format string, values ...any) error {

@@ -3,7 +3,6 @@ package operations
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,7 +14,7 @@ const (
 	// Repetition ends at maxRepetitionCount, or after maxRepetitionDuration if there
 	// were minRepetitionCount.
 	minRepetitionCount    = 5
-	maxRepetitionCount    = 31
+	maxRepetitionCount    = 15
 	maxRepetitionDuration = 2 * time.Second
 )
 
@@ -41,11 +40,12 @@ func repeatIfSmall(prepare prepareFunction) prepareFunction {
 	}
 }
 
-// runRepetition prepares, times and finalizes a copy of t with a prefix of its own.
-func (t *trial) runRepetition(ctx context.Context, prepare prepareFunction, index int) (_ time.Duration, err error) {
+// runRepetition prepares and times a copy of t with a prefix of its own. Its
+// finalizers run with those of t, so that no cleanup delays the next repetition.
+func (t *trial) runRepetition(ctx context.Context, prepare prepareFunction, index int) (time.Duration, error) {
 	repetition := *t
 	repetition.prefix, repetition.finalizers = fmt.Sprintf("%s%d/", t.prefix, index), nil
-	defer func() { err = errors.Join(err, repetition.runFinalizers(ctx)) }()
+	t.addFinalizer(repetition.runFinalizers)
 	repetitionContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	run, err := prepare(repetitionContext, &repetition)
