@@ -51,6 +51,8 @@ type replay struct {
 	// cursor is the next revision to read, or math.MaxInt64 without watchers. A
 	// watcher continues at the larger of cursor and its nextRevision.
 	cursor int64
+	// needsScan is true if a seek has failed for one of the watchers.
+	needsScan bool
 }
 
 // replayQueue holds the streams that can take a replay step.
@@ -146,11 +148,11 @@ func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	r := s.replay
 	r.isScheduled = false
 	// The turn continues if its remaining steps can reach the dispatcher. None begins
-	// while another stream is in its turn.
+	// while another stream is in its turn, or if seeks can replace the scan.
 	isRefused := r.turnStepCount == 0 && h.replays.hasContinuing()
 	r.turnStepCount++
 	reach := int64(maxTurnSteps-r.turnStepCount) * int64(h.config.MaxStepChanges)
-	if err != nil || isRefused || len(r.watchers) == 0 || !s.hasReplayRoom() || max(h.revision.Load()-r.cursor, 0) >= reach {
+	if err != nil || isRefused || !r.needsScan || len(r.watchers) == 0 || !s.hasReplayRoom() || max(h.revision.Load()-r.cursor, 0) >= reach {
 		r.turnStepCount = 0
 	}
 	if s.laggingCount == 0 {
@@ -246,11 +248,11 @@ func (r *replay) listRanges() []keyrange.Range {
 }
 
 func (s *Stream) stepReplay(ctx context.Context) error {
-	h := s.hub
 	s.mutex.Lock()
 	r := s.replay
 	// New watchers would move the cursor back, so they wait for the next turn.
 	if r.turnStepCount == 0 && !s.isFinished {
+		s.restartSeeks(r)
 		s.seekWatchers(r)
 		r.updateMembers()
 	}
@@ -259,7 +261,26 @@ func (s *Stream) stepReplay(ctx context.Context) error {
 	if isFinished {
 		return nil
 	}
+	// On a busy member, the dispatcher advances by several pages during the seeks.
+	pageCount := maxPagesAfterSeek
+	if r.needsScan {
+		pageCount = 1
+	}
+	for i := 1; ; i++ {
+		err := s.scanPage(ctx, r, int64(pageCount*s.hub.config.MaxStepChanges))
+		s.mutex.Lock()
+		canContinue := len(r.watchers) > 0 && !s.isFinished && s.hasReplayRoom()
+		s.mutex.Unlock()
+		if err != nil || i == pageCount || !canContinue {
+			return err
+		}
+	}
+}
 
+// scanPage reads one page for the watchers of r. If the page is the last, and the
+// dispatcher is then less than maxLockedLag revisions ahead, it tries to make them live.
+func (s *Stream) scanPage(ctx context.Context, r *replay, maxLockedLag int64) error {
+	h := s.hub
 	// Replay never passes the dispatcher, so Hub.revision is valid as progress.
 	if to := h.revision.Load(); r.cursor <= to {
 		page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to)
@@ -278,7 +299,7 @@ func (s *Stream) stepReplay(ctx context.Context) error {
 	// few revisions are read while it waits. They are recent, and thus in memory.
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if to := h.revision.Load(); r.cursor <= to && to-r.cursor < int64(h.config.MaxStepChanges) {
+	if to := h.revision.Load(); r.cursor <= to && to-r.cursor < maxLockedLag {
 		if page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to); err == nil {
 			s.enqueuePage(r, page)
 		}
@@ -362,7 +383,7 @@ func (s *Stream) promoteWatchers(r *replay) {
 	}
 	r.watchers = slices.Delete(r.watchers, remainingCount, len(r.watchers))
 	if remainingCount == 0 {
-		r.cursor = math.MaxInt64
+		r.cursor, r.needsScan = math.MaxInt64, false
 	}
 	s.answerProgress()
 }

@@ -80,6 +80,50 @@ func TestResumedWatchesVisitOnlyTheirOwnChanges(t *testing.T) {
 	}
 }
 
+// overtakenSource calls afterRead after each read, as if the reader had been descheduled.
+type overtakenSource struct {
+	*countingSource
+	afterRead func(mvcc.ChangeQuery)
+}
+
+func (s overtakenSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
+	defer s.afterRead(query)
+	return s.countingSource.ReadChanges(query)
+}
+
+// The scan after the first seeks cannot reach the dispatcher. Later seeks must not
+// add their watchers to it until it has too many ranges for the key index.
+func TestOvertakenScanReturnsToSeeks(t *testing.T) {
+	const watchCount, stepChanges, burstWrites = 3 * maxReplayRanges, 16, 1000
+	source, hub, isOvertaken := &countingSource{Store: newStore(t)}, (*Hub)(nil), false
+	writeBurst := func() {
+		for range burstWrites {
+			putObject(t, source.Store, watchCount, testValue)
+		}
+		hub.revision.Store(source.Revision()) // no live watcher matches
+	}
+	hub = NewHub(Config{MaxStepChanges: stepChanges, Source: overtakenSource{source, func(query mvcc.ChangeQuery) {
+		if isOvertaken && (query.MaxRangeKeys == 0 || source.Revision() < 2*burstWrites) {
+			writeBurst()
+		}
+	}}})
+	writeBurst()
+	stream := hub.NewStream()
+	for i := range watchCount {
+		stream.Create(&pb.WatchCreateRequest{Key: formatObjectKey(i), StartRevision: 2})
+	}
+	isOvertaken = true
+	for range watchCount / maxStepSeeks {
+		if _, err := hub.Replay(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	isOvertaken, source.changeCount = false, 0
+	if receiveAll(t, stream); source.changeCount > 0 || hub.Stats().LaggingWatchers > 0 {
+		t.Errorf("replay scanned %d changes of another key, and %d watchers lag", source.changeCount, hub.Stats().LaggingWatchers)
+	}
+}
+
 // BenchmarkResume resumes the watches of one member of five on a store that takes
 // 37,500 skewed writes a second. An iteration ends when no watch lags.
 func BenchmarkResume(b *testing.B) {

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"math"
+
 	"steadykv/internal/keyrange"
 	"steadykv/internal/mvcc"
 )
@@ -16,7 +18,22 @@ const (
 	// maxSeekOverhead bounds the keys that the seeks of a stream visit, as a multiple
 	// of the revisions that one scan for all its watchers would read.
 	maxSeekOverhead = 16
+	// maxPagesAfterSeek bounds the pages of the scan that completes the seeks of a step.
+	maxPagesAfterSeek = 8
 )
+
+// restartSeeks takes the watchers out of a scan that has fallen behind, unless one
+// of them needs it. The caller holds mutex.
+func (s *Stream) restartSeeks(r *replay) {
+	if r.needsScan || s.hub.revision.Load()-r.cursor < int64(s.hub.config.MaxStepChanges) {
+		return
+	}
+	for _, w := range r.watchers {
+		r.index.remove(w)
+		w.nextRevision = max(w.nextRevision, r.cursor)
+	}
+	r.seeking, r.watchers, r.cursor = append(r.watchers, r.seeking...), nil, math.MaxInt64
+}
 
 // seekWatchers brings some of the seeking watchers close to the dispatcher, and
 // passes them to the scan. The caller holds mutex, which is released for each read.
@@ -36,7 +53,7 @@ func (s *Stream) seekWatchers(r *replay) {
 		if needsSeek {
 			seekCount, eventCount = seekCount+1, eventCount+s.seekWatcher(w, to)
 			if w.nextRevision == from {
-				scanRevision = from
+				scanRevision, r.needsScan = from, true
 			} else if w.nextRevision <= to {
 				r.seeking = append(r.seeking, w)
 				return
