@@ -29,9 +29,9 @@ costs were unknown. They turned out to be the larger part:
   total is 1.30-1.39. The scan misses the cache on every version (0.55 µs each on a loaded machine, before the index
   used huge pages), which came to 13 µs per 4 KB write: more than applying the write (7 µs). A longer interval
   trades that against restart time.
-- **The pool is small, so recycling helps less than planned.** A compaction frees five minutes of segments at once.
-  Keeping them all would double a quiet store, so most are deleted and most segments are new files. Maintenance creates
-  the next files ahead, so a commit is still one write and one sync.
+- **The pool follows the write rate.** A compaction frees five minutes of segments at once. Keeping them all would double a
+  quiet store, and [deleting them stalls syncs](#deleting-files-stalled-syncs). Maintenance creates missing files ahead, so a
+  commit is always one write and one sync.
 - **Files are slots.** A segment's number is in its frames, not in its name, so recycling needs no rename and no
   directory sync.
 - **Batches are padded to the device's direct I/O alignment**, usually 512 bytes, and a synced sector is never
@@ -116,3 +116,32 @@ constant. With entries of 150 puts both freed 0.5-0.7. A saturated member has la
 
 In the first four minutes of three series of the fault matrix, 15 and 14 seconds had a write p99 above 40 ms before this change, and 2 after it.
 Over each whole series, members deflected calls for lag 48 and 85 times before, and once after. The series did not alternate, and the host's speed varies.
+
+## Deleting files stalled syncs
+
+The first pool kept one file per 16 segments, so most files were deleted after each compaction and created again later. Every checkpoint
+also deleted its predecessor, about 100 MB every 10 s at the reference load. On tmpfs that load had a write p99 of 11 ms and no
+stall of the server's, which pointed at the disk. It is ext4 without a journal, mounted with `discard`.
+
+Five processes each wrote and synced 96 KB every 2 ms, for about 2 s. Times are in ms:
+
+| Files | p50 | p90 | p99 |
+|---|---|---|---|
+| New, three runs | 0.69-0.83 | 1.0-1.3 | 2.3-4.6 |
+| Preallocated with `fallocate`, two runs | 0.71-0.85 | 1.0-1.3 | 1.4-3.4 |
+| Overwritten, four runs | 0.60-0.65 | 0.8-0.9 | 1.3-3.2 |
+| Overwritten, while five processes each delete 60 files of 32 MiB at maintenance's pace, one run | 0.83 | 37 | 45 |
+
+| Option | Decision |
+|---|---|
+| Preallocate | No: it gains little, and the deletions remain |
+| Keep every freed file | No: a store would never shrink |
+| Keep what the log will fill in 10 minutes, and space the other deletions | Built. Cold segments must then use the pool too, or it would grow by the cleaner's volume |
+| Overwrite the previous checkpoint | No: it needs a hard link or an atomic exchange. The old file is truncated in steps through an open handle instead |
+
+The gain in a cluster is not established. Two alternating runs of 34 s (100,000 keys, 15,000 random 4 KB writes/s, a compaction every 8 s)
+had 1,155 and 482 syncs over 16 ms before, and 707 and 393 after; write p99 was 213 and 42 ms before, and 54 and 29 after. Builds ran on
+other cores, and a pair of runs with compressible values came out the other way, 21 against 33 ms, with a p50 that was higher before any file was freed.
+
+The first version emptied the pool only when maintenance met a full disk. A reviewer showed that the log writer could then wait 10 s
+beside a large pool (`storage.TestFullDiskOfTheWriterEmptiesThePool`).

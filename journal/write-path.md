@@ -72,3 +72,12 @@ These results have no known cause:
 - One of three runs with compressible 4 KB values had a p99 of 266 ms at 38,000 and 299 ms at 33,440, with 20 of 32 cores in use.
 - At the reference load, two of three runs had a p99 of 27 ms and one had 13 ms. `v0.1.0` had 17, 13 and 13 ms on 70% more CPU.
   Three runs do not tell a regression from noise.
+
+## The generator's collections
+
+At the reference load on tmpfs, 1,038 of 450,415 writes took over 15 ms. Of those, 930 overlapped one of the generator's two garbage
+collections, 97 a checkpoint, and one a member's collection. The generator's collections, every 10 to 15 s, thus delay about 0.2% of the
+writes by up to 55 ms, and often set the worst second of a run.
+
+Collecting every 2 s, far below the heap goal, removed the assists but not the stall: each collection still delayed requests by about 25 ms,
+probably because idle mark workers do not run timers. That was worse, and was not kept.
