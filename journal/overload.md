@@ -58,6 +58,52 @@ the write path. With two processors, the generator could not offer twice the cap
 The limit that follows latency fell as low as 64 on members that had been deflecting calls, and they then refused writes
 that they could have served. It was dropped after one run, whose 443 refusals are within the later spread of the fixed limit.
 
+## Twice the capacity
+
+The documented run offered twice a rate that had passed, and the cluster committed nearly all of it. `max-rate` now
+reports the dispatched and the served rate. It also ran the overload twice, and counted no leader change in the second.
+
+These runs last 11-20 s, with data on tmpfs, on 22 CPUs beside builds. The shapes have values of 4 KB:
+
+- *Pinned*: all members on 3 CPUs, 35,000 writes/s offered.
+- *Clients*: `GOMAXPROCS=1`, 300 clients, 50,000 offered.
+- *Watches*: `GOMAXPROCS=1`, 600,000 keys and 90,000 watches, 50,000 offered.
+
+Each row adds one change and has one run for each shape, so small differences mean nothing. A cell has the writes served
+per second, the renewal p99 in seconds, and the requests that timed out.
+
+| Variant | Pinned | Clients | Watches |
+|---|---|---|---|
+| Before (45,000 offered to pinned, 60,000 to the others) | 11,100, 1.8, 0 | 16,300, 2.5, 0 | 14,900, 1.3, 27,000 |
+| The consensus loop reads UDP | 9,000, 3.1, 0 | 18,300, 0.6, 0 | 22,600, 2.7, 38,300 |
+| Links tolerate 200 ms | 12,100, 1.0, 0 | 23,900, 0.4, 0 | 23,100, 0.4, 7 |
+| Readers share 20 ms | 10,600, 3.1, 0 | 25,200, 0.4, 0 | 24,200, 0.4, 0 |
+
+- **Silence.** In traces of an overloaded leader, the UDP reader waited 12 ms at the median for a processor and the
+  consensus loop under 0.1 ms, because timers wake it ahead of the queue. With 300 clients, other goroutines waited up to 361 ms. The
+  loop's clock then runs while answers lie unread. That fits an earlier `quorum_lost`, which did not recur even before the change.
+- **Lag.** Followers lagged by up to 2 s in turn. The transport took the wait for a processor for a stalled connection and
+  a full bottleneck. Its tests model only links.
+- **Timeouts.** A reader that yields after 32 KiB takes 8 requests in each pass through the run queue, fewer than its
+  clients sent. The others timed out unread.
+- **An election.** In the last pinned run of the table, followers heard nothing from the leader for over 200 ms. Whether
+  the kernel, the collector or a lock held it up is not known. Refusing more calls cannot exclude any of them, so a
+  congested leader now has two more election timeouts. At the reference load no member reported congestion in 22 s
+  of polling, and killing the leader left a commit gap of 233 ms.
+- **A handoff.** With 600 clients a leader reported `disk_slow` for a sync of 130 ms on tmpfs, which was its log
+  writer's wait for a processor.
+
+After the last two fixes, six runs of 20 s had no leader change: three pinned, two with 600 clients and one with 256 B.
+Two of about 20 earlier runs had one, so that is weak evidence. No run lost a lease, one of them with a TTL of 6 s. Peak RSS was
+at most 1.7 GB, and 2.6 GB with 600,000 keys.
+
+Admission and health had separate meters and rules, and now share one. Its hysteresis was meant to reduce the moves to UDP,
+but one run with it had 20 and one without 15.
+
+The p99 of 90-123 ms under `cpu-saturation` at a tenth of the reference load was not reproduced. One run of 8 s each gave
+36 ms before these changes and 31 ms after, and 33 and 38 ms with `GOMAXPROCS` fixed at 22 and 3. They used tmpfs and left
+10 CPUs to the kernel.
+
 ## Reconnection
 
 With the server, 8,000 agents for each member and the measuring client on the same CPUs, other clients' write p99 is
@@ -106,8 +152,9 @@ that has stopped reading is disconnected only while others need its memory.
 
 ## Open
 
-- One overload ended in `quorum_lost` 0.6 s after the load fell, as a compaction began. The leader, with one processor,
-  handled no answer from a quorum for 250 ms. The cause is not known.
+- With 600 clients, or 105,000 writes/s of 256 B and more, the generator often fell seconds behind and requests timed out.
+  Whether members contributed is not known.
+- On shared CPUs, members still lag and move their streams, and renewals took up to 4.9 s at four times the capacity.
 - Writes that arrive just after an overload are refused until the calls in flight fall below the limit.
-- CPU congestion moves peer links to UDP, which costs more CPU.
+- Peer links still move to UDP at times during an overload, which costs more CPU.
 - Single writes still take up to 280 ms during a reconnection.
