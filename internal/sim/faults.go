@@ -32,6 +32,7 @@ func listFaults() []fault {
 		{"power loss of all", func(h *host) bool { return h.injectOnEach(1, (*host).injectPowerLoss) }},
 		{"pause", (*host).injectPause},
 		{"starved goroutine", (*host).injectStarvation},
+		{"CPU congestion", (*host).injectCongestion},
 		{"clock jump", (*host).injectClockJump},
 		{"isolation", (*host).injectIsolation},
 		{"one-way isolation", (*host).injectOneWayIsolation},
@@ -137,6 +138,16 @@ func (s *simulation) injectOnEach(probability float64, inject func(*host) bool) 
 func (h *host) injectCrash() bool {
 	h.killProcess()
 	h.downUntil = h.drawEnd()
+	return true
+}
+
+// injectCongestion toggles the report of CPU congestion, which lengthens timeouts and
+// thresholds. healFaults leaves it, so that the liveness checks also run with those.
+func (h *host) injectCongestion() bool {
+	if h.process == nil {
+		return false
+	}
+	h.process.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = !environment.IsCPUCongested })
 	return true
 }
 
