@@ -30,7 +30,7 @@ const (
 	maxTurnSteps = 512
 	// blockedStepTimeout is the time after which a step is assumed to wait for the
 	// disk or a peer, and no longer excludes the steps of other RunReplay workers.
-	blockedStepTimeout = 10 * time.Millisecond
+	blockedStepTimeout = 50 * time.Millisecond
 	// replayRetryDelay is the pause of a RunReplay worker after a failed read.
 	replayRetryDelay = 20 * time.Millisecond
 )
