@@ -54,6 +54,7 @@ its tunnel process took 82% of one core. The leader handed off for `send_backlog
 
 ## Open
 
-- A shared replay cursor for streams near the head, and a limit on how many members may end their streams at once.
+- Narrow watches now [seek](watch-delivery.md#seeks) instead of scanning. The 2.5x run was not repeated on separate machines.
+- The streams that a member ends can all resume on one other member.
 - Streams do not return to a member that has recovered.
 - How much of the tail remains on a real network.

@@ -15,8 +15,8 @@ overstates memory but needs no reference counts.
 
 ## Replay
 
-Four workers take streams in turn, one bounded read each. All lagging watches of a stream share one cursor and one
-private index. Replay never passes the dispatcher, so the dispatcher's revision is always a valid progress revision.
+Replay takes streams in turn, one bounded step each. A narrow watch first [seeks](#seeks) to near the dispatcher. Then all lagging watches of a
+stream share one cursor and one private index. Replay never passes the dispatcher, so the dispatcher's revision is always a valid progress revision.
 Under constant writes replay would never reach it, so the last few revisions are read under the hub's lock.
 
 Two needs reached into the store:
@@ -86,6 +86,56 @@ cursor and scans every change, one step at a time in round robin. Once the numbe
 scan, all of them fall behind together. Each watch that a client recreated also moved its stream's cursor back. At the reference load a
 member moves about 40 streams, which stays below that limit, and no test replayed many streams under continuous writes.
 
-A stream that can reach the dispatcher within 512 steps now keeps its worker until it has, and its new watches wait for its next turn. Each finished
-stream leaves the competition. Streams that lag by more than a million changes still share the workers, so that they cannot delay recent ones,
-and enough of them can still fall behind. One cursor for many streams would remove that limit, and was not built.
+The first fix gave a stream that can reach the dispatcher within 512 steps a turn of preferred steps. That was not enough: a stream with over
+1,024 watches still scanned every change since its oldest watch, and after a crash an idle watch resumes from its creation. Turns remain for wide watches.
+
+## Seeks
+
+| Option | Cost of moving streams | Result |
+|---|---|---|
+| One scan for all streams | All changes since the oldest watch, which can be minutes of writes | Not built |
+| A seek: read each watch's own changes through the key index, then join the scan | The watch's keys and events | Chosen |
+| Keep streams up to 1.5 s of lag while the member applies entries | Avoids some moves | Built, not landed |
+
+A seek covers up to 4,096 keys. A key's chain leads from new to old, so a hot key is paged by dividing the revision window by 4 until its changes fit a step.
+
+`BenchmarkResume` (`GOMAXPROCS=4`) resumes 150,000 range watches under 37,500 writes/s. Cells are seconds until no watch lags, and then the writer's worst lag in ms.
+Its writer locks the store for each write and also dispatches, so it suffers more than the applier. The versions ran side by side on separate CPUs, four times.
+
+| Version | 100 streams, 2 s back | 100 streams, 20 s back | 5,000 streams, 2 s back |
+|---|---|---|---|
+| Scan | 5.1-10.6; 2,465-8,030 | Not finished in 20 s, setup included | 1.2-1.3; 416-579 |
+| 64 seeks a step, four workers | 1.5-2.3; 274-978 | 1.9-2.8; 374-1,110 | 1.3-2.1; 182-774 |
+| One running step, a second after 10 ms (one run) | 2.4; 15 | 3.0; 30 | 2.5; 20 |
+| 512 seeks a step (three runs) | 3.2-3.5; 197-505 | 3.3-3.8; 188-783 | 2.1-4.3; 12-41 |
+| A second step after 50 ms (chosen; two runs, beside 3.0, 3.2; 39, 194 for the row above) | 3.7, 4.0; 17, 19 | | |
+
+Limiting replay to one processor trades its speed for the writes' latency. Many small streams resume more slowly than before.
+
+End to end, five members with `GOMAXPROCS=3` and the generator used 18 to 20 of 22 CPUs, and the machine's speed varied: write p50 before the fault was 9 to 20 ms.
+The load was `faults --scale 2.5 --keys 1500000 --leases 10000 --value-size 256`. Cells are watch p99 in ms, one for each run. No completed run had a wrong answer or a resynchronization.
+
+| Version | `kill`, 3 s after the watches' creation | `kill`, 25 s after | `bandwidth` on a follower |
+|---|---|---|---|
+| Scan | 3,375 | Still behind when stopped 40 s after the kill | 19,661 |
+| 64 seeks a step, four workers | 172, 118 | | |
+| One running step | 217 | 150 | 13,631 |
+| The same, keeping streams up to 1.5 s of lag | | | 3,703 |
+| 512 seeks a step | | | 11,534, 17,302 |
+| An overtaken scan returns to seeks | | 1,802 | 7,143, 11,403 |
+
+`bandwidth` is slow because, in the one run with counters, **all** moved streams went to one member, which had no idle processor. Those counters found two defects that
+`BenchmarkResume` and the model test could not show:
+
+- Half of a step was the wait for the hub's lock. With three saturated members, 512 seeks a step instead of 64 raised about 14,000 seeks/s to 40,000.
+- A step took so long that its scan missed the dispatcher. Later steps added watches until the stream had over 1,024 and scanned everything again.
+  A step now reads up to 8 pages, and a scan that still falls behind returns its watches to seeks.
+
+The rule that ends streams is unchanged. The one run that kept them longer cannot be told from the spread of the others, and a member that stays slow
+delays its events by another second. No local run made a second member end its streams, so the cascade itself was not reproduced, only its cause.
+
+## Idle watches that resume from a compacted revision
+
+Under `loss-client`, the progress that precedes the end of a stream can be lost. Sending progress after each compaction would prevent the resynchronization,
+but etcd sends none unrequested, and applications would get empty responses during normal operation. Accepting a compacted start revision is wrong, because a
+deleted key leaves no trace. Neither was built. A client that sets `progress_notify` resumes from its last notification.
