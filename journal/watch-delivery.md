@@ -123,6 +123,7 @@ The load was `faults --scale 2.5 --keys 1500000 --leases 10000 --value-size 256`
 | The same, keeping streams up to 1.5 s of lag | | | 3,703 |
 | 512 seeks a step | | | 11,534, 17,302 |
 | An overtaken scan returns to seeks | | 1,802 | 7,143, 11,403 |
+| A second step after 50 ms (chosen) | | 647 | |
 
 `bandwidth` is slow because, in the one run with counters, **all** moved streams went to one member, which had no idle processor. Those counters found two defects that
 `BenchmarkResume` and the model test could not show:
