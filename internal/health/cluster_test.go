@@ -25,8 +25,10 @@ type fault struct {
 	isDiskFull, isDead      bool
 	isCPUCongested          bool
 	// queueDelay is added to the age of the messages that the member sends.
-	queueDelay    time.Duration
-	bufferFill    float64
+	queueDelay time.Duration
+	bufferFill float64
+	// isDiskCurrent means that bufferFill comes from a burst of writes.
+	isDiskCurrent bool
 	requestsDrain bool
 }
 
@@ -155,7 +157,7 @@ func (c *cluster) tickMember(m *simulatedMember) {
 		m.alarm, m.alarmAt = verdict, c.now
 	}
 	if m.id == c.leaderID {
-		if handoff, ok := m.monitor.DecideHandoff(c.now); ok {
+		if handoff, ok := m.monitor.DecideHandoff(c.now, !m.fault.isDiskCurrent); ok {
 			c.handoffs, c.handoffTimes = append(c.handoffs, handoff), append(c.handoffTimes, c.now)
 			if !c.ignoresHandoff {
 				c.term, c.leaderID = c.term+1, handoff.Successors[0]

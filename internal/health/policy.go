@@ -89,9 +89,10 @@ func (m *Monitor) GetHoldDownRemaining(now time.Duration) time.Duration {
 // DecideHandoff reports whether the local member should hand off now. Call it
 // after each Tick while the member leads Report.Term, and act on a true result,
 // which starts the hold-down. If the term continues, a later call returns true again.
-func (m *Monitor) DecideHandoff(now time.Duration) (Handoff, bool) {
+// A filling buffer counts only if isDiskBehindQuorum.
+func (m *Monitor) DecideHandoff(now time.Duration, isDiskBehindQuorum bool) (Handoff, bool) {
 	reason, report, last := m.row.verdict, &m.row.report, &m.policy.last
-	isFilling := report.BufferFill >= handoffBufferFill
+	isFilling := report.BufferFill >= handoffBufferFill && isDiskBehindQuorum
 	isRetry := last.term == report.Term
 	kinds := m.getCurrentFaultKinds(now)
 	// Saturated links can cause conditions of several kinds.

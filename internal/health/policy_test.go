@@ -108,6 +108,13 @@ func TestFillingBuffersDoNotGrowHoldDown(t *testing.T) {
 	c.expectHandoffs(5)
 }
 
+func TestBufferFilledByABurstCausesNoHandoff(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	c.setFault(c.leaderID, fault{bufferFill: 0.6, isDiskCurrent: true})
+	c.run(time.Second)
+	c.expectHandoffs(0)
+}
+
 func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
 	c := newCluster(t, 1, 7, 0)
 	faults := []fault{{isDiskFull: true}, {receiveLoss: 0.3}, {sendDelay: 200 * time.Millisecond}}

@@ -83,7 +83,7 @@ func newProbeRound(t testing.TB) func() {
 				}
 			})
 		}
-		c.members[0].monitor.DecideHandoff(c.now)
+		c.members[0].monitor.DecideHandoff(c.now, true)
 	}
 }
 
@@ -118,7 +118,7 @@ func FuzzHandleProbe(f *testing.F) {
 				t.Errorf("the received probe made the next one invalid: %v", err)
 			}
 		})
-		monitor.DecideHandoff(DefaultProbeInterval)
+		monitor.DecideHandoff(DefaultProbeInterval, true)
 		for _, member := range monitor.ListMembers(DefaultProbeInterval) {
 			if member.Verdict.String() == "" {
 				t.Errorf("verdict %#v has no text", member.Verdict)

@@ -170,7 +170,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	case healthyCount <= c.voterCount/2:
 		c.leader.progressTime = c.clock
 		return ReasonNone
-	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2:
+	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():
 		return ReasonBufferFull
 	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout+c.getSilenceMargin():
 		return ReasonNoCommitProgress

@@ -115,6 +115,12 @@ func (c *Core) trimLog() {
 
 func (c *Core) getUnsyncedBytes() int { return c.log.getBytesAfter(c.disk.durableIndex) }
 
+// isDiskBehindQuorum reports whether the disk is stalled while a quorum has synced more.
+// Otherwise a filling buffer shows only a burst or a load, which the next leader would have too.
+func (c *Core) isDiskBehindQuorum() bool {
+	return c.commitIndex > c.disk.durableIndex && c.isDiskStalled()
+}
+
 // isDiskStalled reports whether a write has been pending for half an election timeout.
 func (c *Core) isDiskStalled() bool {
 	writes := c.disk.pendingWrites

@@ -68,6 +68,23 @@ func TestLeaderWithFillingBufferHandsOffOnce(t *testing.T) {
 	}
 }
 
+func TestBufferFilledWithinOneSyncCausesNoHandoff(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{MaxUnsyncedBytes: 100000})
+	term := leader.core.hardState.Term
+	leader.isDiskHung = true
+	for range 60 {
+		if err := c.propose(leader, 1000); err != nil {
+			c.failf("propose: %v", err)
+		}
+	}
+	c.runFor(leader.core.config.ElectionTimeout / 3)
+	leader.isDiskHung = false
+	c.runFor(time.Second)
+	if c.getLeader() != leader || leader.core.hardState.Term != term {
+		c.failf("expected the same leader in term %d", term)
+	}
+}
+
 func TestLateSyncDoesNotCoverOverwrittenEntries(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	core := c.getOtherNodes(leader)[0].core

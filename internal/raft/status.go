@@ -61,6 +61,8 @@ type Status struct {
 	CommitIndex   uint64
 	LogBytes      int
 	UnsyncedBytes int
+	// IsDiskBehindQuorum is true if the disk is stalled and lacks a committed entry.
+	IsDiskBehindQuorum bool
 	// Configuration is the latest one in the log, which may be uncommitted.
 	Configuration *Configuration
 	// CommittedConfiguration is the one at CommitIndex. The core exchanges
@@ -105,7 +107,7 @@ func (c *Core) Status() Status {
 
 		LastIndex:    c.log.getLastIndex(),
 		DurableIndex: c.disk.durableIndex, CommitIndex: c.commitIndex,
-		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(),
+		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
 		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),
 
 		IsPromoted: c.isPromoted, DiskStatus: c.hardState.DiskStatus,

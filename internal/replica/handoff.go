@@ -20,7 +20,7 @@ func (r *Replica) updateHealth() {
 	if !r.isLeader() || r.status.IsHandingOff {
 		return
 	}
-	if handoff, ok := r.monitor.DecideHandoff(r.now); ok {
+	if handoff, ok := r.monitor.DecideHandoff(r.now, r.status.IsDiskBehindQuorum); ok {
 		r.startHandoff(handoff.Successors, handoff.Reason.String())
 	}
 }
