@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
@@ -74,6 +75,15 @@ func (s *simulation) countOpenChanges() (count int) {
 		}
 	}
 	return count
+}
+
+// extendOpenChanges accounts for a pause, after which a member can still append or send a change.
+func (s *simulation) extendOpenChanges(pause time.Duration) {
+	for i, deadline := range s.faults.changeDeadlines {
+		if s.now < deadline {
+			s.faults.changeDeadlines[i] += pause
+		}
+	}
 }
 
 // canTolerateDamageAfter reports whether the members that lost data stay a
