@@ -1,12 +1,10 @@
 # The long check
 
-The simulator, the random faults on real processes and the fuzzers ran on virtual machines with 8 cores each, and
-again after each group of fixes: on 34 machines, and on 14 in the last run. The authors of this check had not written the server.
+The simulator, the random faults on real processes and the fuzzers ran again after each group of fixes: up to `77aeb5c` on as many as 34
+virtual machines with 8 cores each, and then with `test/long-check` on one with 32. The authors of this check had not written the server.
 
-**No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `9213f0e`, found no bug in the server.**
-It had three failures: one of the simulator's oracle, one of a test's expected text, and one of the fuzz engine. Benchmarks then led to
-three more changes: to [watch replay](watch-delivery.md#resumed-streams-that-never-caught-up), to the end of a drain, and to
-[maintenance](log-as-store.md#cleaning-delayed-the-applier). Only the seeds and the random faults were repeated after them.
+**No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `e892035`, had no failure.**
+The one before it, at `d5d5461`, had two failed liveness checks: bug 18, and an error in the simulator's fault budget.
 
 Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
 machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
@@ -23,15 +21,27 @@ machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (
 | `4f06306` | 382,000 | 0 | 158 min, no failure | 38; 2 ended by the engine | 9 and 8 runs, no failure; a ninth validator run was stopped unfinished |
 | `9213f0e` | 337,500 | 1, a false report of the oracle | 152 min, no failure | 39, twice for 60 s; 1 ended by the engine | 8 and 22 runs, no failure |
 | `d13c44d` | 120,000 | 0 | 128 min, no failure | | |
-| **`77aeb5c`, after the last fix** | **105,000** | **0** | **72 min, no failure** | | |
+| `77aeb5c` | 105,000 | 0 | 72 min, no failure | | |
+| `d5d5461` | 138,000 | 2 | 86 min, no failure | 39 for 60 s, no failure | 3 runs each, no failure |
+| **`e892035`, after the last fix** | **110,000** | **0** | **67 min, no failure** | **39 for 50 s, no failure** | **2 runs each, no failure** |
 
 Random faults are `test/chaos`, with as many clusters of 3 members as of 5 and a different seed for each pair; the
-minutes are summed over the clusters. The wall clock was stepped in both directions, by 1 s to 27 h.
+minutes are summed over the clusters. Where the wall clock was stepped, it was in both directions, by 1 s to 27 h.
 
 | Commit | Clusters | Windows | Operations | Minutes with race-instrumented servers | Minutes with clock steps | Fuzz inputs |
 |---|---|---|---|---|---|---|
 | `4f06306` | 28 | 1,362 | 3.2 million | 57 | 23, with 454 steps | 34 million |
 | `9213f0e` | 10 | 999 | 3.2 million | 30 | 61, with a step every 1 to 4 s | 27 million, then 13 million |
+| `d5d5461` | 8 | 490 | 1.4 million | 24 | 0 | 5.2 million |
+| `e892035` | 6 | 442 | 1.4 million | 22 | 0 | 5.5 million |
+
+The last two checks also ran `test/compat`, `auth` and `backup` with race-instrumented servers, as often as `test/faults`. Their data
+directories were on tmpfs, except for two clusters on ext4 for 13 minutes at `d5d5461`. All parts shared the cores, with one
+worker for each fuzz function at the lowest priority, so the slowest function executed only 16,000 and 22,300 inputs.
+The second was `SEED=70000000 SEED_COUNT=110000 MINUTES=11 RACE_ROUNDS=2 FUZZ_SECONDS=50 test/long-check`.
+
+At first the script ran the seeds in one process. At a low priority beside the clusters it used under 2 of 32 cores while others were idle, probably because
+each garbage collection waited for a starved thread. Single-threaded processes ran the other 133,000 seeds of `d5d5461`, and the script now uses them.
 
 At `9213f0e`, `test/compat` also ran 22 times with race-instrumented servers, with the one failure below, and its random
 sequences passed with 40 seeds.
@@ -79,14 +89,20 @@ The benchmark found no wrong answer and no lost lease. No operator command was n
 | 14 | A rebooted member that kept up by imports was never promoted, because a slow leader trimmed its log within each round trip. That leader could not hand off without it | Seed 11522426 | Catch-up tests had fast links to the leader | Reaching the commit index by any means counts. `raft.TestMemberThatKeepsUpByImportsIsPromoted` |
 | 15 | The hold-down kept a leader with 150 ms of delay after an unrelated handoff for loss | Seed 32620671 | The policy's tests had one kind of fault at a time | See "Hold-down" below. `health.TestEachKindOfFaultGetsOneHandoffPerHoldDown` |
 | 16 | A leader with stuck sequenced channels stayed in office because a bare majority, with an unverified disk, had its entry, although the other voters were a quorum | Seed 42102538 | Its request for the operator passed the check until that was made stricter | It steps down in that case. `raft.TestUnverifiedHolderOfEntryDoesNotKeepStuckLeader` |
+| 17 | The log writer waited up to 10 s on a full disk whose space was in the pool of free files | Reading `0f0cca1`, then a failing test | The full-disk tests had a small pool, and only maintenance emptied it | The writer asks for the release. `storage.TestFullDiskOfTheWriterEmptiesThePool` |
+| 18 | A load that filled half of the unsynced buffer within one sync moved the leadership 67 times in 15 s, because those handoffs ignore the hold-down. Writes committed, but the five members never all served | Seed 61023526 | It needs the smallest buffer with the slowest disks and the largest values, and no check counts leader changes. With those parameters, 150 seeds had 1,791 handoffs at `bcc75f9` and 1,826 at `d5d5461`, and all passed | Such a handoff needs a stalled disk that lacks a committed entry. `raft.TestBufferFilledWithinOneSyncCausesNoHandoff`, `health.TestBufferFilledByABurstCausesNoHandoff` |
+
+The defects that benchmarks and other gRPC stacks showed are in [watch-delivery.md](watch-delivery.md#seeks), [overload.md](overload.md#twice-the-capacity),
+[log-as-store.md](log-as-store.md#deleting-files-stalled-syncs) and [grpc-server.md](grpc-server.md#other-grpc-stacks). A second reader
+reviewed the watch index and the server's commits from `9213f0e` to `e892035`, and found only bug 17.
 
 The seeds of bugs 12 to 16 pass on their own commits with the fix enabled only after the random faults, so that they reach
 the same state; that of bug 15 needed no such switch. Bug 12 was first attributed to a load that exceeded the simulated disk. That guess was wrong:
 the log had four times as many entries as the clients had writes.
 
-Each new test fails without its fix. Ten more failed seeds of `b37ba95` pass after the fixes and the corrections below,
+The tests of bugs 1 to 17 fail without their fixes. Ten more failed seeds of `b37ba95` pass after the fixes and the corrections below,
 and were not analysed one by one. Seeds reproduce only on the commit of their run: 1xxxxxxx is `b37ba95`, 2xxxxxxx is
-`21426c6`, 3xxxxxxx is `8838df5`, 42xxxxxx is `734bfad` and 41xxxxxx is `9213f0e`.
+`21426c6`, 3xxxxxxx is `8838df5`, 42xxxxxx is `734bfad`, 41xxxxxx is `9213f0e` and 6xxxxxxx is `d5d5461`.
 
 ## Corrections to the checks
 
@@ -105,14 +121,21 @@ phase restarts only while a possible configuration has no healthy majority, for 
 That review found a gap next to them: a request for the operator passed phase 2 even if accepting the disks did not
 help. It now passes only if the operator must refuse.
 
-The last run needed two more corrections, which no second reader has reviewed:
+The run at `9213f0e` needed two more corrections:
 
 - Seed 41623360 reported that a redirected write was applied. The oracle identifies a write by its bytes and its proposer.
   A client's compaction at revision 8 was redirected, and 2.6 s later the same member, as leader, compacted lost history at that
   revision. The first correction excused such a compaction once history was lost, which was weaker. A client's compaction now has
   a guard instead, so its bytes differ and the oracle is unchanged. The seed passes, with both compactions. A second reader confirmed that.
 - `compat.TestLockAndElectionOverJSON` compared a base64 prefix that included two bits of a random lease ID, and rejected a correct key
-  in 1 of 22 runs and 1 of 100 repetitions. Its prefix now ends on a base64 group, and 100 repetitions passed.
+  in 1 of 22 runs and 1 of 100 repetitions. Its prefix now ends on a base64 group, and 100 repetitions passed. No second reader has reviewed that.
+
+Seed 61012190 exceeded the simulator's fault budget. The simulator assumed that a membership change cannot be appended after two
+request timeouts, and wiped one of three voters then. The leader was paused. It appended the addition of a fourth voter 1.0 s after
+the request, whose timeout was 0.3 s, and a queued message made the wiped voter look active. Two of four voters then had no
+data, so no leader was elected again. A wipe just after the append has the same result, so no rule in the server prevents it;
+[consensus.md](../docs/consensus.md#restarts) now names that limit. A pause now extends the open changes, and a second reader accepted that.
+It does not cover a pause that began before the request.
 
 ## Hold-down
 
@@ -155,3 +178,13 @@ rejects a bad history. Two gaps were closed:
 
 - No test asserted the latency of promise 5. `sim.TestOneSlowMemberDelaysNoWrite` does, in simulated time.
 - Nothing showed that every kind of fault meets a handoff, a catch-up and a compaction. `sim.TestEachFaultDuringEachActivity` runs each pair.
+
+A later review found these gaps, and closed them:
+
+- The history shows a gap in a watch only before a later response, so a watch of a prefix that stalled for good passed. Random faults now
+  include 8 streams whose watches must report the final revision, and `TestManyWatchStreamsResumeAfterEachKill` has 64. clientv3 resumes
+  a stream's watches one at a time, so that test passed with a planted defect that needs four lagging watches on one stream. Only the tests
+  of `internal/watch` aim at that state.
+- Eight of the simulator's properties had never been shown to fail. `sim.TestChecksRejectFalsifiedRecords` does that.
+- The repair after an outvoted hash was tested only up to the verdict. `member.TestMemberWithOutvotedHashIsRepairedFromPeers` covers the rest.
+- No random run reported CPU congestion, which lengthens consensus timeouts. It is now one of the simulator's faults.
