@@ -69,6 +69,18 @@ The benchmark found no wrong answer and no lost lease. No operator command was n
 - Watch delivery had a p99 of 28 s and a maximum of 38 s. A machine without power closes no connection, so an idle watch probably
   waited for its client's 30 s keepalive. That cause was not verified. No watch was resynchronized.
 
+At `e892035`, after the changes to recycling and to the release of replaced checkpoints, the check was repeated once, with 8 MiB segments
+and a compaction every 5 s. [Measurements under faults](../docs/faults.md#power-loss) has the load and the figures. After 16 events, 13 of them on all five
+members, each member had all 457,146 recorded writes and the same `HashKV`, without a quarantine or an operator command.
+
+- The verifier rejected a fabricated key, a changed revision and a changed value checksum. A file without syncs lost data in all 70 losses of a member's power.
+- Debug logs counted the checkpoints. The first frame of each segment file, read before each restart, showed which files had been reused.
+- None of the first 13 events interrupted a truncation, and capping the disks did not change that. For the last three, a script sent SIGSTOP to each member
+  whose replaced checkpoint was partly truncated. That succeeded in 11 of 15 attempts; the other four timed out.
+- The loss of two followers gave a gap of 0.86 s, against under 0.1 s before. Each recording client has one call in flight and uses every endpoint,
+  so all may have waited for those two. That cause was not verified.
+- The leader handed off for send loss once in the preload (2.8%) and three times within 2 s of a full restart (10.8 to 17.5%). No loss was injected; the cause was not investigated.
+
 ## Bugs in the server
 
 | # | Bug | Found by | Why earlier tests missed it | Fix and regression test |
