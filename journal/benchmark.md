@@ -84,3 +84,40 @@ One run on a starved host reported 2,433 wrong answers, and its messages were lo
 300 ms reproduced such counts on `v0.1.0` and on main, each equal to the number of resynchronized watches. After 'compacted', the generator created
 the watch again under the same ID without canceling it. The server keeps that ID until it is canceled, as etcd does, and
 refused it as a duplicate. The generator now cancels first. No earlier run had resynchronized a watch.
+
+## Comparing write rates with etcd
+
+etcd's first figures were upper bounds from 3 s steps: 10,478-13,500 writes/s with 256 B and 3,614-9,000 with 4 KB, and every
+rate that was then tried for 60 s failed. The cause was compaction at etcd's default pace. Single runs, with 100,000 keys:
+
+| Values | Compaction | etcd's flags | Writes/s: p99 in ms |
+|---|---|---|---|
+| 256 B | Every 15 s | Default | 8,000: fail |
+| 256 B | None, 30 s | Default | 8,000: 54 |
+| 256 B | Every 25 s | `--compaction-sleep-interval=200ms` | 8,000: 77; 10,000: 52 |
+| 4 KB | Every 15 s | Default | 2,700: 1,262; 4,500: fail |
+| 4 KB | None, 30 s | Default | 4,500: 195 |
+| 4 KB | Every 25 s | `--compaction-sleep-interval=200ms` | 4,000: 401 |
+| 4 KB | Every 25 s | That, and `--compaction-batch-limit=500` | 2,500: 47 |
+
+With the defaults, the slow seconds were the 6 to 11 after each compaction request. Each batch of 1,000 revisions commits under
+the lock that the applier needs, and etcd sleeps only 10 ms between batches. The comparison therefore uses both flags. They favor etcd:
+it then scans at most 2,500 revisions a second, which could not keep up with these write rates for long.
+
+**Random 4 KB values** failed at 33,000 writes/s, and at 32,000 after freed segments were reused. Five members then write 700 MB/s
+to one disk. During the failure, throughput fell to about 500 MB/s, I/O wait rose from 3% to 9-12%, and a fifth of the CPU time or more
+stayed idle. A first `dd` of 6 GB reached 2.2 GB/s and seemed to rule the disk out; five synchronous writers fell to 950 MB/s after
+20 GB. The disk is the likely limit, but no control run on tmpfs was made. Compressible values write 450 MB/s at 38,000 writes/s, and had
+a p99 of 52 ms in one run and 168 ms in another, with up to 10% steal time.
+
+## What was unfair or broken in the comparison
+
+- Single times of 2 to 9 ms varied by more than the ratio between the servers. Small trials now report the median of 5 to 15.
+- The first version revoked each repetition's leases before the next. etcd's backlog of revocations then raised its 100 grants
+  from 27 to 375 ms. The cleanup now follows all repetitions.
+- etcd rejected revocations, and the put that checks 40,000 new watches, with `too many requests`. Both are now retried.
+- etcd once exited because a sync returned ENOSYS, which happens when the sync delayer closes its descriptor. It did so after any poll
+  result without POLLIN, and the kernel can return POLLERR for an interrupted poll. It now waits for POLLHUP. The cause is inferred, and no
+  test reproduces it.
+- The virtual machine's host can withhold much of the CPU time. At 30-43% steal time the generator lagged by up to 5 s, so the
+  tables list the steal time beside the latency.
