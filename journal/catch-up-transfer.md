@@ -75,4 +75,38 @@ member in the moment of a kill, before the kernel had closed its sockets. With i
 | In turn, SIGKILL of the source, leader change and compaction; 20 writes/s | 11 | under 0.1 MB | 0.98 | equal |
 
 After each catch-up the benchmark kills the member once more under load. With 8.7 GB or more on disk it served again after
-1.3 s, and no run took more than 3.1 s. A restart just before a checkpoint is slower: see [storage](../docs/storage.md#measurements).
+1.3 s, and no run took more than 3.1 s. A restart just before a checkpoint is slower: see [log-as-store.md](log-as-store.md#restart-time).
+
+## A tenth of the size
+
+One run each at `9213f0e`, on an 8-core virtual machine, with a link of 5 MB/s.
+
+```sh
+tenth="--scale 0.1 --link-rate 5000000"
+bin/steadykv-bench catch-up $tenth --baseline-fsync --compaction-interval 60s
+bin/steadykv-bench catch-up $tenth --baseline-fsync --compaction-interval 90s --empty-disk
+bin/steadykv-bench catch-up $tenth --baseline-fsync --compaction-interval 45s --empty-disk --random-values --write-rate 400
+bin/steadykv-bench catch-up $tenth --baseline-fsync --compaction-interval 30s --empty-disk --disruption-interval 1500ms
+```
+
+| Member | Voter after | Kills | Received | Link use | Peak disk use, relative to peers | Write p99 | Failed writes |
+|---|---|---|---|---|---|---|---|
+| Missed 20 minutes of writes | 59 s | 1 | 272 MB | 92% | 0.70 | 22 ms | 15 |
+| Empty disk | 69 s | 1 | 327 MB | 95% | 0.65 | 18 ms | 21 |
+| Empty disk, incompressible values, 400 writes/s | 193 s | 4 | 915 MB | 95% | 0.77 | 14 ms | 33 |
+| Empty disk, killed every 1.5 s | 147 s | 94 | 425 MB | 58% | 0.68 | 18 ms | 1,227 |
+
+No run had a leader change, a wrong answer or a lost lease, and each ended with equal hashes. In the last row the member became a voter before
+the limit of 100 kills. Every failed write lost its connection at a kill. A member whose link is slower than the compressed write rate
+[cannot catch up](../docs/catch-up.md#progress), and its status says so.
+
+| Interruption, with an empty disk and 282 MB to fetch | Count | Repeated transfer, mean | Peak disk use | Hashes |
+|---|---|---|---|---|
+| SIGKILL of the member every second, no writes | 100 | 0.7 MB | 0.98 | equal |
+| In turn, SIGKILL of the source, leader change and compaction; 20 writes/s | 11 | under 0.1 MB | 0.97 | equal |
+
+```sh
+idle="$tenth --empty-disk --control-run --read-rate 0 --list-rate 0 --watches 0 --wide-watches 0 --leases 0"
+bin/steadykv-bench catch-up $idle --write-rate 0 --disruption-interval 1s
+bin/steadykv-bench catch-up $idle --write-rate 20 --disruption-interval 5s --disruptions kill-source,change-leader,compact
+```

@@ -145,3 +145,12 @@ other cores, and a pair of runs with compressible values came out the other way,
 
 The first version emptied the pool only when maintenance met a full disk. A reviewer showed that the log writer could then wait 10 s
 beside a large pool (`storage.TestFullDiskOfTheWriterEmptiesThePool`).
+
+## Thirty minutes, and a large restart, at `9213f0e`
+
+At the reference load with a compaction every 90 s, write p99 was 24 ms, and 3 of 1,800 seconds had over 100 ms. The data directory stayed between
+11.7 and 15.7 GB, a member wrote 0.85 bytes per user byte, and five members used 0.71 ms of CPU per write. That run precedes both fixes above. At `e892035` [no second had over 83 ms](../docs/benchmarks.md#thirty-minutes), but with smaller values and
+fewer compactions, so the two runs do not isolate their gain.
+
+`BenchmarkScale` with 2 million keys of 1,600 B and 11 million versions, on 8 cores: the checkpoint had 241 MB. A restart just before the next
+was due, with 1.8 GB to replay, took 9.6, 8.3 and 7.7 s, and all current values were in memory 57-58 s later.

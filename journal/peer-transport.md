@@ -74,3 +74,19 @@ of 10 s from the fault's onset each, on a busy machine (load average 18-38). No 
 The capped leader handed off after 0.3 s, and that backlog is 2% of so short a run. A follower paused for 5 s kept its
 sessions, but TCP answered before UDP when it resumed, which logged a false warning about blocked UDP. A mode is now
 logged only after it has lasted a second.
+
+## One link at `9213f0e`
+
+The [method](../docs/transport.md#measurements) is the current one, on 8 cores.
+
+| Link | Load | p99 | Maximum | Cores, sender + receiver |
+|---|---|---|---|---|
+| Clean | 60 MB/s | 1.5-1.7 ms | 3.1 ms | 0.32 + 0.20 |
+| Clean | 400 MB/s in 4 MB messages | 7.9-9.3 ms | 18 ms | 0.49 + 0.51 |
+| 30% loss each way | 60 MB/s | 6.9-15 ms | 30 ms | 1.29 + 0.63 |
+| 30% loss each way | 100 B every 10 ms | 4.6-8.7 ms | 21 ms | 0.11 + 0.06 |
+| 1% loss each way | 60 MB/s | 8.0-33 ms | 48 ms | 0.89 + 0.37 |
+| Capped at 25 MB/s | 60 MB/s offered, 22.6 MB/s delivered | datagrams: 11-12 ms | | 0.31 + 0.25 |
+| Capped at 50 MB/s | 24 MB/s, beside catch-up at 21 MB/s | 7.7-11 ms | 13 ms | 0.29 + 0.39 |
+
+Beside 100 B every 10 ms, catch-up ran at 10-11 MB/s under 5% loss and 0.1-0.2 MB/s under 30%.

@@ -16,7 +16,7 @@ writes/s, unless stated otherwise.
 | An isolated member sent writes into a dead link for 600 ms | It holds them back after about 40 ms and redirects them | 90-98 failed writes | 10-20 |
 | The same, for a follower that is isolated for 2 s of every 4 s | The same | p99 2,195 ms | 36 ms |
 | Load above the capacity of any leader's links caused a handoff after every hold-down | A backlog that follows the leadership is attributed to the load | 2 handoffs in 11 s | 1 in 60 s (simulated) |
-| With loss on client links, a GOAWAY waited for TCP's 200 ms timeout and its backoff, and a reset after 1.5 s failed the calls in flight | A shorter timeout on lossy connections, and a reset after up to 5 s if few are stalled | failed writes in 2 of 2 runs | see [the fault matrix](../docs/faults.md) |
+| With loss on client links, a GOAWAY waited for TCP's 200 ms timeout and its backoff, and a reset after 1.5 s failed the calls in flight | A shorter timeout on lossy connections, and a reset after up to 5 s if few are stalled | failed writes in 2 of 2 runs | see [the fault matrix](fault-runs.md) |
 
 Relaying only proposals would not have helped: a member answers a write when it applies it, so it needs the appends too.
 
