@@ -107,7 +107,9 @@ it then scans at most 2,500 revisions a second, which could not keep up with the
 **Random 4 KB values** failed at 33,000 writes/s, and at 32,000 after freed segments were reused. Five members then write 700 MB/s
 to one disk. During the failure, throughput fell to about 500 MB/s, I/O wait rose from 3% to 9-12%, and a fifth of the CPU time or more
 stayed idle. A first `dd` of 6 GB reached 2.2 GB/s and seemed to rule the disk out; five synchronous writers fell to 950 MB/s after
-20 GB. The disk is the likely limit, but no control run on tmpfs was made. Compressible values write 450 MB/s at 38,000 writes/s, and had
+20 GB. That suggested the disk, and 25,000 writes/s was chosen as a safe rate. The guess was wrong or incomplete: at `e892035` that rate failed
+three times out of three at 500 MB/s, from second 45, 19 and 40 (one earlier slow second aside). `9213f0e` had held 27,000 three times, with p99 20-27 ms and compaction every
+15 s instead of 25 s. **A regression is not ruled out**: the two commits were not alternated, and no control run on tmpfs was made. Compressible values write 450 MB/s at 38,000 writes/s, and had
 a p99 of 52 ms in one run and 168 ms in another, with up to 10% steal time.
 
 ## What was unfair or broken in the comparison
@@ -121,3 +123,9 @@ a p99 of 52 ms in one run and 168 ms in another, with up to 10% steal time.
   test reproduces it.
 - The virtual machine's host can withhold much of the CPU time. At 30-43% steal time the generator lagged by up to 5 s, so the
   tables list the steal time beside the latency.
+
+## Runs of `d5d5461`
+
+Three runs each, with 8-12% steal time for the connections. On separate CPUs, other clients' write p99 was 19-24 ms while 40,000 clients connected, and
+60, 51 and 88 ms while they reconnected; on shared CPUs it was 143-250 ms. An overload of 2.5-3.0 times the capacity caused no leader change or
+lost lease. Then 315, 878 and 1,360 writes failed in the first second, and the p99 of the next was 74, 123 and 199 ms.
