@@ -129,3 +129,23 @@ a p99 of 52 ms in one run and 168 ms in another, with up to 10% steal time.
 Three runs each, with 8-12% steal time for the connections. On separate CPUs, other clients' write p99 was 19-24 ms while 40,000 clients connected, and
 60, 51 and 88 ms while they reconnected; on shared CPUs it was 143-250 ms. An overload of 2.5-3.0 times the capacity caused no leader change or
 lost lease. Then 315, 878 and 1,360 writes failed in the first second, and the p99 of the next was 74, 123 and 199 ms.
+
+These runs alternated with those of etcd and `v0.1.0` in [performance](../docs/performance.md#cpu-memory-and-disk). The first had 42,014 failed writes and a leader
+change, and the generator itself lagged by 5 s.
+
+| Load | Server | Steal, % | Write p99, ms | Cores, all members | CPU ms per write | Peak RSS, GB | Disk bytes per user byte |
+|---|---|---|---|---|---|---|---|
+| Reference: 2,000,000 keys, 15,000 writes/s | `d5d5461` | 43, 30, 9 | **fail**, **98.3**, 13.2 | 6.4, 6.9, 7.3 | 0.49, 0.46, 0.49 | 5.7-5.9 | 0.75, 0.64, 0.64 |
+| 300,000 keys | `d5d5461` | 22, 10, 2 | **84.0**, **18.7**, 14.7 | 6.4, 6.9, 7.3 | 0.43, 0.46, 0.49 | 1.7 | 0.57 |
+| 300,000 keys, random values | `d5d5461` | 35, 16, 2 | **295**, **30.5**, **16.1** | 6.2, 6.8, 7.2 | 0.41, 0.46, 0.49 | 2.3-2.4 | 1.07-1.08 |
+| 300,000 keys, `--scale 0.3`: 4,500 writes/s | `d5d5461` | 2, 3, 2 | 12.3, 12.3, 12.0 | 4.1, 4.1, 4.1 | 0.92, 0.93, 0.92 | 1.6 | 0.56-0.58 |
+
+## Collapse with random values
+
+Two alternating pairs on a second machine, at 25,000 random 4 KB writes/s for 60 s: `bcc75f9` passed both, with a p99 of 24 and 42 ms. `e892035` had 21 ms,
+and then failed 411,679 writes. So four of its five runs failed, and neither of the older commit's two. A regression is likely, but not shown.
+
+That failure began at about second 42, before a compaction had freed any segment, which excludes segment reuse there. The data directories' growth fell from about 520 to
+320 MB/s with CPUs idle, after 20 GB. A throttled disk would look like that; the truncation of checkpoints and the congestion changes are not excluded.
+Whatever the cause, admission did not react: the backlog passed the 5 s timeout, and the members kept writing entries whose callers had given up.
+Admission needs a bound on the age of uncommitted writes. It is not built.
