@@ -102,7 +102,7 @@ func (c *modelChecker) checkRange() {
 	expected, expectedErr := c.model.readRange(request)
 	actual, err := c.subject.Range(request)
 	requireSameOutcome(c, request, actual, expected, err, expectedErr)
-	if ValidateRangeStream(request) != nil || request.SortTarget != pb.RangeRequest_KEY {
+	if ValidateRangeStream(request) != nil || IsSingleChunk(request) {
 		return
 	}
 	merged := &pb.RangeResponse{}

@@ -226,7 +226,7 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	return s.makeRangeResponse(&query, items, count, x.baseRevision)
 }
 
-// IsSingleChunk reports whether RangeStream answers request with the response of Range.
+// IsSingleChunk reports whether a streamed request must be answered by Range instead of RangeStream.
 func IsSingleChunk(request *pb.RangeRequest) bool {
 	query := makeRangeQuery(request)
 	return request.CountOnly || len(request.RangeEnd) == 0 || query.isSorted()
@@ -235,14 +235,8 @@ func IsSingleChunk(request *pb.RangeRequest) bool {
 // RangeStream sends the result of request in chunks, all of one revision. Only
 // the last chunk has Header, Count and More. Nothing is pinned while send
 // blocks, so a compaction can fail the stream, as in etcd.
+// IsSingleChunk(request) must be false.
 func (s *Store) RangeStream(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
-	if IsSingleChunk(request) {
-		response, err := s.Range(request)
-		if err != nil {
-			return err
-		}
-		return send(response)
-	}
 	stream := rangeStream{query: makeRangeQuery(request)}
 	for {
 		chunk, err := s.readStreamChunk(&stream)
