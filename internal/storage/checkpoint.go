@@ -182,7 +182,7 @@ func (s *Storage) publishCheckpoint() error {
 	if err := s.replaceCheckpoint(); err != nil {
 		return err
 	}
-	s.closeCheckpoint()
+	s.closeCheckpointWriter()
 	for _, segment := range dead {
 		s.log.FreeSegment(segment.Number)
 	}
@@ -199,7 +199,7 @@ func (s *Storage) publishCheckpoint() error {
 	return nil
 }
 
-func (s *Storage) closeCheckpoint() {
+func (s *Storage) closeCheckpointWriter() {
 	if c := s.maintenance.checkpoint; c != nil {
 		if c.scan != nil {
 			c.scan.Close()
@@ -211,7 +211,7 @@ func (s *Storage) closeCheckpoint() {
 
 func (s *Storage) abandonCheckpoint(cause error) error {
 	s.maintenance.hasTransferred = s.maintenance.hasTransferred || s.maintenance.checkpoint.hasTransferred
-	s.closeCheckpoint()
+	s.closeCheckpointWriter()
 	err := vfs.RemoveIfPresent(s.config.FS, s.directory.getPath(checkpointName+vfs.TemporarySuffix))
 	return fmt.Errorf("write a checkpoint: %w", errors.Join(cause, err))
 }

@@ -16,8 +16,8 @@ const (
 	// as it took, and at most maxReleaseSpacing.
 	releaseSpacingFactor = 20
 	maxReleaseSpacing    = 500 * time.Millisecond
-	// truncationSteps is the multiple of Config.StepBytes that one step cuts off a replaced checkpoint.
-	truncationSteps = 4
+	// truncationSizeFactor is the multiple of Config.StepBytes that one step cuts off a replaced checkpoint.
+	truncationSizeFactor = 4
 )
 
 // releaseState is the part of maintenanceState that returns space to the file system.
@@ -52,7 +52,7 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 	case started < r.nextStepTime:
 		return false, nil
 	case r.replacedCheckpoint != nil:
-		didWork, err = true, r.shortenCheckpoint(int64(truncationSteps*s.config.StepBytes))
+		didWork, err = true, r.shortenCheckpoint(int64(truncationSizeFactor*s.config.StepBytes))
 	default:
 		didWork, err = s.log.ShrinkPool(poolBytes)
 	}
@@ -64,7 +64,7 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 
 // releaseAll returns all free space at once, for a full disk.
 func (s *Storage) releaseAll() error {
-	s.maintenance.release.closeCheckpoint()
+	s.maintenance.release.closeReplacedCheckpoint()
 	return s.log.EmptyPool()
 }
 
@@ -73,11 +73,11 @@ func (r *releaseState) shortenCheckpoint(stepBytes int64) error {
 	if err == nil && size > stepBytes {
 		return r.replacedCheckpoint.Truncate(size - stepBytes)
 	}
-	r.closeCheckpoint()
+	r.closeReplacedCheckpoint()
 	return err
 }
 
-func (r *releaseState) closeCheckpoint() {
+func (r *releaseState) closeReplacedCheckpoint() {
 	if r.replacedCheckpoint != nil {
 		r.replacedCheckpoint.Close() // its contents are obsolete
 		r.replacedCheckpoint = nil
@@ -94,10 +94,10 @@ func (s *Storage) replaceCheckpoint() (err error) {
 		}
 	}
 	r := &s.maintenance.release
-	r.closeCheckpoint()
+	r.closeReplacedCheckpoint()
 	r.replacedCheckpoint = previous
 	if err = vfs.PublishFile(s.config.FS, path); err != nil {
-		r.closeCheckpoint() // recovery may still need it, so it must not be truncated
+		r.closeReplacedCheckpoint() // recovery may still need it, so it must not be truncated
 	}
 	return err
 }

@@ -333,8 +333,8 @@ func (s *Storage) CloseWithoutFlush() {
 	if s.lock == nil {
 		return
 	}
-	s.closeCheckpoint()
-	s.maintenance.release.closeCheckpoint()
+	s.closeCheckpointWriter()
+	s.maintenance.release.closeReplacedCheckpoint()
 	s.closeData()
 	s.marker.replace(nil)
 	s.lock.Close()
