@@ -297,6 +297,8 @@ func (s *Stream) scanPage(ctx context.Context, r *replay, maxLockedLag int64) er
 
 	// Under constant writes the dispatcher is always a little ahead, so the last
 	// few revisions are read while it waits. They are recent, and thus in memory.
+	// That is one page at most, whatever maxLockedLag is: a page covers more than
+	// MaxStepChanges revisions only if the store can skip the changes of other keys.
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if to := h.revision.Load(); r.cursor <= to && to-r.cursor < maxLockedLag {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -76,6 +77,50 @@ func TestLongReplayDoesNotDelayARecentOne(t *testing.T) {
 		if count := distant.hub.Stats().LaggingWatchers; count != 1 {
 			t.Errorf("writeCount=%d: %d watchers lag after three steps, expected 1", writeCount, count)
 		}
+	}
+}
+
+// observedSource calls onScan after each read that is not a seek.
+type observedSource struct {
+	*fakeSource
+	onScan func(revisionCount int64)
+}
+
+func (s *observedSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
+	events, nextRevision, err := s.fakeSource.ReadChanges(query)
+	if query.MaxRangeKeys == 0 {
+		s.onScan(nextRevision - query.FromRevision)
+	}
+	return events, nextRevision, err
+}
+
+// The dispatcher advances by several pages just before the replay takes Hub.mutex.
+func TestReplayBlocksTheDispatcherForOnePageAtMost(t *testing.T) {
+	const stepChanges = 16
+	source := &observedSource{fakeSource: newFakeSource()}
+	source.write(testValue, "key")
+	hub := NewHub(Config{Source: source, MaxStepChanges: stepChanges})
+	advanceDispatcher := sync.OnceFunc(func() {
+		for range maxPagesAfterSeek / 2 * stepChanges {
+			source.write(testValue, "key")
+		}
+		hub.Dispatch()
+	})
+	var lockedCount, maxLockedCount int64
+	source.onScan = func(revisionCount int64) {
+		if !hub.mutex.TryLock() {
+			lockedCount += revisionCount
+			maxLockedCount = max(maxLockedCount, lockedCount)
+			return
+		}
+		hub.mutex.Unlock()
+		lockedCount = 0
+		advanceDispatcher()
+	}
+	hub.NewStream().Create(newRequest("key", 2))
+	runSteps(t, hub)
+	if laggingCount := hub.Stats().LaggingWatchers; maxLockedCount != stepChanges || laggingCount != 0 {
+		t.Errorf("maxLockedCount=%d, laggingCount=%d, expected %d and 0", maxLockedCount, laggingCount, stepChanges)
 	}
 }
 
