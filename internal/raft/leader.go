@@ -171,6 +171,9 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		c.leader.progressTime = c.clock
 		return ReasonNone
 	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():
+		// health.Monitor.DecideHandoff has a similar rule, and neither implies the other.
+		// That one needs only one successor, but it must serve clients, request no drain
+		// and have sent a recent probe. This one needs a quorum, and none of those.
 		return ReasonBufferFull
 	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout+c.getSilenceMargin():
 		return ReasonNoCommitProgress
