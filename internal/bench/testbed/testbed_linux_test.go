@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -59,6 +61,43 @@ func TestSyncDelayerDelaysEachStartOfAProcess(t *testing.T) {
 		if duration, err := time.ParseDuration(string(output)); errors.Join(runErr, err) != nil || duration < delay {
 			t.Errorf("output=%q, err=%v, expected a sync of at least %s", output, errors.Join(runErr, err), delay)
 		}
+	}
+}
+
+// openPipeEnd returns one end of a pipe whose other end is closed.
+func openPipeEnd(t *testing.T, endIndex int) (descriptor int) {
+	t.Helper()
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		t.Fatal(err)
+	}
+	unix.Close(ends[1-endIndex])
+	return ends[endIndex]
+}
+
+// A seccomp descriptor reports POLLERR only in a race with a signal, so pipes replace
+// it: without its other end, a write end reports POLLERR and a read end POLLHUP.
+func TestSyncDelayerContinuesAfterPollErrorUntilHangup(t *testing.T) {
+	const readEnd, writeEnd = 0, 1
+	descriptor, hangupDescriptor := openPipeEnd(t, writeEnd), openPipeEnd(t, readEnd)
+	defer unix.Close(hangupDescriptor)
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		new(syncDelayer).serveNotifications(descriptor)
+	}()
+	select {
+	case <-returned:
+		t.Fatal("serveNotifications returned at POLLERR, expected it to continue")
+	case <-time.After(100 * time.Millisecond):
+	}
+	if err := unix.Dup3(hangupDescriptor, descriptor, unix.O_CLOEXEC); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-returned:
+	case <-time.After(10 * time.Second):
+		t.Fatal("serveNotifications did not return at POLLHUP")
 	}
 }
 
