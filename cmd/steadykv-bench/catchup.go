@@ -44,13 +44,7 @@ func newCatchUpCommand() *cobra.Command {
 				catchUp.Downtime = 0
 			}
 			catchUp.Warmup = o.timing.Warmup
-			return o.runWithTargets(command, func(targets []scenario.Target) error {
-				report := newReport(o, targets, scenario.FormatCatchUpTables)
-				err := o.runAlternately(command, targets, func(target scenario.Target) error {
-					return catchUp.Run(command.Context(), target, report.add)
-				})
-				return errors.Join(err, report.print(command, scenario.FormatCatchUpTables(report.Results)))
-			})
+			return runAndReport(o, command, scenario.FormatCatchUpTables, catchUp.Run)
 		},
 	}
 	flags := command.Flags()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -21,13 +22,9 @@ func newMaxRateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			search.Timing = o.timing
-			return o.runWithTargets(command, func(targets []scenario.Target) error {
-				report := newReport(o, targets, scenario.FormatRateTables)
-				err := o.runAlternately(command, targets, func(target scenario.Target) error {
-					result, err := search.Run(command.Context(), target)
-					return errors.Join(err, report.add(result))
-				})
-				return errors.Join(err, report.print(command, scenario.FormatRateTables(report.Results)))
+			return runAndReport(o, command, scenario.FormatRateTables, func(ctx context.Context, target scenario.Target, addResult func(scenario.RateResult) error) error {
+				result, err := search.Run(ctx, target)
+				return errors.Join(err, addResult(result))
 			})
 		},
 	}

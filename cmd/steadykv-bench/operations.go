@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"steadykv/internal/bench/operations"
-	"steadykv/internal/bench/scenario"
 )
 
 const agentsCommandName = "run-agents"
@@ -33,13 +32,7 @@ func newOperationsCommand() *cobra.Command {
 			suite := operations.Suite{Operations: selected, Scale: o.scale, Warmup: o.timing.Warmup, AgentCommand: append(strings.Fields(agentWrapper),
 				self, agentsCommandName, "--cacert="+o.tlsInfo.TrustedCAFile, "--cert="+o.tlsInfo.CertFile, "--key="+o.tlsInfo.KeyFile,
 			)}
-			return o.runWithTargets(command, func(targets []scenario.Target) error {
-				report := newReport(o, targets, operations.FormatTable)
-				err := o.runAlternately(command, targets, func(target scenario.Target) error {
-					return suite.Run(command.Context(), target, report.add)
-				})
-				return errors.Join(err, report.print(command, operations.FormatTable(report.Results)))
-			})
+			return runAndReport(o, command, operations.FormatTable, suite.Run)
 		},
 	}
 	flags := command.Flags()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +48,19 @@ func newReport[Result any](o *options, targets []scenario.Target, formatTable fu
 		}
 	}
 	return r
+}
+
+// runAndReport calls run for the targets alternately, and prints the results even after an error.
+func runAndReport[Result any](o *options, command *cobra.Command, formatTable func([]Result) string,
+	run func(ctx context.Context, target scenario.Target, addResult func(Result) error) error,
+) error {
+	return o.runWithTargets(command, func(targets []scenario.Target) error {
+		report := newReport(o, targets, formatTable)
+		err := o.runAlternately(command, targets, func(target scenario.Target) error {
+			return run(command.Context(), target, report.add)
+		})
+		return errors.Join(err, report.print(command, formatTable(report.Results)))
+	})
 }
 
 func (r *report[Result]) describeWorkload() string {
