@@ -23,10 +23,16 @@ const (
 	// they neither fill the leader's links nor are sent again after an election.
 	maxSentBytes = 4 << 20
 	// maxUnsyncedAllowance bounds how far the local unsynced entries widen that
-	// window. They have left the network, so slow disks alone shed nothing.
+	// window. They have left the network, so slow syncs alone shed nothing.
 	maxUnsyncedAllowance = 64 << 20
-	// maxQueueDelay is the wait for that window beyond which new commands are shed.
+	// The window is also limited to minSentBytes plus what commits in commitDelayTarget.
+	// A batch that is sent cannot be shed, so it must commit within its caller's timeout.
+	minSentBytes      = 1 << 20
+	commitDelayTarget = 800 * time.Millisecond
+	// maxQueueDelay is the wait for that window beyond which new commands are shed,
+	// and maxQueueAge the wait beyond which the waiting ones are.
 	maxQueueDelay = time.Second
+	maxQueueAge   = 1500 * time.Millisecond
 	// resendInterval is how long a request waits before it is sent to the same
 	// leader again. The leader drops requests only when its queues are full.
 	resendInterval = 500 * time.Millisecond
@@ -60,11 +66,30 @@ type proposals struct {
 	sent  []*batch
 	// sentBytes is the size of the frames in sent.
 	sentBytes int
-	inbox     *inbox
+	// recentBytes is the size of the applied frames, decaying with the time constant commitDelayTarget.
+	recentBytes int
+	inbox       *inbox
+}
+
+// getQueueDelay returns how long pending has waited under the current leader. An election is not overload.
+func (r *Replica) getQueueDelay(pending *batch) time.Duration {
+	if r.status.Leader == 0 {
+		return 0
+	}
+	return r.now - max(pending.createdAt, r.leaderChangedAt)
+}
+
+// limitProposals sheds the batches beyond maxQueueAge and decays recentBytes. It runs at each tick.
+func (r *Replica) limitProposals() {
+	p := &r.proposals
+	p.failUnsent(func(pending *batch) bool { return r.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.recentBytes -= p.recentBytes / int(commitDelayTarget/TickInterval)
 }
 
 func (r *Replica) acceptProposals(requests []proposal) {
-	if unsent := r.proposals.unsent; len(unsent) > 0 && r.status.Leader != 0 && r.now-max(unsent[0].createdAt, r.leaderChangedAt) > maxQueueDelay {
+	if unsent := r.proposals.unsent; len(unsent) > 0 && r.getQueueDelay(unsent[0]) > maxQueueDelay {
 		for _, request := range requests {
 			r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
 		}
@@ -100,7 +125,8 @@ func (r *Replica) sendProposals() {
 	if len(p.sent) > 0 && r.links.isCommitPathStalled {
 		return
 	}
-	for len(p.unsent) > 0 && p.sentBytes < maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance) {
+	windowBytes := min(maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
+	for len(p.unsent) > 0 && p.sentBytes < windowBytes {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		pending.sequence = p.nextSequence
@@ -190,10 +216,11 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	} else {
 		p.sent = slices.Delete(p.sent, index, index+1)
 	}
-	if p.sentBytes >= maxSentBytes {
+	if p.sentBytes >= minSentBytes {
 		p.inbox.wake.notify()
 	}
 	p.sentBytes -= len(finished.frame)
+	p.recentBytes += len(finished.frame)
 	p.mutex.Unlock()
 	for i, request := range finished.requests {
 		p.inbox.finishProposal(request, results[i], nil)

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
@@ -48,4 +52,63 @@ func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 
 	r.status.Term, r.resendsAll = 2, true
 	checkSent(1, 2)
+}
+
+// diskLoad describes writes to one member, and the disks that commit them in order.
+type diskLoad struct {
+	offeredBytesPerSecond, diskBytesPerSecond int
+	// commitLatency applies from the fifth second on.
+	commitLatency time.Duration
+}
+
+type diskLoadResult struct {
+	committedBytesPerSecond, shedCount int
+	maxLatency                         time.Duration
+}
+
+// runDiskLoad offers load for 20 s of simulated time, and waits for every outcome.
+func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
+	const durationSeconds, ticksPerSecond = 20, int(time.Second / TickInterval)
+	r := newFollower(t, discardNetwork{})
+	r.serving.mode, r.status.Leader, r.resendsAll = ModeServe, 2, false
+	p, command := &r.proposals, make(state.Command, load.offeredBytesPerSecond/ticksPerSecond)
+	for writtenBytes := 0; r.now < durationSeconds*time.Second || len(p.sent) > 0; r.now += TickInterval {
+		if startTime := r.now; startTime < durationSeconds*time.Second {
+			r.acceptProposals([]proposal{{command, func(_ state.Result, err error) {
+				if result.maxLatency = max(result.maxLatency, r.now-startTime); err == nil {
+					result.committedBytesPerSecond += len(command) / durationSeconds
+				} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+					result.shedCount++
+				}
+			}}})
+		}
+		writtenBytes = min(writtenBytes+load.diskBytesPerSecond/ticksPerSecond, p.sentBytes)
+		for len(p.sent) > 0 && writtenBytes >= len(p.sent[0].frame) && (r.now < 5*time.Second || r.now-p.sent[0].sentAt >= load.commitLatency) {
+			writtenBytes -= len(p.sent[0].frame)
+			p.complete(p.sent[0].sequence, make([]state.Result, 1))
+		}
+		r.status.UnsyncedBytes = 5 * p.sentBytes // The log also has the batches of four peers.
+		r.limitProposals()
+		r.expireRequests()
+		r.sendProposals()
+		r.outbox.flush(r)
+	}
+	return result
+}
+
+func TestDiskOverloadIsShedBeforeWritesTimeOut(t *testing.T) {
+	const diskBytesPerSecond, maxLatency = 2 << 20, 3500 * time.Millisecond
+	for _, factor := range []int{2, 10} {
+		result := runDiskLoad(t, diskLoad{offeredBytesPerSecond: factor * diskBytesPerSecond, diskBytesPerSecond: diskBytesPerSecond})
+		if result.shedCount == 0 || result.maxLatency > maxLatency || result.committedBytesPerSecond < diskBytesPerSecond {
+			t.Errorf("factor=%d: result=%+v, expected shed writes, maxLatency<=%v and committedBytesPerSecond>=%d", factor, result, maxLatency, diskBytesPerSecond)
+		}
+	}
+}
+
+func TestSlowSyncsAloneShedNothing(t *testing.T) {
+	load := diskLoad{offeredBytesPerSecond: 12 << 20, diskBytesPerSecond: 100 << 20, commitLatency: 600 * time.Millisecond}
+	if result := runDiskLoad(t, load); result.shedCount > 0 || result.maxLatency > 2*load.commitLatency {
+		t.Errorf("result=%+v, expected no shed write and maxLatency<=%v", result, 2*load.commitLatency)
+	}
 }
