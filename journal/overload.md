@@ -104,6 +104,39 @@ The p99 of 90-123 ms under `cpu-saturation` at a tenth of the reference load was
 36 ms before these changes and 31 ms after, and 33 and 38 ms with `GOMAXPROCS` fixed at 22 and 3. They used tmpfs and left
 10 CPUs to the kernel.
 
+## Disks as the bottleneck
+
+A member's window of sent writes grew with its unsynced bytes, up to 68 MiB, so that slow syncs would shed nothing. When the disks' bandwidth
+was the limit, five such windows held more than a timeout's worth of writes. The disks stayed busy with writes whose callers had given up.
+A run with random values showed this by accident. Every earlier overload test had limited the CPU, and the disk faults add latency but cap no bandwidth.
+
+A blkio cgroup limits five members together to 60 MB/s, about 3,000 random 4 KB writes a second, and 6,000 are offered for 30 s.
+Each row is one run, with up to 25% steal time. "Recent" is the member's committed bytes, decaying with the given time constant.
+
+| Window | Queued writes are refused after | Served per second | Refused | Timed out |
+|---|---|---|---|---|
+| 4 MiB + unsynced (before) | Never | 664; 0 after 10 s | 329 | 165,800 |
+| At most 4 MiB + recent (1 s) | 2 s | 3,001 | 88,262 | 2,888 |
+| At most 4 MiB + recent (0.5 s) | 1.5 s | 3,109 | 86,406 | 2,408 |
+| At most 1 MiB + recent (0.8 s), chosen | 1.5 s | 3,090 | 87,505 | 0 |
+
+Shortening both times hardly helped, because five floors of 4 MiB alone take 1.7 s on such a disk. Closing the window by the age of its
+oldest batch was not built: each reopening would release the whole queue. The cost of the chosen rule is that commits slower than 0.8 s shrink the window
+even if the disks have bandwidth to spare.
+
+## The backlog after a pause
+
+A leader that was stopped for 5 s finds 15,000 calls in its sockets. They congest its CPU, and the guard refused them, although four peers were idle.
+The crash rows of the fault matrix showed it; no test combined a pause with enough calls to reach the limit.
+
+| Variant, at 15,000 writes/s on 100,000 keys | Failed writes, each run |
+|---|---|
+| Before | 9,383, 9,820 |
+| A member that is not in the mode `serve` redirects instead of refusing | 8,633, 1,415 |
+| It also deflects calls for 200 ms after a pause (chosen) | 950, 864, 811 |
+
+The first change was not enough, because the member measured its lag only 170 ms after it had resumed. The remaining failures are timeouts of the earliest calls.
+
 ## Reconnection
 
 With the server, 8,000 agents for each member and the measuring client on the same CPUs, other clients' write p99 is

@@ -251,11 +251,6 @@ func (c *call) serveRequest() error {
 	return c.route()
 }
 
-func (c *call) shed() error {
-	c.server.counters.shed.Add(1)
-	return rpctypes.ErrGRPCRequestTooManyRequests
-}
-
 // serveLongLived serves a watch or keepalive stream. It is never shed, and the
 // supervisor can end it by canceling its context, after which it can still send.
 func (c *call) serveLongLived() error {

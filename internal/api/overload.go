@@ -1,14 +1,18 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
+	"steadykv/internal/member"
 	"steadykv/internal/processors"
 )
 
@@ -91,7 +95,7 @@ func (m *method) countsAsLoad() bool {
 
 // admitCall runs on a connection's reader, where a refusal costs no goroutine.
 // dispatch finishes each call that it counts.
-func (s *Server) admitCall(fullMethodName string) error {
+func (s *Server) admitCall(ctx context.Context, fullMethodName string, md metadata.MD) error {
 	m := s.methodsByName[fullMethodName]
 	if m == nil || !m.countsAsLoad() {
 		return nil
@@ -100,7 +104,21 @@ func (s *Server) admitCall(fullMethodName string) error {
 		s.overload.callCount.Add(1)
 		return nil
 	}
-	m.counters.finish(m.counters.start(), codes.ResourceExhausted)
-	s.counters.shed.Add(1)
+	refused := call{server: s, method: m, ctx: metadata.NewIncomingContext(ctx, md), connection: getConnection(ctx)}
+	err := refused.shed()
+	if errors.Is(err, member.ErrRedirect) {
+		s.counters.redirected.Add(1)
+	}
+	m.counters.finish(m.counters.start(), status.Code(err))
+	return err
+}
+
+// shed returns the error for a call beyond a limit. A member that sends its calls
+// elsewhere, as after a pause, redirects this one too, because its peers may be idle.
+func (c *call) shed() error {
+	if mode, _ := c.server.member.GetMode(); mode != member.ModeServe && c.canRedirect(time.Now()) {
+		return member.ErrRedirect
+	}
+	c.server.counters.shed.Add(1)
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/member"
 	"steadykv/internal/processors"
 )
 
@@ -39,21 +42,46 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 	}
 }
 
-// No handler runs in this test, as behind a long run queue.
-func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
-	s := &Server{methodsByName: make(map[string]*method), overload: newFixedGuard(false)}
+// newLimitingServer returns a congested Server whose member has not started, and its limit on calls.
+func newLimitingServer() (s *Server, limit int) {
+	s = &Server{methodsByName: make(map[string]*method), overload: newFixedGuard(false), member: new(member.Member)}
 	for _, m := range listMethods(services{}) {
 		s.methodsByName[m.fullName] = m
 	}
-	limit := max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0))
 	s.overload.limitedUntil.Store(int64(time.Hour))
+	return s, max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0))
+}
+
+func TestMemberThatCannotServeRedirectsCallsBeyondTheLimit(t *testing.T) {
+	s, limit := newLimitingServer()
+	s.overload.callCount.Store(int64(limit))
+	clientV3Metadata := metadata.Pairs(rpctypes.MetadataClientAPIVersionKey, "3.7")
+	for name, test := range map[string]struct {
+		connection *connection
+		md         metadata.MD
+		expected   error
+	}{
+		"clientv3":      {new(connection), clientV3Metadata, member.ErrRedirect},
+		"sole endpoint": {&connection{retries: retryTracker{soleUntil: time.Now().Add(time.Hour)}}, clientV3Metadata, rpctypes.ErrGRPCRequestTooManyRequests},
+		"other client":  {new(connection), nil, rpctypes.ErrGRPCRequestTooManyRequests},
+	} {
+		ctx := context.WithValue(t.Context(), connectionKey{}, test.connection)
+		if err := s.admitCall(ctx, pb.KV_Txn_FullMethodName, test.md); !errors.Is(err, test.expected) {
+			t.Errorf("%s: admitCall returned %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+// No handler runs in this test, as behind a long run queue.
+func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
+	s, limit := newLimitingServer()
 	for i := range 2 * limit {
-		if err := s.admitCall(pb.KV_Txn_FullMethodName); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) != (i >= limit) {
+		if err := s.admitCall(t.Context(), pb.KV_Txn_FullMethodName, nil); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) != (i >= limit) {
 			t.Errorf("call %d returned %v with a limit of %d", i, err, limit)
 		}
 	}
 	for _, name := range []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Watch_Watch_FullMethodName, pb.Maintenance_Status_FullMethodName} {
-		if err := s.admitCall(name); err != nil {
+		if err := s.admitCall(t.Context(), name, nil); err != nil {
 			t.Errorf("%s returned %v at the limit, expected admission", name, err)
 		}
 	}

@@ -95,7 +95,7 @@ func parseTimeout(text string) (time.Duration, bool) {
 var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection serves only gRPC; use HTTP/1.1")
 
 // admitCall returns the method that fields name, or the status error that refuses the call.
-func (s *Server) admitCall(fields []hpack.HeaderField) (requestHeaders, *method, error) {
+func (s *Server) admitCall(ctx context.Context, fields []hpack.HeaderField) (requestHeaders, *method, error) {
 	headers, err := parseHeaders(fields)
 	selected := s.methods[headers.path]
 	switch {
@@ -105,7 +105,7 @@ func (s *Server) admitCall(fields []hpack.HeaderField) (requestHeaders, *method,
 	case selected == nil:
 		err = status.Errorf(codes.Unimplemented, "unknown method %s", headers.path)
 	case s.config.Admit != nil:
-		err = s.config.Admit(headers.path)
+		err = s.config.Admit(ctx, headers.path, headers.metadata)
 	}
 	return headers, selected, err
 }
@@ -124,7 +124,7 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 		c.refuseCall(frame, status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes))
 		return nil
 	}
-	headers, selected, err := c.server.admitCall(frame.Fields)
+	headers, selected, err := c.server.admitCall(c.ctx, frame.Fields)
 	if err != nil {
 		c.refuseCall(frame, err)
 		return nil

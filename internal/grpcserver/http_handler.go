@@ -43,7 +43,7 @@ func (s *Server) runHTTPCall(call *httpStream, request *http.Request) error {
 			fields = append(fields, hpack.HeaderField{Name: strings.ToLower(name), Value: value})
 		}
 	}
-	headers, selected, err := s.admitCall(fields)
+	headers, selected, err := s.admitCall(request.Context(), fields)
 	if err != nil {
 		return err
 	}

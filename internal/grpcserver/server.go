@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 )
 
 const (
@@ -39,8 +40,9 @@ type Config struct {
 	// MaxConcurrentStreams bounds the calls on one connection, unless it is 0.
 	MaxConcurrentStreams uint32
 	// Admit, if not nil, runs on a connection's reader before each call of a
-	// registered method. An error refuses the call without starting a goroutine.
-	Admit func(fullMethodName string) error
+	// registered method, with the connection's context and the call's metadata.
+	// An error refuses the call without starting a goroutine.
+	Admit func(ctx context.Context, fullMethodName string, md metadata.MD) error
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
 	// A client that sent nothing for KeepaliveInterval must answer a ping within

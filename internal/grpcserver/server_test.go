@@ -184,7 +184,7 @@ func TestErrorsReachTheClient(t *testing.T) {
 		const text = "etcdserver: 100% \"quoted\"\n, schön+"
 		refusal := status.Error(codes.ResourceExhausted, "refused")
 		var isRefusing atomic.Bool
-		ctx, client := dialAddress(t, start(t, newTestServer(Config{Admit: func(string) error {
+		ctx, client := dialAddress(t, start(t, newTestServer(Config{Admit: func(context.Context, string, metadata.MD) error {
 			if isRefusing.Load() {
 				return refusal
 			}

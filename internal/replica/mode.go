@@ -40,6 +40,9 @@ const (
 	deflectCallsSilence = maxStepGap + TickInterval
 	// recoveryDelay is how long a mode that lag caused outlasts it.
 	recoveryDelay = 500 * time.Millisecond
+	// pauseRecoveryDelay is how long calls are deflected after a pause of deflectAllLag.
+	// The backlog of calls arrives before the probes that reveal the lag.
+	pauseRecoveryDelay = 200 * time.Millisecond
 	// lossyRecoveryDelay applies to calls on a member with lossy links. It will
 	// lag again, and each episode delays the calls that it has accepted.
 	lossyRecoveryDelay = 10 * time.Second

@@ -218,6 +218,9 @@ func (r *Replica) advanceClock(now time.Duration) {
 	if gap > r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
 		r.keeper.Extend(r.runningTime)
 	}
+	if gap >= deflectAllLag {
+		r.serving.lagModeUntil[ModeDeflectCalls] = max(r.serving.lagModeUntil[ModeDeflectCalls], r.runningTime+pauseRecoveryDelay)
+	}
 }
 
 // refreshStatus copies the core's status and reacts to what changed.
