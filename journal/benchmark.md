@@ -109,7 +109,7 @@ to one disk. During the failure, throughput fell to about 500 MB/s, I/O wait ros
 stayed idle. A first `dd` of 6 GB reached 2.2 GB/s and seemed to rule the disk out; five synchronous writers fell to 950 MB/s after
 20 GB. That suggested the disk, and 25,000 writes/s was chosen as a safe rate. The guess was wrong or incomplete: at `e892035` that rate failed
 three times out of three at 500 MB/s, from second 45, 19 and 40 (one earlier slow second aside). `9213f0e` had held 27,000 three times, with p99 20-27 ms and compaction every
-15 s instead of 25 s. **A regression is not ruled out**: the two commits were not alternated, and no control run on tmpfs was made. Compressible values write 450 MB/s at 38,000 writes/s, and had
+15 s instead of 25 s. [Later controls](#collapse-with-random-values) reproduced the slowdown with the disk alone. Compressible values write 450 MB/s at 38,000 writes/s, and had
 a p99 of 52 ms in one run and 168 ms in another, with up to 10% steal time.
 
 ## What was unfair or broken in the comparison
@@ -142,10 +142,31 @@ change, and the generator itself lagged by 5 s.
 
 ## Collapse with random values
 
-Two alternating pairs on a second machine, at 25,000 random 4 KB writes/s for 60 s: `bcc75f9` passed both, with a p99 of 24 and 42 ms. `e892035` had 21 ms,
-and then failed 411,679 writes. So four of its five runs failed, and neither of the older commit's two. A regression is likely, but not shown.
+At 25,000 random 4 KB writes/s for 60 s, `e892035` failed four of five runs, once with 411,679 failed writes, and `bcc75f9` passed both of
+its two. That suggested a regression. **The guess was wrong: the virtual disk slows down under sustained writes to newly allocated blocks.**
 
-That failure began at about second 42, before a compaction had freed any segment, which excludes segment reuse there. The data directories' growth fell from about 520 to
-320 MB/s with CPUs idle, after 20 GB. A throttled disk would look like that; the truncation of checkpoints and the congestion changes are not excluded.
-Whatever the cause, admission did not react: the backlog passed the 5 s timeout, and the members kept writing entries whose callers had given up.
-Admission needs a bound on the age of uncommitted writes. It is not built.
+The runs below used [the write rate command](../docs/performance.md#write-rate) on three fresh 32-core machines, each with one ext4 disk mounted with `discard`.
+The rows of one machine were interleaved. No run had a wrong answer or a leader change. † marks a run with 10-21% steal time in its worst 5 s.
+
+| Machine | Server | Writes/s | Variation | Write p99, ms | Failed writes |
+|---|---|---|---|---|---|
+| A | `e892035` | 25,000 | | **356**†, **1,376**, **2,130** | 0 |
+| A | `bcc75f9` | 25,000 | | **500**, **2,261**, **fail** | 0, 0, 41,906 |
+| B | `e892035` | 25,000 | | **274** | 0 |
+| B | `e892035` | 25,000 | Data on tmpfs | 22, 13, 12 | 0 |
+| B | `e892035` | 18,000 | | **295**, 24, 73 | 0 |
+| C | `e892035` | 16,400 | | **231**†, 16, 50† | 0 |
+| C | `e892035` | 25,000 | Compaction every 5 s instead of 25 s | 43†, 24, 39† | 0 |
+
+- On A, `/proc/diskstats` showed the same for both commits. After 14-18 GB, the mean latency of a disk write rose from 0.2-0.4 ms to
+  10-32 ms for 5 to 35 s, at mostly 460-550 MB/s. The load needs about 540 MB/s. The number of discards did not rise.
+- **The disk does this without steadykv.** On B, five processes wrote 540 MB/s in total to new 64 MiB files for 65 s, with `O_DIRECT` and `fdatasync`.
+  In both runs, after about 14 and 18 GB, throughput fell to 390-505 MB/s, and they lagged by up to 4.0 and 2.3 s.
+  In one run in which each overwrote the same four files, they lagged by at most 9 ms.
+- Compaction every 5 s frees segments for reuse sooner. Those runs passed although they wrote more, 580-710 MB/s. C had no control at
+  25,000 writes/s with 25 s, and etcd was not run with 5 s, so that row gives no ratio.
+- A lower rate is not safe: the slow run at 18,000 had slow disk writes at 390 MB/s, without steal time. In the slow run at 16,400, the
+  intervals over 100 ms coincided with 8-21% steal time, and disk writes took 0.2-0.4 ms. So the goal of 16,400 writes/s was met in four of these six runs.
+
+Unknown: the mechanism in the host (a write-back cache that fills would fit, but is not visible from the guest); whether one commit tolerates
+a slow disk better, as the slow periods vary too much for three pairs; and the highest rate with one disk per member.
