@@ -3,8 +3,9 @@
 The simulator, the random faults on real processes and the fuzzers ran again after each group of fixes: up to `77aeb5c` on as many as 34
 virtual machines with 8 cores each, and then with `test/long-check` on one with 32. The authors of this check had not written the server.
 
-**No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `e892035`, had no failure.**
-The one before it, at `d5d5461`, had two failed liveness checks: bug 18, and an error in the simulator's fault budget.
+**No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `ed5f3b9`, found no violation.**
+Its only failure was [the fuzz engine's](#after-the-shedding-of-queued-writes). The check at `e892035` had no failure.
+The one at `d5d5461` had two failed liveness checks: bug 18, and an error in the simulator's fault budget.
 
 Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
 machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
@@ -23,7 +24,8 @@ machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (
 | `d13c44d` | 120,000 | 0 | 128 min, no failure | | |
 | `77aeb5c` | 105,000 | 0 | 72 min, no failure | | |
 | `d5d5461` | 138,000 | 2 | 86 min, no failure | 39 for 60 s, no failure | 3 runs each, no failure |
-| **`e892035`, after the last fix** | **110,000** | **0** | **67 min, no failure** | **39 for 50 s, no failure** | **2 runs each, no failure** |
+| `e892035` | 110,000 | 0 | 67 min, no failure | 39 for 50 s, no failure | 2 runs each, no failure |
+| **`ed5f3b9`, after the last fix** | **100,000** | **0** | **74 min, no failure** | **39 for 60 s; 1 ended by the engine** | **3 runs each, no failure** |
 
 Random faults are `test/chaos`, with as many clusters of 3 members as of 5 and a different seed for each pair; the
 minutes are summed over the clusters. Where the wall clock was stepped, it was in both directions, by 1 s to 27 h.
@@ -34,10 +36,11 @@ minutes are summed over the clusters. Where the wall clock was stepped, it was i
 | `9213f0e` | 10 | 999 | 3.2 million | 30 | 61, with a step every 1 to 4 s | 27 million, then 13 million |
 | `d5d5461` | 8 | 490 | 1.4 million | 24 | 0 | 5.2 million |
 | `e892035` | 6 | 442 | 1.4 million | 22 | 0 | 5.5 million |
+| `ed5f3b9` | 6 | 434 | 1.3 million | 25 | 0 | 6.9 million |
 
-The last two checks also ran `test/compat`, `auth` and `backup` with race-instrumented servers, as often as `test/faults`. Their data
+The last three checks also ran `test/compat`, `auth` and `backup` with race-instrumented servers, as often as `test/faults`. Their data
 directories were on tmpfs, except for two clusters on ext4 for 13 minutes at `d5d5461`. All parts shared the cores, with one
-worker for each fuzz function at the lowest priority, so the slowest function executed only 16,000 and 22,300 inputs.
+worker for each fuzz function at the lowest priority, so the slowest function executed only 16,000, 22,300 and 9,900 inputs.
 The second was `SEED=70000000 SEED_COUNT=110000 MINUTES=11 RACE_ROUNDS=2 FUZZ_SECONDS=50 test/long-check`.
 
 At first the script ran the seeds in one process. At a low priority beside the clusters it used under 2 of 32 cores while others were idle, probably because
@@ -49,6 +52,26 @@ sequences passed with 40 seeds.
 The fuzz engine spends up to 60 s on minimizing each input that adds coverage. In the first pass, `backup.FuzzReadBackup` thus executed
 3 inputs, `wal.FuzzRecover` 162 and `snapshot.FuzzRequest` 7,329. Earlier runs may have had the same gap. With
 `-fuzzminimizetime 5x`, each function executed at least 73,000 in the second pass, and those three at least 880,000 in a third, on 8 cores.
+
+## After the shedding of queued writes
+
+`CI=true SEED=1799373031000 test/long-check` ran once at `ed5f3b9`, for 17 minutes, with 0.3% mean steal time and at most 2.5% in 5 s.
+All 100,000 seeds passed, and so did 74 minutes of random faults with 1,327,650 operations. No test was skipped, and no log had a data race.
+
+The script exited with status 1: `transport.FuzzHandshake` ended with `context deadline exceeded` after its full 60 s and 232,168 inputs,
+without a failing input. It uses no context, and was not repeated. The source of Go 1.26.8 shows a race that explains this and the earlier such
+endings. The engine suppresses its deadline error only if a child context has it too, but a context closes `Done` before it cancels its children.
+
+A reading of `e892035..ed5f3b9` found no defect that loses a write or gives a wrong answer:
+
+- Only batches that were never sent are refused. The window is at least 1 MiB, and sent batches expire, so it cannot stay closed.
+- Refused lease expiries and compactions are proposed again, though a compaction by revision count only after 5 minutes. A refused hash report
+  is missing for one round. Publishing does not use that queue.
+- The simulator treats `too many requests` as an unknown outcome; only the process tests require that such a write has no effect. With that
+  requirement added temporarily, 2,000 more seeds passed, but they had only 12 refusals.
+- A redirect at a limit is not recorded for the detection of clients with one endpoint. Such a client may retry 100 times and then get
+  `Unavailable` instead of `too many requests`. This was not reproduced.
+- The property test of `mvcc` no longer streams single-chunk requests, because that code was removed. No other test became less strict.
 
 ## Power loss
 
