@@ -93,7 +93,7 @@ The benchmark found no wrong answer and no lost lease. No operator command was n
   waited for its client's 30 s keepalive. That cause was not verified. No watch was resynchronized.
 
 At `e892035`, after the changes to recycling and to the release of replaced checkpoints, the check was repeated once, with 8 MiB segments
-and a compaction every 5 s. [Measurements under faults](../docs/faults.md#power-loss) has the load and the figures. After 16 events, 13 of them on all five
+and a compaction every 5 s. [power-loss.md](power-loss.md#at-e892035) has the figures. After 16 events, 13 of them on all five
 members, each member had all 457,146 recorded writes and the same `HashKV`, without a quarantine or an operator command.
 
 - The verifier rejected a fabricated key, a changed revision and a changed value checksum. A file without syncs lost data in all 70 losses of a member's power.
