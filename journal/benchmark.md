@@ -130,7 +130,8 @@ Three runs each, with 8-12% steal time for the connections. On separate CPUs, ot
 60, 51 and 88 ms while they reconnected; on shared CPUs it was 143-250 ms. An overload of 2.5-3.0 times the capacity caused no leader change or
 lost lease. Then 315, 878 and 1,360 writes failed in the first second, and the p99 of the next was 74, 123 and 199 ms.
 
-These runs alternated with those of etcd and `v0.1.0` in [performance](../docs/performance.md#cpu-memory-and-disk). The first had 42,014 failed writes and a leader
+The next runs show what steal time does to the tail. `v0.1.0` alternated with them at the reference load, and had a p99 of 2,048, 22.3 and 13.8 ms
+at 38, 21 and 0% steal time. The first run of `d5d5461` had 42,014 failed writes and a leader
 change, and the generator itself lagged by 5 s.
 
 | Load | Server | Steal, % | Write p99, ms | Cores, all members | CPU ms per write | Peak RSS, GB | Disk bytes per user byte |
