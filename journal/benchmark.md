@@ -171,3 +171,19 @@ The rows of one machine were interleaved. No run had a wrong answer or a leader 
 
 Unknown: the mechanism in the host (a write-back cache that fills would fit, but is not visible from the guest); whether one commit tolerates
 a slow disk better, as the slow periods vary too much for three pairs; and the highest rate with one disk per member.
+
+etcd is limited by that disk too. With 4 KB values on it, etcd missed a p99 of 100 ms in five of six runs at 3,300-4,700 writes/s. In all six, only two 5 s
+intervals were slow, 30 s apart. On tmpfs it held 6,700 writes/s with a p99 of 39 ms, and no higher rate was tried.
+
+## The tail with random values
+
+With 300,000 random values at 15,000 writes/s, `ed5f3b9` had a write p99 of 19.5, 22.5 and 26.4 ms, where `e892035` had had 13.4 and 13.3 ms on another
+machine. That suggested a regression, so the two alternated on a third machine. No write failed.
+
+| Server | Steal, % | Write p99, ms | p99 of each 5 s, ms |
+|---|---|---|---|
+| `e892035` | 2, 0, 0 | 91.1, 16.3, 17.7 | 17, 24, 18, 127; 12, 12, 12, 19; 12, 12, 12, 21 |
+| `ed5f3b9` | 0, 1, 39 | 21.0, 22.0, 2,195 | 13, 17, 15, 23; 13, 14, 12, 25; the generator lagged by 2 s in the third run |
+
+Both commits miss 15 ms there, mostly in the last 5 s. That would fit the disk's slowdown under sustained writes, but the disk was not monitored and no
+profile was taken. These runs do not exclude a regression of about 4 ms.
