@@ -126,6 +126,8 @@ members, each member had all 457,146 recorded writes and the same `HashKV`, with
 | 16 | A leader with stuck sequenced channels stayed in office because a bare majority, with an unverified disk, had its entry, although the other voters were a quorum | Seed 42102538 | Its request for the operator passed the check until that was made stricter | It steps down in that case. `raft.TestUnverifiedHolderOfEntryDoesNotKeepStuckLeader` |
 | 17 | The log writer waited up to 10 s on a full disk whose space was in the pool of free files | Reading `0f0cca1`, then a failing test | The full-disk tests had a small pool, and only maintenance emptied it | The writer asks for the release. `storage.TestFullDiskOfTheWriterEmptiesThePool` |
 | 18 | A load that filled half of the unsynced buffer within one sync moved the leadership 67 times in 15 s, because those handoffs ignore the hold-down. Writes committed, but the five members never all served | Seed 61023526 | It needs the smallest buffer with the slowest disks and the largest values, and no check counts leader changes. With those parameters, 150 seeds had 1,791 handoffs at `bcc75f9` and 1,826 at `d5d5461`, and all passed | Such a handoff needs a stalled disk that lacks a committed entry. `raft.TestBufferFilledWithinOneSyncCausesNoHandoff`, `health.TestBufferFilledByABurstCausesNoHandoff` |
+| 19 | An [overload of the disks](overload.md#disks-as-the-bottleneck) was not shed, and every write timed out | A benchmark with random values on a disk that slowed down | Overload tests limited the CPU, and disk faults added latency but capped no bandwidth | The window of sent writes follows the committed rate. `replica.TestDiskOverloadIsShedBeforeWritesTimeOut`, `TestSlowSyncsAloneShedNothing` |
+| 20 | A member [refused its backlog after a pause](overload.md#the-backlog-after-a-pause) although its peers were idle | The `freeze` row of the fault matrix | No test of a pause had enough calls to reach the limit | It redirects them. `api.TestMemberThatCannotServeRedirectsCallsBeyondTheLimit`, `replica.TestCallsAreDeflectedAfterALongPause` |
 
 The defects that benchmarks and other gRPC stacks showed are in [watch-delivery.md](watch-delivery.md#seeks), [overload.md](overload.md#twice-the-capacity),
 [log-as-store.md](log-as-store.md#deleting-files-stalled-syncs) and [grpc-server.md](grpc-server.md#other-grpc-stacks). A second reader
