@@ -80,7 +80,7 @@ func TestSeeds(t *testing.T) {
 // listRequiredCounters returns the faults and code paths that the default seeds must reach.
 func listRequiredCounters() []string {
 	names := []string{
-		"write acknowledged", "write redirected", "write with unknown outcome", "duplicate batch dropped", "write to a full disk",
+		"write acknowledged", "write refused", "write with unknown outcome", "duplicate batch dropped", "write to a full disk",
 		"read answered", "historical read", "read needs a peer", "compaction", "checkpoint", "relocated bytes",
 		"watch event", "watch compacted", "watch history from a peer",
 		"renewal acknowledged", "renewal of an ended lease", "lease expired",
@@ -129,7 +129,7 @@ func TestChecksFindPlantedDefects(t *testing.T) {
 		{"forget term", defectForgetTerm, "one entry per index"},
 		{"form alone", defectFormAlone, "one leader per term"},
 		{"read without confirmation", defectReadWithoutConfirmation, "linearizable reads"},
-		{"redirect after timeout", defectRedirectAfterTimeout, "redirect has no effect"},
+		{"redirect after timeout", defectRedirectAfterTimeout, "refusal has no effect"},
 		{"retry as new proposal", defectRetryAsNewProposal, "exactly once"},
 		{"renew locally", defectRenewLocally, "no renewal after expiry"},
 		{"fast clock", defectFastClock, "full TTL"},

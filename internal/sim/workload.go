@@ -43,7 +43,7 @@ type write struct {
 	// onSuccess, unless nil, runs when the client learns that the command succeeded.
 	onSuccess func()
 
-	isApplied, isRedirected bool
+	isApplied, isRefused bool
 	expected                outcome
 	// acknowledgedAt is 0 until the client has a response.
 	acknowledgedAt time.Duration
@@ -217,12 +217,12 @@ func (s *simulation) commitWrite(request *write) {
 		s.fail("exactly once", "the write submitted at %v was applied twice", request.submittedAt)
 	}
 	request.isApplied, request.expected = true, request.execute()
-	s.checkRedirect(request)
+	s.checkRefusal(request)
 }
 
-func (s *simulation) checkRedirect(request *write) {
-	if request.isApplied && request.isRedirected {
-		s.fail("redirect has no effect", "the write submitted at %v was redirected and applied", request.submittedAt)
+func (s *simulation) checkRefusal(request *write) {
+	if request.isApplied && request.isRefused {
+		s.fail("refusal has no effect", "the write submitted at %v was refused and applied", request.submittedAt)
 	}
 }
 
@@ -230,10 +230,10 @@ func (s *simulation) checkRedirect(request *write) {
 // between its submission and its answer, so equality with the model implies linearizability.
 func (p *process) finishWrite(request *write, result state.Result, err error) {
 	switch err = p.plantWriteDefect(request, err); {
-	case errors.Is(err, replica.ErrRedirect):
-		p.count("write redirected")
-		request.isRedirected = true
-		p.checkRedirect(request)
+	case errors.Is(err, replica.ErrRedirect), errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
+		p.count("write refused")
+		request.isRefused = true
+		p.checkRefusal(request)
 		return
 	case err != nil:
 		p.count("write with unknown outcome")
