@@ -196,11 +196,39 @@ None had a wrong answer, a lost lease or a resynchronized watch. In the last row
 
 ## Changes at `e892035`
 
-Against the three series above, one series had a write p99 of 15-23 ms in 22 of 24 rows. The series did not alternate, and the host's speed varies.
+Against the three series above, one series had a write p99 of 15-23 ms in 22 of 24 rows, and 53 and 67 ms under `bandwidth` and `delay` on the leader. The series did not alternate, and the host's speed varies.
 Three of the short runs were worse, with one run each and no control:
 
-- `freeze` failed 11,436 writes, against 1,848-3,079. The additional ones got `too many requests`. Admission precedes the choice of serving mode, so a congested
-  member refuses a call that it would otherwise redirect, and readers now work through their backlog during congestion. That cause was read from the code. Redirecting
-  in `redirect` mode is the probable fix; in the deflecting modes it would pass an overload on to the other members.
+- `freeze` failed 11,436 writes, against 1,848-3,079. That was [bug 20](overload.md#the-backlog-after-a-pause).
 - `kill` failed 817 writes, against 273-317. All lost their connection.
 - `cpu-saturation` had a p99 of 1,376 ms, against 565-664.
+
+## The series that filled the disk
+
+At `ed5f3b9` the matrix ran on a machine with 7% steal time, where members used 0.77 to 0.91 ms of CPU per write. The five directories filled the 78 GB disk after
+15 minutes. The largest then had 17.6 GB, about 2.6 times the estimated retained data, and it grew to 21 GB once maintenance failed for lack of space.
+The manual had advised twice the retained data, and now advises three times. With a compaction every 45 s, trimming and checkpoints
+probably leave the cleaner too little time; that was not profiled.
+
+| Fault | Victim | Disk | Write p99 | Failed writes | Leader changes |
+|---|---|---|---|---|---|
+| `fsync-slow` | leader | Not yet full | 64 | 0 | 1 |
+| `fsync-slow` | follower | Briefly full | 64 | 0 | 1, for `disk_full` |
+| `fsync-tail` | leader | Full; no commit for 31 s | fail | 523,516 | 2, for `disk_full` |
+| `fsync-tail` | follower | Nearly full | 64 | 0 | 0 |
+| `loss-in` | leader | Full until the cluster was stopped | No result | | |
+| `loss-in` | follower | New cluster | 41 | 0 | 0 |
+
+Once a majority's disks are full, neither a compaction nor a checkpoint can be written, so the cluster does not free space by itself.
+These three faults were run again. The later rows of the series ran on the new cluster.
+
+`cpu-saturation` failed most writes on that machine. So did `e892035` there (112,394 failed writes), under heavier steal time and without alternation.
+
+## Delay on the leader
+
+At `ed5f3b9` this row had a write p99 of 143, 295 and 217 ms, against 40 to 67 ms at earlier commits. The last two runs had no steal time. The onset
+still costs only one second, so the difference lies later in the runs:
+
+- In the run with 217 ms, every second from the tenth on had a p99 of 213 to 229 ms, and a normal median. So the victim kept serving over 1% of the writes.
+  That fits connections that `retryTracker` wrongly classified as their client's only endpoint, which lasts a minute. It is not verified.
+- In the run with 295 ms, second 37 had a median of 229 ms. The cause is not known.

@@ -5,6 +5,7 @@ virtual machines with 8 cores each, and then with `test/long-check` on one with 
 
 **No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `ed5f3b9`, found no violation.**
 Its only failure was [the fuzz engine's](#after-the-shedding-of-queued-writes). The check at `e892035` had no failure.
+Further seeds at `ed5f3b9` then found [a liveness failure that is not fixed](#two-members-with-stalled-channels).
 The one at `d5d5461` had two failed liveness checks: bug 18, and an error in the simulator's fault budget.
 
 Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
@@ -67,11 +68,22 @@ A reading of `e892035..ed5f3b9` found no defect that loses a write or gives a wr
 - Only batches that were never sent are refused. The window is at least 1 MiB, and sent batches expire, so it cannot stay closed.
 - Refused lease expiries and compactions are proposed again, though a compaction by revision count only after 5 minutes. A refused hash report
   is missing for one round. Publishing does not use that queue.
-- The simulator treats `too many requests` as an unknown outcome; only the process tests require that such a write has no effect. With that
-  requirement added temporarily, 2,000 more seeds passed, but they had only 12 refusals.
+- The simulator treated `too many requests` as an unknown outcome. It now requires that such a write has no effect, but 2,000 seeds had only 12 refusals.
 - A redirect at a limit is not recorded for the detection of clients with one endpoint. Such a client may retry 100 times and then get
   `Unavailable` instead of `too many requests`. This was not reproduced.
 - The property test of `mvcc` no longer streams single-chunk requests, because that code was removed. No other test became less strict.
+
+## Two members with stalled channels
+
+    go test ./internal/sim -run TestSeeds -v -seed 1799390019959 -seeds 1 -trace-run
+
+Nothing commits for 10 s, although three of five members are healthy. No data is lost and no answer is wrong. The sequenced channels of members 2 and 4
+are stalled while their datagrams pass, and members 1 and 4 have restarted and are not promoted yet. The trace shows two problems:
+
+- Member 4 leads for 6.9 s without a commit before it hands off. It does so 0.4 s after member 5, which had imported state, serves again.
+- The leadership then moves between members 2 and 4 three times. Each appends entries that reach nobody, so their logs are the longest.
+
+The root causes are not established, and whether `e892035` has the same failure is not known.
 
 ## Power loss
 

@@ -132,6 +132,11 @@ Smaller loads never showed it, because no member lagged by 500 ms without being 
 With 75,000 writes/s offered, about 50,000 were acknowledged. Members shed calls and redirected them to each other. The leader's machine was 40% idle, and
 its tunnel process took 82% of one core. The leader handed off for `send_backlog`, and an election followed just after the measurement.
 
+## One machine
+
+At `e892035`, one machine kept the promise at 3x, with a p99 of 59 ms under `disk-stall` and 78 ms under `loss`. At `ed5f3b9`, another machine did not: 166 and 467 ms.
+Its CPUs were probably slower, since the generator needed 10 cores at 2x instead of 8. The two commits were not alternated at this load.
+
 ## Open
 
 - Narrow watches now [seek](watch-delivery.md#seeks) instead of scanning. The 2.5x run was not repeated on separate machines.
