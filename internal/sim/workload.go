@@ -44,7 +44,7 @@ type write struct {
 	onSuccess func()
 
 	isApplied, isRefused bool
-	expected                outcome
+	expected             outcome
 	// acknowledgedAt is 0 until the client has a response.
 	acknowledgedAt time.Duration
 }
