@@ -223,6 +223,7 @@ Once a majority's disks are full, neither a compaction nor a checkpoint can be w
 These three faults were run again. The later rows of the series ran on the new cluster.
 
 `cpu-saturation` failed most writes on that machine. So did `e892035` there (112,394 failed writes), under heavier steal time and without alternation.
+Alternating on that machine with 300,000 keys, neither failed a write: p99 was 2,654 and 2,359 ms at `e892035`, and 2,392 and 1,262 ms at `ed5f3b9`.
 
 ## Delay on the leader
 
@@ -232,3 +233,6 @@ still costs only one second, so the difference lies later in the runs:
 - In the run with 217 ms, every second from the tenth on had a p99 of 213 to 229 ms, and a normal median. So the victim kept serving over 1% of the writes.
   That fits connections that `retryTracker` wrongly classified as their client's only endpoint, which lasts a minute. It is not verified.
 - In the run with 295 ms, second 37 had a median of 229 ms. The cause is not known.
+
+Neither effect recurred in three alternating pairs of 35 s, with 300,000 keys, new clusters and no compaction. There, p99 was 105, 88 and 92 ms at `e892035`,
+and 91, 87 and 85 ms at `ed5f3b9`. So the onset has not regressed, and a regression in the later effects is neither shown nor excluded.

@@ -77,7 +77,7 @@ A reading of `e892035..ed5f3b9` found no defect that loses a write or gives a wr
 
     go test ./internal/sim -run TestSeeds -v -seed 1799390019959 -seeds 1 -trace-run
 
-Nothing commits for 10 s, although three of five members are healthy. No data is lost and no answer is wrong. The sequenced channels of members 2 and 4
+This is the only failure in 100,000 seeds from 1799390000000. Nothing commits for 10 s, although three of five members are healthy. No data is lost and no answer is wrong. The sequenced channels of members 2 and 4
 are stalled while their datagrams pass, and members 1 and 4 have restarted and are not promoted yet. The trace shows two problems:
 
 - Member 4 leads for 6.9 s without a commit before it hands off. It does so 0.4 s after member 5, which had imported state, serves again.
