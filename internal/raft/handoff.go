@@ -61,12 +61,15 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 
 // canSucceed reports whether peer, which may be nil, would accept a handoff.
 func (c *Core) canSucceed(peer *peer) bool {
-	return peer != nil && c.canWinElection(peer) && peer.diskStatus == DiskVerified && peer.flags.has(FlagPromoted)
+	return peer != nil && c.canReplaceLeader(peer) && !peer.flags.has(FlagUnhealthy) && peer.diskStatus == DiskVerified && peer.flags.has(FlagPromoted)
 }
 
-// canWinElection reports whether peer would campaign promptly if this leader resigned.
-func (c *Core) canWinElection(peer *peer) bool {
-	return peer.isVoter && c.isActive(peer) && peer.diskStatus != DiskStale && !peer.flags.has(FlagUnhealthy|FlagImporting|FlagNeedsSnapshot)
+// canReplaceLeader reports whether peer could be part of a quorum if this leader resigned. An unhealthy
+// peer counts once it has long had nothing to sync, because its condition then does not explain the stall.
+func (c *Core) canReplaceLeader(peer *peer) bool {
+	isStarved := c.clock-peer.suppliedTime > declineTimeouts*c.config.ElectionTimeout
+	return peer.isVoter && c.isActive(peer) && peer.diskStatus != DiskStale && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
+		(isStarved || !peer.flags.has(FlagUnhealthy))
 }
 
 func (c *Core) sendHandoff() {

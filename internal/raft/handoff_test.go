@@ -90,3 +90,21 @@ func TestLeaderResumesAfterFailedHandoff(t *testing.T) {
 	c.runFor(time.Second)
 	c.expectLeader(leader, term)
 }
+
+// A verdict outlasts its fault by 10 s, so the followers may well be able to commit.
+func TestDegradedFollowersDoNotKeepStuckLeader(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, voterCount := range []int{3, 5} {
+			c, leader := newRunningCluster(t, voterCount, seed, Config{})
+			for _, node := range c.getOtherNodes(leader)[:voterCount/2] {
+				node.core.SetDegraded(true)
+			}
+			c.block(func(m *Message) bool { return m.From == leader.id && !m.IsDatagram() })
+			if err := c.propose(leader, 1); err != nil {
+				c.failf("propose: %v", err)
+			}
+			c.runUntil("another member leads", 1500*time.Millisecond, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+			c.commitCommand()
+		}
+	}
+}

@@ -158,16 +158,16 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		c.leader.progressTime = c.clock
 	}
 	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
-	healthyCount, successorCount := 0, 0
+	replacementCount, successorCount := 0, 0
 	for _, peer := range c.peers {
-		if c.canWinElection(peer) && peer.freeBufferBytes > c.config.MaxUnsyncedBytes*3/4 {
-			if healthyCount++; c.canSucceed(peer) {
+		if c.canReplaceLeader(peer) && peer.freeBufferBytes > c.config.MaxUnsyncedBytes*3/4 {
+			if replacementCount++; c.canSucceed(peer) {
 				successorCount++
 			}
 		}
 	}
 	switch {
-	case healthyCount <= c.voterCount/2:
+	case replacementCount <= c.voterCount/2:
 		c.leader.progressTime = c.clock
 		return ReasonNone
 	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():

@@ -124,7 +124,7 @@ func (c *Core) detectUnverifiedCommit() {
 
 // hasHealthyPeerQuorum reports whether the healthy peers could commit without this leader.
 func (c *Core) hasHealthyPeerQuorum() bool {
-	return c.hasQuorum(c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), c.canWinElection(p) }))
+	return c.hasQuorum(c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), c.canReplaceLeader(p) }))
 }
 
 // AcceptUnverifiedDisks is the operator's statement that no unverified disk is
