@@ -177,3 +177,43 @@ func TestOnlyMinorityMayDrain(t *testing.T) {
 	c.setFault(5, fault{isDead: true})
 	expectDraining(1)
 }
+
+// Delayed links also delay the handoff, so the leader sees its own handoff while it still leads.
+func TestOwnHandoffIsNoEvidenceOfSaturation(t *testing.T) {
+	c, delay := newCluster(t, 1, 5, 0), fault{sendDelay: 200 * time.Millisecond}
+	c.setFault(2, delay)
+	c.run(2 * time.Second)
+	c.setFault(2, fault{})
+	c.run(5 * time.Second)
+	c.setFault(1, delay)
+	c.ignoresHandoff = true
+	c.run(300 * time.Millisecond)
+	c.expectHandoffs(1)
+	for _, leaderID := range []uint64{1, 3} {
+		c.leaderID = leaderID
+		c.run(2 * DefaultHealthyWindow)
+		if verdict := c.members[0].monitor.GetVerdict(); !verdict.HasSlowLinks() {
+			t.Errorf("verdict=%v under leader %d, expected slow links", verdict, leaderID)
+		}
+		c.term++
+	}
+}
+
+func TestSaturationEndsWithTheLeadership(t *testing.T) {
+	c, delay := newCluster(t, 1, 5, 0), fault{sendDelay: 200 * time.Millisecond}
+	c.setFault(1, delay)
+	c.run(time.Second)
+	successor := c.members[c.leaderID-1]
+	c.setFault(1, fault{})
+	c.run(time.Second)
+	c.setFault(successor.id, delay)
+	c.run(time.Second)
+	if verdict := successor.monitor.GetVerdict(); verdict.HasSlowLinks() {
+		t.Fatalf("verdict=%v, expected the delay to be attributed to the load", verdict)
+	}
+	c.term, c.leaderID = c.term+1, 1
+	c.run(time.Second)
+	if verdict := successor.monitor.GetVerdict(); !verdict.HasSlowLinks() {
+		t.Errorf("verdict=%v as a follower, expected slow links", verdict)
+	}
+}

@@ -279,7 +279,12 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 // excludeSaturation clears the results of the rules for slow links if the fault
 // has followed the leadership here. The load then exceeds every member's links.
 func (m *Monitor) excludeSaturation(now time.Duration, results *[codeCount]measurement) {
-	isSuccessor := m.row.report.LeaderID == m.config.ID && m.policy.last.term != 0 && now-m.policy.last.time < m.config.HoldDown
+	report, last := &m.row.report, &m.policy.last
+	if report.LeaderID != m.config.ID {
+		return
+	}
+	// A handoff in the current term is this member's own.
+	isSuccessor := last.term != 0 && last.term < report.Term && now-last.time < m.config.HoldDown
 	for _, code := range [...]Code{CodeLinkDelay, CodeSendDelay, CodeSendBacklog, CodeReceiveBacklog} {
 		if results[code].isExceeded() && (now < m.saturatedUntil || isSuccessor && m.hasPeerWithSlowLinks(now)) {
 			m.saturatedUntil, results[code] = now+saturationWindows*m.config.HealthyWindow, measurement{}
