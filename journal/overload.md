@@ -122,8 +122,9 @@ Each row is one run, with up to 25% steal time. "Recent" is the member's committ
 
 Shortening both times hardly helped, because five floors of 4 MiB alone take 1.7 s on such a disk. Closing the window by the age of its
 oldest batch was not built: each reopening would release the whole queue. The cost of the chosen rule is that commits slower than 0.8 s shrink the window
-even if the disks have bandwidth to spare. The window also starts at 1 MiB, so a load that begins while syncs are already slow may be shed for some seconds.
-That is not measured: `TestSlowSyncsAloneShedNothing` covered such a start under the 4 MiB rules, and got 5 s of fast syncs first when the floor was lowered.
+even if the disks have bandwidth to spare. The window also starts at 1 MiB, so a load that begins while syncs are already slow can be shed while the window opens.
+In the model of `TestWindowOpensForLoadThatStartsDuringSlowSyncs` (12 MiB/s per member), commits of 0.6 s shed 78 of 2,000 batches, all in the first 2.5 s, and commits of 0.3 s none.
+`TestSlowSyncsAloneShedNothing` covered such a start under the 4 MiB rules, and got 5 s of fast syncs first when the floor was lowered.
 
 ## The backlog after a pause
 

@@ -68,7 +68,9 @@ type proposals struct {
 	sentBytes int
 	// recentBytes is the size of the applied frames, decaying with the time constant commitDelayTarget.
 	recentBytes int
-	inbox       *inbox
+	// isWindowFull is set while unsent batches wait for the completion of a sent one.
+	isWindowFull bool
+	inbox        *inbox
 }
 
 // getQueueDelay returns how long pending has waited under the current leader. An election is not overload.
@@ -79,10 +81,8 @@ func (r *Replica) getQueueDelay(pending *batch) time.Duration {
 	return r.now - max(pending.createdAt, r.leaderChangedAt)
 }
 
-// limitProposals sheds the batches beyond maxQueueAge and decays recentBytes. It runs at each tick.
-func (r *Replica) limitProposals() {
-	p := &r.proposals
-	p.failUnsent(func(pending *batch) bool { return r.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
+// decayRecentBytes runs at each tick.
+func (p *proposals) decayRecentBytes() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.recentBytes -= p.recentBytes / int(commitDelayTarget/TickInterval)
@@ -136,6 +136,7 @@ func (r *Replica) sendProposals() {
 		p.sentBytes += len(pending.frame)
 		r.sendBatch(pending)
 	}
+	p.isWindowFull = len(p.unsent) > 0
 }
 
 // resendBatches repeats the batches that the current leader may not have. The
@@ -216,7 +217,7 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	} else {
 		p.sent = slices.Delete(p.sent, index, index+1)
 	}
-	if p.sentBytes >= minSentBytes {
+	if p.isWindowFull {
 		p.inbox.wake.notify()
 	}
 	p.sentBytes -= len(finished.frame)
@@ -259,8 +260,10 @@ func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, 
 	})
 }
 
-// expireRequests ends the requests that are older than Config.RequestTimeout.
+// expireRequests ends the requests that are older than Config.RequestTimeout,
+// and sheds the unsent batches beyond maxQueueAge.
 func (r *Replica) expireRequests() {
+	r.proposals.failUnsent(func(pending *batch) bool { return r.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
 	cutoff := r.now - r.config.RequestTimeout
 	isExpired := func(pending *batch) bool { return pending.createdAt < cutoff }
 	r.proposals.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)

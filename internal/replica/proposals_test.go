@@ -57,13 +57,13 @@ func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 // diskLoad describes writes to one member, and the disks that commit them in order.
 type diskLoad struct {
 	offeredBytesPerSecond, diskBytesPerSecond int
-	// commitLatency applies from the fifth second on.
-	commitLatency time.Duration
+	// commitLatency applies from slowdownTime on.
+	commitLatency, slowdownTime time.Duration
 }
 
 type diskLoadResult struct {
 	committedBytesPerSecond, shedCount int
-	maxLatency                         time.Duration
+	maxLatency, lastShedTime           time.Duration
 }
 
 // runDiskLoad offers load for 20 s of simulated time, and waits for every outcome.
@@ -79,16 +79,17 @@ func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 					result.committedBytesPerSecond += len(command) / durationSeconds
 				} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 					result.shedCount++
+					result.lastShedTime = r.now
 				}
 			}}})
 		}
 		writtenBytes = min(writtenBytes+load.diskBytesPerSecond/ticksPerSecond, p.sentBytes)
-		for len(p.sent) > 0 && writtenBytes >= len(p.sent[0].frame) && (r.now < 5*time.Second || r.now-p.sent[0].sentAt >= load.commitLatency) {
+		for len(p.sent) > 0 && writtenBytes >= len(p.sent[0].frame) && (r.now < load.slowdownTime || r.now-p.sent[0].sentAt >= load.commitLatency) {
 			writtenBytes -= len(p.sent[0].frame)
 			p.complete(p.sent[0].sequence, make([]state.Result, 1))
 		}
 		r.status.UnsyncedBytes = 5 * p.sentBytes // The log also has the batches of four peers.
-		r.limitProposals()
+		p.decayRecentBytes()
 		r.expireRequests()
 		r.sendProposals()
 		r.outbox.flush(r)
@@ -107,8 +108,17 @@ func TestDiskOverloadIsShedBeforeWritesTimeOut(t *testing.T) {
 }
 
 func TestSlowSyncsAloneShedNothing(t *testing.T) {
-	load := diskLoad{offeredBytesPerSecond: 12 << 20, diskBytesPerSecond: 100 << 20, commitLatency: 600 * time.Millisecond}
+	load := diskLoad{offeredBytesPerSecond: 12 << 20, diskBytesPerSecond: 100 << 20, commitLatency: 600 * time.Millisecond, slowdownTime: 5 * time.Second}
 	if result := runDiskLoad(t, load); result.shedCount > 0 || result.maxLatency > 2*load.commitLatency {
 		t.Errorf("result=%+v, expected no shed write and maxLatency<=%v", result, 2*load.commitLatency)
+	}
+}
+
+func TestWindowOpensForLoadThatStartsDuringSlowSyncs(t *testing.T) {
+	for commitLatency, maxShedTime := range map[time.Duration]time.Duration{300 * time.Millisecond: 0, 600 * time.Millisecond: 3 * time.Second} {
+		result := runDiskLoad(t, diskLoad{offeredBytesPerSecond: 12 << 20, diskBytesPerSecond: 100 << 20, commitLatency: commitLatency})
+		if maxLatency := maxQueueAge + commitLatency; result.lastShedTime > maxShedTime || result.maxLatency > maxLatency {
+			t.Errorf("commitLatency=%v: result=%+v, expected lastShedTime<=%v and maxLatency<=%v", commitLatency, result, maxShedTime, maxLatency)
+		}
 	}
 }

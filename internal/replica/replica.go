@@ -185,7 +185,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	if isTick {
 		r.updateLinks()
 		r.updateMode()
-		r.limitProposals()
+		r.proposals.decayRecentBytes()
 		r.expireRequests()
 		r.publishIdentity()
 		r.updateHealth()
