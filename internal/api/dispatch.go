@@ -192,9 +192,7 @@ func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) erro
 // clientv3 repeats a call that ends in Canceled or DeadlineExceeded while its
 // own context is live, which could apply a write twice, so it gets neither.
 func (c *call) convertError(err error) (codes.Code, error) {
-	if errors.Is(err, member.ErrRedirect) {
-		c.server.counters.redirected.Add(1)
-	}
+	c.server.counters.countRedirect(err)
 	converted, isStatus := status.FromError(err)
 	if !isStatus {
 		converted = status.FromContextError(err)

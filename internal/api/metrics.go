@@ -1,11 +1,14 @@
 package api
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc/codes"
+
+	"steadykv/internal/member"
 )
 
 const codeCount = codes.Unauthenticated + 1
@@ -40,6 +43,13 @@ func (c *methodCounters) finish(startTime time.Time, code codes.Code) {
 type serverCounters struct {
 	receivedBytes, sentBytes            atomic.Uint64
 	redirected, forwarded, shed, drains atomic.Uint64
+}
+
+// countRedirect counts the call that ended with err, if err is the redirect.
+func (c *serverCounters) countRedirect(err error) {
+	if errors.Is(err, member.ErrRedirect) {
+		c.redirected.Add(1)
+	}
 }
 
 var methodLabels = []string{"grpc_type", "grpc_service", "grpc_method"}

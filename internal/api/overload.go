@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -106,9 +105,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md metada
 	}
 	refused := call{server: s, method: m, ctx: metadata.NewIncomingContext(ctx, md), connection: getConnection(ctx)}
 	err := refused.shed()
-	if errors.Is(err, member.ErrRedirect) {
-		s.counters.redirected.Add(1)
-	}
+	s.counters.countRedirect(err)
 	m.counters.finish(m.counters.start(), status.Code(err))
 	return err
 }
