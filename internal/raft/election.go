@@ -9,6 +9,10 @@ import (
 // without a leader before it campaigns, since it may be the only one that can win.
 const declineTimeouts = 4
 
+// failedLeaderDeclineTimeouts applies instead to a member that has led without a
+// commit. It exceeds declineTimeouts by more than the period of the election timer.
+const failedLeaderDeclineTimeouts = declineTimeouts + 2
+
 // congestionTimeouts is how many more election timeouts a leader without CPU
 // headroom may be silent. It delays the replacement of one that fails then.
 const congestionTimeouts = 2
@@ -83,6 +87,13 @@ func (c *Core) isUnhealthy() bool {
 
 func (c *Core) declinesLeadership() bool { return c.isUnhealthy() || c.stall.hasFailedAsLeader }
 
+func (c *Core) getDeclineDuration() time.Duration {
+	if c.stall.hasFailedAsLeader {
+		return failedLeaderDeclineTimeouts * c.config.ElectionTimeout
+	}
+	return declineTimeouts * c.config.ElectionTimeout
+}
+
 func (c *Core) resetElectionTimer() {
 	c.election.deadline = c.clock + c.config.ElectionTimeout + c.drawDuration(c.config.ElectionTimeout/2)
 }
@@ -119,7 +130,7 @@ func (c *Core) handleElectionTimeout() {
 		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
 	}
 	c.updateNeedsOperator()
-	isDeclining := c.declinesLeadership() && c.clock-c.election.leaderContactTime < declineTimeouts*c.config.ElectionTimeout
+	isDeclining := c.declinesLeadership() && c.clock-c.election.leaderContactTime < c.getDeclineDuration()
 	switch {
 	case !c.canCampaign():
 		for _, peer := range c.peers {

@@ -12,6 +12,9 @@ const (
 	handoffCopies = 3
 	// maxHandoffAttempts bounds the successors tried, each for half an election timeout.
 	maxHandoffAttempts = 3
+	// entryWaitTimeouts is how many election timeouts an unhealthy peer waits for
+	// entries before the leader attributes the stall to itself.
+	entryWaitTimeouts = 4
 )
 
 // handoffState is the leader's side of a handoff.
@@ -67,9 +70,9 @@ func (c *Core) canSucceed(peer *peer) bool {
 // canReplaceLeader reports whether peer could be part of a quorum if this leader resigned. An unhealthy
 // peer counts once it has long had nothing to sync, because its condition then does not explain the stall.
 func (c *Core) canReplaceLeader(peer *peer) bool {
-	isStarved := c.clock-peer.suppliedTime > declineTimeouts*c.config.ElectionTimeout
+	isWaiting := c.clock-peer.waitStartTime > entryWaitTimeouts*c.config.ElectionTimeout
 	return peer.isVoter && c.isActive(peer) && peer.diskStatus != DiskStale && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
-		(isStarved || !peer.flags.has(FlagUnhealthy))
+		(isWaiting || !peer.flags.has(FlagUnhealthy))
 }
 
 func (c *Core) sendHandoff() {

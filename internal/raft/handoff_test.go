@@ -108,3 +108,22 @@ func TestDegradedFollowersDoNotKeepStuckLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestDegradedMembersCampaignBeforeFailedLeaders(t *testing.T) {
+	for seed := range uint64(50) {
+		c, leader := newRunningCluster(t, 5, seed, Config{})
+		others, firstTerm := c.getOtherNodes(leader), leader.core.Status().Term
+		for _, node := range others[1:] {
+			node.core.SetDegraded(true)
+		}
+		c.block(func(m *Message) bool { return (m.From == leader.id || m.From == others[0].id) && !m.IsDatagram() })
+		if err := c.propose(leader, 1); err != nil {
+			c.failf("propose: %v", err)
+		}
+		c.runUntil("a degraded member leads", 5*time.Second, func() bool { return slices.Contains(others[1:], c.getLeader()) })
+		if termCount := c.getLeader().core.Status().Term - firstTerm; termCount > 3 {
+			c.failf("termCount=%d, expected at most 3", termCount)
+		}
+		c.commitCommand()
+	}
+}

@@ -44,8 +44,8 @@ type progress struct {
 	// epoch tells rejections of the current stream from those of earlier ones.
 	epoch       uint64
 	advanceTime time.Duration
-	// suppliedTime is the last time at which the peer was not idle for lack of the leader's entries.
-	suppliedTime time.Duration
+	// waitStartTime is the last time at which the peer received entries, had some to sync, or had the whole log.
+	waitStartTime time.Duration
 
 	// commitIndex is the peer's own, which an import raises too.
 	commitIndex uint64
@@ -68,7 +68,7 @@ func (c *Core) resetProgress(peer *peer) {
 func (c *Core) resetIncarnation(peer *peer) {
 	peer.progress = progress{
 		diskStatus: DiskStale, windowBytes: c.config.MaxInflightBytes, freeBufferBytes: c.config.MaxInflightBytes, epoch: peer.epoch,
-		targetIndex: c.log.getLastIndex(), targetTime: c.clock, suppliedTime: c.clock,
+		targetIndex: c.log.getLastIndex(), targetTime: c.clock, waitStartTime: c.clock,
 	}
 	c.rewind(peer, c.log.getLastIndex(), false)
 }
@@ -108,7 +108,7 @@ func (c *Core) tickProgress(peer *peer) {
 		peer.needsProbe, peer.advanceTime = true, c.clock
 	}
 	if peer.receivedIndex == c.log.getLastIndex() || peer.durableIndex < peer.receivedIndex {
-		peer.suppliedTime = c.clock
+		peer.waitStartTime = c.clock
 	}
 
 	isInTime := c.clock-peer.targetTime <= catchUpTimeouts*c.config.ElectionTimeout
@@ -153,7 +153,7 @@ func (c *Core) recordReceipt(peer *peer, index uint64) {
 			// Another leader would have to wait for this voter too.
 			c.leader.progressTime = c.clock
 		}
-		peer.receivedIndex, peer.advanceTime, peer.suppliedTime = index, c.clock, c.clock
+		peer.receivedIndex, peer.advanceTime, peer.waitStartTime = index, c.clock, c.clock
 	}
 	if index >= peer.sentIndex {
 		peer.sentIndex, peer.isProbing = index, false

@@ -107,7 +107,7 @@ func (c *Core) detectUnverifiedCommit() {
 	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), p.durableIndex >= nextIndex })
 	if c.hasQuorum(votes) || votes[DiskVerified]+votes[DiskUnverified] <= c.voterCount/2 {
 		c.leader.unblockedTime = c.clock
-	} else if !c.hasHealthyPeerQuorum() {
+	} else if !c.hasReplacementQuorum() {
 		// A majority has the entry, and another leader would find no quorum either.
 		c.leader.progressTime = c.clock
 	}
@@ -122,8 +122,8 @@ func (c *Core) detectUnverifiedCommit() {
 	}
 }
 
-// hasHealthyPeerQuorum reports whether the healthy peers could commit without this leader.
-func (c *Core) hasHealthyPeerQuorum() bool {
+// hasReplacementQuorum reports whether the peers could commit without this leader.
+func (c *Core) hasReplacementQuorum() bool {
 	return c.hasQuorum(c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return c.getQuorumStatus(p), c.canReplaceLeader(p) }))
 }
 
