@@ -217,3 +217,16 @@ func TestSaturationEndsWithTheLeadership(t *testing.T) {
 		t.Errorf("verdict=%v as a follower, expected slow links", verdict)
 	}
 }
+
+func TestHandoffForDiskIsNoEvidenceOfSaturation(t *testing.T) {
+	c, delay := newCluster(t, 1, 5, 0), fault{sendDelay: 200 * time.Millisecond}
+	c.setFault(5, delay)
+	c.run(2 * time.Second)
+	c.setFault(5, fault{})
+	c.setFault(1, fault{isDiskFull: true})
+	c.run(2 * time.Second)
+	c.expectHandoffs(1)
+	c.setFault(c.leaderID, delay)
+	c.run(time.Second)
+	c.expectHandoffs(2)
+}

@@ -283,8 +283,8 @@ func (m *Monitor) excludeSaturation(now time.Duration, results *[codeCount]measu
 	if report.LeaderID != m.config.ID {
 		return
 	}
-	// A handoff in the current term is this member's own.
-	isSuccessor := last.term != 0 && last.term < report.Term && now-last.time < m.config.HoldDown
+	// A handoff in the current term is this member's own, and saturated links cause no disk fault.
+	isSuccessor := last.faultKinds&^faultKindDisk != 0 && last.term < report.Term && now-last.time < m.config.HoldDown
 	for _, code := range [...]Code{CodeLinkDelay, CodeSendDelay, CodeSendBacklog, CodeReceiveBacklog} {
 		if results[code].isExceeded() && (now < m.saturatedUntil || isSuccessor && m.hasPeerWithSlowLinks(now)) {
 			m.saturatedUntil, results[code] = now+saturationWindows*m.config.HealthyWindow, measurement{}
