@@ -122,3 +122,20 @@ func TestWindowOpensForLoadThatStartsDuringSlowSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
+	r := newFollower(t, discardNetwork{})
+	r.serving.mode, r.status.Leader, r.resendsAll = ModeServe, 2, false
+	request := proposal{make(state.Command, minSentBytes), func(state.Result, error) {}}
+	r.acceptProposals([]proposal{request, request})
+	for _, expected := range []int{1, 0} {
+		r.sendProposals()
+		for len(r.StepNeeded()) > 0 {
+			<-r.StepNeeded()
+		}
+		r.proposals.complete(r.proposals.sent[0].sequence, make([]state.Result, 1))
+		if actual := len(r.StepNeeded()); actual != expected {
+			t.Errorf("signalCount=%d with %d unsent batches, expected %d", actual, len(r.proposals.unsent), expected)
+		}
+	}
+}
