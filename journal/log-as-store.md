@@ -154,3 +154,36 @@ fewer compactions, so the two runs do not isolate their gain.
 
 `BenchmarkScale` with 2 million keys of 1,600 B and 11 million versions, on 8 cores: the checkpoint had 241 MB. A restart just before the next
 was due, with 1.8 GB to replay, took 9.6, 8.3 and 7.7 s, and all current values were in memory 57-58 s later.
+
+## The cleaner ignored compactions
+
+With a compaction every 45 s, a member [reached 17.6 GB](fault-runs.md#the-series-that-filled-the-disk). The guess was that trimming and checkpoints
+left the cleaner no time. One member's debug log of five minutes at that load did not support it: checkpoints took about a fifth of the time.
+But its five cleaning cycles took 13, 14, 25, 30 and 28 s, so a slower machine needs longer than the interval. Tests then showed two bugs:
+
+- **A compaction during a cycle selected no victims.** The checkpoint that ends a cycle considered only the victims that the previous budget had
+  deferred, which are the densest. The new, sparsest segments waited for all of those and for a checkpoint with another cause, which an idle store
+  never writes. That checkpoint now considers every segment if history was trimmed since the last selection.
+- **Loading values blocked cleaning**, for a minute per restart at the reference size. The two now alternate if under half of the segments' bytes are live.
+  A first version took that from `RetainedBytes`, which is too high until trimming ends. It now uses the checkpoint's count.
+
+| Test in `storage` | Retained, KB | Directory before, KB | After, KB |
+|---|---|---|---|
+| `TestCompactionDuringCleaningIsReclaimed` | 17 | 452 | 27 |
+| `TestFrequentRestartsDoNotStarveCleaning` | 242 | 1,960 | 575 |
+
+An uncommitted model compared the options. It ran one real store at 1/20 scale in virtual time, with Zipf writes of 2,100 B, no restarts and 24 intervals of 45 s.
+At cost 1, a checkpoint byte takes 45 ns and a relocated byte 20 ns. Those costs are assumed; the log above had about 28 ns per checkpoint byte.
+The table has the peak directory in GB, scaled to full size, for 7.5 to 7.7 GB retained, one run each:
+
+| Variant | Cost 1 | Cost 2 | Cost 3 |
+|---|---|---|---|
+| Before | 12.2 | 17.4 | 24.2 |
+| New victims after a compaction (chosen) | 12.2 | 14.8 | 18.5 |
+| A budget of 1/32 instead of 1/10 | 11.5 | 16.5 | 20.4 |
+| Both | 11.5 | 14.6 | 17.1 |
+
+The chosen variant wrote at most 2% more bytes. Over 48 intervals it peaked at 14.8 and 18.8 GB at costs 2 and 3. The smaller budget adds little and also
+changes catch-up, so it was left out. No cluster run has measured the gain, or shown that these bugs caused the 17.6 GB.
+
+A full disk still needs an operator. A test that values load on a full disk failed and was dropped: a due checkpoint precedes loading, and is retried indefinitely.

@@ -66,6 +66,15 @@ func (c *checkpoint) countValue(address uint64, length int) {
 	usage.valueBytes += int64(length)
 }
 
+// countLiveBytes estimates the retained data. Unlike mvcc.Stats.RetainedBytes, it
+// excludes compacted versions that are not trimmed yet.
+func (c *checkpoint) countLiveBytes() (total int64) {
+	for _, usage := range c.usage {
+		total += usage.valueBytes + usage.valueCount*recordOverheadBytes
+	}
+	return total
+}
+
 func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 	if err := s.log.SyncCold(); err != nil {
 		return err

@@ -31,8 +31,23 @@ type victim struct {
 
 func (v victim) getLiveFraction() float64 { return float64(v.liveBytes) / float64(v.FileBytes) }
 
+// getCleaningThreshold returns the live fraction below which a segment is a victim.
+func (m *maintenanceState) getCleaningThreshold(published *checkpoint, segmentNumber uint32) float64 {
+	switch {
+	case published.cause == causeCleaning && m.deferredVictims[segmentNumber]:
+		return transferCleaningThreshold
+	case published.cause == causeCleaning && m.trimmedRevision == m.plannedRevision:
+		// Without a compaction, cleaning finds no new victims, so it terminates on an idle store.
+		return 0
+	case published.hasTransferred:
+		return transferCleaningThreshold
+	default:
+		return cleaningThreshold
+	}
+}
+
 // listVictims returns the sparse segments among candidates, sparsest first.
-func listVictims(published *checkpoint, candidates []wal.Segment, threshold float64) []victim {
+func (m *maintenanceState) listVictims(published *checkpoint, candidates []wal.Segment) []victim {
 	var victims []victim
 	for _, segment := range candidates {
 		usage := published.usage[segment.Number]
@@ -40,7 +55,7 @@ func listVictims(published *checkpoint, candidates []wal.Segment, threshold floa
 		if !segment.IsCold {
 			candidate.liveBytes += usage.valueCount * recordOverheadBytes
 		}
-		if !usage.hasUnappliedEntry && candidate.getLiveFraction() < threshold {
+		if !usage.hasUnappliedEntry && candidate.getLiveFraction() < m.getCleaningThreshold(published, segment.Number) {
 			victims = append(victims, candidate)
 		}
 	}
@@ -55,19 +70,12 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 	if m.relocator != nil {
 		return
 	}
-	threshold := cleaningThreshold
-	if published.hasTransferred {
-		threshold = transferCleaningThreshold
-	}
-	if published.cause == causeCleaning {
-		// Cleaning finds no new victims by itself, so an idle store comes to rest.
-		candidates = slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return !m.deferredVictims[segment.Number] })
-		threshold = transferCleaningThreshold
-	}
+	victims := m.listVictims(published, candidates)
+	m.plannedRevision = m.trimmedRevision
 	budgetBytes := max(s.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(s.config.SegmentBytes))
 	selected, reclaimableBytes := map[uint32]bool{}, int64(0)
 	m.deferredVictims = map[uint32]bool{}
-	for _, victim := range listVictims(published, candidates, threshold) {
+	for _, victim := range victims {
 		if budgetBytes -= victim.liveBytes; budgetBytes >= 0 || len(selected) == 0 {
 			selected[victim.Number] = true
 			reclaimableBytes += victim.FileBytes - victim.liveBytes
@@ -84,6 +92,7 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 	}
 	isSelected := func(address uint64) bool { return selected[wal.GetSegmentNumber(address)] }
 	m.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
+	m.isCleaningUrgent = float64(published.countLiveBytes()) < cleaningThreshold*float64(s.log.GetUsage().SegmentBytes)
 }
 
 func (s *Storage) relocateValue(value []byte) (uint64, error) {

@@ -44,6 +44,10 @@ type maintenanceState struct {
 	release    releaseState
 	// deferredVictims are the segments that exceeded the last cleaning budget.
 	deferredVictims map[uint32]bool
+	// plannedRevision is trimmedRevision as of the last selection of victims.
+	plannedRevision int64
+	// isCleaningUrgent is true if garbage exceeded the retained data when relocator was created.
+	isCleaningUrgent bool
 	// hasCleaned and hasTransferred report events since the last checkpoint.
 	hasCleaned     bool
 	hasTransferred bool
@@ -109,7 +113,9 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	// An import replaces values, and needs the disk more than reads do.
 	if !s.machine.IsImporting() {
-		if didWork, err := store.LoadValuesStep(); didWork || err != nil {
+		// Urgent cleaning alternates with loading, which frequent restarts never let finish.
+		mustClean := s.maintenance.relocator != nil && s.maintenance.isCleaningUrgent
+		if didWork, err := store.LoadValuesStep(); didWork && !mustClean || err != nil {
 			return true, err
 		}
 	}
