@@ -207,8 +207,7 @@ Three of the short runs were worse, with one run each and no control:
 
 At `ed5f3b9` the matrix ran on a machine with 7% steal time, where members used 0.77 to 0.91 ms of CPU per write. The five directories filled the 78 GB disk after
 15 minutes. The largest then had 17.6 GB, about 2.6 times the estimated retained data, and it grew to 21 GB once maintenance failed for lack of space.
-The manual had advised twice the retained data, and now advises three times. With a compaction every 45 s, trimming and checkpoints
-probably leave the cleaner too little time; that was not profiled.
+The manual had advised twice the retained data, and now advises three times. The analysis found [two bugs in the cleaner](log-as-store.md#the-cleaner-ignored-compactions).
 
 | Fault | Victim | Disk | Write p99 | Failed writes | Leader changes |
 |---|---|---|---|---|---|
@@ -227,12 +226,16 @@ Alternating on that machine with 300,000 keys, neither failed a write: p99 was 2
 
 ## Delay on the leader
 
-At `ed5f3b9` this row had a write p99 of 143, 295 and 217 ms, against 40 to 67 ms at earlier commits. The last two runs had no steal time. The onset
-still costs only one second, so the difference lies later in the runs:
+At `ed5f3b9` this row had a write p99 of 143, 295 and 217 ms, against 40 to 67 ms at earlier commits. The first figure was wrongly attributed to steal time.
+The next guess was that `retryTracker` classified connections as their client's only endpoint. Four runs in a row on one cluster, with a log line for that, had 26, 215, 32 and
+215 ms and no such classification. In both slow runs, the victim returned to the mode `serve` exactly 10 s after the onset: its verdict had expired.
 
-- In the run with 217 ms, every second from the tenth on had a p99 of 213 to 229 ms, and a normal median. So the victim kept serving over 1% of the writes.
-  That fits connections that `retryTracker` wrongly classified as their client's only endpoint, which lasts a minute. It is not verified.
-- In the run with 295 ms, second 37 had a median of 229 ms. The cause is not known.
+The rule for saturation suspends the verdict of a successor whose links become slow just after a handoff, while a peer also has slow links. Two things made the victim look like one:
 
-Neither effect recurred in three alternating pairs of 35 s, with 300,000 keys, new clusters and no compaction. There, p99 was 105, 88 and 92 ms at `e892035`,
-and 91, 87 and 85 ms at `ed5f3b9`. So the onset has not regressed, and a regression in the later effects is neither shown nor excluded.
+- Its own handoff takes 200 ms on the delayed link, so it still led when that handoff was the latest.
+- The previous run's victim had recovered 5 s earlier, and still had its verdict. In the matrix, that is the row `bandwidth` on a follower.
+
+Each further slow measurement then extended the suspension, even on a follower. Three earlier pairs of runs had missed this because each had a new cluster.
+The rule now needs a handoff from an earlier term, and applies only while the member leads. Four runs of 45 s in a row then had 48, 35, 37 and 36 ms.
+
+The run with 295 ms also had one second with a median of 229 ms, 2 s after a compaction was due. That did not recur, and its cause is not known.

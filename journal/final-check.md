@@ -77,13 +77,23 @@ A reading of `e892035..ed5f3b9` found no defect that loses a write or gives a wr
 
     go test ./internal/sim -run TestSeeds -v -seed 1799390019959 -seeds 1 -trace-run
 
-This is the only failure in 100,000 seeds from 1799390000000. Nothing commits for 10 s, although three of five members are healthy. No data is lost and no answer is wrong. The sequenced channels of members 2 and 4
-are stalled while their datagrams pass, and members 1 and 4 have restarted and are not promoted yet. The trace shows two problems:
+At `ed5f3b9`, this was the only failure in 200,000 seeds: nothing committed for 10 s. The sequenced channels of members 2 and 4 were stalled while their
+datagrams passed. The other three included a rebooted disk, so a commit needed the operator, and status asks for that only after four leaders without a commit.
 
-- Member 4 leads for 6.9 s without a commit before it hands off. It does so 0.4 s after member 5, which had imported state, serves again.
-- The leadership then moves between members 2 and 4 three times. Each appends entries that reach nobody, so their logs are the longest.
+- **The first leader stayed for 6.9 s (bug 21).** It steps down only if healthy peers are a majority. Members 3 and 5 had just recovered from a partition, and a verdict
+  outlasts its fault by 10 s. The first guess, member 5's import, was wrong. A degraded peer now counts once it has waited 800 ms for entries with nothing to sync.
+  With only that change, the seed reaches the same state and the leader steps down after 1.2 s.
+- **Failed leaders could win again and again (bug 22).** They declined for 800 ms, exactly as long as degraded members. They now decline for 1.2 s.
+  The reviewer of the first fix found this, with 3,000 seeded runs of the consensus core: five voters, two of them stuck, and random degraded and restarted subsets.
 
-The root causes are not established, and whether `e892035` has the same failure is not known.
+| Variant | Time to the first commit in those runs |
+|---|---|
+| Before | 1,982 had none in 20 s |
+| First fix | 53 took 6 s or more, and the worst 13.9 s |
+| Both fixes | All under 6 s |
+
+The cost lies outside promise 5. If a degraded majority receives entries 1.5 s late, a run of 20 s now has one or two leader changes instead of none, and 3 to 10% fewer commits.
+Three voters with a stuck follower and a stalling leader disk have one. An election that only a failed leader can win takes 400 ms longer.
 
 ## Power loss
 
@@ -140,6 +150,12 @@ members, each member had all 457,146 recorded writes and the same `HashKV`, with
 | 18 | A load that filled half of the unsynced buffer within one sync moved the leadership 67 times in 15 s, because those handoffs ignore the hold-down. Writes committed, but the five members never all served | Seed 61023526 | It needs the smallest buffer with the slowest disks and the largest values, and no check counts leader changes. With those parameters, 150 seeds had 1,791 handoffs at `bcc75f9` and 1,826 at `d5d5461`, and all passed | Such a handoff needs a stalled disk that lacks a committed entry. `raft.TestBufferFilledWithinOneSyncCausesNoHandoff`, `health.TestBufferFilledByABurstCausesNoHandoff` |
 | 19 | An [overload of the disks](overload.md#disks-as-the-bottleneck) was not shed, and every write timed out | A benchmark with random values on a disk that slowed down | Overload tests limited the CPU, and disk faults added latency but capped no bandwidth | The window of sent writes follows the committed rate. `replica.TestDiskOverloadIsShedBeforeWritesTimeOut`, `TestSlowSyncsAloneShedNothing` |
 | 20 | A member [refused its backlog after a pause](overload.md#the-backlog-after-a-pause) although its peers were idle | The `freeze` row of the fault matrix | No test of a pause had enough calls to reach the limit | It redirects them. `api.TestMemberThatCannotServeRedirectsCallsBeyondTheLimit`, `replica.TestCallsAreDeflectedAfterALongPause` |
+| 21 | A leader with stuck sequenced channels [stayed while recovered followers still had their verdicts](#two-members-with-stalled-channels) | Seed 1799390019959 at `ed5f3b9` | The tests of stuck leaders had healthy followers, and a verdict usually ends within the simulator's timeout of 10 s | `raft.TestDegradedFollowersDoNotKeepStuckLeader` |
+| 22 | Two stuck members led in turn while the other three were degraded | Review of the fix of bug 21 | Bug 21 hid it, and the test of bug 13 had no degraded member | `raft.TestDegradedMembersCampaignBeforeFailedLeaders` |
+| 23 | **A member with 200 ms of delay kept serving clients.** It [took its own handoff as evidence of saturation](fault-runs.md#delay-on-the-leader), and the suspension outlasted its leadership | The `delay` row of the fault matrix | Handoffs in the policy's tests take no time, and no test had two delayed members within 10 s | `health.TestOwnHandoffIsNoEvidenceOfSaturation`, `health.TestSaturationEndsWithTheLeadership` |
+| 24 | A handoff for a disk counted as such evidence too, so a delayed successor stayed | Review of the fix of bug 23 | It needs three faults within 10 s | `health.TestHandoffForDiskIsNoEvidenceOfSaturation` |
+| 25 | The cleaner [ignored a compaction during its cycle](log-as-store.md#the-cleaner-ignored-compactions) | Analysis after the fault matrix filled the disk | Tests compacted only between cycles | `storage.TestCompactionDuringCleaningIsReclaimed` |
+| 26 | Loading values blocked cleaning, so frequent restarts grew the directory | Directory sizes in the power-loss run | No test restarted repeatedly before loading had ended | `storage.TestFrequentRestartsDoNotStarveCleaning`. Restarts within one cycle and its two checkpoints still prevent cleaning |
 
 The defects that benchmarks and other gRPC stacks showed are in [watch-delivery.md](watch-delivery.md#seeks), [overload.md](overload.md#twice-the-capacity),
 [log-as-store.md](log-as-store.md#deleting-files-stalled-syncs) and [grpc-server.md](grpc-server.md#other-grpc-stacks). A second reader
@@ -177,7 +193,7 @@ The run at `9213f0e` needed two more corrections:
   revision. The first correction excused such a compaction once history was lost, which was weaker. A client's compaction now has
   a guard instead, so its bytes differ and the oracle is unchanged. The seed passes, with both compactions. A second reader confirmed that.
 - `compat.TestLockAndElectionOverJSON` compared a base64 prefix that included two bits of a random lease ID, and rejected a correct key
-  in 1 of 22 runs and 1 of 100 repetitions. Its prefix now ends on a base64 group, and 100 repetitions passed. No second reader has reviewed that.
+  in 1 of 22 runs and 1 of 100 repetitions. Its prefix now ends on a base64 group, and 100 repetitions passed. A second reader found it as strict.
 
 Seed 61012190 exceeded the simulator's fault budget. The simulator assumed that a membership change cannot be appended after two
 request timeouts, and wiped one of three voters then. The leader was paused. It appended the addition of a fourth voter 1.0 s after
@@ -210,6 +226,7 @@ second leader stays. Disk faults and loss are masked meanwhile, but delay is not
 - Three fuzz runs ended with the engine's `context deadline exceeded` at the end of their 70 s, without a failing input:
   `wal.FuzzRecover`, and at `4f06306` `config.FuzzParseArguments` and `transport.FuzzFrames`. Each passed when repeated.
   At `9213f0e`, `transport.FuzzPacket` ended in that way in the second pass, after passing the first; it was not repeated.
+  `test/long-check` now accepts that error if it is the only one, the full duration has passed and the corpus is unchanged.
 
 ## Review of earlier test changes
 
@@ -218,6 +235,8 @@ second leader stays. Disk faults and loss are masked meanwhile, but delay is not
   5 minutes and one took 163 s, because each compaction with an unknown outcome stays open. The compactor now repeats a
   request until it has an answer, and the attempts become one operation. All 17 runs passed, each history in under 10 s.
   The pause does not wait for progress; `test/chaos` and `TestPausedMembersServeNoStaleRead` cover that.
+- **`TestSlowSyncsAloneShedNothing` got 5 s of fast syncs first.** That made it less strict than its uncommitted first version, to fit a cost of the fix of bug 19.
+  `TestWindowOpensForLoadThatStartsDuringSlowSyncs` restores the workload with weaker limits. A second reader accepted that as a [trade-off](overload.md), not as an equivalent.
 - The log writer's stop after a failed maintenance sync now has a test, `member.TestFailedMaintenanceSyncEndsAcknowledgements`.
 
 ## Review of the promises
