@@ -3,9 +3,9 @@
 The simulator, the random faults on real processes and the fuzzers ran again after each group of fixes: up to `77aeb5c` on as many as 34
 virtual machines with 8 cores each, and then with `test/long-check` on one with 32. The authors of this check had not written the server.
 
-**No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `ed5f3b9`, found no violation.**
-Its only failure was [the fuzz engine's](#after-the-shedding-of-queued-writes). The check at `e892035` had no failure.
-Further seeds at `ed5f3b9` then found [a liveness failure that is not fixed](#two-members-with-stalled-channels).
+**No run lost an acknowledged write or gave a wrong answer under faults. The last whole check, at `0be5d97`, had no failure.**
+It was `CI=true SEED=1799383283000 test/long-check`, run once, for 13 minutes. No test was skipped, and no log had a data race. Another 60,000 seeds from 1799410000000 passed on the same server code.
+The check at `ed5f3b9` had found no violation either, but 100,000 further seeds then found [bug 21](#two-members-with-stalled-channels), so rarer liveness bugs may remain.
 The one at `d5d5461` had two failed liveness checks: bug 18, and an error in the simulator's fault budget.
 
 Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
@@ -26,7 +26,8 @@ machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (
 | `77aeb5c` | 105,000 | 0 | 72 min, no failure | | |
 | `d5d5461` | 138,000 | 2 | 86 min, no failure | 39 for 60 s, no failure | 3 runs each, no failure |
 | `e892035` | 110,000 | 0 | 67 min, no failure | 39 for 50 s, no failure | 2 runs each, no failure |
-| **`ed5f3b9`, after the last fix** | **100,000** | **0** | **74 min, no failure** | **39 for 60 s; 1 ended by the engine** | **3 runs each, no failure** |
+| `ed5f3b9` | 200,000 | 1 | 74 min, no failure | 39 for 60 s; 1 ended by the engine | 3 runs each, no failure |
+| **`0be5d97`, after the last fix** | **100,000** | **0** | **74 min, no failure** | **39 for 60 s, no failure** | **3 runs each, no failure** |
 
 Random faults are `test/chaos`, with as many clusters of 3 members as of 5 and a different seed for each pair; the
 minutes are summed over the clusters. Where the wall clock was stepped, it was in both directions, by 1 s to 27 h.
@@ -38,10 +39,11 @@ minutes are summed over the clusters. Where the wall clock was stepped, it was i
 | `d5d5461` | 8 | 490 | 1.4 million | 24 | 0 | 5.2 million |
 | `e892035` | 6 | 442 | 1.4 million | 22 | 0 | 5.5 million |
 | `ed5f3b9` | 6 | 434 | 1.3 million | 25 | 0 | 6.9 million |
+| `0be5d97` | 6 | 509 | 1.8 million | 25 | 0 | 11 million |
 
-The last three checks also ran `test/compat`, `auth` and `backup` with race-instrumented servers, as often as `test/faults`. Their data
+The last four checks also ran `test/compat`, `auth` and `backup` with race-instrumented servers, as often as `test/faults`. Their data
 directories were on tmpfs, except for two clusters on ext4 for 13 minutes at `d5d5461`. All parts shared the cores, with one
-worker for each fuzz function at the lowest priority, so the slowest function executed only 16,000, 22,300 and 9,900 inputs.
+worker for each fuzz function at the lowest priority, so the slowest function executed only 16,000, 22,300, 9,900 and 31,900 inputs.
 The second was `SEED=70000000 SEED_COUNT=110000 MINUTES=11 RACE_ROUNDS=2 FUZZ_SECONDS=50 test/long-check`.
 
 At first the script ran the seeds in one process. At a low priority beside the clusters it used under 2 of 32 cores while others were idle, probably because
