@@ -219,7 +219,9 @@ The manual had advised twice the retained data, and now advises three times. The
 | `loss-in` | follower | New cluster | 41 | 0 | 0 |
 
 Once a majority's disks are full, neither a compaction nor a checkpoint can be written, so the cluster does not free space by itself.
-These three faults were run again. The later rows of the series ran on the new cluster.
+These three faults were run again, with 1% steal time, and had a write p99 of 17 to 23 ms. The later rows of the series ran on the new cluster.
+The rows with 7% steal time had 29 to 83 ms, apart from [`delay` on the leader](#delay-on-the-leader). `loss-client` failed 104 writes on a follower. On the leader,
+828 of 300,000 watches were resynchronized: an idle watch whose progress is lost resumes from an old revision, which may be compacted.
 
 `cpu-saturation` failed most writes on that machine. So did `e892035` there (112,394 failed writes), under heavier steal time and without alternation.
 Alternating on that machine with 300,000 keys, neither failed a write: p99 was 2,654 and 2,359 ms at `e892035`, and 2,392 and 1,262 ms at `ed5f3b9`.
