@@ -187,3 +187,17 @@ machine. That suggested a regression, so the two alternated on a third machine. 
 
 Both commits miss 15 ms there, mostly in the last 5 s. That would fit the disk's slowdown under sustained writes, but the disk was not monitored and no
 profile was taken. These runs do not exclude a regression of about 4 ms.
+
+## The tail at `0be5d97`
+
+The runs of [the performance page](../docs/performance.md#cpu-memory-and-disk) sampled `/proc/diskstats`, and had at most 1% steal time.
+
+- **Random values.** The run with a p99 of 215 ms had 12 to 24 ms in each of its first 19 seconds, and 274 ms in the last. In that second the mean latency of a disk write
+  rose from 0.2 to 4.4 ms. Three runs on tmpfs had 11.1 to 11.5 ms. So the slow tail is the disk's, as guessed above.
+- In one run each on the disk and on tmpfs with `GODEBUG=gctrace=1`, members collected every 2 to 3 s in both, and most of those seconds had a p99 under 16 ms.
+  The slow second in the middle of each run (28 and 24 ms) coincided with a collection of the generator.
+- **The reference load.** Both runs with 26 ms began with slower disk writes (0.4 and 0.5 ms over 5 s, just after the preload), as did `v0.1.0`'s run with 26 ms.
+  One also had a second with 156 ms, and its generator lagged by up to 126 ms. Three pairs do not separate the two commits.
+
+etcd's limit on tmpfs is at least 10,500 writes/s, not the 6,700 tried above. Four times that is near this machine's limit: 48,000 writes/s took 13.7 cores in the two
+runs that passed. One run on another machine failed from its first second to about second 45 with 2% steal time, at 16.7 cores, and then recovered under the same load. It was not profiled.

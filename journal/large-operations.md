@@ -60,6 +60,19 @@ That is about the whole time of a stream, so 2x etcd is at the edge of what any 
 The ratio of 0.7 was noise, and not a confirmation round: creation needs none. steadykv took 1.5-5.0 and etcd 2.5-7.1 in
 several runs. Both only open a stream and answer locally, so no 2x is to be expected.
 
+## Renewing 100 leases
+
+Control builds of `0be5d97` ran `lease-renew` with 20,000 keys, three times each, alternately. Times are in ms.
+
+| Variant | steadykv | etcd |
+|---|---|---|
+| Unchanged | 5.0, 4.8, 5.4 | 6.1, 6.3, 6.2 |
+| The streams are open before the measurement | 4.6, 4.5, 4.5 | 4.4, 6.0, 7.5 |
+| No batching delay | 4.4, 4.7, 4.4 | |
+| A member answers without asking the leader, which is incorrect | 3.0, 3.3, 2.9 | |
+
+The guesses were the batching delay and the opening of streams, and each explains about 0.5 ms. Half of etcd's time is 3.1 ms, which leaves nothing for the renewal itself.
+
 ## etcd's lease rows
 
 The benchmark stopped there. The first guess was that etcd grants slowly, and bounding the grants changed nothing. It

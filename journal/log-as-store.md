@@ -187,3 +187,13 @@ The chosen variant wrote at most 2% more bytes. Over 48 intervals it peaked at 1
 changes catch-up, so it was left out. No cluster run has measured the gain, or shown that these bugs caused the 17.6 GB.
 
 A full disk still needs an operator. A test that values load on a full disk failed and was dropped: a due checkpoint precedes loading, and is retried indefinitely.
+
+## The first trim delays the applier
+
+In both [30-minute runs](../docs/benchmarks.md#thirty-minutes) at `0be5d97`, the first compaction that removed history made members deflect calls for lag, 15 and 16 times
+within 11 s. The worst seconds had a write p99 of 406 and 106 ms in one run, and 108 ms in the other, with 1 to 5% steal time. The later compactions caused no deflection.
+
+A CPU profile of one member over those 12 s has 6.0 s of maintenance beside 2.1 s of the applier: 2.0 s of trimming, then 4.0 s of the checkpoint's scan.
+Both spend most of that time reading table entries, with the lock that the applier needs. All five members do this at the same moment, so deflection cannot help.
+Why only the first compaction does so is not known. The one run at `ed5f3b9`, with the same trimming code, had no second over 100 ms there.
+Starting each member's trim after a different delay was not tried.
