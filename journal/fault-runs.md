@@ -226,6 +226,8 @@ The rows with 7% steal time had 29 to 83 ms, apart from [`delay` on the leader](
 `cpu-saturation` failed most writes on that machine. So did `e892035` there (112,394 failed writes), under heavier steal time and without alternation.
 Alternating on that machine with 300,000 keys, neither failed a write: p99 was 2,654 and 2,359 ms at `e892035`, and 2,392 and 1,262 ms at `ed5f3b9`.
 
+The series at `0be5d97` starts a new cluster for every four faults, so it does not show whether one cluster would now fit that disk for the whole matrix.
+
 ## Delay on the leader
 
 At `ed5f3b9` this row had a write p99 of 143, 295 and 217 ms, against 40 to 67 ms at earlier commits. The first figure was wrongly attributed to steal time.
