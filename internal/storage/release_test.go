@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -80,8 +81,8 @@ func TestCheckpointIsNotTruncatedWhileRecoveryMayNeedIt(t *testing.T) {
 		}
 		return nil
 	})
-	if err := f.storage.writeCheckpointNow(); !vfs.IsNoSpace(err) {
-		t.Fatalf("the checkpoint returned %v, expected a full disk", err)
+	if err := f.storage.writeCheckpointNow(); !errors.Is(err, vfs.ErrSyncFailed) {
+		t.Fatalf("the checkpoint returned %v, expected a failed sync", err)
 	}
 	_, err := f.storage.stepRelease()
 	f.requireNoError(err)

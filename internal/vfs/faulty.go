@@ -131,7 +131,7 @@ func (f *Faulty) injectSyncFault(path string) error {
 	f.mutex.Unlock()
 	fault.sleep(delay)
 	if fault.SyncError {
-		return &fs.PathError{Op: "sync (injected fault)", Path: path, Err: syscall.EIO}
+		return markSyncFailure(&fs.PathError{Op: "sync (injected fault)", Path: path, Err: syscall.EIO})
 	}
 	return nil
 }

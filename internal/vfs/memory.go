@@ -298,7 +298,7 @@ func (m *Memory) SyncDirectory(path string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err := m.runHook(OperationSyncDirectory, path); err != nil {
-		return err
+		return markSyncFailure(err)
 	}
 	m.syncNames(filepath.Clean(path))
 	return nil
@@ -429,7 +429,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 func (f *memoryFile) Sync() error {
 	return f.runLocked(func() error {
 		if err := f.memory.runHook(OperationSync, f.path); err != nil {
-			return err
+			return markSyncFailure(err)
 		}
 		for _, write := range f.inode.unsynced {
 			f.inode.durable = writeBytes(f.inode.durable, write.data, write.offset)

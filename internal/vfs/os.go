@@ -59,7 +59,7 @@ func (OS) SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(markSyncFailure(directory.Sync()), directory.Close())
 }
 
 // List implements FS.
@@ -95,7 +95,7 @@ type osFile struct {
 
 func (f *osFile) Alignment() int { return max(f.directAlignment, SectorBytes) }
 
-func (f *osFile) Sync() error { return syncData(f.File) }
+func (f *osFile) Sync() error { return markSyncFailure(syncData(f.File)) }
 
 func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()

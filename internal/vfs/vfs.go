@@ -12,17 +12,6 @@ import (
 	"unsafe"
 )
 
-// ErrNoSpace matches, through errors.Is, an operation that failed on a full disk.
-const ErrNoSpace = syscall.ENOSPC
-
-// ErrLocked is returned by Lock when the lock is held already.
-var ErrLocked = errors.New("locked by another process")
-
-// IsNoSpace reports whether err was caused by a full disk or an exhausted quota.
-func IsNoSpace(err error) bool {
-	return errors.Is(err, ErrNoSpace) || errors.Is(err, syscall.EDQUOT)
-}
-
 // SectorBytes is the unit that a disk writes atomically, and the smallest
 // result of File.Alignment.
 const SectorBytes = 512
@@ -69,8 +58,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the contents and the size durable. After a failure, the
-	// unsynced contents are undefined.
+	// Sync makes the contents and the size durable. An error matches ErrSyncFailed,
+	// and leaves the unsynced contents undefined.
 	Sync() error
 	// Truncate shortens a file that has no unsynced writes. It may be durable at once.
 	Truncate(size int64) error

@@ -73,7 +73,7 @@ func (f *volatileFile) Sync() error {
 	defer f.mutex.Unlock()
 	for _, write := range f.unsynced {
 		if _, err := f.File.WriteAt(write.data, write.offset); err != nil {
-			return err
+			return markSyncFailure(err)
 		}
 	}
 	f.unsynced = nil

@@ -43,7 +43,7 @@ const (
 )
 
 // ErrCorrupt is wrapped by errors that report damage to synced data.
-var ErrCorrupt = errors.New("data directory is corrupt")
+var ErrCorrupt = vfs.ErrCorrupt
 
 // Checksum continues the CRC-32C seed over data.
 func Checksum(seed uint32, data []byte) uint32 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -19,6 +20,8 @@ var ErrSegmentFreed = errors.New("segment was freed")
 
 // ReadValue fills destination with the record data at address. It reads unsynced
 // records from memory, without waiting for any I/O. It verifies no checksum.
+// The error matches ErrSegmentFreed, or ErrCorrupt if the segment is missing, short
+// or unreadable. Any other error of the file system satisfies vfs.IsTransient.
 func (l *Log) ReadValue(address uint64, destination []byte) error {
 	if len(destination) == 0 {
 		return nil
@@ -58,6 +61,8 @@ func (l *Log) ReadValue(address uint64, destination []byte) error {
 		err = ErrSegmentFreed
 	case errors.Is(err, io.EOF):
 		err = fmt.Errorf("%w: %q is too short", ErrCorrupt, l.getSlotPath(source.Slot))
+	case errors.Is(err, fs.ErrNotExist) || vfs.IsDeviceFailure(err):
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	if err != nil {
 		return fmt.Errorf("read %d bytes at address %#x: %w", len(destination), address, err)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package vfs
+
+import "syscall"
+
+const errFileSystemCorrupt = syscall.EIO
