@@ -31,6 +31,11 @@ type DiskFault struct {
 	SyncError bool `json:"sync_error,omitempty"`
 	// NoSpace fails every write and file creation with ErrNoSpace.
 	NoSpace bool `json:"no_space,omitempty"`
+	// OpenErrno, unless it is 0, fails every operation that needs a new descriptor.
+	// ReadErrno fails every read, and WriteErrno every write and file creation.
+	OpenErrno  syscall.Errno `json:"open_errno,omitempty"`
+	ReadErrno  syscall.Errno `json:"read_errno,omitempty"`
+	WriteErrno syscall.Errno `json:"write_errno,omitempty"`
 }
 
 // p99StandardScore is the 99th percentile of the standard normal distribution.
@@ -96,12 +101,16 @@ func (a activeFault) sleep(duration time.Duration) {
 	}
 }
 
+func (f *Faulty) getFault() activeFault {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.active
+}
+
 // waitWhileHung returns the first fault that is not a hang.
 func (f *Faulty) waitWhileHung() activeFault {
 	for {
-		f.mutex.Lock()
-		fault := f.active
-		f.mutex.Unlock()
+		fault := f.getFault()
 		if !fault.Hang {
 			return fault
 		}
@@ -117,11 +126,24 @@ func (f *Faulty) waitWhileStalled() activeFault {
 	return fault
 }
 
-func (f *Faulty) injectWriteFault(path string) error {
-	if f.waitWhileStalled().NoSpace {
-		return &fs.PathError{Op: "write (injected fault)", Path: path, Err: ErrNoSpace}
+// newInjectedError returns nil if errno is 0.
+func newInjectedError(operation Operation, path string, errno syscall.Errno) error {
+	if errno == 0 {
+		return nil
 	}
-	return nil
+	return &fs.PathError{Op: string(operation) + " (injected fault)", Path: path, Err: errno}
+}
+
+func (f *Faulty) injectOpenFault(path string) error {
+	return newInjectedError(OperationOpen, path, f.getFault().OpenErrno)
+}
+
+func (f *Faulty) injectWriteFault(path string) error {
+	fault := f.waitWhileStalled()
+	if fault.NoSpace {
+		fault.WriteErrno = ErrNoSpace
+	}
+	return newInjectedError(OperationWrite, path, fault.WriteErrno)
 }
 
 func (f *Faulty) injectSyncFault(path string) error {
@@ -131,13 +153,16 @@ func (f *Faulty) injectSyncFault(path string) error {
 	f.mutex.Unlock()
 	fault.sleep(delay)
 	if fault.SyncError {
-		return markSyncFailure(&fs.PathError{Op: "sync (injected fault)", Path: path, Err: syscall.EIO})
+		return markSyncFailure(newInjectedError(OperationSync, path, syscall.EIO))
 	}
 	return nil
 }
 
 // Open implements FS.
 func (f *Faulty) Open(path string, flags OpenFlags) (File, error) {
+	if err := f.injectOpenFault(path); err != nil {
+		return nil, err
+	}
 	if flags&Create != 0 {
 		if err := f.injectWriteFault(path); err != nil {
 			return nil, err
@@ -164,10 +189,21 @@ func (f *Faulty) Rename(oldPath, newPath string) error {
 
 // SyncDirectory implements FS.
 func (f *Faulty) SyncDirectory(path string) error {
+	if err := f.injectOpenFault(path); err != nil {
+		return err
+	}
 	if err := f.injectSyncFault(path); err != nil {
 		return err
 	}
 	return f.FS.SyncDirectory(path)
+}
+
+// List implements FS.
+func (f *Faulty) List(path string) ([]string, error) {
+	if err := f.injectOpenFault(path); err != nil {
+		return nil, err
+	}
+	return f.FS.List(path)
 }
 
 type faultyFile struct {
@@ -177,7 +213,9 @@ type faultyFile struct {
 }
 
 func (f *faultyFile) ReadAt(destination []byte, offset int64) (int, error) {
-	f.faulty.waitWhileHung()
+	if err := newInjectedError(OperationRead, f.path, f.faulty.waitWhileHung().ReadErrno); err != nil {
+		return 0, err
+	}
 	return f.File.ReadAt(destination, offset)
 }
 

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,10 +13,10 @@ import (
 	"syscall"
 )
 
-// Operation names a call that changes a Memory file system.
+// Operation names a call to a Memory file system.
 type Operation string
 
-// The operations that a Memory hook sees.
+// The operations that the hook of SetHook sees.
 const (
 	OperationCreate        Operation = "create"
 	OperationWrite         Operation = "write"
@@ -24,6 +25,13 @@ const (
 	OperationRemove        Operation = "remove"
 	OperationRename        Operation = "rename"
 	OperationSyncDirectory Operation = "sync directory"
+)
+
+// The operations that the hook of SetReadHook sees. OperationOpen is part of every
+// call that needs a new descriptor.
+const (
+	OperationOpen Operation = "open"
+	OperationRead Operation = "read"
 )
 
 // Memory is a deterministic in-memory file system that tracks what is durable.
@@ -37,16 +45,26 @@ type Memory struct {
 	nameChanges  []nameChange
 	locks        map[string]bool
 	// generation counts crashes. Handles of an earlier generation are closed.
-	generation    int
-	capacityBytes int64
-	openFileCount int
-	hook          func(Operation, string) error
+	generation     int
+	capacityBytes  int64
+	openFileCount  int
+	hook, readHook func(Operation, string) error
 }
 
 type inode struct {
 	data     []byte
 	durable  []byte
 	unsynced []extent
+	// hasLostWrites is true if data has writes that a failed sync dropped from unsynced.
+	hasLostWrites bool
+}
+
+// applyUnsynced returns contents with the unsynced writes.
+func (i *inode) applyUnsynced(contents []byte) []byte {
+	for _, write := range i.unsynced {
+		contents = writeBytes(contents, write.data, write.offset)
+	}
+	return contents
 }
 
 // extent is one write to a file.
@@ -80,12 +98,20 @@ func NewMemory() *Memory {
 	}
 }
 
-// SetHook makes every Operation call hook first, and fail without any effect if
-// hook returns an error. The hook must not call m. A nil hook removes it.
+// SetHook makes every change call hook first, and fail if hook returns an error. The
+// failure has no effect, except that EIO from a file's sync leaves its unsynced writes
+// readable but never durable, as on Linux. The hook must not call m. A nil hook removes it.
 func (m *Memory) SetHook(hook func(operation Operation, path string) error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.hook = hook
+}
+
+// SetReadHook is SetHook for OperationOpen and OperationRead.
+func (m *Memory) SetReadHook(hook func(operation Operation, path string) error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readHook = hook
 }
 
 // SetCapacity makes a write fail with ErrNoSpace, after storing the sectors
@@ -222,8 +248,12 @@ func writeBytes(contents, data []byte, offset int64) []byte {
 }
 
 func (m *Memory) runHook(operation Operation, path string) error {
-	if m.hook != nil {
-		if err := m.hook(operation, path); err != nil {
+	hook := m.hook
+	if operation == OperationOpen || operation == OperationRead {
+		hook = m.readHook
+	}
+	if hook != nil {
+		if err := hook(operation, path); err != nil {
 			return &fs.PathError{Op: string(operation), Path: path, Err: err}
 		}
 	}
@@ -247,6 +277,9 @@ func (m *Memory) Open(path string, flags OpenFlags) (File, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	path = filepath.Clean(path)
+	if err := m.runHook(OperationOpen, path); err != nil {
+		return nil, err
+	}
 	if m.files[path] == nil {
 		if flags&Create == 0 {
 			return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ENOENT}
@@ -254,6 +287,9 @@ func (m *Memory) Open(path string, flags OpenFlags) (File, error) {
 		if err := m.changeName(OperationCreate, path, nameChange{newPath: path, file: &inode{}}); err != nil {
 			return nil, err
 		}
+	}
+	if file := m.files[path]; flags&DropCache != 0 && file.hasLostWrites {
+		file.data, file.hasLostWrites = file.applyUnsynced(slices.Clone(file.durable)), false
 	}
 	m.openFileCount++
 	return &memoryFile{memory: m, path: path, inode: m.files[path], generation: m.generation, isDirect: flags&Direct != 0}, nil
@@ -297,6 +333,9 @@ func (m *Memory) MakeDirectory(path string) error {
 func (m *Memory) SyncDirectory(path string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if err := m.runHook(OperationOpen, path); err != nil {
+		return err
+	}
 	if err := m.runHook(OperationSyncDirectory, path); err != nil {
 		return markSyncFailure(err)
 	}
@@ -328,6 +367,9 @@ func (m *Memory) syncNames(directory string) {
 func (m *Memory) List(path string) ([]string, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if err := m.runHook(OperationOpen, path); err != nil {
+		return nil, err
+	}
 	if path = filepath.Clean(path); !m.directories[path] {
 		return nil, &fs.PathError{Op: "list", Path: path, Err: syscall.ENOENT}
 	}
@@ -394,6 +436,9 @@ func (f *memoryFile) Alignment() int { return SectorBytes }
 
 func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err error) {
 	err = f.runLocked(func() error {
+		if err := f.memory.runHook(OperationRead, f.path); err != nil {
+			return err
+		}
 		if count = copy(destination, f.inode.data[min(offset, int64(len(f.inode.data))):]); count < len(destination) {
 			return io.EOF
 		}
@@ -429,12 +474,12 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 func (f *memoryFile) Sync() error {
 	return f.runLocked(func() error {
 		if err := f.memory.runHook(OperationSync, f.path); err != nil {
+			if errors.Is(err, syscall.EIO) {
+				f.inode.unsynced, f.inode.hasLostWrites = nil, true
+			}
 			return markSyncFailure(err)
 		}
-		for _, write := range f.inode.unsynced {
-			f.inode.durable = writeBytes(f.inode.durable, write.data, write.offset)
-		}
-		f.inode.unsynced = nil
+		f.inode.durable, f.inode.unsynced = f.inode.applyUnsynced(f.inode.durable), nil
 		return nil
 	})
 }

@@ -24,6 +24,9 @@ func (OS) Open(path string, flags OpenFlags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if flags&DropCache != 0 {
+		dropCachedPages(file)
+	}
 	opened := &osFile{File: file}
 	if flags&Direct != 0 {
 		opened.directAlignment = enableDirectIO(file)

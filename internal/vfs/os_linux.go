@@ -25,6 +25,10 @@ func enableDirectIO(file *os.File) int {
 	return max(alignment, SectorBytes)
 }
 
+func dropCachedPages(file *os.File) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It fails only where it is not supported.
+}
+
 func syncData(file *os.File) error {
 	for {
 		err := unix.Fdatasync(int(file.Fd()))

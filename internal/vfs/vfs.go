@@ -31,6 +31,9 @@ const (
 	// come from NewAlignedBuffer, with an offset and a length that are multiples
 	// of File.Alignment. Reads have no restriction.
 	Direct
+	// DropCache discards the file's clean pages first. After a failed sync they can
+	// hold data that the device lacks, and that no later sync writes.
+	DropCache
 )
 
 // FS is a file system. Its methods are safe for concurrent use. A missing path

@@ -59,6 +59,8 @@ type Log struct {
 	cold           segmentWriter // owned by maintenance
 	isColdSyncSlow bool          // owned by maintenance
 	files          fileCache
+	// fileReads has an element for each read of a file in progress.
+	fileReads chan struct{}
 
 	// mutex guards the fields below. It is never held across I/O.
 	mutex sync.Mutex
@@ -198,8 +200,8 @@ func (l *Log) signalPending() { wait.Notify(l.pending) }
 
 // WriteBatch writes all buffered frames of the oldest segment, and reports
 // whether a batch awaits SyncBatch. It writes nothing more until then: recovery
-// relies on every earlier batch being synced. After an error that matches
-// vfs.IsNoSpace it can be called again; any other error is final.
+// relies on every earlier batch being synced. After an error that satisfies
+// vfs.IsTransient it can be called again; any other error is final.
 func (l *Log) WriteBatch() (bool, error) {
 	writer := &l.writer
 	if len(writer.batch) > 0 {
@@ -290,7 +292,7 @@ func (l *Log) switchSegment(number uint32) error {
 }
 
 func (l *Log) recordWriteError(err error) error {
-	if vfs.IsNoSpace(err) {
+	if vfs.IsTransient(err) {
 		return fmt.Errorf("write the log: %w", err)
 	}
 	return l.recordFailure(fmt.Errorf("write the log: %w", err))
@@ -315,8 +317,7 @@ func (l *Log) wakeWaiters() {
 
 // SyncBatch syncs the batch that WriteBatch wrote and returns its highest tag,
 // or 0. It calls beforePublish with the new synced address before anyone can
-// observe it. An error is final, and never matches vfs.IsNoSpace, because the
-// kernel may have dropped the data.
+// observe it. An error is final, because the kernel may have dropped the data.
 func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64)) (tag uint64, err error) {
 	writer := &l.writer
 	if len(writer.batch) == 0 {
@@ -325,7 +326,7 @@ func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64)) (tag uint64, e
 	batch := writer.batch
 	writer.batch = batch[:0]
 	if err := writer.file.Sync(); err != nil {
-		return 0, l.recordFailure(fmt.Errorf("sync the log: %s", err.Error()))
+		return 0, l.recordFailure(fmt.Errorf("sync the log: %w", err))
 	}
 	beforePublish(writer.last.end)
 	now := l.config.Now()
@@ -394,7 +395,7 @@ func (l *Log) WaitSynced(ctx context.Context, address uint64) error {
 // Activity describes the writer.
 type Activity struct {
 	// InFlightAge is how long the current batch has been in its write and sync,
-	// retries on a full disk included. It is 0 when the writer is idle.
+	// retries included. It is 0 when the writer is idle.
 	InFlightAge time.Duration
 	// LastBatchDuration is the write plus the sync of the last finished batch.
 	LastBatchDuration time.Duration

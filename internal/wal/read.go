@@ -11,8 +11,14 @@ import (
 	"steadykv/internal/vfs"
 )
 
-// maxCachedFiles bounds the descriptors that stay open for reads.
-const maxCachedFiles = 64
+const (
+	// maxCachedFiles bounds the descriptors that stay open for reads.
+	maxCachedFiles = 64
+	// maxFileReads bounds the concurrent reads of files, each of which can hold a descriptor.
+	maxFileReads = 64
+	// MaxReadDescriptors bounds the descriptors that ReadValue uses.
+	MaxReadDescriptors = maxCachedFiles + maxFileReads
+)
 
 // ErrSegmentFreed is returned for an address whose segment was freed: the value
 // was trimmed or relocated after the caller looked up its address.
@@ -74,6 +80,8 @@ func (l *Log) ReadValue(address uint64, destination []byte) error {
 // An open one is read directly: a cached read that races with a direct write can
 // leave an outdated page in the cache.
 func (l *Log) readSegment(source *segment, isOpen bool, offset int64, destination []byte) error {
+	l.fileReads <- struct{}{}
+	defer func() { <-l.fileReads }()
 	if isOpen {
 		file, err := l.config.FS.Open(l.getSlotPath(source.Slot), vfs.Direct)
 		if err != nil {

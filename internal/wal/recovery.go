@@ -27,7 +27,10 @@ type End struct {
 
 // New returns a log that is usable once Recover has succeeded.
 func New(config Config) *Log {
-	return &Log{config: config, pending: make(chan struct{}, 1), table: segmentTable{segments: map[uint32]*segment{}}}
+	return &Log{
+		config: config, pending: make(chan struct{}, 1), fileReads: make(chan struct{}, maxFileReads),
+		table: segmentTable{segments: map[uint32]*segment{}},
+	}
 }
 
 // foundFile is a file in the directory during recovery.
@@ -135,7 +138,7 @@ func (r *recovery) listFiles(start Start) error {
 }
 
 func (r *recovery) inspectFile(slot uint32, needsHeader bool) (*foundFile, error) {
-	handle, err := r.log.config.FS.Open(r.log.getSlotPath(slot), vfs.Direct)
+	handle, err := r.log.config.FS.Open(r.log.getSlotPath(slot), vfs.Direct|vfs.DropCache)
 	if err != nil {
 		return nil, err
 	}

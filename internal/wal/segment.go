@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -146,7 +147,9 @@ func (l *Log) beginSegment(writer *segmentWriter, description Segment) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err != nil {
-		l.table.addToPool(free)
+		if !errors.Is(err, fs.ErrNotExist) {
+			l.table.addToPool(free)
+		}
 		return err
 	}
 	description.Slot, description.FileBytes = free.slot, free.fileBytes
@@ -218,10 +221,8 @@ func (l *Log) ShrinkPool(expectedBytes int64) (didWork bool, err error) {
 
 // EmptyPool removes every free file that occupies space.
 func (l *Log) EmptyPool() (err error) {
-	for didWork := true; didWork; {
-		var removalErr error
-		didWork, removalErr = l.removeExcessFile(0)
-		err = errors.Join(err, removalErr)
+	for didWork := true; didWork && err == nil; {
+		didWork, err = l.removeExcessFile(0)
 	}
 	return err
 }
@@ -233,7 +234,12 @@ func (l *Log) removeExcessFile(keptCount int) (didWork bool, err error) {
 	if !hasExcess {
 		return false, nil
 	}
-	return true, l.config.FS.Remove(l.getSlotPath(excess.slot))
+	if err = vfs.RemoveIfPresent(l.config.FS, l.getSlotPath(excess.slot)); err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.table.unusable = append(l.table.unusable, excess)
+	}
+	return true, err
 }
 
 func (t *segmentTable) getIdlePoolSize() int { return 1 + len(t.segments)/poolDivisor }
