@@ -16,6 +16,7 @@ import (
 // In a chunk of current state an entry is a key, a has-version byte and
 // optionally the key's latest version. A listing has every key that the source
 // retains, so that the receiver can drop keys whose tombstones are compacted.
+// A chunk whose end cursor precedes its start cursor only moves the cursor.
 //
 // In a chunk of history an entry is the change ID of a version, a has-version
 // byte, and either the version directly below it or nothing, which says that no
@@ -91,6 +92,11 @@ type transferHeader struct {
 	revision, compactRevision int64
 	startCursor, endCursor    scanCursor
 	isLast                    bool
+}
+
+func (h *transferHeader) appendTo(destination []byte) []byte {
+	destination = appendVarints(append(destination, h.kind), h.revision, h.compactRevision)
+	return wire.AppendBool(h.endCursor.appendTo(h.startCursor.appendTo(destination)), h.isLast)
 }
 
 // chunkEntry is a decoded entry. item.record is zero if it has no version.
@@ -221,8 +227,7 @@ func (b *chunkBuilder) addHistory(keyID uint32, key []byte, syncedRevision int64
 }
 
 func (b *chunkBuilder) appendTo(destination []byte) (chunk []byte, changedBytes int64) {
-	destination = appendVarints(append(destination, b.kind), b.revision, b.compactRevision)
-	destination = wire.AppendBool(b.endCursor.appendTo(b.startCursor.appendTo(destination)), b.isLast)
+	destination = b.transferHeader.appendTo(destination)
 	var keys keyCodec
 	for i := range b.items {
 		it, start := &b.items[i], len(destination)

@@ -10,8 +10,14 @@ import (
 	"steadykv/internal/wire"
 )
 
-// maxSyncedRanges bounds a rangeMap, which every catch-up request carries.
-const maxSyncedRanges = 256
+const (
+	// maxSyncedRanges and maxSyncedRangeBytes bound a rangeMap, which every
+	// catch-up request and checkpoint carries.
+	maxSyncedRanges     = 256
+	maxSyncedRangeBytes = 4 << 20
+	// minMergeableRanges is the shortest rangeMap that mergeClosest accepts.
+	minMergeableRanges = 4
+)
 
 // syncedRange covers the keys from start up to the next range's start.
 type syncedRange struct {
@@ -49,10 +55,17 @@ func (m rangeMap) assign(start, end []byte, revision int64) rangeMap {
 		result = append(append(result, syncedRange{bytes.Clone(end), m[last].revision}), m[last+1:]...)
 	}
 	result = slices.CompactFunc(result, func(a, b syncedRange) bool { return a.revision == b.revision })
-	for len(result) > maxSyncedRanges {
+	for len(result) > maxSyncedRanges || len(result) >= minMergeableRanges && result.countKeyBytes() > maxSyncedRangeBytes {
 		result = result.mergeClosest(end)
 	}
 	return result
+}
+
+func (m rangeMap) countKeyBytes() (total int) {
+	for _, r := range m {
+		total += len(r.start)
+	}
+	return total
 }
 
 // mergeClosest joins two adjacent ranges at the lower revision, which is safe

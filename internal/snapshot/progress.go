@@ -103,11 +103,9 @@ type meter struct {
 	seconds, linkBytes, writeBytes float64
 }
 
-func (m *meter) beginStream(isNewRound bool) {
-	if m.hasPrevious = false; isNewRound {
-		m.roundBytes, m.coveredKeys, m.remainingKeys = 0, 0, 0
-	}
-}
+func (m *meter) beginStream() { m.hasPrevious = false }
+
+func (m *meter) beginRound() { m.roundBytes, m.coveredKeys, m.remainingKeys = 0, 0, 0 }
 
 func (m *meter) addResponse(now time.Duration, messageBytes int, decoded *response) {
 	m.transferredBytes += int64(messageBytes)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
 
@@ -22,8 +23,8 @@ type ReceiverConfig struct {
 	Machine *state.Machine
 	// ApplyTransfer logs a record, which it may retain, and applies it to Machine.
 	ApplyTransfer func(record []byte) error
-	// SmallRoundBytes is the size of a round after which the final one starts.
-	// Zero selects the default.
+	// SmallRoundBytes is the size of a round after which the final one starts, and
+	// the least unconfirmed data that causes a rewind. Zero selects the default.
 	SmallRoundBytes int64
 }
 
@@ -42,6 +43,8 @@ type Receiver struct {
 	// isRoundWhole is set if roundBytes covers the round from its first key.
 	isRoundWhole                   bool
 	roundBytes, previousRoundBytes int64
+	// checkedCompactRevision is the compact revision at the last call of NeedsRewind.
+	checkedCompactRevision int64
 
 	meter   meter
 	decoder *zstd.Decoder
@@ -100,9 +103,9 @@ func (r *Receiver) NextRequest() []byte {
 		r.streamPhase = PhaseHistory
 	}
 	if next.chunks.IsAtStart() {
-		r.isRoundWhole, r.roundBytes = true, 0
+		r.beginRound()
 	}
-	r.meter.beginStream(next.chunks.IsAtStart())
+	r.meter.beginStream()
 	return next.encode()
 }
 
@@ -132,8 +135,35 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 	r.roundBytes += decoded.summary.ChangedBytes
 	if decoded.summary.IsLast {
 		r.finishRound()
+		return true, nil
 	}
-	return decoded.summary.IsLast, nil
+	hasRewound, err := r.rewindIfNeeded()
+	return hasRewound || err != nil, err
+}
+
+// rewindIfNeeded starts the next round early if this one may hold too many obsolete
+// versions. One check per compaction suffices: between two, the source frees nothing.
+func (r *Receiver) rewindIfNeeded() (hasRewound bool, err error) {
+	store := r.config.Machine.Store()
+	if r.streamPhase != PhaseState || store.CompactRevision() == r.checkedCompactRevision {
+		return false, nil
+	}
+	r.checkedCompactRevision = store.CompactRevision()
+	if isNeeded, err := store.NeedsRewind(r.config.SmallRoundBytes); !isNeeded || err != nil {
+		return false, err
+	}
+	return true, r.rewindCursor()
+}
+
+func (r *Receiver) rewindCursor() error {
+	r.meter.roundCount++
+	r.beginRound()
+	return r.config.ApplyTransfer(r.config.Machine.Store().AppendRewindChunk(state.AppendKeysRecordHeader(nil, raft.Position{})))
+}
+
+func (r *Receiver) beginRound() {
+	r.isRoundWhole, r.roundBytes = true, 0
+	r.meter.beginRound()
 }
 
 func (r *Receiver) decompress(body []byte) (record []byte, err error) {

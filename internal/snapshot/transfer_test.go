@@ -91,6 +91,10 @@ func (s *transferScenario) runStep() {
 				s.followSome(member)
 			}
 		})
+		// This workload is too small to need a rewind, which must be correct at any cursor.
+		if member.getMachine().IsImporting() && s.getLastIndex()%8 == 0 {
+			requireNoError(s.t, member.receiver.rewindCursor())
+		}
 	}
 	s.checkReads(index)
 }
