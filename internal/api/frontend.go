@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/config"
 	"steadykv/internal/grpcserver"
 )
@@ -82,6 +83,7 @@ type frontend struct {
 	newGRPCServer  func() *grpcserver.Server
 	monitor        *lossMonitor
 	overload       *overloadGuard
+	descriptors    admission.Descriptors
 	httpQueue      *connectionQueue
 	metricsQueue   *connectionQueue
 	listeners      []net.Listener
@@ -104,11 +106,12 @@ type frontend struct {
 	generations []*generation
 }
 
-func newFrontend(logger *slog.Logger, overload *overloadGuard, newGRPCServer func() *grpcserver.Server) *frontend {
+func newFrontend(logger *slog.Logger, overload *overloadGuard, descriptors admission.Descriptors, newGRPCServer func() *grpcserver.Server) *frontend {
 	f := &frontend{
 		logger:         logger,
 		newGRPCServer:  newGRPCServer,
 		overload:       overload,
+		descriptors:    descriptors,
 		monitor:        newLossMonitor(),
 		holdDuration:   defaultHoldDuration,
 		httpQueue:      newConnectionQueue(),
@@ -177,6 +180,10 @@ func removeStaleSocket(path string) {
 }
 
 func (f *frontend) acceptConnections(listener net.Listener, kind portKind, portTLS *tls.Config) {
+	budget := f.descriptors.Clients
+	if kind == portMetrics {
+		budget = f.descriptors.Monitoring
+	}
 	for pacer := newConnectionPacer(f.overload); ; pacer.waitForTurn(f.ctx) {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -187,9 +194,22 @@ func (f *frontend) acceptConnections(listener net.Listener, kind portKind, portT
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		if budget.IsExhausted() {
+			f.logWarning("new connections wait for a file descriptor", listener.Addr(),
+				fmt.Errorf("%d connections are open, which is this listener's share of RLIMIT_NOFILE", budget.Capacity()))
+		}
+		// Further connections wait in the kernel's backlog, where they hold no descriptor.
+		if budget.Acquire(f.ctx) != nil {
+			conn.Close()
+			return
+		}
 		go func() {
-			if err := f.routeConnection(conn, kind, portTLS); err != nil {
-				conn.Close()
+			socket, err := newSocket(conn, budget)
+			if err == nil {
+				err = f.routeConnection(socket, kind, portTLS)
+			}
+			if err != nil {
+				socket.Close()
 				f.logWarning("rejected a client connection", conn.RemoteAddr(), err)
 			}
 		}()
@@ -202,12 +222,8 @@ func (f *frontend) logWarning(message string, address net.Addr, err error) {
 	}
 }
 
-func (f *frontend) routeConnection(accepted net.Conn, kind portKind, portTLS *tls.Config) error {
-	defer context.AfterFunc(f.ctx, func() { accepted.Close() })()
-	socket, err := newSocket(accepted)
-	if err != nil {
-		return err
-	}
+func (f *frontend) routeConnection(socket *socket, kind portKind, portTLS *tls.Config) error {
+	defer context.AfterFunc(f.ctx, func() { socket.Close() })()
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
@@ -218,6 +234,7 @@ func (f *frontend) routeConnection(accepted net.Conn, kind portKind, portTLS *tl
 		}
 	}
 	var isGRPC bool
+	var err error
 	if conn.prefix, isGRPC, err = readPreface(conn.Conn); err != nil {
 		return err
 	}

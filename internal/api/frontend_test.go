@@ -9,12 +9,14 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/testhttp2"
 )
 
 func startFrontend(t *testing.T, holdDuration time.Duration) (*frontend, string) {
-	f := newFrontend(slog.New(slog.DiscardHandler), newFixedGuard(false), func() *grpcserver.Server { return grpcserver.New(grpcserver.Config{}) })
+	f := newFrontend(slog.New(slog.DiscardHandler), newFixedGuard(false), admission.Descriptors{Clients: admission.NewBudget(100)},
+		func() *grpcserver.Server { return grpcserver.New(grpcserver.Config{}) })
 	f.holdDuration = holdDuration
 	f.resume()
 	t.Cleanup(f.close)

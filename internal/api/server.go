@@ -28,6 +28,7 @@ import (
 	grpchealth "google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/config"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
@@ -141,7 +142,11 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 		s.methodsByName[m.fullName] = m
 	}
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
-	s.frontend = newFrontend(s.logger, s.overload, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
+	descriptors, err := admission.ReadDescriptors()
+	if err != nil {
+		return nil, err
+	}
+	s.frontend = newFrontend(s.logger, s.overload, descriptors, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"steadykv/internal/admission"
 )
 
 // socketBufferBytes is the size of the pooled read and write buffers. An idle
@@ -21,6 +23,8 @@ type socket struct {
 	net.Conn
 	raw syscall.RawConn
 	io  socketIO
+	// budget gets the descriptor back from the first Close, which sets it to nil.
+	budget atomic.Pointer[admission.Budget]
 
 	// buffer is held only while unread is not empty.
 	buffer *[socketBufferBytes]byte
@@ -34,11 +38,20 @@ type socket struct {
 	handshake *handshake
 }
 
-func newSocket(conn net.Conn) (*socket, error) {
+func newSocket(conn net.Conn, budget *admission.Budget) (*socket, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	s := &socket{Conn: conn, raw: raw}
+	s.budget.Store(budget)
 	s.io.initialize(raw)
 	return s, err
+}
+
+func (s *socket) Close() error {
+	err := s.Conn.Close()
+	if budget := s.budget.Swap(nil); budget != nil {
+		budget.Release()
+	}
+	return err
 }
 
 func (s *socket) Read(destination []byte) (int, error) {

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"steadykv/internal/vfs"
 )
 
 // watchFiles calls load now and returns a function that yields its latest
@@ -34,8 +36,11 @@ func watchFiles[T any](paths []string, logger *slog.Logger, load func() (T, erro
 		mutex.Lock()
 		defer mutex.Unlock()
 		if infos := statFiles(); !slices.EqualFunc(infos, loadedInfos, isSameVersion) {
-			loadedInfos = infos
-			if reloaded, err := load(); err != nil {
+			reloaded, err := load()
+			if !vfs.IsExhausted(err) {
+				loadedInfos = infos
+			}
+			if err != nil {
 				logger.Warn("cannot reload TLS files; keeping the previous version", "files", paths, "error", err)
 			} else {
 				logger.Info("reloaded TLS files", "files", paths)
