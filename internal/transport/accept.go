@@ -44,11 +44,16 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 		stream = tls.Server(socket, serverTLS)
 	}
 	err := runHandshake(t.ctx, socket, stream, func(socket *peerSocket, stream net.Conn) error {
-		err := t.acceptRequest(socket, stream)
+		var request handshakeRequest
+		err := readRequest(stream, &request)
+		t.reportDamage(socket, err)
+		if err == nil {
+			err = t.acceptRequest(socket, stream, &request)
+		}
 		var rejection Rejection
 		if errors.As(err, &rejection) {
 			// The dialer may be gone, and the rejection is the more useful error.
-			_ = writeResponse(stream, handshakeResponse{rejection: rejection})
+			_ = writeResponse(stream, &request, handshakeResponse{rejection: rejection})
 		}
 		return err
 	})
@@ -61,11 +66,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 }
 
 // acceptRequest completes the handshake, or returns a Rejection unsent.
-func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn) error {
-	request, err := readRequest(stream)
-	if err != nil {
-		return err
-	}
+func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	if request.purpose == purposeQuery {
 		var answer []byte
 		if t.config.Discover != nil {
@@ -75,7 +76,7 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn) error {
 			return RejectionUnavailable
 		}
 		defer socket.Close()
-		return writeResponse(stream, handshakeResponse{answer: answer})
+		return writeResponse(stream, request, handshakeResponse{answer: answer})
 	}
 	if t.shaper.isBlocked(inbound, request.from) || t.shaper.isBlocked(outbound, request.from) {
 		return errBlocked
@@ -89,11 +90,11 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn) error {
 	if request.purpose == purposeSession {
 		return l.acceptSession(socket, stream, request)
 	}
-	return l.acceptService(socket, stream, Service(request.purpose))
+	return l.acceptService(socket, stream, request)
 }
 
 // admitPeer checks the IDs in request, and returns the dialer's link.
-func (t *Transport) admitPeer(request handshakeRequest) (*link, error) {
+func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	identity := t.identity.Load()

@@ -7,6 +7,9 @@ const (
 	keepaliveInterval = 100 * time.Millisecond
 	// silenceTimeout is the silence after which a protocol counts as not working.
 	silenceTimeout = time.Second
+	// tcpPongTimeout is the wait for a pong after which the TCP connection is replaced.
+	// TLS waits indefinitely for the rest of a record whose length was damaged.
+	tcpPongTimeout = 5 * time.Second
 
 	// acknowledgementDelay is how long TCP data waits for a piggybacked
 	// acknowledgement before the sender requests one.
@@ -26,6 +29,9 @@ const (
 	sparseQueueBytes = 4 << 10
 	// maxFrameBytes bounds the data that a datagram can wait for on TCP.
 	maxFrameBytes = 128 << 10
+	// A connection's frames start at initialFrameBytes, and grow by what it has carried.
+	// Some data thus passes even if every connection soon ends at a damaged frame.
+	initialFrameBytes = 4 << 10
 )
 
 // channel is the protocol state of one end of a session. It has no I/O, clock
@@ -38,6 +44,7 @@ type channel struct {
 	detector   lossDetector
 	path       pathSelector
 
+	frameBytes    int      // the payload of a full frame
 	segmentBytes  int      // the payload of a full data packet
 	repeated      *segment // the segment of which repeatCount more copies are due
 	repeatCount   int
@@ -76,6 +83,7 @@ func newChannel(now time.Duration, maxQueuedBytes int) *channel {
 func (c *channel) attachConnection(now time.Duration, maxSegmentSize int) {
 	c.segmentBytes = min(max(maxSegmentSize, minPacketBytes), maxPacketBytes) - dataOverheadBytes
 	c.tcpPingSentAt, c.isTCPPongDue, c.isTCPPingDue = never, false, true
+	c.frameBytes = initialFrameBytes
 	c.path.lastHeard, c.path.lastFrame = now, now
 	if !c.path.isDegraded {
 		c.sendOffset = c.queue.start
@@ -144,6 +152,10 @@ func (c *channel) handleFrame(now time.Duration, f *frame) {
 		c.tcpRoundTrip, c.tcpPingSentAt = now-c.tcpPingSentAt, never
 		c.handleTCPPong(now)
 	}
+}
+
+func (c *channel) isTCPUnresponsive(now time.Duration) bool {
+	return now-c.tcpPingSentAt > tcpPongTimeout
 }
 
 // getRedundancy returns the number of copies of a latency-critical packet.
@@ -267,7 +279,8 @@ func (c *channel) takeFrame(now time.Duration) frame {
 	}
 	c.isTCPPingDue, c.isTCPPongDue = false, false
 	if !c.path.isDegraded {
-		f.offset, f.length = c.sendOffset, int(min(maxFrameBytes, c.queue.end-c.sendOffset))
+		f.offset, f.length = c.sendOffset, min(c.frameBytes, int(c.queue.end-c.sendOffset))
+		c.frameBytes = min(c.frameBytes+f.length, maxFrameBytes)
 		c.advanceSendOffset(f.length)
 	}
 	return f

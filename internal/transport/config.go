@@ -137,6 +137,8 @@ type LinkStats struct {
 	Mode Mode `json:"mode"`
 	// IsDegraded is set while loss has moved the sequenced channel to UDP.
 	IsDegraded bool `json:"is_degraded"`
+	// HasChecksums is false without a session, and if the peer runs release 0.2.0.
+	HasChecksums bool `json:"has_checksums"`
 	// RoundTrip is the smoothed round-trip time, or 0 before the first sample.
 	RoundTrip time.Duration `json:"round_trip"`
 	// OldestUnacknowledged is the time since Send accepted the oldest message
@@ -158,6 +160,9 @@ type LinkFault struct {
 	LossOut float64 `json:"loss_out,omitempty"`
 	// BurstLength is the mean number of consecutive packets lost, if above 1.
 	BurstLength float64 `json:"burst_length,omitempty"`
+	// DamageIn and DamageOut are the probabilities that one bit of a packet, UDP or TCP, is inverted.
+	DamageIn  float64 `json:"damage_in,omitempty"`
+	DamageOut float64 `json:"damage_out,omitempty"`
 	// Delay is added to outgoing traffic.
 	Delay time.Duration `json:"delay,omitempty"`
 	// BytesPerSecond caps the outgoing traffic to all peers together, and

@@ -17,13 +17,20 @@ import (
 //	 1  length           4
 //	 5  received offset  8  the sender has every channel byte below it
 //	13  offset           8  of the payload in the channel's stream
-//	21  payload
+//	21  payload checksum 4
+//	25  header checksum  4  of bytes 0 to 24, so that no reader waits for a damaged length
+//	29  payload
+//
+// If the peer runs release 0.2.0, both checksums and flagChecksums are absent.
 const (
-	frameHeaderBytes = 21
+	frameFieldBytes  = 21
+	frameHeaderBytes = frameFieldBytes + 2*checksumBytes
 
 	flagPing     = 1 << 0 // requests a frame with flagPong
 	flagPong     = 1 << 1
 	flagDatagram = 1 << 2 // the payload is a datagram, and both offsets are 0
+	// flagChecksums makes a reader that expects no checksums refuse the frame.
+	flagChecksums = 1 << 3
 
 	readBufferBytes = 2 * maxFrameBytes
 	// maxQueuedDatagramBytes bounds the datagrams that wait for the TCP writer.
@@ -38,29 +45,55 @@ type frame struct {
 	offset         uint64
 }
 
-func appendFrameHeader(buffer []byte, f *frame) []byte {
+func getFrameHeaderBytes(hasChecksums bool) int {
+	if hasChecksums {
+		return frameHeaderBytes
+	}
+	return frameFieldBytes
+}
+
+// appendFrameHeader appends the header of f, whose payload is the concatenation of payload.
+func appendFrameHeader(buffer []byte, f *frame, hasChecksums bool, payload ...[]byte) []byte {
+	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, f.flags), uint32(f.length))
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.receivedOffset)
-	return binary.LittleEndian.AppendUint64(buffer, f.offset)
+	buffer = binary.LittleEndian.AppendUint64(buffer, f.offset)
+	if !hasChecksums {
+		return buffer
+	}
+	buffer[start] |= flagChecksums
+	return appendChecksum(binary.LittleEndian.AppendUint32(buffer, computeChecksum(payload...)), start)
 }
 
 // readFrame returns the next frame. The payload is valid until the next read.
-func readFrame(source *bufio.Reader) (f frame, payload []byte, err error) {
-	header, err := source.Peek(frameHeaderBytes)
+// An error consumes nothing.
+func readFrame(source *bufio.Reader, hasChecksums bool) (f frame, payload []byte, err error) {
+	headerBytes := getFrameHeaderBytes(hasChecksums)
+	header, err := source.Peek(headerBytes)
 	if err != nil {
 		return f, nil, err
 	}
 	reader := wire.NewReader(header)
 	f = frame{flags: reader.Byte(), length: int(reader.Uint32()), receivedOffset: reader.Uint64(), offset: reader.Uint64()}
+	var payloadChecksum uint32
+	if hasChecksums {
+		if _, isValid := cutChecksum(header); !isValid {
+			return f, nil, errDamaged
+		}
+		f.flags, payloadChecksum = f.flags^flagChecksums, reader.Uint32()
+	}
 	if f.flags > flagPing|flagPong|flagDatagram || uint(f.length) > maxFrameBytes || f.offset >= maxOffset {
 		return f, nil, fmt.Errorf("%w: frame with flags %#x, length %d and offset %d", wire.ErrMalformed, f.flags, f.length, f.offset)
 	}
-	data, err := source.Peek(frameHeaderBytes + f.length)
+	data, err := source.Peek(headerBytes + f.length)
 	if err != nil {
 		return f, nil, err
 	}
+	if payload = data[headerBytes:]; hasChecksums && computeChecksum(payload) != payloadChecksum {
+		return f, nil, errDamaged
+	}
 	_, err = source.Discard(len(data))
-	return f, data[frameHeaderBytes:], err
+	return f, payload, err
 }
 
 // connection is the TCP connection of a session. Frames are written without
@@ -111,12 +144,14 @@ func (c *connection) writeBuffers() bool {
 func (s *session) collectFrames(c *connection) {
 	c.headers = append(c.headers[:0], c.datagrams...)
 	c.datagrams = c.datagrams[:0]
+	c.buffers = append(c.buffers[:0], nil)
 	var f frame
 	if s.channel.hasFrame() {
 		f = s.channel.takeFrame(s.transport.getTime())
-		c.headers = appendFrameHeader(c.headers, &f)
+		c.buffers = s.channel.queue.appendRange(c.buffers, f.offset, f.length)
+		c.headers = appendFrameHeader(c.headers, &f, s.hasChecksums, c.buffers[1:]...)
 	}
-	c.buffers = s.channel.queue.appendRange(append(c.buffers[:0], c.headers), f.offset, f.length)
+	c.buffers[0] = c.headers
 	s.link.metrics.sentBytes.Add(float64(len(c.headers) + f.length))
 }
 
@@ -171,15 +206,16 @@ func (s *session) runWriter(c *connection) {
 	}
 }
 
-// readFrames processes frames until source fails.
+// readFrames processes frames until source fails or a frame is damaged. The
+// next connection repeats what was not acknowledged.
 func (s *session) readFrames(source io.Reader) error {
 	reader := bufio.NewReaderSize(source, readBufferBytes)
 	for {
-		f, payload, err := readFrame(reader)
+		f, payload, err := readFrame(reader, s.hasChecksums)
 		if err != nil {
 			return err
 		}
-		s.link.metrics.receivedBytes.Add(float64(frameHeaderBytes + f.length))
+		s.link.metrics.receivedBytes.Add(float64(getFrameHeaderBytes(s.hasChecksums) + f.length))
 		s.link.deliveryMutex.Lock()
 		s.deliverPayload(f.flags&flagDatagram != 0, f.offset, payload)
 		s.link.deliveryMutex.Unlock()

@@ -84,11 +84,11 @@ func runHandshake(ctx context.Context, socket *peerSocket, stream net.Conn, hand
 	return err
 }
 
-func exchangeHandshake(stream net.Conn, request handshakeRequest) (handshakeResponse, error) {
+func exchangeHandshake(stream net.Conn, request *handshakeRequest) (handshakeResponse, error) {
 	if err := writeRequest(stream, request); err != nil {
 		return handshakeResponse{}, err
 	}
-	return readResponse(stream)
+	return readResponse(stream, request)
 }
 
 // getClientTLS returns the configuration for one dial, or nil without TLS.
@@ -116,7 +116,9 @@ func (l *link) dial(ctx context.Context, handshake handshakeFunc) error {
 		index := (first + attempt) % len(*urls)
 		err := dialURL(ctx, (*urls)[index], l.transport.getClientTLS(), func(socket *peerSocket, stream net.Conn) error {
 			socket.shaper, socket.peer = shaper, l.peer
-			return handshake(socket, stream)
+			err := handshake(socket, stream)
+			l.transport.reportDamage(socket, err)
+			return err
 		})
 		if err == nil || errors.Is(err, errSuperseded) {
 			l.urlIndex.Store(uint32(index))
@@ -139,7 +141,7 @@ func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
 func Query(ctx context.Context, peerURL string, clientTLS *tls.Config) (answer []byte, err error) {
 	err = dialURL(ctx, peerURL, clientTLS, func(socket *peerSocket, stream net.Conn) error {
 		defer socket.Close()
-		response, err := exchangeHandshake(stream, handshakeRequest{purpose: purposeQuery})
+		response, err := exchangeHandshake(stream, &handshakeRequest{purpose: purposeQuery})
 		answer = response.answer
 		return err
 	})

@@ -127,13 +127,16 @@ func FuzzSealedPacket(f *testing.F) {
 
 // FuzzFrames also drives the reassembler.
 func FuzzFrames(f *testing.F) {
-	seed := append(appendFrameHeader(nil, &frame{length: 2, offset: 4}), 7, 8)
-	f.Add(append(appendFrameHeader(seed, &frame{flags: flagPing, length: 4}), 2, 0, 0, 0))
-	f.Fuzz(func(t *testing.T, data []byte) {
+	for _, hasChecksums := range []bool{false, true} {
+		first, second := []byte{7, 8}, []byte{2, 0, 0, 0}
+		seed := append(appendFrameHeader(nil, &frame{length: 2, offset: 4}, hasChecksums, first), first...)
+		f.Add(append(appendFrameHeader(seed, &frame{flags: flagPing, length: 4}, hasChecksums, second), second...), hasChecksums)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, hasChecksums bool) {
 		deliveredBytes := 0
 		r := reassembler{deliver: func(message []byte) { deliveredBytes += len(message) }}
 		for reader := bufio.NewReaderSize(bytes.NewReader(data), readBufferBytes); ; {
-			decoded, payload, err := readFrame(reader)
+			decoded, payload, err := readFrame(reader, hasChecksums)
 			if err != nil || r.add(decoded.offset, payload) != nil {
 				return
 			}
@@ -145,21 +148,25 @@ func FuzzFrames(f *testing.F) {
 }
 
 func FuzzHandshake(f *testing.F) {
+	query := &handshakeRequest{purpose: purposeQuery, hasChecksum: true, encoded: []byte("request")}
 	var request, response bytes.Buffer
-	_ = writeRequest(&request, handshakeRequest{clusterID: 1, from: 2, to: 3, token: 4})
-	_ = writeResponse(&response, handshakeResponse{token: 5, answer: []byte("members")})
+	_ = writeRequest(&request, &handshakeRequest{clusterID: 1, from: 2, to: 3})
+	_ = writeResponse(&response, query, handshakeResponse{answer: []byte("members")})
 	f.Add(request.Bytes())
 	f.Add(response.Bytes())
+	f.Add(encodeLegacyRequest(&handshakeRequest{clusterID: 1, from: 2, to: 3, token: 4}))
+	f.Add(encodeLegacyResponse(handshakeResponse{answer: []byte("members")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var request, response bytes.Buffer
-		if decoded, err := readRequest(bytes.NewReader(data)); err == nil {
-			_ = writeRequest(&request, decoded)
+		var request handshakeRequest
+		if readRequest(bytes.NewReader(data), &request) == nil && !bytes.HasPrefix(data, encodeLegacyRequest(&request)) {
+			t.Fatalf("%x was decoded as request %+v", data, request)
 		}
-		if decoded, err := readResponse(bytes.NewReader(data)); err == nil {
-			_ = writeResponse(&response, decoded)
+		var response bytes.Buffer
+		if decoded, err := readResponse(bytes.NewReader(data), query); err == nil {
+			_ = writeResponse(&response, &handshakeRequest{purpose: purposeQuery, hasChecksum: decoded.hasChecksum, encoded: query.encoded}, decoded)
 		}
-		if !bytes.HasPrefix(data, request.Bytes()) || !bytes.HasPrefix(data, response.Bytes()) {
-			t.Fatalf("%x was encoded again as request %x or response %x", data, request.Bytes(), response.Bytes())
+		if !bytes.HasPrefix(data, response.Bytes()) {
+			t.Fatalf("%x was encoded again as response %x", data, response.Bytes())
 		}
 	})
 }

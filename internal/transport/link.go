@@ -92,7 +92,7 @@ func (l *link) run() {
 		switch {
 		case err == nil:
 			lastFailure, lastRejection = "", 0
-		case l.ctx.Err() != nil, errors.Is(err, errSuperseded), errors.Is(err, RejectionUnavailable):
+		case l.ctx.Err() != nil, errors.Is(err, errSuperseded), errors.Is(err, RejectionUnavailable), errors.Is(err, errDamaged):
 		case errors.As(err, &rejection):
 			interval = slowRedialInterval
 			if rejection != lastRejection {
@@ -131,7 +131,6 @@ func (l *link) dialSession() error {
 	l.handshakeMutex.Unlock()
 	return l.dial(l.ctx, func(socket *peerSocket, stream net.Conn) error {
 		request := l.newRequest(purposeSession)
-		request.token = generateToken()
 		l.handshakeMutex.Lock()
 		current := l.getSession()
 		isSuperseded := l.connectionCount != connectionCount || !l.needsConnection()
@@ -152,11 +151,15 @@ func (l *link) dialSession() error {
 		case err != nil:
 			return err
 		case current == nil || response.token != request.resumeToken:
-			if current, err = newSession(l, stream, request.token, response.token, true); err != nil {
+			if current, err = newSession(l, stream, request.token, response.token, true, response.hasChecksum); err != nil {
 				return err
 			}
 		case current != l.getSession():
 			return errSuperseded
+		case current.hasChecksums != response.hasChecksum:
+			// A damaged response has passed for one of release 0.2.0.
+			current.cancel(errDamaged)
+			return errDamaged
 		}
 		l.installConnection(current, newConnection(socket, stream), true)
 		return nil
@@ -164,7 +167,7 @@ func (l *link) dialSession() error {
 }
 
 // acceptSession answers a valid session request. It returns a Rejection unsent.
-func (l *link) acceptSession(socket *peerSocket, stream net.Conn, request handshakeRequest) (err error) {
+func (l *link) acceptSession(socket *peerSocket, stream net.Conn, request *handshakeRequest) (err error) {
 	l.handshakeMutex.Lock()
 	defer l.handshakeMutex.Unlock()
 	if l.isAwaitingResponse && request.to < request.from {
@@ -172,13 +175,13 @@ func (l *link) acceptSession(socket *peerSocket, stream net.Conn, request handsh
 		return RejectionUnavailable
 	}
 	s := l.getSession()
-	if s == nil || s.decoder.token != request.resumeToken {
-		if s, err = newSession(l, stream, generateToken(), request.token, false); err != nil {
+	if s == nil || s.decoder.token != request.resumeToken || s.hasChecksums != request.hasChecksum {
+		if s, err = newSession(l, stream, generateToken(), request.token, false, request.hasChecksum); err != nil {
 			return err
 		}
 	}
 	c := newConnection(socket, stream)
-	if err := writeResponse(stream, handshakeResponse{token: s.decoder.token}); err != nil {
+	if err := writeResponse(stream, request, handshakeResponse{token: s.decoder.token}); err != nil {
 		return err
 	}
 	l.installConnection(s, c, false)
@@ -205,7 +208,7 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 	if previous := l.session.Swap(s); previous != nil {
 		previous.cancel(nil)
 	}
-	l.logger.Info("established a session with a peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil)
+	l.logger.Info("established a session with a peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil, "checksums", s.hasChecksums)
 	l.handler.HandleReset(l.peer)
 	t.tasks.Go(func() {
 		s.run()
@@ -218,7 +221,7 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 	})
 }
 
-func (l *link) newRequest(purpose byte) handshakeRequest {
+func (l *link) newRequest(purpose byte) *handshakeRequest {
 	identity := l.transport.identity.Load()
-	return handshakeRequest{purpose: purpose, clusterID: identity.clusterID, from: identity.id, to: l.peer}
+	return &handshakeRequest{purpose: purpose, clusterID: identity.clusterID, from: identity.id, to: l.peer}
 }

@@ -15,7 +15,7 @@ type metrics struct {
 	roundTrip                              *prometheus.HistogramVec
 	sentBytes, receivedBytes, sentFailures *prometheus.CounterVec
 	retransmissions                        *prometheus.CounterVec
-	rejectedPackets                        prometheus.Counter
+	rejectedPackets, damagedFrames         prometheus.Counter
 }
 
 type linkMetrics struct {
@@ -44,7 +44,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"UDP packets sent again after a loss."),
 		rejectedPackets: factory.NewCounter(prometheus.CounterOpts{
 			Name: "steadykv_network_peer_rejected_packets_total",
-			Help: "UDP packets ignored as stray, forged or replayed.",
+			Help: "UDP packets ignored as stray, damaged, forged or replayed.",
+		}),
+		damagedFrames: factory.NewCounter(prometheus.CounterOpts{
+			Name: "steadykv_network_peer_damaged_frames_total",
+			Help: "TCP frames and handshakes that did not match their checksum.",
 		}),
 	}
 }

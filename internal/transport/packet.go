@@ -22,6 +22,7 @@ import (
 //	38  bitmap          32  received numbers; the last word contains largest
 //	70  offset           8  kindData only
 //	    payload             kindData and kindDatagram only
+//	    checksum         4  of everything before it; absent under TLS or if the peer runs 0.2.0
 //
 // Under TLS, everything from byte 17 is sealed with AES-256-GCM. The nonce is
 // the packet number, and the first 17 bytes are the associated data.
@@ -32,7 +33,7 @@ const (
 	tagBytes          = 16
 	keyBytes          = 32
 	// dataOverheadBytes is what a kindData packet adds to its payload.
-	dataOverheadBytes = packetHeaderBytes + 8 + tagBytes
+	dataOverheadBytes = packetHeaderBytes + 8 + max(checksumBytes, tagBytes)
 	minPacketBytes    = 1200
 	maxPacketBytes    = 32 << 10
 	// maxOffset keeps arithmetic on received offsets and numbers from overflowing.
@@ -74,9 +75,10 @@ func (p *packet) acknowledges(number uint64) bool {
 // packetCodec encodes or decodes the packets of one direction of a session.
 // It is not safe for concurrent use.
 type packetCodec struct {
-	token uint64
-	aead  cipher.AEAD // nil without TLS
-	nonce [12]byte
+	token        uint64
+	hasChecksums bool
+	aead         cipher.AEAD // nil without TLS
+	nonce        [12]byte
 }
 
 func (c *packetCodec) setKey(key []byte) error {
@@ -112,10 +114,13 @@ func (c *packetCodec) appendPacket(buffer []byte, p *packet, payload ...[]byte) 
 	for _, part := range payload {
 		buffer = append(buffer, part...)
 	}
-	if c.aead == nil {
-		return buffer
+	switch {
+	case c.aead != nil:
+		return c.aead.Seal(buffer[:body], c.getNonce(p.number), buffer[body:], buffer[start:body])
+	case c.hasChecksums:
+		return appendChecksum(buffer, start)
 	}
-	return c.aead.Seal(buffer[:body], c.getNonce(p.number), buffer[body:], buffer[start:body])
+	return buffer
 }
 
 // readToken returns the token of an encoded packet, or 0 if data is not one.
@@ -126,7 +131,7 @@ func readToken(data []byte) uint64 {
 	return binary.LittleEndian.Uint64(data[1:])
 }
 
-// decodePacket authenticates and decrypts data in place. The payload aliases it.
+// decodePacket verifies and decrypts data in place. The payload aliases it.
 func (c *packetCodec) decodePacket(data []byte) (p packet, payload []byte, ok bool) {
 	if readToken(data) != c.token {
 		return p, nil, false
@@ -138,6 +143,12 @@ func (c *packetCodec) decodePacket(data []byte) (p packet, payload []byte, ok bo
 		if body, err = c.aead.Open(body[:0], c.getNonce(p.number), body, data[:packetPrefixBytes]); err != nil {
 			return p, nil, false
 		}
+	} else if c.hasChecksums {
+		content, isValid := cutChecksum(data)
+		if !isValid {
+			return p, nil, false
+		}
+		body = content[packetPrefixBytes:]
 	}
 	reader := wire.NewReader(body)
 	p.kind = packetKind(reader.Byte())

@@ -86,10 +86,11 @@ func TestOtherVersionIsRejected(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if _, err := conn.Write(append([]byte(handshakeMagic), protocolVersion+1)); err != nil {
+	request := &handshakeRequest{encoded: make([]byte, requestBytes)}
+	if _, err := conn.Write(append(append(request.encoded[:0], handshakeMagic...), protocolVersion+1)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := readResponse(conn); !errors.Is(err, RejectionVersion) {
+	if _, err := readResponse(conn, request); !errors.Is(err, RejectionVersion) {
 		t.Fatalf("the response is %v, expected %v", err, RejectionVersion)
 	}
 }
@@ -155,18 +156,16 @@ func TestInvalidPacketsChangeNothing(t *testing.T) {
 			}
 			expectMessages(t, receiver, 0, [][]byte{[]byte("original")})
 
-			// A replay, a reflection, garbage, and changes to every protected byte.
+			// A replay, a reflection, garbage, and changes to every byte.
 			unsent := encodeDatagram(sending, "unsent")
 			invalid := [][]byte{original, encodeDatagram(receiving, "reflected"), {1}, unsent[:packetHeaderBytes-1], make([]byte, 1000)}
-			protectedBytes := 9
 			if secured != nil {
-				protectedBytes = len(unsent)
 				readdressed := encodeDatagram(receiving, "reflected")
 				copy(readdressed, unsent[:9])
 				plaintext := (&packetCodec{token: receiving.decoder.token}).appendPacket(nil, &packet{number: 1 << 40, kind: kindData}, make([]byte, 100))
 				invalid = append(invalid, readdressed, plaintext)
 			}
-			for index := range protectedBytes {
+			for index := range unsent {
 				invalid = append(invalid, slices.Clone(unsent))
 				invalid[len(invalid)-1][index] ^= 0x10
 			}

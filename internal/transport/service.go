@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -68,27 +70,28 @@ func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (con
 		return nil, fmt.Errorf("member %x is not a known peer", peer)
 	}
 	err = l.dial(ctx, func(socket *peerSocket, stream net.Conn) error {
-		if _, err := exchangeHandshake(stream, l.newRequest(byte(service))); err != nil {
-			return err
+		response, err := exchangeHandshake(stream, l.newRequest(byte(service)))
+		if err == nil {
+			conn = l.newServiceConn(socket, stream, service, response.hasChecksum)
 		}
-		conn = l.newServiceConn(socket, stream, service)
-		return nil
+		return err
 	})
 	return conn, err
 }
 
 // acceptService answers a valid service request. It returns a Rejection unsent.
-func (l *link) acceptService(socket *peerSocket, stream net.Conn, service Service) error {
+func (l *link) acceptService(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
+	service := Service(request.purpose)
 	l.transport.mutex.RLock()
 	listener := l.transport.services[service]
 	l.transport.mutex.RUnlock()
 	if listener == nil || listener.ctx.Err() != nil {
 		return RejectionUnavailable
 	}
-	if err := writeResponse(stream, handshakeResponse{}); err != nil {
+	if err := writeResponse(stream, request, handshakeResponse{}); err != nil {
 		return err
 	}
-	conn := l.newServiceConn(socket, stream, service)
+	conn := l.newServiceConn(socket, stream, service, request.hasChecksum)
 	select {
 	case listener.backlog <- conn:
 		if listener.ctx.Err() != nil {
@@ -102,20 +105,32 @@ func (l *link) acceptService(socket *peerSocket, stream net.Conn, service Servic
 }
 
 // serviceConn counts a service's traffic, and paces it if it has low priority.
+// It carries the bytes in frames with checksums, or bare if the peer runs release
+// 0.2.0. A damaged frame ends the connection before any of its bytes is read.
 type serviceConn struct {
 	net.Conn
 	socket      *peerSocket
 	link        *link
 	stopClosing func() bool
 
-	writeMutex sync.Mutex
-	pacer      *backgroundPacer // nil at normal priority
+	readMutex  sync.Mutex
+	frames     *bufio.Reader // nil without checksums
+	unread     []byte        // the rest of the last frame's payload
+	readOffset uint64
+
+	writeMutex  sync.Mutex
+	writeBuffer []byte
+	writeOffset uint64
+	pacer       *backgroundPacer // nil at normal priority
 }
 
-func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Service) net.Conn {
+func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Service, hasChecksums bool) net.Conn {
 	_ = socket.SetDeadline(time.Time{}) // A failure here recurs on first use.
 	conn := &serviceConn{Conn: stream, socket: socket, link: l}
 	conn.stopClosing = context.AfterFunc(l.ctx, func() { socket.Close() })
+	if hasChecksums {
+		conn.frames = bufio.NewReaderSize(stream, frameHeaderBytes+maxFrameBytes)
+	}
 	socket.control(tolerateLoss)
 	if service == ServiceCatchUp {
 		socket.limitUnsentBytes()
@@ -125,9 +140,48 @@ func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Servi
 }
 
 func (c *serviceConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.readPayload(buffer)
 	c.link.metrics.receivedBytes.Add(float64(count))
 	return count, err
+}
+
+func (c *serviceConn) readPayload(buffer []byte) (int, error) {
+	if c.frames == nil {
+		return c.Conn.Read(buffer)
+	}
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	for len(c.unread) == 0 && len(buffer) > 0 {
+		f, payload, err := readFrame(c.frames, true)
+		if err == nil && f.offset != c.readOffset {
+			err = fmt.Errorf("%w: frame at offset %d, expected %d", errDamaged, f.offset, c.readOffset)
+		}
+		if errors.Is(err, errDamaged) {
+			c.link.transport.reportDamage(c.socket, err)
+			c.socket.Close()
+		}
+		if err != nil {
+			return 0, err
+		}
+		c.unread, c.readOffset = payload, c.readOffset+uint64(len(payload))
+	}
+	count := copy(buffer, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
+}
+
+// writePayload writes at most maxFrameBytes. It requires writeMutex.
+func (c *serviceConn) writePayload(payload []byte) (int, error) {
+	if c.frames == nil {
+		return c.Conn.Write(payload)
+	}
+	c.writeBuffer = appendFrameHeader(c.writeBuffer[:0], &frame{length: len(payload), offset: c.writeOffset}, true, payload)
+	c.writeBuffer = append(c.writeBuffer, payload...)
+	if _, err := c.Conn.Write(c.writeBuffer); err != nil {
+		return 0, err
+	}
+	c.writeOffset += uint64(len(payload))
+	return len(payload), nil
 }
 
 func (c *serviceConn) Write(data []byte) (total int, err error) {
@@ -138,7 +192,7 @@ func (c *serviceConn) Write(data []byte) (total int, err error) {
 			c.pacer.updateSocket(c.socket, c.link)
 		}
 		var count int
-		count, err = c.Conn.Write(data[total:min(len(data), total+maxFrameBytes)])
+		count, err = c.writePayload(data[total:min(len(data), total+maxFrameBytes)])
 		c.link.metrics.sentBytes.Add(float64(count))
 		total += count
 	}

@@ -38,6 +38,8 @@ type session struct {
 	cancel    context.CancelCauseFunc
 	timer     *time.Timer
 	wake      chan struct{}
+	// hasChecksums is false if the peer runs release 0.2.0.
+	hasChecksums bool
 
 	// Guarded by link.deliveryMutex.
 	decoder     packetCodec
@@ -59,15 +61,16 @@ type session struct {
 }
 
 // newSession derives the packet keys from stream if that uses TLS.
-func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDialer bool) (*session, error) {
+func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDialer, hasChecksums bool) (*session, error) {
 	t := l.transport
 	s := &session{
-		transport: t,
-		link:      l,
-		wake:      make(chan struct{}, 1),
-		decoder:   packetCodec{token: localToken},
-		encoder:   packetCodec{token: remoteToken},
-		channel:   newChannel(t.getTime(), t.config.MaxQueuedBytes),
+		transport:    t,
+		link:         l,
+		wake:         make(chan struct{}, 1),
+		decoder:      packetCodec{token: localToken, hasChecksums: hasChecksums},
+		encoder:      packetCodec{token: remoteToken, hasChecksums: hasChecksums},
+		hasChecksums: hasChecksums,
+		channel:      newChannel(t.getTime(), t.config.MaxQueuedBytes),
 	}
 	if secured, ok := stream.(*tls.Conn); ok {
 		state := secured.ConnectionState()
@@ -109,6 +112,7 @@ func (s *session) attachConnection(c *connection, isDialer bool) {
 	t.tasks.Go(func() {
 		defer context.AfterFunc(s.ctx, func() { c.socket.Close() })()
 		err := s.readFrames(c.stream)
+		t.reportDamage(c.socket, err)
 		c.socket.Close()
 		s.mutex.Lock()
 		isCurrent := s.connection == c
@@ -144,13 +148,14 @@ func (s *session) run() {
 		s.channel.tick(now)
 		s.flushFrames()
 		stats, silence := s.channel.getStats(now), now-s.channel.path.lastHeard
+		needsConnection := stats.Mode == ModeDown || s.channel.isTCPUnresponsive(now)
 		s.mutex.Unlock()
 		for s.flushPackets() {
 		}
 		reporter.report(now, s.link, stats)
 		if silence > sessionTimeout {
 			s.cancel(errSessionTimeout)
-		} else if stats.Mode == ModeDown {
+		} else if needsConnection {
 			wait.Notify(s.link.wake)
 		}
 	}
@@ -197,7 +202,7 @@ func (s *session) sendDatagram(message []byte) bool {
 		if c == nil || len(c.datagrams) >= maxQueuedDatagramBytes {
 			return false
 		}
-		c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flagDatagram, length: len(message)}), message...)
+		c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flagDatagram, length: len(message)}, s.hasChecksums, message), message...)
 		s.flushFrames()
 		return true
 	}
@@ -306,11 +311,14 @@ func (s *session) publishOffset(start, end uint64) {
 	s.mutex.Unlock()
 }
 
-// getStats also reports whether the session has a TCP connection.
+// getStats also reports whether the session has a working TCP connection.
 func (s *session) getStats() (stats LinkStats, isConnected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.channel.getStats(s.transport.getTime()), s.connection != nil
+	now := s.transport.getTime()
+	stats = s.channel.getStats(now)
+	stats.HasChecksums = s.hasChecksums
+	return stats, s.connection != nil && !s.channel.isTCPUnresponsive(now)
 }
 
 // getUDPRoundTrip returns the latest sample, or never if UDP does not work.

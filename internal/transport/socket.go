@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,8 +78,11 @@ func (s *peerSocket) Close() (err error) {
 
 func (s *peerSocket) Read(buffer []byte) (int, error) {
 	count, err := s.readBlocking(buffer)
-	if s.shaper.isActive() && !s.shaper.delayStream(inbound, s, count) {
-		return 0, net.ErrClosed
+	if s.shaper.isActive() {
+		if !s.shaper.delayStream(inbound, s, count) {
+			return 0, net.ErrClosed
+		}
+		s.shaper.damageStream(inbound, s.peer, buffer[:count])
 	}
 	return count, err
 }
@@ -113,8 +117,12 @@ func (s *peerSocket) Write(data []byte) (int, error) {
 }
 
 func (s *peerSocket) writeBlocking(data []byte) (int, error) {
-	if s.shaper.isActive() && !s.shaper.delayStream(outbound, s, len(data)) {
-		return 0, net.ErrClosed
+	if s.shaper.isActive() {
+		if !s.shaper.delayStream(outbound, s, len(data)) {
+			return 0, net.ErrClosed
+		}
+		data = slices.Clone(data)
+		s.shaper.damageStream(outbound, s.peer, data)
 	}
 	if s.shaper.postponeWrite(s, data) {
 		return len(data), nil
