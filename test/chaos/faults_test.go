@@ -191,6 +191,9 @@ func (r *run) injectLinkFault(current *target) {
 			transport.LinkFault{LossIn: 0.3, LossOut: 0.3}, transport.LinkFault{LossIn: 0.6}, transport.LinkFault{LossOut: 0.6},
 			transport.LinkFault{LossIn: 0.1, LossOut: 0.1, BurstLength: 20}, transport.LinkFault{Delay: 200 * time.Millisecond},
 			transport.LinkFault{BytesPerSecond: 200 << 10})
+	} else if r.random.IntN(4) == 0 {
+		name, fault.Link = "damaged packets", choose(r,
+			transport.LinkFault{DamageIn: 0.01, DamageOut: 0.01}, transport.LinkFault{DamageIn: 0.3}, transport.LinkFault{DamageOut: 0.3})
 	}
 	r.recordStep(name, current.Name, fault.Link)
 	r.setFault(current, fault)
