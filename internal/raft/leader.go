@@ -122,8 +122,7 @@ func (c *Core) tickLeader() {
 		// The addition of a second voter is answered once it is durable, however slow the disk is.
 		c.leader.voterChangeTime = c.clock
 	}
-	contactTime := time.Duration(c.getQuorumValue(uint64(c.clock), func(p *peer) uint64 { return uint64(p.contactTime) }))
-	if c.clock-max(contactTime, c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4+c.getSilenceMargin() {
+	if c.clock-max(c.getQuorumContactTime(), c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4+c.getSilenceMargin() {
 		c.resign(ReasonQuorumLost)
 		return
 	}
