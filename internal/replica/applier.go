@@ -147,5 +147,5 @@ func (r *Replica) absorbApplied() {
 	changes := a.leaseChanges
 	a.absorbed, a.leaseChanges = a.progress, nil
 	a.mutex.Unlock()
-	r.keeper.Apply(r.runningTime, changes)
+	r.keeper.Apply(r.leaseClock.Now(), changes)
 }

@@ -82,7 +82,7 @@ func (r *Replica) FinishImport() {
 	r.importState.isActive, r.importState.isDrained, r.importState.leaderConfiguration = false, false, nil
 	r.reportApplied(appliedProgress{position.Index, position.Term}, nil)
 	r.absorbApplied()
-	r.keeper.Restart(r.runningTime, r.config.Machine.Leases().List())
+	r.keeper.Restart(r.leaseClock.Now(), r.config.Machine.Leases().List())
 	r.inbox.wake.notify()
 }
 

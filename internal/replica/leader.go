@@ -143,12 +143,12 @@ func (r *Replica) serveAsLeader(isTick bool) {
 	r.announceConfiguration()
 	if !l.keepsLeases && r.applier.absorbed.term == r.status.Term {
 		l.keepsLeases = true
-		r.keeper.StartTerm(r.runningTime)
+		r.keeper.StartTerm(r.leaseClock.Now())
 	}
-	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.runningTime) {
+	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.leaseClock.GetExpiryTime()) {
 		// Renewals that have arrived get this round too, and so precede the expiry.
 		r.startRequests()
-		l.expiry = &expiryAttempt{round: r.core.RequestConfirmation(), roundStart: r.runningTime}
+		l.expiry = &expiryAttempt{round: r.core.RequestConfirmation(), roundStart: r.leaseClock.GetExpiryTime()}
 	}
 }
 
@@ -215,9 +215,9 @@ func (r *Replica) answerQuery(pending leaderQuery) bool {
 	for i, id := range pending.leaseIDs {
 		var status lease.Status
 		if pending.kind == queryRenewLease {
-			answers[i].TTL, status = r.keeper.Renew(r.runningTime, id)
+			answers[i].TTL, status = r.keeper.Renew(r.leaseClock.Now(), id)
 		} else {
-			answers[i].Remaining, answers[i].TTL, status = r.keeper.GetRemaining(r.runningTime, id)
+			answers[i].Remaining, answers[i].TTL, status = r.keeper.GetRemaining(r.leaseClock.Now(), id)
 		}
 		// An expiry that is proposed can still be lost, so neither answer is true yet.
 		isComplete = isComplete && status != lease.StatusExpiring

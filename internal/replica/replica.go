@@ -113,6 +113,7 @@ type Replica struct {
 	queries     queries
 	leadership  leadership
 	keeper      lease.Keeper
+	leaseClock  lease.Clock
 	serving     serving
 	importState importState
 	environment Environment
@@ -146,6 +147,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.serving.mode = ModeRedirect
 	// A reply to a query of an earlier incarnation must match no query of this one.
 	r.queries.nextID = config.Raft.Random.Uint64()
+	r.leaseClock = newLeaseClock(r.core.GetHeartbeatInterval())
 	r.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.mode.Store(&modeState{mode: ModeRedirect, changed: make(chan struct{})})
@@ -172,8 +174,9 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	if r.stopError != nil {
 		return 0
 	}
-	r.advanceClock(now)
+	gap := r.advanceClock(now)
 	r.drainMessages()
+	r.leaseClock.Advance(gap, r.core.MeasureQuorumSilence(now))
 	r.absorbApplied()
 	// Ticks that are slightly early count, or every other one would be skipped.
 	isTick := now >= r.nextTickAt-TickInterval/4
@@ -212,15 +215,16 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	return r.batching.deadline
 }
 
-func (r *Replica) advanceClock(now time.Duration) {
-	gap := now - r.now
+func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
+	gap = now - r.now
 	r.now, r.runningTime = now, r.runningTime+min(gap, maxStepGap)
 	if gap > r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
-		r.keeper.Extend(r.runningTime)
+		r.keeper.Extend(r.leaseClock.Now())
 	}
 	if gap >= deflectAllLag {
 		r.serving.lagModeUntil[ModeDeflectCalls] = max(r.serving.lagModeUntil[ModeDeflectCalls], r.runningTime+pauseRecoveryDelay)
 	}
+	return gap
 }
 
 // refreshStatus copies the core's status and reacts to what changed.

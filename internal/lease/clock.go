@@ -1,0 +1,39 @@
+package lease
+
+import "time"
+
+// Clock measures the time that counts against leases: that in which the leader
+// ran and a quorum answered it. Both are known only at samples, and an outage can
+// begin just after one, so the whole interval before a late sample is left out.
+// See journal/lease-clock.md.
+type Clock struct {
+	// MaxStepGap is the longest interval between calls of Advance that counts.
+	MaxStepGap time.Duration
+	// MaxSilence is the longest interval between answers of a quorum that counts.
+	// It is at least MaxStepGap.
+	MaxSilence time.Duration
+
+	// confirmed is the time counted before the quorum's last answer, and
+	// unconfirmed the time since, which a long silence cancels.
+	confirmed, unconfirmed time.Duration
+	now, silence           time.Duration
+}
+
+// Advance takes the time elapsed since the previous call, and the age of the quorum's last answer.
+func (c *Clock) Advance(elapsed, silence time.Duration) {
+	if c.silence+elapsed > c.MaxSilence {
+		c.unconfirmed = 0
+	} else if elapsed <= c.MaxStepGap {
+		c.unconfirmed += elapsed
+	}
+	answered := max(0, c.unconfirmed-silence)
+	c.confirmed, c.unconfirmed, c.silence = c.confirmed+answered, c.unconfirmed-answered, silence
+	c.now = max(c.now, c.confirmed+c.unconfirmed)
+}
+
+// Now returns the time at which a TTL starts. It never decreases.
+func (c *Clock) Now() time.Duration { return c.now }
+
+// GetExpiryTime returns the latest deadline that has passed. It never decreases,
+// and leaves a margin for an outage that is too short to detect.
+func (c *Clock) GetExpiryTime() time.Duration { return c.confirmed - c.MaxSilence }
