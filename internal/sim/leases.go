@@ -11,8 +11,8 @@ const (
 	// leaseInterval is the mean time between grants.
 	leaseInterval   = 300 * time.Millisecond
 	renewalInterval = 200 * time.Millisecond
-	// maxCreditedGap is how much of one pause or clock jump a replica may count as running time.
-	maxCreditedGap = 5 * replica.TickInterval
+	// maxUndetectedGap is the longest pause or clock jump that a replica cannot tell from its wait for a tick.
+	maxUndetectedGap = replica.TickInterval * 3 / 2
 )
 
 // leaseClient grants one lease, renews it for a while, and revokes or abandons it.
@@ -107,12 +107,19 @@ func (s *simulation) checkExpiry(client *leaseClient) {
 	term := s.oracle.leaders[client.expiry.term]
 	start, end := max(client.renewedAt, term.electedAt), client.expiry.appendedAt
 	runningTime := end - start
+	var longestUndetected time.Duration
 	for _, gap := range term.leader.clockGaps {
-		if overlap := min(gap.end, end) - max(gap.start, start); overlap >= 0 {
-			runningTime += maxCreditedGap - overlap
+		switch overlap := min(gap.end, end) - max(gap.start, start); {
+		case overlap < 0:
+		case gap.start == gap.end:
+			runningTime += maxUndetectedGap
+		case gap.end-gap.start > maxUndetectedGap:
+			runningTime -= overlap
+		default:
+			longestUndetected = max(longestUndetected, overlap)
 		}
 	}
-	if runningTime < client.ttl {
+	if runningTime -= longestUndetected; runningTime < client.ttl {
 		s.fail("full TTL", "lease %d with a TTL of %v was renewed at %v, and member %d, elected at %v, expired it at %v after running for %v",
 			client.id, client.ttl, client.renewedAt, term.leader.id, term.electedAt, end, runningTime)
 	}

@@ -191,6 +191,7 @@ func (p *process) observeStatus(previous raft.Status) {
 	status := &p.status
 	if status.Role == raft.RoleLeader {
 		p.claimTerm(status.Term)
+		p.checkLeaderCommit(previous)
 	}
 	if status.Role == raft.RoleLeader && previous.Role == raft.RoleLeader && countChangedVoters(previous.Configuration, status.Configuration) > 0 &&
 		countChangedVoters(status.CommittedConfiguration, status.Configuration) > 1 {
