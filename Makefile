@@ -1,4 +1,4 @@
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
+VERSION ?= $(shell sed -n 's/^var Release = "\(.*\)"/\1/p' internal/version/version.go)
 ARCHITECTURES ?= amd64 arm64
 OUTPUT_DIRECTORY ?= dist
 
@@ -6,7 +6,7 @@ OUTPUT_DIRECTORY ?= dist
 
 # Builds bin/steadykv and bin/steadykv-bench.
 build:
-	go build -ldflags "-X main.version=$(VERSION)" -o bin/ ./cmd/...
+	go build -ldflags "-X steadykv/internal/version.Release=$(VERSION)" -o bin/ ./cmd/...
 
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
@@ -19,7 +19,7 @@ release:
 		name="steadykv-$(VERSION)-linux-$$architecture"; directory="$(OUTPUT_DIRECTORY)/$$name"; \
 		rm -rf "$$directory"; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture \
-			go build -trimpath -ldflags "-X main.version=$(VERSION)" -o "$$directory/" ./cmd/...; \
+			go build -trimpath -ldflags "-X steadykv/internal/version.Release=$(VERSION)" -o "$$directory/" ./cmd/...; \
 		cp -R LICENSE README.md CHANGELOG.md docs deploy journal "$$directory"; \
 		tar --owner=0 --group=0 --numeric-owner -C "$(OUTPUT_DIRECTORY)" -czf "$$directory.tar.gz" "$$name"; \
 		rm -rf "$$directory"; \

@@ -1,13 +1,12 @@
 # From the repository's root:
-#   docker build -f deploy/Dockerfile --build-arg VERSION="$(git describe --tags --always)" -t steadykv:local .
+#   docker build -f deploy/Dockerfile -t steadykv:local .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY internal internal
-ARG VERSION=unknown
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.version=$VERSION" -o /steadykv ./cmd/steadykv
+RUN CGO_ENABLED=0 go build -trimpath -o /steadykv ./cmd/steadykv
 
 FROM gcr.io/distroless/static-debian12
 COPY --from=build /steadykv /usr/local/bin/steadykv

@@ -10,6 +10,7 @@ import (
 	"steadykv/internal/config"
 	"steadykv/internal/member"
 	"steadykv/internal/server"
+	"steadykv/internal/version"
 )
 
 // runServer runs one member in this process until ctx ends.
@@ -20,7 +21,7 @@ func runServer(ctx context.Context, settings *config.Config) error {
 	}
 	defer flushLog()
 	defer runtime.KeepAlive(tuneRuntime(ctx))
-	logger.Info("starting steadykv", "version", getVersion(), "name", settings.Name, "data_dir", settings.DataDirectory,
+	logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
 		"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
 	for _, notice := range settings.Notices {
 		logger.Warn("setting has no effect", "setting", notice.Setting, "reason", notice.Reason)

@@ -18,6 +18,7 @@ import (
 	"steadykv/internal/api"
 	"steadykv/internal/health"
 	"steadykv/internal/member"
+	"steadykv/internal/raft"
 	"steadykv/internal/transport"
 )
 
@@ -92,7 +93,7 @@ func printStatus(output io.Writer, answers []endpointStatus, isJSON, shouldClear
 	}
 	if view := selectView(answers); view != nil && len(view.Members) > 0 {
 		writeSummary(&text, view, answers)
-		writeMembers(&text, view)
+		writeMembers(&text, view, answers)
 	}
 	writeNotes(&text, answers)
 	_, err := io.WriteString(output, text.String())
@@ -129,24 +130,53 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 			reason = fmt.Sprintf("%s handed off %v ago: %s", status.Name, status.LastHandoff.Age.Round(time.Second), status.LastHandoff.Reason)
 		}
 	}
-	fmt.Fprintf(output, "cluster %x  term %d  revision %d  leader %s\nlast leader change: %s\n",
-		view.ClusterID, view.Term, view.Revision, escapeText(leader), escapeText(reason))
+	fmt.Fprintf(output, "cluster %x  version %d  term %d  revision %d  leader %s\nlast leader change: %s\n",
+		view.ClusterID, view.ClusterVersion, view.Term, view.Revision, escapeText(leader), escapeText(reason))
 	for _, alarm := range view.Alarms {
 		fmt.Fprintf(output, "alarm: %s\n", escapeText(alarm))
+	}
+	for _, known := range view.Members {
+		if known.RiseBlocker != "" {
+			fmt.Fprintf(output, "the cluster version stays %d: %s %s\n", view.ClusterVersion,
+				escapeText(cmp.Or(known.Name, fmt.Sprintf("%x", known.ID))), describeRiseBlocker(known))
+		}
 	}
 	fmt.Fprintln(output)
 }
 
-func writeMembers(output io.Writer, view *member.Status) {
+func describeRiseBlocker(known member.MemberStatus) string {
+	switch known.RiseBlocker {
+	case raft.BlockerSilent:
+		return fmt.Sprintf("does not answer; start it, or run `etcdctl member remove %x`", known.ID)
+	case raft.BlockerOldRelease:
+		return "runs release " + escapeText(known.Release)
+	case raft.BlockerHeld:
+		return "has a lower --max-cluster-version"
+	default:
+		return "is catching up"
+	}
+}
+
+// findRelease prefers a member's own answer, because only the leader hears from every member.
+func findRelease(known member.MemberStatus, answers []endpointStatus) string {
+	for _, answer := range answers {
+		if answer.Status != nil && answer.Status.ID == known.ID && answer.Status.Release != "" {
+			return answer.Status.Release
+		}
+	}
+	return cmp.Or(known.Release, "-")
+}
+
+func writeMembers(output io.Writer, view *member.Status, answers []endpointStatus) {
 	var latestRevision int64
 	for _, known := range view.Members {
 		latestRevision = max(latestRevision, known.Health.Report.Revision)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP")
+	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP\tRELEASE")
 	byName := func(a, b member.MemberStatus) int { return cmp.Compare(a.Name, b.Name) }
 	for _, known := range slices.SortedFunc(slices.Values(view.Members), byName) {
-		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-"}
+		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", findRelease(known, answers)}
 		if known.Link != nil {
 			cells[7] = formatLink(known.Link)
 		}

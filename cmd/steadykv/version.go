@@ -4,27 +4,17 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"steadykv/internal/api"
+	"steadykv/internal/version"
 )
-
-// version is set in release builds with -ldflags "-X main.version=...".
-var version string
-
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
-}
 
 // printVersion starts with etcd's first line, which deployment tools parse.
 func printVersion(output io.Writer) {
 	fmt.Fprintf(output, "etcd Version: %s\nsteadykv Version: %s\nGo Version: %s\nGo OS/Arch: %s/%s\n",
-		api.EtcdVersion, getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		api.EtcdVersion, version.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {

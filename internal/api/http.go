@@ -18,6 +18,7 @@ import (
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/transport"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -60,7 +61,10 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 			Server  string `json:"etcdserver"`
 			Cluster string `json:"etcdcluster"`
 			Storage string `json:"storage"`
-		}{EtcdVersion, etcdClusterVersion, etcdClusterVersion})
+			Release string `json:"steadykv"`
+			// ClusterVersion is a string like the others, because clients decode the object as a map of strings.
+			ClusterVersion version.Cluster `json:"steadykv_cluster,string"`
+		}{EtcdVersion, etcdClusterVersion, etcdClusterVersion, version.Release, s.member.Status().ClusterVersion})
 	})
 	mux.HandleFunc("GET "+StatusPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, http.StatusOK, s.member.Status())

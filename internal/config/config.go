@@ -41,6 +41,7 @@ type Config struct {
 	MaxLogBytes           int
 	SegmentBytes          int
 	MaxLearners           int
+	MaxClusterVersion     int
 	// At most one of AutoCompactionPeriod and AutoCompactionRevisions is not zero.
 	AutoCompactionPeriod    time.Duration
 	AutoCompactionRevisions int64

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 const (
@@ -51,6 +53,7 @@ func (p *parser) defineMemberFlags() {
 	f.IntVar(&p.MaxUnsyncedBytes, "max-unsynced-bytes", 512<<20, "Memory for writes that wait for a stalled local disk. When it is nearly full, calls are forwarded to a peer.")
 	f.IntVar(&p.MaxLogBytes, "max-log-bytes", 512<<20, "Memory for recent log entries. A member that has missed more needs a state transfer.")
 	f.IntVar(&p.SegmentBytes, "segment-bytes", 32<<20, "Size of a log segment. Smaller ones make checkpoints and cleaning more frequent.")
+	f.IntVar(&p.MaxClusterVersion, "max-cluster-version", int(version.MaxCluster), "Keep the cluster version from rising above this one, so that members can return to the previous release.")
 	f.IntVar(&p.MaxLearners, "max-learners", 1, "Maximum number of learners added by `member add --learner`.")
 	f.StringVar(&p.compactionMode, "auto-compaction-mode", "periodic", "Unit of --auto-compaction-retention: periodic or revision.")
 	f.StringVar(&p.compactionRetention, "auto-compaction-retention", "0", "History to retain: a duration, hours, or revisions. 0 disables automatic compaction.")

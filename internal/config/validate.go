@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 // requestBytesLimit keeps one request within a peer message of at most 16 MiB.
@@ -165,6 +167,7 @@ func (p *parser) validateLimits() error {
 		validateRange("max-unsynced-bytes", p.MaxUnsyncedBytes, 16<<20, math.MaxInt),
 		validateRange("max-log-bytes", p.MaxLogBytes, 64<<10, math.MaxInt),
 		validateRange("segment-bytes", p.SegmentBytes, 256<<10, 1<<30),
+		validateRange("max-cluster-version", p.MaxClusterVersion, int(version.Cluster1), int(version.MaxCluster)),
 		validateRange("max-learners", p.MaxLearners, 0, math.MaxInt32),
 		validateRange("bcrypt-cost", p.BcryptCost, 4, 31),
 		validateRange("auth-token-ttl", p.tokenTTLSeconds, 1, math.MaxInt32),

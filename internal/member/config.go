@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"steadykv/internal/formation"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -34,6 +35,9 @@ type Config struct {
 	InitialCluster       []formation.Peer
 	InitialClusterToken  string
 	JoinsExistingCluster bool
+
+	// MaxClusterVersion holds the cluster version down.
+	MaxClusterVersion version.Cluster
 
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration

@@ -28,6 +28,9 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	removedCount := 0
 	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
+		if status.Failure != nil {
+			return status.Failure
+		}
 		if status.IsRemoved {
 			_ = wait.Sleep(ctx, removalGracePeriod)
 			return ErrRemoved

@@ -8,6 +8,7 @@ import (
 	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/storage"
+	"steadykv/internal/version"
 	"steadykv/internal/watch"
 )
 
@@ -71,6 +72,7 @@ func listMetrics() []metric {
 		newGauge("etcd_debugging_mvcc_slow_watcher_total", "Watches that are served from history.", func(s *sample) float64 { return float64(s.watches.LaggingWatchers) }),
 		newCounter("etcd_debugging_mvcc_events_total", "Events queued for watches.", func(s *sample) float64 { return float64(s.watches.Events) }),
 		newCounter("etcd_debugging_server_lease_expired_total", "Leases that expired.", func(s *sample) float64 { return float64(s.replica.ExpiredLeases) }),
+		newGauge("steadykv_cluster_version", "Cluster version that this member has applied.", func(s *sample) float64 { return float64(s.node.machine.ClusterVersion()) }),
 		newGauge("steadykv_leases", "Granted leases.", func(s *sample) float64 { return float64(s.node.machine.Leases().Len()) }),
 		newGauge("steadykv_leases_overdue", "On the leader, leases that live only because a leader change restarted their TTL.", func(s *sample) float64 { return float64(s.replica.OverdueLeases) }),
 		newCounter("steadykv_handoffs_total", "Handoffs of leadership that this member started.", func(s *sample) float64 { return float64(s.replica.Handoffs) }),
@@ -99,7 +101,7 @@ type collector struct {
 	observations observations
 	metrics      []metric
 
-	id, degraded, linkLoss *prometheus.Desc
+	id, release, degraded, linkLoss *prometheus.Desc
 }
 
 func newCollector(m *Member) *collector {
@@ -113,6 +115,7 @@ func newCollector(m *Member) *collector {
 			hashMismatches: prometheus.NewCounter(prometheus.CounterOpts{Name: "steadykv_hash_mismatches_total", Help: "State hashes of peers that differed from this member's."}),
 		},
 		id:       prometheus.NewDesc("etcd_server_id", "The member's ID, as a label.", []string{"server_id"}, nil),
+		release:  prometheus.NewDesc("steadykv_release", "The member's release, as a label.", []string{"release"}, nil),
 		degraded: prometheus.NewDesc("steadykv_degraded", "1 while a health condition of this member is active.", []string{"condition"}, nil),
 		linkLoss: prometheus.NewDesc("steadykv_peer_receive_loss_ratio", "Share of a peer's recent probes that was lost.", []string{"From"}, nil),
 	}
@@ -127,6 +130,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	output <- c.observations.hashMismatches
 	// The log is the store, so a backend commit is a log sync.
 	output <- renamedMetric{c.observations.syncSeconds, prometheus.NewDesc("etcd_disk_backend_commit_duration_seconds", "Same as the log sync, as there is no separate backend.", nil, nil)}
+	output <- prometheus.MustNewConstMetric(c.release, prometheus.GaugeValue, 1, version.Release)
 	n := c.member.node.Load()
 	if n == nil {
 		return

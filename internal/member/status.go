@@ -8,6 +8,7 @@ import (
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/transport"
+	"steadykv/internal/version"
 )
 
 // Status is one member's view of itself and of the cluster.
@@ -15,10 +16,13 @@ type Status struct {
 	Name      string `json:"name"`
 	ID        uint64 `json:"id"`
 	ClusterID uint64 `json:"cluster_id"`
+	Release   string `json:"release"`
 	// Phase is "loading", "forming" or "running". The fields below are set only in the last.
 	Phase      string `json:"phase"`
 	Mode       string `json:"mode"`
 	ModeReason string `json:"mode_reason,omitempty"`
+	// ClusterVersion is the one that this member has applied.
+	ClusterVersion version.Cluster `json:"cluster_version"`
 
 	Term               uint64 `json:"term"`
 	Leader             uint64 `json:"leader"`
@@ -60,6 +64,10 @@ type Handoff struct {
 type MemberStatus struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
+	// Release is empty if the reporting member does not hear from this one. The leader hears from all.
+	Release string `json:"release,omitempty"`
+	// RiseBlocker, which only the leader reports, says why this member holds the cluster version down.
+	RiseBlocker raft.RiseBlocker `json:"rise_blocker,omitempty"`
 	// Role is "leader", "follower", "learner" or "catching_up".
 	Role   string              `json:"role"`
 	Mode   string              `json:"mode"`
@@ -70,7 +78,7 @@ type MemberStatus struct {
 
 // Status returns the current state. It does not wait for the disk or for peers.
 func (m *Member) Status() Status {
-	status := Status{Name: m.config.Name, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: m.config.QuotaBytes}
+	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: m.config.QuotaBytes}
 	n := m.node.Load()
 	if n == nil {
 		if m.identity.Load() != nil {
@@ -87,7 +95,7 @@ func (m *Member) Status() Status {
 	status.IsLearner, status.DiskStatus = n.isLearner(core), core.DiskStatus.String()
 	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
 	status.CommitIndex, status.DurableIndex = max(core.CommitIndex, status.AppliedIndex), core.DurableIndex
-	status.UnsyncedBytes = core.UnsyncedBytes
+	status.UnsyncedBytes, status.ClusterVersion = core.UnsyncedBytes, n.machine.ClusterVersion()
 	disk := n.storage.Stats()
 	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
 	status.CatchUp = n.describeCatchUp()
@@ -127,6 +135,11 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 	for _, known := range current.Members {
 		if known.ID == member.ID {
 			status.Health, status.Mode = known, Mode(known.Report.Mode).String()
+		}
+	}
+	for _, known := range current.Versions {
+		if known.ID == member.ID {
+			status.Release, status.RiseBlocker = known.Release, known.Blocker
 		}
 	}
 	switch {

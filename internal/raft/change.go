@@ -139,7 +139,7 @@ func (c Change) applyTo(configuration *Configuration) *Configuration {
 	switch c.Type {
 	case ChangeAdd:
 		added := c.Member
-		added.Incarnation = 0
+		added.Incarnation, added.Generation = 0, 0
 		next.Members = append(next.Members, added)
 		slices.SortFunc(next.Members, compareMemberIDs)
 	case ChangePromote:

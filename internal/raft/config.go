@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 // Config holds a core's parameters. A zero duration or size selects the default.
@@ -17,7 +19,12 @@ type Config struct {
 	// IsFounder says that this very process formed the cluster, so that its
 	// empty disk is complete. It overrides Restored.DiskStatus.
 	IsFounder bool
-	Random    *rand.Rand
+	// FirstGeneration identifies the data directory in the entry that raises the
+	// cluster version. While it is 0, the version does not rise.
+	FirstGeneration uint64
+	// MaxVersion holds the cluster version down. It defaults to version.MaxCluster.
+	MaxVersion version.Cluster
+	Random     *rand.Rand
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -37,6 +44,7 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
+	c.MaxVersion = cmp.Or(c.MaxVersion, version.MaxCluster)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 20*time.Millisecond)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 200*time.Millisecond)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 512<<20)

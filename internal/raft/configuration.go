@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"steadykv/internal/version"
 	"steadykv/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type Member struct {
 	// Incarnation is the process that the member's latest promotion entry
 	// named, or 0 if there was none.
 	Incarnation uint64
+	// Generation identifies the member's current disk. It is 0 in cluster version 1.
+	Generation uint64
 }
 
 // Configuration is the cluster's membership. It is immutable and shared by pointer.
@@ -32,6 +35,16 @@ type Configuration struct {
 	// IsResizing announces that a cluster of two voters is about to gain or
 	// lose one. It suspends the two-voter exception of hasQuorum.
 	IsResizing bool
+	// Version is the cluster version, or 0 for version 1. Read it with GetVersion.
+	Version version.Cluster
+}
+
+// GetVersion returns the cluster version. The configuration may be nil.
+func (c *Configuration) GetVersion() version.Cluster {
+	if c == nil {
+		return version.Cluster1
+	}
+	return max(c.Version, version.Cluster1)
 }
 
 // NewConfiguration returns the configuration that consists of members.
@@ -43,7 +56,7 @@ func compareMemberIDs(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
 
 // clone returns a copy whose members can be modified. URL slices stay shared.
 func (c *Configuration) clone() *Configuration {
-	return &Configuration{Members: slices.Clone(c.Members), RemovedIDs: slices.Clip(c.RemovedIDs), IsResizing: c.IsResizing}
+	return &Configuration{Members: slices.Clone(c.Members), RemovedIDs: slices.Clip(c.RemovedIDs), IsResizing: c.IsResizing, Version: c.Version}
 }
 
 // FindMember returns the member with id, or nil. The configuration may be nil.
@@ -83,12 +96,17 @@ func (c *Configuration) CountVoters() int {
 
 // AppendConfiguration appends the encoding of configuration:
 //
-//	version byte | member count uvarint | members | removed count uvarint | removed IDs uint64 | is resizing bool
+//	cluster version byte | member count uvarint | members | removed count uvarint | removed IDs uint64 | is resizing bool
 //	member: ID uint64 | name | peer URLs | client URLs | is learner bool | incarnation uint64
+//
+// From cluster version 2 on, each member ends with its generation, a uint64.
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
-	destination = binary.AppendUvarint(append(destination, formatVersion), uint64(len(configuration.Members)))
+	destination = binary.AppendUvarint(append(destination, byte(configuration.GetVersion())), uint64(len(configuration.Members)))
 	for i := range configuration.Members {
 		destination = appendMember(destination, &configuration.Members[i])
+		if configuration.Version >= version.Cluster2 {
+			destination = binary.LittleEndian.AppendUint64(destination, configuration.Members[i].Generation)
+		}
 	}
 	return wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
 }
@@ -105,11 +123,16 @@ func DecodeConfiguration(data []byte) (*Configuration, error) {
 }
 
 func readConfiguration(reader *wire.Reader) *Configuration {
-	readVersion(reader)
 	configuration := &Configuration{}
+	if encoded := version.Cluster(reader.Version("cluster", byte(version.MaxCluster))); encoded > version.Cluster1 {
+		configuration.Version = encoded
+	}
 	var previousID uint64
 	for range reader.Count() {
 		member := readMember(reader)
+		if configuration.Version >= version.Cluster2 {
+			member.Generation = reader.Uint64()
+		}
 		if member.ID <= previousID {
 			reader.Fail("member IDs are not positive and ascending")
 			break

@@ -46,6 +46,12 @@ type Core struct {
 	leader   leaderState
 	stall    commitStall
 
+	senders senderTable
+	// generations is the list of this member's disk. It is immutable.
+	generations []uint64
+	// failure, once set, ends all work of the core.
+	failure error
+
 	isPromoted bool
 	// promotionIndex is the committed entry that names this incarnation, or 0.
 	promotionIndex uint64
@@ -69,6 +75,9 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 	c := &Core{config: config.withDefaults(), now: now, hardState: restored.HardState, isImporting: restored.IsImporting}
 	// The clock starts late enough for a zero timestamp to lie in the distant past.
 	c.clock = 1000 * c.config.ElectionTimeout
+	if config.FirstGeneration != 0 {
+		c.generations = []uint64{config.FirstGeneration}
+	}
 	c.restoreLog(restored)
 	c.restoreDiskStatus(restored.DiskStatus)
 	if lastTerm := c.log.getLastTerm(); lastTerm > c.hardState.Term {
@@ -116,7 +125,7 @@ func (c *Core) advanceClock(now time.Duration) {
 func (c *Core) Tick(now time.Duration) {
 	c.advanceClock(now)
 	switch {
-	case c.isRemoved:
+	case c.isRemoved, c.failure != nil:
 	case c.role == RoleLeader:
 		c.tickLeader()
 	default:
@@ -128,7 +137,7 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) Step(now time.Duration, message Message) {
 	c.advanceClock(now)
 	isForOtherIncarnation := message.ToIncarnation != 0 && message.ToIncarnation != c.config.Incarnation
-	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation {
+	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation || !c.observeSender(&message) {
 		return
 	}
 	switch message.Type {

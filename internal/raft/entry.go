@@ -7,7 +7,7 @@ import (
 	"steadykv/internal/wire"
 )
 
-// formatVersion is the first byte of every encoding of this package.
+// formatVersion is the first byte of every encoding of this package but a configuration's.
 const formatVersion = 1
 
 // EntryType says how to interpret Entry.Data.
@@ -116,11 +116,7 @@ func DecodePosition(data []byte) (Position, error) {
 	return position, nil
 }
 
-func readVersion(reader *wire.Reader) {
-	if version := reader.Byte(); version != formatVersion {
-		reader.Fail(fmt.Sprintf("format version %d, expected %d", version, formatVersion))
-	}
-}
+func readVersion(reader *wire.Reader) { reader.Version("format", formatVersion) }
 
 func readDiskStatus(reader *wire.Reader) DiskStatus {
 	status := DiskStatus(reader.Byte())

@@ -220,4 +220,5 @@ func (c *Core) maintainConfiguration() {
 	if c.getConfiguration().IsResizing && c.clock >= c.leader.resizeDeadline {
 		c.appendResizing(false)
 	}
+	c.raiseVersion()
 }

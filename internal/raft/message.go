@@ -69,6 +69,11 @@ const (
 	FlagProbe
 	// FlagLogStart marks an append before which the leader has no entries.
 	FlagLogStart
+
+	// FlagHasExtension says that the message has an Extension.
+	FlagHasExtension MessageFlags = 1 << 14
+	// FlagReadsExtension is set by every release after 0.2.0, which ignores it.
+	FlagReadsExtension MessageFlags = 1 << 15
 )
 
 func (f MessageFlags) selectIf(condition bool) MessageFlags {
@@ -112,7 +117,8 @@ type Message struct {
 	// WindowBytes is the free space of a follower's buffer of unsynced entries.
 	WindowBytes uint64
 
-	Entries []*Entry
+	Extension Extension
+	Entries   []*Entry
 }
 
 // IsDatagram reports whether the message travels as a datagram and not on the sequenced channel.
@@ -140,7 +146,7 @@ func (m *Message) GetSizeBound() int {
 
 // GetHeaderSizeBound is GetSizeBound without the data of the entries.
 func (m *Message) GetHeaderSizeBound() int {
-	return 4 + 4*8 + 12*binary.MaxVarintLen64 + len(m.Entries)*(1+2*binary.MaxVarintLen64)
+	return 4 + 4*8 + 12*binary.MaxVarintLen64 + m.Extension.getSizeBound() + len(m.Entries)*(1+2*binary.MaxVarintLen64)
 }
 
 // AppendMessage appends the encoding of message:
@@ -148,6 +154,7 @@ func (m *Message) GetHeaderSizeBound() int {
 //	version byte | type byte | disk status byte | reason byte | flags uvarint
 //	From, To, Incarnation, ToIncarnation: uint64 each
 //	Term to WindowBytes in declaration order: uvarint each
+//	extension, only with FlagHasExtension
 //	entry count uvarint | per entry: term uvarint | type byte | length uvarint | data
 //
 // Entry indexes are implicit: they follow Index.
@@ -193,6 +200,9 @@ func appendMessageHeader(destination []byte, message *Message) []byte {
 	for _, field := range message.getVarintFields() {
 		destination = binary.AppendUvarint(destination, *field)
 	}
+	if message.Flags.has(FlagHasExtension) {
+		destination = appendExtension(destination, &message.Extension)
+	}
 	return binary.AppendUvarint(destination, uint64(len(message.Entries)))
 }
 
@@ -214,6 +224,9 @@ func DecodeMessage(data []byte) (Message, error) {
 		if *field = reader.Uvarint(); *field > math.MaxInt64 {
 			reader.Fail("counter exceeds 63 bits")
 		}
+	}
+	if message.Flags.has(FlagHasExtension) {
+		message.Extension = readExtension(reader)
 	}
 	message.Entries = readEntries(reader, &message)
 	if err := reader.Finish(); err != nil {

@@ -137,5 +137,6 @@ func (c *Core) stampMessage(message Message) Message {
 	message.Term, message.DiskStatus = c.hardState.Term, c.hardState.DiskStatus
 	message.Flags |= FlagPromoted.selectIf(c.isPromoted) | FlagImporting.selectIf(c.isImporting) |
 		FlagUnhealthy.selectIf(c.isUnhealthy()) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
+	c.addExtension(&message)
 	return message
 }

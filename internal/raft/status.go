@@ -79,6 +79,8 @@ type Status struct {
 	NeedsOperator bool
 	// IsRemoved is true once this member knows that its removal is committed.
 	IsRemoved bool
+	// Failure, if not nil, is why the member must stop and leave its files as they are.
+	Failure error
 
 	// NeedsSnapshot is true while the leader lacks the entries that this member
 	// needs. The member must import state at MinSnapshotIndex or later.
@@ -111,7 +113,7 @@ func (c *Core) Status() Status {
 		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),
 
 		IsPromoted: c.isPromoted, DiskStatus: c.hardState.DiskStatus,
-		NeedsOperator: c.needsOperator || c.isUnverifiedInStall(), IsRemoved: c.isRemoved,
+		NeedsOperator: c.needsOperator || c.isUnverifiedInStall(), IsRemoved: c.isRemoved, Failure: c.failure,
 
 		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
 		IsImporting: c.isImporting,

@@ -42,7 +42,9 @@ type Status struct {
 	ModeReason   string
 	Lag          time.Duration
 	// Members starts with this member.
-	Members          []health.MemberStatus
+	Members []health.MemberStatus
+	// Versions is in the order of the configuration.
+	Versions         []raft.MemberVersion
 	LastHandoff      *HandoffRecord
 	PendingProposals int64
 	// OverdueLeases counts leases that are live only because their TTL was restarted.
@@ -73,7 +75,7 @@ func (r *Replica) GetStatus() Status {
 	status := Status{
 		Raft: r.status, AppliedIndex: r.applier.absorbed.index, Mode: r.serving.mode, ModeReason: r.serving.reason,
 		Lag: r.serving.lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
-		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters,
+		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters, Versions: r.core.ListMemberVersions(),
 	}
 	status.ExpiredLeases = r.applier.expiredLeaseCount.Load()
 	if r.isLeader() {

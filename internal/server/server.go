@@ -16,6 +16,7 @@ import (
 	"steadykv/internal/config"
 	"steadykv/internal/formation"
 	"steadykv/internal/member"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
 )
@@ -81,6 +82,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		ClientURLs:              config.FormatURLs(settings.AdvertiseClientURLs),
 		InitialClusterToken:     settings.InitialClusterToken,
 		JoinsExistingCluster:    settings.JoinsExistingCluster,
+		MaxClusterVersion:       version.Cluster(settings.MaxClusterVersion),
 		HeartbeatInterval:       settings.HeartbeatInterval,
 		ElectionTimeout:         settings.ElectionTimeout,
 		QuotaBytes:              settings.QuotaBytes,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"syscall"
@@ -154,11 +155,11 @@ func (h *host) openStorage() (*storage.Storage, error) {
 var errNotAdded = errors.New("no reachable member lists this member")
 
 // establishIdentity stands in for package formation, and then writes what
-// package member does. The identity is the initial configuration. founders is
-// nil unless this process forms the cluster.
+// package member does. The identity is a nonce and the initial configuration.
+// founders is nil unless this process forms the cluster.
 func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored, founders *raft.Configuration) (*raft.Configuration, error) {
 	if identity := store.ReadIdentity(); identity != nil {
-		return raft.DecodeConfiguration(identity)
+		return raft.DecodeConfiguration(identity[nonceBytes:])
 	}
 	configuration := founders
 	restored.DiskStatus = raft.DiskVerified
@@ -171,7 +172,13 @@ func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored
 	if err := store.WriteInitialStatus(restored); err != nil {
 		return nil, err
 	}
-	return configuration, store.WriteIdentity(raft.AppendConfiguration(nil, configuration))
+	return configuration, store.WriteIdentity(raft.AppendConfiguration(binary.LittleEndian.AppendUint64(nil, h.random.Uint64()|1), configuration))
+}
+
+const nonceBytes = 8
+
+func readNonce(store *storage.Storage) uint64 {
+	return binary.LittleEndian.Uint64(store.ReadIdentity())
 }
 
 // discoverConfiguration returns the configuration of the reachable member with the longest log, or nil.

@@ -34,6 +34,8 @@ type parameters struct {
 	faultDuration, faultInterval, maxFaultLength time.Duration
 	// triggerProbability is the chance of an extra fault at each handoff, election, compaction and cutover.
 	triggerProbability float64
+	// holdProbability is the chance that a process holds the cluster version at 1, so that it rises during the faults or never.
+	holdProbability float64
 }
 
 func (s *simulation) drawParameters() parameters {
@@ -84,5 +86,6 @@ func (s *simulation) drawParameters() parameters {
 		faultInterval:      choose[time.Duration](s, 40, 100, 250, 700) * time.Millisecond,
 		maxFaultLength:     choose[time.Duration](s, 300, 1000, 2500) * time.Millisecond,
 		triggerProbability: choose(s, 0, 0.1, 0.4),
+		holdProbability:    choose(s, 0, 0, 0, 0.3),
 	}
 }

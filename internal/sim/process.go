@@ -14,6 +14,7 @@ import (
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 	"steadykv/internal/watch"
 )
@@ -81,6 +82,10 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	raftConfig := h.parameters.raft
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
+	raftConfig.FirstGeneration = readNonce(store)
+	if h.drawBool(h.parameters.holdProbability) {
+		raftConfig.MaxVersion = version.Cluster1
+	}
 	p.replica = replica.New(replica.Config{
 		Raft: raftConfig, Health: h.parameters.health, MaxBatchDelay: h.parameters.maxBatchDelay,
 		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,

@@ -99,7 +99,7 @@ func (s *Stream) buildRecord() (summary mvcc.ChunkSummary, err error) {
 	if s.metadata != nil {
 		start := s.metadataOffset
 		s.metadataOffset = min(start+chunkBytes, len(s.metadata))
-		s.record = state.AppendMetadataRecord(s.record[:0], s.metadata, start, s.metadataOffset, s.view.Hash())
+		s.record = state.AppendMetadataRecord(s.record[:0], s.metadata, start, s.metadataOffset, s.view.Hash(), s.capture.Position.Configuration.GetVersion())
 		return mvcc.ChunkSummary{IsLast: s.metadataOffset == len(s.metadata)}, nil
 	}
 	if s.view == nil {

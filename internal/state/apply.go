@@ -159,7 +159,7 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 			current.outcome.Mismatch = mismatch
 		}
 	default:
-		reader.Fail(fmt.Sprintf("unknown command kind %d", kind))
+		reader.FailUnsupported(fmt.Sprintf("command kind %d", kind))
 	}
 	if err := reader.Finish(); err != nil {
 		return Result{Err: err}

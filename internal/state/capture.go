@@ -98,9 +98,7 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 // DecodeCapture decodes the output of AppendCapture. The result does not alias data.
 func DecodeCapture(data []byte) (*Capture, error) {
 	reader := wire.NewReader(data)
-	if version := reader.Byte(); version != captureVersion {
-		reader.Fail(fmt.Sprintf("version %d, expected %d", version, captureVersion))
-	}
+	reader.Version("format", captureVersion)
 	encodedPosition := reader.Bytes()
 	capture := &Capture{
 		Revision: reader.Varint(), CompactRevision: reader.Varint(),

@@ -160,9 +160,7 @@ func DecodeBatchHeader(data []byte) (BatchHeader, error) {
 }
 
 func readBatchHeader(reader *wire.Reader) BatchHeader {
-	if reader.Byte() != batchVersion {
-		reader.Fail("unsupported batch version")
-	}
+	reader.Version("batch", batchVersion)
 	return BatchHeader{
 		Member: reader.Uint64(), Incarnation: reader.Uint64(),
 		Sequence: reader.Uvarint(), Floor: reader.Uvarint(), AppliedIndex: reader.Uvarint(),

@@ -12,6 +12,7 @@ import (
 	"steadykv/internal/lease"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
+	"steadykv/internal/version"
 )
 
 // Config configures a Machine.
@@ -32,6 +33,8 @@ type Machine struct {
 	auth        *auth.Store
 	alarms      atomic.Pointer[[]Alarm]
 	origin      atomic.Uint64
+	// clusterVersion is that of applied.
+	clusterVersion atomic.Uint32
 
 	// applyMutex is held for a whole entry, so that Capture sees none or all of it.
 	applyMutex sync.Mutex
@@ -49,6 +52,7 @@ func NewMachine(config Config) *Machine {
 	machine := &Machine{maxSessions: cmp.Or(config.MaxSessions, defaultMaxSessions), store: mvcc.New(config.Store), auth: auth.NewStore()}
 	machine.hasLease = machine.leases.Has
 	machine.alarms.Store(new([]Alarm))
+	machine.clusterVersion.Store(uint32(version.Cluster1))
 	return machine
 }
 
@@ -75,9 +79,14 @@ func (m *Machine) Applied() raft.Position {
 	return m.applied
 }
 
+// ClusterVersion returns the version under which the next entry is applied. A member
+// proposes a command or batch format only once this version includes it.
+func (m *Machine) ClusterVersion() version.Cluster { return version.Cluster(m.clusterVersion.Load()) }
+
 // setApplied requires applyMutex.
 func (m *Machine) setApplied(position raft.Position) {
 	m.appliedMutex.Lock()
 	defer m.appliedMutex.Unlock()
 	m.applied = position
+	m.clusterVersion.Store(uint32(position.Configuration.GetVersion()))
 }

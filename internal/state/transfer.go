@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/version"
 	"steadykv/internal/wire"
 )
 
@@ -14,8 +15,9 @@ import (
 //	metadata  uvarint offset | is-last byte | 8-byte key hash | part of AppendCapture
 //	history   mvcc chunk of history
 //
-// The last metadata record is the cutover.
-const transferVersion = 1
+// The last metadata record is the cutover. The version of keys and metadata is the
+// cluster version of their source, so that no release imports state that it cannot continue.
+const historyRecordVersion = 1
 
 const (
 	transferKeys = iota + 1
@@ -31,18 +33,18 @@ type transferState struct {
 
 // AppendKeysRecordHeader starts a record of current state that was read at position.
 func AppendKeysRecordHeader(destination []byte, position raft.Position) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(destination, transferVersion, transferKeys), position.Index), position.Term)
+	return binary.AppendUvarint(binary.AppendUvarint(append(destination, byte(position.Configuration.GetVersion()), transferKeys), position.Index), position.Term)
 }
 
 // AppendHistoryRecordHeader starts a record of history.
 func AppendHistoryRecordHeader(destination []byte) []byte {
-	return append(destination, transferVersion, transferHistory)
+	return append(destination, historyRecordVersion, transferHistory)
 }
 
 // AppendMetadataRecord appends a record with metadata[start:end], where
 // metadata is an encoded Capture whose keys have keyHash.
-func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash uint64) []byte {
-	destination = binary.AppendUvarint(append(destination, transferVersion, transferMetadata), uint64(start))
+func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash uint64, clusterVersion version.Cluster) []byte {
+	destination = binary.AppendUvarint(append(destination, byte(clusterVersion), transferMetadata), uint64(start))
 	destination = binary.LittleEndian.AppendUint64(wire.AppendBool(destination, end == len(metadata)), keyHash)
 	return append(destination, metadata[start:end]...)
 }
@@ -52,9 +54,7 @@ func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash 
 // rejects the same records again, and a rejected one changes no key or position.
 func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 	reader := wire.NewReader(record)
-	if version := reader.Byte(); version != transferVersion {
-		reader.Fail(fmt.Sprintf("version %d, expected %d", version, transferVersion))
-	}
+	reader.Version("cluster", byte(version.MaxCluster))
 	switch reader.Byte() {
 	case transferKeys:
 		if source := (transferState{reader.Uvarint(), reader.Uvarint()}); reader.Err() == nil {

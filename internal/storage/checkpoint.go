@@ -84,7 +84,7 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 		return err
 	}
 	c := &checkpoint{
-		cause: cause, revision: s.machine.Store().Revision(), started: s.config.Now(), blocks: blockWriter{file: file, checksum: formatVersion},
+		cause: cause, revision: s.machine.Store().Revision(), started: s.config.Now(), blocks: blockWriter{file: file, checksum: baseFormatVersion},
 		usage: map[uint32]*segmentUsage{}, hasTransferred: s.maintenance.hasTransferred,
 	}
 	s.maintenance.checkpoint, s.maintenance.hasTransferred = c, false

@@ -165,7 +165,7 @@ func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine) (loa
 	}
 	defer file.Close()
 	if fileBytes, err = file.Size(); err == nil {
-		reader := &blockReader{checksum: formatVersion}
+		reader := &blockReader{checksum: baseFormatVersion}
 		reader.window.Reset(file, fileBytes)
 		defer reader.window.Reset(nil, 0)
 		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader())

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wal"
 	"steadykv/internal/wire"
@@ -27,13 +28,7 @@ const (
 	etcdName       = "member"
 )
 
-// formatVersion covers every file in a data directory.
-const formatVersion = 1
-
 const smallFileMagic = "steadykv"
-
-// ErrNewerFormat reports a directory that a newer release wrote.
-var ErrNewerFormat = errors.New("data directory has a newer format")
 
 // ErrEtcdDirectory reports a directory that etcd wrote.
 var ErrEtcdDirectory = errors.New("data directory belongs to etcd")
@@ -42,26 +37,26 @@ var ErrEtcdDirectory = errors.New("data directory belongs to etcd")
 // does not cost a member its identity:
 //
 //	"steadykv" | format version 4 bytes | payload | CRC-32C of all that, 4 bytes
-func encodeSmallFile(version uint32, payload []byte) []byte {
-	data := append(binary.LittleEndian.AppendUint32([]byte(smallFileMagic), version), payload...)
+func encodeSmallFile(fileVersion uint32, payload []byte) []byte {
+	data := append(binary.LittleEndian.AppendUint32([]byte(smallFileMagic), fileVersion), payload...)
 	data = binary.LittleEndian.AppendUint32(data, wal.Checksum(0, data))
 	return append(data, data...)
 }
 
-func decodeSmallFile(data []byte) ([]byte, error) {
+func decodeSmallFile(data []byte) (payload []byte, fileVersion uint32, err error) {
 	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
 		reader := wire.NewReader(half)
-		magic, version, payload := reader.Raw(len(smallFileMagic)), reader.Uint32(), reader.Raw(reader.Remaining()-4)
+		magic, fileVersion, payload := reader.Raw(len(smallFileMagic)), reader.Uint32(), reader.Raw(reader.Remaining()-4)
 		checksum := wal.Checksum(0, half[:reader.Offset()])
 		if reader.Uint32() != checksum || reader.Err() != nil || string(magic) != smallFileMagic {
 			continue
 		}
-		if version > formatVersion {
-			return nil, fmt.Errorf("%w: version %d, and this release reads up to %d", ErrNewerFormat, version, formatVersion)
+		if fileVersion > maxFormatVersion {
+			return nil, 0, fmt.Errorf("format version %d is %w, which reads up to version %d", fileVersion, version.ErrUnsupported, maxFormatVersion)
 		}
-		return payload, nil
+		return payload, fileVersion, nil
 	}
-	return nil, fmt.Errorf("%w: no copy matches its checksum", ErrCorrupt)
+	return nil, 0, fmt.Errorf("%w: no copy matches its checksum", ErrCorrupt)
 }
 
 // directory is a data directory's small files and names.
@@ -85,21 +80,26 @@ func (d directory) listNames(subdirectory string) ([]string, error) {
 
 // readSmallFile returns nil if the file is missing.
 func (d directory) readSmallFile(name string) ([]byte, error) {
+	payload, _, err := d.readVersionedFile(name)
+	return payload, err
+}
+
+func (d directory) readVersionedFile(name string) (payload []byte, fileVersion uint32, err error) {
 	data, err := vfs.ReadFile(d.fileSystem, d.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, 0, nil
 	}
 	if err == nil {
-		data, err = decodeSmallFile(data)
+		payload, fileVersion, err = decodeSmallFile(data)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %q: %w", d.getPath(name), err)
+		return nil, 0, fmt.Errorf("read %q: %w", d.getPath(name), err)
 	}
-	return data, nil
+	return payload, fileVersion, nil
 }
 
 func (d directory) writeSmallFile(name string, payload []byte) error {
-	return vfs.ReplaceFile(d.fileSystem, d.getPath(name), encodeSmallFile(formatVersion, payload))
+	return vfs.ReplaceFile(d.fileSystem, d.getPath(name), encodeSmallFile(baseFormatVersion, payload))
 }
 
 // prepare refuses a directory that must not be opened, and removes temporary files.
@@ -126,25 +126,25 @@ func (d directory) prepare() error {
 	return d.fileSystem.SyncDirectory(d.root)
 }
 
-// loadFormat returns the log's salt, which is the payload of the format file,
-// and the alignment of direct writes. A new directory gets newSalt.
-func (d directory) loadFormat(newSalt uint32) (salt uint32, alignment int, err error) {
-	payload, err := d.readSmallFile(formatName)
+// loadFormat returns the format file and the alignment of direct writes. A new directory gets newSalt.
+func (d directory) loadFormat(newSalt uint32) (format *formatFile, alignment int, err error) {
+	payload, storedVersion, err := d.readVersionedFile(formatName)
 	if err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	if payload == nil {
 		payload = binary.LittleEndian.AppendUint32(nil, newSalt)
 		if err := d.createFormat(payload); err != nil {
-			return 0, 0, err
+			return nil, 0, err
 		}
 	}
 	file, err := d.fileSystem.Open(d.getPath(formatName), vfs.Direct)
 	if err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	defer file.Close()
-	return wire.NewReader(payload).Uint32(), file.Alignment(), d.fileSystem.MakeDirectory(d.getPath(segmentsName))
+	format = &formatFile{directory: d, salt: wire.NewReader(payload).Uint32(), storedVersion: max(storedVersion, baseFormatVersion)}
+	return format, file.Alignment(), d.fileSystem.MakeDirectory(d.getPath(segmentsName))
 }
 
 func (d directory) createFormat(payload []byte) error {

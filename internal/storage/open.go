@@ -15,7 +15,7 @@ import (
 // Open locks config.Directory, creating it if needed, loads the checkpoint and
 // replays the log. Corrupt data is moved to a quarantine, after which the
 // directory opens empty and stale; see GetQuarantineReason. The error matches
-// vfs.ErrLocked, ErrEtcdDirectory or ErrNewerFormat where they apply.
+// vfs.ErrLocked, ErrEtcdDirectory or version.ErrUnsupported where they apply.
 func Open(config Config) (*Storage, error) {
 	config = config.applyDefaults()
 	s := &Storage{
@@ -73,13 +73,15 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	if s.identity, err = s.directory.readSmallFile(identityName); err != nil {
 		return end, err
 	}
-	salt, alignment, err := s.directory.loadFormat(uint32(s.config.RunID ^ s.config.RunID>>32))
+	format, alignment, err := s.directory.loadFormat(uint32(s.config.RunID ^ s.config.RunID>>32))
 	if err != nil {
 		return end, err
 	}
+	s.format = format
 	s.log = wal.New(wal.Config{
 		FS: s.config.FS, Directory: s.directory.getPath(segmentsName), SegmentBytes: s.config.SegmentBytes,
-		Alignment: alignment, Salt: salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.signalMaintenance,
+		Alignment: alignment, Salt: format.salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.signalMaintenance,
+		BeforeWrite: s.format.writeRequiredVersion,
 	})
 	machineConfig := s.config.Machine
 	machineConfig.Store.Values = s.log

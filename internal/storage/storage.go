@@ -28,6 +28,7 @@ var ErrCorrupt = wal.ErrCorrupt
 type Storage struct {
 	config    Config
 	directory directory
+	format    *formatFile
 	lock      io.Closer
 	log       *wal.Log
 	machine   *state.Machine
@@ -95,10 +96,15 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	}
 	if hardState != nil {
 		s.consensus.setHardState(*hardState)
-		s.stageRecord(append(s.headers, recordHardState), raft.AppendHardState(nil, *hardState))
+		encoded := raft.AppendHardState(nil, *hardState)
+		s.format.require(encoded)
+		s.stageRecord(append(s.headers, recordHardState), encoded)
 	}
 	firstEntry := len(s.records)
 	for _, entry := range entries {
+		if entry.Type == raft.EntryConfiguration {
+			s.format.require(entry.Data)
+		}
 		s.stageRecord(appendEntryHeader(s.headers, entry), entry.Data)
 	}
 	s.log.Append(s.records, writeID)
@@ -200,6 +206,7 @@ func (s *Storage) ApplyTransfer(record []byte) error {
 	s.maintenance.hasTransferred = true
 	before := s.machine.Applied()
 	s.mutex.Lock()
+	s.format.require(record)
 	s.stageApplied(before.Index)
 	s.stageRecord(append(s.headers, recordTransfer), record)
 	address := s.appendStaged().address

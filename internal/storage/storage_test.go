@@ -15,6 +15,7 @@ import (
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -23,8 +24,8 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 	if _, err := Open(f.config); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("a locked directory gave %v", err)
 	}
-	f.requireNoError(vfs.ReplaceFile(f.memory, filepath.Join(testDirectory, formatName), encodeSmallFile(formatVersion+1, nil)))
-	if err := f.open(); !errors.Is(err, ErrNewerFormat) {
+	f.requireNoError(vfs.ReplaceFile(f.memory, filepath.Join(testDirectory, formatName), encodeSmallFile(maxFormatVersion+1, nil)))
+	if err := f.open(); !errors.Is(err, version.ErrUnsupported) {
 		t.Fatalf("a newer format gave %v", err)
 	}
 	f.replaceDisk(vfs.NewMemory())
@@ -204,14 +205,14 @@ func TestMemberServesWithAHungDisk(t *testing.T) {
 }
 
 func FuzzDecodeSmallFile(fuzzer *testing.F) {
-	fuzzer.Add(encodeSmallFile(formatVersion, []byte(testIdentity)), uint(3))
+	fuzzer.Add(encodeSmallFile(baseFormatVersion, []byte(testIdentity)), uint(3))
 	fuzzer.Fuzz(func(t *testing.T, data []byte, offset uint) {
-		if _, err := decodeSmallFile(data); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNewerFormat) {
+		if _, _, err := decodeSmallFile(data); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, version.ErrUnsupported) {
 			t.Fatal(err)
 		}
-		encoded := encodeSmallFile(formatVersion, data)
+		encoded := encodeSmallFile(baseFormatVersion, data)
 		encoded[offset%uint(len(encoded))] ^= 0xff
-		if decoded, err := decodeSmallFile(encoded); err != nil || !bytes.Equal(decoded, data) {
+		if decoded, _, err := decodeSmallFile(encoded); err != nil || !bytes.Equal(decoded, data) {
 			t.Fatalf("one damaged byte gave %q, %v", decoded, err)
 		}
 	})

@@ -46,6 +46,8 @@ type Config struct {
 	Now func() time.Duration
 	// OnNewSegment is called when the writer has started a segment. It must not block.
 	OnNewSegment func()
+	// BeforeWrite, if set, is called once the records of a batch are fixed. Its error is that of the write.
+	BeforeWrite func() error
 }
 
 // Log is an open log. One goroutine at a time may call the writer's methods
@@ -210,6 +212,11 @@ func (l *Log) WriteBatch() (bool, error) {
 	batch, syncedAddress, err := l.takeBatch(writer.batch)
 	if len(batch) == 0 {
 		return false, err
+	}
+	if l.config.BeforeWrite != nil {
+		if err := l.config.BeforeWrite(); err != nil {
+			return false, l.recordWriteError(err)
+		}
 	}
 	if err := l.switchSegment(GetSegmentNumber(batch[0].address)); err != nil {
 		return false, l.recordWriteError(err)

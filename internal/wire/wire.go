@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"steadykv/internal/version"
 )
 
 // ErrMalformed is wrapped by every error that a Reader reports.
@@ -65,6 +67,26 @@ func (r *Reader) Fail(reason string) {
 		r.err = fmt.Errorf("%w: %s at offset %d of %d", ErrMalformed, reason, r.offset, len(r.data))
 		r.offset = len(r.data)
 	}
+}
+
+// FailUnsupported is Fail for a subject that a later release may define, such as
+// "command kind 12". The error wraps version.ErrUnsupported too.
+func (r *Reader) FailUnsupported(subject string) {
+	if r.err == nil {
+		r.Fail(subject)
+		r.err = fmt.Errorf("%w is %w", r.err, version.ErrUnsupported)
+	}
+}
+
+// Version reads the version byte of the format name, which must be 1 to maxVersion.
+func (r *Reader) Version(name string, maxVersion byte) byte {
+	value := r.Byte()
+	if value == 0 {
+		r.Fail(name + " version 0")
+	} else if value > maxVersion {
+		r.FailUnsupported(fmt.Sprintf("%s version %d", name, value))
+	}
+	return value
 }
 
 // Finish returns the first error, or an error if bytes remain unread.

@@ -1,0 +1,48 @@
+package raft
+
+import (
+	"encoding/binary"
+
+	"steadykv/internal/version"
+	"steadykv/internal/wire"
+)
+
+// Extension is the part of a Message that release 0.2.0 cannot read. It is
+// encoded only with FlagHasExtension, and is otherwise the zero value.
+type Extension struct {
+	// MinVersion is the sender's committed cluster version. MaxVersion is the
+	// highest one that it supports and that its operator allows.
+	MinVersion, MaxVersion version.Cluster
+	// Release is the sender's. Only datagrams carry it.
+	Release string
+	// Generations is the list of the sender's disk, oldest first. It is immutable.
+	Generations []uint64
+}
+
+func (e *Extension) getSizeBound() int {
+	return 4 + 2 + 2*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
+}
+
+// appendExtension appends the following. A reader ignores any later fields.
+//
+//	length of the rest uint32 | min version byte | max version byte | release |
+//	generation count uvarint | generations uint64
+func appendExtension(destination []byte, extension *Extension) []byte {
+	start := len(destination) + 4
+	destination = append(destination, 0, 0, 0, 0, byte(extension.MinVersion), byte(extension.MaxVersion))
+	destination = appendIDs(wire.AppendString(destination, extension.Release), extension.Generations)
+	binary.LittleEndian.PutUint32(destination[start-4:], uint32(len(destination)-start))
+	return destination
+}
+
+func readExtension(message *wire.Reader) Extension {
+	reader := wire.NewReader(message.Raw(int(message.Uint32())))
+	extension := Extension{
+		MinVersion: version.Cluster(reader.Byte()), MaxVersion: version.Cluster(reader.Byte()),
+		Release: reader.Text(), Generations: readIDs(reader),
+	}
+	if reader.Err() != nil {
+		message.Fail("invalid extension")
+	}
+	return extension
+}

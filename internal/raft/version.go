@@ -1,0 +1,196 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"steadykv/internal/version"
+)
+
+const (
+	// firstRelease is the only release that does not set FlagReadsExtension.
+	firstRelease = "0.2.0"
+	// maxSenders bounds a senderTable. A sender need not be in the local configuration.
+	maxSenders = 2 * maxMembers
+)
+
+// sender is what the latest messages from a member said about its process.
+type sender struct {
+	id, incarnation uint64
+	contactTime     time.Duration
+	readsExtension  bool
+	// release is empty while it is unknown.
+	release string
+	// maxVersion and generations are those of the incarnation's latest extension.
+	maxVersion  version.Cluster
+	generations []uint64
+}
+
+// senderTable has one element for each member that has sent a message.
+type senderTable []sender
+
+// find returns the zero value for a member that has sent nothing.
+func (t senderTable) find(id uint64) sender {
+	if index := t.findIndex(id); index >= 0 {
+		return t[index]
+	}
+	return sender{}
+}
+
+func (t senderTable) findIndex(id uint64) int {
+	return slices.IndexFunc(t, func(known sender) bool { return known.id == id })
+}
+
+func (t *senderTable) observe(message *Message, clock time.Duration) {
+	index := t.findIndex(message.From)
+	if index < 0 {
+		*t = append((*t)[max(0, len(*t)+1-maxSenders):], sender{id: message.From})
+		index = len(*t) - 1
+	}
+	known := &(*t)[index]
+	if known.incarnation != message.Incarnation {
+		*known = sender{id: message.From, incarnation: message.Incarnation}
+	}
+	known.contactTime, known.readsExtension = clock, message.Flags.has(FlagReadsExtension)
+	switch extension := &message.Extension; {
+	case !known.readsExtension:
+		known.release, known.maxVersion = firstRelease, version.Cluster1
+	case message.Flags.has(FlagHasExtension):
+		known.maxVersion, known.generations = extension.MaxVersion, extension.Generations
+		if extension.Release != "" {
+			known.release = extension.Release
+		}
+	}
+}
+
+// observeSender records who sent message, and reports whether this release can work with it.
+func (c *Core) observeSender(message *Message) bool {
+	c.senders.observe(message, c.clock)
+	if required := message.Extension.MinVersion; required > version.MaxCluster {
+		c.failure = fmt.Errorf("member %x is in cluster version %d, which is %w; install the release of the other members",
+			message.From, required, version.ErrUnsupported)
+	}
+	return c.failure == nil
+}
+
+// needsExtension decides whether message gets an Extension, which makes release 0.2.0 drop it.
+func (c *Core) needsExtension(message *Message) bool {
+	if c.getCommittedConfiguration().GetVersion() > version.Cluster1 {
+		// A member that still runs 0.2.0 then hears no leader, and keeps its data as it is.
+		return true
+	}
+	receiver := c.senders.find(message.To)
+	// A receiver that is silent may have been rolled back.
+	isRequest := message.Type == MessageHeartbeat || message.Type == MessagePreVoteRequest
+	return receiver.readsExtension && (!isRequest || c.clock-receiver.contactTime <= c.config.ElectionTimeout)
+}
+
+func (c *Core) addExtension(message *Message) {
+	message.Flags |= FlagReadsExtension
+	if !c.needsExtension(message) {
+		return
+	}
+	message.Flags |= FlagHasExtension
+	message.Extension = Extension{
+		MinVersion: c.getCommittedConfiguration().GetVersion(), MaxVersion: c.config.MaxVersion, Generations: c.generations,
+	}
+	if message.IsDatagram() {
+		message.Extension.Release = version.Release
+	}
+}
+
+// RiseBlocker says why a member prevents the rise of the cluster version.
+type RiseBlocker string
+
+const (
+	// BlockerSilent is a member that does not answer the leader.
+	BlockerSilent RiseBlocker = "silent"
+	// BlockerOldRelease is a member whose release lacks the next version.
+	BlockerOldRelease RiseBlocker = "old_release"
+	// BlockerHeld is a member whose Config.MaxVersion is below the next version.
+	BlockerHeld RiseBlocker = "held"
+	// BlockerNotPromoted is a member that has not caught up since its start.
+	BlockerNotPromoted RiseBlocker = "not_promoted"
+)
+
+// MemberVersion is what this member knows about the software of a member.
+type MemberVersion struct {
+	ID uint64
+	// Release is empty while it is unknown. Only a leader hears from every member.
+	Release string
+	// Blocker is set only on a leader whose cluster version is below version.MaxCluster.
+	Blocker RiseBlocker
+}
+
+// ListMemberVersions describes each member of the latest configuration, in its order.
+func (c *Core) ListMemberVersions() []MemberVersion {
+	configuration := c.getConfiguration()
+	versions := make([]MemberVersion, len(configuration.Members))
+	for index := range configuration.Members {
+		member := &configuration.Members[index]
+		versions[index].ID = member.ID
+		if process := c.describeProcess(member.ID); c.clock-process.contactTime <= c.config.ElectionTimeout || c.role == RoleLeader {
+			versions[index].Release = process.release
+		}
+		if c.role == RoleLeader && configuration.GetVersion() < version.MaxCluster {
+			versions[index].Blocker = c.findRiseBlocker(member)
+		}
+	}
+	return versions
+}
+
+// describeProcess is senderTable.find for any member, this one included.
+func (c *Core) describeProcess(id uint64) sender {
+	if id != c.config.ID {
+		return c.senders.find(id)
+	}
+	return sender{
+		id: id, incarnation: c.config.Incarnation, contactTime: c.clock, readsExtension: true,
+		release: version.Release, maxVersion: c.config.MaxVersion, generations: c.generations,
+	}
+}
+
+// findRiseBlocker returns, on a leader, "" if member is ready for version.MaxCluster.
+func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
+	process, isPromoted := c.describeProcess(member.ID), c.isPromoted
+	if peer := c.findPeer(member.ID); peer != nil {
+		if !c.isActive(peer) {
+			return BlockerSilent
+		}
+		isPromoted = peer.incarnation == process.incarnation && peer.flags.has(FlagPromoted)
+	}
+	// A machine that was replaced and keeps running still regards itself as promoted.
+	isLatestIncarnation := member.Incarnation == process.incarnation || member.Incarnation == 0
+	switch {
+	case !process.readsExtension:
+		return BlockerOldRelease
+	case !isPromoted || !isLatestIncarnation || len(process.generations) == 0:
+		return BlockerNotPromoted
+	case process.maxVersion < version.MaxCluster:
+		return BlockerHeld
+	default:
+		return ""
+	}
+}
+
+// raiseVersion appends the entry that raises the cluster version, if every member is
+// ready. The entry names the first generation of each member's disk.
+func (c *Core) raiseVersion() {
+	current := c.getConfiguration()
+	if current.GetVersion() >= c.config.MaxVersion || len(c.configurations) > 1 || c.commitIndex < c.leader.firstIndex {
+		return
+	}
+	for index := range current.Members {
+		if c.findRiseBlocker(&current.Members[index]) != "" {
+			return
+		}
+	}
+	next := current.clone()
+	next.Version = version.MaxCluster
+	for index := range next.Members {
+		next.Members[index].Generation = c.describeProcess(next.Members[index].ID).generations[0]
+	}
+	c.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
+	c.appendConfiguration(next)
+}

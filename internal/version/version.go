@@ -1,0 +1,23 @@
+// Package version names this release and the cluster versions that it supports.
+package version
+
+import "errors"
+
+// Release is the version of this source tree. `make VERSION=` overrides it.
+var Release = "0.3.0-dev"
+
+// Cluster is a cluster version. It selects the formats of entries and files, the
+// result of applying a command, and the state hash. It only rises.
+type Cluster uint8
+
+const (
+	// Cluster1 is the only version of release 0.2.0.
+	Cluster1 Cluster = 1
+	// Cluster2 adds disk generations and batch checksums.
+	Cluster2 Cluster = 2
+	// MaxCluster is the highest version that this release supports.
+	MaxCluster = Cluster2
+)
+
+// ErrUnsupported is wrapped by errors that report a version or command of a later release.
+var ErrUnsupported = errors.New("not supported by release " + Release)
