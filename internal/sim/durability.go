@@ -30,6 +30,9 @@ type loggedWrite struct {
 
 func (p *process) recordWrite(hardState *raft.HardState, entries []*raft.Entry, writeID uint64) {
 	write := loggedWrite{id: writeID, hardState: hardState}
+	if p.replica.GetLeader() == p.id {
+		p.claimTerm(p.replica.GetTerm())
+	}
 	for _, entry := range entries {
 		write.entries = append(write.entries, p.recordEntry(entry))
 	}

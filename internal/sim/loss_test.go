@@ -23,6 +23,8 @@ func TestLossyFollowerDeflectsCallsAfterOneStall(t *testing.T) {
 		}
 		s.runFor(3 * time.Second)
 		leader.getLink(follower.id).channelStalledUntil = s.now + 80*time.Millisecond
+		// A stall causes lag only from the first commit in it, and the workload may pause.
+		leader.proposeHashCheck()
 		checkMode(2*time.Second, replica.ModeDeflectCalls)
 		checkMode(11*time.Second, replica.ModeServe)
 	})

@@ -126,7 +126,7 @@ func TestChecksFindPlantedDefects(t *testing.T) {
 		{"vote before sync", defectVoteBeforeSync, "durable vote"},
 		{"skip sync", defectSkipSync, "synced data survives"},
 		{"trust every disk", defectTrustEveryDisk, "one entry per index"},
-		{"forget term", defectForgetTerm, "one entry per index"},
+		{"forget term", defectForgetTerm, "one leader per term"},
 		{"form alone", defectFormAlone, "one leader per term"},
 		{"read without confirmation", defectReadWithoutConfirmation, "linearizable reads"},
 		{"redirect after timeout", defectRedirectAfterTimeout, "refusal has no effect"},
