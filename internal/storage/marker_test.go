@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"encoding/binary"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/wal"
 )
 
 func TestRebootedDiskStaysUnverifiedUntilAHardStateSaysSo(t *testing.T) {
@@ -36,6 +39,49 @@ func TestRolledBackDiskIsStale(t *testing.T) {
 	// This copy has a longer log than the marker names, but lacks term 9.
 	f.replaceDisk(newer)
 	f.expectStatus(raft.DiskStale)
+}
+
+func TestDiskThatRanOnAnotherHostIsUnverified(t *testing.T) {
+	f := newRunningFixture(t)
+	f.writeHistory(20, 5)
+	firstHostMarker := f.marker
+	f.marker = memoryMarker{}
+	f.expectStatus(raft.DiskUnverified)
+	f.commitOperations()
+	f.marker = firstHostMarker
+	f.expectStatus(raft.DiskUnverified)
+}
+
+func TestCopyFromEarlierRunIsStaleIfItsCommitIndexIsLower(t *testing.T) {
+	f := newRunningFixture(t)
+	older := f.memory.Clone()
+	f.expectStatus(raft.DiskVerified)
+	f.commitOperations(f.newPut("key", 10))
+	// A run that appends nothing must keep the marker's commit index.
+	f.expectStatus(raft.DiskVerified)
+	f.requireNoError(f.storage.flushLog())
+	f.replaceDisk(older)
+	f.expectStatus(raft.DiskStale)
+}
+
+// A member can be upgraded from release 0.2.0, and rolled back, without a reboot.
+func TestFileMarkerKeepsLayoutOfFirstRelease(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "member")
+	marker, err := mapMarker(path, "boot")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer marker.Close()
+	marker.Store(MarkerValue{End: wal.End{RunID: 5, Address: 512}, Term: 3, CommitIndex: 7})
+	content, order := marker.(*fileMarker).mapping, binary.NativeEndian
+	slot := content[16+16*order.Uint64(content[8:]):]
+	if runID, address := order.Uint64(slot), order.Uint64(slot[8:]); runID != 5 || address != 512 {
+		t.Fatalf("release 0.2.0 reads run ID %d and address %d, expected 5 and 512", runID, address)
+	}
+	order.PutUint64(slot, 6)
+	if loaded, expected := marker.Load(), (MarkerValue{End: wal.End{RunID: 6, Address: 512}, Term: math.MaxUint64}); loaded != expected {
+		t.Fatalf("loaded %+v, expected %+v", loaded, expected)
+	}
 }
 
 func TestCrashBetweenSyncAndMarkerUpdateIsVerified(t *testing.T) {
@@ -70,7 +116,7 @@ func TestFileMarkerIsKeyedByBoot(t *testing.T) {
 		if loaded := marker.Load(); loaded != stored {
 			t.Fatalf("open %d loaded %+v, expected %+v", index, loaded, stored)
 		}
-		stored = MarkerValue{RunID: uint64(index + 1), Address: 512}
+		stored = MarkerValue{End: wal.End{RunID: uint64(index + 1), Address: 512}, Term: 3, CommitIndex: 7}
 		marker.Store(stored)
 		if err := marker.Close(); err != nil {
 			t.Fatal(err)

@@ -119,8 +119,10 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 func (s *Storage) beginRun(end wal.End) {
 	s.marker.replace(s.openMarker(s.identity))
 	marker := s.marker.load()
-	s.restored.DiskStatus = getDiskStatus(marker, end, s.consensus)
-	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker
+	disk := MarkerValue{End: end, Term: s.consensus.hardState.Term, CommitIndex: s.restored.Applied.Index}
+	s.restored.DiskStatus = getDiskStatus(marker, disk, s.consensus)
+	s.marker.recordAppend(disk)
+	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker.End
 	s.stageRecord(s.consensus.appendTo([]byte{recordStart}), nil)
 	s.appendStaged()
 	s.signalMaintenance()

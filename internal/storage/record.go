@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/wal"
 	"steadykv/internal/wire"
 )
 
@@ -38,8 +39,8 @@ type consensusState struct {
 	hardState raft.HardState
 	// pendingStatus is Open's verdict, until a hard state includes it.
 	pendingStatus raft.DiskStatus
-	// startMarker is the marker's value when the last run began.
-	startMarker MarkerValue
+	// startMarker is the marker's End when the last run began.
+	startMarker wal.End
 }
 
 func (c *consensusState) setHardState(hardState raft.HardState) {
@@ -59,7 +60,7 @@ func readConsensusState(reader *wire.Reader) consensusState {
 	if err != nil {
 		reader.Fail(err.Error())
 	}
-	return consensusState{hardState, raft.DiskStatus(reader.Byte()), MarkerValue{reader.Uint64(), reader.Uint64()}}
+	return consensusState{hardState, raft.DiskStatus(reader.Byte()), wal.End{RunID: reader.Uint64(), Address: reader.Uint64()}}
 }
 
 // recordLocation is where replay finds a record.

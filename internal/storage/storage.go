@@ -108,6 +108,9 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 		s.stageRecord(appendEntryHeader(s.headers, entry), entry.Data)
 	}
 	s.log.Append(s.records, writeID)
+	if len(s.records) > 0 {
+		s.marker.recordAppend(MarkerValue{End: wal.End{Address: s.records[0].Address}, Term: s.consensus.hardState.Term, CommitIndex: appliedIndex})
+	}
 	for index, entry := range entries {
 		entry.Address = s.records[firstEntry+index].Address
 		s.unapplied.add(*entry)
@@ -158,7 +161,7 @@ func (s *Storage) WriteBatch() (bool, error) {
 // highest write ID, or 0 if it has none. An error is final.
 func (s *Storage) SyncBatch() (writeID uint64, err error) {
 	return s.log.SyncBatch(func(syncedAddress uint64) {
-		s.marker.store(MarkerValue{RunID: s.config.RunID, Address: syncedAddress})
+		s.marker.recordSync(wal.End{RunID: s.config.RunID, Address: syncedAddress})
 	})
 }
 
