@@ -1,0 +1,194 @@
+package main
+
+// weakness weakens one rule or drops one assumption. The name of its case describes it.
+type weakness uint8
+
+const (
+	_ weakness = iota
+
+	staleVotes
+	staleAcknowledges
+	bareMajority
+	commitIndexVerifies
+	voteVerifies
+	restartVerifies
+
+	noGenerationCheck
+	foreignIsUnverified
+	countByCommittedConfiguration
+	ownDiskIsNeverForeign
+	listFromLog
+	generationPerDirectory
+	promoteForeign
+	demotionKeepsStatus
+	demoteByLaggingCommit
+	passedMarkerVerifies
+
+	noTokens
+	markerBesideToken
+	tokenStaysOnDisk
+	reusableToken
+	tokenForUnverified
+	anyHolder
+	unverifiedHolderAnswers
+	promotionKeepsTokens
+
+	addVotersTogether
+	changeBeforeCommit
+	staleBesideUnverified
+	exceptionBeforeCommit
+	exceptionWithoutSoleVoter
+	noResizingEntry
+
+	voteBeforeSync
+	acknowledgeBeforeSync
+	reportBeforeSync
+	redeemBeforeSync
+	importTruncates
+	importVerifies
+
+	acceptNoStaleDisk
+	acceptedMajorityElects
+
+	copiesOfTwoMembers
+	replacedBesideIncomplete
+)
+
+type checkCase struct {
+	name       string
+	expected   finding
+	parameters parameters
+}
+
+// quickCases search the correct rules exhaustively. Where one voter can remain, no disk is copied.
+var quickCases = []checkCase{
+	{"3 voters, a token", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, stops: 1}},
+	{"3 voters, 2 elections", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: allFaults}},
+	{"3 voters, unsynced state", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: allFaults, hasUnsyncedState: true}},
+	{"3 voters, imports", findingNone, parameters{voters: 3, elections: 1, entries: 4, faults: 1, kinds: allFaults, hasImports: true}},
+	{"3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 1, hasImports: true, checksLiveness: true}},
+	{"3 voters, operator with intact disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, operator: acceptUnverified}},
+	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksLiveness: true}},
+	{"5 voters", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
+	{"2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults}},
+	{"2 voters, 2 elections", findingNone, parameters{voters: 2, elections: 2, entries: 4, faults: 1, kinds: allFaults}},
+	{"1 voter", findingNone, parameters{voters: 1, elections: 2, entries: 3, faults: 2, kinds: allFaults &^ faultCopy}},
+	{"from 1 voter, 2 changes", findingNone, parameters{voters: 1, learners: 2, changes: 2, elections: 1, entries: 4, faults: 1, kinds: allFaults &^ faultCopy}},
+	{"from 2 voters, 1 change", findingNone, parameters{voters: 2, learners: 1, changes: 1, elections: 1, entries: 4, faults: 1, kinds: allFaults &^ faultCopy}},
+	{"from 3 voters to 2", findingNone, parameters{voters: 3, changes: 1, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
+}
+
+// sampledCases are too large to search exhaustively, so they prove nothing.
+var sampledCases = []checkCase{
+	{"sampled: 2 voters", findingNone, parameters{voters: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, hasUnsyncedState: true, hasImports: true, walks: 20_000}},
+	{"sampled: 3 voters", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasUnsyncedState: true, hasImports: true, walks: 20_000}},
+	{"sampled: 1 to 4 voters", findingNone, parameters{voters: 2, learners: 2, changes: 3, elections: 3, entries: 10, faults: 3, kinds: allFaults &^ faultCopy, stops: 2, hasImports: true, walks: 20_000}},
+	{"sampled: 2 to 5 voters", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
+	{"sampled: operator with old disks", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, walks: 20_000}},
+	{"sampled: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
+}
+
+var largeCases = []checkCase{
+	{"large: 5 voters, a token", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: faultCopy, stops: 1}},
+	{"large: 3 voters, 2 faults", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
+	{"large: 5 voters, 2 replacements", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 2, kinds: faultReplacement}},
+	{"large: 3 voters, 2 tokens", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 2}},
+	{"large: 3 voters, unsynced state", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasUnsyncedState: true, hasImports: true}},
+	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld}},
+	{"large: 3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 2, checksLiveness: true}},
+	{"large: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: intactDiskFaults, stops: 1, checksLiveness: true}},
+	{"large: 2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
+	{"large: 1 voter, unsynced state", findingNone, parameters{voters: 1, elections: 2, entries: 4, faults: 2, kinds: allFaults &^ faultCopy, hasUnsyncedState: true}},
+	{"large: from 4 voters, 1 change", findingNone, parameters{voters: 4, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
+	{"large: from 3 voters, 1 change", findingNone, parameters{voters: 3, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
+}
+
+// weakenedCases show that each rule is necessary.
+var weakenedCases = []checkCase{
+	{"a stale disk votes", findingLostWrite, parameters{weakened: staleVotes, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+	{"a stale disk helps to commit", findingLostWrite, parameters{weakened: staleAcknowledges, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+	{"unverified disks count like verified ones", findingLostWrite, parameters{weakened: bareMajority, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
+	{"reaching the commit index verifies", findingLostWrite, parameters{weakened: commitIndexVerifies, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"a vote for the winner verifies", findingLostWrite, parameters{weakened: voteVerifies, voters: 3, elections: 2, entries: 2, faults: 1, kinds: faultCopy}},
+	{"a process restart verifies", findingLostWrite, parameters{weakened: restartVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+
+	{"no generations are checked", findingLostWrite, parameters{weakened: noGenerationCheck, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"a foreign disk counts as unverified", findingLostWrite, parameters{weakened: foreignIsUnverified, voters: 3, elections: 1, entries: 4, faults: 2, kinds: faultReplacement, walks: 100_000}},
+	{"the committed configuration decides what is foreign", findingLostWrite, parameters{weakened: countByCommittedConfiguration, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"a candidate's own disk is never foreign", findingLostWrite, parameters{weakened: ownDiskIsNeverForeign, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"a disk knows only the generations in its log", findingBlocked, parameters{weakened: listFromLog, voters: 3, entries: 1, faults: 1, kinds: faultPowerLoss, checksLiveness: true}},
+	{"only an empty directory draws a generation", findingLostWrite, parameters{weakened: generationPerDirectory, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultCopy}},
+	{"a foreign disk is promoted", findingLostWrite, parameters{weakened: promoteForeign, voters: 3, elections: 1, entries: 4, faults: 1, kinds: faultReplacement}},
+	{"a foreign disk gets a new list and keeps its status", findingLostWrite, parameters{weakened: demotionKeepsStatus, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"a leader whose commit index lags makes a disk stale", findingBlocked, parameters{weakened: demoteByLaggingCommit, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultPowerLoss, checksLiveness: true}},
+	{"a disk that has passed a marker keeps its status", findingLostWrite, parameters{weakened: passedMarkerVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
+
+	{"no tokens", findingBlocked, parameters{weakened: noTokens, voters: 3, stops: 1, checksLiveness: true}},
+	{"the marker stays valid beside a token", findingLostWrite, parameters{weakened: markerBesideToken, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
+	{"a start leaves the token on the disk", findingLostWrite, parameters{weakened: tokenStaysOnDisk, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultCopy, stops: 1, firstSteps: []string{
+		"m0.0 stops cleanly with its token at m1.0, and starts unverified",
+		"m0.1 is a copy of disk 0, for use at any later time",
+	}}},
+	{"the holder keeps a redeemed token", findingLostWrite, parameters{weakened: reusableToken, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
+	{"an unverified disk gets a token", findingLostWrite, parameters{weakened: tokenForUnverified, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
+	{"every peer holds the token", findingLostWrite, parameters{weakened: anyHolder, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
+	{"a holder answers while it is not verified", findingLostWrite, parameters{weakened: unverifiedHolderAnswers, voters: 3, elections: 1, entries: 2, faults: 2, kinds: faultCopy | faultDetectedCopy, stops: 1, firstSteps: []string{
+		"m2.0 stops cleanly with its token at m1.0, and it and a copy start unverified",
+		"m1.1 is a copy of disk 0 that is behind its marker",
+		"m2.0 redeems its token at m1.0 and is verified",
+	}}},
+	{"a promoted holder keeps its tokens", findingLostWrite, parameters{weakened: promotionKeepsTokens, voters: 3, elections: 1, entries: 4, faults: 2, kinds: faultCopy | faultDetectedCopy, stops: 1, firstSteps: []string{
+		"m2.0 stops cleanly with its token at m1.0, and it and a copy start unverified",
+		"m1.1 is a copy of disk 0 that is behind its marker",
+		"m2.0 redeems its token at m1.0 and is verified",
+		"L0 appends the promotion of m1, generation 1",
+		"m0.0 acknowledges entry 1 of L0",
+		"m2.0 acknowledges entry 1 of L0, which commits",
+		"m1.1 acknowledges entry 1 of L0",
+	}}},
+
+	{"one entry adds several voters", findingLostWrite, parameters{weakened: addVotersTogether, voters: 3, learners: 2, changes: 1, elections: 1, entries: 2}},
+	{"voters change before a commit in the term", findingLostWrite, parameters{weakened: changeBeforeCommit, voters: 4, learners: 1, changes: 2, elections: 2, entries: 3, firstSteps: []string{
+		"L0 appends the removal of voter m0",
+		"m0.0 campaigns as L1 in term 1",
+		"m1.0 receives entry 1 of L0",
+		"m1.0 campaigns as L2 in term 2",
+	}}},
+	{"of two voters, a stale one counts beside an unverified one", findingLostWrite, parameters{weakened: staleBesideUnverified, voters: 2, elections: 1, entries: 2, faults: 2, kinds: faultCopy | faultReplacement}},
+	{"the two-voter exception applies before its configuration commits", findingLostWrite, parameters{weakened: exceptionBeforeCommit, voters: 3, changes: 1, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+	{"a second voter counts the former sole voter's stale disk", findingTwoLeaders, parameters{weakened: exceptionWithoutSoleVoter, voters: 1, learners: 1, changes: 1, elections: 2, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"two voters change without IsResizing", findingLostWrite, parameters{weakened: noResizingEntry, voters: 2, learners: 1, changes: 1, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+
+	{"a vote leaves before its sync", findingLostWrite, parameters{weakened: voteBeforeSync, voters: 3, elections: 1, entries: 2, hasUnsyncedState: true}},
+	{"an acknowledgement leaves before its sync", findingLostWrite, parameters{weakened: acknowledgeBeforeSync, voters: 3, elections: 1, entries: 2, hasUnsyncedState: true}},
+	{"a generation is sent before its sync", findingBlocked, parameters{weakened: reportBeforeSync, voters: 3, entries: 1, faults: 2, kinds: faultPowerLoss, hasUnsyncedState: true, checksLiveness: true}},
+	{"a holder answers before it syncs the deletion", findingLostWrite, parameters{weakened: redeemBeforeSync, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1, hasUnsyncedState: true, firstSteps: []string{
+		"m2.0 stops cleanly with its token at m0.0, and it and a copy start unverified",
+		"m2.0 redeems its token at m0.0 and is verified",
+		"m0.0 crashes and restarts with a matching marker",
+	}}},
+	{"an import drops the entries after it", findingLostWrite, parameters{weakened: importTruncates, voters: 3, elections: 1, entries: 3, hasImports: true}},
+	{"an import verifies", findingLostWrite, parameters{weakened: importVerifies, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement, hasImports: true}},
+
+	{"the operator accepts no stale disk", findingBlocked, parameters{weakened: acceptNoStaleDisk, voters: 3, elections: 1, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksLiveness: true}},
+	{"a majority of the accepted disks elects without the others", findingLostWrite, parameters{weakened: acceptedMajorityElects, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
+}
+
+// exceededCases show that each assumption is necessary.
+var exceededCases = []checkCase{
+	{"limit: copies of two members' disks", findingLostWrite, parameters{weakened: copiesOfTwoMembers, voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
+	{"limit: a copy of a sole voter's disk", findingLostWrite, parameters{voters: 1, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
+	{"limit: of two voters, a replaced one beside an empty one", findingLostWrite, parameters{weakened: replacedBesideIncomplete, voters: 2, elections: 1, entries: 2, faults: 2, kinds: faultReplacement}},
+	{"limit: of two voters, a replaced one beside an old copy", findingLostWrite, parameters{weakened: replacedBesideIncomplete, voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults, firstSteps: []string{
+		"m1.1 is an empty disk with the generations 0 and 1",
+		"m0.1 is a copy of disk 0, for use at any later time",
+	}}},
+	{"limit: the operator accepts an old copy", findingLostWrite, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverified}},
+}
+
+// recoveryCases show that the rules are not safe merely because they allow no progress.
+var recoveryCases = []checkCase{
+	{"recovery: a reboot of a sole voter", findingRecovered, parameters{voters: 1, elections: 1, entries: 1, faults: 1, kinds: faultReboot, checksRecovery: true}},
+	{"recovery: a wipe of one of two voters", findingRecovered, parameters{voters: 2, elections: 1, entries: 1, faults: 1, kinds: faultReplacement, checksRecovery: true}},
+	{"recovery: a power loss of five voters", findingRecovered, parameters{voters: 5, elections: 1, entries: 1, faults: 1, kinds: faultPowerLoss, checksRecovery: true}},
+}

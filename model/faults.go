@@ -1,0 +1,108 @@
+package main
+
+// restartProcess drops the memory of d, a disk in m.next.
+func (m *model) restartProcess(d *disk) {
+	m.next.endOwnCampaign(d)
+	d.record, d.isAccepted = d.durable, false
+	if m.weakened != tokenStaysOnDisk {
+		d.offeredToken = 0
+	}
+}
+
+// startWithoutMarker starts disk d of b, both in m.next, with the marker's verdict status.
+func (m *model) startWithoutMarker(b *member, d *disk, status diskStatus) {
+	m.restartProcess(d)
+	d.status = max(d.status, status)
+	d.sync()
+	if m.weakened != generationPerDirectory {
+		d.generations = b.drawGeneration(d.generations)
+	}
+	if m.weakened != reportBeforeSync {
+		d.sync()
+	}
+}
+
+func (m *model) canInjectFault(kind faultKinds) bool {
+	return m.kinds&kind != 0 && m.current.faultCount < m.faults && m.current.hasSpareGenerations()
+}
+
+// canCopyDisk applies the assumption that copies of only one member's disk are started.
+func (m *model) canCopyDisk(i uint8) bool {
+	s := m.current
+	isAssumed := s.copiedCount == 0 || s.members[i].isCopied
+	return m.canInjectFault(faultCopy) && s.members[i].diskCount < maxDisks && (isAssumed || m.weakened == copiesOfTwoMembers)
+}
+
+// addDisk is the fault that gives b, in m.next, another disk with content.
+func (m *model) addDisk(b *member, content record) *disk {
+	m.next.faultCount++
+	if !m.checksRecovery {
+		b.diskCount++
+	}
+	b.disks[b.diskCount-1] = disk{record: content, durable: content}
+	return &b.disks[b.diskCount-1]
+}
+
+// addCopy is addDisk for an undetected copy of original.
+func (m *model) addCopy(b *member, original *disk) *disk {
+	if !b.isCopied {
+		b.isCopied = true
+		m.next.copiedCount++
+	}
+	copied := m.addDisk(b, original.durable)
+	// The start of the copy erases this token, unless that rule is weakened.
+	copied.offeredToken = original.offeredToken
+	return copied
+}
+
+func (m *model) visitFaults() {
+	s := m.current
+	if !m.canInjectFault(allFaults) || s.hasOperatorCommand && m.operator == acceptOld {
+		return
+	}
+	if m.canInjectFault(faultPowerLoss) {
+		m.next = *s
+		m.next.faultCount++
+		for i := range s.memberCount {
+			for k := range s.members[i].diskCount {
+				m.startWithoutMarker(&m.next.members[i], &m.next.members[i].disks[k], statusUnverified)
+			}
+		}
+		m.emitStep("all machines lose power and start again")
+	}
+	for i := range s.memberCount {
+		for k := range s.members[i].diskCount {
+			m.visitDiskFaults(i, k)
+		}
+		if !m.canInjectFault(faultReplacement) || s.members[i].diskCount == maxDisks {
+			continue
+		}
+		// An empty disk continues whichever generation it is told of.
+		for named := range s.members[i].generationCount {
+			b, _ := m.editDisk(i, 0)
+			m.addDisk(b, record{status: statusStale, generations: b.drawGeneration(1 << named)})
+			m.emitStep("m#.# is an empty disk with the generations # and #", i, b.diskCount-1, named, b.generationCount-1)
+		}
+	}
+}
+
+func (m *model) visitDiskFaults(i, k uint8) {
+	if m.canInjectFault(faultReboot) {
+		b, d := m.editDisk(i, k)
+		m.next.faultCount++
+		m.startWithoutMarker(b, d, statusUnverified)
+		m.emitStep("m#.# reboots uncleanly, or moves to another host", i, k)
+	}
+	if m.canCopyDisk(i) {
+		b, original := m.editDisk(i, k)
+		if copied := m.addCopy(b, original); m.weakened != passedMarkerVerifies {
+			m.startWithoutMarker(b, copied, statusUnverified)
+		}
+		m.emitStep("m#.# is a copy of disk #, for use at any later time", i, b.diskCount-1, k)
+	}
+	if m.canInjectFault(faultDetectedCopy) && m.current.members[i].diskCount < maxDisks {
+		b, original := m.editDisk(i, k)
+		m.startWithoutMarker(b, m.addDisk(b, original.durable), statusStale)
+		m.emitStep("m#.# is a copy of disk # that is behind its marker", i, b.diskCount-1, k)
+	}
+}

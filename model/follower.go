@@ -1,0 +1,157 @@
+package main
+
+func (m *model) visitCandidacies(i, k uint8) {
+	s := m.current
+	c, d := s.campaignCount, &s.members[i].disks[k]
+	if c > m.elections || s.entryCount == m.entries || d.status == statusStale && !d.isAccepted {
+		return
+	}
+	if m.tracksLeaders && !s.wasEverVoter(i, d.lastEntry) {
+		return
+	}
+	for term := d.term + 1; term <= m.elections; term++ {
+		b, candidate := m.editDisk(i, k)
+		m.next.campaigns[c] = campaign{term: term, baseEntry: d.lastEntry}
+		m.next.campaignCount++
+		m.castVote(b, candidate, c)
+		if m.weakened == ownDiskIsNeverForeign {
+			b.votes[c] = d.status
+		}
+		if m.tracksLeaders {
+			candidate.ownCampaign = c + 1
+		}
+		m.emitStep("m#.# campaigns as L# in term #", i, k, c, term)
+	}
+}
+
+// countVote returns how a candidate with the log candidateEntry counts the vote of disk d of b.
+func (m *model) countVote(s *state, candidateEntry uint8, b *member, d *disk) diskStatus {
+	status := m.countAnswer(s, candidateEntry, b, d.newAcknowledgement(0), d.lastEntry)
+	switch {
+	case status == statusStale && m.weakened == staleVotes:
+		return statusVerified
+	case !b.memberships[candidateEntry].isVoter():
+		return statusNone
+	case status == statusStale && s.countVoters(candidateEntry) == 2:
+		// A stale disk compares no logs.
+		return statusStale
+	case status == statusStale || s.getLogRank(candidateEntry) < s.getLogRank(d.lastEntry):
+		return statusNone
+	default:
+		return status
+	}
+}
+
+func (m *model) castVote(b *member, d *disk, c uint8) {
+	candidate := &m.next.campaigns[c]
+	m.next.enterTerm(d, candidate.term)
+	m.syncBeforeAnswer(b, d, voteBeforeSync)
+	b.votes[c] = m.countVote(&m.next, candidate.baseEntry, b, d)
+	candidate.usesAcceptance = candidate.usesAcceptance || d.isAccepted
+}
+
+// visitResponses offers each reaction of a disk to a message of campaign c.
+func (m *model) visitResponses(i, k, c uint8) {
+	s := m.current
+	b, d, sender := &s.members[i], &s.members[i].disks[k], s.campaigns[c]
+	if sender.term < d.term {
+		return
+	}
+	for l := range b.diskCount {
+		if l != k && b.disks[l].ownCampaign == c+1 {
+			// A member sends no message to its own ID.
+			return
+		}
+	}
+	if s.hasWon(c) {
+		m.visitAcknowledgements(i, k, c)
+		m.visitDemotion(i, k, c)
+	} else if sender.term > d.term && !sender.hasEnded && s.entryCount < m.entries && m.countVote(s, sender.baseEntry, b, d) != statusNone {
+		// A vote that cannot count would only disable steps.
+		nextMember, voter := m.editDisk(i, k)
+		m.castVote(nextMember, voter, c)
+		m.emitStep("m#.# votes for L#", i, k, c)
+	}
+}
+
+// visitAcknowledgements treats the leader's own disk as one more follower.
+func (m *model) visitAcknowledgements(i, k, c uint8) {
+	s := m.current
+	d, leader, earlier := &s.members[i].disks[k], s.campaigns[c], s.members[i].acknowledgements[c]
+	firstLength := uint8(1)
+	if d.lastEntry/entryStride == c {
+		firstLength = max(1, d.lastEntry%entryStride)
+	}
+	for length := firstLength; length <= leader.length; length++ {
+		b, follower := m.editDisk(i, k)
+		m.next.enterTerm(follower, leader.term)
+		follower.lastEntry = s.getEntry(c, length)
+		m.startWrite(follower)
+		// Otherwise the loss of an acknowledgement would only disable steps.
+		replacesAnswer := earlier.length > 0 && earlier.generations.getNewest() != d.generations.getNewest()
+		if (m.hasUnsyncedState || leader.hasEnded || replacesAnswer) && *follower != *d {
+			m.emitStep("m#.# receives entry # of L#", i, k, length, c)
+		}
+		if leader.hasEnded {
+			continue
+		}
+		m.syncBeforeAnswer(b, follower, acknowledgeBeforeSync)
+		b.acknowledgements[c] = follower.newAcknowledgement(length)
+		if m.advanceCommit(c); m.next.campaigns[c].commitLength > leader.commitLength {
+			m.emitStep("m#.# acknowledges entry # of L#, which commits", i, k, length, c)
+		} else if *b != s.members[i] {
+			m.emitStep("m#.# acknowledges entry # of L#", i, k, length, c)
+		}
+	}
+}
+
+// visitDemotion makes a disk stale that is foreign to the leader of campaign c.
+func (m *model) visitDemotion(i, k, c uint8) {
+	s := m.current
+	b, d, leader := &s.members[i], &s.members[i].disks[k], s.campaigns[c]
+	// Until it commits in its term, a leader may know of no commit at all.
+	committedEntry := uint8(0)
+	if leader.commitLength > 0 {
+		committedEntry = s.getEntry(c, leader.commitLength)
+	}
+	named := b.memberships[committedEntry].getGeneration()
+	isCertain := leader.commitLength > 0 && !d.generations.contains(b.memberships[s.getLastEntry(c)].getGeneration())
+	if d.generations.contains(named) || !isCertain && m.weakened != demoteByLaggingCommit || !s.hasSpareGenerations() {
+		return
+	}
+	nextMember, demoted := m.editDisk(i, k)
+	m.next.enterTerm(demoted, leader.term)
+	m.next.endOwnCampaign(demoted)
+	demoted.generations, demoted.offeredToken, demoted.isAccepted = nextMember.drawGeneration(1<<named), 0, false
+	if m.weakened != demotionKeepsStatus {
+		demoted.status = statusStale
+	}
+	demoted.sync()
+	m.emitStep("m#.# is foreign to L# and continues generation #", i, k, c, named)
+}
+
+// visitVerification verifies a disk that has its committed promotion.
+func (m *model) visitVerification(i, k uint8) {
+	s := m.current
+	b, d := &s.members[i], &s.members[i].disks[k]
+	if d.status == statusVerified && !d.isAccepted {
+		return
+	}
+	newest := d.generations.getNewest()
+	for entry := s.getCommittedEntry(d.durable.lastEntry); entry != 0; entry = s.getPreviousEntry(entry) {
+		if b.memberships[entry].getGeneration() != newest && m.weakened != commitIndexVerifies {
+			continue
+		}
+		_, verified := m.editDisk(i, k)
+		verified.status, verified.offeredToken, verified.isAccepted = statusVerified, 0, false
+		if m.weakened != commitIndexVerifies {
+			verified.generations = 1 << newest
+		}
+		if m.weakened != promotionKeepsTokens {
+			verified.heldTokens = 0
+		}
+		m.startWrite(verified)
+		m.emitStep("m#.# learns of a commit and is verified", i, k)
+		return
+	}
+}

@@ -1,0 +1,128 @@
+package main
+
+// faultKinds is a set of kinds of faults.
+type faultKinds uint8
+
+const (
+	// faultReboot is an unclean reboot of one machine, or a move of its volume.
+	faultReboot faultKinds = 1 << iota
+	faultPowerLoss
+	// faultReplacement starts an empty disk.
+	faultReplacement
+	// faultCopy starts a copy of a disk, which no marker shows to be old.
+	faultCopy
+	// faultDetectedCopy starts a copy of a disk that is behind the marker.
+	faultDetectedCopy
+
+	intactDiskFaults = faultReboot | faultPowerLoss
+	allFaults        = intactDiskFaults | faultReplacement | faultCopy | faultDetectedCopy
+)
+
+// operatorMode is the effect of the operator's command on the disks that it reaches.
+type operatorMode uint8
+
+const (
+	_ operatorMode = iota
+	// acceptUnverified verifies the unverified disks. The other disks keep running.
+	acceptUnverified
+	// acceptOld makes each disk count as verified until its promotion. The other disks never return.
+	acceptOld
+)
+
+// parameters bounds a search and selects its steps.
+type parameters struct {
+	// learners start caught up.
+	voters, learners uint8
+	// elections counts the candidacies after the initial leader's.
+	elections uint8
+	// entries counts those of all leaders together.
+	entries uint8
+	// stops counts the clean stops that leave a token, and changes the voter changes.
+	faults, stops, changes uint8
+	kinds                  faultKinds
+	operator               operatorMode
+	// hasUnsyncedState separates memory from the disk, and adds any number of process crashes.
+	hasUnsyncedState bool
+	hasImports       bool
+	// checksLiveness adds the invariants of the recovery table.
+	checksLiveness bool
+	// checksRecovery starts with the faults, which overwrite the disks, and with no leader.
+	checksRecovery bool
+	weakened       weakness
+	// walks, unless it is 0, replaces the exhaustive search by that many random walks.
+	walks int
+	// firstSteps are taken before a breadth-first search starts, which shortens it.
+	firstSteps []string
+}
+
+// model generates the successors of a state. In its methods, i and j are
+// indexes of members, k and l of their disks, and c of a campaign.
+type model struct {
+	parameters
+	// tracksLeaders ties each campaign to a process. Only one and two voters depend
+	// on that; with more, a campaign continues even after its process has ended.
+	tracksLeaders bool
+
+	current *state
+	next    state
+	visit   func(*state, label)
+}
+
+func newModel(p parameters) *model {
+	return &model{parameters: p, tracksLeaders: p.voters <= 2+p.changes}
+}
+
+func (m *model) getInitialState() (s state) {
+	s.memberCount, s.campaignCount = m.voters+m.learners, 1
+	for i := range s.memberCount {
+		b := &s.members[i]
+		initial := record{status: statusVerified, generations: b.drawGeneration(0)}
+		b.disks[0], b.diskCount = disk{record: initial, durable: initial, hasAnswered: m.tracksLeaders}, 1
+		if i < m.voters {
+			b.memberships[0] = voterFlag
+		}
+	}
+	if m.checksRecovery {
+		s.firstLiveCampaign = 1
+	} else if m.tracksLeaders {
+		s.members[0].disks[0].ownCampaign = 1
+	}
+	return s
+}
+
+// visitSuccessors calls visit for each step from s. The state that it passes is valid only during that call.
+func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
+	m.current, m.visit = s, visit
+	if m.visitFaults(); m.checksRecovery && s.faultCount < m.faults {
+		return
+	}
+	m.visitOperatorCommands()
+	for c := s.firstLiveCampaign; c < s.campaignCount; c++ {
+		m.visitAppends(c)
+	}
+	for i := range s.memberCount {
+		for k := range s.members[i].diskCount {
+			m.visitCandidacies(i, k)
+			for c := s.firstLiveCampaign; c < s.campaignCount; c++ {
+				m.visitResponses(i, k, c)
+			}
+			m.visitVerification(i, k)
+			m.visitTokenSteps(i, k)
+			m.visitImports(i, k)
+			m.visitSyncSteps(i, k)
+		}
+	}
+}
+
+// editDisk starts a step, and returns disk k of member i in m.next.
+func (m *model) editDisk(i, k uint8) (*member, *disk) {
+	m.next = *m.current
+	return &m.next.members[i], &m.next.members[i].disks[k]
+}
+
+// emitStep ends a step whose result is m.next.
+func (m *model) emitStep(format string, arguments ...uint8) {
+	step := label{format: format}
+	copy(step.arguments[:], arguments)
+	m.visit(&m.next, step)
+}

@@ -1,0 +1,95 @@
+package main
+
+// visitOperatorCommands runs accept-unverified-disks once, on each choice of one disk for each of a majority of members.
+func (m *model) visitOperatorCommands() {
+	s := m.current
+	if m.operator == 0 || s.hasOperatorCommand || s.campaignCount > m.elections || !s.hasSpareGenerations() {
+		return
+	}
+	// reachedDisks[i] is the index of a disk of member i, or its diskCount for none.
+	var reachedDisks [maxMembers]uint8
+	var chooseDisks func(i, reachedCount uint8)
+	chooseDisks = func(i, reachedCount uint8) {
+		if i == s.memberCount {
+			if reachedCount > s.memberCount/2 {
+				m.acceptDisks(&reachedDisks)
+			}
+			return
+		}
+		for reachedDisks[i] = 0; reachedDisks[i] < s.members[i].diskCount; reachedDisks[i]++ {
+			chooseDisks(i+1, reachedCount+1)
+		}
+		chooseDisks(i+1, reachedCount)
+	}
+	chooseDisks(0, 0)
+}
+
+func (m *model) acceptDisks(reachedDisks *[maxMembers]uint8) {
+	m.next = *m.current
+	s := &m.next
+	s.hasOperatorCommand = true
+	memberMask := uint8(0)
+	for i := range s.memberCount {
+		b := &s.members[i]
+		b.isReachable = reachedDisks[i] < b.diskCount
+		if m.operator == acceptOld {
+			m.acceptOldDisk(b, reachedDisks[i])
+		}
+		if !b.isReachable {
+			continue
+		}
+		memberMask |= 1 << i
+		if d := &b.disks[reachedDisks[i]]; m.operator == acceptUnverified && d.status == statusUnverified {
+			d.status, d.offeredToken, d.heldTokens = statusVerified, 0, 0
+			m.startWrite(d)
+		}
+	}
+	if m.operator == acceptOld {
+		s.firstLiveCampaign = s.campaignCount
+		s.forgetLostCommits()
+	}
+	m.emitStep("the operator accepts one disk of each member in the bit mask #", memberMask)
+}
+
+// acceptOldDisk accepts disk k of b, if it exists, and destroys b's other disks and its messages.
+func (m *model) acceptOldDisk(b *member, k uint8) {
+	disks := b.disks
+	b.disks, b.diskCount = [maxDisks]disk{}, 0
+	b.votes, b.acknowledgements = [maxCampaigns]diskStatus{}, [maxCampaigns]acknowledgement{}
+	if b.isReachable {
+		d := &b.disks[0]
+		*d, b.diskCount = disks[k], 1
+		d.generations, d.isAccepted = b.drawGeneration(d.generations), d.status != statusStale || m.weakened != acceptNoStaleDisk
+		d.sync()
+	}
+}
+
+// forgetLostCommits exempts the entries that no remaining disk has from the invariants.
+func (s *state) forgetLostCommits() {
+	isStored := func(entry uint8) bool {
+		for i := range s.memberCount {
+			if s.containsEntry(s.members[i].disks[0].lastEntry, entry) {
+				return true
+			}
+		}
+		return false
+	}
+	for c := range s.campaignCount {
+		for leader := &s.campaigns[c]; leader.commitLength > 0 && !isStored(s.getEntry(c, leader.commitLength)); {
+			leader.commitLength--
+		}
+	}
+}
+
+// promoteAcceptedDisks names each accepted disk, foreign or not, in the last entry of campaign c in m.next.
+func (m *model) promoteAcceptedDisks(c uint8) {
+	s := &m.next
+	for i := range s.memberCount {
+		b := &s.members[i]
+		for k := range b.diskCount {
+			if d := &b.disks[k]; d.isAccepted {
+				b.memberships[s.getLastEntry(c)].setGeneration(d.generations.getNewest())
+			}
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package main
+
+// ballots holds the counted status of each member's vote or acknowledgement.
+type ballots [maxMembers]diskStatus
+
+func (d *disk) newAcknowledgement(length uint8) acknowledgement {
+	return acknowledgement{length, d.status, d.generations, d.isAccepted}
+}
+
+// countAnswer returns how a counter with the log counterEntry counts an answer
+// of a disk of b, which had the log diskEntry.
+func (m *model) countAnswer(s *state, counterEntry uint8, b *member, answer acknowledgement, diskEntry uint8) diskStatus {
+	if m.weakened == countByCommittedConfiguration {
+		counterEntry = s.getCommittedEntry(counterEntry)
+	}
+	named := b.memberships[counterEntry].getGeneration()
+	isForeign := !answer.generations.contains(named)
+	if m.weakened == listFromLog {
+		isForeign = b.memberships[diskEntry].getGeneration() < named
+	}
+	switch {
+	case answer.isAccepted:
+		return statusVerified
+	case !isForeign || answer.status == statusStale || m.weakened == noGenerationCheck:
+		return answer.status
+	case m.weakened == foreignIsUnverified:
+		return max(answer.status, statusUnverified)
+	default:
+		return statusNone
+	}
+}
+
+// hasQuorum is the quorum rule of elections and commits, for the leader of campaign c with the log lastEntry.
+func (m *model) hasQuorum(s *state, c, lastEntry uint8, statuses *ballots) bool {
+	var tally [statusStale + 1]uint8
+	for i := range s.memberCount {
+		if s.members[i].memberships[lastEntry].isVoter() {
+			tally[statuses[i]]++
+		}
+	}
+	voterCount := tally[statusNone] + tally[statusVerified] + tally[statusUnverified] + tally[statusStale]
+	majority := voterCount/2 + 1
+	switch {
+	case tally[statusVerified] >= majority:
+		return true
+	case voterCount == 2:
+		hasStaleVoter := tally[statusStale] > 0
+		hasPartner := tally[statusVerified] > 0 || m.weakened == staleBesideUnverified && tally[statusUnverified] > 0
+		return tally[statusNone] == 0 && (!hasStaleVoter || hasPartner) && m.allowsTwoVoterException(s, c, lastEntry, hasStaleVoter) &&
+			(m.weakened == replacedBesideIncomplete || !s.hasReplacedBesideIncomplete(c, lastEntry, statuses))
+	case m.weakened == bareMajority:
+		return tally[statusVerified]+tally[statusUnverified] >= majority
+	default:
+		return tally[statusVerified]+tally[statusUnverified] >= min(voterCount, majority+1)
+	}
+}
+
+// allowsTwoVoterException reports whether no configuration with a different quorum can be in effect elsewhere.
+func (m *model) allowsTwoVoterException(s *state, c, lastEntry uint8, hasStaleVoter bool) bool {
+	leader, _ := s.findLeader(c)
+	committed := s.getCommittedEntry(lastEntry)
+	for entry := lastEntry; ; entry = s.getPreviousEntry(entry) {
+		switch voterCount := s.countVoters(entry); {
+		case voterCount > 2 && m.weakened != exceptionBeforeCommit, s.isResizing[entry]:
+			return false
+		case voterCount == 1:
+			return !hasStaleVoter || leader.memberships[entry].isVoter() || m.weakened == exceptionWithoutSoleVoter
+		case entry == committed:
+			return true
+		}
+	}
+}
+
+// hasReplacedBesideIncomplete reports whether a replaced disk of one voter runs beside an empty
+// or old disk of the other. No member can detect that, so it is assumed not to happen.
+func (s *state) hasReplacedBesideIncomplete(c, lastEntry uint8, statuses *ballots) bool {
+	leader, leaderDisk := s.findLeader(c)
+	for i := range s.memberCount {
+		b := &s.members[i]
+		runsReplacedDisk := b.hasReplacedDiskAnswered || b == leader && leaderDisk.isReplaced
+		for j := uint8(0); j < s.memberCount && runsReplacedDisk; j++ {
+			if other := &s.members[j]; j != i && other.memberships[lastEntry].isVoter() && (statuses[j] == statusStale || other.isCopied) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasElectionQuorum reports whether campaign c has the votes to win.
+func (m *model) hasElectionQuorum(c uint8) bool {
+	s := m.current
+	var statuses ballots
+	for i := range s.memberCount {
+		b := &s.members[i]
+		statuses[i] = b.votes[c]
+		if s.campaigns[c].usesAcceptance && b.isReachable && b.votes[c] == statusNone && m.weakened != acceptedMajorityElects {
+			return false
+		}
+	}
+	return m.hasQuorum(s, c, s.campaigns[c].baseEntry, &statuses)
+}
+
+// advanceCommit commits in m.next as early as possible, which enables the most steps.
+func (m *model) advanceCommit(c uint8) {
+	s := &m.next
+	leader, lastEntry := &s.campaigns[c], s.getLastEntry(c)
+	for length := leader.commitLength + 1; length <= leader.length; length++ {
+		var statuses ballots
+		for i := range s.memberCount {
+			b := &s.members[i]
+			answer := b.acknowledgements[c]
+			if answer.length < length {
+				continue
+			}
+			if answer.status != statusVerified && m.isCountedAsPromoted(b, answer, s.getCommittedEntry(lastEntry)) {
+				answer.status = statusVerified
+			}
+			statuses[i] = m.countAnswer(s, lastEntry, b, answer, s.getEntry(c, answer.length))
+		}
+		if m.hasQuorum(s, c, lastEntry, &statuses) {
+			leader.commitLength = length
+		}
+	}
+	for i := range s.memberCount {
+		if answer := &s.members[i].acknowledgements[c]; answer.length <= leader.commitLength {
+			*answer = acknowledgement{}
+		}
+	}
+}
+
+// isCountedAsPromoted reports whether a leader counts a disk as verified before the disk knows of its promotion.
+func (m *model) isCountedAsPromoted(b *member, answer acknowledgement, committedEntry uint8) bool {
+	if m.weakened == staleAcknowledges && answer.status == statusStale {
+		return true
+	}
+	return m.weakened != generationPerDirectory && b.memberships[committedEntry].getGeneration() == answer.generations.getNewest()
+}

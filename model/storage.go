@@ -1,0 +1,74 @@
+package main
+
+func (d *disk) sync() { d.durable = d.record }
+
+// startWrite follows a change of memory for which no message waits.
+func (m *model) startWrite(d *disk) {
+	if !m.hasUnsyncedState {
+		d.sync()
+	}
+}
+
+// syncBeforeAnswer precedes a vote or an acknowledgement of disk d of b. The weakness skippedBy omits the sync.
+func (m *model) syncBeforeAnswer(b *member, d *disk, skippedBy weakness) {
+	if m.weakened != skippedBy {
+		d.sync()
+	}
+	if !m.tracksLeaders {
+		return
+	}
+	for k := range b.diskCount {
+		if other := &b.disks[k]; other != d && other.hasAnswered {
+			other.isReplaced = true
+		}
+	}
+	d.hasAnswered, b.hasReplacedDiskAnswered = true, b.hasReplacedDiskAnswered || d.isReplaced
+}
+
+func (m *model) visitSyncSteps(i, k uint8) {
+	current := &m.current.members[i].disks[k]
+	if m.weakened == restartVerifies && current.status != statusVerified {
+		_, d := m.editDisk(i, k)
+		d.status, d.durable.status = statusVerified, statusVerified
+		m.emitStep("m#.# restarts with a matching marker and is verified", i, k)
+	}
+	if current.record == current.durable {
+		return
+	}
+	_, d := m.editDisk(i, k)
+	d.sync()
+	m.emitStep("m#.# syncs", i, k)
+
+	// A write has the hard state before the entries, and a crash can keep any prefix of it.
+	if d.durable.lastEntry = current.durable.lastEntry; d.durable != d.record && d.durable != current.durable {
+		m.emitStep("m#.# syncs its hard state only", i, k)
+	}
+
+	_, d = m.editDisk(i, k)
+	m.restartProcess(d)
+	m.emitStep("m#.# crashes and restarts with a matching marker", i, k)
+}
+
+// visitImports imports each committed state that the disk's log lacks, from a peer that may lag.
+func (m *model) visitImports(i, k uint8) {
+	s := m.current
+	for c := uint8(0); c < s.campaignCount && m.hasImports; c++ {
+		for length := uint8(1); length <= s.campaigns[c].length; length++ {
+			entry := s.getEntry(c, length)
+			if s.getCommittedEntry(entry) != entry {
+				break
+			}
+			_, d := m.editDisk(i, k)
+			m.next.enterTerm(d, s.campaigns[c].term)
+			if !s.containsEntry(d.lastEntry, entry) || m.weakened == importTruncates {
+				d.lastEntry = entry
+			}
+			if m.weakened == importVerifies {
+				d.status = statusVerified
+			}
+			if d.sync(); *d != s.members[i].disks[k] {
+				m.emitStep("m#.# imports the state at entry # of L#", i, k, length, c)
+			}
+		}
+	}
+}
