@@ -1,0 +1,223 @@
+// Package upgrade_test checks this release beside the previous one, and on the files of every release.
+package upgrade_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"steadykv/internal/localcluster"
+	"steadykv/internal/version"
+	"steadykv/test/harness"
+	"steadykv/test/workload"
+)
+
+const (
+	progressWrites = 40
+	holdFlag       = "--max-cluster-version=1"
+)
+
+// upgrade is a cluster that started on the previous release.
+type upgrade struct {
+	*harness.Cluster
+	t                 *testing.T
+	previous, current string
+}
+
+func startPreviousRelease(t *testing.T, options harness.Options) *upgrade {
+	u := &upgrade{t: t, previous: harness.BuildPreviousRelease(t), current: harness.BuildSteadykv(t)}
+	options.ConfigureMember = func(member *harness.Member) { member.Binary = u.previous }
+	u.Cluster = harness.StartCluster(t, options)
+	return u
+}
+
+// stopForBinary stops member gracefully and configures its next start.
+func (u *upgrade) stopForBinary(member *harness.Member, binary string, flags ...string) {
+	u.t.Helper()
+	harness.RequireNoError(u.t, member.Terminate(harness.Timeout))
+	member.Binary = binary
+	member.Arguments = append(slices.DeleteFunc(member.Arguments, func(flag string) bool { return flag == holdFlag }), flags...)
+}
+
+func (u *upgrade) restartWithBinary(member *harness.Member, binary string, flags ...string) {
+	u.t.Helper()
+	u.stopForBinary(member, binary, flags...)
+	u.StartMembers(member)
+}
+
+func (u *upgrade) waitForStatusOutput(pattern string) {
+	u.t.Helper()
+	var output string
+	defer func() { u.t.Log(output) }()
+	harness.WaitUntil(u.t, "status matches "+pattern, func() bool {
+		output = harness.RunCommand(u.t, exec.Command(u.current, "status", "--endpoints="+strings.Join(u.Endpoints(), ",")))
+		return regexp.MustCompile(pattern).MatchString(output)
+	})
+}
+
+func (u *upgrade) waitForRise(members ...*harness.Member) {
+	u.t.Helper()
+	for _, member := range members {
+		u.WaitForStatus(member, "has applied the rise", func(status harness.Status) bool { return status.ClusterVersion == version.MaxCluster })
+	}
+}
+
+func (u *upgrade) requireNoRepair() {
+	u.t.Helper()
+	for _, member := range u.Members {
+		for _, text := range []string{"quarantine", "different state hash", "restarting the member"} {
+			if u.CountInLog(member, text) > 0 {
+				u.t.Errorf("the log of %s contains %q", member.Name, text)
+			}
+		}
+	}
+}
+
+func readDataFiles(t *testing.T, member *harness.Member) map[string]string {
+	contents := map[string]string{}
+	for path := range harness.ListDataFiles(member) {
+		content, err := os.ReadFile(path)
+		harness.RequireNoError(t, err)
+		contents[path] = string(content)
+	}
+	return contents
+}
+
+func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
+	u := startPreviousRelease(t, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
+	load := workload.Start(t, u.Cluster, workload.Options{RequiresEveryWrite: true})
+	roll := func(member *harness.Member, binary string) {
+		u.restartWithBinary(member, binary)
+		load.WaitForWrites(progressWrites)
+	}
+	load.WaitForWrites(progressWrites)
+	// The leader is the fourth, so that each release leads members of the other.
+	order := append(u.ListOthers(u.WaitForLeader()), u.WaitForLeader())
+	order[3], order[4] = order[4], order[3]
+	for _, member := range order[:4] {
+		roll(member, u.current)
+	}
+	// This causes checkpoints and cleaning, which the previous release must read.
+	load.Fill(40, 64<<10)
+	u.waitForStatusOutput(fmt.Sprintf(`(?ms)version 1 .*^%s [^\n]* %s$`, order[0].Name, regexp.QuoteMeta(version.Release)))
+	roll(order[0], u.previous)
+	roll(order[4], u.current)
+	if u.WaitForLeader() == order[0] {
+		roll(order[0], u.previous)
+	}
+	u.waitForStatusOutput("the cluster version stays 1: " + order[0].Name + " runs release " + harness.PreviousRelease)
+	roll(order[0], u.current)
+	u.waitForRise(u.Members...)
+	load.WaitForWrites(progressWrites)
+	load.Finish()
+	u.requireNoRepair()
+
+	for path, expected := range map[string][]string{
+		"/version": {`"steadykv":"` + version.Release + `"`, `"steadykv_cluster":"2"`},
+		"/metrics": {`steadykv_release{release="` + version.Release + `"} 1`, "steadykv_cluster_version 2"},
+	} {
+		for _, text := range expected {
+			if !strings.Contains(string(u.GetHTTP(order[0], path)), text) {
+				t.Errorf("GET %s lacks %s", path, text)
+			}
+		}
+	}
+}
+
+func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
+	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	load := workload.Start(t, u.Cluster, workload.Options{})
+	for _, member := range u.Members {
+		u.restartWithBinary(member, u.current, holdFlag)
+	}
+	u.waitForStatusOutput("stays 1: member0 has a lower --max-cluster-version")
+	// An import, a reboot and a crash each write records that a running member does not.
+	load.Fill(40, 64<<10)
+	harness.RequireNoError(t, u.Members[0].Wipe())
+	u.StartMembers(u.Members[0])
+	u.Members[1].Kill()
+	u.DeleteMarkers(u.Members[1])
+	u.StartMembers(u.Members[1])
+	load.WaitForWrites(progressWrites)
+	u.Kill()
+	for _, member := range u.Members {
+		u.stopForBinary(member, u.previous)
+	}
+	u.StartMembers(u.Members...)
+	load.WaitForWrites(progressWrites)
+	load.Finish()
+	u.requireNoRepair()
+}
+
+func TestEachReleaseImportsFromTheOther(t *testing.T) {
+	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	load := workload.Start(t, u.Cluster, workload.Options{DisablesCompaction: true})
+	replace := func(member *harness.Member, binary string) {
+		load.Fill(10, 64<<10)
+		u.stopForBinary(member, binary)
+		harness.RequireNoError(t, member.Wipe())
+		u.StartMembers(member)
+		harness.WaitUntil(t, member.Name+" has its history", func() bool { return u.CountInLog(member, "the backfill of history is complete") > 0 })
+	}
+	replace(u.Members[0], u.current)
+	u.restartWithBinary(u.Members[1], u.current)
+	replace(u.Members[2], u.previous)
+	load.Finish()
+	u.requireNoRepair()
+}
+
+func TestDeadMemberPreventsRiseUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
+	u := startPreviousRelease(t, harness.Options{MemberCount: 3})
+	dead, others := u.Members[0], u.Members[1:]
+	id := u.GetMemberID(dead)
+	for _, member := range others {
+		u.restartWithBinary(member, u.current)
+	}
+	dead.Kill()
+	u.waitForStatusOutput(fmt.Sprintf("stays 1: %s does not answer.*etcdctl member remove %x", dead.Name, id))
+	harness.RunCommand(t, u.NewEtcdctl("--endpoints="+others[0].ClientURL, "member", "remove", fmt.Sprintf("%x", id)))
+	u.waitForRise(others...)
+}
+
+func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
+	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	load := workload.Start(t, u.Cluster, workload.Options{})
+	load.WaitForWrites(progressWrites)
+	returning := u.Members[0]
+	u.stopForBinary(returning, u.current)
+	u.CopyData(returning)
+	for _, member := range u.Members {
+		u.restartWithBinary(member, u.current)
+	}
+	u.waitForRise(u.Members...)
+	// The leader's log then starts after the copy's ends.
+	load.Fill(10, 64<<10)
+
+	u.stopForBinary(returning, u.previous)
+	before := readDataFiles(t, returning)
+	harness.RequireNoError(t, returning.Start())
+	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, "newer format: version 2") == 0 {
+		t.Fatalf("the previous release did not refuse a directory of version 2: %v", err)
+	}
+	if !maps.Equal(before, readDataFiles(t, returning)) {
+		t.Error("the previous release changed a directory that it refused")
+	}
+
+	u.RollBackData(returning)
+	harness.RequireNoError(t, returning.Start())
+	initial := u.WaitForStatus(returning, "runs", func(harness.Status) bool { return true })
+	load.WaitForWrites(5 * progressWrites)
+	if status := u.WaitForStatus(returning, "runs", func(harness.Status) bool { return true }); status.AppliedIndex != initial.AppliedIndex || status.CatchUp != "" || status.Mode != "redirect" {
+		t.Errorf("the previous release has the status %+v, expected no progress from index %d", status, initial.AppliedIndex)
+	}
+	u.restartWithBinary(returning, u.current)
+	load.Finish()
+	u.requireNoRepair()
+}
