@@ -224,13 +224,19 @@ func (n *node) validateDirectory() error {
 	}
 	// A sole voter elects itself and serves before detectForeignDirectory has an answer.
 	if configuration.CountVoters() == 1 {
-		return n.checkDirectoryWithPeers(n.ctx)
+		if err := n.checkDirectoryWithPeers(n.ctx); err != nil {
+			return err
+		}
 	}
-	return nil
+	return n.checkPreviousCluster()
 }
 
 // detectForeignDirectory repeats checkDirectoryWithPeers until this member has found a leader.
+// A sole founder has no peer to ask, and waits for one to dial it instead.
 func (n *node) detectForeignDirectory(ctx context.Context) error {
+	if n.mayBeWipedFounder() {
+		return n.detectPreviousCluster(ctx)
+	}
 	for n.replica.GetLeader() == 0 && ctx.Err() == nil {
 		if err := n.checkDirectoryWithPeers(ctx); err != nil {
 			return err

@@ -100,9 +100,10 @@ func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
 	identity := t.identity.Load()
 	switch {
 	case identity == nil || t.ctx.Err() != nil:
-		t.dialingClusterID.Store(request.clusterID)
+		t.reportForeignDial(request)
 		return nil, RejectionUnavailable
 	case request.clusterID != identity.clusterID:
+		t.reportForeignDial(request)
 		return nil, RejectionCluster
 	case t.removed[request.from]:
 		return nil, RejectionRemoved

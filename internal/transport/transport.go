@@ -45,8 +45,8 @@ type Transport struct {
 	udpSockets []*udpSocket
 	receivers  []*receiver
 	identity   atomic.Pointer[identity]
-	// dialingClusterID is that of the last member that dialed before SetIdentity.
-	dialingClusterID atomic.Uint64
+
+	foreignDials chan ForeignDial
 
 	// mutex is never held while another lock is taken, except the shaper's.
 	mutex    sync.RWMutex
@@ -72,6 +72,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.shaper = &shaper{ctx: t.ctx}
+	t.foreignDials = make(chan ForeignDial, maxForeignDials)
 	serverTLS := slices.Repeat([]*tls.Config{config.ServerTLS}, len(t.listeners))
 	for _, listenURL := range config.ListenURLs {
 		listener, listenerTLS, err := listenTCP(listenURL, config.ServerTLS)
@@ -141,13 +142,6 @@ func (t *Transport) SetIdentity(id, clusterID uint64, handler Handler) {
 	defer t.mutex.Unlock()
 	t.identity.CompareAndSwap(nil, &identity{id: id, clusterID: clusterID, handler: handler})
 	t.updateLinks()
-}
-
-// WaitForDialingCluster returns the ID of a cluster that expects a member at this
-// address, or 0 if none of its members dials in time. It must precede SetIdentity.
-func (t *Transport) WaitForDialingCluster(ctx context.Context) uint64 {
-	sleepUnless(slowRedialInterval+maxRedialInterval, ctx.Done(), nil)
-	return t.dialingClusterID.Load()
 }
 
 // SetPeers replaces the peer URLs by member ID. It does not block, and ignores
