@@ -309,7 +309,7 @@ func (c *call) route() error {
 		err = repeatDiverted(c.ctx, err, s.member.GetMode, c.serveLocally)
 	}
 	if errors.Is(err, errNeedsPeer) {
-		return c.forward()
+		return explainForwardError(c.forward(), err)
 	}
 	return err
 }

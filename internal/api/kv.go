@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -48,30 +47,6 @@ func (s *Server) waitForStore(ctx context.Context) (*mvcc.Store, error) {
 	return machine.Store(), nil
 }
 
-// isLocalReadFailure reports whether err is particular to this member's copy of the data.
-func (s *Server) isLocalReadFailure(err error) bool {
-	if corruption, isCorrupt := errors.AsType[*mvcc.CorruptionError](err); isCorrupt {
-		s.member.ReportReadError(corruption)
-		return true
-	}
-	return errors.Is(err, mvcc.ErrHistoryUnavailable)
-}
-
-func (s *Server) convertReadError(err error) error {
-	if s.isLocalReadFailure(err) {
-		return errNeedsPeer
-	}
-	return err
-}
-
-// convertStreamError is convertReadError for a stream, which no peer can continue once it hasSent.
-func (s *Server) convertStreamError(err error, hasSent bool) error {
-	if hasSent && s.isLocalReadFailure(err) {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	return s.convertReadError(err)
-}
-
 func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	if err := mvcc.ValidateRange(request); err != nil {
 		return nil, err
@@ -87,7 +62,7 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 	defer reserved.release()
 	response, err := store.Range(request)
 	if err != nil {
-		return nil, s.convertReadError(err)
+		return nil, convertReadError(err)
 	}
 	s.fillHeader(response.Header)
 	return response, nil
@@ -117,7 +92,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 		hasSent = true
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: chunk})
 	})
-	return s.convertStreamError(err, hasSent)
+	return convertStreamError(err, hasSent)
 }
 
 // streamRangeAhead is store.RangeStream, but reads the next chunk while send writes one.
@@ -144,12 +119,15 @@ func (s kvService) reserveWrite(ctx context.Context, measure func(*mvcc.Store) i
 
 // write commits a transaction. No error after the commit may look retryable.
 func (s kvService) write(ctx context.Context, command state.Command) (*pb.TxnResponse, error) {
+	if err := s.checkValues(ctx, command); err != nil {
+		return nil, err
+	}
 	result, err := s.propose(ctx, command)
 	if err != nil {
 		return nil, err
 	}
 	response, err := result.Txn.Response()
-	if s.isLocalReadFailure(err) {
+	if mvcc.IsLocalFailure(err) {
 		return nil, status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is unreadable: %v", err)
 	}
 	if err != nil {
@@ -216,7 +194,7 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 	defer reserved.release()
 	response, err := store.ReadTxn(request)
 	if err != nil {
-		return nil, s.convertReadError(err)
+		return nil, convertReadError(err)
 	}
 	s.fillHeader(response.Header)
 	return response, nil

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/member"
+	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
 )
 
@@ -111,7 +112,7 @@ func (s maintenanceService) HashKV(_ context.Context, request *pb.HashKVRequest)
 		return nil, member.ErrRedirect
 	}
 	hash, err := machine.Store().HashKV(request.Revision)
-	if s.isLocalReadFailure(err) {
+	if mvcc.IsLocalFailure(err) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if err != nil {

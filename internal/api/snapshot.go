@@ -37,7 +37,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	}()
 	select {
 	case err := <-done:
-		return s.convertStreamError(err, sender.hasSent)
+		return convertStreamError(err, sender.hasSent)
 	case <-sender.stallTimer.C:
 		return status.Errorf(codes.Aborted, "the backup made no progress for %v", snapshotStallTimeout)
 	}

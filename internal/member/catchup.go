@@ -115,6 +115,6 @@ func (n *node) describeCatchUp() string {
 }
 
 func (n *node) serveCatchUp(ctx context.Context) error {
-	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, OnCorruption: n.fail}
+	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted}
 	return source.Serve(ctx, n.transport.Listen(transport.ServiceCatchUp))
 }

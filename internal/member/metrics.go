@@ -81,6 +81,15 @@ func listMetrics() []metric {
 		newGauge("steadykv_last_repair_timestamp_seconds", "When this process last began to replace damaged data, or 0.", func(s *sample) float64 {
 			return convertBool(s.node.isRepair) * float64(s.node.startedAt.Unix())
 		}),
+		newGauge("steadykv_damaged_values", "Stored values that are known to be damaged and are not repaired yet.", func(s *sample) float64 {
+			damagedCount, _ := s.node.storage.CountDamagedValues()
+			return float64(damagedCount)
+		}),
+		newGauge("steadykv_unavailable_values", "Damaged values that no peer supplies.", func(s *sample) float64 { return float64(s.store.UnavailableValues) }),
+		newCounter("steadykv_repaired_values_total", "Damaged values that were rewritten durably.", func(s *sample) float64 {
+			_, repairedCount := s.node.storage.CountDamagedValues()
+			return float64(repairedCount)
+		}),
 		newGauge("steadykv_alarms", "Active NOSPACE and CORRUPT alarms.", func(s *sample) float64 { return float64(len(s.node.machine.Alarms())) }),
 		newGauge("steadykv_needs_operator", "1 if an election awaits accept-unverified-disks.", func(s *sample) float64 { return convertBool(s.replica.Raft.NeedsOperator) }),
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),

@@ -75,9 +75,9 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		},
 		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 	}, restored, 0)
+	n.machine.Store().SetPeers(n.newValuePeers())
 	n.hub = watch.NewHub(watch.Config{
-		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), OnReadError: m.ReportReadError,
-		MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
+		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
 	})
 	return n
 }
@@ -90,7 +90,7 @@ func (n *node) run() {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
-		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.runHousekeeping, n.detectForeignDirectory, n.reportCongestion,
+		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.detectForeignDirectory, n.reportCongestion,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {
@@ -163,6 +163,11 @@ func (n *node) runApplier(ctx context.Context) error {
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		entry, outcome, err := n.replica.ApplyNext()
+		if errors.Is(err, state.ErrValueNeeded) {
+			n.requestDispatch()
+			_ = wait.Sleep(ctx, replica.ApplyRetryInterval)
+			continue
+		}
 		if err != nil {
 			return repairError{err}
 		}
@@ -244,8 +249,8 @@ func (n *node) runLogWriter(ctx context.Context) error {
 
 func (n *node) runMaintenance(ctx context.Context) error {
 	err := n.storage.RunMaintenance(ctx)
-	if err == nil || storage.IsCorruption(err) {
-		return err
+	if err == nil {
+		return nil
 	}
 	return n.awaitRepair(ctx, err)
 }

@@ -18,7 +18,7 @@ func (e repairError) Unwrap() []error { return []error{ErrRestart, e.error} }
 
 // fail stops the member. Damaged data makes it restart and catch up from its peers.
 func (n *node) fail(err error) {
-	if storage.IsCorruption(err) {
+	if errors.Is(err, storage.ErrCorrupt) {
 		err = repairError{err}
 	}
 	if errors.Is(err, ErrRestart) && n.replica.GetRaftStatus().Configuration.CountVoters() == 1 && !n.Status().IsLearner {
@@ -26,13 +26,6 @@ func (n *node) fail(err error) {
 		err = fmt.Errorf("the data is damaged and no other voter can repair it: %s", err.Error())
 	}
 	n.cancel(err)
-}
-
-// ReportReadError starts a repair if err says that a stored value is corrupt.
-func (m *Member) ReportReadError(err error) {
-	if storage.IsCorruption(err) {
-		m.node.Load().fail(err)
-	}
 }
 
 // awaitRepair follows a failed write or sync, after which the member acknowledges nothing.

@@ -113,6 +113,7 @@ func (m *Member) Status() Status {
 	for _, alarm := range n.machine.Alarms() {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
+	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
 	if n.hasDiskFailed.Load() {
 		status.Errors = append(status.Errors, "a write or sync of the log failed; unless the other members can repair this one, fix the disk and restart it")
 	}

@@ -38,6 +38,9 @@ type ChangeQuery struct {
 	// IncludesCompacted reads below the compact revision as long as that
 	// history has not been discarded. See RetainHistory.
 	IncludesCompacted bool
+	// OnLostValue, unless nil, keeps a value that is damaged on every member from
+	// failing the query. It receives each such Kv or PrevKv, whose Value is unset.
+	OnLostValue func(*mvccpb.KeyValue, *ValueError)
 }
 
 // ReadChanges returns one event per selected change of the revisions
@@ -60,7 +63,7 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 		return nil, query.FromRevision, err
 	}
 	x.unlock()
-	keyValues, err := s.makeKeyValues(reader.items, true)
+	keyValues, err := s.convertItems(reader.items, true, query.OnLostValue)
 	if err != nil {
 		return nil, query.FromRevision, err
 	}

@@ -146,6 +146,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 	if view.transfer.isImporting {
 		revision = latestRevision
 	}
+	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
 	destination = append(destination, chunkVersions)
 	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
 		destination = appendVersion(w.keys.appendKey(destination, key), version)
@@ -243,6 +244,6 @@ func (s *Store) finishLoading(revision, compactRevision int64) {
 	s.compactRevision.Store(compactRevision)
 	s.retention.markDiscarded(compactRevision)
 	if s.config.Values != nil && s.stats.Keys > 0 {
-		s.loader = &valueLoader{}
+		s.setLoader(&valueLoader{})
 	}
 }

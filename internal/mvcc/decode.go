@@ -26,6 +26,11 @@ var groupBuffers = sync.Pool{New: func() any { return new([2 * decodeGroupBytes]
 // makeKeyValues converts items, fetching and decompressing their values if
 // includeValues. The caller holds no lock.
 func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
+	return s.convertItems(items, includeValues, nil)
+}
+
+// convertItems is makeKeyValues with the option ChangeQuery.OnLostValue.
+func (s *Store) convertItems(items []item, includeValues bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) ([]*mvccpb.KeyValue, error) {
 	if len(items) == 0 {
 		return nil, nil
 	}
@@ -43,8 +48,18 @@ func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyVa
 	// Only the caller reads the disk, so the order of disk reads is deterministic.
 	err := s.decodeValues(items, messages)
 	if err == nil && !areDecoded(items) {
-		if err = s.fetchValues(items); err == nil {
+		if err = s.fetchAvailableValues(items); err == nil {
 			err = s.decodeValues(items, messages)
+		}
+		for i := 0; i < len(items) && err == nil; i++ {
+			if items[i].isDecoded {
+				continue
+			}
+			valueError := s.newValueError(&items[i], ErrDamaged)
+			if !valueError.IsLost || onLostValue == nil {
+				return nil, valueError
+			}
+			onLostValue(keyValues[i], valueError)
 		}
 	}
 	if err != nil {

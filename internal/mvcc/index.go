@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"math/bits"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -46,11 +47,22 @@ type versionRecord struct {
 	previousID     uint32 // the next older version of the key
 	skipID         uint32 // see chain.go
 	timelineNext   uint32
+	condition      valueCondition
 }
 
 func (v *versionRecord) isTombstone() bool     { return v.version == 0 }
 func (v *versionRecord) isResident() bool      { return v.resident != block{} }
 func (v *versionRecord) getChangeID() changeID { return changeID{v.modRevision, v.sequence} }
+
+func (v *versionRecord) needsLoad() bool { return v.length > 0 && !v.isResident() }
+
+// isMissing reports whether this member is known to have no intact copy of the value.
+func (v *versionRecord) isMissing() bool { return v.condition != conditionIntact && !v.isResident() }
+
+// sharesValue reports whether v is other, or has its value from a put with ignore_value.
+func (v *versionRecord) sharesValue(other *versionRecord) bool {
+	return v.address == other.address && v.length == other.length && v.digest == other.digest
+}
 
 // computeHash covers everything that a client can observe of v.
 func (v *versionRecord) computeHash(key []byte) uint64 {
@@ -100,13 +112,21 @@ type index struct {
 	// maxRecentBytes is negative if values must never be evicted.
 	maxRecentBytes int64
 
+	damagedCounter *atomic.Int64 // Store.damagedCount
+	// listedValues are at most maxListedValues of the unavailable values.
+	listedValues []changeID
+	// loggedValues has, by address, the values that failed their checksums when their
+	// entries were applied. Release 0.2.0 evaluates compares with them.
+	loggedValues     map[uint64][]byte
+	loggedValueBytes int
+
 	stats Stats
 	// liveHash is the sum of computeHash over the live keys.
 	liveHash uint64
 }
 
-func (x *index) initialize(maxRecentBytes int64) {
-	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes}
+func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64) {
+	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, damagedCounter: damagedCounter, loggedValues: map[uint64][]byte{}}
 	x.tree.getKey, x.tree.prefetch = x.getKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)
@@ -189,6 +209,7 @@ func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
 	*version = *record
 	version.resident, version.skipID = block{}, 0
 	x.timeline.insert(&x.memory, id)
+	x.countCondition(version.condition, 1)
 	x.stats.Versions++
 	x.stats.RetainedBytes += x.getVersionBytes(version)
 	return id, version
@@ -265,6 +286,9 @@ func (x *index) removeKey(keyID uint32) {
 func (x *index) freeVersion(id uint32) {
 	version := x.versions.get(id)
 	x.evictValue(version)
+	if version.condition != conditionIntact {
+		x.setCondition(version, conditionIntact)
+	}
 	x.stats.Versions--
 	x.stats.RetainedBytes -= x.getVersionBytes(version)
 	x.timeline.remove(id)

@@ -85,25 +85,28 @@ func (s *Store) needsTrim() bool {
 	return s.trimmer.isActive || s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
 }
 
-// valueLoader lists the current values that are not resident, then reads them
-// in address order.
+// valueLoader lists the keys whose current values are not resident, then reads
+// those in address order. It tracks keys, not versions, because a put with
+// ignore_value passes a value that is not loaded yet to a new version.
 type valueLoader struct {
-	nextID   uint32
-	isListed bool
-	pending  []pendingValue
+	nextKeyID uint32
+	isListed  bool
+	pending   []pendingValue
 }
 
 type pendingValue struct {
-	address   uint64
-	versionID uint32
+	address uint64
+	keyID   uint32
 }
 
-func (x *index) needsLoad(id uint32, version *versionRecord) bool {
-	return version.length > 0 && !version.isResident() && x.keys.get(version.keyID).latestID == id
+// setLoader requires the write lock.
+func (s *Store) setLoader(loader *valueLoader) {
+	s.loader = loader
+	s.isLoading.Store(loader != nil)
 }
 
 // LoadValuesStep makes one batch of current values resident after a restart and
-// reports whether it did work.
+// reports whether it did work. It leaves unavailable values to a Relocator.
 func (s *Store) LoadValuesStep() (bool, error) {
 	x, err := s.beginSession(modeInspect)
 	defer x.end()
@@ -112,12 +115,14 @@ func (s *Store) LoadValuesStep() (bool, error) {
 		return false, err
 	}
 	if !loader.isListed {
-		loader.isListed = x.scanTable(&loader.nextID, func(id uint32, version *versionRecord) bool {
-			if x.needsLoad(id, version) {
-				loader.pending = append(loader.pending, pendingValue{version.address, id})
+		// The latest version of a free key is the zero record.
+		for isBatchComplete := false; loader.nextKeyID < x.keys.length && !isBatchComplete; loader.nextKeyID++ {
+			if latest := x.getLatest(loader.nextKeyID); latest.needsLoad() {
+				loader.pending = append(loader.pending, pendingValue{latest.address, loader.nextKeyID})
 			}
-			return true
-		})
+			isBatchComplete = x.addWork()
+		}
+		loader.isListed = loader.nextKeyID == x.keys.length
 		if x.unlock(); loader.isListed {
 			slices.SortFunc(loader.pending, func(a, b pendingValue) int { return cmp.Compare(a.address, b.address) })
 		}
@@ -126,34 +131,45 @@ func (s *Store) LoadValuesStep() (bool, error) {
 	var items []item
 	count := 0
 	for size := 0; count < len(loader.pending) && size < s.config.StepBytes && (count == 0 || !x.addWork()); count++ {
-		id := loader.pending[count].versionID
-		if version := x.versions.get(id); x.needsLoad(id, version) {
-			items = append(items, item{record: *version})
-			size += int(version.length)
+		if latest := x.getLatest(loader.pending[count].keyID); latest.needsLoad() {
+			items = append(items, item{record: *latest})
+			size += int(latest.length)
 		}
 	}
 	x.end()
-	return true, s.updateVersions(items, nil, func(version *versionRecord, it *item) {
-		if !version.isResident() && s.getLatest(version.keyID) == version {
-			s.setResidentValue(version, it.stored)
-		}
-	}, func() {
+	return true, ignoreTrimmedVersion(s.updateVersions(items, nil, s.installValue, func() {
 		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 {
-			s.loader = nil
+			s.setLoader(nil)
 		}
-	})
+	}))
+}
+
+// installValue makes it.stored, the value of version, resident if it is still the key's current value.
+func (x *index) installValue(version *versionRecord, it *item) {
+	if latest := x.getLatest(version.keyID); latest.needsLoad() && latest.sharesValue(version) {
+		x.setResidentValue(latest, it.stored)
+	}
+}
+
+// ignoreTrimmedVersion drops the error of a step whose successor collects the batch again.
+func ignoreTrimmedVersion(err error) error {
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) || errors.Is(err, ErrImporting) {
+		return nil
+	}
+	return err
 }
 
 // updateVersions fetches the values of items and calls prepare (unless nil) for
 // each with no lock held. Then, under the write lock, it calls update for each
-// version that still exists, and finish.
+// version that still exists, and finish. It skips unavailable values.
 func (s *Store) updateVersions(items []item, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
-	if err := s.fetchValues(items); errors.Is(err, rpctypes.ErrGRPCCompacted) || errors.Is(err, ErrImporting) {
-		return nil // a version was trimmed; the next step collects the batch again
-	} else if err != nil {
+	if err := s.fetchAvailableValues(items); err != nil {
 		return err
 	}
 	for i := 0; i < len(items) && prepare != nil; i++ {
+		if items[i].needsFetch() {
+			continue
+		}
 		if err := prepare(&items[i]); err != nil {
 			return err
 		}
@@ -161,7 +177,7 @@ func (s *Store) updateVersions(items []item, prepare func(*item) error, update f
 	x, err := s.beginSession(modeMaintain)
 	defer x.end()
 	for i := 0; i < len(items) && err == nil; i++ {
-		if version := x.findChange(items[i].record.getChangeID()); version != nil {
+		if version := x.findChange(items[i].record.getChangeID()); version != nil && !items[i].needsFetch() {
 			update(version, &items[i])
 		}
 		err = x.yieldIfDue()
@@ -172,7 +188,8 @@ func (s *Store) updateVersions(items []item, prepare func(*item) error, update f
 	return err
 }
 
-// Relocator moves values out of the segments that the cleaner frees.
+// Relocator moves values out of the segments that the cleaner frees, and rewrites
+// every value that is known to be damaged. One that no peer supplies stays in place.
 type Relocator struct {
 	store      *Store
 	shouldMove func(address uint64) bool
@@ -201,7 +218,7 @@ func (r *Relocator) Step() (isDone bool, err error) {
 	var items []item
 	size, next := 0, *r
 	collect := func(version *versionRecord) {
-		if version.length > 0 && r.shouldMove(version.address) {
+		if version.length > 0 && (version.condition != conditionIntact || r.shouldMove(version.address)) {
 			items = append(items, x.copyItem(version, true))
 			size += int(version.length)
 		}
@@ -215,7 +232,9 @@ func (r *Relocator) Step() (isDone bool, err error) {
 			return true
 		})
 	} else {
-		for limit := r.nextRevision + int64(recordsPerWork*s.config.BatchKeys); next.nextRevision <= min(s.Revision(), limit); next.nextRevision++ {
+		// A cutover can skip any number of revisions. A value that this misses only keeps its segment.
+		next.nextRevision = max(r.nextRevision, s.CompactRevision())
+		for limit := next.nextRevision + int64(recordsPerWork*s.config.BatchKeys); next.nextRevision <= min(s.Revision(), limit); next.nextRevision++ {
 			if err := x.scanRevision(next.nextRevision, collect); err != nil {
 				return false, err
 			}
@@ -227,8 +246,18 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		*r = next
 		return isDone, nil
 	}
-	return false, s.updateVersions(items, func(it *item) (err error) {
+	return false, ignoreTrimmedVersion(s.updateVersions(items, func(it *item) (err error) {
 		it.record.address, err = r.write(it.stored)
 		return err
-	}, func(version *versionRecord, it *item) { version.address = it.record.address }, func() { *r = next })
+	}, s.moveValue, func() { *r = next }))
+}
+
+// moveValue points version to the copy of its value at it.record.address.
+func (x *index) moveValue(version *versionRecord, it *item) {
+	if version.condition != conditionIntact {
+		x.installValue(version, it)
+		x.setCondition(version, conditionIntact)
+		x.stats.RepairedValues++
+	}
+	version.address = it.record.address
 }

@@ -168,6 +168,14 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 	}
 }
 
+// dropSurplus returns the items of collectRange whose values the response needs.
+func (q *rangeQuery) dropSurplus(items []item) []item {
+	if q.limit > 0 && int64(len(items)) > q.limit && !q.isSortedByValue() {
+		return items[:q.limit]
+	}
+	return items
+}
+
 // makeRangeResponse converts the result of collectRange. The caller holds no lock.
 func (s *Store) makeRangeResponse(query *rangeQuery, items []item, count, revision int64) (*pb.RangeResponse, error) {
 	allocation := &struct {
@@ -178,10 +186,7 @@ func (s *Store) makeRangeResponse(query *rangeQuery, items []item, count, revisi
 	allocation.header.Revision = revision
 	response.Header, response.Count = &allocation.header, count
 	response.More = query.limit > 0 && int64(len(items)) > query.limit
-	if response.More && !query.isSortedByValue() {
-		items = items[:query.limit]
-	}
-	keyValues, err := s.makeKeyValues(items, query.needsValues())
+	keyValues, err := s.makeKeyValues(query.dropSurplus(items), query.needsValues())
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,8 @@
 // hash or through a counted B+ tree, and a timeline that finds a version by
 // revision. Values are written once, as part of a log record, and a version
 // holds the address of its value. Current values and recently superseded ones
-// are also resident in an arena.
+// are also resident in an arena. A value whose stored copy is damaged is read from
+// a peer's store, until a Relocator has rewritten it.
 //
 // At compact revision C the store retains every version at or above C and, per
 // key, the newest one below C unless it is a tombstone. That one is either the
@@ -38,23 +39,11 @@ var ErrHistoryUnavailable = errors.New("mvcc: history is not backfilled on this 
 // wraps ErrHistoryUnavailable. A peer can serve the read.
 var ErrImporting = fmt.Errorf("%w: a state import is in progress", ErrHistoryUnavailable)
 
-// CorruptionError (returned as a pointer) reports a value that could not be
-// read or failed its checksum. Unlike a request error it is local to a member.
-type CorruptionError struct {
-	Address uint64
-	Cause   error
-}
-
-func (e *CorruptionError) Error() string {
-	return fmt.Sprintf("mvcc: value at address %#x: %v", e.Address, e.Cause)
-}
-
-func (e *CorruptionError) Unwrap() error { return e.Cause }
-
 // ValueReader fills destination with the bytes at address. It is called
-// concurrently. An error is not proof of corruption: the store may ask for an
+// concurrently. An error that does not satisfy vfs.IsTransient means damage,
+// once it recurs for a single value at its current address: the store may ask for an
 // address that was relocated and recycled in the meantime, or for a span of
-// several nearby values, and then retries with each value's current address.
+// several nearby values.
 type ValueReader interface {
 	ReadValue(address uint64, destination []byte) error
 }
@@ -68,6 +57,9 @@ type Config struct {
 	// Values reads values that are not resident. If it is nil, every value
 	// stays resident and addresses are ignored.
 	Values ValueReader
+	// OnDamage, unless nil, is told when the bytes at address are first found
+	// damaged. It is called concurrently, and must not block.
+	OnDamage func(address uint64, cause error)
 	// RecentHistoryBytes bounds the superseded values that stay resident.
 	RecentHistoryBytes int64
 	// BatchKeys bounds the keys visited per lock acquisition.
@@ -91,6 +83,11 @@ type Stats struct {
 	// events at TrimmedRevision needs.
 	BoundaryBytes   int64
 	IsLoadingValues bool
+	// DamagedValues counts the versions whose stored value is known to be damaged,
+	// and UnavailableValues those among them that no peer supplied at the last fetch.
+	DamagedValues, UnavailableValues int64
+	// RepairedValues counts the damaged values that a Relocator has rewritten.
+	RepairedValues int64
 }
 
 // GetQuotaUsage returns the bytes that count against the quota. It excludes
@@ -108,6 +105,11 @@ type Store struct {
 	// isApplyWaiting makes scans release mutex early. Without it the applier
 	// would wait for one whole batch per write.
 	isApplyWaiting atomic.Bool
+	// isLoading is true while loader is not nil.
+	isLoading atomic.Bool
+	// damagedCount is Stats.DamagedValues. It changes under mutex and is read without it.
+	damagedCount atomic.Int64
+	peers        atomic.Pointer[Peers]
 
 	mutex sync.RWMutex
 	index
@@ -145,7 +147,7 @@ func New(config Config) *Store {
 		config.RecentHistoryBytes = -1
 	}
 	s := &Store{config: config}
-	s.initialize(config.RecentHistoryBytes)
+	s.initialize(config.RecentHistoryBytes, &s.damagedCount)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
 	s.revision.Store(1)
@@ -160,8 +162,8 @@ func (s *Store) Close() {
 	s.isClosed = true
 	s.memory.release()
 	s.values.release()
-	s.initialize(s.maxRecentBytes)
-	s.loader = nil
+	s.initialize(s.maxRecentBytes, &s.damagedCount)
+	s.setLoader(nil)
 }
 
 // Revision returns the current revision. It does not lock.
@@ -175,7 +177,7 @@ func (s *Store) Stats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats := s.stats
-	stats.IsLoadingValues = s.loader != nil
+	stats.IsLoadingValues, stats.DamagedValues = s.loader != nil, s.damagedCount.Load()
 	return stats
 }
 

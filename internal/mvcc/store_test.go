@@ -63,8 +63,8 @@ func TestRecentHistoryIsResidentAndOldHistoryIsVerified(t *testing.T) {
 		t.Fatalf("events = %v, error = %v, disk reads = %d", events, err, store.log.readCount)
 	}
 	_, err = store.Range(&pb.RangeRequest{Key: []byte("a"), Revision: 3})
-	if _, isCorruption := errors.AsType[*CorruptionError](err); !isCorruption {
-		t.Fatalf("error = %v, expected a CorruptionError", err)
+	if !errors.Is(err, ErrDamaged) {
+		t.Fatalf("error = %v, expected %v", err, ErrDamaged)
 	}
 }
 

@@ -29,6 +29,7 @@ func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries [
 	}
 	var keys keyCodec
 	var buffer byteBuffer
+	var rejection ChunkValueError
 	for reader.Remaining() > 0 {
 		var entry chunkEntry
 		if isHistory {
@@ -41,9 +42,7 @@ func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries [
 			record := readVersion(reader)
 			record.address = address + uint64(reader.Offset())
 			entry.record, entry.stored = record, reader.Raw(int(record.length))
-			if record.length > 0 && !isStoredValueValid(entry.stored, record.digest) {
-				reader.Fail("value checksum mismatch")
-			}
+			rejection.checkValue(&entry.item, reader.Remaining())
 			if record.modRevision > header.revision || isHistory && record.getChangeID().compare(entry.newer) >= 0 {
 				reader.Fail("version is out of order")
 			}
@@ -52,6 +51,9 @@ func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries [
 	}
 	if err := reader.Finish(); err != nil {
 		return header, nil, fmt.Errorf("mvcc: decode catch-up chunk: %w", err)
+	}
+	if len(rejection.values) > 0 {
+		return header, nil, &rejection
 	}
 	return header, entries, nil
 }

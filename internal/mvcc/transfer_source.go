@@ -145,7 +145,7 @@ func (v *View) AppendTransferChunk(destination []byte, request *ChunkRequest, ma
 	}
 	summary.CoveredKeys = x.countLatest(makeOpenRange(b.startCursor.key)) - summary.RemainingKeys
 	x.unlock()
-	if err := v.store.fetchValues(b.items); err != nil {
+	if err := v.store.fetchTransferValues(b.items); err != nil {
 		return nil, ChunkSummary{}, err
 	}
 	request.cursor = b.endCursor

@@ -27,11 +27,13 @@ type ApplyOptions struct {
 	// transactions waits for readers once. The caller must call ReleaseLock
 	// before it blocks or calls any other method that locks.
 	KeepsLock bool
+	// ComparesDigests decides a compare of a lost value by its digest.
+	ComparesDigests bool
 }
 
 // ApplyTxn executes encoded, whose first byte is at address. The Result is nil
 // unless options.NeedsResponse. An error changes nothing. On an open store that
-// is not importing, it is the same on all members or else a *CorruptionError.
+// is not importing, and after PrepareTxn, it is the same on all members.
 func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
 	x, err := s.beginSession(modeApply)
 	t := transaction{session: x, options: options, address: address}
@@ -89,11 +91,15 @@ type transaction struct {
 	hasPut bool // in any branch
 }
 
-func (t *transaction) run(encoded []byte) (*Result, error) {
-	reader := wire.NewReader(encoded)
+func readTxnVersion(reader *wire.Reader) *wire.Reader {
 	if reader.Byte() != txnFormatVersion {
 		reader.Fail("unsupported transaction format version")
 	}
+	return reader
+}
+
+func (t *transaction) run(encoded []byte) (*Result, error) {
+	reader := readTxnVersion(wire.NewReader(encoded))
 	if err := t.planTxn(reader, true, 0); err != nil {
 		return nil, err
 	}
@@ -197,20 +203,26 @@ func (t *transaction) evaluate(compare *comparison) (bool, error) {
 	return holds, err
 }
 
-// evaluateValues is the only part of apply that can read the disk, and only
-// until the values are loaded after a restart.
+// evaluateValues reads the values that PrepareTxn has not made resident.
 func (t *transaction) evaluateValues(compare *comparison) (holds bool, err error) {
 	var items []item
 	err = t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
-		if version := t.findLiveVersion(keyID, t.baseRevision); version != nil {
-			items = append(items, item{record: *version})
+		version := t.findLiveVersion(keyID, t.baseRevision)
+		if version == nil {
+			return true
 		}
-		return true
+		isDecided := false
+		if t.mode == modeApply && version.isMissing() {
+			holds, isDecided = t.compareWithoutValue(version, compare, t.options.ComparesDigests)
+		}
+		if !isDecided {
+			holds, items = true, append(items, item{record: *version})
+		}
+		return holds
 	})
-	if err != nil || len(items) == 0 {
+	if err != nil || !holds {
 		return false, err
 	}
-	holds = true
 	lockErr := t.runUnlocked(func() {
 		for i := 0; i < len(items) && holds && err == nil; i++ {
 			var value []byte
@@ -305,6 +317,10 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 	record := t.makeChange()
 	record.createRevision, record.version, record.lease = record.modRevision, 1, step.lease
 	record.address, record.length, record.digest = t.address+uint64(step.storedOffset), uint32(len(stored)), step.digest
+	if len(stored) > 0 && verifyStoredValue(stored, step.digest) != nil {
+		t.keepLoggedValue(record.address, stored)
+		record.condition, stored = conditionDamaged, nil
+	}
 	keyID := t.findKey(key)
 	if previous := t.findLiveVersion(keyID, latestRevision); previous != nil {
 		record.createRevision, record.version = previous.createRevision, previous.version+1
@@ -313,6 +329,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 		}
 		if step.flags&flagIgnoreValue != 0 {
 			record.address, record.length, record.digest = previous.address, previous.length, previous.digest
+			record.condition = previous.condition
 			// pushVersion may evict the previous value.
 			stored = bytes.Clone(t.getResidentValue(previous))
 		}

@@ -10,12 +10,14 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/vfs"
 )
 
 // An empty value is stored as no bytes. Any other is stored as:
 //
 //	checksum  4 bytes  CRC32C of codec and payload, seeded with the digest
-//	codec     1 byte   codecRaw or codecS2
+//	codec     1 byte   codecRaw, codecS2 or codecPlaceholder
 //	payload
 //
 // The digest is the CRC32C of the uncompressed value and is kept in the index.
@@ -27,6 +29,8 @@ const (
 
 	codecRaw = 0
 	codecS2  = 1
+	// codecPlaceholder marks zeros that stand for a value that catch-up could not transfer.
+	codecPlaceholder = 255
 
 	minCompressedValueBytes = 128
 	// maxValueBytes is above every request limit. It bounds decompression.
@@ -38,8 +42,6 @@ const (
 var (
 	littleEndian = binary.LittleEndian
 	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
-
-	errChecksumMismatch = errors.New("checksum mismatch")
 )
 
 // getMaxStoredBytes returns the capacity that appendStoredValue needs.
@@ -75,6 +77,17 @@ func isStoredValueValid(stored []byte, digest uint32) bool {
 		littleEndian.Uint32(stored) == crc32.Update(digest, castagnoli, stored[checksumBytes:])
 }
 
+// verifyStoredValue returns an error that matches ErrDamaged unless stored holds the value with digest.
+func verifyStoredValue(stored []byte, digest uint32) error {
+	switch {
+	case !isStoredValueValid(stored, digest):
+		return errChecksumMismatch
+	case stored[checksumBytes] == codecPlaceholder:
+		return errPlaceholder
+	}
+	return nil
+}
+
 // decodeValue returns the item's value, which may alias it.stored.
 func (it *item) decodeValue(buffer *byteBuffer) ([]byte, error) {
 	if len(it.stored) <= storedHeaderBytes {
@@ -93,7 +106,7 @@ func (it *item) decodeValue(buffer *byteBuffer) ([]byte, error) {
 		value, err = s2.Decode(buffer.allocate(length), payload)
 	}
 	if err != nil {
-		return nil, &CorruptionError{Address: it.record.address, Cause: err}
+		return nil, &ValueError{Key: it.key, Revision: it.record.modRevision, Cause: err}
 	}
 	return value, nil
 }
@@ -128,6 +141,27 @@ func (it *item) needsFetch() bool { return it.stored == nil && it.record.length 
 // fetchValues sets the stored value of every item. The caller holds no lock.
 // It fails with ErrGRPCCompacted if a value was compacted and its space freed.
 func (s *Store) fetchValues(items []item) error {
+	err := s.fetchAvailableValues(items)
+	for i := 0; i < len(items) && err == nil; i++ {
+		if items[i].needsFetch() {
+			err = s.newValueError(&items[i], ErrDamaged)
+		}
+	}
+	return err
+}
+
+// fetchAvailableValues is fetchValues, but skips the damaged values that no peer supplies.
+func (s *Store) fetchAvailableValues(items []item) error {
+	damaged, err := s.readLocalValues(items)
+	if len(damaged) > 0 {
+		s.fetchFromPeers(damaged)
+		s.recordConditions(damaged)
+	}
+	return err
+}
+
+// readLocalValues sets the stored value of every item but those that it returns.
+func (s *Store) readLocalValues(items []item) (damaged []*item, err error) {
 	var onDisk []*item
 	for i := range items {
 		if it := &items[i]; it.needsFetch() {
@@ -144,16 +178,19 @@ func (s *Store) fetchValues(items []item) error {
 		count := s.readSpan(onDisk)
 		for _, it := range onDisk[:count] {
 			if err := s.readValue(it); err != nil {
-				return err
+				return nil, err
+			}
+			if it.needsFetch() {
+				damaged = append(damaged, it)
 			}
 		}
 		onDisk = onDisk[count:]
 	}
-	return nil
+	return damaged, nil
 }
 
-// refreshItem updates the item's address, copies its value if it is resident,
-// and reports whether the version still exists.
+// refreshItem updates the item's address and condition, copies its value if it is
+// resident and otherwise its key, and reports whether the version still exists.
 func (s *Store) refreshItem(it *item) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -161,7 +198,10 @@ func (s *Store) refreshItem(it *item) bool {
 	if version == nil {
 		return false
 	}
-	it.record.address = version.address
+	it.record.address, it.record.condition = version.address, version.condition
+	if it.key == nil && !version.isResident() {
+		it.key = slices.Clone(s.getKey(version.keyID))
+	}
 	it.stored = slices.Clone(s.getResidentValue(version))
 	return true
 }
@@ -186,22 +226,24 @@ func (s *Store) readSpan(items []*item) (count int) {
 		return count
 	}
 	for _, it := range items[:count] {
-		if stored := span[it.record.address-start:][:it.record.length]; isStoredValueValid(stored, it.record.digest) {
+		if stored := span[it.record.address-start:][:it.record.length]; verifyStoredValue(stored, it.record.digest) == nil {
 			it.stored = slices.Clone(stored)
 		}
 	}
 	return count
 }
 
-// readValue reads one value if it is still missing, following relocations.
+// readValue reads one value if it is still missing, following relocations. If
+// the value is damaged, it only sets the item's condition.
 func (s *Store) readValue(it *item) error {
 	for it.needsFetch() {
-		address, err := it.record.address, errChecksumMismatch
+		address, err := it.record.address, ErrDamaged
 		if s.config.Values != nil {
 			stored := make([]byte, it.record.length)
-			if readErr := s.config.Values.ReadValue(address, stored); readErr != nil {
-				err = readErr
-			} else if isStoredValueValid(stored, it.record.digest) {
+			if err = s.config.Values.ReadValue(address, stored); err == nil {
+				err = verifyStoredValue(stored, it.record.digest)
+			}
+			if err == nil {
 				it.stored = stored
 				return nil
 			}
@@ -210,10 +252,23 @@ func (s *Store) readValue(it *item) error {
 			return s.explainMissingVersion()
 		}
 		if it.needsFetch() && it.record.address == address {
-			if s.isDiscarded(it.record.getChangeID()) {
-				return s.explainMissingVersion()
-			}
-			return &CorruptionError{Address: address, Cause: err}
+			return s.classifyReadError(it, err)
+		}
+	}
+	return nil
+}
+
+// classifyReadError handles the failure of a read at the current address of it.
+func (s *Store) classifyReadError(it *item, cause error) error {
+	switch {
+	case s.isDiscarded(it.record.getChangeID()):
+		return s.explainMissingVersion()
+	case vfs.IsTransient(cause):
+		return s.newValueError(it, cause)
+	case it.record.condition == conditionIntact:
+		it.record.condition = conditionDamaged
+		if s.config.OnDamage != nil && !errors.Is(cause, errPlaceholder) {
+			s.config.OnDamage(it.record.address, cause)
 		}
 	}
 	return nil

@@ -107,7 +107,11 @@ func (c *Core) ReportSynced(writeID uint64) {
 }
 
 // trimLog drops the oldest entries, but none that is unsynced or undelivered.
+// An import may end at any entry, whose successors are then delivered again.
 func (c *Core) trimLog() {
+	if c.isImporting {
+		return
+	}
 	limit := min(c.disk.durableIndex, c.deliveredIndex)
 	c.log.trimPrefix(limit, c.config.MaxLogBytes)
 	c.log.trimPrefix(min(limit, c.replicatedIndex), c.config.MaxLogBytes/8)

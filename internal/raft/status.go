@@ -56,6 +56,8 @@ type Status struct {
 	// IsHandingOff is true while this leader appends nothing because of a handoff.
 	IsHandingOff bool
 
+	// BaseIndex precedes the first entry in memory. It is constant during an import.
+	BaseIndex     uint64
 	LastIndex     uint64
 	DurableIndex  uint64
 	CommitIndex   uint64
@@ -107,7 +109,7 @@ func (c *Core) Status() Status {
 		LeaderChangeReason: c.changeReason,
 		IsHandingOff:       c.leader.handoff.isActive(),
 
-		LastIndex:    c.log.getLastIndex(),
+		BaseIndex: c.log.baseIndex, LastIndex: c.log.getLastIndex(),
 		DurableIndex: c.disk.durableIndex, CommitIndex: c.commitIndex,
 		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
 		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,12 +18,20 @@ const maxUnappliedBytes = 256 << 20
 
 type appliedProgress struct{ index, term uint64 }
 
+// blockedEntry is an entry whose application failed with state.ErrValueNeeded.
+type blockedEntry struct {
+	index uint64
+	cause error
+}
+
 // applier is the state that Step and ApplyNext share.
 type applier struct {
 	wake signal
 	// queuedCount and queuedBytes include the entry that is being applied.
 	queuedCount, queuedBytes atomic.Int64
 	expiredLeaseCount        atomic.Uint64
+	// blocked is nil unless the last attempt left the first entry in the queue.
+	blocked atomic.Pointer[blockedEntry]
 	// absorbed belongs to Step. It is the progress whose lease changes the keeper has.
 	absorbed appliedProgress
 
@@ -35,6 +44,8 @@ type applier struct {
 	waiters []*queryBatch
 	// stepIndex, if not 0, is the index whose application Step waits for.
 	stepIndex uint64
+	// isQueueObsolete asks ApplyNext to drop the queue, because an import replaces its effects.
+	isQueueObsolete bool
 }
 
 func (a *applier) isFull() bool     { return a.queuedBytes.Load() > maxUnappliedBytes }
@@ -54,6 +65,34 @@ func (a *applier) enqueue(entries []*raft.Entry) {
 	a.queue = append(a.queue, entries...)
 	a.mutex.Unlock()
 	a.wake.notify()
+}
+
+func (a *applier) discardQueue() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isQueueObsolete = len(a.queue) > 0
+	a.wake.notify()
+}
+
+// getNext returns the first entry of the queue, or nil, and whether it must be dropped.
+func (a *applier) getNext() (entry *raft.Entry, isObsolete bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(a.queue) == 0 {
+		return nil, false
+	}
+	return a.queue[0], a.isQueueObsolete
+}
+
+// removeNext removes the result of getNext.
+func (a *applier) removeNext() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.blocked.Store(nil)
+	a.queuedBytes.Add(-int64(len(a.queue[0].Data)))
+	a.queuedCount.Add(-1)
+	a.queue[0], a.queue = nil, a.queue[1:]
+	a.isQueueObsolete = a.isQueueObsolete && len(a.queue) > 0
 }
 
 // addWaiter returns false if the state machine has already reached waiter.index.
@@ -80,29 +119,30 @@ func (r *Replica) ApplyNeeded() <-chan struct{} { return r.applier.wake }
 func (r *Replica) HasUnappliedEntries() bool { return r.applier.hasBacklog() }
 
 // ApplyNext applies one committed entry and answers the requests that waited for
-// it. The entry is nil if there was none. An error means that the local state is corrupt.
+// it. The entry is nil if there was none. After state.ErrValueNeeded the caller
+// waits for ApplyRetryInterval. Any other error means that the local state is corrupt.
 func (r *Replica) ApplyNext() (*raft.Entry, state.Outcome, error) {
 	a := &r.applier
-	a.mutex.Lock()
-	if len(a.queue) == 0 {
-		a.mutex.Unlock()
+	entry, isObsolete := a.getNext()
+	for ; isObsolete; entry, isObsolete = a.getNext() {
+		a.removeNext()
+	}
+	if entry == nil {
 		return nil, state.Outcome{}, nil
 	}
-	entry := a.queue[0]
-	a.queue[0], a.queue = nil, a.queue[1:]
-	a.mutex.Unlock()
-
 	outcome, err := r.config.Machine.Apply(entry, r.config.Raft.Incarnation)
 	if err != nil {
-		return entry, outcome, fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err)
+		if err = fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err); errors.Is(err, state.ErrValueNeeded) {
+			a.blocked.Store(&blockedEntry{entry.Index, err})
+		}
+		return entry, outcome, err
 	}
 	a.expiredLeaseCount.Add(uint64(outcome.ExpiredLeaseCount))
 	r.reportApplied(appliedProgress{entry.Index, entry.Term}, outcome.LeaseChanges)
 	if outcome.Sequence != 0 {
 		r.proposals.complete(outcome.Sequence, outcome.Results)
 	}
-	a.queuedBytes.Add(-int64(len(entry.Data)))
-	a.queuedCount.Add(-1)
+	a.removeNext()
 	return entry, outcome, nil
 }
 

@@ -19,6 +19,10 @@ type importState struct {
 	// isDrained is set once the applier has finished, so that the importer is
 	// the only writer of the state machine.
 	isDrained bool
+	// minIndex is not 0 if importPastDamagedValue started the import.
+	minIndex uint64
+	// applierProgressAt is the last running time at which the applier waited for no damaged value.
+	applierProgressAt time.Duration
 	// leaderConfiguration, if not nil, names the sources of the import. The members
 	// in the local log may all have been replaced or have moved.
 	leaderConfiguration *raft.Configuration
@@ -54,6 +58,7 @@ func (r *Replica) updateImport() {
 		r.logger.Info("the leader no longer has the entries that this member needs; importing state from a peer",
 			"last_index", r.status.LastIndex, "min_index", r.status.MinSnapshotIndex)
 	}
+	r.importPastDamagedValue()
 	if i.isActive && !i.isDrained && !r.applier.hasBacklog() {
 		i.isDrained = true
 		// The imported state may include these batches, and does not have their results.
@@ -70,7 +75,7 @@ func (r *Replica) ImportNeeded() <-chan struct{} { return r.importState.changed 
 func (r *Replica) GetImport() (minIndex uint64, isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return max(r.status.MinSnapshotIndex, r.applier.absorbed.index), r.importState.isDrained
+	return max(r.status.MinSnapshotIndex, r.importState.minIndex, r.applier.absorbed.index), r.importState.isDrained
 }
 
 // FinishImport continues the log from the state machine's position, which is durable.
@@ -79,7 +84,7 @@ func (r *Replica) FinishImport() {
 	defer r.mutex.Unlock()
 	position := r.config.Machine.Applied()
 	r.core.FinishImport(position)
-	r.importState.isActive, r.importState.isDrained, r.importState.leaderConfiguration = false, false, nil
+	r.importState.isActive, r.importState.isDrained, r.importState.minIndex, r.importState.leaderConfiguration = false, false, 0, nil
 	r.reportApplied(appliedProgress{position.Index, position.Term}, nil)
 	r.absorbApplied()
 	r.keeper.Restart(r.leaseClock.Now(), r.config.Machine.Leases().List())

@@ -104,7 +104,7 @@ func testRepairUnderOpenCalls(t *testing.T) {
 	}
 	waitUntil(t, "the member serves after its repair", func() bool {
 		_, metrics := damaged.request(http.MethodGet, "/metrics", "")
-		return strings.Contains(metrics, "\nsteadykv_serving_mode 0\n") && !strings.Contains(metrics, "\nsteadykv_last_repair_timestamp_seconds 0\n")
+		return strings.Contains(metrics, "\nsteadykv_serving_mode 0\n") && strings.Contains(metrics, "\nsteadykv_repaired_values_total 1\n")
 	})
 	stopCalls()
 	callers.Wait()

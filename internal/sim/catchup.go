@@ -182,7 +182,7 @@ func (p *process) stepSender() (hasWork bool) {
 		}
 		if t.stream == nil {
 			source := &snapshot.Source{
-				Machine: p.machine, ChunkBytes: p.parameters.chunkBytes, ObserveCommitted: p.replica.ObserveCommitted, OnCorruption: p.reportReadError,
+				Machine: p.machine, ChunkBytes: p.parameters.chunkBytes, ObserveCommitted: p.replica.ObserveCommitted,
 			}
 			t.stream = source.Open(t.request)
 		}

@@ -91,8 +91,9 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()
+	p.machine.Store().SetPeers(valuePeers{p})
 	watchConfig := h.parameters.watch
-	watchConfig.Source, watchConfig.FetchRemote, watchConfig.OnReadError = p.getWatchSource(), p.fetchHistory, p.reportReadError
+	watchConfig.Source, watchConfig.FetchRemote = p.getWatchSource(), p.fetchHistory
 	p.hub = watch.NewHub(watchConfig)
 	p.initializeCatchUp()
 	p.startTasks()
@@ -152,6 +153,11 @@ func (p *process) Append(hardState *raft.HardState, entries []*raft.Entry, write
 
 func (p *process) stepApplier() bool {
 	entry, outcome, err := p.replica.ApplyNext()
+	if errors.Is(err, state.ErrValueNeeded) {
+		p.count("applier waits for a value")
+		p.applier.wakeAfter(replica.ApplyRetryInterval)
+		return false
+	}
 	if err != nil {
 		p.exit(err, true)
 		return false
@@ -219,9 +225,7 @@ func (p *process) stepMaintenance() bool {
 		return false
 	}
 	didWork, err := p.storage.Maintain()
-	if storage.IsCorruption(err) {
-		p.exit(err, true)
-	} else if err != nil && !vfs.IsNoSpace(err) {
+	if err != nil && !vfs.IsNoSpace(err) {
 		p.awaitRepair(err)
 	}
 	if err == nil && !didWork && p.drawBool(1.0/64) && p.isSettled() {
@@ -255,18 +259,10 @@ func (p *process) fetchHistory(_ context.Context, request []byte) ([]byte, error
 	peer := p.getHost(target).process
 	response, err := peer.hub.ServeRemote(request)
 	if err != nil {
-		peer.reportReadError(err)
 		return nil, errors.New(err.Error())
 	}
 	p.count("watch history from a peer")
 	return response, nil
-}
-
-// reportReadError starts a repair if err says that a stored value is corrupt.
-func (p *process) reportReadError(err error) {
-	if storage.IsCorruption(err) {
-		p.runLater(func() { p.exit(err, true) })
-	}
 }
 
 func (p *process) runHousekeeping() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
-	"steadykv/internal/storage"
 	"steadykv/internal/watch"
 )
 
@@ -189,9 +189,8 @@ func (p *process) checkHistory() {
 	query := mvcc.ChangeQuery{FromRevision: max(store.CompactRevision(), 1), Select: func([]byte) (bool, bool) { return true, true }}
 	for query.FromRevision <= store.Revision() {
 		events, nextRevision, err := store.ReadChanges(query)
-		if storage.IsCorruption(err) {
-			p.reportReadError(err)
-			return
+		if errors.Is(err, mvcc.ErrDamaged) && !p.workload.isStopped {
+			return // The peers that have the value may be unreachable.
 		}
 		expected := p.oracle.model.listEvents([]byte(firstKey), []byte(endKey), query.FromRevision, nextRevision-1)
 		if err != nil || !areSameEvents(events, expected, true) {

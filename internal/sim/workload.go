@@ -15,7 +15,6 @@ import (
 	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
-	"steadykv/internal/storage"
 )
 
 // Every key is in the range from firstKey up to endKey.
@@ -193,6 +192,10 @@ func (p *process) submitCompaction(revision int64) {
 }
 
 func (p *process) submitWrite(request *write) {
+	if p.machine.CheckValues(request.command) != nil {
+		p.count("write refused for a value")
+		return
+	}
 	p.workload.writes[string(request.command)], request.submittedAt, request.proposer = request, p.now, p.incarnation
 	p.replica.Propose(request.command, newCallback(p, func(result state.Result, err error) { p.finishWrite(request, result, err) }))
 }
@@ -244,7 +247,7 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 	actual, expected := outcome{err: result.Err, revision: result.Revision}, request.expected
 	if result.Txn != nil {
 		response, err := result.Txn.Response()
-		if status.Code(err) == codes.Unavailable || p.isLocalReadFailure(err) {
+		if status.Code(err) == codes.Unavailable || mvcc.IsLocalFailure(err) {
 			p.count("write with unreadable response")
 			return
 		}
@@ -272,12 +275,6 @@ func listKeyValues(response *pb.TxnResponse) (keyValues []*mvccpb.KeyValue) {
 	return keyValues
 }
 
-// isLocalReadFailure reports whether err sends the request to a peer.
-func (p *process) isLocalReadFailure(err error) bool {
-	p.reportReadError(err)
-	return storage.IsCorruption(err) || errors.Is(err, mvcc.ErrHistoryUnavailable)
-}
-
 // submitRead reads the current state or a revision near the retained history.
 func (p *process) submitRead() {
 	request := &pb.RangeRequest{}
@@ -301,7 +298,7 @@ func (p *process) submitRead() {
 // minIndex. It reports whether p could answer.
 func (p *process) checkRead(request *pb.RangeRequest, minIndex uint64) bool {
 	response, err := p.machine.Store().Range(request)
-	if p.isLocalReadFailure(err) {
+	if mvcc.IsLocalFailure(err) {
 		p.count("read needs a peer")
 		return false
 	}

@@ -2,11 +2,13 @@ package snapshot
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
@@ -45,6 +47,8 @@ type Receiver struct {
 	roundBytes, previousRoundBytes int64
 	// checkedCompactRevision is the compact revision at the last call of NeedsRewind.
 	checkedCompactRevision int64
+
+	lastRejection *mvcc.ChunkValueError
 
 	meter   meter
 	decoder *zstd.Decoder
@@ -128,7 +132,7 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 			return true, fmt.Errorf("decompress catch-up record: %w", err)
 		}
 	}
-	if err := r.config.ApplyTransfer(record); err != nil {
+	if err := r.applyRecord(record); err != nil {
 		return true, err
 	}
 	r.meter.addResponse(now, len(message), &decoded)
@@ -164,6 +168,21 @@ func (r *Receiver) rewindCursor() error {
 func (r *Receiver) beginRound() {
 	r.isRoundWhole, r.roundBytes = true, 0
 	r.meter.beginRound()
+}
+
+// applyRecord rejects a record with a damaged value once, in case another source has
+// the value or it was damaged in transit. Then it leaves that value to the repair.
+func (r *Receiver) applyRecord(record []byte) error {
+	err := r.config.ApplyTransfer(record)
+	rejection, hasDamagedValue := errors.AsType[*mvcc.ChunkValueError](err)
+	if !hasDamagedValue {
+		return err
+	}
+	if rejection.Repeats(r.lastRejection) {
+		return r.config.ApplyTransfer(rejection.InsertPlaceholders(record))
+	}
+	r.lastRejection = rejection
+	return err
 }
 
 func (r *Receiver) decompress(body []byte) (record []byte, err error) {

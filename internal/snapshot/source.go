@@ -31,8 +31,6 @@ type Source struct {
 	// ObserveCommitted, unless nil, is told the newest entry that a receiver has
 	// imported. This member cannot serve it before applying that far.
 	ObserveCommitted func(index, term uint64)
-	// OnCorruption, unless nil, is told of a local value that failed its checksum.
-	OnCorruption func(error)
 }
 
 // Stream produces the responses to one request.
@@ -81,9 +79,6 @@ func (s *Stream) Next() (message []byte, isLast bool) {
 	if s.err == nil {
 		next.bodyKind, next.body = s.compressRecord()
 	} else {
-		if _, isCorrupt := errors.AsType[*mvcc.CorruptionError](s.err); isCorrupt && s.source.OnCorruption != nil {
-			s.source.OnCorruption(s.err)
-		}
 		next.bodyKind, next.body, next.summary.IsLast = bodyRefusal, []byte(s.err.Error()), true
 	}
 	if next.summary.IsLast {

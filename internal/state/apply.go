@@ -55,9 +55,12 @@ type batch struct {
 }
 
 // Apply executes a committed entry. Entries must arrive in order without gaps.
-// localIncarnation is 0 during recovery. An error means that this member's
-// state or log is corrupt, and the Machine must not be used any further.
+// localIncarnation is 0 during recovery. An error other than ErrValueNeeded means that
+// this member's state or log is corrupt, and the Machine must not be used any further.
 func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Outcome, err error) {
+	if err := m.loadValues(entry); err != nil {
+		return Outcome{}, err
+	}
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	if entry.Index != m.applied.Index+1 {
@@ -134,6 +137,7 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
 			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE), KeepsLock: true,
+			ComparesDigests: m.comparesDigests(),
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())
@@ -177,10 +181,14 @@ func isClientWrite(kind byte) bool {
 	return kind == kindTxn || kind == kindLeaseGrant || kind == kindLeaseRevoke || kind == kindCompact
 }
 
+func readGuard(reader *wire.Reader) (authRevision uint64, user, leaseIDs []byte) {
+	return reader.Uvarint(), reader.Bytes(), reader.Raw(8 * reader.Count())
+}
+
 // checkGuard reads a Guard and returns nil if it holds.
 func (m *Machine) checkGuard(reader *wire.Reader) error {
-	revision, name := reader.Uvarint(), reader.Bytes()
-	leaseIDs := wire.NewReader(reader.Raw(8 * reader.Count()))
+	revision, name, encodedLeaseIDs := readGuard(reader)
+	leaseIDs := wire.NewReader(encodedLeaseIDs)
 	authState := m.Auth()
 	if reader.Err() != nil || !authState.IsEnabled() {
 		return reader.Err()

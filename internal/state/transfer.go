@@ -41,6 +41,9 @@ func AppendHistoryRecordHeader(destination []byte) []byte {
 	return append(destination, historyRecordVersion, transferHistory)
 }
 
+// IsHistoryRecord reports whether record belongs to a backfill, not to an import.
+func IsHistoryRecord(record []byte) bool { return len(record) > 1 && record[1] == transferHistory }
+
 // AppendMetadataRecord appends a record with metadata[start:end], where
 // metadata is an encoded Capture whose keys have keyHash.
 func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash uint64, clusterVersion version.Cluster) []byte {

@@ -197,6 +197,7 @@ func (s *Storage) publishCheckpoint() error {
 	}
 	s.checkpointBytes.Store(c.blocks.writtenBytes)
 	s.checkpointCount.Add(1)
+	s.maintenance.repairedValueCount.Store(s.machine.Store().Stats().RepairedValues)
 	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()
 	s.maintenance.checkpointDuration = s.maintenance.checkpointTime - c.started
 	s.maintenance.trimmedRevision = s.machine.Store().Stats().TrimmedRevision

@@ -90,9 +90,13 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 	for number := range selected {
 		s.log.SealColdSegment(number)
 	}
-	isSelected := func(address uint64) bool { return selected[wal.GetSegmentNumber(address)] }
-	m.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
+	s.startRelocation(selected)
 	m.isCleaningUrgent = float64(published.countLiveBytes()) < cleaningThreshold*float64(s.log.GetUsage().SegmentBytes)
+}
+
+func (s *Storage) startRelocation(segmentNumbers map[uint32]bool) {
+	isSelected := func(address uint64) bool { return segmentNumbers[wal.GetSegmentNumber(address)] }
+	s.maintenance.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
 }
 
 func (s *Storage) relocateValue(value []byte) (uint64, error) {
@@ -111,7 +115,7 @@ func (s *Storage) stepCleaning() error {
 		return fmt.Errorf("relocate values: %w", err)
 	}
 	if isDone {
-		s.maintenance.relocator, s.maintenance.hasCleaned = nil, true
+		s.maintenance.relocator, s.maintenance.hasCleaned = nil, s.finishRepair()
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/vfs"
 )
@@ -232,7 +233,7 @@ func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
 		f.replaceDisk(intact.Clone())
 		path, offset := f.memory.CorruptRandomByte(f.random)
 		f.requireNoError(f.open())
-		readErr := classifyError(f.model.checkMachine(t, f.storage.Machine()))
+		readErr := f.model.checkMachine(t, f.storage.Machine())
 		switch {
 		case string(f.storage.ReadIdentity()) != testIdentity:
 			t.Fatalf("damage at offset %d of %s lost the identity", offset, path)
@@ -240,7 +241,7 @@ func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
 			outcomes["quarantine"]++
 		case f.restored.Applied.Index != uint64(len(f.model.committed)) || f.restored.HardState.Vote != f.writeID:
 			t.Fatalf("damage at offset %d of %s silently lost entries", offset, path)
-		case errors.Is(readErr, ErrCorrupt) && strings.Contains(path, segmentsName):
+		case errors.Is(readErr, mvcc.ErrDamaged) && strings.Contains(path, segmentsName):
 			outcomes["failed read"]++
 		default:
 			f.requireNoError(readErr)

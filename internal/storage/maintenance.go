@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"steadykv/internal/mvcc"
@@ -42,6 +43,9 @@ type maintenanceState struct {
 	checkpoint *checkpoint
 	relocator  *mvcc.Relocator
 	release    releaseState
+	repair     repairState
+	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
+	repairedValueCount atomic.Int64
 	// deferredVictims are the segments that exceeded the last cleaning budget.
 	deferredVictims map[uint32]bool
 	// plannedRevision is trimmedRevision as of the last selection of victims.
@@ -64,7 +68,7 @@ type maintenanceState struct {
 
 // Maintain does one bounded step of background work and reports whether there
 // was any: sizing the pool of free files, checkpointing, trimming compacted
-// history, loading values after a restart, or cleaning. An error for which
+// history, loading values after a restart, repairing or cleaning. An error for which
 // vfs.IsNoSpace is true is temporary. One that matches ErrCorrupt calls for MarkCorrupt.
 func (s *Storage) Maintain() (didWork bool, err error) {
 	s.maintenanceMutex.Lock()
@@ -78,7 +82,7 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	if vfs.IsNoSpace(err) {
 		err = errors.Join(err, s.releaseAll())
 	}
-	return false, classifyError(err)
+	return false, err
 }
 
 func (s *Storage) stepMaintenance() (bool, error) {
@@ -113,6 +117,9 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	// An import replaces values, and needs the disk more than reads do.
 	if !s.machine.IsImporting() {
+		if err := s.planRepair(); err != nil {
+			return false, err
+		}
 		// Urgent cleaning alternates with loading, which frequent restarts never let finish.
 		mustClean := s.maintenance.relocator != nil && s.maintenance.isCleaningUrgent
 		if didWork, err := store.LoadValuesStep(); didWork && !mustClean || err != nil {
@@ -176,6 +183,9 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 		case vfs.IsNoSpace(err):
 			s.config.Logger.Warn("the disk is too full for maintenance", "error", err)
 			pause = noSpaceInterval
+		case mvcc.IsLocalFailure(err):
+			s.config.Logger.Warn("maintenance cannot read a value, and will retry", "error", err)
+			pause = idleInterval
 		case err != nil:
 			return err
 		default:

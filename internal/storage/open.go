@@ -84,7 +84,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		BeforeWrite: s.format.writeRequiredVersion,
 	})
 	machineConfig := s.config.Machine
-	machineConfig.Store.Values = s.log
+	machineConfig.Store.Values, machineConfig.Store.OnDamage = s.log, s.reportDamage
 	s.machine = state.NewMachine(machineConfig)
 	manifest, checkpointBytes, err := loadCheckpoint(s.config.FS, s.directory.getPath(checkpointName), s.machine)
 	if err != nil {

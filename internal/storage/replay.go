@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/wal"
@@ -28,6 +27,9 @@ type replay struct {
 	entries logSuffix
 	// appliedBytes is the size of the applied prefix of entries.
 	appliedBytes int
+	// loggedApplied is the index in the last applied record. blockedBy, unless nil, says why the machine is behind it.
+	loggedApplied uint64
+	blockedBy     error
 }
 
 func (r *replay) visitRecord(record wal.Record) error {
@@ -61,7 +63,7 @@ func (r *replay) replayRecord(record wal.Record) (err error) {
 		}
 		err = r.addEntry(entry)
 	case recordApplied:
-		err = r.applyThrough(reader.Uvarint())
+		err = r.applyAvailable(reader.Uvarint())
 	case recordTransfer:
 		err = r.applyTransfer(record)
 	default:
@@ -115,7 +117,7 @@ func (r *replay) applyThrough(index uint64) error {
 	for next := r.machine.Applied().Index + 1; next <= index; next++ {
 		entry := &r.entries[next-r.entries[0].Index]
 		if _, err := r.machine.Apply(entry, 0); err != nil {
-			return fmt.Errorf("apply index %d: %w", next, classifyError(err))
+			return fmt.Errorf("apply index %d: %w", next, err)
 		}
 		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {
 			r.appliedBytes -= getEntryBytes(&r.entries[0])
@@ -129,10 +131,11 @@ func getEntryBytes(entry *raft.Entry) int { return entryOverheadBytes + len(entr
 
 func (r *replay) applyTransfer(record wal.Record) error {
 	r.hasTransferred = true
-	before := r.machine.Applied()
-	if err := classifyError(r.machine.ApplyTransfer(record.Data, record.Address)); errors.Is(err, ErrCorrupt) {
+	if err := r.applyBeforeImport(record.Data); err != nil {
 		return err
-	} else if err != nil {
+	}
+	before := r.machine.Applied()
+	if err := r.machine.ApplyTransfer(record.Data, record.Address); err != nil {
 		// A record is logged before it is applied, so the first run rejected it too.
 		r.config.Logger.Warn("skipped a rejected catch-up record", "address", record.Address, "error", err)
 	}
@@ -142,16 +145,4 @@ func (r *replay) applyTransfer(record wal.Record) error {
 		r.appliedBytes = 0
 	}
 	return nil
-}
-
-// IsCorruption reports whether err, from a Storage or from a read of its
-// machine, means that the local data is damaged.
-func IsCorruption(err error) bool { return errors.Is(classifyError(err), ErrCorrupt) }
-
-// classifyError makes a value that failed its checksum match ErrCorrupt.
-func classifyError(err error) error {
-	if _, ok := errors.AsType[*mvcc.CorruptionError](err); ok {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
 }

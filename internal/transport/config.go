@@ -118,6 +118,8 @@ const (
 	ServiceForward
 	// ServiceHistory carries watch history that a member has not backfilled.
 	ServiceHistory
+	// ServiceValues carries copies of values that are damaged on a member.
+	ServiceValues
 )
 
 // Mode says which protocols a link can use.

@@ -15,7 +15,8 @@ type Start struct {
 	// FrameAddress is the first frame to replay. It must have been synced.
 	FrameAddress uint64
 	// Segments are kept whether or not they are replayed. They include the
-	// segment of FrameAddress. Their FileBytes is ignored.
+	// segment of FrameAddress. Their FileBytes is ignored. One that is missing and
+	// not replayed counts as damaged.
 	Segments []Segment
 }
 
@@ -130,7 +131,11 @@ func (r *recovery) listFiles(start Start) error {
 		}
 	}
 	for _, description := range start.Segments {
-		if table.segments[description.Number] == nil {
+		switch {
+		case table.segments[description.Number] != nil:
+		case description.IsCold || description.Number < GetSegmentNumber(start.FrameAddress):
+			table.addMissingSegment(description)
+		default:
 			return fmt.Errorf("%w: %q, which holds segment %d, is missing", ErrCorrupt, r.log.getSlotPath(description.Slot), description.Number)
 		}
 	}

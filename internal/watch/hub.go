@@ -58,11 +58,9 @@ type Config struct {
 	Source Source
 	// FetchRemote passes request to ServeRemote on a peer that has complete
 	// history, and returns its answer. Replay calls it when Source reports
-	// mvcc.ErrHistoryUnavailable, and tries again after an error. It may be nil.
+	// mvcc.ErrHistoryUnavailable or a *mvcc.ValueError, and tries again after an
+	// error. It may be nil.
 	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
-	// OnReadError, if set, receives each error after which a read is tried again.
-	// It must not call the Hub.
-	OnReadError func(error)
 
 	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream
 	// and for all streams. A stream can exceed its share by one step.
@@ -173,8 +171,8 @@ func (h *Hub) Dispatch() bool {
 		}
 		h.advanceRevision(to)
 	default:
-		h.reportReadError(err)
-		return false
+		unreadable, isValueError := errors.AsType[*mvcc.ValueError](err)
+		return isValueError && h.demoteWatchersOf(unreadable.Key, from)
 	}
 	return true
 }
@@ -183,12 +181,6 @@ func (h *Hub) buildQuery(watchers *index, from, to int64) mvcc.ChangeQuery {
 	return mvcc.ChangeQuery{
 		FromRevision: from, ToRevision: to, Select: watchers.selectKey,
 		MaxChanges: h.config.MaxStepChanges, MaxBytes: h.config.MaxStepBytes,
-	}
-}
-
-func (h *Hub) reportReadError(err error) {
-	if h.config.OnReadError != nil {
-		h.config.OnReadError(err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv/internal/keyrange"
+	"steadykv/internal/mvcc"
 	"steadykv/internal/wire"
 )
 
@@ -129,6 +130,9 @@ func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
 		selection.insert(&watcher{needsPrevious: request.needsPrevious}, "", unboundedEnd)
 	}
 	page, err := h.readLocal(&selection, request.ranges, request.from, min(request.to, revision))
+	if page.lost != nil {
+		err = mvcc.ErrDamaged
+	}
 	if err != nil {
 		return nil, fmt.Errorf("history request from revision %d: %w", request.from, err)
 	}

@@ -140,9 +140,7 @@ func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	if s == nil {
 		return false, nil
 	}
-	if err = s.stepReplay(ctx); err != nil {
-		h.reportReadError(err)
-	}
+	err = s.stepReplay(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r := s.replay
@@ -284,7 +282,7 @@ func (s *Stream) scanPage(ctx context.Context, r *replay, maxLockedLag int64) er
 	// Replay never passes the dispatcher, so Hub.revision is valid as progress.
 	if to := h.revision.Load(); r.cursor <= to {
 		page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to)
-		if errors.Is(err, mvcc.ErrHistoryUnavailable) && h.config.FetchRemote != nil {
+		if mvcc.IsLocalFailure(err) && h.config.FetchRemote != nil {
 			page, err = h.readRemote(ctx, r, to)
 		}
 		if err != nil {
@@ -316,18 +314,20 @@ type historyPage struct {
 	nextRevision int64
 	// compactRevision is nonzero if the read began below it and returned nothing.
 	compactRevision int64
+	lost            lostValues
 }
 
 func (h *Hub) readLocal(watchers *index, ranges []keyrange.Range, from, to int64) (historyPage, error) {
 	query := h.buildQuery(watchers, from, to)
-	query.Ranges = ranges
+	var lost lostValues
+	query.Ranges, query.OnLostValue = ranges, lost.add
 	events, next, err := h.config.Source.ReadChanges(query)
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		if compactRevision := h.config.Source.CompactRevision(); from < compactRevision {
 			return historyPage{compactRevision: compactRevision}, nil
 		}
 	}
-	return historyPage{events: events, nextRevision: next}, err
+	return historyPage{events: events, nextRevision: next, lost: lost}, err
 }
 
 // enqueuePage queues page for the watchers of r and advances its cursor.
@@ -353,6 +353,9 @@ func (s *Stream) enqueuePage(r *replay, page historyPage) {
 		if matchCount > maxStepMatches && isFirstOfRevision(page.events, i) {
 			r.cursor = event.Kv.ModRevision
 			break
+		}
+		if page.lost != nil && isFirstOfRevision(page.events, i) {
+			s.cancelWatchersOfLostValues(r, page.events[i:], page.lost)
 		}
 		buckets = r.index.appendMatches(buckets[:0], event.Kv.Key)
 		for _, b := range buckets {

@@ -247,10 +247,15 @@ func (s *Stream) cancelWatcher(w *watcher, reason string) {
 	if w.state == stateLive {
 		s.hub.live.remove(w)
 	}
+	s.removeWatcher(w, reason)
+	s.answerProgress()
+}
+
+// removeWatcher cancels w, which is not in the live index. The caller holds mutex.
+func (s *Stream) removeWatcher(w *watcher, reason string) {
 	s.endWatcher(w)
 	delete(s.watchers, w.id)
 	s.enqueueControl(queuedResponse{kind: kindCanceled, watchID: w.id, revision: s.hub.config.Source.Revision(), reason: reason})
-	s.answerProgress()
 }
 
 // endCompacted ends w, which is not in the live index. The caller holds mutex.

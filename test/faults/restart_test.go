@@ -161,7 +161,8 @@ func TestCorruptValueIsNeverServed(t *testing.T) {
 	corruptText(t, cluster, member, "segments", string(response.Kvs[0].Value[1000:1032]))
 	startWithoutWaiting(t, member)
 	load.Resume(cluster.Members...)
-	harness.WaitUntil(t, "the member detects the damage", func() bool { return cluster.CountInLog(member, "corrupt data is in quarantine") > 0 })
+	harness.WaitUntil(t, "the member detects the damage", func() bool { return cluster.CountInLog(member, damageMessage) > 0 })
+	harness.WaitUntil(t, "the member repairs the value", func() bool { return cluster.ReadMetric(member, repairedValuesName) > 0 })
 	load.Finish()
 }
 

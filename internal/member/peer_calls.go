@@ -1,0 +1,92 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"steadykv/internal/replica"
+	"steadykv/internal/transport"
+)
+
+// A peer call is one HTTP request and its response, on a connection to a transport.Service.
+const (
+	// peerCallTimeout bounds one call.
+	peerCallTimeout = 10 * time.Second
+	// maxPeerRequestBytes holds the ranges of all lagging watches of one stream.
+	maxPeerRequestBytes = 256 << 20
+	// maxPeerResponseBytes holds one revision, which is never split, up to the
+	// largest message that gRPC can send.
+	maxPeerResponseBytes = math.MaxInt32
+	// maxPeerCallConnections bounds the descriptors of one service's calls to one peer.
+	maxPeerCallConnections = 4
+)
+
+// servePeerCalls answers the calls of service with handle until the transport closes.
+func (n *node) servePeerCalls(ctx context.Context, service transport.Service, handle func(request []byte) ([]byte, error)) error {
+	server := &http.Server{ReadHeaderTimeout: peerCallTimeout, WriteTimeout: peerCallTimeout}
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxPeerRequestBytes))
+		if err == nil {
+			body, err = handle(body)
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		_, _ = writer.Write(body) // The peer repeats a request whose response is lost.
+	})
+	err := server.Serve(n.transport.Listen(service))
+	// Shutdown waits for the handlers, which must not outlive the store.
+	return errors.Join(err, server.Shutdown(context.WithoutCancel(ctx)))
+}
+
+// peerClient is the client of servePeerCalls. A URL's host is a member ID.
+type peerClient struct{ *http.Client }
+
+func (n *node) newPeerClient(service transport.Service, timeout time.Duration) peerClient {
+	return peerClient{&http.Client{Timeout: timeout, Transport: &http.Transport{
+		IdleConnTimeout: peerCallTimeout, MaxConnsPerHost: maxPeerCallConnections, MaxIdleConnsPerHost: maxPeerCallConnections,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			host, _, _ := net.SplitHostPort(address)
+			peer, err := strconv.ParseUint(host, 16, 64)
+			if err != nil {
+				return nil, err
+			}
+			return n.transport.Dial(ctx, peer, service)
+		},
+	}}}
+}
+
+func (c peerClient) call(ctx context.Context, peer uint64, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+replica.FormatID(peer), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := readPeerResponse(response, maxPeerResponseBytes)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("peer %x answered %q", peer, answer)
+	}
+	return answer, err
+}
+
+// readPeerResponse returns the body of response, or an error if it exceeds maxBytes.
+func readPeerResponse(response *http.Response, maxBytes int64) ([]byte, error) {
+	if response.ContentLength > maxBytes {
+		return nil, fmt.Errorf("peer response has %d bytes, expected at most %d", response.ContentLength, maxBytes)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBytes))
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"steadykv/internal/health"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+)
+
+const (
+	// ApplyRetryInterval is the delay before ApplyNext is called again after state.ErrValueNeeded.
+	ApplyRetryInterval = 20 * time.Millisecond
+	// blockedApplyTimeout is how long the applier waits for a damaged value before the member
+	// imports instead. The peers may have compacted the value, or run release 0.2.0.
+	blockedApplyTimeout = 2 * time.Second
+)
+
+// ListPeers implements that method of mvcc.Peers.
+func (r *Replica) ListPeers() (ids []uint64, isComplete bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, peer := range r.rankPeers(false) {
+		ids = append(ids, peer.ID)
+	}
+	return ids, !slices.ContainsFunc(r.peers.Members, func(member raft.Member) bool { return member.ID != r.id && !slices.Contains(ids, member.ID) })
+}
+
+// GetApplyError returns why the applier cannot apply the next entry yet, or nil.
+func (r *Replica) GetApplyError() error {
+	if blocked := r.applier.blocked.Load(); blocked != nil {
+		return blocked.cause
+	}
+	return nil
+}
+
+// importPastDamagedValue starts an import if the applier has waited too long for a
+// damaged value, and a peer has applied the entry that needs it.
+func (r *Replica) importPastDamagedValue() {
+	i, blocked := &r.importState, r.applier.blocked.Load()
+	if i.isActive || blocked == nil || !errors.Is(blocked.cause, mvcc.ErrDamaged) {
+		i.applierProgressAt = r.runningTime
+		return
+	}
+	minIndex := max(blocked.index, r.status.BaseIndex)
+	hasApplied := func(peer health.MemberStatus) bool { return peer.Report.AppliedIndex >= minIndex }
+	if r.runningTime-i.applierProgressAt < blockedApplyTimeout || !slices.ContainsFunc(r.rankPeers(false), hasApplied) {
+		return
+	}
+	r.logger.Warn("no peer supplies a damaged value that an entry needs; importing state from a peer", "min_index", minIndex, "error", blocked.cause)
+	i.isActive, i.minIndex = true, minIndex
+	r.core.BeginImport()
+	r.refreshStatus()
+	r.applier.discardQueue()
+}

@@ -1,0 +1,60 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/version"
+	"steadykv/internal/wire"
+)
+
+// ErrValueNeeded is wrapped by an error of Apply that changed nothing: the entry
+// compares a value that cannot be read now. The caller repeats the call.
+var ErrValueNeeded = errors.New("the entry compares a value that is not readable")
+
+// comparesDigests is false while members of release 0.2.0 may apply the same entry.
+func (m *Machine) comparesDigests() bool { return m.ClusterVersion() >= version.Cluster2 }
+
+// loadValues makes resident the values that entry may compare. It leaves a malformed entry to Apply.
+func (m *Machine) loadValues(entry *raft.Entry) error {
+	if entry.Type != raft.EntryCommand || !m.store.HasUnloadedValues() {
+		return nil
+	}
+	reader := wire.NewReader(entry.Data)
+	readBatchHeader(reader)
+	for range reader.Count() {
+		if encoded := Command(reader.Bytes()).getTxn(); encoded != nil {
+			if err := m.store.PrepareTxn(encoded, m.comparesDigests()); err != nil {
+				return fmt.Errorf("%w: %w", ErrValueNeeded, err)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckValues returns an error if command needs a value that this member can
+// neither read nor fetch. Such a command must not be proposed.
+func (m *Machine) CheckValues(command Command) error {
+	if !m.store.HasUnloadedValues() {
+		return nil
+	}
+	if encoded := command.getTxn(); encoded != nil {
+		return m.store.CheckTxn(encoded)
+	}
+	return nil
+}
+
+// getTxn returns the encoded transaction in c, or nil if c is of another kind.
+func (c Command) getTxn() []byte {
+	reader := wire.NewReader(c)
+	kind := reader.Byte()
+	if kind == kindGuarded {
+		readGuard(reader)
+		kind = reader.Byte()
+	}
+	if kind != kindTxn {
+		return nil
+	}
+	return reader.Raw(reader.Remaining())
+}

@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/state"
+)
+
+// A repair is a cycle of the cleaner. It copies every value out of the damaged
+// segments, reading the damaged ones from peers, and the next checkpoint makes that
+// durable and deletes the files. See journal/value-repair.md.
+
+// Values that no peer supplied are tried again after repairSpacingFactor times the
+// duration of the last repair, within these bounds.
+const (
+	repairSpacingFactor = 10
+	minRepairSpacing    = time.Second
+	maxRepairSpacing    = time.Minute
+)
+
+// repairState is the part of maintenanceState that rewrites damaged values.
+type repairState struct {
+	// isRunning is true while the relocator is that of a repair.
+	isRunning            bool
+	startTime, retryTime time.Duration
+	// hasSegments is false for a repair that only tries unavailable values again.
+	hasSegments bool
+}
+
+// CountDamagedValues returns the number of values that are known to be damaged, and
+// of those repaired since Open. A repair counts once it is durable.
+func (s *Storage) CountDamagedValues() (damagedCount, repairedCount int64) {
+	repairedCount = s.maintenance.repairedValueCount.Load()
+	stats := s.machine.Store().Stats()
+	return stats.DamagedValues + stats.RepairedValues - repairedCount, repairedCount
+}
+
+// reportDamage implements mvcc.Config.OnDamage.
+func (s *Storage) reportDamage(address uint64, cause error) {
+	if path := s.log.MarkDamaged(address); path != "" {
+		s.config.Logger.Error("a stored value is damaged; fetching it from a peer and replacing its file", "file", path, "error", cause)
+		s.signalMaintenance()
+	}
+}
+
+// planRepair starts a repair if one is due and the cleaner is idle.
+func (s *Storage) planRepair() error {
+	m, store, now := &s.maintenance, s.machine.Store(), s.config.Now()
+	if m.relocator != nil || !s.log.HasDamagedSegments() && (now < m.repair.retryTime || store.Stats().DamagedValues == 0) {
+		return nil
+	}
+	if err := s.log.SyncCold(); err != nil {
+		return err
+	}
+	selected := s.log.TakeDamagedSegments(1 + s.log.GetUsage().SegmentCount/cleaningBudgetDivisor)
+	m.repair = repairState{isRunning: true, startTime: now, hasSegments: len(selected) > 0}
+	s.startRelocation(selected)
+	m.isCleaningUrgent = true
+	return nil
+}
+
+// finishRepair follows every relocation, and reports whether a checkpoint must follow it.
+func (s *Storage) finishRepair() (needsCheckpoint bool) {
+	r, now := &s.maintenance.repair, s.config.Now()
+	if !r.isRunning {
+		return true
+	}
+	r.isRunning, r.retryTime = false, now+min(max(repairSpacingFactor*(now-r.startTime), minRepairSpacing), maxRepairSpacing)
+	return r.hasSegments || s.machine.Store().Stats().RepairedValues != s.maintenance.repairedValueCount.Load()
+}
+
+// applyAvailable applies the entries through index, but stops before one that compares
+// a damaged value. The member applies the rest once it can reach its peers.
+func (r *replay) applyAvailable(index uint64) error {
+	if r.loggedApplied = index; r.blockedBy != nil {
+		return nil
+	}
+	err := r.applyThrough(index)
+	if errors.Is(err, state.ErrValueNeeded) && errors.Is(err, mvcc.ErrDamaged) {
+		r.blockedBy, err = err, nil
+	}
+	return err
+}
+
+// applyBeforeImport applies the entries that applyAvailable left, if record belongs to
+// an import, which builds on them and whose cutover verifies the result.
+func (r *replay) applyBeforeImport(record []byte) error {
+	if r.blockedBy == nil || state.IsHistoryRecord(record) {
+		return nil
+	}
+	r.blockedBy = nil
+	r.machine.Store().SetPeers(mvcc.NoPeers{})
+	defer r.machine.Store().SetPeers(nil)
+	if err := r.applyAvailable(r.loggedApplied); r.blockedBy == nil {
+		return err
+	}
+	return fmt.Errorf("%w: an import follows an entry that cannot be applied: %w", ErrCorrupt, r.blockedBy)
+}
