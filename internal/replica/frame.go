@@ -88,6 +88,9 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 	case frameProbe:
 		return r.monitor.HandleProbe(r.now, from, payload)
 	case frameProposal:
+		if r.isBatchDamaged(from, payload) {
+			return nil
+		}
 		return r.receiveProposal(payload)
 	case frameQuery:
 		return r.receiveQuery(from, payload)
@@ -111,7 +114,7 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 	if message.From != from || message.To != r.id {
 		return fmt.Errorf("message from %x to %x arrived on the link from %x to %x", message.From, message.To, from, r.id)
 	}
-	if len(message.Entries) > 0 && r.applier.isFull() {
+	if len(message.Entries) > 0 && r.applier.isFull() || r.hasDamagedEntry(from, message.Entries) {
 		return nil // The leader sends the entries again.
 	}
 	r.core.Step(r.now, message)

@@ -96,7 +96,7 @@ func (r *Replica) routeFrame(destination uint64, frame []byte, isDatagram bool) 
 func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
 	reader := wire.NewReader(payload)
 	destination, isDatagram, frame := reader.Uint64(), reader.Bool(), reader.Raw(reader.Remaining())
-	if reader.Err() != nil || destination == r.id || r.peers.FindMember(destination) == nil {
+	if reader.Err() != nil || destination == r.id || r.peers.FindMember(destination) == nil || r.hasDamagedBatch(from, frame) {
 		return reader.Err()
 	}
 	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(newFrame(frameRelayed, 8+len(frame)), from), frame...))

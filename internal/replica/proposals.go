@@ -10,6 +10,7 @@ import (
 
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
+	"steadykv/internal/version"
 )
 
 const (
@@ -189,7 +190,7 @@ func (r *Replica) encodeBatch(pending *batch, floor uint64) []byte {
 	}
 	header := state.BatchHeader{
 		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: pending.sequence, Floor: floor,
-		AppliedIndex: r.applier.absorbed.index,
+		AppliedIndex: r.applier.absorbed.index, HasChecksum: r.config.Machine.ClusterVersion() >= version.Cluster2,
 	}
 	return sealFrame(state.AppendBatch(newFrame(frameProposal, byteCount), header, commands))
 }

@@ -184,11 +184,11 @@ func (p *process) stepSender() (hasWork bool) {
 			source := &snapshot.Source{
 				Machine: p.machine, ChunkBytes: p.parameters.chunkBytes, ObserveCommitted: p.replica.ObserveCommitted,
 			}
-			t.stream = source.Open(t.request)
+			t.stream = source.Open(t.destination.transmitCatchUpMessage(p.id, t.request))
 		}
 		var response []byte
 		response, t.hasSentLast = t.stream.Next()
-		t.responses = append(t.responses, response)
+		t.responses = append(t.responses, p.transmitCatchUpMessage(t.destination.id, response))
 	}
 	return hasWork
 }

@@ -39,6 +39,7 @@ func listFaults() []fault {
 		{"partition", (*host).injectPartition},
 		{"single-link partition", (*host).injectLinkPartition},
 		{"degraded links", (*host).injectDegradedLinks},
+		{"damaged packets", (*host).injectPacketDamage},
 		{"stalled channels", (*host).injectChannelStall},
 		{"link reset", (*host).injectLinkReset},
 		{"disk stall", (*host).injectDiskStall},

@@ -27,6 +27,9 @@ type link struct {
 	degradedUntil                       time.Duration
 	lossProbability, reorderProbability float64
 	extraDelay                          time.Duration
+	// damageProbability applies to each message before damagedUntil.
+	damagedUntil      time.Duration
+	damageProbability float64
 
 	// queue is the sequenced channel. isDelivering is set while an event will deliver its head.
 	queue        []sequencedMessage
@@ -82,7 +85,7 @@ func (p *process) SendDatagram(to uint64, message []byte) {
 	p.addToDigest(xxhash.Sum64(message))
 	p.checkDatagram(message)
 	l, peer := p.getLink(to), p.getHost(to)
-	if p.now < l.blockedUntil || !p.hasSession(peer) {
+	if p.now < l.blockedUntil || !p.hasSession(peer) || p.drawDamage(to) {
 		return
 	}
 	delay := p.drawLatency(p.parameters.linkLatency)
@@ -121,6 +124,9 @@ func (p *process) Send(to uint64, parts ...[]byte) bool {
 		for message.arrivesAt += l.extraDelay; p.drawBool(l.lossProbability); {
 			message.arrivesAt += retransmissionDelay
 		}
+	}
+	if p.drawDamage(to) && !p.damageBatch(message.data) {
+		message.arrivesAt += retransmissionDelay
 	}
 	if l.queue = append(l.queue, message); !l.isDelivering {
 		p.deliverSequenced(peer)

@@ -149,7 +149,7 @@ func countChangedVoters(before, after *raft.Configuration) int {
 }
 
 // splitBatch returns the commands of a batch.
-func splitBatch(header state.BatchHeader, data []byte) (commands [][]byte) {
+func splitBatch(header state.BatchHeader, data []byte) (commands []state.Command) {
 	// An empty batch ends with its one-byte count.
 	reader := wire.NewReader(data[len(state.AppendBatch(nil, header, nil))-1:])
 	for range reader.Count() {

@@ -82,6 +82,7 @@ func listRequiredCounters() []string {
 	names := []string{
 		"write acknowledged", "write refused", "write with unknown outcome", "duplicate batch dropped", "write to a full disk",
 		"read answered", "historical read", "read needs a peer", "compaction", "checkpoint", "relocated bytes",
+		"batch damaged in transit", "catch-up message damaged in transit",
 		"watch event", "watch compacted", "watch history from a peer",
 		"renewal acknowledged", "renewal of an ended lease", "lease expired",
 		"elected after election_timeout", "elected after handoff", "elected after quorum_lost", "synced entries overwritten",

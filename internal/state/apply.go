@@ -81,6 +81,10 @@ func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Out
 }
 
 func (m *Machine) applyBatch(entry *raft.Entry, localIncarnation uint64) (Outcome, error) {
+	// The entry was verified on receipt, but may have waited in memory since.
+	if err := VerifyBatch(entry.Data); err != nil {
+		return Outcome{}, err
+	}
 	reader := wire.NewReader(entry.Data)
 	header := readBatchHeader(reader)
 	commandCount := reader.Count()

@@ -2,6 +2,8 @@ package state
 
 import (
 	"encoding/binary"
+	"errors"
+	"hash/crc32"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -113,7 +115,18 @@ func (c Command) WithGuard(guard Guard) Command {
 	return append(guarded, c...)
 }
 
-const batchVersion = 1
+const (
+	batchVersionPlain        = 1
+	batchVersionWithChecksum = 2
+	batchChecksumOffset      = 1
+	batchChecksumEnd         = batchChecksumOffset + 4
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+	errDamagedBatch = errors.New("the batch does not match its proposer's checksum")
+)
 
 // BatchHeader identifies a batch of commands, so that a batch that is proposed
 // more than once is applied once.
@@ -129,18 +142,26 @@ type BatchHeader struct {
 	// was first proposed. The batch is dropped if an incarnation that was
 	// active after that index has been forgotten, as it may be a duplicate.
 	AppliedIndex uint64
+	// HasChecksum selects batch version 2, which requires cluster version 2.
+	HasChecksum bool
 }
 
 // AppendBatch appends the Data of a raft.EntryCommand:
 //
-//	version byte | member 8 bytes | incarnation 8 bytes | sequence uvarint |
+//	version byte | checksum 4 bytes | member 8 bytes | incarnation 8 bytes | sequence uvarint |
 //	floor uvarint | applied index uvarint | count uvarint | count * (length uvarint | command)
+//
+// The checksum is the CRC32C of everything after it. Version 1 has none.
 func AppendBatch(destination []byte, header BatchHeader, commands []Command) []byte {
-	size := 1 + 16 + 4*binary.MaxVarintLen64
+	start, size := len(destination), batchChecksumEnd+16+4*binary.MaxVarintLen64
 	for _, command := range commands {
 		size += binary.MaxVarintLen32 + len(command)
 	}
-	destination = append(slices.Grow(destination, size), batchVersion)
+	if destination = slices.Grow(destination, size); header.HasChecksum {
+		destination = append(destination, batchVersionWithChecksum, 0, 0, 0, 0)
+	} else {
+		destination = append(destination, batchVersionPlain)
+	}
 	destination = binary.LittleEndian.AppendUint64(destination, header.Member)
 	destination = binary.LittleEndian.AppendUint64(destination, header.Incarnation)
 	for _, field := range [...]uint64{header.Sequence, header.Floor, header.AppliedIndex, uint64(len(commands))} {
@@ -149,7 +170,23 @@ func AppendBatch(destination []byte, header BatchHeader, commands []Command) []b
 	for _, command := range commands {
 		destination = wire.AppendBytes(destination, command)
 	}
+	if data := destination[start:]; header.HasChecksum {
+		binary.LittleEndian.PutUint32(data[batchChecksumOffset:], computeBatchChecksum(data))
+	}
 	return destination
+}
+
+func computeBatchChecksum(data []byte) uint32 {
+	return crc32.Checksum(data[batchChecksumEnd:], castagnoli)
+}
+
+// VerifyBatch returns an error if data has no valid header, or a checksum that does not match.
+func VerifyBatch(data []byte) error {
+	header, err := DecodeBatchHeader(data)
+	if err == nil && header.HasChecksum && binary.LittleEndian.Uint32(data[batchChecksumOffset:]) != computeBatchChecksum(data) {
+		return errDamagedBatch
+	}
+	return err
 }
 
 // DecodeBatchHeader returns the header of data, which AppendBatch wrote.
@@ -160,9 +197,12 @@ func DecodeBatchHeader(data []byte) (BatchHeader, error) {
 }
 
 func readBatchHeader(reader *wire.Reader) BatchHeader {
-	reader.Version("batch", batchVersion)
+	hasChecksum := reader.Version("batch", batchVersionWithChecksum) == batchVersionWithChecksum
+	if hasChecksum {
+		reader.Uint32()
+	}
 	return BatchHeader{
-		Member: reader.Uint64(), Incarnation: reader.Uint64(),
+		HasChecksum: hasChecksum, Member: reader.Uint64(), Incarnation: reader.Uint64(),
 		Sequence: reader.Uvarint(), Floor: reader.Uvarint(), AppliedIndex: reader.Uvarint(),
 	}
 }
