@@ -2,9 +2,11 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/transport"
 )
@@ -36,13 +38,23 @@ func (n *node) serveValues(ctx context.Context) error {
 func (n *node) describeUnavailableValues() (descriptions []string) {
 	store := n.machine.Store()
 	for _, value := range store.ListUnavailableValues() {
-		descriptions = append(descriptions, value.Error())
+		descriptions = append(descriptions, n.describeValue(*value))
 	}
 	if count := store.Stats().UnavailableValues; count > int64(len(descriptions)) {
 		descriptions = append(descriptions, fmt.Sprintf("no member supplies %d damaged values in all; if they are too many to replace, use `steadykv snapshot restore`", count))
 	}
-	if err := n.replica.GetApplyError(); err != nil {
-		descriptions = append(descriptions, fmt.Sprintf("%v; if no member can apply that entry, use `steadykv snapshot restore`", err))
+	if value, isBlocked := errors.AsType[*mvcc.ValueError](n.replica.GetApplyError()); isBlocked && errors.Is(value, mvcc.ErrDamaged) {
+		descriptions = append(descriptions, fmt.Sprintf("the next entry compares the damaged value of revision %d, so this member applies nothing; "+
+			"start all members, and use `steadykv snapshot restore` if all report this", value.Revision))
 	}
 	return descriptions
+}
+
+// describeValue omits the key while auth is enabled, because a caller of Status needs no permission.
+func (n *node) describeValue(value mvcc.ValueError) string {
+	if !n.machine.Auth().IsEnabled() {
+		return value.Error()
+	}
+	value.Key = []byte("KEY")
+	return value.Error() + "; this member's log names KEY"
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"steadykv/internal/mvcc"
@@ -28,6 +29,8 @@ type repairState struct {
 	startTime, retryTime time.Duration
 	// hasSegments is false for a repair that only tries unavailable values again.
 	hasSegments bool
+	// loggedValues describes the unavailable values as of the last repair.
+	loggedValues []string
 }
 
 // CountDamagedValues returns the number of values that are known to be damaged, and
@@ -56,7 +59,7 @@ func (s *Storage) planRepair() error {
 		return err
 	}
 	selected := s.log.TakeDamagedSegments(1 + s.log.GetUsage().SegmentCount/cleaningBudgetDivisor)
-	m.repair = repairState{isRunning: true, startTime: now, hasSegments: len(selected) > 0}
+	m.repair.isRunning, m.repair.startTime, m.repair.hasSegments = true, now, len(selected) > 0
 	s.startRelocation(selected)
 	m.isCleaningUrgent = true
 	return nil
@@ -69,7 +72,18 @@ func (s *Storage) finishRepair() (needsCheckpoint bool) {
 		return true
 	}
 	r.isRunning, r.retryTime = false, now+min(max(repairSpacingFactor*(now-r.startTime), minRepairSpacing), maxRepairSpacing)
+	s.logUnavailableValues()
 	return r.hasSegments || s.machine.Store().Stats().RepairedValues != s.maintenance.repairedValueCount.Load()
+}
+
+func (s *Storage) logUnavailableValues() {
+	var descriptions []string
+	for _, value := range s.machine.Store().ListUnavailableValues() {
+		if descriptions = append(descriptions, value.Error()); !slices.Contains(s.maintenance.repair.loggedValues, value.Error()) {
+			s.config.Logger.Error("cannot repair a value yet", "error", value)
+		}
+	}
+	s.maintenance.repair.loggedValues = descriptions
 }
 
 // applyAvailable applies the entries through index, but stops before one that compares

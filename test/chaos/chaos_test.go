@@ -140,6 +140,7 @@ func (r *run) runWindow() {
 	for _, index := range r.random.Perm(len(r.targets))[:r.voterCount/2] {
 		r.damageable = append(r.damageable, r.targets[index])
 	}
+	r.damageValues()
 	if r.random.IntN(4) == 0 {
 		r.beginReplacement()
 	}
@@ -221,6 +222,7 @@ func (r *run) recoverCluster() {
 	for _, current := range r.targets {
 		current.wasRebooted, current.wasDamaged, current.mayBeOld = false, false, false
 	}
+	r.waitForValueRepair()
 	r.load.WaitForWrites(progressWrites)
 }
 

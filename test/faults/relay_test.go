@@ -27,8 +27,12 @@ type peerRelay struct {
 func startRelayedCluster(t *testing.T, options harness.Options) (*harness.Cluster, *peerRelay) {
 	t.Helper()
 	relay := &peerRelay{t: t}
-	options.ConfigureMember = relay.interceptPeerURL
-	return harness.StartCluster(t, options), relay
+	cluster := harness.NewCluster(t, options)
+	for _, member := range cluster.Members {
+		relay.interceptPeerURL(member)
+	}
+	cluster.StartMembers(cluster.Members...)
+	return cluster, relay
 }
 
 // interceptPeerURL listens on the member's peer URL, and moves the member to another port.

@@ -406,11 +406,27 @@ func TestIgnoreValuePutsWhileValuesLoadLeaveNoneOnDisk(t *testing.T) {
 	harness.RequireNoError(t, err)
 	harness.WaitUntil(t, "a read of all values needs no disk", func() bool {
 		cluster.SetFault(member, harness.Fault{})
-		time.Sleep(200 * time.Millisecond)
-		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{ReadErrno: syscall.ENOMEM}})
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		time.Sleep(500 * time.Millisecond)
+		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		response, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Value(storedKeyPrefix).WithPrefix(), "!=", "")).Commit()
 		return err == nil && response.Succeeded
 	})
+}
+
+func TestStatusOmitsTheKeyOfALostValueWhileAuthIsEnabled(t *testing.T) {
+	c := startValueCluster(t, 1)
+	member, lost := c.Members[0], c.current[0]
+	for _, command := range []string{"user add root:password", "user grant-role root root", "auth enable"} {
+		harness.RunCommand(t, c.NewEtcdctl(strings.Fields(command)...))
+	}
+	member.Kill()
+	c.flipByte(member, lost)
+	c.StartMembers(member)
+	c.waitForStatusError(member, fmt.Sprintf("at revision %d is damaged on every member", lost.revision))
+	if descriptions := strings.Join(c.ReadStatus(member).Errors, "\n"); strings.Contains(descriptions, lost.key) {
+		t.Errorf("status reveals the key: %s", descriptions)
+	}
+	harness.WaitUntil(t, "the log names the key", func() bool { return c.CountInLog(member, lost.key) > 0 })
 }

@@ -1,0 +1,59 @@
+package chaos
+
+import (
+	"fmt"
+
+	"steadykv/test/harness"
+)
+
+const (
+	// damageableFillCount values of the initial Fill are never overwritten.
+	damageableFillCount = 90
+	// patternBytes of such a value are stored verbatim, even if the value is compressed.
+	patternBytes = 32
+)
+
+// damageValues starts a window with a different damaged value on every member, or
+// with one on one member. Each keeps a copy outside the window's damageable members.
+func (r *run) damageValues() {
+	name, targets := "damaged values on all", r.targets
+	if r.windowCount%2 == 0 {
+		name, targets = "damaged value", r.damageable[:1]
+	}
+	r.writeCheckpoints(targets)
+	client := r.cluster.NewClient(r.listMembers()...)
+	defer client.Close()
+	for i, current := range targets {
+		key := fmt.Sprintf("fill/%05d", 1+(r.windowCount*r.voterCount+i)%damageableFillCount)
+		response, err := client.Get(harness.NewContext(r.t), key)
+		if harness.RequireNoError(r.t, err); !r.cluster.DamageValue(current.Member, string(response.Kvs[0].Value[:patternBytes])) {
+			r.t.Fatalf("%s does not store the value of key %q", current.Name, key)
+		}
+		r.recordStep(name, current.Name, key)
+	}
+	// A restart drops the copies in memory.
+	for _, current := range targets {
+		r.stop(current)
+		r.heal(current)
+	}
+}
+
+// writeCheckpoints writes until no restart of targets replays an earlier write, whose damage would make the disk stale.
+func (r *run) writeCheckpoints(targets []*target) {
+	const metricName = "steadykv_checkpoints_total"
+	var initialCounts []float64
+	for _, current := range targets {
+		initialCounts = append(initialCounts, r.cluster.ReadMetric(current.Member, metricName))
+	}
+	for i, current := range targets {
+		for r.cluster.ReadMetric(current.Member, metricName) < initialCounts[i]+2 {
+			r.load.Fill(1, 200<<10)
+		}
+	}
+}
+
+func (r *run) waitForValueRepair() {
+	for _, current := range r.targets {
+		harness.WaitUntil(r.t, current.Name+" has repaired its values", func() bool { return r.cluster.ReadMetric(current.Member, "steadykv_damaged_values") == 0 })
+	}
+}
