@@ -30,7 +30,7 @@ const (
 // run is the life of a member, from opening its directory until Stop.
 func (m *Member) run() {
 	defer m.transport.Close()
-	store, err := storage.Open(storage.Config{
+	store, err := m.openStorage(storage.Config{
 		FS: m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
 		SegmentBytes: m.config.SegmentBytes,
 	})
@@ -203,9 +203,9 @@ func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.
 }
 
 func (m *Member) newUnrepairableError(store *storage.Storage) error {
-	return fmt.Errorf("data directory %q is corrupt and no other member can repair it; its files are in the quarantine subdirectory; "+
-		"start the other members first if there are any, or restore a backup with `steadykv snapshot restore`: %s",
-		m.config.DataDirectory, store.GetQuarantineReason())
+	quarantine := store.ListQuarantines()[0]
+	return fmt.Errorf("no other member can repair data directory %q: %s; start the other members first if there are any; otherwise %s",
+		m.config.DataDirectory, quarantine.Reason, describeExport(quarantine.Path))
 }
 
 // validateDirectory refuses a directory that this member cannot safely run on.

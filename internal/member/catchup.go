@@ -13,6 +13,7 @@ import (
 	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/snapshot"
+	"steadykv/internal/storage"
 	"steadykv/internal/transport"
 )
 
@@ -44,7 +45,7 @@ func (n *node) runCatchUp(ctx context.Context) error {
 			run = n.importState
 		}
 		if err := run(ctx, client); errors.Is(err, mvcc.ErrImportMismatch) {
-			return repairError{err}
+			return storage.ClassifyError(err)
 		} else if err != nil {
 			return err
 		}

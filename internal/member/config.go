@@ -20,6 +20,8 @@ type Config struct {
 	FS              vfs.FS
 	DataDirectory   string
 	MarkerDirectory string
+	// FollowsDiskFailure is true if an earlier Member of this process ended after a failed write or sync.
+	FollowsDiskFailure bool
 
 	// ListenPeerURLs are each bound for TCP and UDP.
 	ListenPeerURLs []string

@@ -2,6 +2,8 @@ package member
 
 import (
 	"errors"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,12 +11,13 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
+	"steadykv/internal/storage"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
 )
 
 // A key is deleted on one member without a log entry, as a bug in the applier would do.
-func TestMemberWithOutvotedHashIsRepairedFromPeers(t *testing.T) {
+func TestMemberWithOutvotedHashStopsUntilItsDataIsReplaced(t *testing.T) {
 	members := startMembers(t, vfs.OS{}, vfs.OS{}, vfs.OS{})
 	key := []byte("key")
 	waitUntil := func(description string, condition func() bool) {
@@ -42,14 +45,22 @@ func TestMemberWithOutvotedHashIsRepairedFromPeers(t *testing.T) {
 	}
 	// The leader checks hashes only while there are writes.
 	waitUntil("the member stops", func() bool { return putKey([]byte("other")) && diverged.Err() != nil })
-	if err := diverged.Err(); !errors.Is(err, ErrRestart) {
-		t.Fatalf("error = %v, expected %v", err, ErrRestart)
+	restart := func(m *Member, directory string) *Member {
+		if err := m.Err(); !errors.Is(err, storage.ErrBrokenInvariant) || IsRecoverable(err) || !strings.Contains(err.Error(), "move the contents") {
+			t.Fatalf("error = %v, expected %v and the operator's step", err, storage.ErrBrokenInvariant)
+		}
+		m.Stop()
+		config := m.config
+		config.Registerer, config.DataDirectory = prometheus.NewRegistry(), directory
+		return startMember(t, config)
 	}
-
-	diverged.Stop()
-	config := diverged.config
-	config.Registerer = prometheus.NewRegistry()
-	repaired := startMember(t, config)
+	directory := diverged.config.DataDirectory
+	refused := restart(diverged, directory)
+	waitUntil("the member refuses its directory", func() bool { return refused.Err() != nil })
+	if paths, _ := filepath.Glob(filepath.Join(directory, "quarantine*")); len(paths) > 0 || refused.Machine() != nil {
+		t.Errorf("the diverged directory was opened, or has the quarantines %q", paths)
+	}
+	repaired := restart(refused, t.TempDir())
 	waitUntil("the restarted member has the key", func() bool { return hasKey(repaired) })
 	if err := errors.Join(members[0].Err(), members[1].Err()); err != nil {
 		t.Errorf("a member of the majority stopped: %v", err)

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
+	"steadykv/internal/storage"
 	"steadykv/internal/wait"
 )
 
@@ -25,11 +27,11 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	var hashCheckedAt time.Duration
 	var hashedRevision int64
 	var backlog backlogSample
-	removedCount := 0
+	removedCount, discardLog := 0, rate.Sometimes{Interval: time.Minute}
 	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
 		if status.Failure != nil {
-			return status.Failure
+			return storage.ClassifyError(status.Failure)
 		}
 		if status.IsRemoved {
 			_ = wait.Sleep(ctx, removalGracePeriod)
@@ -42,11 +44,8 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		}
 		hasCompleteHistory := store.HasCompleteHistory()
 		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.HasCompleteHistory = hasCompleteHistory })
-		// A leader elected without this member has every committed entry.
-		if status.Leader != 0 && n.storage.GetQuarantineReason() != "" {
-			if err := n.storage.DiscardQuarantine(); err != nil {
-				n.logger.Warn("cannot delete the quarantined data", "error", err)
-			}
+		if err := n.storage.DiscardQuarantinesIfRepaired(status); err != nil {
+			discardLog.Do(func() { n.logger.Warn("cannot delete the quarantined data", "error", err) })
 		}
 		now, revision, stats := n.getTime(), store.Revision(), store.Stats()
 		compactor.observe(now, revision)
@@ -91,7 +90,8 @@ func (n *node) handleHashOutcome(outcome state.Outcome) error {
 	n.logger.Error("a peer has a different state hash", "peer", replica.FormatID(mismatch.Member), "index", mismatch.Local.Index,
 		"local_hash", mismatch.Local.Hash, "peer_hash", mismatch.ReportedHash)
 	if mismatch.IsLocalOutvoted {
-		return repairError{fmt.Errorf("state hash at index %d is %x, but a majority has %x", mismatch.Local.Index, mismatch.Local.Hash, mismatch.ReportedHash)}
+		return fmt.Errorf("%w: %w: its hash at index %d is %x, expected %x",
+			storage.ErrBrokenInvariant, errHashOutvoted, mismatch.Local.Index, mismatch.Local.Hash, mismatch.ReportedHash)
 	}
 	return nil
 }

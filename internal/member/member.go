@@ -36,9 +36,6 @@ const (
 var (
 	// ErrRedirect is returned only for a request that can never take effect.
 	ErrRedirect = replica.ErrRedirect
-	// ErrRestart is wrapped by Err when the member can repair itself from its
-	// peers. The caller calls Stop, and then Start with the same Config.
-	ErrRestart = errors.New("the member must restart to repair its data")
 	// ErrRemoved is returned by Err once the cluster has removed this member.
 	ErrRemoved = errors.New("this member was permanently removed from the cluster; delete its data directory before adding it again")
 )
@@ -51,6 +48,11 @@ type Member struct {
 	cpuMonitor *processors.Monitor
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
+	// diskCtx ends with the error of a failed write or sync.
+	diskCtx  context.Context
+	failDisk context.CancelCauseFunc
+	// retriedError, unless nil, is that of an operation that is being repeated.
+	retriedError atomic.Pointer[error]
 	// finished is closed when run returns, and stopping by Stop.
 	finished, stopping chan struct{}
 
@@ -76,6 +78,7 @@ func Start(config Config) (*Member, error) {
 		return nil, err
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
+	m.diskCtx, m.failDisk = context.WithCancelCause(context.Background())
 	m.collector = newCollector(m)
 	config.Registerer.MustRegister(m.collector)
 	go func() {
@@ -88,12 +91,12 @@ func Start(config Config) (*Member, error) {
 // Done is closed when the member has failed or Stop was called.
 func (m *Member) Done() <-chan struct{} { return m.ctx.Done() }
 
-// Err returns the failure that closed Done, or nil.
+// Err returns the failure that closed Done or DiskFailed, or nil.
 func (m *Member) Err() error {
-	if err := context.Cause(m.ctx); !errors.Is(err, context.Canceled) {
+	if err := context.Cause(m.ctx); err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return nil
+	return context.Cause(m.diskCtx)
 }
 
 // Stop ends the member and releases its memory, so no call may be using Machine

@@ -78,8 +78,8 @@ func listMetrics() []metric {
 		newCounter("steadykv_handoffs_total", "Handoffs of leadership that this member started.", func(s *sample) float64 { return float64(s.replica.Handoffs) }),
 		newGauge("steadykv_serving_mode", "0 serve, 1 deflect_calls, 2 deflect_all, 3 forward, 4 redirect.", func(s *sample) float64 { return float64(s.replica.Mode) }),
 		newGauge("steadykv_lag_seconds", "Time since most peers applied what this member has not.", func(s *sample) float64 { return s.replica.Lag.Seconds() }),
-		newGauge("steadykv_last_repair_timestamp_seconds", "When this process last began to replace damaged data, or 0.", func(s *sample) float64 {
-			return convertBool(s.node.isRepair) * float64(s.node.startedAt.Unix())
+		newGauge("steadykv_last_repair_timestamp_seconds", "When this process last began to replace damaged data or restarted after a failed sync, or 0.", func(s *sample) float64 {
+			return convertBool(s.node.isRepair || s.node.config.FollowsDiskFailure) * float64(s.node.startedAt.Unix())
 		}),
 		newGauge("steadykv_damaged_values", "Stored values that are known to be damaged and are not repaired yet.", func(s *sample) float64 {
 			damagedCount, _ := s.node.storage.CountDamagedValues()

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -23,9 +22,7 @@ import (
 )
 
 const (
-	// noSpaceRetryInterval is the period at which a write to a full disk is repeated.
-	noSpaceRetryInterval = 100 * time.Millisecond
-	maxBatchDelay        = 1500 * time.Microsecond
+	maxBatchDelay = 1500 * time.Microsecond
 	// maxDispatchDelay bounds how long a busy applier runs without waking the dispatcher.
 	maxDispatchDelay = time.Millisecond
 	// stopTimeout bounds how long Stop waits for a disk that hangs.
@@ -84,7 +81,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 
 func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
 
-// run starts the goroutines, and releases everything after Stop. The first error ends them all.
+// run starts the goroutines, and releases everything after Stop. Their errors go to fail.
 func (n *node) run() {
 	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
 	var workers sync.WaitGroup
@@ -118,14 +115,10 @@ func (n *node) run() {
 }
 
 func (n *node) closeStorage() error {
-	cause := n.Err()
-	if cause == nil && !n.hasDiskFailed.Load() {
+	if n.Err() == nil {
 		return n.storage.Close()
 	}
-	defer n.storage.CloseWithoutFlush()
-	if errors.Is(cause, ErrRestart) {
-		return n.storage.MarkCorrupt(cause.Error())
-	}
+	n.storage.CloseWithoutFlush()
 	return nil
 }
 
@@ -169,7 +162,7 @@ func (n *node) runApplier(ctx context.Context) error {
 			continue
 		}
 		if err != nil {
-			return repairError{err}
+			return storage.ClassifyError(err)
 		}
 		if entry == nil {
 			waitForSignal(ctx, n.replica.ApplyNeeded())
@@ -216,29 +209,25 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 
 // runLogWriter is the group commit: each sync covers all that was appended before its write.
 func (n *node) runLogWriter(ctx context.Context) error {
-	isDiskFull := false
 	for ctx.Err() == nil {
 		hasBatch, err := n.storage.WriteBatch()
-		if isFull := vfs.IsNoSpace(err); isFull != isDiskFull {
-			isDiskFull = isFull
-			n.logger.Warn("free space of the data directory changed", "is_full", isFull, "directory", n.config.DataDirectory)
+		if err != nil && !vfs.IsTransient(err) {
+			return err
+		}
+		if n.setRetriedError(err) {
+			isFull := vfs.IsNoSpace(err)
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
 		}
 		switch {
-		case isDiskFull:
-			_ = wait.Sleep(ctx, noSpaceRetryInterval)
 		case err != nil:
-			return n.awaitRepair(ctx, fmt.Errorf("write the log: %w", err))
+			_ = wait.Sleep(ctx, writeRetryInterval)
 		case !hasBatch:
 			waitForSignal(ctx, n.storage.Pending())
 		default:
 			writeID, err := n.storage.SyncBatch()
-			if err != nil {
-				return n.awaitRepair(ctx, fmt.Errorf("sync the log: %w", err))
-			}
-			if n.hasDiskFailed.Load() {
-				// After a failure in maintenance, no further commit may depend on this disk.
-				return nil
+			// After a failure in maintenance too, no further commit may depend on this disk.
+			if err != nil || n.diskCtx.Err() != nil {
+				return err
 			}
 			n.replica.ReportSynced(writeID)
 			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())
@@ -248,9 +237,5 @@ func (n *node) runLogWriter(ctx context.Context) error {
 }
 
 func (n *node) runMaintenance(ctx context.Context) error {
-	err := n.storage.RunMaintenance(ctx)
-	if err == nil {
-		return nil
-	}
-	return n.awaitRepair(ctx, err)
+	return storage.ClassifyError(n.storage.RunMaintenance(ctx))
 }

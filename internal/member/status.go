@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"steadykv/internal/health"
@@ -81,6 +82,7 @@ func (m *Member) Status() Status {
 	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: m.config.QuotaBytes}
 	n := m.node.Load()
 	if n == nil {
+		status.Errors = m.describeDiskErrors()
 		if m.identity.Load() != nil {
 			status.Phase = "forming"
 		}
@@ -114,9 +116,7 @@ func (m *Member) Status() Status {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
 	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
-	if n.hasDiskFailed.Load() {
-		status.Errors = append(status.Errors, "a write or sync of the log failed; unless the other members can repair this one, fix the disk and restart it")
-	}
+	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core))
 	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {
 		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", verdict))
 	}

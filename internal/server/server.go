@@ -1,5 +1,5 @@
 // Package server runs a member together with its client API, from start-up
-// through repair restarts to a graceful stop.
+// through restarts after disk failures to a graceful stop.
 package server
 
 import (
@@ -41,8 +41,8 @@ type runner struct {
 }
 
 // Run serves until ctx ends, and then hands off leadership, drains the clients
-// and returns nil. It returns an error if the member fails and cannot repair
-// itself. notify receives states in the format of sd_notify.
+// and returns nil. It returns an error if the member fails and needs an
+// operator. notify receives states in the format of sd_notify.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
 	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
 	clientTLS, clientErr := settings.ClientTLS.Load(logger)
@@ -61,11 +61,11 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	}
 	for {
 		err := r.runMember(ctx)
-		// A running member waits for free space itself, but one that is opening its directory fails.
-		if !errors.Is(err, member.ErrRestart) && !vfs.IsNoSpace(err) {
+		if !member.IsRecoverable(err) {
 			return err
 		}
 		logger.Error("restarting the member", "error", err)
+		r.memberConfig.FollowsDiskFailure = r.memberConfig.FollowsDiskFailure || vfs.IsDeviceFailure(err)
 		if wait.Sleep(ctx, restartDelay) != nil {
 			return nil
 		}
@@ -121,6 +121,11 @@ func (r *runner) runMember(ctx context.Context) error {
 	timeout := failureDrainTimeout
 	select {
 	case <-running.Done():
+	case <-running.DiskFailed():
+		// If all disks have failed, no handoff can succeed.
+		handoffCtx, cancel := context.WithTimeout(context.Background(), failureDrainTimeout)
+		running.Resign(handoffCtx)
+		cancel()
 	case <-ctx.Done():
 		r.apiOptions.Logger.Info("stopping: handing off leadership and draining clients")
 		running.Resign(context.Background())
@@ -150,6 +155,8 @@ func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
 			status := running.Status()
 			r.notify("EXTEND_TIMEOUT_USEC=30000000\nSTATUS=" + status.Phase + " " + status.ModeReason + " " + status.CatchUp)
 		case <-running.Done():
+			return
+		case <-running.DiskFailed():
 			return
 		case <-ctx.Done():
 			return

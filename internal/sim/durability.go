@@ -66,7 +66,7 @@ func (p *process) recordSync(writeID uint64) {
 			continue
 		}
 		p.synced.hardState = *write.hardState
-		if p.damage.isLost && !p.failsNextSync && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
+		if p.damage.isLost && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
 			p.count("damaged disk repaired")
 			p.damage.isLost, p.damage.isUndetected = false, false
 		}

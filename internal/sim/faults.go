@@ -45,7 +45,9 @@ func listFaults() []fault {
 		{"disk stall", (*host).injectDiskStall},
 		{"full disk", (*host).injectFullDisk},
 		{"failed sync", (*host).injectFailedSync},
-		{"failed sync on all", (*host).injectSharedSyncFailure},
+		{"failed sync on all", func(h *host) bool { return h.injectOnEach(1, (*host).injectFailedSync) }},
+		{"transient errors", (*host).injectTransientErrors},
+		{"transient errors on all", (*host).injectSharedTransientErrors},
 		{"corrupt file", (*host).injectCorruption},
 		{"wiped disk", (*host).injectWipe},
 		{"rolled-back disk", (*host).injectRollback},
@@ -165,8 +167,7 @@ func (h *host) injectGracefulRestart() bool {
 	if p == nil {
 		return false
 	}
-	p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsStopping = true })
-	p.replica.HandOff(0, "the member is shutting down")
+	p.resign()
 	h.schedule(h.drawDuration(50*time.Millisecond), func() { p.runLater(p.stopGracefully) })
 	return true
 }
@@ -294,9 +295,6 @@ func (h *host) injectFullDisk() bool {
 // canLoseData reports whether the restart rules promise to survive the loss of h's
 // data: a majority keeps its own, and at most one member is unaware of its loss.
 func (h *host) canLoseData(mayBeUndetected bool) bool {
-	if slices.ContainsFunc(h.hosts, (*host).awaitsSharedSyncFailure) {
-		return false
-	}
 	isOtherDamaged := slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.damage.isPresent() })
 	if count := h.countOpenChanges(); count > 0 && (isOtherDamaged || h.oracle.configuration.CountVoters()-count < 3) {
 		return false
@@ -311,31 +309,6 @@ func (h *host) canLoseData(mayBeUndetected bool) bool {
 		}
 		return countVoters(configuration, func(id uint64) bool { return id == h.id || h.getHost(id).damage.isPresent() }) > toleratedCount
 	})
-}
-
-func (h *host) injectFailedSync() bool {
-	if !h.canLoseData(false) {
-		return false
-	}
-	h.failsNextSync, h.damage.isLost = true, true
-	return true
-}
-
-// injectSharedSyncFailure fails the next sync of every member, as a fault of shared
-// storage does. Only a member without which the others have committed may discard its data.
-func (h *host) injectSharedSyncFailure() bool {
-	if h.countOpenChanges() > 0 || slices.ContainsFunc(h.hosts, func(other *host) bool { return other.damage.isPresent() }) {
-		return false
-	}
-	for _, other := range h.hosts {
-		other.failsNextSync = !other.isRemoved
-	}
-	return true
-}
-
-// awaitsSharedSyncFailure reports whether injectSharedSyncFailure may still make h discard its data.
-func (h *host) awaitsSharedSyncFailure() bool {
-	return (h.failsNextSync || h.hasFailedSync) && !h.damage.isLost && !h.isRemoved
 }
 
 // injectCorruption changes one byte. If it is in the log's last frame, recovery

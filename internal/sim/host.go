@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ type host struct {
 	hasCrashed     bool
 	failsNextSync  bool
 	hasFailedSync  bool
+	transient      transientFault
 	damage         damage
 	// backup is an earlier copy of disk, or nil.
 	backup *vfs.Memory
@@ -91,7 +93,10 @@ func (s *simulation) foundCluster() {
 
 func (h *host) installDisk(disk *vfs.Memory) {
 	h.disk = disk
-	disk.SetHook(h.interceptOperation)
+	disk.SetReadHook(h.drawTransientError)
+	disk.SetHook(func(operation vfs.Operation, path string) error {
+		return cmp.Or(h.interceptOperation(operation, path), h.drawTransientError(operation, path))
+	})
 }
 
 // interceptOperation fails every operation from a crash on, so that the rest of the step has no effect.
@@ -133,7 +138,7 @@ func (h *host) supervise() {
 		case h.hasCrashed:
 			h.count("crash during recovery")
 			h.finishCrash()
-		case err != nil && !vfs.IsNoSpace(err) && !h.hasFailedSync && !errors.Is(err, errNotAdded):
+		case err != nil && !vfs.IsTransient(err) && !h.hasFailedSync && !errors.Is(err, errNotAdded):
 			h.fail("recovery", "member %d cannot start: %v", h.id, err)
 		}
 		h.hasFailedSync = false

@@ -26,12 +26,7 @@ func (s *simulation) healFaults() {
 				p.clockGaps[i].end = min(p.clockGaps[i].end, s.now)
 			}
 		}
-		if h.awaitsSharedSyncFailure() {
-			if h.hasFailedSync {
-				h.killProcess()
-			}
-			h.failsNextSync, h.hasFailedSync = false, false
-		}
+		h.failsNextSync, h.transient = false, transientFault{}
 		h.downUntil, h.pausedUntil, h.stalledUntil, h.crashCountdown = 0, 0, 0, 0
 		h.disk.SetCapacity(0)
 		for _, peer := range s.hosts {
@@ -95,7 +90,7 @@ func listPermanentFaults() []fault {
 		{"crash", (*host).injectCrash}, {"pause", (*host).injectPause}, {"isolation", (*host).injectIsolation},
 		{"one-way isolation", (*host).injectOneWayIsolation}, {"single-link partition", (*host).injectLinkPartition},
 		{"degraded links", (*host).injectDegradedLinks}, {"stalled channels", (*host).injectChannelStall},
-		{"disk stall", (*host).injectDiskStall}, {"full disk", (*host).injectFullDisk},
+		{"disk stall", (*host).injectDiskStall}, {"full disk", (*host).injectFullDisk}, {"transient errors", (*host).injectTransientErrors},
 	}
 }
 

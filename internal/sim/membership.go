@@ -14,7 +14,7 @@ const maxVoters = 5
 // injectMembershipChange asks h to add, promote, update or remove a member. Changes may overlap.
 func (h *host) injectMembershipChange() bool {
 	p := h.process
-	if p == nil || slices.ContainsFunc(h.hosts, (*host).awaitsSharedSyncFailure) {
+	if p == nil {
 		return false
 	}
 	s, configuration := h.simulation, h.oracle.configuration

@@ -43,7 +43,7 @@ func TestChecksRejectFalsifiedRecords(t *testing.T) {
 			p.damage.isLost = true
 			p.checkRestored(raft.Restored{DiskStatus: raft.DiskVerified})
 		},
-		"no spurious failure": func(_ *simulation, p *process) { p.checkFailureIsInjected(errCrashed) },
+		"no spurious failure": func(_ *simulation, p *process) { p.handleDiskFailure(errCrashed) },
 		"majority liveness": func(s *simulation, _ *process) {
 			s.workload.isStopped = true
 			s.checkMajorityLiveness()

@@ -159,8 +159,7 @@ func (p *process) stepApplier() bool {
 		return false
 	}
 	if err != nil {
-		p.exit(err, true)
-		return false
+		p.fail("no spurious failure", "the applier of member %d fails with: %v", p.id, err)
 	}
 	if entry == nil {
 		return false
@@ -182,7 +181,7 @@ func (p *process) stepWriter() bool {
 		p.hasWrittenBatch = false
 		writeID, err := p.storage.SyncBatch()
 		if err != nil || p.hasCrashed {
-			p.awaitRepair(err)
+			p.handleDiskFailure(err)
 			return false
 		}
 		p.recordSync(writeID)
@@ -198,26 +197,13 @@ func (p *process) stepWriter() bool {
 	}
 	if p.isDiskFull {
 		p.count("write to a full disk")
+	}
+	if vfs.IsTransient(err) {
 		p.writer.wakeAfter(retryInterval)
 	} else if err != nil {
-		p.awaitRepair(err)
+		p.handleDiskFailure(err)
 	}
 	return p.hasWrittenBatch
-}
-
-// awaitRepair replaces the writer after a failed write or sync.
-func (p *process) awaitRepair(cause error) {
-	p.checkFailureIsInjected(cause)
-	failedAt := p.now
-	p.maintenance.step = func() bool { return false }
-	p.writer.step = func() bool {
-		if action := p.replica.ChooseDiskFailureAction(p.now - failedAt); action != replica.ActionWait {
-			p.exit(cause, action == replica.ActionRepair)
-		}
-		p.writer.wakeAfter(retryInterval)
-		return false
-	}
-	p.writer.wakeAfter(retryInterval)
 }
 
 func (p *process) stepMaintenance() bool {
@@ -225,8 +211,8 @@ func (p *process) stepMaintenance() bool {
 		return false
 	}
 	didWork, err := p.storage.Maintain()
-	if err != nil && !vfs.IsNoSpace(err) {
-		p.awaitRepair(err)
+	if err != nil && !vfs.IsTransient(err) {
+		p.handleDiskFailure(err)
 	}
 	if err == nil && !didWork && p.drawBool(1.0/64) && p.isSettled() {
 		p.checkDiskUsage()
@@ -282,37 +268,14 @@ func (p *process) runHousekeeping() {
 	}) {
 		p.oracle.hasLostHistory = true
 	}
-	if p.status.Leader != 0 && p.now >= p.stalledUntil && p.storage.GetQuarantineReason() != "" {
-		_ = p.storage.DiscardQuarantine() // The next call repeats it.
+	if p.now >= p.stalledUntil {
+		_ = p.storage.DiscardQuarantinesIfRepaired(p.status) // The next call repeats it.
 	}
 	stats := p.storage.Stats()
 	p.counters["checkpoint"] += int(stats.CheckpointCount - p.stats.CheckpointCount)
 	p.counters["relocated bytes"] += int(stats.RelocatedBytes - p.stats.RelocatedBytes)
 	p.stats = stats
 	p.maintenance.wake()
-}
-
-func (p *process) checkFailureIsInjected(err error) {
-	if !p.hasCrashed && !p.hasFailedSync && !p.damage.isCorrupt {
-		p.fail("no spurious failure", "member %d has an intact disk, but fails with: %v", p.id, err)
-	}
-}
-
-// exit ends the process after err.
-func (p *process) exit(err error, needsRepair bool) {
-	if p.hasCrashed {
-		return
-	}
-	p.checkFailureIsInjected(err)
-	p.logger.Info("exiting", "member", p.id, "error", err, "needs_repair", needsRepair)
-	p.count("exit after a disk error")
-	p.replica.Stop(rpctypes.ErrGRPCStopped)
-	if needsRepair && (p.status.Configuration.CountVoters() > 1 || !p.status.Configuration.IsVoter(p.id)) {
-		p.damage.isLost = true
-		_ = p.storage.MarkCorrupt(err.Error()) // If it fails, the damage is found again.
-	}
-	p.hasFailedSync = false
-	p.killProcess()
 }
 
 // stopGracefully ends the process as SIGTERM does.

@@ -90,6 +90,7 @@ func listRequiredCounters() []string {
 		"restarted member promoted", "damaged disk repaired", "quarantine", "exit after a disk error", "operator accepted disks",
 		"crash within a step", "crash during recovery", "datagram duplicated or reordered", "membership changed", "removed member stopped",
 		"import finished", "import resumed after a restart", "import during a backfill", "transfer interrupted", "backfill finished",
+		"transient error: open", "transient error: read", "transient error: write", "transient error: create",
 		"fault during handoff", "fault during election", "fault during catch-up", "fault during compaction",
 	}
 	for _, candidate := range listFaults() {

@@ -185,6 +185,8 @@ func (c *watchClient) isCurrent() bool {
 
 // checkHistory compares all of p's retained history with the model.
 func (p *process) checkHistory() {
+	p.disk.SetReadHook(nil) // The check itself is exempt from transient errors.
+	defer p.disk.SetReadHook(p.drawTransientError)
 	store := p.machine.Store()
 	query := mvcc.ChangeQuery{FromRevision: max(store.CompactRevision(), 1), Select: func([]byte) (bool, bool) { return true, true }}
 	for query.FromRevision <= store.Revision() {

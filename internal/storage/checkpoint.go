@@ -24,6 +24,7 @@ const (
 	causeGarbage  checkpointCause = "garbage"
 	causeCleaning checkpointCause = "cleaning"
 	causeCreation checkpointCause = "creation"
+	causeDamage   checkpointCause = "damage"
 )
 
 // checkpoint is a checkpoint in progress. It scans the machine, waits until the
@@ -133,11 +134,11 @@ func (s *Storage) scanCheckpoint(shouldSync bool) error {
 }
 
 // finishCheckpointScan scans the rest of the checkpoint in progress, if any, at
-// full speed. A full disk abandons the checkpoint and is not an error.
+// full speed. A transient error abandons the checkpoint and is not returned.
 func (s *Storage) finishCheckpointScan() error {
 	for s.maintenance.checkpoint != nil && s.maintenance.checkpoint.scan != nil {
 		if err := s.scanCheckpoint(false); err != nil {
-			if err = s.abandonCheckpoint(err); !vfs.IsNoSpace(err) {
+			if err = s.abandonCheckpoint(err); !vfs.IsTransient(err) {
 				return err
 			}
 		}
@@ -197,6 +198,7 @@ func (s *Storage) publishCheckpoint() error {
 	}
 	s.checkpointBytes.Store(c.blocks.writtenBytes)
 	s.checkpointCount.Add(1)
+	s.maintenance.verification.reset(c.blocks.checksum, s.config.Now())
 	s.maintenance.repairedValueCount.Store(s.machine.Store().Stats().RepairedValues)
 	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()
 	s.maintenance.checkpointDuration = s.maintenance.checkpointTime - c.started

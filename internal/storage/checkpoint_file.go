@@ -34,6 +34,8 @@ type manifest struct {
 	// unapplied is the log between the applied index and replayStart. It is named
 	// rather than replayed, because a whole catch-up may have been logged since.
 	unapplied []entryReference
+	// blockChecksum is that of the block from which the manifest was loaded.
+	blockChecksum uint32
 }
 
 type entryReference struct {
@@ -183,7 +185,9 @@ func loadBlocks(reader *blockReader, loader *state.CheckpointLoader) (manifest, 
 			return manifest{}, err
 		}
 		if isLoaded {
-			return decodeManifest(payload)
+			loaded, err := decodeManifest(payload)
+			loaded.blockChecksum = reader.checksum
+			return loaded, err
 		}
 		if isLoaded, err = loader.LoadChunk(payload); err != nil {
 			return manifest{}, err

@@ -256,7 +256,7 @@ func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
 func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 	f := newRunningFixture(t)
 	f.writeHistory(40, 20)
-	f.requireNoError(f.storage.MarkCorrupt("hash mismatch"))
+	f.requireNoError(f.storage.directory.markCorrupt("hash mismatch"))
 	segments, _ := f.memory.List(testDirectory + "/" + segmentsName)
 	marked := f.memory
 	for crashPoint, isFinished := 0, false; !isFinished; crashPoint++ {
@@ -280,7 +280,7 @@ func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 			t.Fatalf("crash point %d: reason %q, quarantined %q", crashPoint, f.storage.GetQuarantineReason(), quarantined)
 		}
 	}
-	f.requireNoError(f.storage.DiscardQuarantine())
+	f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(repairedStatus))
 	f.commitOperations()
 	if f.mustOpen(); f.storage.GetQuarantineReason() != "" || f.restored.Applied.Index != uint64(len(f.model.committed)) {
 		t.Fatalf("after the repair: reason %q, applied index %d", f.storage.GetQuarantineReason(), f.restored.Applied.Index)

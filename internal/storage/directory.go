@@ -23,6 +23,8 @@ const (
 	// corruptName holds the reason for a quarantine that is not complete yet.
 	corruptName    = "corrupt"
 	quarantineName = "quarantine"
+	// divergedName holds the reason of MarkDiverged.
+	divergedName = "diverged"
 	// incompleteName exists while Create fills the directory.
 	incompleteName = "incomplete"
 	etcdName       = "member"
@@ -156,100 +158,4 @@ func (d directory) createFormat(payload []byte) error {
 		return fmt.Errorf("%w: %q is missing", ErrCorrupt, d.getPath(formatName))
 	}
 	return d.writeSmallFile(formatName, payload)
-}
-
-func (d directory) markCorrupt(reason string) error {
-	if err := d.writeSmallFile(corruptName, []byte(reason)); err != nil {
-		return fmt.Errorf("mark the data directory as corrupt: %w", err)
-	}
-	return nil
-}
-
-// readReason returns the text in the file name, or "" if the file is missing.
-func (d directory) readReason(name string) (string, error) {
-	reason, err := d.readSmallFile(name)
-	if errors.Is(err, ErrCorrupt) || reason != nil && len(reason) == 0 {
-		return "unknown cause", nil
-	}
-	return string(reason), err
-}
-
-func (d directory) readQuarantineReason() (string, error) {
-	return d.readReason(filepath.Join(quarantineName, corruptName))
-}
-
-// finishQuarantine does nothing unless the directory is marked corrupt. It then
-// moves everything but an intact identity into the quarantine, the mark last, so
-// that it can be repeated after a crash. If there is an earlier quarantine, the
-// member was never repaired: that one is kept, and the newer data is deleted.
-func (d directory) finishQuarantine() error {
-	if reason, err := d.readReason(corruptName); reason == "" {
-		return err
-	}
-	earlierReason, err := d.readQuarantineReason()
-	if err != nil {
-		return err
-	}
-	segments, err := d.listNames(segmentsName)
-	if err != nil {
-		return err
-	}
-	names := []string{formatName, checkpointName}
-	for _, name := range segments {
-		names = append(names, filepath.Join(segmentsName, name))
-	}
-	if _, err := d.readSmallFile(identityName); errors.Is(err, ErrCorrupt) {
-		names = append(names, identityName)
-	}
-	if err := d.moveToQuarantine(names, earlierReason != ""); err != nil {
-		return err
-	}
-	return d.moveToQuarantine([]string{corruptName}, earlierReason != "")
-}
-
-func (d directory) moveToQuarantine(names []string, shouldDelete bool) error {
-	if err := d.fileSystem.MakeDirectory(d.getPath(quarantineName)); err != nil {
-		return err
-	}
-	for _, name := range names {
-		var err error
-		if shouldDelete {
-			err = d.fileSystem.Remove(d.getPath(name))
-		} else {
-			err = d.fileSystem.Rename(d.getPath(name), d.getPath(quarantineName, filepath.Base(name)))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	for _, name := range []string{quarantineName, segmentsName, ""} {
-		if err := d.fileSystem.SyncDirectory(d.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
-// discardQuarantine removes the reason last, so that a restart repeats an
-// interrupted removal.
-func (d directory) discardQuarantine() error {
-	names, err := d.listNames(quarantineName)
-	if err != nil {
-		return err
-	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == corruptName }) {
-		if err := d.fileSystem.Remove(d.getPath(quarantineName, name)); err != nil {
-			return err
-		}
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	if err := d.fileSystem.SyncDirectory(d.getPath(quarantineName)); err != nil {
-		return err
-	}
-	if err := vfs.RemoveIfPresent(d.fileSystem, d.getPath(quarantineName, corruptName)); err != nil {
-		return err
-	}
-	return d.fileSystem.Remove(d.getPath(quarantineName))
 }

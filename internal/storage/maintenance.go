@@ -35,15 +35,16 @@ const (
 	maxPause = 20 * time.Millisecond
 	// minPause is the shortest pause that is worth a timer.
 	minPause = time.Millisecond
-	// noSpaceInterval is the delay of a retry on a full disk.
-	noSpaceInterval = 5 * time.Second
+	// retryInterval is the delay after a transient error.
+	retryInterval = 5 * time.Second
 )
 
 type maintenanceState struct {
-	checkpoint *checkpoint
-	relocator  *mvcc.Relocator
-	release    releaseState
-	repair     repairState
+	checkpoint   *checkpoint
+	relocator    *mvcc.Relocator
+	release      releaseState
+	verification checkpointVerification
+	repair       repairState
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
 	repairedValueCount atomic.Int64
 	// deferredVictims are the segments that exceeded the last cleaning budget.
@@ -69,7 +70,7 @@ type maintenanceState struct {
 // Maintain does one bounded step of background work and reports whether there
 // was any: sizing the pool of free files, checkpointing, trimming compacted
 // history, loading values after a restart, repairing or cleaning. An error for which
-// vfs.IsNoSpace is true is temporary. One that matches ErrCorrupt calls for MarkCorrupt.
+// vfs.IsTransient is true leaves the step to the next call. Any other is final.
 func (s *Storage) Maintain() (didWork bool, err error) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -92,8 +93,8 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	s.mutex.Unlock()
 
 	started := s.config.Now()
-	// The writer creates a file itself if the disk is too full for a spare one.
-	if didWork, err := s.log.RefillPool(); !vfs.IsNoSpace(err) && (didWork || err != nil) {
+	// The writer creates a file itself if there is no spare one.
+	if didWork, err := s.log.RefillPool(); !vfs.IsTransient(err) && (didWork || err != nil) {
 		s.maintenance.writeDuration += s.config.Now() - started
 		return true, err
 	}
@@ -132,7 +133,7 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if s.isLogTooLong() {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
-	return false, nil
+	return s.stepVerification()
 }
 
 // getMinReclaimBytes returns the least garbage that is worth any work.
@@ -172,7 +173,7 @@ func (s *Storage) getReclaimCause() checkpointCause {
 func (s *Storage) signalMaintenance() { wait.Notify(s.maintenanceSignal) }
 
 // RunMaintenance calls Maintain in real time until ctx ends, when it returns nil,
-// or until an error other than a full disk. It pauses for as long as it has
+// or until an error that is not transient. It pauses for as long as it has
 // written, so that the log has the disk to itself at least half of the time.
 func (s *Storage) RunMaintenance(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -180,9 +181,9 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 		var pause time.Duration
 		var signal <-chan struct{}
 		switch {
-		case vfs.IsNoSpace(err):
-			s.config.Logger.Warn("the disk is too full for maintenance", "error", err)
-			pause = noSpaceInterval
+		case vfs.IsTransient(err):
+			s.config.Logger.Warn("a maintenance step failed and will be repeated", "error", err)
+			pause = retryInterval
 		case mvcc.IsLocalFailure(err):
 			s.config.Logger.Warn("maintenance cannot read a value, and will retry", "error", err)
 			pause = idleInterval

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -14,8 +13,8 @@ import (
 
 // Open locks config.Directory, creating it if needed, loads the checkpoint and
 // replays the log. Corrupt data is moved to a quarantine, after which the
-// directory opens empty and stale; see GetQuarantineReason. The error matches
-// vfs.ErrLocked, ErrEtcdDirectory or version.ErrUnsupported where they apply.
+// directory opens empty and stale; see ListQuarantines. The error matches vfs.ErrLocked,
+// ErrEtcdDirectory, ErrBrokenInvariant or version.ErrUnsupported where they apply.
 func Open(config Config) (*Storage, error) {
 	config = config.applyDefaults()
 	s := &Storage{
@@ -41,8 +40,11 @@ func (s *Storage) open() (err error) {
 	if err := s.directory.prepare(); err != nil {
 		return err
 	}
+	if err := s.directory.checkDivergence(); err != nil {
+		return err
+	}
 	end, err := s.recoverData()
-	if errors.Is(err, ErrCorrupt) {
+	if needsQuarantine(err) {
 		if err := s.directory.markCorrupt(err.Error()); err != nil {
 			return err
 		}
@@ -51,13 +53,13 @@ func (s *Storage) open() (err error) {
 		end, err = s.recoverData()
 	}
 	if err != nil {
+		return ClassifyError(err)
+	}
+	if s.quarantines, _, err = s.directory.listQuarantines(); err != nil {
 		return err
 	}
-	if s.quarantineReason, err = s.directory.readQuarantineReason(); err != nil {
-		return err
-	}
-	if s.quarantineReason != "" {
-		s.config.Logger.Error("corrupt data is in quarantine", "directory", s.directory.getPath(quarantineName), "cause", s.quarantineReason)
+	for _, quarantine := range s.quarantines {
+		s.config.Logger.Error("corrupt data is in quarantine", "directory", quarantine.Path, "cause", quarantine.Reason)
 	}
 	s.beginRun(end)
 	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
@@ -111,6 +113,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		trimmedRevision: -1,
 		hasTransferred:  replay.hasTransferred,
 	}
+	s.maintenance.verification.reset(manifest.blockChecksum, s.config.Now())
 	return end, nil
 }
 

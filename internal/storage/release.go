@@ -87,12 +87,8 @@ func (r *releaseState) closeReplacedCheckpoint() {
 // replaceCheckpoint publishes the temporary checkpoint, and leaves the space of the previous one to stepRelease.
 func (s *Storage) replaceCheckpoint() (err error) {
 	path := s.directory.getPath(checkpointName)
-	var previous vfs.File
-	if s.checkpointBytes.Load() > 0 {
-		if previous, err = s.config.FS.Open(path, 0); err != nil {
-			return err
-		}
-	}
+	// If it is missing or does not open, the rename releases its space at once.
+	previous, _ := s.config.FS.Open(path, 0)
 	r := &s.maintenance.release
 	r.closeReplacedCheckpoint()
 	r.replacedCheckpoint = previous

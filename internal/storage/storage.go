@@ -45,11 +45,11 @@ type Storage struct {
 	// loggedApplied is the highest applied index that a record names.
 	loggedApplied uint64
 	// transferAddress is that of the last transfer record.
-	transferAddress  uint64
-	records          []wal.Record
-	headers          []byte
-	identity         []byte
-	quarantineReason string
+	transferAddress uint64
+	records         []wal.Record
+	headers         []byte
+	identity        []byte
+	quarantines     []Quarantine
 
 	// identityMutex serializes WriteIdentity.
 	identityMutex sync.Mutex
@@ -146,7 +146,7 @@ func (s *Storage) appendStaged() recordLocation {
 func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
 
 // WriteBatch writes the oldest buffered records and reports whether a batch
-// awaits SyncBatch. After an error for which vfs.IsNoSpace is true, nothing is
+// awaits SyncBatch. After an error for which vfs.IsTransient is true, nothing is
 // lost and it can be called again. Any other error is final.
 func (s *Storage) WriteBatch() (bool, error) {
 	didWrite, err := s.log.WriteBatch()
@@ -294,28 +294,6 @@ func (s *Storage) WriteIdentity(identity []byte) error {
 	return nil
 }
 
-// MarkCorrupt makes the next Open quarantine the data, with reason as the cause.
-func (s *Storage) MarkCorrupt(reason string) error { return s.directory.markCorrupt(reason) }
-
-// GetQuarantineReason returns why data was moved to the quarantine subdirectory,
-// by this Open or an earlier one. It is empty if there is no such data.
-func (s *Storage) GetQuarantineReason() string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.quarantineReason
-}
-
-// DiscardQuarantine deletes the quarantined data, if any.
-func (s *Storage) DiscardQuarantine() error {
-	if err := s.directory.discardQuarantine(); err != nil {
-		return fmt.Errorf("discard the quarantined data: %w", err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.quarantineReason = ""
-	return nil
-}
-
 // Close writes what is buffered and then calls CloseWithoutFlush. The writer and
 // maintenance must have stopped.
 func (s *Storage) Close() error {
@@ -344,6 +322,7 @@ func (s *Storage) CloseWithoutFlush() {
 		return
 	}
 	s.closeCheckpointWriter()
+	s.maintenance.verification.closeFile()
 	s.maintenance.release.closeReplacedCheckpoint()
 	s.closeData()
 	s.marker.replace(nil)

@@ -13,15 +13,36 @@ import (
 	"steadykv/test/workload"
 )
 
-func TestFailedSyncIsRepairedFromPeers(t *testing.T) {
-	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+// recoverFromFailedSync requires that members, whose syncs fail, restart by themselves
+// and keep their data once the fault is cleared.
+func recoverFromFailedSync(t *testing.T, cluster *harness.Cluster, members ...*harness.Member) {
+	for _, member := range members {
+		harness.WaitUntil(t, member.Name+" has restarted and names the error", func() bool {
+			status := cluster.ReadStatus(member)
+			return status.Phase == "loading" && strings.Contains(strings.Join(status.Errors, ""), "input/output error")
+		})
+	}
+	for _, member := range members {
+		cluster.SetFault(member, harness.Fault{})
+	}
+	for _, member := range members {
+		cluster.WaitForMembers(member)
+		if cluster.CountInLog(member, "quarantine") > 0 || cluster.CountInLog(member, "imported the current state") > 0 {
+			t.Errorf("%s replaced its data after a failed sync", member.Name)
+		}
+		if strings.Contains(string(cluster.GetHTTP(member, "/metrics")), "\nsteadykv_last_repair_timestamp_seconds 0\n") {
+			t.Errorf("the metrics of %s do not report the failed sync", member.Name)
+		}
+	}
+}
+
+func TestMemberRestartsOnItsDataAfterFailedSync(t *testing.T) {
+	cluster, load := startLoadedCluster(t, 3, workload.Options{}, largeLogFlag)
 	leader := cluster.WaitForLeader()
 	for _, member := range []*harness.Member{leader, cluster.ListOthers(leader)[0]} {
 		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncError: true}})
-		// The member restarts itself, and exits because it cannot open the disk.
-		harness.WaitUntil(t, member.Name+" exits", func() bool { return !member.IsRunning() })
 		load.WaitForWrites(progressWrites)
-		cluster.StartMembers(member)
+		recoverFromFailedSync(t, cluster, member)
 	}
 	load.Finish()
 }
@@ -30,7 +51,7 @@ func TestFailedSyncIsRepairedFromPeers(t *testing.T) {
 func TestFailedSyncOnEveryMemberLosesNothing(t *testing.T) {
 	for _, memberCount := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
-			cluster, load := startLoadedCluster(t, memberCount, workload.Options{})
+			cluster, load := startLoadedCluster(t, memberCount, workload.Options{}, largeLogFlag)
 			// Hung disks make the next sync of every member the one that fails.
 			for _, fault := range []vfs.DiskFault{{Hang: true}, {SyncError: true}} {
 				for _, member := range cluster.Members {
@@ -38,11 +59,8 @@ func TestFailedSyncOnEveryMemberLosesNothing(t *testing.T) {
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
-			// A disk that works again lets a member record that its data is corrupt.
-			for _, member := range cluster.Members {
-				clearFault(t, member)
-			}
-			time.Sleep(1500 * time.Millisecond)
+			recoverFromFailedSync(t, cluster, cluster.Members...)
+			load.WaitForWrites(progressWrites)
 			cluster.Kill()
 			cluster.StartMembers(cluster.Members...)
 			load.Finish()

@@ -101,19 +101,20 @@ func TestFailedMaintenanceSyncEndsAcknowledgements(t *testing.T) {
 	defer cancel()
 	writer.Go(func() {
 		for ctx.Err() == nil {
-			hasDiskFailed := failing.node.Load().hasDiskFailed.Load()
+			hasDiskFailed := failing.Err() != nil
 			if err := putValue(ctx); err == nil && hasDiskFailed {
 				t.Error("a write that began after the failed sync was committed")
 				return
 			} else if err != nil {
-				_ = wait.Sleep(ctx, noSpaceRetryInterval)
+				_ = wait.Sleep(ctx, writeRetryInterval)
 			}
 		}
 	})
 	select {
-	case <-failing.Done():
+	case <-failing.DiskFailed():
+		time.Sleep(3 * time.Second) // The member runs on, and the writer checks each write.
 	case <-time.After(testTimeout):
-		t.Fatalf("the member still runs %v after its checkpoints began to fail", testTimeout)
+		t.Fatalf("the member reports no failure %v after its checkpoints began to fail", testTimeout)
 	}
 	if err := failing.Err(); !errors.Is(err, syscall.EIO) {
 		t.Errorf("error = %v, expected %v", err, syscall.EIO)

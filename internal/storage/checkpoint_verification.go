@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"steadykv/internal/vfs"
+)
+
+// verificationInterval is how long a checkpoint stays unread. A busy member replaces
+// it sooner. Damage that only the next Open finds costs the whole directory.
+const verificationInterval = 10 * time.Minute
+
+// checkpointVerification reads the published checkpoint back in steps.
+type checkpointVerification struct {
+	// lastChecksum is that of the file's last block, which depends on all blocks.
+	lastChecksum uint32
+	dueTime      time.Duration
+	// file is nil between two passes.
+	file      vfs.File
+	reader    blockReader
+	isDamaged bool
+}
+
+// reset ends the pass in progress and schedules one for the checkpoint with lastChecksum.
+func (v *checkpointVerification) reset(lastChecksum uint32, now time.Duration) {
+	v.closeFile()
+	*v = checkpointVerification{lastChecksum: lastChecksum, dueTime: now + verificationInterval}
+}
+
+func (v *checkpointVerification) closeFile() {
+	if v.file != nil {
+		v.reader.window.Reset(nil, 0)
+		v.file.Close()
+		v.file = nil
+	}
+}
+
+// readBlocks verifies about stepBytes more of the file at path.
+func (v *checkpointVerification) readBlocks(fileSystem vfs.FS, path string, stepBytes int) (isDone bool, err error) {
+	if v.file == nil {
+		if v.file, err = fileSystem.Open(path, vfs.Direct|vfs.DropCache); err != nil {
+			return false, err
+		}
+		fileBytes, err := v.file.Size()
+		if err != nil {
+			return false, err
+		}
+		v.reader = blockReader{checksum: baseFormatVersion}
+		v.reader.window.Reset(v.file, fileBytes)
+	}
+	for limit := v.reader.offset + int64(stepBytes); !isDone && v.reader.offset < limit; {
+		if _, err := v.reader.readBlock(); err != nil {
+			return false, err
+		}
+		isDone = v.reader.checksum == v.lastChecksum
+	}
+	return isDone, nil
+}
+
+// stepVerification reads a part of the checkpoint if a pass is due, and replaces a damaged one from memory.
+func (s *Storage) stepVerification() (didWork bool, err error) {
+	v, started := &s.maintenance.verification, s.config.Now()
+	if v.isDamaged {
+		return true, s.beginCheckpoint(causeDamage)
+	}
+	if started < v.dueTime || s.checkpointBytes.Load() == 0 {
+		return false, nil
+	}
+	isDone, err := v.readBlocks(s.config.FS, s.directory.getPath(checkpointName), s.config.StepBytes)
+	s.maintenance.writeDuration += s.config.Now() - started
+	if isDone {
+		v.reset(v.lastChecksum, started)
+	}
+	if err == nil {
+		return true, nil
+	}
+	if v.closeFile(); vfs.IsTransient(err) && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	s.config.Logger.Error("the checkpoint is damaged; writing a new one from memory", "error", err)
+	v.isDamaged = true
+	return true, nil
+}

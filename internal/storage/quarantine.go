@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/vfs"
+)
+
+// maxQuarantineCount bounds the directories that did not open and await one repair.
+const maxQuarantineCount = 8
+
+// Quarantine is a subdirectory with the files of a data directory that did not open.
+type Quarantine struct{ Path, Reason string }
+
+// getQuarantineName returns "quarantine", "quarantine-2" and so on, for index 0, 1 and so on.
+func getQuarantineName(index int) string {
+	if index == 0 {
+		return quarantineName
+	}
+	return fmt.Sprintf("%s-%d", quarantineName, index+1)
+}
+
+// ListQuarantines returns what this Open or an earlier one has moved aside, oldest
+// first. The caller must not modify the result.
+func (s *Storage) ListQuarantines() []Quarantine {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.quarantines
+}
+
+// GetQuarantineReason returns the reason of the oldest quarantine, or "" if there is none.
+func (s *Storage) GetQuarantineReason() string {
+	if quarantines := s.ListQuarantines(); len(quarantines) > 0 {
+		return quarantines[0].Reason
+	}
+	return ""
+}
+
+// DiscardQuarantinesIfRepaired deletes the quarantines once the member with status is
+// promoted and has its history on disk again. Until then they may hold the last copy of some data.
+func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
+	quarantines := s.ListQuarantines()
+	if len(quarantines) == 0 || !status.IsPromoted || status.DiskStatus != raft.DiskVerified ||
+		!s.machine.Store().HasCompleteHistory() || !s.IsTransferDurable() {
+		return nil
+	}
+	for _, quarantine := range quarantines {
+		if err := s.directory.discardQuarantine(filepath.Base(quarantine.Path)); err != nil {
+			return fmt.Errorf("delete %q: %w", quarantine.Path, err)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.quarantines = nil
+	return nil
+}
+
+// readReason returns the text in the file name, or "" if the file is missing.
+func (d directory) readReason(name string) (string, error) {
+	reason, err := d.readSmallFile(name)
+	if errors.Is(err, ErrCorrupt) || reason != nil && len(reason) == 0 {
+		return "unknown cause", nil
+	}
+	return string(reason), err
+}
+
+// listQuarantines returns the complete quarantines, and the name for the next one, or "" if none is free.
+func (d directory) listQuarantines() (quarantines []Quarantine, freeName string, err error) {
+	for index := range maxQuarantineCount {
+		name := getQuarantineName(index)
+		reason, err := d.readReason(filepath.Join(name, corruptName))
+		switch {
+		case err != nil:
+			return nil, "", err
+		case reason != "":
+			quarantines = append(quarantines, Quarantine{d.getPath(name), reason})
+		case freeName == "":
+			freeName = name
+		}
+	}
+	return quarantines, freeName, nil
+}
+
+func (d directory) markCorrupt(reason string) error {
+	if err := d.writeSmallFile(corruptName, []byte(reason)); err != nil {
+		return fmt.Errorf("mark the data directory as corrupt: %w", err)
+	}
+	return nil
+}
+
+// finishQuarantine does nothing unless the directory is marked corrupt. It then
+// moves everything but an intact identity into a new quarantine, the mark last, so
+// that it can be repeated after a crash.
+func (d directory) finishQuarantine() error {
+	if reason, err := d.readReason(corruptName); reason == "" {
+		return err
+	}
+	_, destination, err := d.listQuarantines()
+	if err != nil {
+		return err
+	}
+	if destination == "" {
+		return fmt.Errorf("%w, and %d quarantines exist already; check the device, and move them elsewhere", ErrCorrupt, maxQuarantineCount)
+	}
+	segments, err := d.listNames(segmentsName)
+	if err != nil {
+		return err
+	}
+	names := []string{formatName, checkpointName}
+	for _, name := range segments {
+		names = append(names, filepath.Join(segmentsName, name))
+	}
+	if _, err := d.readSmallFile(identityName); errors.Is(err, ErrCorrupt) {
+		names = append(names, identityName)
+	} else if err != nil {
+		return err
+	}
+	if err := d.moveFiles(names, destination); err != nil {
+		return err
+	}
+	return d.moveFiles([]string{corruptName}, destination)
+}
+
+// moveFiles durably moves those of names that exist into the subdirectory destination.
+func (d directory) moveFiles(names []string, destination string) error {
+	if err := d.fileSystem.MakeDirectory(d.getPath(destination)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := d.fileSystem.Rename(d.getPath(name), d.getPath(destination, filepath.Base(name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, name := range []string{destination, segmentsName, ""} {
+		if err := d.fileSystem.SyncDirectory(d.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardQuarantine removes the reason last, so that a restart repeats an
+// interrupted removal.
+func (d directory) discardQuarantine(subdirectory string) error {
+	names, err := d.listNames(subdirectory)
+	if len(names) == 0 {
+		return err
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == corruptName }) {
+		if err := d.fileSystem.Remove(d.getPath(subdirectory, name)); err != nil {
+			return err
+		}
+	}
+	if err := d.fileSystem.SyncDirectory(d.getPath(subdirectory)); err != nil {
+		return err
+	}
+	if err := vfs.RemoveIfPresent(d.fileSystem, d.getPath(subdirectory, corruptName)); err != nil {
+		return err
+	}
+	return d.fileSystem.Remove(d.getPath(subdirectory))
+}
