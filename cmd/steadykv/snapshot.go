@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -37,8 +36,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	addSourceFlags(command, &options.Source)
-	flags.Uint64Var(&options.BumpRevision, "bump-revision", 0, "Amount to add to the revision. Requires --mark-compacted.")
-	flags.BoolVar(&marksCompacted, "mark-compacted", false, "Mark the history before the bumped revision as compacted. Requires --bump-revision.")
+	flags.Uint64Var(&options.BumpRevision, "bump-revision", backup.DefaultBumpRevision,
+		"Amount to add to the revision; earlier history counts as compacted. 0 keeps revisions and history, and is safe only if no write followed the backup.")
+	flags.BoolVar(&marksCompacted, "mark-compacted", false, "Accepted as in etcdutl. Every bump implies it.")
 	// These are parsed as the server parses them.
 	memberFlags := [][2]string{
 		{"data-dir", "Directory to create (default NAME.steadykv)."},
@@ -52,8 +52,8 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		flags.String(flag[0], "", flag[1])
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if marksCompacted != (options.BumpRevision > 0) {
-			return errors.New("--bump-revision and --mark-compacted must be used together")
+		if flags.Changed("mark-compacted") && marksCompacted != (options.BumpRevision > 0) {
+			return fmt.Errorf("--mark-compacted=%t contradicts --bump-revision=%d: history is compacted exactly if the bump is not 0", marksCompacted, options.BumpRevision)
 		}
 		var memberArguments []string
 		for _, flag := range memberFlags {

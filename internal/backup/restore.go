@@ -20,6 +20,10 @@ import (
 	"steadykv/internal/storage"
 )
 
+// DefaultBumpRevision exceeds the revisions of 57 days at 200,000 writes/s. It is a
+// constant, because members that restore one backup separately must agree on it.
+const DefaultBumpRevision = 1_000_000_000_000
+
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Source Source

@@ -151,7 +151,7 @@ func TestRestoredClusterEqualsItsSourceAtEveryRevision(t *testing.T) {
 			}
 
 			cluster := harness.NewCluster(t, harness.Options{MemberCount: 3})
-			restoreMembers(t, saveSnapshot(t, sourceCluster, "--user=root:first"), cluster.Members)
+			restoreMembers(t, saveSnapshot(t, sourceCluster, "--user=root:first"), cluster.Members, "--bump-revision=0")
 			cluster.StartMembers(cluster.Members...)
 			source, restored := newRootClient(t, sourceCluster), newRootClient(t, cluster)
 			compareRevisions(t, source, restored, compactRevision, lastRevision)
@@ -203,7 +203,7 @@ func TestBackupUnderLoadHasEveryAcknowledgedWrite(t *testing.T) {
 	cancel()
 
 	cluster := harness.NewCluster(t, harness.Options{})
-	restoreMembers(t, path, cluster.Members)
+	restoreMembers(t, path, cluster.Members, "--bump-revision=0")
 	cluster.StartMembers(cluster.Members...)
 	restored := cluster.NewClient()
 	revision := putKey(t, restored, "new") - 1
@@ -216,6 +216,22 @@ func TestBackupUnderLoadHasEveryAcknowledgedWrite(t *testing.T) {
 // https://github.com/etcd-io/etcd/issues/16028
 func TestRevisionBumpEndsOldWatchesAsCompacted(t *testing.T) {
 	t.Parallel()
+	for _, flags := range [][]string{nil, {"--mark-compacted"}, {"--bump-revision=1000000"}, {"--bump-revision=1000000", "--mark-compacted"}} {
+		t.Run(fmt.Sprint(flags), func(t *testing.T) { checkOldWatchEndsAsCompacted(t, flags) })
+	}
+}
+
+func TestContradictoryBumpFlagsAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []string{"--bump-revision=0 --mark-compacted", "--mark-compacted=false"} {
+		output, err := exec.Command(harness.BuildSteadykv(t), strings.Fields("snapshot restore absent.db "+flags)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "contradicts --bump-revision") {
+			t.Errorf("%s printed %q with error %v, expected a refusal", flags, output, err)
+		}
+	}
+}
+
+func checkOldWatchEndsAsCompacted(t *testing.T, restoreFlags []string) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	client := cluster.NewClient()
 	watch := client.Watch(harness.NewContext(t), "", clientv3.WithPrefix(), clientv3.WithRev(putKey(t, client, "saved")))
@@ -229,7 +245,7 @@ func TestRevisionBumpEndsOldWatchesAsCompacted(t *testing.T) {
 		seenRevision = events[len(events)-1].Kv.ModRevision
 	}
 	cluster.Kill()
-	restoreMembers(t, path, cluster.Members, "--bump-revision=1000000", "--mark-compacted")
+	restoreMembers(t, path, cluster.Members, restoreFlags...)
 	cluster.StartMembers(cluster.Members...)
 	if response := <-watch; !errors.Is(response.Err(), rpctypes.ErrCompacted) {
 		t.Fatalf("the old watch got %+v, expected the compacted error", response)
@@ -293,6 +309,9 @@ func TestMemberAddedAfterAnExportAndRestoreReceivesTheState(t *testing.T) {
 	if actual := readKeys(t, cluster.NewClient(added), 0); !proto.Equal(actual, expected) {
 		t.Fatalf("the added member has {%v}, expected {%v}", actual, expected)
 	}
+	// The import moved the added member's revision from 1 past the bump.
+	revision = putKey(t, client, "new")
+	readEvents(t, cluster.NewClient(added), revision, revision)
 }
 
 // A member that joined its old cluster still has this flag in its manifest, and etcd ignores it after a restore.
