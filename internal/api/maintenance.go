@@ -43,6 +43,9 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		response.Errors = append(response.Errors, alarm.String())
 	}
 	response.Errors = append(response.Errors, current.Errors...)
+	if err := s.member.CheckHistory(); err != nil {
+		response.Errors = append(response.Errors, err.Error())
+	}
 	return response, nil
 }
 
@@ -70,6 +73,10 @@ func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest)
 	if request.Action == pb.AlarmRequest_GET {
 		if err := s.member.WaitLinearizable(ctx); err != nil {
 			return nil, err
+		}
+		// `etcdctl endpoint health` reads a key and lists the alarms. Only this call can fail without harm to applications.
+		if err := s.member.CheckHistory(); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 		response := &pb.AlarmResponse{Header: s.newCurrentHeader()}
 		for _, alarm := range convertAlarms(s.listAlarms()) {

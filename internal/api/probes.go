@@ -17,7 +17,7 @@ import (
 // probeTimeout bounds the linearizable read of a probe.
 const probeTimeout = 3 * time.Second
 
-// probeCheck is one named check of /livez or /readyz. The names are etcd's.
+// probeCheck is one named check of /livez or /readyz. The names are etcd's, except "history".
 type probeCheck struct {
 	name string
 	run  func(context.Context) error
@@ -25,9 +25,11 @@ type probeCheck struct {
 
 func (s *Server) registerProbes(mux *http.ServeMux) {
 	isAlive := probeCheck{"serializable_read", s.checkAlive}
+	// This check comes last, because an empty member has complete history until its import starts.
+	hasHistory := probeCheck{"history", func(context.Context) error { return s.member.CheckHistory() }}
 	for name, checks := range map[string][]probeCheck{
 		"livez":  {isAlive},
-		"readyz": {{"data_corruption", s.checkCorruption}, isAlive, {"linearizable_read", s.checkServing}, {"non_learner", s.checkVoter}},
+		"readyz": {{"data_corruption", s.checkCorruption}, isAlive, {"linearizable_read", s.checkServing}, {"non_learner", s.checkVoter}, hasHistory},
 	} {
 		mux.Handle("GET /"+name, newProbeHandler(checks))
 		for _, check := range checks {
@@ -120,8 +122,8 @@ func (s *Server) findHealthProblem(request *http.Request) string {
 			return "ALARM " + name
 		}
 	}
-	check := s.checkAlive
-	if query.Get("serializable") != "true" {
+	check, isReadiness := s.checkAlive, query.Get("serializable") != "true"
+	if isReadiness {
 		if s.member.GetView().Leader == 0 {
 			return "RAFT NO LEADER"
 		}
@@ -129,6 +131,9 @@ func (s *Server) findHealthProblem(request *http.Request) string {
 	}
 	if err := check(request.Context()); err != nil {
 		return "RANGE ERROR:" + err.Error()
+	}
+	if err := s.member.CheckHistory(); err != nil && isReadiness && !slices.Contains(query["exclude"], "history") {
+		return err.Error()
 	}
 	return ""
 }

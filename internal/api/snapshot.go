@@ -24,6 +24,10 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if err := s.member.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
+	// Without a peer that has the history, a backup with less of it is better than none.
+	if s.member.CheckHistory() != nil {
+		return errNeedsPeer
+	}
 	sender := &snapshotSender{stream: stream, stallTimer: time.NewTimer(snapshotStallTimeout), header: s.newCurrentHeader()}
 	done := make(chan error, 1)
 	// Only the return of the handler interrupts a blocked Send.

@@ -44,11 +44,14 @@ const (
 
 // Write writes a backup of the current state of machine, with its retained
 // history, to destination. Writes and compactions continue meanwhile, but the
-// history that the backup needs is not freed until Write returns.
+// history that the backup needs is not freed until Write returns. History that
+// machine has not backfilled is marked as compacted.
 func Write(destination io.Writer, machine *state.Machine) error {
 	capture, view := machine.OpenView()
 	defer view.Close()
 	capture.Auth = capture.Auth.WithoutTokenKey()
+	capture.CompactRevision = view.GetHistoryStart()
+	capture.Revision = max(capture.Revision, capture.CompactRevision)
 
 	digest := sha256.New()
 	body := &countingWriter{Writer: io.MultiWriter(destination, digest)}
@@ -81,7 +84,7 @@ func writeRecords(destination io.Writer, capture *state.Capture, view *mvcc.View
 	if err := writeRecord(state.AppendCapture(nil, capture)); err != nil {
 		return err
 	}
-	err = view.ScanVersions(true, func(version mvcc.Version) error {
+	err = view.ScanVersionsFrom(capture.CompactRevision, func(version mvcc.Version) error {
 		record = appendVersion(record[:0], version)
 		return writeRecord(record)
 	})

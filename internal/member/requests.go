@@ -119,6 +119,9 @@ func (m *Member) ChangeMembership(ctx context.Context, change raft.Change) error
 	if err := change.Validate(m.Machine().Applied().Configuration); err != nil {
 		return err
 	}
+	if err := m.node.Load().checkChangeKeepsHistory(ctx, change); err != nil {
+		return err
+	}
 	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ChangeMembership(change, c.onAnswer) })
 	return err
 }

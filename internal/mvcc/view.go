@@ -132,11 +132,26 @@ type Version struct {
 // by key and then revision: all retained ones if includeHistory, or else the
 // live keys. visit may keep the slices.
 func (v *View) ScanVersions(includeHistory bool, visit func(Version) error) error {
-	compactRevision := v.revision + 1
 	if includeHistory {
-		if compactRevision = v.compactRevision; !v.transfer.hasChangesFrom(compactRevision) {
-			return ErrHistoryUnavailable
-		}
+		return v.ScanVersionsFrom(v.compactRevision, visit)
+	}
+	return v.ScanVersionsFrom(v.revision+1, visit)
+}
+
+// GetHistoryStart returns the compact revision or, if a backfill is pending, the
+// revision from which the view's history is complete. That can be Revision()+1.
+func (v *View) GetHistoryStart() int64 {
+	if v.transfer.hasChangesFrom(v.compactRevision) {
+		return v.compactRevision
+	}
+	return v.transfer.cutoverRevision + 1
+}
+
+// ScanVersionsFrom is ScanVersions for the versions that are retained at
+// compactRevision, which must be at least the view's.
+func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error) error {
+	if !v.transfer.hasChangesFrom(compactRevision) {
+		return ErrHistoryUnavailable
 	}
 	var cursor scanCursor
 	var items []item

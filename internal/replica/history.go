@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
 
@@ -18,6 +21,52 @@ func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.serving.mode != ModeServe || r.serving.lag > maxBackfillLag
+}
+
+// listHistoryHolders returns the members that report complete history, this one included.
+// A member that is not promoted may have the complete history of an old or empty state.
+func (r *Replica) listHistoryHolders() (ids []uint64) {
+	if r.status.IsPromoted && r.environment.HasCompleteHistory {
+		ids = append(ids, r.id)
+	}
+	for _, peer := range r.rankPeers(true) {
+		if peer.Report.IsPromoted {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
+// IsHistoryUnreachable reports whether this member has served for lostHistoryDelay
+// without a source for its backfill. All running members may be in that state at
+// once, so nothing may wait for the backfill then.
+func (r *Replica) IsHistoryUnreachable() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.runningTime-r.importState.historyReachableAt >= lostHistoryDelay
+}
+
+// CheckChangeKeepsHistory refuses to promote a learner before its backfill ends, and
+// to remove the only running member with complete history.
+func (r *Replica) CheckChangeKeepsHistory(change raft.Change) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	holders, id := r.listHistoryHolders(), change.Member.ID
+	switch isHolder := slices.Contains(holders, id); {
+	case change.Type == raft.ChangePromote && len(holders) > 0 && !isHolder:
+		return fmt.Errorf("%w: %x has not copied the history", raft.ErrLearnerNotReady, id)
+	case change.Type == raft.ChangeRemove && len(holders) == 1 && isHolder && len(r.rankPeers(false)) > 0:
+		return fmt.Errorf("%x is the only running member with the complete history: wait until another passes /readyz, or compact the history", id)
+	}
+	return nil
+}
+
+// updateHistory runs once per tick.
+func (r *Replica) updateHistory() {
+	if r.environment.HasCompleteHistory || r.serving.mode == ModeRedirect || len(r.rankPeers(true)) > 0 {
+		r.importState.historyReachableAt = r.runningTime
+	}
+	r.compactLostHistory()
 }
 
 // compactLostHistory makes the leader compact the history that no member has.

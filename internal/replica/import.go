@@ -26,6 +26,8 @@ type importState struct {
 	// leaderConfiguration, if not nil, names the sources of the import. The members
 	// in the local log may all have been replaced or have moved.
 	leaderConfiguration *raft.Configuration
+	// historyReachableAt is the running time from which IsHistoryUnreachable counts.
+	historyReachableAt time.Duration
 }
 
 // announceConfiguration sends the leader's configuration to the members that need an import.
@@ -85,6 +87,8 @@ func (r *Replica) FinishImport() {
 	position := r.config.Machine.Applied()
 	r.core.FinishImport(position)
 	r.importState.isActive, r.importState.isDrained, r.importState.minIndex, r.importState.leaderConfiguration = false, false, 0, nil
+	// No report may combine the coming promotion with the history from before the import.
+	r.environment.HasCompleteHistory = r.config.Machine.Store().HasCompleteHistory()
 	r.reportApplied(appliedProgress{position.Index, position.Term}, nil)
 	r.absorbApplied()
 	r.keeper.Restart(r.leaseClock.Now(), r.config.Machine.Leases().List())

@@ -192,7 +192,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 		r.expireRequests()
 		r.publishIdentity()
 		r.updateHealth()
-		r.compactLostHistory()
+		r.updateHistory()
 	}
 	r.updateImport()
 	isBatchDue, hasRequests := r.isBatchDue(), false

@@ -28,7 +28,8 @@ func startWithoutHistory(receiver *testMember, sources []*testMember) {
 	for _, source := range sources {
 		source.setFaults(api.Faults{Link: slowLink})
 	}
-	startMembers([]*testMember{receiver})
+	receiver.start()
+	receiver.waitForMode(member.ModeServe)
 	receiver.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
 	t.Cleanup(func() { receiver.setFaults(api.Faults{}) })
 	for _, source := range sources {
