@@ -103,11 +103,25 @@ func newSnapshotStatusCommand() *cobra.Command {
 func newSnapshotExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export DATA_DIRECTORY FILE", Short: "Write a backup from a stopped member, after the quorum is lost", Args: requireArguments(2),
+		Long: "Write a backup from a stopped member's data directory, or from a quarantine in it, without changing it.\n\n" +
+			"Export every surviving member, and restore the file with the highest term and then the highest index.",
 	}
+	var options backup.ExportOptions
+	command.Flags().BoolVar(&options.AllowsIncomplete, "allow-incomplete", false, "Write the backup even if it lacks data, for example because of damage.")
+	command.Flags().BoolVar(&options.IsCommittedOnly, "committed-only", false,
+		"Leave out the log entries whose commit the member had not recorded. They can hold acknowledged writes.")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		revision, err := backup.Export(command.Context(), arguments[0], arguments[1])
+		options.Directory, options.Path = arguments[0], arguments[1]
+		report, err := backup.Export(command.Context(), options)
+		for _, note := range report.Notes {
+			fmt.Fprintln(command.ErrOrStderr(), note)
+		}
+		for _, loss := range report.Losses {
+			fmt.Fprintln(command.ErrOrStderr(), "Missing:", loss)
+		}
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "Exported revision %d to %q.\n", revision, arguments[1])
+			fmt.Fprintf(command.OutOrStdout(), "Exported revision %d to %q. Its last log entry has term %d and index %d.\n",
+				report.Revision, options.Path, report.Position.Term, report.Position.Index)
 		}
 		return err
 	}

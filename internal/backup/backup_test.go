@@ -163,7 +163,7 @@ func TestInspectAndExportDescribeTheSameState(t *testing.T) {
 	directory, exported := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "exported")
 	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, source)), Directory: directory})
 	requireNoError(t, err)
-	_, err = Export(t.Context(), directory, exported)
+	_, err = Export(t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: directory}, Path: exported})
 	requireNoError(t, err)
 	summary, err := Inspect(t.Context(), Source{Path: exported})
 	requireNoError(t, err)

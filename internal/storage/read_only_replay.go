@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/vfs"
+	"steadykv/internal/wal"
+	"steadykv/internal/wire"
+)
+
+// replayPlan says how to continue from the state that a machine was loaded with.
+type replayPlan struct {
+	manifest manifest
+	start    wal.Start
+	// startsEarly means that start precedes the checkpoint, whose manifest is lost.
+	startsEarly bool
+	// stopCause, unless nil, is why no entry after stopIndex may be applied.
+	stopCause error
+	stopIndex uint64
+}
+
+// tolerantReplay is a replay that follows a replayPlan.
+type tolerantReplay struct {
+	replay
+	plan   replayPlan
+	loaded raft.Position
+	// end follows the address of the last record that was replayed.
+	end uint64
+	// hasApplyFailed means that the machine may hold a part of an entry's effects.
+	hasApplyFailed bool
+}
+
+// recoverState replays the log, as far as it can, on a machine that load has filled.
+func (r *directoryReader) recoverState(load func(*ReadOnly) (replayPlan, error)) (*ReadOnly, error) {
+	opened := &ReadOnly{log: wal.New(r.logConfig)}
+	opened.resetMachine()
+	plan, err := load(opened)
+	if err != nil {
+		opened.Close()
+		return nil, err
+	}
+	t := &tolerantReplay{
+		replay: replay{machine: opened.Machine, log: opened.log, manifest: plan.manifest, config: r.config},
+		plan:   plan, loaded: opened.Machine.Applied(), end: plan.start.FrameAddress,
+	}
+	end, cause := opened.log.Recover(plan.start, t.visitRecord)
+	t.end = max(t.end, end.Address)
+	if !t.hasApplyFailed {
+		cause = cmp.Or(t.applyUnconfirmed(opened, r.options.IsCommittedOnly), cause)
+	}
+	switch {
+	case vfs.IsTransient(cause):
+		err = cause
+	case t.hasApplyFailed && plan.stopCause == nil:
+		stopIndex := opened.Machine.Applied().Index
+		opened.Close()
+		return r.recoverState(func(opened *ReadOnly) (replayPlan, error) {
+			plan, err := load(opened)
+			plan.stopCause, plan.stopIndex = cause, stopIndex
+			return plan, err
+		})
+	case t.hasApplyFailed:
+		err = errors.New("two replays of the log failed at different entries: " + cause.Error())
+	default:
+		err = t.describeUnreachable(opened, r.logConfig, cause)
+	}
+	if err != nil {
+		opened.Close()
+		return nil, err
+	}
+	return opened, nil
+}
+
+func (r *ReadOnly) resetMachine() {
+	if r.Machine != nil {
+		r.Machine.Close()
+	}
+	r.Machine = state.NewMachine(state.Config{Store: mvcc.Config{Values: r.log}})
+}
+
+func (t *tolerantReplay) visitRecord(record wal.Record) (err error) {
+	reader := wire.NewReader(record.Header)
+	recordType, index, term := reader.Byte(), reader.Uvarint(), reader.Uvarint()
+	switch {
+	case record.Address < t.manifest.replayStart.address:
+	case t.plan.stopCause != nil && t.machine.Applied().Index >= t.plan.stopIndex:
+		err = t.plan.stopCause
+	case t.plan.startsEarly && recordType == recordTransfer:
+		// The checkpoint may include it. If not, the entries after its cutover do not follow.
+	case t.plan.startsEarly && recordType == recordEntry && (index <= t.loaded.Index || term < t.loaded.Term):
+		t.entries = nil
+	case recordType == recordApplied:
+		if record.Address == t.manifest.replayStart.address {
+			err = t.loadUnappliedEntries()
+		}
+		if err == nil {
+			err = t.applyAllowed(index)
+		}
+	default:
+		err = t.replay.visitRecord(record)
+	}
+	if err == nil {
+		t.end = record.Address + 1
+	}
+	return err
+}
+
+// applyAllowed is applyThrough, up to the plan's stopIndex.
+func (t *tolerantReplay) applyAllowed(index uint64) error {
+	maxIndex := uint64(math.MaxUint64)
+	if t.plan.stopCause != nil {
+		maxIndex = t.plan.stopIndex
+	}
+	if err := t.applyThrough(min(index, maxIndex)); err != nil {
+		t.hasApplyFailed = true
+		return err
+	}
+	if index > maxIndex {
+		return t.plan.stopCause
+	}
+	return nil
+}
+
+// applyUnconfirmed applies the entries after the last applied index in the log. A member
+// records that index only with its next write, so they include the last acknowledged ones.
+func (t *tolerantReplay) applyUnconfirmed(opened *ReadOnly, isCommittedOnly bool) error {
+	committedIndex, committedRevision, lastIndex := t.machine.Applied().Index, t.machine.Store().Revision(), t.getNextIndex()-1
+	if isCommittedOnly && lastIndex > committedIndex {
+		opened.Notes = append(opened.Notes, fmt.Sprintf("Log entries %d to %d are left out. They can hold acknowledged writes.", committedIndex+1, lastIndex))
+		return nil
+	}
+	err := t.applyAllowed(lastIndex)
+	if appliedIndex := t.machine.Applied().Index; appliedIndex > committedIndex {
+		opened.Notes = append(opened.Notes, fmt.Sprintf("Log entries %d to %d, after revision %d, are included although this member had not recorded "+
+			"their commit, because they can hold acknowledged writes.", committedIndex+1, appliedIndex, committedRevision))
+	}
+	return err
+}
+
+// describeUnreachable reports what follows the replayed log, which ended with cause.
+func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, logConfig wal.Config, cause error) error {
+	firstIndex, lastIndex := t.machine.Applied().Index+1, t.getNextIndex()-1
+	hasFrames, err := wal.ScanUnreachable(logConfig, t.end, func(record wal.Record) error {
+		if reader := wire.NewReader(record.Header); reader.Byte() == recordEntry {
+			lastIndex = max(lastIndex, reader.Uvarint())
+		}
+		return nil
+	})
+	if cause != nil {
+		entries := fmt.Sprintf("any log entries from %d on", firstIndex)
+		if lastIndex >= firstIndex {
+			entries = fmt.Sprintf("log entries %d to at least %d", firstIndex, lastIndex)
+		}
+		opened.Losses = append(opened.Losses, fmt.Sprintf("all later writes, in %s: %v", entries, cause))
+	} else if hasFrames {
+		opened.Notes = append(opened.Notes, fmt.Sprintf("The log ends in an unreadable write, which is left out. A crash leaves one, unacknowledged. "+
+			"If it was damaged later, acknowledged writes from log entry %d on can be missing.", firstIndex))
+	}
+	return err
+}
