@@ -30,6 +30,8 @@ const (
 	restartDelay = time.Second
 	// progressInterval is the period of the messages that keep systemd waiting for readiness.
 	progressInterval = 5 * time.Second
+	// historyPollInterval is the period at which a member that is not ready checks its backfill.
+	historyPollInterval = 100 * time.Millisecond
 )
 
 // runner holds what outlives a restart of the member.
@@ -137,20 +139,21 @@ func (r *runner) runMember(ctx context.Context) error {
 	return running.Err()
 }
 
-// reportReadiness returns once the member serves, fails or must stop. Until then
-// it extends systemd's start timeout, which would otherwise interrupt a catch-up.
+// reportReadiness returns once the member serves and has its history, fails or must stop. Until
+// then it extends systemd's start timeout, which would otherwise interrupt a catch-up.
 func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for {
 		mode, changed := running.GetMode()
-		if mode != member.ModeRedirect {
+		if mode != member.ModeRedirect && running.CheckHistory() == nil {
 			r.apiOptions.Logger.Info("ready to serve client requests", "client_urls", r.memberConfig.ClientURLs)
 			r.notify(daemon.SdNotifyReady + "\nSTATUS=serving")
 			return
 		}
 		select {
 		case <-changed:
+		case <-time.After(historyPollInterval):
 		case <-ticker.C:
 			status := running.Status()
 			r.notify("EXTEND_TIMEOUT_USEC=30000000\nSTATUS=" + status.Phase + " " + status.ModeReason + " " + status.CatchUp)

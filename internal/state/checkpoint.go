@@ -89,6 +89,9 @@ func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
 	return true, l.machine.loadTransferProgress(l.transferProgress)
 }
 
+// GetCapture returns the metadata, or nil until all its chunks are loaded.
+func (l *CheckpointLoader) GetCapture() *Capture { return l.capture }
+
 func (l *CheckpointLoader) loadMetadata(chunk []byte) (err error) {
 	reader := wire.NewReader(chunk)
 	isComplete := reader.Bool()
