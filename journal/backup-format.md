@@ -39,3 +39,10 @@ silently hold old data. That removed the usual recovery from a lost quorum, whic
 The test that grows a restored cluster of one timed out in `MemberAdd`, in one of three runs under the race detector. An
 added voter counts in no quorum until it has started, so check-quorum made the leader resign at its next tick, and the
 answer was lost whenever that tick came before the entry's sync. A change of voters now restarts the check-quorum timeout.
+
+## The default revision bump
+
+Without a bump, a watch that had seen a lost write received nothing after a restore for the test's 60 s. The earlier test always passed the flags.
+The usual 10^9 lasts 83 minutes at 200,000 writes/s. A bump from the clock would also separate two restores of one backup, but members restore
+at different times. So it is the constant 10^12: 57 days at that rate, and 9,000 restores until a revision exceeds a JSON client's 2^53.
+The cleaner visited each revision since its start, which a cutover can now make 10^12, so it starts at the compact revision.
