@@ -31,6 +31,9 @@ const (
 	chunkLast
 )
 
+// maxVersionChunkBytes bounds the keys that an export loses to one damaged chunk.
+const maxVersionChunkBytes = 32 << 10
+
 // maxRevision leaves room for arithmetic on decoded revisions.
 const maxRevision = 1 << 62
 
@@ -156,7 +159,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 				w.visitValue(version.address, int(version.length))
 			}
 		}
-		return len(destination)-start < x.config.StepBytes
+		return len(destination)-start < min(x.config.StepBytes, maxVersionChunkBytes)
 	})
 	if err != nil {
 		return append(destination[:start], 0), true

@@ -12,7 +12,7 @@ import (
 )
 
 // maxSearchedBlockBytes bounds the cost of testing an offset for the start of a block.
-// A block of versions exceeds mvcc's default StepBytes only by its last entry.
+// In release 0.2.0, a block of versions has 1 MiB and one more entry.
 const maxSearchedBlockBytes = 2 << 20
 
 var errIncompleteState = errors.New("their results depend on the missing part of the checkpoint")

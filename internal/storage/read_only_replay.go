@@ -82,6 +82,7 @@ func (r *ReadOnly) resetMachine() {
 		r.Machine.Close()
 	}
 	r.Machine = state.NewMachine(state.Config{Store: mvcc.Config{Values: r.log}})
+	r.Machine.Store().SetPeers(mvcc.NoPeers{})
 }
 
 func (t *tolerantReplay) visitRecord(record wal.Record) (err error) {
