@@ -40,7 +40,7 @@ func (r *directoryReader) loadDamagedCheckpoint(opened *ReadOnly) (replayPlan, e
 func salvageCheckpoint(data []byte, machine *state.Machine) (losses []string) {
 	metadata, keys := machine.NewCheckpointLoader(), machine.Store().NewCheckpointSalvager()
 	isPrefixIntact := true
-	for seed := uint32(baseFormatVersion); len(data) > blockHeaderBytes; {
+	for seed := baseFormatVersion; len(data) > blockHeaderBytes; {
 		payload, checksum := splitBlock(data)
 		if payload == nil || wal.Checksum(seed, payload) != checksum {
 			isPrefixIntact = false

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/member"
 	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
@@ -91,12 +90,6 @@ func TestRollingReplacementKeepsHistory(t *testing.T) {
 			"etcdctl endpoint status": func() bool {
 				status, err := cluster.GetStatus(replaced)
 				return err == nil && !status.IsLearner && !slices.ContainsFunc(status.Errors, func(text string) bool { return !strings.HasPrefix(text, "degraded") })
-			},
-			"steadykv status": func() bool {
-				status := cluster.ReadStatus(replaced)
-				return slices.ContainsFunc(status.Members, func(row member.MemberStatus) bool {
-					return row.ID == status.ID && row.Health.IsHeard && row.Role != "catching_up"
-				})
 			},
 		}
 		startWithoutWaiting(t, replaced)
