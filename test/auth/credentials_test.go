@@ -1,7 +1,6 @@
 package auth_test
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -61,9 +60,7 @@ func TestLaggingMemberEnforcesEveryAcknowledgedChange(t *testing.T) {
 	followerMember := cluster.ListOthers(leaderMember)[0]
 	leader, follower := connect(t, cluster, leaderMember.Index), connect(t, cluster, followerMember.Index)
 	agent, root, anonymous := logIn(t, leader, "agent"), logIn(t, leader, "root"), harness.NewContext(t)
-	var fault harness.Fault
-	fault.Link.Delay = 50 * time.Millisecond
-	cluster.SetFault(followerMember, fault)
+	cluster.DelayTrafficTo(followerMember, 50*time.Millisecond)
 	for _, sent := range []request{
 		{"KV/Range", readSecret}, {"KV/RangeStream", readSecret}, {"KV/Txn", nestOperation(readSecret)},
 		{"KV/Put", &pb.PutRequest{Key: readSecret.Key, Lease: secretLease}}, {"Lease/LeaseTimeToLive", &pb.LeaseTimeToLiveRequest{ID: secretLease, Keys: true}},
@@ -168,19 +165,11 @@ func TestCertificateNameSelectsTheUser(t *testing.T) {
 func TestForwardedCallHasTheCallersCredentials(t *testing.T) {
 	t.Parallel()
 	authority := testcert.NewAuthority(t)
-	cluster := startCluster(t, harness.Options{MemberCount: 3, Authority: authority, Arguments: []string{"--max-unsynced-bytes=16777216"}})
-	leader := cluster.WaitForLeader()
-	hung, leaderConn := cluster.ListOthers(leader)[0], connect(t, cluster, leader.Index)
+	cluster := startCluster(t, harness.Options{MemberCount: 3, Authority: authority, Arguments: []string{harness.SmallBufferFlag}})
+	hung := cluster.ListOthers(cluster.WaitForLeader())[0]
 	rootConn := connect(t, cluster, hung.Index)
 	agentToken, ctx := logIn(t, rootConn, "agent"), harness.NewContext(t)
-	var fault harness.Fault
-	fault.Disk.Hang = true
-	cluster.SetFault(hung, fault)
-	value := make([]byte, 1<<20)
-	rand.Read(value)
-	for cluster.ReadStatus(hung).Mode != "forward" {
-		harness.RequireNoError(t, invoke(ctx, leaderConn, "KV/Put", &pb.PutRequest{Key: []byte("large"), Value: value}))
-	}
+	cluster.HangDiskUntilForwarding(hung)
 
 	expectError(t, nil, invoke(ctx, rootConn, "KV/RangeStream", readSecret))
 	expectError(t, nil, invoke(agentToken, rootConn, "KV/RangeStream", readAgentKey))

@@ -1,0 +1,35 @@
+package harness
+
+import (
+	"crypto/rand"
+	"time"
+
+	"steadykv/internal/transport"
+	"steadykv/internal/vfs"
+)
+
+// SmallBufferFlag lets HangDiskUntilForwarding end after a few writes.
+const SmallBufferFlag = "--max-unsynced-bytes=16777216"
+
+// DelayTrafficTo makes a follower learn of each commit after delay. It replaces
+// the faults of the other members, because a member delays only what it sends.
+func (c *Cluster) DelayTrafficTo(follower *Member, delay time.Duration) {
+	c.t.Helper()
+	id := c.WaitForStatus(follower, "reports its ID", func(Status) bool { return true }).ID
+	fault := Fault{Link: transport.LinkFault{Delay: delay, Peers: []uint64{id}}}
+	for _, sender := range c.ListOthers(follower) {
+		c.SetFault(sender, fault)
+	}
+}
+
+// HangDiskUntilForwarding overwrites the key "large" until the unsynced entries nearly fill the buffer of hung.
+func (c *Cluster) HangDiskUntilForwarding(hung *Member) {
+	c.t.Helper()
+	c.SetFault(hung, Fault{Disk: vfs.DiskFault{Hang: true}})
+	writer, value := c.NewClient(c.ListOthers(hung)...), make([]byte, 1<<20)
+	rand.Read(value)
+	for ctx := NewContext(c.t); c.ReadStatus(hung).Mode != "forward"; {
+		_, err := writer.Put(ctx, "large", string(value))
+		RequireNoError(c.t, err)
+	}
+}
