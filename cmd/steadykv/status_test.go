@@ -109,7 +109,7 @@ func TestAcceptUnverifiedDisks(t *testing.T) {
 	if output, err := executeCommand(t, arguments...); err == nil || !strings.Contains(output, "permission denied") {
 		t.Errorf("without a password the command returned %q, %v", output, err)
 	}
-	if output, err := executeCommand(t, append(arguments, "--user=root:a:b")...); err != nil || !strings.Contains(output, "accepted") {
+	if output, err := executeCommand(t, append(arguments, "--user=root:a:b")...); err != nil || !strings.Contains(output, "has a leader") {
 		t.Errorf("with a password the command returned %q, %v", output, err)
 	}
 }

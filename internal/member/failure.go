@@ -43,7 +43,7 @@ func (n *node) fail(err error) {
 		return
 	}
 	n.cancel(n.addRemedy(err))
-	if errors.Is(err, errHashOutvoted) {
+	if errors.Is(err, errHashOutvoted) || errors.Is(err, raft.ErrCommittedConflict) {
 		if err := n.storage.MarkDiverged(err.Error()); err != nil {
 			n.logger.Error("cannot record the divergence; do not start this member on the same data directory", "error", err)
 		}
@@ -56,7 +56,7 @@ func (m *Member) addRemedy(err error) error {
 	switch {
 	case errors.Is(err, version.ErrUnsupported):
 		return fmt.Errorf("%w; the data in %q is unchanged; start a later release on it", err, directory)
-	case errors.Is(err, storage.ErrBrokenInvariant):
+	case errors.Is(err, storage.ErrBrokenInvariant), errors.Is(err, raft.ErrCommittedConflict):
 		return fmt.Errorf("%w; the data is unchanged; %s; otherwise %s", err, describeReplacement(directory), describeExport(directory))
 	}
 	return err

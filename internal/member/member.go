@@ -102,6 +102,9 @@ func (m *Member) Err() error {
 // Stop ends the member and releases its memory, so no call may be using Machine
 // or Watches. It must be called once, also after a failure.
 func (m *Member) Stop() {
+	if n := m.node.Load(); n != nil {
+		n.stopConsensus()
+	}
 	m.cancel(nil)
 	close(m.stopping)
 	<-m.finished

@@ -91,7 +91,7 @@ func listMetrics() []metric {
 			return float64(repairedCount)
 		}),
 		newGauge("steadykv_alarms", "Active NOSPACE and CORRUPT alarms.", func(s *sample) float64 { return float64(len(s.node.machine.Alarms())) }),
-		newGauge("steadykv_needs_operator", "1 if an election awaits accept-unverified-disks.", func(s *sample) float64 { return convertBool(s.replica.Raft.NeedsOperator) }),
+		newGauge("steadykv_needs_operator", "1 if a majority answers, but is no quorum without a command that status names.", func(s *sample) float64 { return convertBool(s.replica.Raft.Recovery.NeedsOperator()) }),
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),
 		newGauge("steadykv_sync_pending_seconds", "Age of the log write in flight.", func(s *sample) float64 { return s.node.storage.GetActivity().InFlightAge.Seconds() }),
 		newGauge("steadykv_retained_bytes", "Keys and history that count against the quota.", func(s *sample) float64 { return float64(s.store.GetQuotaUsage()) }),

@@ -48,6 +48,9 @@ type Status struct {
 	CatchUp string `json:"catch_up,omitempty"`
 	// Alarms has the type of each active alarm of the cluster.
 	Alarms []string `json:"alarms,omitempty"`
+	// Recovery says what would restore a quorum: "start_members", "accept_unverified",
+	// "accept_old" or "restore". Errors then names the command.
+	Recovery string `json:"recovery,omitempty"`
 	// Errors lists what needs an operator's attention.
 	Errors []string `json:"errors,omitempty"`
 	// Members is in the order of the configuration and includes this member.
@@ -104,14 +107,7 @@ func (m *Member) Status() Status {
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
-	if core.NeedsOperator {
-		status.Errors = append(status.Errors, "no quorum: too few members can verify their disks after a reboot; start more members, "+
-			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
-	}
-	if core.Leader == 0 && core.DiskStatus == raft.DiskStale {
-		status.Errors = append(status.Errors, "this member's disk is stale (empty, corrupt or an older copy) and cannot help to elect a leader; "+
-			"start the other members, or use `steadykv snapshot export` and `restore` if most disks are stale")
-	}
+	status.Recovery, status.Errors = core.Recovery.String(), append(status.Errors, describeRecovery(core)...)
 	for _, alarm := range n.machine.Alarms() {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
@@ -148,7 +144,7 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 		status.Role = "leader"
 	case member.IsLearner:
 		status.Role = "learner"
-	case status.Health.IsHeard && !status.Health.Report.IsPromoted:
+	case status.Health.IsHeard && (!status.Health.Report.IsPromoted || !status.Health.Report.HasCompleteHistory):
 		status.Role = "catching_up"
 	}
 	if member.ID != n.identity.ID {

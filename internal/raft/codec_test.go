@@ -59,7 +59,10 @@ func fuzzCodec[T any](f *testing.F, sample T, encode func([]byte, T) []byte, dec
 }
 
 func FuzzDecodeHardState(f *testing.F) {
-	fuzzCodec(f, HardState{Term: 300, Vote: 1 << 63, DiskStatus: DiskStale}, AppendHardState, DecodeHardState, nil)
+	state := HardState{Term: 300, Vote: 1 << 63, DiskStatus: DiskStale}
+	f.Add(AppendHardState(nil, state))
+	state.Generations, state.StopToken, state.HeldTokens = []uint64{1, 1 << 63}, Token{2, 3}, []Token{{4, 5}, {6, 7}}
+	fuzzCodec(f, state, AppendHardState, DecodeHardState, nil)
 }
 
 func FuzzDecodeConfiguration(f *testing.F) {

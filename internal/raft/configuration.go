@@ -22,7 +22,8 @@ type Member struct {
 	// Incarnation is the process that the member's latest promotion entry
 	// named, or 0 if there was none.
 	Incarnation uint64
-	// Generation identifies the member's current disk. It is 0 in cluster version 1.
+	// Generation identifies the member's current disk. It is 0 in cluster
+	// version 1, and until the first promotion of an added member.
 	Generation uint64
 }
 
@@ -76,6 +77,14 @@ func (c *Configuration) FindMember(id uint64) *Member {
 func (c *Configuration) IsVoter(id uint64) bool {
 	member := c.FindMember(id)
 	return member != nil && !member.IsLearner
+}
+
+// getGeneration returns the generation that is named for id, or 0.
+func (c *Configuration) getGeneration(id uint64) uint64 {
+	if member := c.FindMember(id); member != nil {
+		return member.Generation
+	}
+	return 0
 }
 
 // IsRemoved reports whether id is a former member. The configuration may be nil.

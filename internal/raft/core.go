@@ -6,6 +6,8 @@ package raft
 import (
 	"cmp"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 // Core is one member's consensus state. It is not safe for concurrent use.
@@ -17,21 +19,20 @@ type Core struct {
 	now   time.Duration
 	clock time.Duration
 
-	hardState HardState
-	log       memoryLog
-	disk      diskState
+	// term and vote are those of HardState, and trust has its other fields.
+	term, vote uint64
+	trust      diskTrust
+	log        memoryLog
+	disk       diskState
 	// log.baseIndex <= deliveredIndex <= commitIndex <= log.getLastIndex().
 	commitIndex    uint64
 	deliveredIndex uint64
 	// replicatedIndex is an index that every member had on disk.
 	replicatedIndex uint64
 
-	// configurations holds the committed configuration and then each later one in the log.
-	configurations []indexedConfiguration
-	// voterCount, isVoter and peers are derived from configurations.
-	voterCount int
-	isVoter    bool
-	peers      []*peer
+	members membership
+	// peers is derived from members.
+	peers []*peer
 
 	role              Role
 	leaderID          uint64
@@ -47,17 +48,14 @@ type Core struct {
 	stall    commitStall
 
 	senders senderTable
-	// generations is the list of this member's disk. It is immutable.
-	generations []uint64
 	// failure, once set, ends all work of the core.
 	failure error
 
-	isPromoted bool
-	// promotionIndex is the committed entry that names this incarnation, or 0.
-	promotionIndex uint64
-	// acceptDeadline ends the effect of AcceptUnverifiedDisks.
-	acceptDeadline    time.Duration
-	needsOperator     bool
+	// recoveryAction is the result of the last poll, or of a leader's last tick.
+	recoveryAction RecoveryAction
+	acceptance     acceptance
+	stop           stopState
+
 	isDegraded        bool
 	isLeaderCongested bool
 	isImporting       bool
@@ -72,27 +70,24 @@ type Core struct {
 // New returns a follower. A sole voter campaigns at once and leads as soon as
 // its first write is synced.
 func New(config Config, restored Restored, now time.Duration) *Core {
-	c := &Core{config: config.withDefaults(), now: now, hardState: restored.HardState, isImporting: restored.IsImporting}
+	c := &Core{config: config.withDefaults(), now: now, term: restored.HardState.Term, vote: restored.HardState.Vote, isImporting: restored.IsImporting}
 	// The clock starts late enough for a zero timestamp to lie in the distant past.
 	c.clock = 1000 * c.config.ElectionTimeout
-	if config.FirstGeneration != 0 {
-		c.generations = []uint64{config.FirstGeneration}
-	}
+	c.members.id, c.trust = config.ID, newDiskTrust(&c.config, &restored, &c.disk)
 	c.restoreLog(restored)
-	c.restoreDiskStatus(restored.DiskStatus)
-	if lastTerm := c.log.getLastTerm(); lastTerm > c.hardState.Term {
-		c.hardState.Term, c.hardState.Vote = lastTerm, 0
+	if lastTerm := c.log.getLastTerm(); lastTerm > c.term {
+		c.term, c.vote = lastTerm, 0
 	}
 	c.disk.markHardStateChanged()
 
 	c.election.reason = ReasonStartup
 	c.election.leaderContactTime = c.clock
-	if !c.isPromoted {
+	if !c.trust.isPromoted {
 		// A running leader gets time to make itself known.
 		c.election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
 	}
 	c.resetElectionTimer()
-	if c.voterCount == 1 && c.isVoter && c.canCampaign() {
+	if c.members.voterCount == 1 && c.members.isVoter && c.canCampaign() {
 		c.startCampaign(false)
 	}
 	return c
@@ -104,7 +99,7 @@ func (c *Core) restoreLog(restored Restored) {
 	c.commitIndex, c.deliveredIndex = applied.Index, applied.Index
 	c.disk.writtenIndex, c.disk.durableIndex = c.log.getLastIndex(), c.log.getLastIndex()
 	configuration := cmp.Or(applied.Configuration, c.config.InitialConfiguration, &Configuration{})
-	c.configurations = []indexedConfiguration{{applied.Index, configuration}}
+	c.members.reset(applied.Index, configuration)
 	c.updatePeers()
 	for _, entry := range c.log.getEntries(applied.Index, c.log.getLastIndex()) {
 		c.trackConfiguration(entry)
@@ -124,11 +119,17 @@ func (c *Core) advanceClock(now time.Duration) {
 // Tick advances time. Call it at least once per heartbeat interval; 5 to 10 ms is best.
 func (c *Core) Tick(now time.Duration) {
 	c.advanceClock(now)
-	switch {
-	case c.isRemoved, c.failure != nil:
-	case c.role == RoleLeader:
+	if c.stop.isActive {
+		c.tickStop()
+	}
+	if c.isRemoved || c.failure != nil || c.stop.isActive {
+		return
+	}
+	c.tickAcceptance()
+	c.offerToken()
+	if c.role == RoleLeader {
 		c.tickLeader()
-	default:
+	} else {
 		c.tickElection()
 	}
 }
@@ -139,6 +140,12 @@ func (c *Core) Step(now time.Duration, message Message) {
 	isForOtherIncarnation := message.ToIncarnation != 0 && message.ToIncarnation != c.config.Incarnation
 	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation || !c.observeSender(&message) {
 		return
+	}
+	if c.stop.isActive && message.Type != MessageStopRequest && message.Type != MessageStopResponse {
+		return
+	}
+	if message.Extension.MinVersion >= version.Cluster2 {
+		c.trust.enableGenerations()
 	}
 	switch message.Type {
 	case MessagePreVoteRequest:
@@ -152,9 +159,15 @@ func (c *Core) Step(now time.Duration, message Message) {
 	case MessageRemoved:
 		c.handleRemoved()
 	case MessageAcceptDisk:
-		if c.leaderID == 0 || c.leaderID == message.From {
-			c.acceptOwnDisk()
-		}
+		c.handleAcceptDisk(&message)
+	case MessageStopRequest:
+		c.handleStopRequest(&message)
+	case MessageStopResponse:
+		c.handleStopResponse(&message)
+	case MessageRedeemRequest:
+		c.handleRedeemRequest(&message)
+	case MessageRedeemResponse:
+		c.handleRedeemResponse(&message)
 	default:
 		if c.reconcileTerm(&message) {
 			c.handleCurrentTermMessage(&message)
@@ -166,13 +179,13 @@ func (c *Core) Step(now time.Duration, message Message) {
 func (c *Core) reconcileTerm(message *Message) bool {
 	isResponse := message.Type == MessageHeartbeatResponse || message.Type == MessageAppendResponse
 	switch {
-	case message.Term > c.hardState.Term:
+	case message.Term > c.term:
 		if c.role == RoleLeader && isResponse {
 			// The higher term may have no leader. Followers need not wait to find out.
 			c.resign(ReasonElectionTimeout)
 		}
 		c.enterTerm(message.Term)
-	case message.Term < c.hardState.Term:
+	case message.Term < c.term:
 		// A term that is not durable has asked for no vote yet and must depose nobody.
 		if message.Type == MessageHeartbeat && c.disk.isHardStateSynced() {
 			c.send(Message{Type: MessageHeartbeatResponse, To: message.From})
@@ -202,13 +215,15 @@ func (c *Core) handleCurrentTermMessage(message *Message) {
 		c.handleTail(message)
 	case MessageResign:
 		c.handleResign(message)
+	case MessageForeignDisk:
+		c.handleForeignDisk(message)
 	}
 }
 
 // enterTerm makes this member a follower with no leader and no vote in term.
 func (c *Core) enterTerm(term uint64) {
 	c.becomeFollower()
-	c.hardState.Term, c.hardState.Vote = term, 0
+	c.term, c.vote = term, 0
 	c.disk.markHardStateChanged()
 	c.follower = followerState{}
 	c.election.voteIncarnation, c.election.heldVote, c.election.hasDeferred = 0, nil, false
@@ -217,10 +232,10 @@ func (c *Core) enterTerm(term uint64) {
 // becomeFollower ends any leadership or candidacy and forgets the leader.
 func (c *Core) becomeFollower() {
 	if c.role == RoleLeader {
-		c.leader, c.needsOperator = leaderState{}, false
+		c.leader, c.recoveryAction = leaderState{}, RecoveryNone
 		c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
 		c.election.reason = ReasonElectionTimeout
-		c.isRemoved = c.getCommittedConfiguration().IsRemoved(c.config.ID)
+		c.isRemoved = c.members.getCommitted().IsRemoved(c.config.ID)
 		c.resetElectionTimer()
 	}
 	c.role, c.leaderID = RoleFollower, 0
@@ -237,9 +252,7 @@ func (c *Core) appendToLog(entry *Entry) {
 func (c *Core) truncateAfter(index uint64) {
 	c.log.truncateAfter(index)
 	c.disk.truncateAfter(index)
-	for c.configurations[len(c.configurations)-1].index > index {
-		c.configurations = c.configurations[:len(c.configurations)-1]
-	}
+	c.members.truncateAfter(index)
 	c.updatePeers()
 }
 
@@ -250,9 +263,7 @@ func (c *Core) commitTo(index uint64) {
 	}
 	c.observeCommitIndex(index)
 	c.commitIndex = index
-	for len(c.configurations) > 1 && c.configurations[1].index <= index {
-		previous := c.getCommittedConfiguration()
-		c.configurations = c.configurations[1:]
+	for previous := c.members.commitNext(index); previous != nil; previous = c.members.commitNext(index) {
 		c.handleConfigurationCommit(previous)
 	}
 }

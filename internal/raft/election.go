@@ -52,18 +52,16 @@ type electionState struct {
 
 // voteRecord is a peer's answer to a poll or a campaign.
 type voteRecord struct {
-	isAnswered  bool
-	isGranted   bool
-	diskStatus  DiskStatus
-	flags       MessageFlags
-	incarnation uint64
+	diskReport
+	isAnswered bool
+	isGranted  bool
+	// The remaining fields are set only for a poll. hasData is Core.hasData.
+	hasData, hasLongerLog bool
+	recoveryAction        RecoveryAction
 }
 
 func newVoteRecord(response *Message) voteRecord {
-	return voteRecord{
-		isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
-		diskStatus: response.DiskStatus, flags: response.Flags, incarnation: response.Incarnation,
-	}
+	return voteRecord{diskReport: newDiskReport(response), isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected)}
 }
 
 // SetDegraded makes the member decline leadership, for a limited time per election.
@@ -101,8 +99,8 @@ func (c *Core) resetElectionTimer() {
 // canCampaign includes a voter whose removal is uncommitted: its log may be
 // the only one that can win, although its own vote does not count.
 func (c *Core) canCampaign() bool {
-	isVoter := c.isVoter || c.getCommittedConfiguration().IsVoter(c.config.ID)
-	return isVoter && !c.isImporting && c.hardState.DiskStatus != DiskStale
+	isVoter := c.members.isVoter || c.members.getCommitted().IsVoter(c.config.ID)
+	return isVoter && !c.isImporting && c.getOwnVoteStatus() < DiskStale
 }
 
 // hasLiveLeader implements stickiness: a member that hears a leader helps no other to an election.
@@ -125,16 +123,23 @@ func (c *Core) tickElection() {
 func (c *Core) handleElectionTimeout() {
 	c.resetElectionTimer()
 	if c.leaderID != 0 {
-		c.config.Logger.Info("leader is silent", "leader", formatID(c.leaderID), "term", c.hardState.Term,
+		c.config.Logger.Info("leader is silent", "leader", formatID(c.leaderID), "term", c.term,
 			"silence", c.now-c.lastLeaderContact)
 		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
 	}
-	c.updateNeedsOperator()
+	if c.election.isPolling {
+		if c.recoveryAction = c.findRecoveryAction(); c.evaluatePoll(true) {
+			return
+		}
+	}
 	isDeclining := c.declinesLeadership() && c.clock-c.election.leaderContactTime < c.getDeclineDuration()
 	switch {
 	case !c.canCampaign():
 		for _, peer := range c.peers {
 			c.send(Message{Type: MessageMembershipQuery, To: peer.id})
+		}
+		if c.members.isVoter && c.disk.isHardStateSynced() {
+			c.startPoll(false)
 		}
 	case c.disk.isHardStateSynced() && !isDeclining:
 		c.role = RolePreCandidate
@@ -149,7 +154,7 @@ func (c *Core) startPoll(isHandoff bool) {
 		peer.preVote = voteRecord{}
 	}
 	c.sendVoteRequests()
-	c.evaluatePoll()
+	c.evaluatePoll(false)
 }
 
 // sendVoteRequests asks each voter that has not granted the open poll or
@@ -162,7 +167,7 @@ func (c *Core) sendVoteRequests() {
 	}
 	request := Message{
 		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
-		Flags: FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.voterCount == 2),
+		Flags: FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2) | FlagCannotCampaign.selectIf(!c.canCampaign()),
 	}
 	for _, peer := range c.peers {
 		request.To = peer.id
@@ -187,7 +192,7 @@ func (c *Core) compareLogs(request *Message) int {
 // isAcceptableCandidate applies the election restriction. A stale log says
 // nothing, and a stale member's vote matters only to hasTwoVoterQuorum.
 func (c *Core) isAcceptableCandidate(request *Message) bool {
-	if c.hardState.DiskStatus == DiskStale {
+	if c.trust.status == DiskStale && !c.trust.isAccepted {
 		return request.Flags.has(FlagTwoVoters)
 	}
 	return c.compareLogs(request) >= 0
@@ -197,7 +202,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	if c.notifyIfRemoved(request.From) {
 		return
 	}
-	isHandoff := request.Flags.has(FlagHandoff) && request.Term == c.hardState.Term
+	isHandoff := request.Flags.has(FlagHandoff) && request.Term == c.term
 	if isHandoff {
 		c.assistSuccessor(request)
 	}
@@ -208,12 +213,13 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	hasLeader := !isHandoff && c.hasLiveLeader()
 	// A grant promises a prompt vote, which needs a working disk.
 	canVote := !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
-	isGranted := !hasLeader && canVote && request.Term >= c.hardState.Term && c.isAcceptableCandidate(request)
-	if isGranted && !isHandoff {
+	isGranted := !hasLeader && canVote && request.Term >= c.term && c.isAcceptableCandidate(request)
+	if isGranted && !isHandoff && !request.Flags.has(FlagCannotCampaign) {
 		c.deferToCandidate(request)
 	}
 	c.send(Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Extension: Extension{Recovery: c.recoveryAction},
 		Flags: FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	})
 }
@@ -238,29 +244,38 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	if peer == nil || !c.election.isPolling || response.Round != c.election.pollID {
 		return
 	}
-	if response.Term > c.hardState.Term {
+	if response.Term > c.term {
 		c.enterTerm(response.Term)
 		c.election.deadline = min(c.election.deadline, c.clock+c.config.HeartbeatInterval+c.drawDuration(c.config.ElectionTimeout/2))
 		return
 	}
-	if response.DiskStatus == DiskUnverified && c.clock < c.acceptDeadline {
-		c.send(Message{Type: MessageAcceptDisk, To: response.From, ToIncarnation: response.Incarnation})
-	}
+	c.forwardAcceptance(response.From, response.Incarnation)
 	peer.preVote = newVoteRecord(response)
-	c.evaluatePoll()
+	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
+	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.compareLogs(response) > 0, response.Extension.Recovery
+	c.evaluatePoll(false)
 }
 
-func (c *Core) evaluatePoll() {
-	votes := c.countVoters(c.hardState.DiskStatus, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
-	if c.hasQuorum(votes) && c.canCampaign() {
-		c.startCampaign(c.election.isHandoff)
+// evaluatePoll reports whether it started a campaign. isFinal says that the poll has timed out.
+func (c *Core) evaluatePoll(isFinal bool) bool {
+	votes := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) {
+		return p.preVote.getCountedStatus(p.namedGeneration), p.preVote.isGranted
+	})
+	hasOldDisks, mayWin := c.inspectPollForOldDisks(isFinal)
+	if !c.hasQuorum(votes) || !c.canCampaign() || !mayWin {
+		return false
 	}
+	if hasOldDisks {
+		c.term += minSkippedTerms + c.config.Random.Uint64N(minSkippedTerms)
+	}
+	c.startCampaign(c.election.isHandoff)
+	return true
 }
 
 // startCampaign votes for this member in the next term. releaseVotes continues after the sync.
 func (c *Core) startCampaign(isHandoff bool) {
-	c.enterTerm(c.hardState.Term + 1)
-	c.role, c.hardState.Vote = RoleCandidate, c.config.ID
+	c.enterTerm(c.term + 1)
+	c.role, c.vote = RoleCandidate, c.config.ID
 	c.election.isCampaigning, c.election.isHandoff, c.election.isOwnVoteSynced = true, isHandoff, false
 	for _, peer := range c.peers {
 		peer.vote = voteRecord{}
@@ -269,23 +284,23 @@ func (c *Core) startCampaign(isHandoff bool) {
 }
 
 func (c *Core) handleVoteRequest(request *Message) {
-	if c.notifyIfRemoved(request.From) || request.Term < c.hardState.Term {
+	if c.notifyIfRemoved(request.From) || request.Term < c.term {
 		return
 	}
-	if request.Term > c.hardState.Term {
+	if request.Term > c.term {
 		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) {
 			return
 		}
 		c.enterTerm(request.Term)
 	}
-	isRepeated := c.hardState.Vote == request.From && c.election.voteIncarnation == request.Incarnation
-	isFirst := c.hardState.Vote == 0 && c.leaderID == 0
+	isRepeated := c.vote == request.From && c.election.voteIncarnation == request.Incarnation
+	isFirst := c.vote == 0 && c.leaderID == 0
 	if (!isFirst && !isRepeated) || !c.isAcceptableCandidate(request) {
 		return
 	}
 	if isFirst {
 		c.becomeFollower()
-		c.hardState.Vote, c.election.voteIncarnation = request.From, request.Incarnation
+		c.vote, c.election.voteIncarnation = request.From, request.Incarnation
 		c.disk.markHardStateChanged()
 		c.resetElectionTimer()
 	}
@@ -324,7 +339,7 @@ func (c *Core) handleVoteResponse(response *Message) {
 }
 
 func (c *Core) evaluateCampaign() {
-	votes := c.countVoters(c.hardState.DiskStatus, func(p *peer) (DiskStatus, bool) { return p.vote.diskStatus, p.vote.isGranted })
+	votes := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) { return p.vote.getCountedStatus(p.namedGeneration), p.vote.isGranted })
 	if c.hasQuorum(votes) {
 		c.becomeLeader()
 	}

@@ -71,7 +71,7 @@ func TestElectionFinishesWhenEveryDiskIsSlowerThanTheTimeout(t *testing.T) {
 		for _, node := range c.nodes {
 			node.syncLatency = 500 * time.Millisecond
 		}
-		term := leader.core.hardState.Term
+		term := leader.core.term
 		c.runWithLoad(3*time.Second, 0)
 		c.expectLeader(leader, term)
 		c.crash(leader)
@@ -114,7 +114,7 @@ func TestPartialPartitionsCauseAtMostOneChange(t *testing.T) {
 
 func TestRejoiningMemberCausesNoChange(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
-	term := leader.core.hardState.Term
+	term := leader.core.term
 	for range 5 {
 		c.isolate(c.getOtherNodes(leader)[0])
 		c.runFor(time.Second)
@@ -126,7 +126,7 @@ func TestRejoiningMemberCausesNoChange(t *testing.T) {
 
 func TestPauseOfAllMembersCausesNoChange(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
-	term := leader.core.hardState.Term
+	term := leader.core.term
 	c.now += time.Minute
 	for _, node := range c.nodes {
 		if node.core.Tick(c.now); node.core.Status().Leader != leader.id {

@@ -7,7 +7,7 @@ import (
 	"steadykv/internal/wire"
 )
 
-// formatVersion is the first byte of every encoding of this package but a configuration's.
+// formatVersion is the first byte of every encoding of this package but a configuration's and a hard state's.
 const formatVersion = 1
 
 // EntryType says how to interpret Entry.Data.
@@ -39,46 +39,20 @@ type Entry struct {
 type DiskStatus uint8
 
 const (
-	// DiskVerified means that the disk is not behind its restart marker.
+	// DiskVerified means that the disk matches its restart marker, or that a promotion or a token has proved it current.
 	DiskVerified DiskStatus = iota
-	// DiskUnverified means that there is no marker, as after a reboot.
+	// DiskUnverified means that no marker matches, as after a reboot.
 	DiskUnverified
 	// DiskStale means that the disk is empty, corrupt or known to be old.
 	DiskStale
+	// diskForeign means that the configuration names another disk of the member. It
+	// is the counting member's verdict, and is never sent or stored.
+	diskForeign
 )
 
 // String returns "verified", "unverified" or "stale".
 func (s DiskStatus) String() string {
 	return [...]string{"verified", "unverified", "stale"}[min(s, DiskStale)]
-}
-
-// HardState is the consensus state that must be durable besides the log.
-type HardState struct {
-	Term uint64
-	// Vote is the member that received this member's vote in Term, or 0.
-	Vote uint64
-	// DiskStatus survives restarts, so that a second restart cannot turn an
-	// old disk into a verified one. Only promotion resets it.
-	DiskStatus DiskStatus
-}
-
-// AppendHardState appends the encoding of state:
-//
-//	version byte | term uvarint | vote uint64 | disk status byte
-func AppendHardState(destination []byte, state HardState) []byte {
-	destination = binary.AppendUvarint(append(destination, formatVersion), state.Term)
-	return append(binary.LittleEndian.AppendUint64(destination, state.Vote), byte(state.DiskStatus))
-}
-
-// DecodeHardState decodes the output of AppendHardState.
-func DecodeHardState(data []byte) (HardState, error) {
-	reader := wire.NewReader(data)
-	readVersion(reader)
-	state := HardState{Term: reader.Uvarint(), Vote: reader.Uint64(), DiskStatus: readDiskStatus(reader)}
-	if err := reader.Finish(); err != nil {
-		return HardState{}, fmt.Errorf("decode hard state: %w", err)
-	}
-	return state, nil
 }
 
 // Position identifies a committed entry and the configuration in effect there.

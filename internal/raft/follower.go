@@ -1,6 +1,14 @@
 package raft
 
-import "time"
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrCommittedConflict is wrapped by Status.Failure if this member and the leader have committed
+// different entries at one index. The member may have the only copy of acknowledged writes.
+var ErrCommittedConflict = errors.New("the leader's log conflicts with a committed entry")
 
 // followerState is a follower's relation to the leader of the current term.
 type followerState struct {
@@ -10,7 +18,8 @@ type followerState struct {
 	// minSnapshotIndex is not 0 while the leader's log starts after this one ends.
 	minSnapshotIndex  uint64
 	hasLeaderResigned bool
-	hasLoggedConflict bool
+	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
+	conflictIndex uint64
 
 	// freezeDeadline is the time until which a handoff keeps the log unchanged.
 	freezeDeadline time.Duration
@@ -40,7 +49,8 @@ func (c *Core) followLeader(message *Message) bool {
 	if c.leaderID != message.From {
 		c.becomeFollower()
 		c.leaderID, c.changeReason = message.From, message.Reason
-		c.needsOperator, c.acceptDeadline, c.election.hasDeferred = false, 0, false
+		c.recoveryAction, c.acceptance, c.election.hasDeferred = RecoveryNone, acceptance{}, false
+		c.tickAcceptance()
 		c.config.Logger.Info("following leader", "leader", formatID(c.leaderID), "term", message.Term, "reason", message.Reason.String())
 	}
 	c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
@@ -58,7 +68,11 @@ func (c *Core) followLeader(message *Message) bool {
 }
 
 func (c *Core) followCommit(commitIndex uint64) {
-	if !c.isImporting {
+	if index := c.follower.conflictIndex; index != 0 && index <= commitIndex {
+		c.failure = fmt.Errorf("%w: leader %x of term %d has committed another entry at index %d, and this member's commit index is %d",
+			ErrCommittedConflict, c.leaderID, c.term, index, c.commitIndex)
+		c.becomeFollower()
+	} else if !c.isImporting {
 		c.commitTo(min(commitIndex, c.follower.receivedIndex))
 	}
 }
@@ -100,6 +114,7 @@ func (c *Core) acceptEntries(message *Message) bool {
 		}
 		if !c.log.contains(entry.Index, entry.Term) {
 			if entry.Index <= c.commitIndex {
+				c.detectConflict(entry.Index, entry.Term)
 				return false
 			}
 			if isFull {
@@ -127,10 +142,17 @@ func (c *Core) rejectAppend(message *Message) {
 	if message.Flags.has(FlagLogStart) && message.Index > c.commitIndex {
 		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
 	}
-	if message.Index >= c.log.baseIndex && message.Index <= c.commitIndex && !follower.hasLoggedConflict {
-		follower.hasLoggedConflict = true
-		c.config.Logger.Error("leader's log conflicts with a committed entry; if this persists, wipe this member's data directory",
-			"leader", formatID(message.From), "term", message.Term, "index", message.Index, "commit_index", c.commitIndex)
+	c.detectConflict(message.Index, message.LogTerm)
+}
+
+// detectConflict compares the leader's entry with the committed log. A conflict breaks
+// an invariant only once the leader commits that entry: a deposed one never does.
+func (c *Core) detectConflict(index, term uint64) {
+	isPossible := index > c.commitIndex || c.log.contains(index, term) || index < c.log.baseIndex && term <= c.log.baseTerm
+	if !isPossible && c.follower.conflictIndex == 0 {
+		c.follower.conflictIndex = index
+		c.config.Logger.Error(ErrCommittedConflict.Error()+"; this member stops if the leader commits its own entry",
+			"leader", formatID(c.leaderID), "term", c.term, "index", index, "commit_index", c.commitIndex)
 	}
 }
 

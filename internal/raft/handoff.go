@@ -56,7 +56,7 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 		successors: successors[:min(len(successors), maxHandoffAttempts)],
 		deadline:   c.clock + c.config.ElectionTimeout/2, reason: reason,
 	}
-	c.config.Logger.Info("handing off leadership", "term", c.hardState.Term, "successor", formatID(successors[0]),
+	c.config.Logger.Info("handing off leadership", "term", c.term, "successor", formatID(successors[0]),
 		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.commitIndex, "unsynced_bytes", c.getUnsyncedBytes())
 	c.sendHandoff()
 	return true
@@ -71,7 +71,7 @@ func (c *Core) canSucceed(peer *peer) bool {
 // peer counts once it has long had nothing to sync, because its condition then does not explain the stall.
 func (c *Core) canReplaceLeader(peer *peer) bool {
 	isWaiting := c.clock-peer.waitStartTime > entryWaitTimeouts*c.config.ElectionTimeout
-	return peer.isVoter && c.isActive(peer) && peer.diskStatus != DiskStale && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
+	return peer.isVoter && c.isActive(peer) && peer.getCountedStatus(peer.namedGeneration) < DiskStale && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
 		(isWaiting || !peer.flags.has(FlagUnhealthy))
 }
 
@@ -93,7 +93,7 @@ func (c *Core) tickHandoff() {
 	case handoff.isActive():
 		c.sendHandoff()
 	case handoff.reason == ReasonHandoff:
-		c.config.Logger.Warn("no successor took over; resuming as leader", "term", c.hardState.Term)
+		c.config.Logger.Warn("no successor took over; resuming as leader", "term", c.term)
 		c.leader.progressTime = c.clock
 	default:
 		c.resign(handoff.reason)
@@ -105,7 +105,7 @@ func (c *Core) tickHandoff() {
 func (c *Core) handleHandoff(message *Message) {
 	// The leader appends nothing during a handoff, so a longer log marks a delayed request.
 	isObsolete := message.From != c.leaderID || message.Index < c.follower.receivedIndex
-	if isObsolete || !c.isPromoted || !c.isVoter || !c.canCampaign() || c.declinesLeadership() {
+	if isObsolete || !c.trust.isPromoted || !c.members.isVoter || !c.canCampaign() || c.declinesLeadership() {
 		return
 	}
 	c.election.handoffDeadline, c.election.reason = c.clock+c.config.ElectionTimeout/4, message.Reason

@@ -10,7 +10,7 @@ import (
 // measureHandoff returns the time from StartHandoff to the first commit of the next term.
 func (c *testCluster) measureHandoff(leader, successor *testNode) time.Duration {
 	c.t.Helper()
-	term := leader.core.hardState.Term
+	term := leader.core.term
 	if !leader.core.StartHandoff(c.now, []uint64{successor.id}) {
 		c.failf("the handoff to member %d did not start", successor.id)
 	}
@@ -66,7 +66,7 @@ func TestHandoffTakesOneTermAndUnder20Milliseconds(t *testing.T) {
 
 func TestHandoffSkipsUnusableSuccessors(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
-	term, others := leader.core.hardState.Term, c.getOtherNodes(leader)
+	term, others := leader.core.term, c.getOtherNodes(leader)
 	others[0].core.SetDegraded(true)
 	c.runFor(50 * time.Millisecond)
 	if leader.core.StartHandoff(c.now, []uint64{others[0].id, leader.id, 99}) {
@@ -80,7 +80,7 @@ func TestHandoffSkipsUnusableSuccessors(t *testing.T) {
 
 func TestLeaderResumesAfterFailedHandoff(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
-	term, successor := leader.core.hardState.Term, c.getOtherNodes(leader)[0]
+	term, successor := leader.core.term, c.getOtherNodes(leader)[0]
 	c.block(func(m *Message) bool { return m.Type == MessagePreVoteResponse })
 	leader.core.StartHandoff(c.now, []uint64{successor.id})
 	if gap := c.commitCommand(); gap > 250*time.Millisecond {

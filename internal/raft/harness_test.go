@@ -2,11 +2,15 @@ package raft
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 // testDisk is the durable state of one member.
@@ -21,6 +25,7 @@ type testDisk struct {
 	observedIndex uint64
 	// sequence counts syncs. It is 0 on an empty disk.
 	sequence int
+	nonce    uint64
 }
 
 func (d testDisk) clone() testDisk {
@@ -54,10 +59,12 @@ type testNode struct {
 	isPaused     bool
 	appliedIndex uint64
 	reads        []testRead
+	// addresses has the machines that get this node's messages instead of the current ones.
+	addresses map[uint64]*testNode
 }
 
 type testPacket struct {
-	to      uint64
+	to      *testNode
 	data    []byte
 	dueTime time.Duration
 }
@@ -72,10 +79,14 @@ type testCluster struct {
 	// stepDuration is the resolution of time. Members tick every 5 ms.
 	stepDuration time.Duration
 	nodes        []*testNode
-	packets      []testPacket
+	// replacedNodes has the former machines of members, which may keep running.
+	replacedNodes []*testNode
+	packets       []testPacket
 	// route returns the delay of one message, or a negative value to drop it.
 	route            func(*Message) time.Duration
 	duplicatePercent int
+	// holdPercent is the chance that a process holds the cluster version at 1.
+	holdPercent int
 
 	// committed[i] is the entry at index i+1, and commitTerms[i] the term of the member that first output it.
 	committed          []*Entry
@@ -84,6 +95,8 @@ type testCluster struct {
 	proposalCount      int
 	confirmedReadCount int
 	importCount        int
+	// hasLostWrites is set by forgetCommitsAfter.
+	hasLostWrites bool
 }
 
 func newTestMember(id uint64) Member {
@@ -119,10 +132,11 @@ func newRunningCluster(t testing.TB, voterCount int, seed uint64, template Confi
 func (c *testCluster) failf(format string, arguments ...any) {
 	c.t.Helper()
 	report := fmt.Sprintf("%s at %v: %s", c.name, c.now, fmt.Sprintf(format, arguments...))
-	for _, node := range c.nodes {
+	for _, node := range c.listMachines() {
 		if node.core != nil {
 			status := node.core.Status()
-			report += fmt.Sprintf("\nmember %d: %+v voters=%d resizing=%t", node.id, status, status.Configuration.CountVoters(), status.Configuration.IsResizing)
+			report += fmt.Sprintf("\nmember %d: %+v voters=%d resizing=%t disk=%+v named=%+v", node.id, status, status.Configuration.CountVoters(),
+				status.Configuration.IsResizing, node.core.trust.getReport(), status.Configuration.FindMember(node.id))
 		}
 	}
 	c.t.Fatal(report)
@@ -136,6 +150,21 @@ func (c *testCluster) addNode(configuration *Configuration) *testNode {
 
 func (c *testCluster) getNode(id uint64) *testNode { return c.nodes[id-1] }
 
+func (c *testCluster) listMachines() []*testNode { return slices.Concat(c.nodes, c.replacedNodes) }
+
+// replaceMachine gives the address of node to an empty machine, which it returns.
+func (c *testCluster) replaceMachine(node *testNode) *testNode {
+	replacement := &testNode{id: node.id, initialConfiguration: node.initialConfiguration, syncLatency: node.syncLatency}
+	c.assignAddress(replacement)
+	return replacement
+}
+
+// assignAddress makes node the current machine of its member.
+func (c *testCluster) assignAddress(node *testNode) {
+	c.replacedNodes = slices.DeleteFunc(append(c.replacedNodes, c.getNode(node.id)), func(other *testNode) bool { return other == node })
+	c.nodes[node.id-1] = node
+}
+
 func (c *testCluster) getOtherNodes(excluded ...*testNode) []*testNode {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return slices.Contains(excluded, node) })
 }
@@ -144,7 +173,7 @@ func (c *testCluster) getOtherNodes(excluded ...*testNode) []*testNode {
 func (c *testCluster) getLeader() *testNode {
 	var leader *testNode
 	for _, node := range c.nodes {
-		if node.core != nil && node.core.role == RoleLeader && (leader == nil || node.core.hardState.Term > leader.core.hardState.Term) {
+		if node.core != nil && node.core.role == RoleLeader && (leader == nil || node.core.term > leader.core.term) {
 			leader = node
 		}
 	}
@@ -183,6 +212,11 @@ func (c *testCluster) startCore(node *testNode, isFounder bool) {
 		restored.DiskStatus = DiskUnverified
 	}
 	config := c.template
+	disk.nonce = cmp.Or(disk.nonce, c.random.Uint64()|1)
+	config.FirstGeneration = disk.nonce
+	if c.holdPercent > 0 && c.random.IntN(100) < c.holdPercent {
+		config.MaxVersion = version.Cluster1
+	}
 	config.ID, config.Incarnation, config.Random = node.id, c.random.Uint64()|1, c.random
 	config.InitialConfiguration, config.IsFounder = node.initialConfiguration, isFounder
 	node.core = New(config, restored, c.now)
@@ -230,6 +264,12 @@ func (c *testCluster) isolate(nodes ...*testNode) {
 func (c *testCluster) flush(node *testNode) {
 	core := node.core
 	output := core.TakeOutput()
+	if errors.Is(core.failure, ErrCommittedConflict) && !c.hasLostWrites {
+		c.failf("member %d failed: %v", node.id, core.failure)
+	}
+	if output.HardState != nil && output.HardState.StopToken.Value != 0 {
+		node.marker = 0
+	}
 	if output.WriteID != 0 {
 		write := testWrite{output.WriteID, output.HardState, slices.Clone(output.Entries), node.appliedIndex + uint64(len(output.Committed)), c.now + node.syncLatency}
 		node.writes = append(node.writes, write)
@@ -239,7 +279,7 @@ func (c *testCluster) flush(node *testNode) {
 		c.checkMessage(node, message)
 		for isRepeated := true; isRepeated; isRepeated = c.random.IntN(100) < c.duplicatePercent {
 			if delay := c.route(message); delay >= 0 {
-				c.packets = append(c.packets, testPacket{message.To, AppendMessage(nil, message), c.now + delay})
+				c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[message.To], c.getNode(message.To)), AppendMessage(nil, message), c.now + delay})
 			}
 		}
 	}
@@ -264,10 +304,23 @@ func (c *testCluster) checkMessage(node *testNode, message *Message) {
 		if durable.Term < message.Term || (durable.Term == message.Term && durable.Vote != expectedVote) {
 			c.failf("member %d sent %+v with durable state %+v", node.id, *message, durable)
 		}
+	case MessageStopResponse:
+		// A token that was redeemed or replaced since is useless, and may be repeated.
+		if token := (Token{message.To, message.Extension.Token}); slices.Contains(node.core.trust.heldTokens, token) && !slices.Contains(durable.HeldTokens, token) {
+			c.failf("member %d issued a token that is not durable", node.id)
+		}
+	case MessageRedeemRequest:
+		if durable.StopToken.Value != 0 {
+			c.failf("member %d offered a token that is still on its disk", node.id)
+		}
+	case MessageRedeemResponse:
+		if durable.DiskStatus != DiskVerified || slices.Contains(durable.HeldTokens, Token{message.To, message.Extension.Token}) {
+			c.failf("member %d redeemed a token with durable state %+v", node.id, durable)
+		}
 	case MessageAppendResponse, MessageHeartbeatResponse:
 		disk, log := &node.disk, &node.core.log
 		index := message.DurableIndex
-		isComparable := message.Term == node.core.hardState.Term && index > max(disk.baseIndex, log.baseIndex)
+		isComparable := message.Term == node.core.term && index > max(disk.baseIndex, log.baseIndex)
 		if index > disk.getLastIndex() || (isComparable && disk.entries[index-disk.baseIndex-1].Term != log.getTerm(index)) {
 			c.failf("member %d acknowledged index %d, which is not on its disk", node.id, index)
 		}
@@ -279,7 +332,7 @@ func (c *testCluster) apply(node *testNode, entry *Entry) {
 		c.failf("member %d applied index %d, expected %d", node.id, entry.Index, node.appliedIndex)
 	}
 	if entry.Index > uint64(len(c.committed)) {
-		c.committed, c.commitTerms = append(c.committed, entry), append(c.commitTerms, node.core.hardState.Term)
+		c.committed, c.commitTerms = append(c.committed, entry), append(c.commitTerms, node.core.term)
 	} else if expected := c.committed[entry.Index-1]; expected.Term != entry.Term || !bytes.Equal(expected.Data, entry.Data) {
 		c.failf("member %d applied term %d at index %d, expected term %d", node.id, entry.Term, entry.Index, expected.Term)
 	}
@@ -288,7 +341,7 @@ func (c *testCluster) apply(node *testNode, entry *Entry) {
 // checkLeader verifies that a term has one leader, which has all entries committed in earlier terms.
 func (c *testCluster) checkLeader(node *testNode) {
 	core := node.core
-	term := core.hardState.Term
+	term := core.term
 	if incarnation, isKnown := c.leaderIncarnations[term]; isKnown {
 		if incarnation != core.config.Incarnation {
 			c.failf("term %d has two leaders", term)
@@ -305,15 +358,15 @@ func (c *testCluster) checkLeader(node *testNode) {
 
 func (c *testCluster) requestRead(node *testNode) {
 	if round := node.core.RequestConfirmation(); round != 0 {
-		node.reads = append(node.reads, testRead{node.core.hardState.Term, round, uint64(len(c.committed))})
+		node.reads = append(node.reads, testRead{node.core.term, round, uint64(len(c.committed))})
 	}
 }
 
 func (c *testCluster) checkReads(node *testNode) {
 	round, index := node.core.GetConfirmation()
 	node.reads = slices.DeleteFunc(node.reads, func(read testRead) bool {
-		if read.term != node.core.hardState.Term || read.round > round {
-			return read.term != node.core.hardState.Term
+		if read.term != node.core.term || read.round > round {
+			return read.term != node.core.term
 		}
 		if c.confirmedReadCount++; index < read.minIndex {
 			c.failf("member %d confirmed a read at index %d, expected at least %d", node.id, index, read.minIndex)
@@ -329,9 +382,15 @@ func (c *testCluster) completeWrites(node *testNode, count int) {
 	}
 	lastID := node.writes[count-1].id
 	persistWrites(node, count)
-	node.marker = node.disk.sequence
+	node.updateMarker()
 	node.core.ReportSynced(lastID)
 	c.flush(node)
+}
+
+func (n *testNode) updateMarker() {
+	if n.core.stop.token.Value == 0 {
+		n.marker = n.disk.sequence
+	}
 }
 
 func persistWrites(node *testNode, count int) {
@@ -353,14 +412,14 @@ func (c *testCluster) step() {
 	c.now += c.stepDuration
 	var duePackets []testPacket
 	c.packets = slices.DeleteFunc(c.packets, func(packet testPacket) bool {
-		isDue := packet.dueTime <= c.now && !c.getNode(packet.to).isPaused
+		isDue := packet.dueTime <= c.now && !packet.to.isPaused
 		if isDue {
 			duePackets = append(duePackets, packet)
 		}
 		return isDue
 	})
 	for _, packet := range duePackets {
-		if node := c.getNode(packet.to); node.core != nil {
+		if node := packet.to; node.core != nil {
 			message, err := DecodeMessage(packet.data)
 			if err != nil {
 				c.failf("%v", err)
@@ -371,7 +430,7 @@ func (c *testCluster) step() {
 			}
 		}
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.listMachines() {
 		if node.core == nil || node.isPaused {
 			continue
 		}
@@ -383,7 +442,9 @@ func (c *testCluster) step() {
 		for !node.isDiskHung && dueCount < len(node.writes) && node.writes[dueCount].dueTime <= c.now {
 			dueCount++
 		}
-		c.completeWrites(node, dueCount)
+		if c.completeWrites(node, dueCount); node.core.isStopped() {
+			c.crash(node)
+		}
 	}
 }
 
@@ -416,7 +477,7 @@ func (c *testCluster) stepImport(node, source *testNode) {
 	}
 	disk.baseIndex, disk.isImporting, node.appliedIndex = position.Index, false, position.Index
 	disk.sequence++
-	node.marker = disk.sequence
+	node.updateMarker()
 	c.importCount++
 	node.core.FinishImport(position)
 }
@@ -462,8 +523,8 @@ func (c *testCluster) commitCommand() time.Duration {
 		if index != 0 && uint64(len(c.committed)) >= index && c.committed[index-1].Term == term {
 			return true
 		}
-		if leader := c.getLeader(); leader != nil && leader.core.hardState.Term != term && c.propose(leader, 0) == nil {
-			index, term = leader.core.log.getLastIndex(), leader.core.hardState.Term
+		if leader := c.getLeader(); leader != nil && leader.core.term != term && c.propose(leader, 0) == nil {
+			index, term = leader.core.log.getLastIndex(), leader.core.term
 		}
 		return false
 	})
@@ -481,7 +542,7 @@ func (c *testCluster) expectNoLeader() {
 
 func (c *testCluster) expectLeader(expected *testNode, term uint64) {
 	c.t.Helper()
-	if c.getLeader() != expected || expected.core.hardState.Term != term {
+	if c.getLeader() != expected || expected.core.term != term {
 		c.failf("expected leader %d in term %d", expected.id, term)
 	}
 }
@@ -491,9 +552,11 @@ func (c *testCluster) waitUntilPromoted(nodes ...*testNode) {
 	for _, node := range nodes {
 		c.runUntil(fmt.Sprintf("member %d is promoted", node.id), 5*time.Second, func() bool {
 			if leader := c.getLeader(); leader != nil {
-				c.stepImport(node, leader)
+				for _, importer := range nodes {
+					c.stepImport(importer, leader)
+				}
 			}
-			return node.core.isPromoted && node.disk.hardState.DiskStatus == DiskVerified
+			return node.core.trust.isPromoted && node.disk.hardState.DiskStatus == DiskVerified
 		})
 	}
 }

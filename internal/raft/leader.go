@@ -31,24 +31,23 @@ func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
 
 func (c *Core) becomeLeader() {
 	c.becomeFollower()
-	c.role, c.leaderID, c.changeReason, c.needsOperator = RoleLeader, c.config.ID, c.election.reason, false
+	c.role, c.leaderID, c.changeReason, c.recoveryAction = RoleLeader, c.config.ID, c.election.reason, RecoveryNone
 	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
 	c.observeLeader()
 	for _, peer := range c.peers {
 		c.resetProgress(peer)
 		if vote := peer.vote; vote.isGranted {
-			peer.incarnation, peer.diskStatus, peer.flags = vote.incarnation, vote.diskStatus, vote.flags
-			peer.contactTime = c.clock
+			peer.diskReport, peer.contactTime = vote.diskReport, c.clock
 		}
 	}
-	c.config.Logger.Info("became leader", "term", c.hardState.Term, "reason", c.changeReason.String(), "last_index", c.log.getLastIndex())
+	c.config.Logger.Info("became leader", "term", c.term, "reason", c.changeReason.String(), "last_index", c.log.getLastIndex())
 
 	// Winning promotes the winner and its voters. The first entry of a new
 	// cluster gives the state machine the initial configuration.
-	if promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.diskStatus != DiskStale }); promoted != nil {
+	if promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale }); promoted != nil {
 		c.appendConfiguration(promoted)
-	} else if c.getConfiguration() == c.config.InitialConfiguration {
-		c.appendConfiguration(c.getConfiguration())
+	} else if c.members.getLatest() == c.config.InitialConfiguration {
+		c.appendConfiguration(c.members.getLatest())
 	} else {
 		c.appendEntry(EntryNoop, nil)
 	}
@@ -56,7 +55,7 @@ func (c *Core) becomeLeader() {
 }
 
 func (c *Core) appendEntry(entryType EntryType, data []byte) {
-	c.appendToLog(&Entry{Index: c.log.getLastIndex() + 1, Term: c.hardState.Term, Type: entryType, Data: data})
+	c.appendToLog(&Entry{Index: c.log.getLastIndex() + 1, Term: c.term, Type: entryType, Data: data})
 }
 
 // Propose appends a command entry. It returns ErrNotLeader, ErrBusy or nil.
@@ -118,7 +117,7 @@ func (c *Core) GetConfirmation() (round, index uint64) {
 }
 
 func (c *Core) tickLeader() {
-	if latest := c.configurations[len(c.configurations)-1]; c.getCommittedConfiguration().CountVoters() == 1 && c.disk.durableIndex < latest.index {
+	if c.members.getCommitted().CountVoters() == 1 && c.disk.durableIndex < c.members.getLatestIndex() {
 		// The addition of a second voter is answered once it is durable, however slow the disk is.
 		c.leader.voterChangeTime = c.clock
 	}
@@ -150,7 +149,7 @@ func (c *Core) tickLeader() {
 // findDemotionReason says why this leader must step down. Heartbeats do not
 // wait for the disk or the sequenced channel, so they do not prove it useful.
 func (c *Core) findDemotionReason() LeaderChangeReason {
-	if c.getCommittedConfiguration().IsRemoved(c.config.ID) {
+	if c.members.getCommitted().IsRemoved(c.config.ID) {
 		return ReasonLeaderRemoved
 	}
 	if c.commitIndex == c.log.getLastIndex() {
@@ -166,10 +165,10 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		}
 	}
 	switch {
-	case replacementCount <= c.voterCount/2:
+	case replacementCount <= c.members.voterCount/2:
 		c.leader.progressTime = c.clock
 		return ReasonNone
-	case successorCount > c.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():
+	case successorCount > c.members.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():
 		// health.Monitor.DecideHandoff has a similar rule, and neither implies the other.
 		// That one needs only one successor, but it must serve clients, request no drain
 		// and have sent a recent probe. This one needs a quorum, and none of those.
@@ -191,6 +190,7 @@ func (c *Core) sendHeartbeats() {
 	}
 	for _, peer := range c.peers {
 		c.send(c.newLeaderMessage(MessageHeartbeat, peer))
+		c.notifyIfForeign(peer)
 	}
 }
 
@@ -203,7 +203,7 @@ func (c *Core) newLeaderMessage(messageType MessageType, peer *peer) Message {
 
 // resign steps down within the term and tells the followers.
 func (c *Core) resign(reason LeaderChangeReason) {
-	c.config.Logger.Warn("stepping down as leader", "term", c.hardState.Term, "reason", reason.String(),
+	c.config.Logger.Warn("stepping down as leader", "term", c.term, "reason", reason.String(),
 		"commit_index", c.commitIndex, "last_index", c.log.getLastIndex(), "unsynced_bytes", c.getUnsyncedBytes())
 	for _, peer := range c.peers {
 		c.send(Message{Type: MessageResign, To: peer.id, Reason: reason})

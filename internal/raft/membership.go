@@ -1,18 +1,6 @@
 package raft
 
-import (
-	"cmp"
-	"fmt"
-	"slices"
-)
-
-const (
-	// maxPendingConfigurations bounds the uncommitted configuration entries that
-	// a leader appends. At most one of them changes the set of voters.
-	maxPendingConfigurations = 16
-	// resizeTimeouts is how many election timeouts an unused IsResizing stays set.
-	resizeTimeouts = 10
-)
+import "slices"
 
 // indexedConfiguration is a configuration that is in effect from index on. An
 // index of a restored or imported configuration may be later than its entry's.
@@ -21,204 +9,101 @@ type indexedConfiguration struct {
 	configuration *Configuration
 }
 
-func (c *Core) getConfiguration() *Configuration {
-	return c.configurations[len(c.configurations)-1].configuration
+// membership holds the configurations of the member with id, and the quorum rule.
+type membership struct {
+	id uint64
+	// configurations holds the committed configuration and then each later one in the log.
+	configurations []indexedConfiguration
+	// The remaining fields describe the latest configuration.
+	voterCount      int
+	isVoter         bool
+	namedGeneration uint64
 }
 
-func (c *Core) getCommittedConfiguration() *Configuration { return c.configurations[0].configuration }
+func (m *membership) getLatest() *Configuration {
+	return m.configurations[len(m.configurations)-1].configuration
+}
 
-func (c *Core) findPeer(id uint64) *peer {
-	for _, peer := range c.peers {
-		if peer.id == id {
-			return peer
+func (m *membership) getLatestIndex() uint64 { return m.configurations[len(m.configurations)-1].index }
+
+func (m *membership) getCommitted() *Configuration { return m.configurations[0].configuration }
+
+func (m *membership) countUncommitted() int { return len(m.configurations) - 1 }
+
+// reset makes configuration, which is committed at index, the only one.
+func (m *membership) reset(index uint64, configuration *Configuration) {
+	m.configurations = nil
+	m.append(index, configuration)
+}
+
+func (m *membership) append(index uint64, configuration *Configuration) {
+	m.configurations = append(m.configurations, indexedConfiguration{index, configuration})
+	m.describeLatest()
+}
+
+// truncateAfter drops the configurations after index, which are uncommitted.
+func (m *membership) truncateAfter(index uint64) {
+	for m.getLatestIndex() > index {
+		m.configurations = m.configurations[:len(m.configurations)-1]
+	}
+	m.describeLatest()
+}
+
+// commitNext commits the first uncommitted configuration if it is at or before
+// index, and returns the one that it replaces. Otherwise it returns nil.
+func (m *membership) commitNext(index uint64) (previous *Configuration) {
+	if m.countUncommitted() > 0 && m.configurations[1].index <= index {
+		previous, m.configurations = m.getCommitted(), m.configurations[1:]
+	}
+	return previous
+}
+
+func (m *membership) describeLatest() {
+	latest := m.getLatest()
+	m.voterCount, m.isVoter, m.namedGeneration = latest.CountVoters(), latest.IsVoter(m.id), latest.getGeneration(m.id)
+}
+
+// hasQuorum is the only quorum rule. Elections, commits, confirmation rounds
+// and check-quorum all use it. A quorum is a majority of verified disks, or one
+// more than a majority with unverified ones, so that it still holds a majority
+// of complete disks if one of them is old.
+func (m *membership) hasQuorum(votes tally, isAccepted bool) bool {
+	majority := m.voterCount/2 + 1
+	switch {
+	case votes[DiskVerified] >= majority:
+		return true
+	case m.voterCount == 2:
+		return m.hasTwoVoterQuorum(votes, isAccepted)
+	default:
+		return votes[DiskVerified]+votes[DiskUnverified] >= min(m.voterCount, majority+1)
+	}
+}
+
+// hasTwoVoterQuorum is the exception for two voters, where no quorum exists
+// without a given member. Each of the two takes part in every election and
+// commit, so one complete disk suffices. That holds only while no configuration
+// with a different quorum can be in effect elsewhere, which isAccepted asserts.
+func (m *membership) hasTwoVoterQuorum(votes tally, isAccepted bool) bool {
+	hasStaleVoter := votes[DiskStale] > 0
+	if votes[DiskVerified]+votes[DiskUnverified]+votes[DiskStale] < 2 || (hasStaleVoter && votes[DiskVerified] == 0) {
+		return false
+	}
+	if isAccepted {
+		return true
+	}
+	for _, record := range slices.Backward(m.configurations) {
+		switch voterCount := record.configuration.CountVoters(); {
+		case voterCount > 2 || record.configuration.IsResizing:
+			return false
+		case voterCount == 1:
+			return !hasStaleVoter || record.configuration.IsVoter(m.id)
 		}
 	}
-	return nil
+	return true
 }
 
-// trackConfiguration puts entry into effect if it is a configuration.
-func (c *Core) trackConfiguration(entry *Entry) {
-	if entry.Type != EntryConfiguration {
-		return
-	}
-	configuration, err := DecodeConfiguration(entry.Data)
-	if err != nil {
-		// DecodeMessage validates configurations and storage checksums them.
-		panic(fmt.Sprintf("raft: entry index=%d term=%d: %v", entry.Index, entry.Term, err))
-	}
-	c.configurations = append(c.configurations, indexedConfiguration{entry.Index, configuration})
-	c.updatePeers()
-}
-
-// updatePeers derives voterCount, isVoter and peers. A member stays a peer
-// until its removal is committed.
-func (c *Core) updatePeers() {
-	latest, committed := c.getConfiguration(), c.getCommittedConfiguration()
-	c.voterCount, c.isVoter = latest.CountVoters(), latest.IsVoter(c.config.ID)
-	peers := make([]*peer, 0, len(latest.Members))
-	for _, members := range [][]Member{latest.Members, committed.Members} {
-		for i := range members {
-			id := members[i].ID
-			if id != c.config.ID && !slices.ContainsFunc(peers, func(p *peer) bool { return p.id == id }) {
-				peers = append(peers, c.updatePeer(id))
-			}
-		}
-	}
-	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
-	c.peers = peers
-}
-
-func (c *Core) updatePeer(id uint64) *peer {
-	updated := c.findPeer(id)
-	if updated == nil {
-		updated = &peer{id: id}
-		c.resetProgress(updated)
-	}
-	updated.isVoter, updated.promotedIncarnation = c.getConfiguration().IsVoter(id), 0
-	if member := c.getCommittedConfiguration().FindMember(id); member != nil {
-		updated.promotedIncarnation = member.Incarnation
-	}
-	return updated
-}
-
-// handleConfigurationCommit reacts to a new committed configuration.
-func (c *Core) handleConfigurationCommit(previous *Configuration) {
-	committed := c.getCommittedConfiguration()
-	if c.role == RoleLeader {
-		for _, peer := range c.peers {
-			if committed.IsRemoved(peer.id) {
-				// The commit index comes first, so that the member can apply its own removal.
-				c.send(c.newLeaderMessage(MessageHeartbeat, peer))
-				c.notifyIfRemoved(peer.id)
-			}
-		}
-		if committed.CountVoters() == 2 && (previous.CountVoters() != 2 || previous.IsResizing) && !committed.IsResizing {
-			// Storage records the commit index only along with a write, and
-			// hasTwoVoterQuorum must know of this commit after a restart.
-			c.appendEntry(EntryNoop, nil)
-		}
-	} else if committed.IsRemoved(c.config.ID) {
-		c.handleRemoved()
-	}
-	c.updatePeers()
-	c.detectPromotion()
-}
-
-// IsRemovalCommitted reports whether this member knows that the removal of id is
-// committed. InitialConfiguration does not prove that: it is a peer's latest one.
-func (c *Core) IsRemovalCommitted(id uint64) bool {
-	committed := c.getCommittedConfiguration()
-	return committed != c.config.InitialConfiguration && committed.IsRemoved(id)
-}
-
-// notifyIfRemoved reports whether the removal of id is committed, and tells that member.
-func (c *Core) notifyIfRemoved(id uint64) bool {
-	isRemoved := c.IsRemovalCommitted(id)
-	if isRemoved {
-		c.send(Message{Type: MessageRemoved, To: id})
-	}
-	return isRemoved
-}
-
-func (c *Core) handleRemoved() {
-	c.config.Logger.Warn("this member was removed from the cluster")
-	c.becomeFollower()
-	c.isRemoved = true
-}
-
-func (c *Core) appendConfiguration(configuration *Configuration) {
-	c.appendEntry(EntryConfiguration, AppendConfiguration(nil, configuration))
-}
-
-// ProposeChange appends a configuration entry, unless the log already reflects
-// change. After ErrBusy or ErrNotLeader the requester must try again.
-func (c *Core) ProposeChange(change Change) error {
-	if err := c.checkCanAppend(); err != nil {
-		return err
-	}
-	current := c.getConfiguration()
-	if change.IsReflectedIn(current) {
-		return nil
-	}
-	if err := change.Validate(current); err != nil {
-		return err
-	}
-	if len(c.configurations) > maxPendingConfigurations {
-		return ErrBusy
-	}
-	next := change.applyTo(current)
-	if next.CountVoters() == c.voterCount {
-		c.appendConfiguration(next)
-		return nil
-	}
-	// Voters change one at a time, and only after a commit in this term has
-	// ruled out a competing change from an earlier one. A new leader also needs
-	// a few heartbeats to learn which members are active.
-	if len(c.configurations) > 1 || c.commitIndex < c.leader.firstIndex {
-		return ErrBusy
-	}
-	if err := c.checkVoterChange(change, next); err != nil {
-		if c.clock-c.leader.startTime < c.config.ElectionTimeout {
-			return ErrBusy
-		}
-		return err
-	}
-	if c.voterCount == 2 && !current.IsResizing {
-		c.leader.resizeDeadline = c.clock + resizeTimeouts*c.config.ElectionTimeout
-		c.appendResizing(true)
-		return ErrBusy
-	}
-	next.IsResizing, c.leader.voterChangeTime = false, c.clock
-	c.appendConfiguration(next)
-	return nil
-}
-
-func (c *Core) appendResizing(isResizing bool) {
-	next := c.getConfiguration().clone()
-	next.IsResizing = isResizing
-	c.appendConfiguration(next)
-}
-
-// checkVoterChange refuses a change after which the active voters are no quorum.
-func (c *Core) checkVoterChange(change Change, next *Configuration) error {
-	isReady := func(p *peer) bool { return c.isActive(p) && c.getQuorumStatus(p) == DiskVerified }
-	if change.Type == ChangePromote {
-		if learner := c.findPeer(change.Member.ID); learner == nil || !isReady(learner) || !learner.isCaughtUp {
-			return fmt.Errorf("%w: %x", ErrLearnerNotReady, change.Member.ID)
-		}
-	}
-	if change.Type == ChangeAdd && c.voterCount == 1 {
-		// The second voter cannot start before it is added.
-		return nil
-	}
-	activeCount := 0
-	if next.IsVoter(c.config.ID) {
-		activeCount++
-	}
-	for _, peer := range c.peers {
-		if c.voterCount == 2 && peer.isVoter && !isReady(peer) {
-			return fmt.Errorf("%w: both of two voters must be active, and %x is not", ErrQuorumLoss, peer.id)
-		}
-		if next.IsVoter(peer.id) && isReady(peer) {
-			activeCount++
-		}
-	}
-	if voterCount := next.CountVoters(); activeCount <= voterCount/2 {
-		return fmt.Errorf("%w: %d of %d voters would be active, and a quorum needs %d", ErrQuorumLoss, activeCount, voterCount, voterCount/2+1)
-	}
-	return nil
-}
-
-// maintainConfiguration appends the configuration entries that need no request.
-func (c *Core) maintainConfiguration() {
-	if len(c.configurations) > maxPendingConfigurations {
-		return
-	}
-	if promoted := c.buildPromotion(func(p *peer) bool { return p.isCaughtUp && c.isActive(p) }); promoted != nil {
-		c.appendConfiguration(promoted)
-	}
-	if c.getConfiguration().IsResizing && c.clock >= c.leader.resizeDeadline {
-		c.appendResizing(false)
-	}
-	c.raiseVersion()
+// hasAcceptableQuorum reports whether votes are a quorum once the operator has accepted the unverified disks.
+func (m *membership) hasAcceptableQuorum(votes tally) bool {
+	votes[DiskVerified], votes[DiskUnverified] = votes[DiskVerified]+votes[DiskUnverified], 0
+	return m.hasQuorum(votes, true)
 }

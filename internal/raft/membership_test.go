@@ -17,7 +17,7 @@ func (c *testCluster) requestChange(change Change) (err error) {
 		if err = leader.core.ProposeChange(change); err != nil {
 			return !errors.Is(err, ErrBusy)
 		}
-		return change.IsReflectedIn(leader.core.getCommittedConfiguration())
+		return change.IsReflectedIn(leader.core.members.getCommitted())
 	})
 	return err
 }
@@ -34,7 +34,7 @@ func (c *testCluster) addMember(isLearner bool) *testNode {
 	c.t.Helper()
 	member := newTestMember(uint64(len(c.nodes) + 1))
 	member.IsLearner = isLearner
-	node := c.addNode(Change{ChangeAdd, member}.applyTo(c.getLeader().core.getConfiguration()))
+	node := c.addNode(Change{ChangeAdd, member}.applyTo(c.getLeader().core.members.getLatest()))
 	if err := c.getLeader().core.ProposeChange(Change{ChangeAdd, member}); err != nil {
 		c.expectChange(ChangeAdd, member, nil)
 	}
@@ -122,7 +122,7 @@ func TestTwoVoterExceptionEndsBeforeThirdVoterCounts(t *testing.T) {
 	partner, third := c.nodes[2-leader.id], c.addMember(true)
 	c.start(third)
 	c.waitUntilPromoted(third)
-	c.block(func(m *Message) bool { return m.To == partner.id && leader.core.voterCount == 3 })
+	c.block(func(m *Message) bool { return m.To == partner.id && leader.core.members.voterCount == 3 })
 	c.expectChange(ChangePromote, Member{ID: third.id}, nil)
 	c.commitCommand()
 	c.crash(third)
@@ -149,7 +149,7 @@ func TestTwoVoterExceptionWaitsForCommitOfThirdVotersRemoval(t *testing.T) {
 
 func TestAbandonedResizeIsWithdrawn(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
-	if err := leader.core.ProposeChange(Change{ChangeAdd, newTestMember(3)}); !errors.Is(err, ErrBusy) || !leader.core.getConfiguration().IsResizing {
+	if err := leader.core.ProposeChange(Change{ChangeAdd, newTestMember(3)}); !errors.Is(err, ErrBusy) || !leader.core.members.getLatest().IsResizing {
 		t.Fatalf("error=%v, expected ErrBusy and an announced resize", err)
 	}
 	c.runFor(3 * time.Second)
@@ -201,7 +201,7 @@ func TestEmptyMemberReportsNoRemovalFromItsInitialConfiguration(t *testing.T) {
 	config := leader.core.config
 	others := c.getOtherNodes(leader)
 	config.ID, config.IsFounder = others[0].id, false
-	config.InitialConfiguration = Change{Type: ChangeRemove, Member: Member{ID: others[1].id}}.applyTo(leader.core.getConfiguration())
+	config.InitialConfiguration = Change{Type: ChangeRemove, Member: Member{ID: others[1].id}}.applyTo(leader.core.members.getLatest())
 	empty := New(config, Restored{DiskStatus: DiskStale}, 0)
 	for _, messageType := range []MessageType{MessagePreVoteRequest, MessageVoteRequest, MessageMembershipQuery} {
 		empty.Step(0, Message{Type: messageType, From: others[1].id, To: config.ID, Incarnation: 1, Term: 1})

@@ -26,7 +26,8 @@ const (
 	// MessagePreVoteRequest asks whether the receiver would vote in the sender's
 	// next term. (Index, LogTerm) is the sender's last entry, and Round numbers the poll.
 	MessagePreVoteRequest
-	// MessagePreVoteResponse answers poll number Round.
+	// MessagePreVoteResponse answers poll number Round. (Index, LogTerm) is the
+	// sender's last entry, or 0 from release 0.2.0.
 	MessagePreVoteResponse
 	// MessageVoteRequest asks for a vote. (Index, LogTerm) is the sender's last entry.
 	MessageVoteRequest
@@ -40,8 +41,19 @@ const (
 	MessageMembershipQuery
 	// MessageRemoved says that the receiver's removal is committed.
 	MessageRemoved
-	// MessageAcceptDisk passes on the operator's acceptance of an unverified disk.
+	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery.
 	MessageAcceptDisk
+	// MessageForeignDisk tells the disk whose newest generation is Extension.ForeignGeneration
+	// to become stale and to continue Extension.NamedGeneration. Release 0.2.0 lacks it and the later types.
+	MessageForeignDisk
+	// MessageStopRequest says that the sender is stopping, and asks whether the receiver can hold a token.
+	MessageStopRequest
+	// MessageStopResponse has FlagRejected if it cannot. Extension.Token, unless 0, is a durable token.
+	MessageStopResponse
+	// MessageRedeemRequest offers Extension.Token to its holder.
+	MessageRedeemRequest
+	// MessageRedeemResponse says that the holder had Extension.Token, and has durably deleted it.
+	MessageRedeemResponse
 	messageTypeCount
 )
 
@@ -57,7 +69,7 @@ const (
 	FlagNeedsSnapshot
 	// FlagUnhealthy says that the sender is degraded or that its disk is stalled.
 	FlagUnhealthy
-	// FlagRejected marks a refused append or pre-vote.
+	// FlagRejected marks a refused append, pre-vote or stop request.
 	FlagRejected
 	// FlagHasLeader marks a pre-vote response from a member that hears a leader.
 	FlagHasLeader
@@ -69,6 +81,14 @@ const (
 	FlagProbe
 	// FlagLogStart marks an append before which the leader has no entries.
 	FlagLogStart
+	// FlagLacksGeneration says that the sender has yet to sync the generation that its promotion must name.
+	FlagLacksGeneration
+	// FlagAccepted says that the operator makes the sender's disk count as verified, even if it is stale or foreign.
+	FlagAccepted
+	// FlagCannotCampaign marks a pre-vote request that only serves Status.Recovery.
+	FlagCannotCampaign
+	// FlagNeedsToken marks a stop request that asks for a token.
+	FlagNeedsToken
 
 	// FlagHasExtension says that the message has an Extension.
 	FlagHasExtension MessageFlags = 1 << 14

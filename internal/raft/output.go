@@ -67,8 +67,12 @@ func (c *Core) TakeOutput() Output {
 	c.messages, c.spareMessages = c.spareMessages[:0], c.messages
 
 	if c.disk.hardStateWriteID > c.disk.lastWriteID {
-		hardState := c.hardState
-		output.HardState = &hardState
+		output.HardState = &HardState{
+			Term: c.term, Vote: c.vote, DiskStatus: c.trust.status, StopToken: c.stop.token, HeldTokens: c.trust.heldTokens,
+		}
+		if c.trust.usesGenerations {
+			output.HardState.Generations = c.trust.generations
+		}
 	}
 	if !c.isImporting {
 		output.Entries = c.log.getEntries(c.disk.writtenIndex, c.log.getLastIndex())
@@ -103,7 +107,7 @@ func (c *Core) ReportSynced(writeID uint64) {
 	if c.role == RoleLeader {
 		c.advanceLeaderCommit()
 	}
-	c.verifyPromotedDisk()
+	c.trust.verifyPromotedDisk()
 }
 
 // trimLog drops the oldest entries, but none that is unsynced or undelivered.
@@ -138,8 +142,8 @@ func (c *Core) send(message Message) {
 
 func (c *Core) stampMessage(message Message) Message {
 	message.From, message.Incarnation = c.config.ID, c.config.Incarnation
-	message.Term, message.DiskStatus = c.hardState.Term, c.hardState.DiskStatus
-	message.Flags |= FlagPromoted.selectIf(c.isPromoted) | FlagImporting.selectIf(c.isImporting) |
+	message.Term, message.DiskStatus = c.term, c.trust.status
+	message.Flags |= c.trust.getReport().flags | FlagImporting.selectIf(c.isImporting) |
 		FlagUnhealthy.selectIf(c.isUnhealthy()) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
 	c.addExtension(&message)
 	return message

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 var (
@@ -64,6 +66,10 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 		}
 	}()
 	r.stepDuration, r.isRecoverable, r.route = 5*time.Millisecond, r.random.IntN(3) > 0, r.routeMessage
+	r.holdPercent = []int{0, 0, 0, 30}[r.random.IntN(4)]
+	if r.holdPercent > 0 {
+		r.nodes[0].core.config.MaxVersion = version.Cluster1
+	}
 	actions := r.listActions()
 	for index := range actions {
 		for range []int{0, 1, 1, 4}[r.random.IntN(4)] {
@@ -142,6 +148,15 @@ func (r *faultRun) listActions() []func(*testNode) {
 		whenRunning(func(node *testNode) { node.core.StartHandoff(r.now, []uint64{r.drawNode().id, r.drawNode().id}) }),
 		whenRunning(func(node *testNode) { node.core.ReportLinkReset(r.drawNode().id) }),
 		whenRunning(func(node *testNode) { node.core.election.deadline, node.core.election.leaderContactTime = 0, 0 }),
+		whenRunning(func(node *testNode) { node.core.BeginStop() }),
+		func(node *testNode) {
+			if node.core == nil {
+				r.cutPower(node)
+			}
+		},
+		r.injectReplacement,
+		r.injectReplacedMachineFault,
+		r.injectReplacedMachineFault,
 		r.drawChange,
 		r.repair,
 	}
@@ -185,8 +200,8 @@ func (r *faultRun) isIntact() bool {
 	for _, member := range configuration.Members {
 		node := r.getNode(member.ID)
 		isComplete := node.disk.sequence != 0 && node.disk.sequence >= node.marker && node.disk.hardState.DiskStatus != DiskStale
-		if !isComplete || node == r.oldNode || node.core == nil || node.core.hardState.DiskStatus == DiskStale ||
-			node.core.voterCount != configuration.CountVoters() {
+		if !isComplete || len(r.replacedNodes) > 0 || node == r.oldNode || node.core == nil || node.core.trust.status == DiskStale ||
+			node.core.members.voterCount != configuration.CountVoters() || r.mayBeForeign(node) {
 			return false
 		}
 	}
@@ -250,7 +265,8 @@ func (r *faultRun) drawChange(node *testNode) {
 }
 
 func (r *faultRun) stepWorkload() {
-	for _, node := range r.nodes {
+	r.destroyUntoleratedMachines()
+	for _, node := range r.listMachines() {
 		if node.core == nil || node.isPaused || node.core.role != RoleLeader {
 			continue
 		}
@@ -262,7 +278,7 @@ func (r *faultRun) stepWorkload() {
 		}
 		if r.change != nil && r.random.IntN(4) == 0 {
 			_ = node.core.ProposeChange(*r.change) // A refused change is retried.
-			if r.change.IsReflectedIn(node.core.getCommittedConfiguration()) {
+			if r.change.IsReflectedIn(node.core.members.getCommitted()) {
 				r.change = nil
 			}
 		}
@@ -271,7 +287,7 @@ func (r *faultRun) stepWorkload() {
 		r.stepImport(node, source)
 	}
 	r.step()
-	if node := r.oldNode; node != nil && node.core != nil && node.core.disk.isHardStateSynced() && node.core.hardState.DiskStatus != DiskUnverified {
+	if node := r.oldNode; node != nil && node.core != nil && node.core.disk.isHardStateSynced() && node.core.trust.status != DiskUnverified {
 		r.oldNode = nil
 	}
 }
@@ -279,14 +295,20 @@ func (r *faultRun) stepWorkload() {
 // checkRecovery heals everything. Every member must then be promoted and apply
 // new commands. The operator's command is used only where status asks for it.
 func (r *faultRun) checkRecovery() {
+	r.destroyReplacedMachines()
 	r.repairAll()
 	r.change = nil
 	targetIndex := uint64(len(r.committed)) + 20
 	isRecovered := func(member Member) bool {
 		node := r.getNode(member.ID)
-		return node.appliedIndex >= targetIndex && node.core.isPromoted && node.core.hardState.DiskStatus == DiskVerified
+		return node.appliedIndex >= targetIndex && node.core.trust.isPromoted && node.core.trust.status == DiskVerified
 	}
 	for start := r.now; ; r.stepWorkload() {
+		for _, node := range r.nodes {
+			if node.core == nil {
+				r.start(node) // A clean stop was in progress.
+			}
+		}
 		if !slices.ContainsFunc(r.getCommittedConfiguration().Members, func(member Member) bool { return !isRecovered(member) }) {
 			return
 		}
@@ -294,7 +316,7 @@ func (r *faultRun) checkRecovery() {
 			r.failf("no recovery to index %d", targetIndex)
 		}
 		for _, node := range r.nodes {
-			if r.now-start > 5*time.Second && node.core.needsOperator {
+			if r.now-start > 5*time.Second && node.core.recoveryAction.NeedsOperator() {
 				node.core.AcceptUnverifiedDisks()
 			}
 		}

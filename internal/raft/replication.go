@@ -5,22 +5,25 @@ import "time"
 // peer is another member of the latest or the committed configuration.
 type peer struct {
 	id uint64
-	// isVoter refers to the latest configuration.
-	isVoter bool
-	// promotedIncarnation is the one that the committed configuration names.
-	promotedIncarnation uint64
-	preVote, vote       voteRecord
-	// highestDurableIndex is the maximum of durableIndex over the peer's incarnations in this term.
+	// isVoter and namedGeneration refer to the latest configuration.
+	isVoter         bool
+	namedGeneration uint64
+	// committedMember is nil until the peer's addition is committed.
+	committedMember *Member
+	// namedDiskContactTime is when this member, as leader, last heard a disk of the peer that counts.
+	namedDiskContactTime       time.Duration
+	stopAnswer                 stopAnswer
+	issuedToken, redeemedToken tokenReceipt
+	preVote, vote              voteRecord
+	// highestDurableIndex is the maximum of durableIndex over the peer's incarnations that counted in this term.
 	highestDurableIndex uint64
 	progress
 }
 
 // progress is a leader's knowledge of one incarnation of a peer.
 type progress struct {
-	// incarnation is 0 until the peer has answered in this term.
-	incarnation uint64
-	diskStatus  DiskStatus
-	flags       MessageFlags
+	// diskReport has incarnation 0 until the peer has answered in this term.
+	diskReport
 	contactTime time.Duration
 	round       uint64
 
@@ -67,7 +70,7 @@ func (c *Core) resetProgress(peer *peer) {
 
 func (c *Core) resetIncarnation(peer *peer) {
 	peer.progress = progress{
-		diskStatus: DiskStale, windowBytes: c.config.MaxInflightBytes, freeBufferBytes: c.config.MaxInflightBytes, epoch: peer.epoch,
+		diskReport: diskReport{diskStatus: DiskStale}, windowBytes: c.config.MaxInflightBytes, freeBufferBytes: c.config.MaxInflightBytes, epoch: peer.epoch,
 		targetIndex: c.log.getLastIndex(), targetTime: c.clock, waitStartTime: c.clock,
 	}
 	c.rewind(peer, c.log.getLastIndex(), false)
@@ -130,7 +133,7 @@ func (c *Core) handleResponse(response *Message) {
 		c.resetIncarnation(peer)
 		peer.isProbing, peer.needsProbe = true, true
 	}
-	peer.incarnation, peer.diskStatus, peer.flags = response.Incarnation, response.DiskStatus, response.Flags
+	peer.diskReport = newDiskReport(response)
 	peer.contactTime, peer.round, peer.freeBufferBytes = c.clock, max(peer.round, response.Round), int(response.WindowBytes)
 	peer.commitIndex = max(peer.commitIndex, response.CommitIndex)
 	if response.ReceivedIndex >= peer.receivedIndex {
@@ -141,7 +144,9 @@ func (c *Core) handleResponse(response *Message) {
 		c.handleRejection(peer, response)
 	}
 	peer.durableIndex = max(peer.durableIndex, min(response.DurableIndex, response.ReceivedIndex))
-	peer.highestDurableIndex = max(peer.highestDurableIndex, peer.durableIndex)
+	if peer.getQuorumStatus() < DiskStale {
+		peer.namedDiskContactTime, peer.highestDurableIndex = c.clock, max(peer.highestDurableIndex, peer.durableIndex)
+	}
 	if peer.durableIndex > c.commitIndex {
 		c.advanceLeaderCommit()
 	}
@@ -168,6 +173,9 @@ func (c *Core) handleRejection(peer *peer, response *Message) {
 	isMatch := index == response.Index && c.log.contains(index, response.LogTerm)
 	if index <= peer.receivedIndex {
 		index, isMatch = peer.receivedIndex, true
+	} else if !isMatch && response.Index >= c.log.baseIndex && response.Index <= min(response.CommitIndex, c.commitIndex) {
+		// Both members have committed that index. A probe there shows the conflict to the peer.
+		index = response.Index
 	}
 	// A peer that needs a snapshot rejects every probe. The timer paces those.
 	if isMatch || index != peer.sentIndex || !peer.isProbing {

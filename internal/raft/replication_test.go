@@ -9,7 +9,7 @@ import (
 func TestMemberWithHungDiskKeepsApplying(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{MaxInflightBytes: 4000})
 	follower := c.getOtherNodes(leader)[0]
-	term, durableIndex := leader.core.hardState.Term, leader.core.Status().DurableIndex
+	term, durableIndex := leader.core.term, leader.core.Status().DurableIndex
 	leader.isDiskHung, follower.isDiskHung = true, true
 	c.runWithLoad(2*time.Second, 100)
 	c.runFor(10 * time.Millisecond)
@@ -23,7 +23,7 @@ func TestMemberWithHungDiskKeepsApplying(t *testing.T) {
 
 func TestNothingCommitsWithoutDurableMajority(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{MaxUnsyncedBytes: 10000})
-	term, commitCount := leader.core.hardState.Term, len(c.committed)
+	term, commitCount := leader.core.term, len(c.committed)
 	for _, node := range c.getOtherNodes(leader)[:3] {
 		node.isDiskHung = true
 	}
@@ -60,7 +60,7 @@ func TestBuffersStayBoundedAndFollowerImports(t *testing.T) {
 
 func TestLeaderWithFillingBufferHandsOffOnce(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{MaxUnsyncedBytes: 100000})
-	term := leader.core.hardState.Term
+	term := leader.core.term
 	leader.isDiskHung = true
 	c.runWithLoad(2*time.Second, 100)
 	if status := c.getLeader().core.Status(); c.getLeader() == leader || status.Term != term+1 || status.LeaderChangeReason != ReasonBufferFull {
@@ -70,7 +70,7 @@ func TestLeaderWithFillingBufferHandsOffOnce(t *testing.T) {
 
 func TestBufferFilledWithinOneSyncCausesNoHandoff(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{MaxUnsyncedBytes: 100000})
-	term := leader.core.hardState.Term
+	term := leader.core.term
 	leader.isDiskHung = true
 	for range 60 {
 		if err := c.propose(leader, 1000); err != nil {
@@ -80,7 +80,7 @@ func TestBufferFilledWithinOneSyncCausesNoHandoff(t *testing.T) {
 	c.runFor(leader.core.config.ElectionTimeout / 3)
 	leader.isDiskHung = false
 	c.runFor(time.Second)
-	if c.getLeader() != leader || leader.core.hardState.Term != term {
+	if c.getLeader() != leader || leader.core.term != term {
 		c.failf("expected the same leader in term %d", term)
 	}
 }
@@ -88,7 +88,7 @@ func TestBufferFilledWithinOneSyncCausesNoHandoff(t *testing.T) {
 func TestLateSyncDoesNotCoverOverwrittenEntries(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	core := c.getOtherNodes(leader)[0].core
-	index, term := core.log.getLastIndex(), core.hardState.Term
+	index, term := core.log.getLastIndex(), core.term
 	appendInTerm := func(entryTerm uint64) (writeID uint64) {
 		core.Step(c.now, Message{
 			Type: MessageAppend, From: leader.id, To: core.config.ID, Term: entryTerm, Index: index, LogTerm: term, Epoch: 1,
@@ -112,7 +112,7 @@ func TestEntryOfEarlierTermCommitsOnlyWithOneOfCurrentTerm(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.runFor(10 * time.Millisecond)
-	term, index := leader.core.hardState.Term, leader.core.log.getLastIndex()
+	term, index := leader.core.term, leader.core.log.getLastIndex()
 	c.crash(leader, c.getOtherNodes(leader)[0])
 	c.start(leader)
 	c.block(func(m *Message) bool { return len(m.Entries) > 0 && m.Entries[0].Term > term })
@@ -199,7 +199,7 @@ func TestConfirmationNeedsResponsesToItsOwnRound(t *testing.T) {
 	c.runUntil("both reads are confirmed", 3*time.Millisecond, func() bool { return c.confirmedReadCount == 2 })
 
 	// The responses to the next round arrive after another leader has committed.
-	term := leader.core.hardState.Term
+	term := leader.core.term
 	c.block(func(m *Message) bool { return m.To == leader.id && m.Term > term })
 	c.requestRead(leader)
 	c.flush(leader)

@@ -20,7 +20,7 @@ func TestRestartedFollowerIsPromotedWithoutLeaderChange(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			for _, voterCount := range []int{2, 3, 5} {
 				c, leader := newRunningCluster(t, voterCount, 1, Config{})
-				term, follower := leader.core.hardState.Term, c.getOtherNodes(leader)[0]
+				term, follower := leader.core.term, c.getOtherNodes(leader)[0]
 				test.stop(c, follower)
 				c.runWithLoad(100*time.Millisecond, 0)
 				c.start(follower)
@@ -29,7 +29,7 @@ func TestRestartedFollowerIsPromotedWithoutLeaderChange(t *testing.T) {
 				}
 				c.waitUntilPromoted(follower)
 				c.expectLeader(leader, term)
-				if named := leader.core.getCommittedConfiguration().FindMember(follower.id).Incarnation; named != follower.core.config.Incarnation {
+				if named := leader.core.members.getCommitted().FindMember(follower.id).Incarnation; named != follower.core.config.Incarnation {
 					c.failf("promotion names incarnation %d", named)
 				}
 			}
@@ -85,6 +85,7 @@ func TestDiskIsVerifiedOnlyOnceItsPromotionIsDurable(t *testing.T) {
 	wiped := c.getOtherNodes(leader)[0]
 	c.wipe(wiped)
 	c.start(wiped)
+	c.runUntil("the member has synced its generation", time.Second, func() bool { return wiped.core.trust.hasAdopted && wiped.core.disk.isHardStateSynced() })
 	wiped.isDiskHung = true
 	c.runUntil("the member is promoted", time.Second, func() bool { return wiped.core.Status().IsPromoted })
 	if c.runFor(time.Second); wiped.core.Status().DiskStatus != DiskStale {
@@ -113,7 +114,8 @@ func TestVoteForEarlierIncarnationDoesNotCount(t *testing.T) {
 	candidate := c.getOtherNodes(leader)[0].core
 	candidate.startCampaign(false)
 	candidate.ReportSynced(candidate.TakeOutput().WriteID)
-	vote := Message{Type: MessageVoteResponse, From: leader.id, To: candidate.config.ID, Term: candidate.hardState.Term}
+	vote := Message{Type: MessageVoteResponse, From: leader.id, To: candidate.config.ID, Term: candidate.term}
+	vote.Extension.Generations = leader.core.trust.generations
 	for _, incarnation := range []uint64{candidate.config.Incarnation + 1, candidate.config.Incarnation} {
 		vote.ToIncarnation = incarnation
 		candidate.Step(c.now, vote)
@@ -138,7 +140,7 @@ func TestDiskBehindItsAcknowledgementBecomesStale(t *testing.T) {
 
 func TestDelayedMessagesOfOldIncarnationAreHarmless(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
-	term, follower := leader.core.hardState.Term, c.getOtherNodes(leader)[0]
+	term, follower := leader.core.term, c.getOtherNodes(leader)[0]
 	var recorded []Message
 	c.block(func(m *Message) bool {
 		if m.From == follower.id {
@@ -180,17 +182,17 @@ func TestBareMajorityOfUnverifiedDisksNeedsOperator(t *testing.T) {
 	c.heal()
 	c.cutPower(c.nodes...)
 	c.start(survivors[:2]...)
-	if c.expectNoLeader(); survivors[0].core.Status().NeedsOperator {
+	if c.expectNoLeader(); survivors[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("a minority asks for the operator's command")
 	}
 	c.start(survivors[2])
-	if c.expectNoLeader(); !survivors[0].core.Status().NeedsOperator {
+	if c.expectNoLeader(); !survivors[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("a bare majority does not ask for the operator's command")
 	}
 	// The command works on a member whose own log is too short to win.
 	survivors[0].core.AcceptUnverifiedDisks()
 	c.waitUntilPromoted(survivors...)
-	if survivors[0].core.Status().NeedsOperator {
+	if survivors[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("the request for the operator's command was not cleared")
 	}
 }
@@ -207,13 +209,13 @@ func TestHungDiskDoesNotHideNeedForOperator(t *testing.T) {
 			c.start(leader)
 		}
 		c.start(rebooted)
-		c.runUntil("the request for the operator's command", 5*time.Second, func() bool { return leader.core.Status().NeedsOperator })
+		c.runUntil("the request for the operator's command", 5*time.Second, func() bool { return leader.core.Status().Recovery.NeedsOperator() })
 		if (c.getLeader() != nil) != hasLeader {
 			c.failf("expected hasLeader=%t", hasLeader)
 		}
 		leader.core.AcceptUnverifiedDisks()
 		c.waitUntilPromoted(leader, rebooted)
-		if c.commitCommand(); leader.core.Status().NeedsOperator {
+		if c.commitCommand(); leader.core.Status().Recovery.NeedsOperator() {
 			c.failf("the request for the operator's command was not cleared")
 		}
 	}
@@ -341,12 +343,12 @@ func TestStuckLeadersInTurnDoNotHideNeedForOperator(t *testing.T) {
 		c.runFor(7 * time.Second)
 		// An operator must see the request whenever it looks, and the command must work at any time.
 		for range 1000 + c.random.IntN(1000) {
-			if c.step(); !rebooted.core.Status().NeedsOperator {
+			if c.step(); !rebooted.core.Status().Recovery.NeedsOperator() {
 				c.failf("member %d does not ask for the operator's command", rebooted.id)
 			}
 		}
 		rebooted.core.AcceptUnverifiedDisks()
-		if duration := c.commitCommand(); duration > 2*time.Second || rebooted.core.Status().NeedsOperator {
+		if duration := c.commitCommand(); duration > 2*time.Second || rebooted.core.Status().Recovery.NeedsOperator() {
 			c.failf("first commit after %v, expected at most 2s and no further request for the operator's command", duration)
 		}
 	}
@@ -361,7 +363,7 @@ func TestLeadersThatCommitCauseNoRequestForOperator(t *testing.T) {
 	for range 2 * stalledLeaderCount {
 		c.getLeader().core.StartHandoff(c.now, nil)
 		c.runFor(300 * time.Millisecond)
-		if status := rebooted.core.Status(); status.NeedsOperator || status.IsPromoted {
+		if status := rebooted.core.Status(); status.Recovery.NeedsOperator() || status.IsPromoted {
 			c.failf("member %d asks for the operator's command or is promoted", rebooted.id)
 		}
 	}

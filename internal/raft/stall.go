@@ -17,8 +17,8 @@ type commitStall struct {
 
 // observeLeader records that the current term has a leader.
 func (c *Core) observeLeader() {
-	if c.stall.leaderTerm != c.hardState.Term {
-		c.stall.leaderTerm = c.hardState.Term
+	if c.stall.leaderTerm != c.term {
+		c.stall.leaderTerm = c.term
 		c.stall.leaderCount++
 	}
 }
@@ -34,5 +34,5 @@ func (c *Core) observeCommitIndex(index uint64) {
 // every quorum depend on the members that lead without a commit.
 func (c *Core) isUnverifiedInStall() bool {
 	hasRecentLeader := c.role == RoleLeader || c.clock-c.election.leaderContactTime < blockedCommitTimeouts*c.config.ElectionTimeout
-	return c.stall.leaderCount >= stalledLeaderCount && hasRecentLeader && c.isVoter && c.getOwnQuorumStatus() == DiskUnverified
+	return c.stall.leaderCount >= stalledLeaderCount && hasRecentLeader && c.members.isVoter && c.getOwnQuorumStatus() == DiskUnverified
 }

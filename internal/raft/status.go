@@ -75,10 +75,11 @@ type Status struct {
 	// committed promotion entry. Permanent learners are promoted in this sense too.
 	IsPromoted bool
 	DiskStatus DiskStatus
-	// NeedsOperator is true while a majority would elect a leader, or would let
-	// this leader commit, if AcceptUnverifiedDisks were called. It is also true
-	// on a voter with an unverified disk while one leader after another commits nothing.
-	NeedsOperator bool
+	// Recovery says what would let the voters elect a leader, or let this leader commit. It is also
+	// RecoveryAcceptUnverified on a voter with an unverified disk while one leader after another commits nothing.
+	Recovery RecoveryAction
+	// IsStopped is true once the process may exit after BeginStop.
+	IsStopped bool
 	// IsRemoved is true once this member knows that its removal is committed.
 	IsRemoved bool
 	// Failure, if not nil, is why the member must stop and leave its files as they are.
@@ -103,7 +104,7 @@ type Progress struct {
 // Status returns the current state without allocating.
 func (c *Core) Status() Status {
 	status := Status{
-		Role: c.role, Term: c.hardState.Term, Leader: c.leaderID,
+		Role: c.role, Term: c.term, Leader: c.leaderID,
 		LeaderCommitIndex:  max(c.leaderCommitIndex, c.commitIndex),
 		LastLeaderContact:  c.lastLeaderContact,
 		LeaderChangeReason: c.changeReason,
@@ -112,10 +113,10 @@ func (c *Core) Status() Status {
 		BaseIndex: c.log.baseIndex, LastIndex: c.log.getLastIndex(),
 		DurableIndex: c.disk.durableIndex, CommitIndex: c.commitIndex,
 		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
-		Configuration: c.getConfiguration(), CommittedConfiguration: c.getCommittedConfiguration(),
+		Configuration: c.members.getLatest(), CommittedConfiguration: c.members.getCommitted(),
 
-		IsPromoted: c.isPromoted, DiskStatus: c.hardState.DiskStatus,
-		NeedsOperator: c.needsOperator || c.isUnverifiedInStall(), IsRemoved: c.isRemoved, Failure: c.failure,
+		IsPromoted: c.trust.isPromoted, DiskStatus: c.trust.status,
+		Recovery: c.getRecoveryAction(), IsStopped: c.isStopped(), IsRemoved: c.isRemoved, Failure: c.failure,
 
 		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
 		IsImporting: c.isImporting,

@@ -76,7 +76,7 @@ func (c *Core) observeSender(message *Message) bool {
 
 // needsExtension decides whether message gets an Extension, which makes release 0.2.0 drop it.
 func (c *Core) needsExtension(message *Message) bool {
-	if c.getCommittedConfiguration().GetVersion() > version.Cluster1 {
+	if c.members.getCommitted().GetVersion() > version.Cluster1 {
 		// A member that still runs 0.2.0 then hears no leader, and keeps its data as it is.
 		return true
 	}
@@ -92,9 +92,8 @@ func (c *Core) addExtension(message *Message) {
 		return
 	}
 	message.Flags |= FlagHasExtension
-	message.Extension = Extension{
-		MinVersion: c.getCommittedConfiguration().GetVersion(), MaxVersion: c.config.MaxVersion, Generations: c.generations,
-	}
+	message.Extension.MinVersion, message.Extension.MaxVersion = c.members.getCommitted().GetVersion(), c.config.MaxVersion
+	message.Extension.Generations = c.trust.generations
 	if message.IsDatagram() {
 		message.Extension.Release = version.Release
 	}
@@ -125,7 +124,7 @@ type MemberVersion struct {
 
 // ListMemberVersions describes each member of the latest configuration, in its order.
 func (c *Core) ListMemberVersions() []MemberVersion {
-	configuration := c.getConfiguration()
+	configuration := c.members.getLatest()
 	versions := make([]MemberVersion, len(configuration.Members))
 	for index := range configuration.Members {
 		member := &configuration.Members[index]
@@ -147,13 +146,13 @@ func (c *Core) describeProcess(id uint64) sender {
 	}
 	return sender{
 		id: id, incarnation: c.config.Incarnation, contactTime: c.clock, readsExtension: true,
-		release: version.Release, maxVersion: c.config.MaxVersion, generations: c.generations,
+		release: version.Release, maxVersion: c.config.MaxVersion, generations: c.trust.generations,
 	}
 }
 
 // findRiseBlocker returns, on a leader, "" if member is ready for version.MaxCluster.
 func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
-	process, isPromoted := c.describeProcess(member.ID), c.isPromoted
+	process, isPromoted := c.describeProcess(member.ID), c.trust.isPromoted
 	if peer := c.findPeer(member.ID); peer != nil {
 		if !c.isActive(peer) {
 			return BlockerSilent
@@ -177,8 +176,8 @@ func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
 // raiseVersion appends the entry that raises the cluster version, if every member is
 // ready. The entry names the first generation of each member's disk.
 func (c *Core) raiseVersion() {
-	current := c.getConfiguration()
-	if current.GetVersion() >= c.config.MaxVersion || len(c.configurations) > 1 || c.commitIndex < c.leader.firstIndex {
+	current := c.members.getLatest()
+	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.commitIndex < c.leader.firstIndex {
 		return
 	}
 	for index := range current.Members {

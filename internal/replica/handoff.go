@@ -15,6 +15,9 @@ func (r *Replica) updateHealth() {
 		IsCPUCongested: r.environment.IsCPUCongested,
 	}, r.sendProbe)
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
+	if r.environment.IsStopping {
+		r.core.AnnounceStop()
+	}
 	leader, _ := r.monitor.GetPeer(r.now, r.status.Leader)
 	r.core.SetLeaderCongested(leader.Report.IsCPUCongested || r.isLeader() && r.environment.IsCPUCongested)
 	if !r.isLeader() || r.status.IsHandingOff {
@@ -36,6 +39,15 @@ func (r *Replica) HandOff(successor uint64, reason string) bool {
 	}
 	r.inbox.wake.notify()
 	return r.isLeader() && len(successors) > 0 && (r.status.IsHandingOff || r.startHandoff(successors, reason))
+}
+
+// BeginStop ends this member's part in consensus. The caller keeps the Replica and the
+// log writer running until raft.Status.IsStopped, and then calls Stop.
+func (r *Replica) BeginStop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.core.BeginStop()
+	r.inbox.wake.notify()
 }
 
 func (r *Replica) startHandoff(successors []uint64, reason string) bool {

@@ -110,7 +110,7 @@ func (r *Replica) MayDrain() bool {
 	return r.monitor.MayDrain(r.now)
 }
 
-// AcceptUnverifiedDisks lets a bare majority with unverified disks elect a leader.
+// AcceptUnverifiedDisks lets a majority elect a leader although it cannot verify its disks.
 func (r *Replica) AcceptUnverifiedDisks() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

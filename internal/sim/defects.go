@@ -49,6 +49,10 @@ const (
 	defectSkipMaintenance
 	// defectAbandonImport never continues an interrupted transfer.
 	defectAbandonImport
+	// defectClaimNamedGeneration adds the named generation to the list of every disk.
+	defectClaimNamedGeneration
+	// defectKeepMarkerBesideToken ignores the revocation of the marker at a clean stop.
+	defectKeepMarkerBesideToken
 )
 
 type unsyncedFS struct{ vfs.FS }
@@ -71,6 +75,10 @@ func (p *process) plantRestartDefect(restored *raft.Restored) {
 		restored.DiskStatus, restored.HardState.DiskStatus = raft.DiskVerified, raft.DiskVerified
 	case defectFormAlone:
 		restored.Applied.Configuration = raft.NewConfiguration([]raft.Member{p.describeMember()})
+	case defectClaimNamedGeneration:
+		if member := p.oracle.configuration.FindMember(p.id); member != nil && member.Generation != 0 {
+			restored.HardState.Generations = []uint64{readNonce(p.storage), member.Generation}
+		}
 	case defectForgetTerm:
 		restored.HardState.Term, restored.HardState.Vote = 0, 0
 	}

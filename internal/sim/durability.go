@@ -68,7 +68,7 @@ func (p *process) recordSync(writeID uint64) {
 		p.synced.hardState = *write.hardState
 		if p.damage.isLost && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
 			p.count("damaged disk repaired")
-			p.damage.isLost, p.damage.isUndetected = false, false
+			p.damage.isLost, p.damage.isUndetected, p.damage.isColdCopy = false, false, false
 		}
 		if write.hardState.DiskStatus == raft.DiskStale {
 			p.damage.isUndetected = false
@@ -97,7 +97,7 @@ func (p *process) checkRestored(restored raft.Restored) {
 		record.syncedBy, p.unapplied = record.syncedBy|1<<p.id, append(p.unapplied, record)
 		recovered.lastIndex = max(recovered.lastIndex, entry.Index)
 	}
-	if reason := p.storage.GetQuarantineReason(); reason != "" && recovered == (syncedState{}) {
+	if reason := p.storage.GetQuarantineReason(); reason != "" && recovered.lastIndex == 0 && recovered.hardState.Term == 0 && recovered.hardState.DiskStatus == raft.DiskVerified {
 		if !p.damage.isPresent() {
 			p.fail("no spurious failure", "member %d has an intact disk, but put it in quarantine: %s", p.id, reason)
 		}
@@ -121,6 +121,7 @@ func (p *process) checkRestored(restored raft.Restored) {
 	if restored.DiskStatus == raft.DiskStale && p.damage.isCorrupt {
 		p.damage.isLost = true
 	}
+	p.checkStopToken(restored)
 	p.synced = recovered
 	p.checkState()
 }

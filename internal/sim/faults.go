@@ -51,6 +51,11 @@ func listFaults() []fault {
 		{"corrupt file", (*host).injectCorruption},
 		{"wiped disk", (*host).injectWipe},
 		{"rolled-back disk", (*host).injectRollback},
+		{"clean reboot", (*host).injectCleanReboot},
+		{"moved volume", (*host).injectVolumeMove},
+		{"moved volumes of all", func(h *host) bool { return h.injectOnEach(1, (*host).injectVolumeMove) }},
+		{"replaced machine returns", (*host).injectMachineReplacement},
+		{"cold copy of all", (*host).injectColdCopy},
 		{"handoff", (*host).injectHandoff},
 		{transferResetFault, (*host).injectTransferReset},
 		{membershipFault, (*host).injectMembershipChange},
@@ -159,16 +164,6 @@ func (h *host) injectCrashPoint() bool {
 	if h.drawBool(0.3) {
 		h.killProcess() // The crash point is then in recovery.
 	}
-	return true
-}
-
-func (h *host) injectGracefulRestart() bool {
-	p := h.process
-	if p == nil {
-		return false
-	}
-	p.resign()
-	h.schedule(h.drawDuration(50*time.Millisecond), func() { p.runLater(p.stopGracefully) })
 	return true
 }
 
@@ -373,24 +368,4 @@ func (h *host) injectTransferReset() bool {
 	}
 	h.process.abortTransfer(errors.New("the connection was reset"))
 	return true
-}
-
-// acceptDisksIfSafe acts as the operator whom status asks to accept unverified
-// disks, and who knows that none of them is old. The command reaches only the
-// member that gets it and the voters of its configuration. It reports whether the operator had to refuse.
-func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
-	for _, h := range s.hosts {
-		if p := h.process; p != nil && p.status.NeedsOperator && s.now >= h.pausedUntil {
-			if slices.ContainsFunc(s.hosts, func(other *host) bool {
-				mayBeOld := other.damage.isUndetected || other.damage.isCorrupt && other.process == nil
-				return mayBeOld && (other == h || p.status.Configuration.IsVoter(other.id))
-			}) {
-				isRefused = true
-			} else {
-				s.count("operator accepted disks")
-				p.replica.AcceptUnverifiedDisks()
-			}
-		}
-	}
-	return isRefused
 }

@@ -47,6 +47,10 @@ type host struct {
 	// backup is an earlier copy of disk, or nil.
 	backup *vfs.Memory
 	synced syncedState
+	// otherMarker is on the machine to which injectVolumeMove moves the disk.
+	otherMarker storage.MarkerValue
+	// replaced is the member's former machine, or nil.
+	replaced *replacedMachine
 	// peakBacklogBytes is the most log space that unapplied entries have taken.
 	peakBacklogBytes int64
 }
@@ -59,6 +63,10 @@ type damage struct {
 	isUndetected bool
 	// isCorrupt is set while a changed byte may be in the data, even if nothing has read it.
 	isCorrupt bool
+	// isColdCopy is set with isLost for a stale disk that lacks nothing.
+	isColdCopy bool
+	// isForeign is set from the return of a machine whose replacement was promoted until its disk is stale.
+	isForeign bool
 }
 
 func (d damage) isPresent() bool { return d.isLost || d.isCorrupt }
@@ -122,7 +130,7 @@ func (m hostMarker) Load() storage.MarkerValue { return m.marker }
 func (m hostMarker) Close() error              { return nil }
 
 func (m hostMarker) Store(value storage.MarkerValue) {
-	if m.interceptOperation(vfs.OperationWrite, "") == nil {
+	if m.interceptOperation(vfs.OperationWrite, "") == nil && (m.options.defect != defectKeepMarkerBesideToken || value.End.RunID != 0) {
 		m.marker = value
 	}
 }

@@ -47,6 +47,8 @@ type process struct {
 	knownPeers uint
 
 	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender task
+	// hasToken is set if the process started with a stop token.
+	hasToken bool
 	// hasWrittenBatch is set between WriteBatch and SyncBatch.
 	hasWrittenBatch bool
 	isDiskFull      bool
@@ -139,6 +141,7 @@ func (p *process) stepConsensus() bool {
 	previous := p.status
 	p.status = p.replica.GetRaftStatus()
 	p.observeStatus(previous)
+	p.observeDiskStatus(previous)
 	return false
 }
 
@@ -278,7 +281,7 @@ func (p *process) runHousekeeping() {
 	p.maintenance.wake()
 }
 
-// stopGracefully ends the process as SIGTERM does.
+// stopGracefully is the last step of a clean stop.
 func (p *process) stopGracefully() {
 	p.replica.Stop(rpctypes.ErrGRPCStopped)
 	p.closeTransfer()

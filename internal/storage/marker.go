@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/vfs"
 	"steadykv/internal/wal"
 )
 
@@ -43,17 +45,20 @@ func getDiskStatus(marker, disk MarkerValue, recovered consensusState) raft.Disk
 	return max(raft.DiskUnverified, recovered.pendingStatus)
 }
 
-// openMarker returns nil if there is no usable marker.
-func (s *Storage) openMarker(identity []byte) Marker {
+// openMarker fails only for lack of descriptors or memory, which is no reason to lose the disk's proof.
+func (s *Storage) openMarker(identity []byte) error {
 	if s.config.OpenMarker == nil || identity == nil {
 		return nil
 	}
 	marker, err := s.config.OpenMarker(identity)
-	if err != nil {
+	if vfs.IsExhausted(err) && !vfs.IsNoSpace(err) {
+		return fmt.Errorf("open the restart marker: %w", err)
+	} else if err != nil {
 		s.config.Logger.Warn("cannot open the restart marker; this disk will be unverified after every restart", "error", err)
-		return nil
+		marker = nil
 	}
-	return marker
+	s.marker.replace(marker)
+	return nil
 }
 
 // markerHolder lets WriteIdentity replace the marker while the writer stores to it.
@@ -64,6 +69,8 @@ type markerHolder struct {
 	// unsynced has the value as of each append that is not durable yet. The bound
 	// of the log's unsynced bytes limits its length.
 	unsynced []MarkerValue
+	// isRevoked is set once a token replaces the marker as the disk's proof.
+	isRevoked bool
 }
 
 func (h *markerHolder) load() MarkerValue {
@@ -91,6 +98,21 @@ func (h *markerHolder) recordSync(end wal.End) {
 		h.stored = h.unsynced[syncedCount]
 	}
 	h.unsynced, h.stored.End = slices.Delete(h.unsynced, 0, syncedCount), end
+	h.storeValue()
+}
+
+// revoke makes the marker match no disk for the rest of this run. It still shows an old disk to be stale.
+func (h *markerHolder) revoke() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isRevoked = true
+	h.storeValue()
+}
+
+func (h *markerHolder) storeValue() {
+	if h.isRevoked {
+		h.stored.End = wal.End{}
+	}
 	if h.marker != nil {
 		h.marker.Store(h.stored)
 	}

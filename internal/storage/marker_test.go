@@ -2,9 +2,11 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"steadykv/internal/raft"
@@ -62,6 +64,35 @@ func TestCopyFromEarlierRunIsStaleIfItsCommitIndexIsLower(t *testing.T) {
 	f.requireNoError(f.storage.flushLog())
 	f.replaceDisk(older)
 	f.expectStatus(raft.DiskStale)
+}
+
+func TestStopTokenRevokesMarker(t *testing.T) {
+	f := newRunningFixture(t)
+	older := f.memory.Clone()
+	f.commitOperations(f.newPut("key", 10))
+	beforeToken := f.memory.Clone()
+	f.storage.Append(&raft.HardState{Term: f.term, StopToken: raft.Token{Peer: 2, Value: 7}}, nil, 0)
+	beforeSync := f.marker
+	f.requireNoError(f.storage.flushLog())
+	if f.expectStatus(raft.DiskUnverified); f.restored.HardState.StopToken.Value != 7 {
+		t.Fatalf("recovered %+v, expected token 7", f.restored.HardState)
+	}
+	f.replaceDisk(beforeToken)
+	f.marker = beforeSync
+	f.expectStatus(raft.DiskUnverified)
+	f.replaceDisk(older)
+	f.expectStatus(raft.DiskStale)
+}
+
+func TestLackOfDescriptorsDoesNotDiscardMarker(t *testing.T) {
+	f := newRunningFixture(t)
+	config := f.storage.config
+	f.storage.CloseWithoutFlush()
+	config.OpenMarker = func([]byte) (Marker, error) { return nil, syscall.EMFILE }
+	if _, err := Open(config); !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("Open returned %v, expected EMFILE", err)
+	}
+	f.expectStatus(raft.DiskVerified)
 }
 
 // A member can be upgraded from release 0.2.0, and rolled back, without a reboot.

@@ -61,6 +61,9 @@ func (s *Storage) open() (err error) {
 	for _, quarantine := range s.quarantines {
 		s.config.Logger.Error("corrupt data is in quarantine", "directory", quarantine.Path, "cause", quarantine.Reason)
 	}
+	if err := s.openMarker(s.identity); err != nil {
+		return err
+	}
 	s.beginRun(end)
 	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
 		"applied_index", s.restored.Applied.Index, "bytes", s.Stats().TotalBytes, "duration", s.config.Now()-started)
@@ -98,6 +101,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		return end, err
 	}
 	s.checkpointBytes.Store(checkpointBytes)
+	s.recoveredCommitIndex = max(replay.loggedApplied, s.machine.Applied().Index)
 	s.consensus, s.unapplied = replay.consensus, replay.entries
 	s.restored = raft.Restored{
 		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),
@@ -120,9 +124,8 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 // beginRun classifies the disk and buffers the start record, which holds the verdict
 // so that nothing can become durable, or reach the marker, before it.
 func (s *Storage) beginRun(end wal.End) {
-	s.marker.replace(s.openMarker(s.identity))
 	marker := s.marker.load()
-	disk := MarkerValue{End: end, Term: s.consensus.hardState.Term, CommitIndex: s.restored.Applied.Index}
+	disk := MarkerValue{End: end, Term: s.consensus.hardState.Term, CommitIndex: s.recoveredCommitIndex}
 	s.restored.DiskStatus = getDiskStatus(marker, disk, s.consensus)
 	s.marker.recordAppend(disk)
 	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker.End

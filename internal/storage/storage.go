@@ -34,6 +34,8 @@ type Storage struct {
 	machine   *state.Machine
 	marker    markerHolder
 	restored  raft.Restored
+	// recoveredCommitIndex exceeds the restored position if the replay lacked a value.
+	recoveredCommitIndex uint64
 
 	// mutex orders the appends to the log, and guards the fields below. It is
 	// never held across I/O.
@@ -95,6 +97,9 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 		s.stageApplied(appliedIndex)
 	}
 	if hardState != nil {
+		if hardState.StopToken.Value != 0 {
+			s.marker.revoke()
+		}
 		s.consensus.setHardState(*hardState)
 		encoded := raft.AppendHardState(nil, *hardState)
 		s.format.require(encoded)
@@ -287,7 +292,9 @@ func (s *Storage) WriteIdentity(identity []byte) error {
 	if err := s.directory.writeSmallFile(identityName, identity); err != nil {
 		return fmt.Errorf("write the identity: %w", err)
 	}
-	s.marker.replace(s.openMarker(identity))
+	if err := s.openMarker(identity); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.identity = identity

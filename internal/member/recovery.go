@@ -1,0 +1,48 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/wait"
+)
+
+const stopPollInterval = time.Millisecond
+
+// stopConsensus lets a member that has not failed leave a token with a peer, if it needs one.
+func (n *node) stopConsensus() {
+	if n.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.diskCtx, stopTimeout)
+	defer cancel()
+	n.replica.BeginStop()
+	for !n.replica.GetRaftStatus().IsStopped {
+		if wait.Sleep(ctx, stopPollInterval) != nil {
+			return
+		}
+	}
+}
+
+// describeRecovery returns the elements of Status.Errors that explain the lack of a quorum.
+func describeRecovery(status raft.Status) (descriptions []string) {
+	const restoreAdvice = "if they are lost for good, run `steadykv snapshot export` on the member with the highest applied index, and restore every member from that file"
+	if status.Leader == 0 && status.DiskStatus == raft.DiskStale {
+		descriptions = append(descriptions, "this member's disk is stale (empty, corrupt or an older copy) and cannot help to elect a leader")
+	}
+	switch status.Recovery {
+	case raft.RecoveryStartMembers:
+		return append(descriptions, "no quorum: too few members answer with a working disk; start or repair the others, or, "+restoreAdvice)
+	case raft.RecoveryAcceptUnverified:
+		return append(descriptions, "no quorum: too few members can verify their disks after a reboot; start more members, "+
+			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
+	case raft.RecoveryAcceptOld:
+		return append(descriptions, "no quorum: too many disks are older copies or have been replaced; start any other members, "+
+			"or run `steadykv member accept-unverified-disks`, which loses the writes that no running member has")
+	case raft.RecoveryRestore:
+		return append(descriptions, "no quorum: too few running members have data; start the members that have, or, "+restoreAdvice)
+	default:
+		return descriptions
+	}
+}

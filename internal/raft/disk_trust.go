@@ -1,0 +1,180 @@
+package raft
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// maxGenerations bounds a disk's list. A dropped generation can only make the disk foreign.
+const maxGenerations = 16
+
+// diskReport is what a message says about the process and the disk that sent it.
+type diskReport struct {
+	incarnation uint64
+	diskStatus  DiskStatus
+	flags       MessageFlags
+	generations []uint64
+}
+
+func newDiskReport(message *Message) diskReport {
+	return diskReport{message.Incarnation, message.DiskStatus, message.Flags, message.Extension.Generations}
+}
+
+func (r diskReport) getNewestGeneration() uint64 {
+	if len(r.generations) == 0 {
+		return 0
+	}
+	return r.generations[len(r.generations)-1]
+}
+
+// isForeign reports whether namedGeneration belongs to another disk of the member.
+// A configuration names 0 in cluster version 1, and for a member that was never promoted.
+func (r diskReport) isForeign(namedGeneration uint64) bool {
+	return namedGeneration != 0 && !slices.Contains(r.generations, namedGeneration)
+}
+
+// getCountedStatus returns how the disk counts under a configuration that names namedGeneration.
+// The list of a stale disk says nothing, because it would continue any generation.
+func (r diskReport) getCountedStatus(namedGeneration uint64) DiskStatus {
+	switch {
+	case r.flags.has(FlagAccepted):
+		return DiskVerified
+	case r.diskStatus != DiskStale && r.isForeign(namedGeneration):
+		return diskForeign
+	default:
+		return r.diskStatus
+	}
+}
+
+// isNamedBy reports whether member, which may be nil, records the promotion of this process and disk.
+func (r diskReport) isNamedBy(member *Member) bool {
+	return member != nil && r.incarnation != 0 && member.Incarnation == r.incarnation &&
+		(member.Generation == 0 || member.Generation == r.getNewestGeneration())
+}
+
+// diskTrust is what a member knows about whether its own disk is current.
+type diskTrust struct {
+	incarnation uint64
+	random      *rand.Rand
+	// disk is told of each change of status, generations and heldTokens, which are hard state.
+	disk *diskState
+
+	status DiskStatus
+	// generations and heldTokens are replaced and never modified, because outputs share them.
+	generations []uint64
+	heldTokens  []Token
+	// offeredToken is the StopToken with which this process started, while it can still verify the disk.
+	offeredToken Token
+
+	// usesGenerations is false while release 0.2.0 must be able to read the hard state.
+	usesGenerations bool
+	// generationWriteID is the write with the latest generation that this process drew, or 0.
+	generationWriteID uint64
+	// hasAdopted is set once this process has continued the generation of another disk.
+	hasAdopted bool
+	// isAccepted is set while the operator makes the disk count as verified, whatever it is.
+	isAccepted bool
+
+	isPromoted bool
+	// promotionIndex is the committed entry that names this process, until it is durable. Otherwise it is 0.
+	promotionIndex uint64
+	// promotedGeneration is the generation that this entry names.
+	promotedGeneration uint64
+}
+
+// newDiskTrust combines the persisted status with the marker's verdict. The first
+// output persists the result, without the StopToken, before any other write.
+func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust {
+	state := &restored.HardState
+	t := diskTrust{
+		incarnation: config.Incarnation, random: config.Random, disk: disk, status: max(state.DiskStatus, restored.DiskStatus),
+		generations: state.Generations, heldTokens: state.HeldTokens,
+	}
+	if config.IsFounder {
+		t.status, t.isPromoted = DiskVerified, true
+	}
+	if state.StopToken.Value != 0 && t.status != DiskStale {
+		t.status, t.offeredToken = DiskUnverified, state.StopToken
+	}
+	if len(t.generations) > 0 {
+		t.enableGenerations()
+	} else if config.FirstGeneration != 0 {
+		t.generations = []uint64{config.FirstGeneration}
+	}
+	return t
+}
+
+// getReport returns what this member's messages say about its disk.
+func (t *diskTrust) getReport() diskReport {
+	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.generationWriteID == 0 && t.status != DiskVerified
+	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
+	return diskReport{t.incarnation, t.status, flags, t.generations}
+}
+
+// enableGenerations follows any evidence of cluster version 2.
+func (t *diskTrust) enableGenerations() {
+	if !t.usesGenerations {
+		if t.usesGenerations = true; t.status != DiskVerified {
+			t.drawGeneration()
+		}
+	}
+}
+
+// drawGeneration distinguishes this disk from every earlier copy of it.
+func (t *diskTrust) drawGeneration() {
+	if !t.usesGenerations {
+		return
+	}
+	t.generations = append(slices.Clone(t.generations), t.random.Uint64()|1)
+	if len(t.generations) > maxGenerations {
+		// A promotion that the disk missed most likely names one of the oldest or newest.
+		t.generations = slices.Delete(t.generations, maxGenerations/2, maxGenerations/2+1)
+	}
+	t.disk.markHardStateChanged()
+	t.generationWriteID = t.disk.hardStateWriteID
+}
+
+func (t *diskTrust) markStale() {
+	t.status, t.offeredToken, t.isPromoted, t.promotionIndex = DiskStale, Token{}, false, 0
+	t.disk.markHardStateChanged()
+	t.drawGeneration()
+}
+
+// adoptGeneration makes this disk the stale successor of the one with namedGeneration.
+func (t *diskTrust) adoptGeneration(namedGeneration uint64) {
+	t.generations, t.usesGenerations, t.hasAdopted = []uint64{namedGeneration}, true, true
+	t.markStale()
+}
+
+// markVerified trusts a disk that may have been an old copy. Such a copy can hold tokens that were redeemed since.
+func (t *diskTrust) markVerified() {
+	if t.status != DiskVerified {
+		t.status, t.offeredToken, t.heldTokens = DiskVerified, Token{}, nil
+		t.disk.markHardStateChanged()
+	}
+}
+
+// observeCommitted takes this member's element, or nil, of the configuration that
+// is committed at index. It reports whether that promotes this process.
+func (t *diskTrust) observeCommitted(member *Member, index uint64) bool {
+	// An entry of cluster version 1 precedes the promotion that made this disk foreign.
+	if t.isPromoted && !t.isAccepted || !t.getReport().isNamedBy(member) || member.Generation == 0 && t.hasAdopted {
+		return false
+	}
+	t.isPromoted, t.promotionIndex, t.promotedGeneration = true, index, member.Generation
+	return true
+}
+
+// verifyPromotedDisk trusts the disk once its promotion is committed and durable. The
+// disk then holds everything that this member ever helped to commit.
+func (t *diskTrust) verifyPromotedDisk() {
+	if t.promotionIndex == 0 || t.disk.durableIndex < t.promotionIndex {
+		return
+	}
+	t.promotionIndex, t.isAccepted = 0, false
+	t.markVerified()
+	if index := slices.Index(t.generations, t.promotedGeneration); index > 0 {
+		t.generations = t.generations[index:]
+		t.disk.markHardStateChanged()
+	}
+}

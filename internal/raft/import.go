@@ -1,0 +1,50 @@
+package raft
+
+import "fmt"
+
+// BeginImport stops the member from campaigning, accepting entries and
+// outputting entries until FinishImport. It still votes by its old log.
+func (c *Core) BeginImport() {
+	if c.role == RoleLeader {
+		c.resign(ReasonNoCommitProgress)
+	}
+	c.role, c.isImporting = RoleFollower, true
+	c.election.isPolling, c.election.isCampaigning = false, false
+}
+
+// FinishImport moves the log to position, where the state machine durably is.
+// Committed entries resume after position.Index. The entries after it are kept
+// only if the log has that very entry. position must not precede the log's base index.
+func (c *Core) FinishImport(position Position) {
+	if position.Index < c.log.baseIndex {
+		panic(fmt.Sprintf("raft: imported index=%d precedes the log's base index=%d", position.Index, c.log.baseIndex))
+	}
+	if position.Term > c.term {
+		c.enterTerm(position.Term)
+	}
+	if c.log.contains(position.Index, position.Term) {
+		c.commitTo(position.Index)
+	} else {
+		previous := c.members.getCommitted()
+		c.log.reset(position.Index, position.Term)
+		c.disk.truncateAfter(position.Index)
+		c.follower.receivedIndex, c.follower.reportedDurableIndex, c.follower.rejection = 0, 0, rejection{}
+		c.commitIndex = position.Index
+		c.members.reset(position.Index, position.Configuration)
+		c.handleConfigurationCommit(previous)
+	}
+	c.disk.writtenIndex = max(c.disk.writtenIndex, position.Index)
+	c.disk.durableIndex = max(c.disk.durableIndex, position.Index)
+	c.isImporting, c.deliveredIndex = false, position.Index
+	c.follower.minSnapshotIndex, c.follower.needsResponse = 0, true
+	c.trust.verifyPromotedDisk()
+}
+
+// ObserveCommitted says that the entry with index and term is committed. A
+// leader whose only quorum partner is importing can commit nothing itself, yet
+// must apply as far as the importer's earlier source had.
+func (c *Core) ObserveCommitted(index, term uint64) {
+	if !c.isImporting && c.log.contains(index, term) {
+		c.commitTo(index)
+	}
+}

@@ -1,0 +1,213 @@
+package raft
+
+import "time"
+
+const (
+	// acceptTimeouts is how many election timeouts AcceptUnverifiedDisks stays in effect.
+	acceptTimeouts = 50
+	// blockedCommitTimeouts is how many election timeouts a leader waits for one
+	// more disk before it asks for the operator. It outlasts a 1 s disk stall.
+	blockedCommitTimeouts = 10
+	// minSkippedTerms is how many terms an election with old disks skips at least. Those disks
+	// have forgotten terms, and a second leader of one would hide a conflict between logs.
+	minSkippedTerms = 1 << 20
+)
+
+// RecoveryAction is what would give a quorum to the voters that a member reaches.
+type RecoveryAction uint8
+
+const (
+	// RecoveryNone means that they are a quorum, or that the member has not polled them yet.
+	RecoveryNone RecoveryAction = iota
+	// RecoveryStartMembers means that no majority answers with a working disk.
+	RecoveryStartMembers
+	// RecoveryAcceptUnverified means that a bare majority includes unverified disks.
+	// AcceptUnverifiedDisks loses nothing, unless one of them is an old copy.
+	RecoveryAcceptUnverified
+	// RecoveryAcceptOld means that a majority has data, but only with stale or foreign
+	// disks. AcceptUnverifiedDisks loses the writes that none of these members has.
+	RecoveryAcceptOld
+	// RecoveryRestore means that a majority answers, but too few of its disks have data.
+	RecoveryRestore
+	recoveryActionCount
+)
+
+// String returns a stable code for status. It is empty for RecoveryNone.
+func (a RecoveryAction) String() string {
+	return [...]string{"", "start_members", "accept_unverified", "accept_old", "restore"}[a]
+}
+
+// NeedsOperator reports whether a majority answers, and still is no quorum.
+func (a RecoveryAction) NeedsOperator() bool { return a > RecoveryStartMembers }
+
+func (a RecoveryAction) isAcceptance() bool {
+	return a == RecoveryAcceptUnverified || a == RecoveryAcceptOld
+}
+
+// acceptance is the operator's command, which is in effect until deadline.
+type acceptance struct {
+	deadline time.Duration
+	// forwardedAction is passed on to the peers. It is set only on the member that got the command.
+	forwardedAction RecoveryAction
+}
+
+func (c *Core) getRecoveryAction() RecoveryAction {
+	if !c.recoveryAction.NeedsOperator() && c.isUnverifiedInStall() {
+		return RecoveryAcceptUnverified
+	}
+	return c.recoveryAction
+}
+
+// hasData reports whether this member's log can take part in an election with old disks.
+func (c *Core) hasData() bool { return c.log.getLastIndex() > 0 || c.trust.status != DiskStale }
+
+// findRecoveryAction evaluates the answers to a poll that has run for an election timeout.
+func (c *Core) findRecoveryAction() RecoveryAction {
+	getStatus := func(p *peer) DiskStatus {
+		if p.preVote.hasLongerLog {
+			// This member's configuration may name an outdated generation.
+			return p.preVote.getCountedStatus(0)
+		}
+		return p.preVote.getCountedStatus(p.namedGeneration)
+	}
+	getAcceptedStatus := func(hasData bool) DiskStatus {
+		if hasData {
+			return DiskVerified
+		}
+		return DiskStale
+	}
+	// A member with a stalled disk answers, but refuses every vote.
+	canVote := func(p *peer) bool {
+		return p.preVote.isGranted || p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy)
+	}
+	answered := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
+	votes := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
+	informedAction, hasLeader, isLongest := RecoveryNone, false, true
+	for _, peer := range c.peers {
+		hasLeader, isLongest = hasLeader || peer.preVote.flags.has(FlagHasLeader), isLongest && !peer.preVote.hasLongerLog
+		if peer.preVote.hasLongerLog && peer.preVote.recoveryAction.NeedsOperator() {
+			informedAction = peer.preVote.recoveryAction
+		}
+	}
+	// An importing member cannot lead, and votes for no shorter log.
+	withData := c.countVoters(getAcceptedStatus(c.hasData() && (!c.isImporting || !isLongest)), func(p *peer) (DiskStatus, bool) {
+		return getAcceptedStatus(p.preVote.hasData && (!p.preVote.flags.has(FlagImporting) || !p.preVote.hasLongerLog)), canVote(p)
+	})
+	switch {
+	case c.hasQuorum(votes):
+		// A longer log may show that one of these disks is foreign.
+		return informedAction
+	case c.members.hasAcceptableQuorum(votes):
+		return RecoveryAcceptUnverified
+	case hasLeader:
+		return RecoveryNone
+	case c.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale] <= c.members.voterCount/2:
+		return RecoveryStartMembers
+	case c.members.hasAcceptableQuorum(withData), informedAction == RecoveryAcceptOld:
+		return RecoveryAcceptOld
+	default:
+		return RecoveryRestore
+	}
+}
+
+// detectUnverifiedCommit is findRecoveryAction for a leader. A member whose disk
+// hangs still answers heartbeats, so it keeps a leader in office that can commit
+// only with a bare majority that includes unverified disks.
+func (c *Core) detectUnverifiedCommit() {
+	nextIndex := max(c.commitIndex+1, c.leader.firstIndex)
+	ownStatus := c.getOwnQuorumStatus()
+	if c.disk.durableIndex < nextIndex {
+		ownStatus = DiskStale
+	}
+	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), p.durableIndex >= nextIndex })
+	if c.hasQuorum(votes) || votes[DiskVerified]+votes[DiskUnverified] <= c.members.voterCount/2 {
+		c.leader.unblockedTime = c.clock
+	} else if !c.hasReplacementQuorum() {
+		// A majority has the entry, and another leader would find no quorum either.
+		c.leader.progressTime = c.clock
+	}
+	if c.clock-c.leader.unblockedTime <= blockedCommitTimeouts*c.config.ElectionTimeout {
+		c.recoveryAction = RecoveryNone
+		return
+	}
+	c.recoveryAction = RecoveryAcceptUnverified
+	for _, peer := range c.peers {
+		if peer.isVoter && peer.getQuorumStatus() == DiskUnverified {
+			c.forwardAcceptance(peer.id, peer.incarnation)
+		}
+	}
+}
+
+// hasReplacementQuorum reports whether the peers could commit without this leader.
+func (c *Core) hasReplacementQuorum() bool {
+	return c.hasQuorum(c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), c.canReplaceLeader(p) }))
+}
+
+// AcceptUnverifiedDisks is the operator's command. It applies to this member, and to
+// each one that answers its polls in the next 50 election timeouts. It has an effect
+// only if Status.Recovery is RecoveryAcceptUnverified or RecoveryAcceptOld.
+func (c *Core) AcceptUnverifiedDisks() {
+	if action := c.getRecoveryAction(); action.isAcceptance() {
+		c.acceptOwnDisk(action)
+		if c.leaderID == 0 || c.role == RoleLeader {
+			c.acceptance.forwardedAction = action
+		}
+	}
+}
+
+func (c *Core) forwardAcceptance(id, incarnation uint64) {
+	// Release 0.2.0 gets no extension, and accepts only an unverified disk.
+	if action := c.acceptance.forwardedAction; action != RecoveryNone {
+		c.send(Message{Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Extension: Extension{Recovery: action}})
+	}
+}
+
+func (c *Core) handleAcceptDisk(message *Message) {
+	if c.leaderID == 0 || c.leaderID == message.From {
+		c.acceptOwnDisk(message.Extension.Recovery)
+	}
+}
+
+// acceptOwnDisk trusts an unverified disk for good. An old disk counts only until its
+// promotion, and its new generation makes every other disk of this member foreign.
+func (c *Core) acceptOwnDisk(action RecoveryAction) {
+	if c.acceptance.forwardedAction == RecoveryNone {
+		// Two members that both got the command must not extend each other's deadline.
+		c.acceptance.deadline = c.clock + acceptTimeouts*c.config.ElectionTimeout
+	}
+	trust, status := &c.trust, c.trust.status
+	switch {
+	case action != RecoveryAcceptOld && status == DiskUnverified:
+		trust.markVerified()
+	case action == RecoveryAcceptOld && !trust.isAccepted && c.hasData() && (trust.usesGenerations || status != DiskVerified):
+		trust.isAccepted = true
+		trust.drawGeneration()
+	default:
+		return
+	}
+	c.config.Logger.Warn("operator accepted this member's disk", "disk_status", status.String(), "last_index", c.log.getLastIndex())
+}
+
+// tickAcceptance ends the operator's command. An old disk counts for as long as
+// it has a leader, because its promotion can need an import.
+func (c *Core) tickAcceptance() {
+	if c.trust.isAccepted && c.leaderID != 0 {
+		c.acceptance = acceptance{deadline: c.clock + acceptTimeouts*c.config.ElectionTimeout}
+	} else if c.clock >= c.acceptance.deadline {
+		c.acceptance, c.trust.isAccepted = acceptance{}, false
+	}
+}
+
+// inspectPollForOldDisks reports whether the open poll counts a disk that the operator
+// accepted as old. A majority then need not have every committed entry, so only the longest
+// reachable log may win. Until isFinal, a voter that has not answered may still have a longer one.
+func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
+	hasOldDisks, isLongest := c.trust.isAccepted, true
+	for _, peer := range c.peers {
+		if answer := &peer.preVote; peer.isVoter {
+			hasOldDisks = hasOldDisks || answer.flags.has(FlagAccepted)
+			isLongest = isLongest && (answer.isAnswered || isFinal) && (!answer.hasLongerLog || answer.flags.has(FlagImporting))
+		}
+	}
+	return hasOldDisks, !hasOldDisks || isLongest
+}

@@ -1,0 +1,155 @@
+package raft
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"steadykv/internal/version"
+)
+
+func (c *testCluster) expectRecovery(expected RecoveryAction, nodes ...*testNode) {
+	c.t.Helper()
+	for _, node := range nodes {
+		if actual := node.core.Status().Recovery; actual != expected {
+			c.failf("member %d reports recovery %q, expected %q", node.id, actual, expected)
+		}
+	}
+}
+
+// forgetCommitsAfter excuses the loss of the entries after index, which the operator has accepted.
+func (c *testCluster) forgetCommitsAfter(index int) {
+	c.committed, c.commitTerms, c.hasLostWrites = c.committed[:index], c.commitTerms[:index], true
+}
+
+// copyDisks returns a function that stops nodes and gives them the disks that they have now.
+func (c *testCluster) copyDisks() (restore func(nodes ...*testNode)) {
+	backups := map[*testNode]testDisk{}
+	for _, node := range c.nodes {
+		backups[node] = node.disk.clone()
+	}
+	return func(nodes ...*testNode) {
+		c.crash(nodes...)
+		for _, node := range nodes {
+			node.disk = backups[node].clone()
+		}
+	}
+}
+
+func TestOperatorRecoversFromColdCopy(t *testing.T) {
+	for _, maxVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
+		for _, test := range []struct{ voterCount, startedCount int }{{1, 1}, {2, 2}, {3, 2}, {3, 3}, {5, 3}, {5, 5}} {
+			c, _ := newRunningCluster(t, test.voterCount, 1, Config{MaxVersion: maxVersion})
+			restore, commitCount, started := c.copyDisks(), len(c.committed), c.nodes[:test.startedCount]
+			// The harness fails if a second leader uses the term that follows this restart.
+			c.crash(c.nodes...)
+			c.start(c.nodes...)
+			c.waitUntilPromoted(c.nodes...)
+			restore(c.nodes...)
+			c.forgetCommitsAfter(commitCount)
+			c.start(started...)
+			c.expectNoLeader()
+			c.expectRecovery(RecoveryAcceptOld, started...)
+			started[0].core.AcceptUnverifiedDisks()
+			c.waitUntilPromoted(started...)
+			c.commitCommand()
+			c.expectRecovery(RecoveryNone, started...)
+		}
+	}
+}
+
+// The old disks are a majority, and need an import that outlasts the command.
+func TestAcceptedOldDisksElectLongestReachableLog(t *testing.T) {
+	for seed := range uint64(20) {
+		c, current := newRunningCluster(t, 3, seed, Config{MaxLogBytes: 2000})
+		restore, old := c.copyDisks(), c.getOtherNodes(current)
+		c.runWithLoad(100*time.Millisecond, 100)
+		restore(old...)
+		c.start(old...)
+		c.route = func(m *Message) time.Duration {
+			if m.From == current.id {
+				return 30 * time.Millisecond
+			}
+			return 0
+		}
+		c.runFor(2 * time.Second)
+		c.expectRecovery(RecoveryAcceptOld, c.nodes...)
+		c.nodes[seed%3].core.AcceptUnverifiedDisks()
+		c.runFor(time.Duration(seed%2) * 15 * time.Second)
+		if c.waitUntilPromoted(c.nodes...); c.getLeader() != current {
+			c.failf("member %d does not lead", current.id)
+		}
+	}
+}
+
+func TestOperatorAcceptsReplacedMachineAndMemberWithLostWritesStops(t *testing.T) {
+	for _, loadAfterAcceptance := range []time.Duration{0, 10 * time.Millisecond, 200 * time.Millisecond} {
+		for seed := range uint64(10) {
+			c, leader := newRunningCluster(t, 3, seed, Config{})
+			old, replacement := c.promoteReplacement(leader)
+			laggard, commitCount := c.getOtherNodes(leader, replacement)[0], len(c.committed)
+			c.crash(laggard)
+			c.runWithLoad(50*time.Millisecond, 0)
+			c.crash(replacement)
+			c.isolate(leader)
+			c.runFor(time.Second)
+			leader.core.log.trimPrefix(leader.core.commitIndex, int(seed)*1000)
+			c.forgetCommitsAfter(commitCount)
+			c.assignAddress(old)
+			c.start(laggard)
+			c.expectNoLeader()
+			[]*testNode{old, laggard}[seed%2].core.AcceptUnverifiedDisks()
+			c.commitCommand()
+			c.runWithLoad(loadAfterAcceptance, 0)
+			c.runFor(time.Second)
+			if old.core.trust.isAccepted || old.core.getOwnVoteStatus() != DiskVerified {
+				c.failf("the accepted disk was not promoted")
+			}
+			lastIndex := leader.disk.getLastIndex()
+			c.heal()
+			c.runUntil("the member stops", time.Second, func() bool { return errors.Is(leader.core.Status().Failure, ErrCommittedConflict) })
+			if c.commitCommand(); leader.disk.getLastIndex() != lastIndex {
+				c.failf("the log of the member with the lost writes has changed")
+			}
+		}
+	}
+}
+
+func TestConflictWithDeposedLeaderDoesNotStopMember(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	follower := c.getOtherNodes(leader)[0].core
+	index, term := follower.commitIndex, follower.term+1
+	for _, commitIndex := range []uint64{index - 1, index} {
+		follower.Step(c.now, Message{Type: MessageAppend, From: leader.id, To: follower.config.ID, Term: term, Index: index, LogTerm: term, CommitIndex: commitIndex})
+		if failure := follower.Status().Failure; (failure != nil) != (commitIndex == index) {
+			t.Errorf("conflict at index %d with commit index %d: failure=%v", index, commitIndex, failure)
+		}
+	}
+}
+
+func TestOperatorRecoversBareMajorityWithoutTokenHolder(t *testing.T) {
+	c, running := newBareMajority(t, 3, 1)
+	c.stopCleanly(running[0])
+	c.crash(running[1])
+	started := c.getOtherNodes(running[1])
+	c.start(started...)
+	c.expectNoLeader()
+	c.expectRecovery(RecoveryAcceptUnverified, started...)
+	started[0].core.AcceptUnverifiedDisks()
+	c.waitUntilPromoted(started...)
+}
+
+func TestCommandHasNoEffectUnlessStatusNamesIt(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{})
+	c.cutPower(c.nodes...)
+	c.wipe(c.nodes[1])
+	for index, expected := range []RecoveryAction{RecoveryStartMembers, RecoveryRestore} {
+		c.start(c.nodes[index])
+		c.expectNoLeader()
+		c.expectRecovery(expected, c.nodes[:index+1]...)
+		c.nodes[0].core.AcceptUnverifiedDisks()
+		if c.expectNoLeader(); c.nodes[0].core.Status().DiskStatus != DiskUnverified {
+			c.failf("the command changed the disk status")
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/storage"
+	"steadykv/internal/version"
+	"steadykv/internal/vfs"
+)
+
+// replacedMachine is a member's former machine, which was stopped and not rebooted.
+type replacedMachine struct {
+	disk   *vfs.Memory
+	marker storage.MarkerValue
+	synced syncedState
+}
+
+func (h *host) injectGracefulRestart() bool { return h.stopCleanly(func() {}) }
+
+func (h *host) injectCleanReboot() bool { return h.stopCleanly(func() { h.injectPowerLoss() }) }
+
+// stopCleanly does what SIGTERM does, and calls afterStop unless the process ends in another way first.
+func (h *host) stopCleanly(afterStop func()) bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	p.resign()
+	var awaitStop func()
+	awaitStop = func() {
+		if p.replica.BeginStop(); p.status.IsStopped {
+			p.stopGracefully()
+			afterStop()
+		} else {
+			h.schedule(replica.TickInterval, func() { p.runLater(awaitStop) })
+		}
+	}
+	h.schedule(h.drawDuration(50*time.Millisecond), func() { p.runLater(awaitStop) })
+	return true
+}
+
+// injectVolumeMove moves the disk between two machines, each of which keeps its marker.
+func (h *host) injectVolumeMove() bool {
+	h.killProcess()
+	// A backup would be restored together with its marker.
+	h.marker, h.otherMarker, h.backup, h.synced.isMarked = h.otherMarker, h.marker, nil, false
+	return true
+}
+
+// injectMachineReplacement replaces h by an empty machine, and lets the old one return later.
+func (h *host) injectMachineReplacement() bool {
+	if h.replaced != nil || h.damage.isPresent() || !h.toleratesReplacedMachine() {
+		return false
+	}
+	h.killProcess()
+	h.replaced = &replacedMachine{h.disk, h.marker, h.synced}
+	h.installMachine(&replacedMachine{disk: vfs.NewMemory()}, damage{isLost: true})
+	h.schedule(h.drawDuration(2*time.Second), func() {
+		if old := h.replaced; h.toleratesReplacedMachine() && !h.faults.isStopped && !h.isRemoved {
+			h.killProcess()
+			h.installMachine(old, damage{isLost: true, isForeign: !h.damage.isLost})
+		}
+		h.replaced = nil
+	})
+	return true
+}
+
+func (h *host) installMachine(machine *replacedMachine, result damage) {
+	h.installDisk(machine.disk)
+	h.marker, h.otherMarker, h.backup, h.synced, h.damage = machine.marker, storage.MarkerValue{}, nil, machine.synced, result
+}
+
+// toleratesReplacedMachine reports whether the cluster has generations, and never had fewer than three voters.
+func (h *host) toleratesReplacedMachine() bool {
+	isSmall := func(entry *appendedEntry) bool { return entry.configuration.CountVoters() < 3 }
+	return h.oracle.configuration.GetVersion() >= version.Cluster2 && !slices.ContainsFunc(h.oracle.configurations, isSmall) && h.canLoseData(false)
+}
+
+// injectColdCopy makes every disk stale, as restoring all from one cold copy does.
+// The oracle cannot forget commits, so the run that the markers record had no clients.
+func (h *host) injectColdCopy() bool {
+	s := h.simulation
+	if s.faults.changesMembership || slices.ContainsFunc(s.hosts, func(other *host) bool {
+		return other.damage.isPresent() || other.synced.lastIndex == 0
+	}) {
+		return false
+	}
+	for _, other := range s.hosts {
+		other.killProcess()
+		other.marker, other.damage = storage.MarkerValue{Term: math.MaxUint64}, damage{isLost: true, isColdCopy: true}
+	}
+	s.repeat(200*time.Millisecond, func() bool {
+		s.acceptDisksIfSafe()
+		return slices.ContainsFunc(s.hosts, func(other *host) bool { return other.damage.isColdCopy })
+	})
+	return true
+}
+
+// acceptDisksIfSafe acts as the operator whom status asks to accept disks, and who
+// knows that none of them lacks a write. The command reaches only the member that gets it and the
+// voters of its configuration. It reports whether the operator had to refuse unverified disks.
+func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
+	for _, h := range s.hosts {
+		p := h.process
+		if p == nil || s.now < h.pausedUntil {
+			continue
+		}
+		mayBeOld := func(other *host) bool {
+			return (other.damage.isUndetected || other.damage.isCorrupt && other.process == nil) &&
+				(other == h || p.status.Configuration.IsVoter(other.id))
+		}
+		lacksData := func(other *host) bool {
+			return other.damage.isCorrupt || other.damage.isLost && !other.damage.isColdCopy
+		}
+		switch action := p.status.Recovery; {
+		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld):
+			isRefused = true
+			s.wipeForeignCopy()
+		case action == raft.RecoveryAcceptUnverified:
+			s.count("operator accepted disks")
+			p.replica.AcceptUnverifiedDisks()
+		case action == raft.RecoveryAcceptOld && !slices.ContainsFunc(s.hosts, lacksData):
+			s.count("operator accepted old disks")
+			p.replica.AcceptUnverifiedDisks()
+		}
+	}
+	return isRefused
+}
+
+// wipeForeignCopy lets the operator accept the other disks. A foreign copy, unlike
+// any other, does not complete the quorum after a power loss.
+func (s *simulation) wipeForeignCopy() {
+	for _, h := range s.hosts {
+		generations := h.synced.hardState.Generations
+		isForeign := func(configuration *raft.Configuration) bool {
+			member := configuration.FindMember(h.id)
+			return member != nil && member.Generation != 0 && !slices.Contains(generations, member.Generation)
+		}
+		if h.damage.isUndetected && h.process != nil && len(generations) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {
+			h.killProcess()
+			h.installMachine(&replacedMachine{disk: vfs.NewMemory()}, damage{isLost: true})
+		}
+	}
+}
+
+// checkStopToken checks that no marker verifies a disk that has a token.
+func (p *process) checkStopToken(restored raft.Restored) {
+	if p.hasToken = restored.HardState.StopToken.Value != 0; !p.hasToken {
+		return
+	}
+	p.count("start with a token")
+	if restored.DiskStatus == raft.DiskVerified {
+		p.fail("one proof per disk", "member %d has a token and a matching marker", p.id)
+	}
+}
+
+// observeDiskStatus follows each step of p's consensus loop.
+func (p *process) observeDiskStatus(previous raft.Status) {
+	if p.status.Failure != nil {
+		p.fail("no spurious failure", "member %d stops: %v", p.id, p.status.Failure)
+	}
+	if p.hasToken && !p.status.IsPromoted && p.status.DiskStatus < previous.DiskStatus {
+		p.count("token verified a disk")
+	}
+	if p.damage.isForeign && p.status.DiskStatus == raft.DiskStale {
+		p.count("replaced disk became stale")
+		p.damage.isForeign = false
+	} else if p.damage.isForeign && p.status.IsPromoted {
+		p.fail("replaced disk is not trusted", "member %d was promoted with a replaced disk that never became stale", p.id)
+	}
+}
