@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
@@ -17,6 +18,8 @@ import (
 const (
 	housekeepingInterval = 100 * time.Millisecond
 	hashCheckInterval    = 5 * time.Second
+	// verifiedBytesPerRound covers 8 GB of resident values in about 7 minutes.
+	verifiedBytesPerRound = 2 << 20
 	// removalGracePeriod lets the answers to a member's own removal reach their clients.
 	removalGracePeriod = time.Second
 )
@@ -28,6 +31,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	var hashedRevision int64
 	var backlog backlogSample
 	removedCount, discardLog := 0, rate.Sometimes{Interval: time.Minute}
+	var verifier mvcc.Verifier
 	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
 		if status.Failure != nil {
@@ -50,6 +54,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		now, revision, stats := n.getTime(), store.Revision(), store.Stats()
 		compactor.observe(now, revision)
 		backlog = n.observeBacklog(backlog)
+		verifier.Step(store, verifiedBytesPerRound)
 		if status.Leader != n.identity.ID {
 			continue
 		}

@@ -222,7 +222,7 @@ type HistoryHash struct {
 }
 
 // HashKV hashes the retained history up to revision; 0 means the current one.
-// It reads no values: their digests are in the index.
+// It covers the digests of the values, and changes if a resident value does not match its digest.
 func (s *Store) HashKV(revision int64) (HistoryHash, error) {
 	x, err := s.beginSession(modeRead)
 	defer x.end()
@@ -242,5 +242,7 @@ func (s *Store) HashKV(revision int64) (HistoryHash, error) {
 		sum += version.computeHash(key)
 		return true
 	})
-	return HistoryHash{Hash: uint32(sum ^ sum>>32), HashRevision: revision, CompactRevision: x.baseCompactRevision, Revision: x.baseRevision}, err
+	x.end()
+	hash := uint32(sum^sum>>32) + uint32(s.VerifyResidentValues())
+	return HistoryHash{Hash: hash, HashRevision: revision, CompactRevision: x.baseCompactRevision, Revision: x.baseRevision}, err
 }

@@ -1,0 +1,50 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"steadykv/test/harness"
+)
+
+// damageMemory inverts one bit of each copy of pattern in the member's private memory.
+func damageMemory(t *testing.T, member *harness.Member, pattern []byte) {
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", member.PID()), os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("cannot open the memory of a child process: %v", err)
+	}
+	defer memory.Close()
+	mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", member.PID()))
+	harness.RequireNoError(t, err)
+	const stepBytes = 1 << 20
+	buffer := make([]byte, stepBytes+len(pattern))
+	for line := range strings.Lines(string(mappings)) {
+		var address, end int64
+		if _, err := fmt.Sscanf(line, "%x-%x rw-p", &address, &end); err != nil {
+			continue
+		}
+		for ; address < end; address += stepBytes {
+			count, _ := memory.ReadAt(buffer[:min(int64(len(buffer)), end-address)], address) // The mapping may be gone.
+			for index := bytes.Index(buffer[:count], pattern); index >= 0; index = bytes.Index(buffer[:count], pattern) {
+				buffer[index] ^= 1
+				_, err := memory.WriteAt(buffer[index:index+1], address+int64(index))
+				harness.RequireNoError(t, err)
+			}
+		}
+	}
+}
+
+func TestValueDamagedInMemoryIsRepaired(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	leader, value := cluster.WaitForLeader(), generateIncompressibleValue(512)
+	follower := cluster.ListOthers(leader)[0]
+	putThroughMember(t, cluster, leader, "key", value)
+	expectValueOnEachMember(t, cluster, "key", value)
+	damageMemory(t, follower, value[:32])
+	harness.WaitUntil(t, "the follower finds the damage", func() bool { return cluster.CountInLog(follower, "checksum mismatch in memory") > 0 })
+	expectValueOnEachMember(t, cluster, "key", value)
+}
