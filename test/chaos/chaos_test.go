@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,8 +84,6 @@ type target struct {
 	isStopped, isPaused bool
 	fault               harness.Fault
 	hasCopy             bool
-	// mayExit is set by a disk error, after which a member can fail to open its directory.
-	mayExit bool
 	// The rest is about this window. mayBeOld means that the disk can lack writes and look intact.
 	wasRebooted, wasDamaged, mayBeOld bool
 }
@@ -144,7 +143,10 @@ func (r *run) runWindow() {
 	if r.random.IntN(4) == 0 {
 		r.beginReplacement()
 	}
-	for range stepsPerWindow {
+	for step := range stepsPerWindow {
+		if step%stepsPerDiskError == stepsPerDiskError/2 {
+			r.injectDiskErrors()
+		}
 		r.runStep()
 		time.Sleep(time.Duration(r.random.Int64N(int64(maxPause >> r.random.IntN(3)))))
 		r.detectExits()
@@ -194,7 +196,7 @@ func (r *run) detectExits() {
 		if current.isStopped || current.IsRunning() {
 			continue
 		}
-		if !current.mayExit && !r.replacement.mayHaveRemoved(current) {
+		if !r.replacement.mayHaveRemoved(current) {
 			r.t.Fatalf("%s exited: %v\n%s", current.Name, current.Wait(), current.ReadLogTail(2000))
 		}
 		r.stop(current)
@@ -216,7 +218,8 @@ func (r *run) recoverCluster() {
 		}
 		return !slices.ContainsFunc(r.targets, func(current *target) bool {
 			status := r.cluster.ReadStatus(current.Member)
-			return !current.isHealthy() || status.IsLearner || status.DiskStatus != "verified" || status.Mode != "serve"
+			isRestarting := strings.Contains(strings.Join(status.Errors, ""), "the member is restarting")
+			return !current.isHealthy() || isRestarting || status.IsLearner || status.DiskStatus != "verified" || status.Mode != "serve"
 		})
 	})
 	for _, current := range r.targets {

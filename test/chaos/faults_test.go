@@ -27,7 +27,7 @@ const controlTimeout = time.Second
 func (t *target) canAnswer() bool { return !t.isStopped && !t.isPaused }
 
 func (t *target) isHealthy() bool {
-	return t.canAnswer() && reflect.ValueOf(t.fault).IsZero() && !t.mayExit
+	return t.canAnswer() && reflect.ValueOf(t.fault).IsZero()
 }
 
 func choose[Element any](r *run, elements ...Element) Element {
@@ -87,12 +87,11 @@ func (r *run) setFault(current *target, fault harness.Fault) {
 	if r.sendRequest(current, http.MethodPut, api.FaultsPath, body) || !reflect.ValueOf(fault).IsZero() {
 		current.fault = fault
 	}
-	current.mayExit = current.mayExit || fault.Disk.SyncError
 }
 
 func (r *run) stop(current *target) {
 	current.Kill()
-	current.isStopped, current.isPaused, current.mayExit, current.fault = true, false, false, harness.Fault{}
+	current.isStopped, current.isPaused, current.fault = true, false, harness.Fault{}
 }
 
 func (r *run) heal(current *target) {
@@ -103,9 +102,6 @@ func (r *run) heal(current *target) {
 	if current.isPaused {
 		_ = current.Resume() // detectExits reports a member that has exited.
 		current.isPaused = false
-	}
-	if current.mayExit {
-		r.stop(current)
 	}
 	if current.isStopped {
 		current.InitialCluster = r.formatInitialCluster()
