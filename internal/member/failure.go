@@ -56,7 +56,7 @@ func (m *Member) addRemedy(err error) error {
 	switch {
 	case errors.Is(err, version.ErrUnsupported):
 		return fmt.Errorf("%w; the data in %q is unchanged; start a later release on it", err, directory)
-	case errors.Is(err, storage.ErrBrokenInvariant), errors.Is(err, raft.ErrCommittedConflict):
+	case errors.Is(err, storage.ErrBrokenInvariant):
 		return fmt.Errorf("%w; the data is unchanged; %s; otherwise %s", err, describeReplacement(directory), describeExport(directory))
 	}
 	return err
@@ -68,7 +68,7 @@ func describeReplacement(directory string) string {
 
 func describeExport(directory string) string {
 	return fmt.Sprintf("stop all members, run `steadykv snapshot export --allow-incomplete %s FILE` on each, "+
-		"and pass the file with the highest revision to `steadykv snapshot restore`", directory)
+		"and pass the file with the highest term and index to `steadykv snapshot restore`", directory)
 }
 
 // setRetriedError publishes the result of an operation that is repeated until it

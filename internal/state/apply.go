@@ -74,7 +74,8 @@ func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Out
 		position.Configuration, err = raft.DecodeConfiguration(entry.Data)
 	}
 	if err != nil {
-		return Outcome{}, fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err)
+		m.failure = fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err)
+		return Outcome{}, m.failure
 	}
 	m.setApplied(position)
 	return outcome, nil

@@ -41,6 +41,7 @@ type Machine struct {
 	sessions   sessionTable
 	hashCheck  hashCheck
 	transfer   transferState
+	failure    error
 
 	// applied is written with both mutexes held, and read with either.
 	appliedMutex sync.Mutex
@@ -82,6 +83,13 @@ func (m *Machine) Applied() raft.Position {
 // ClusterVersion returns the version under which the next entry is applied. A member
 // proposes a command or batch format only once this version includes it.
 func (m *Machine) ClusterVersion() version.Cluster { return version.Cluster(m.clusterVersion.Load()) }
+
+// Err returns the error of an entry that may be applied in part, or nil.
+func (m *Machine) Err() error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	return m.failure
+}
 
 // setApplied requires applyMutex.
 func (m *Machine) setApplied(position raft.Position) {

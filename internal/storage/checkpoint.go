@@ -93,6 +93,9 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 		s.log.StartSegment() // the segment in which replay starts cannot be freed
 	}
 	c.scan = s.machine.NewCheckpointWriter(c.countValue)
+	if err := s.machine.Err(); err != nil {
+		return s.abandonCheckpoint(err)
+	}
 
 	s.mutex.Lock()
 	s.stageApplied(max(s.loggedApplied, c.scan.Position().Index))

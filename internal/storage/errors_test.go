@@ -8,8 +8,11 @@ import (
 	"syscall"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"steadykv/internal/raft"
 	"steadykv/internal/snapshot"
+	"steadykv/internal/state"
 	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
@@ -165,4 +168,18 @@ func TestQuarantineIsKeptUntilTheBackfillIsDurable(t *testing.T) {
 	expectQuarantines(1)
 	c.requireNoError(c.storage.flushLog())
 	expectQuarantines(0)
+}
+
+func TestCheckpointNeverHoldsAPartOfAFailedEntry(t *testing.T) {
+	f := newRunningFixture(t)
+	commands := []state.Command{state.NewPutCommand(&pb.PutRequest{Key: []byte("partial")}), state.NewCompactCommand(1)[:1]}
+	entry := &raft.Entry{Index: 2, Term: f.term, Data: state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 1, Sequence: 2, Floor: 2}, commands)}
+	f.storage.Append(nil, []*raft.Entry{entry}, 0)
+	if _, err := f.storage.Machine().Apply(entry, 0); err == nil {
+		t.Fatal("a truncated command was applied")
+	}
+	if err := f.storage.writeCheckpointNow(); err == nil {
+		t.Error("a checkpoint was written after an apply error")
+	}
+	f.expectStatus(raft.DiskVerified)
 }

@@ -2,11 +2,11 @@ package faults
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv/internal/raft"
@@ -54,15 +54,20 @@ func appendToEveryLog(t *testing.T, cluster *harness.Cluster, data []byte) {
 	}
 }
 
-// startClusterStoppedByEntry returns five stopped members, each of which has exited
-// at a committed entry with data, logged expectedTexts and kept its files.
-func startClusterStoppedByEntry(t *testing.T, data []byte, expectedTexts ...string) *harness.Cluster {
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+func startClusterWithKeys(t *testing.T, memberCount int) *harness.Cluster {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount})
 	client := cluster.NewClient()
 	for index := range acknowledgedKeyCount {
 		_, err := client.Put(harness.NewContext(t), fmt.Sprint("key", index), "value")
 		harness.RequireNoError(t, err)
 	}
+	return cluster
+}
+
+// startClusterStoppedByEntry returns five stopped members, each of which has exited
+// at a committed entry with data, logged expectedTexts and kept its files.
+func startClusterStoppedByEntry(t *testing.T, data []byte, expectedTexts ...string) *harness.Cluster {
+	cluster := startClusterWithKeys(t, 5)
 	cluster.Kill()
 	appendToEveryLog(t, cluster, data)
 	// This loop is the supervisor. The last members need restarted ones for a quorum.
@@ -108,14 +113,9 @@ func TestUnsupportedEntryStopsMembersUntilTheyAreUpgraded(t *testing.T) {
 
 func TestApplyErrorOnEveryMemberIsRecoveredByExport(t *testing.T) {
 	t.Parallel()
-	truncated := state.NewCompactCommand(1)[:1]
-	cluster := startClusterStoppedByEntry(t, encodeBatch(truncated), "apply entry", "steadykv snapshot export")
-	exported := filepath.Join(t.TempDir(), "exported.db")
-	harness.RunCommand(t, exec.Command(cluster.Members[0].Binary, "snapshot", "export", "--allow-incomplete", cluster.Members[0].DataDirectory, exported))
-	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Wipe())
-		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", exported, "--data-dir="+member.DataDirectory))
-	}
-	cluster.StartMembers(cluster.Members...)
+	// The export must not have the put, which precedes the truncated command.
+	put, truncated := state.NewPutCommand(&pb.PutRequest{Key: []byte("key of the failed entry")}), state.NewCompactCommand(1)[:1]
+	cluster := startClusterStoppedByEntry(t, encodeBatch(put, truncated), "apply entry", "steadykv snapshot export")
+	restoreAsAdvised(t, cluster, cluster.Members[0].ReadLogTail(1<<20))
 	requireAcknowledgedKeys(t, cluster)
 }
