@@ -120,6 +120,21 @@ func serveRead[Request, Response any](ctx context.Context, a *authorizer, check 
 	return response, nil
 }
 
+// serveCheckedResponse calls read for any user, and returns its response if that passes check.
+func serveCheckedResponse[Request, Response any](ctx context.Context, a *authorizer, check func(*caller, *Response) error, read handler[Request, Response], request *Request) (*Response, error) {
+	if _, err := a.authorize(ctx, acceptAnyUser); err != nil {
+		return nil, err
+	}
+	response, err := read(ctx, request)
+	if err == nil {
+		_, err = a.checkLocally(ctx, func(c *caller) error { return check(c, response) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
 // serveWrite calls write, which proposes a command, if check passes. It checks
 // and calls again while the state machine rejects the command's guard.
 func serveWrite[Request, Response any](ctx context.Context, a *authorizer, check permissionCheck, write handler[Request, Response], request *Request) (*Response, error) {

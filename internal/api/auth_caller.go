@@ -56,6 +56,24 @@ func (c *caller) checkLeaseWrite(id int64) error {
 	return c.machine.CheckLeaseAccess(c.user, id, c.state.CanWrite)
 }
 
+func (c *caller) checkLeaseKeys(response *pb.LeaseTimeToLiveResponse) error {
+	for _, key := range response.Keys {
+		if err := c.checkRead(key, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *caller) checkLeaseList(response *pb.LeaseLeasesResponse) error {
+	for _, listed := range response.Leases {
+		if err := c.machine.CheckLeaseAccess(c.user, listed.ID, c.state.CanRead); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *caller) checkPut(request *pb.PutRequest) error {
 	if err := c.checkWrite(request.GetKey(), nil, request.GetPrevKv()); err != nil {
 		return err

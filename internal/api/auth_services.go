@@ -83,34 +83,11 @@ func (p protectedLease) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) err
 }
 
 func (p protectedLease) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	response, err := serveRead(ctx, p.authorizer, acceptAnyUser, p.inner.LeaseTimeToLive, request)
-	if err != nil {
-		return nil, err
-	}
-	_, err = p.checkLocally(ctx, func(c *caller) error {
-		for _, key := range response.Keys {
-			if err := c.checkRead(key, nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return response, nil
+	return serveCheckedResponse(ctx, p.authorizer, (*caller).checkLeaseKeys, p.inner.LeaseTimeToLive, request)
 }
 
 func (p protectedLease) LeaseLeases(ctx context.Context, request *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	check := func(c *caller) error {
-		for _, granted := range c.machine.Leases().List() {
-			if err := c.machine.CheckLeaseAccess(c.user, granted.ID, c.state.CanRead); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	return serveRead(ctx, p.authorizer, check, p.inner.LeaseLeases, request)
+	return serveCheckedResponse(ctx, p.authorizer, (*caller).checkLeaseList, p.inner.LeaseLeases, request)
 }
 
 type protectedCluster struct {

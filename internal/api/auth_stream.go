@@ -104,7 +104,7 @@ var _ watchAuthorizer = (*protectedWatchStream)(nil)
 type protectedWatchStream struct {
 	pb.Watch_WatchServer
 	access streamAccess
-	// seen is the auth state at the last call of hasAuthChanged.
+	// seen is the last state with auth enabled that hasAuthChanged has compared.
 	seen *auth.State
 }
 
@@ -118,15 +118,22 @@ func (s *protectedWatchStream) recheckWatch(keys keyrange.Range) error {
 
 // hasAuthChanged reports whether the stream's user may have lost access since the previous call.
 func (s *protectedWatchStream) hasAuthChanged() bool {
-	previous := s.seen
-	s.seen = s.access.authorizer.loadState()
-	if s.seen == previous || !s.seen.IsEnabled() {
+	previous, current := s.seen, s.access.authorizer.loadState()
+	if !current.IsEnabled() {
+		return false
+	}
+	s.seen = current
+	// A check can report that it was skipped after current was first seen here.
+	if s.access.hasSkippedCheck.CompareAndSwap(true, false) {
+		return true
+	}
+	if current == previous {
 		return false
 	}
 	identity := s.access.identity.Load()
-	if s.access.hasSkippedCheck.Swap(false) || identity == nil || previous == nil {
+	if identity == nil || previous == nil {
 		return true
 	}
-	_, err := s.seen.CheckRevision(identity.Name, previous.Revision())
+	_, err := current.CheckRevision(identity.Name, previous.Revision())
 	return err != nil
 }

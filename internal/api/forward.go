@@ -17,19 +17,20 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/member"
-	"steadykv/internal/wait"
 )
 
 const (
 	// commonNameKey carries the name in the caller's verified certificate. It
 	// is read only on the gateway's pipe and on the forward listener.
 	commonNameKey = "steadykv-common-name-bin"
+	// endsOnCloseKey marks a forwarded watch stream of clientv3. When the forwarding
+	// member closes its half, the peer sends the progress from which to resume, and ends it.
+	endsOnCloseKey = "steadykv-ends-on-close"
 	// forwardTimeout bounds a forwarded unary call whose peer stops answering.
 	// It exceeds the peer's own request timeout.
 	forwardTimeout = 10 * time.Second
-	// forwardProgressDelay is how long a forwarded stream outlasts the member's
-	// recovery, so that its last progress response arrives.
-	forwardProgressDelay = 500 * time.Millisecond
+	// forwardProgressTimeout bounds the wait for the end of a stream with endsOnCloseKey.
+	forwardProgressTimeout = 500 * time.Millisecond
 	// Pings end the forwarded streams of a peer that has become silent. The interval is gRPC's minimum.
 	peerPingInterval   = 10 * time.Second
 	peerConnectTimeout = 2 * time.Second
@@ -135,6 +136,9 @@ func (c *call) forward() error {
 	if isClientV3(c.ctx) {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
 	}
+	if c.needsFinalProgress() {
+		ctx = metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), endsOnCloseKey, "true")
+	}
 	var cancel context.CancelFunc
 	if c.method.unaryHandler != nil {
 		ctx, cancel = context.WithTimeout(ctx, forwardTimeout)
@@ -142,7 +146,9 @@ func (c *call) forward() error {
 		ctx, cancel = context.WithCancel(ctx)
 	}
 	defer cancel()
+	stopCancellation := context.AfterFunc(c.ctx, cancel)
 	upstream, err := peer.NewStream(ctx, &c.method.stream, c.method.fullName)
+	stopCancellation()
 	if err != nil {
 		// No request was sent, so it cannot commit.
 		return member.ErrRedirect
@@ -153,8 +159,12 @@ func (c *call) forward() error {
 		shared := &sharedStream{ClientStream: upstream}
 		go c.forwardRequests(shared, cancel)
 		go func() {
-			isRecalled.Store(c.waitForRecovery(ctx, shared))
-			cancel()
+			if isRecalled.Store(c.waitForRecall(ctx)); !isRecalled.Load() || !c.needsFinalProgress() {
+				cancel()
+				return
+			}
+			time.AfterFunc(forwardProgressTimeout, cancel)
+			_ = shared.CloseSend()
 		}()
 	} else {
 		// RecvMsg reports a failure of SendMsg with its status.
@@ -200,29 +210,34 @@ func (s *sharedStream) CloseSend() error {
 	return s.ClientStream.CloseSend()
 }
 
-// waitForRecovery returns true once the member serves again, or false when ctx
-// ends. A stream that stayed forwarded would depend on two members for good. A watch
-// stream of clientv3 first gets progress, so that idle watches resume at a recent revision.
-func (c *call) waitForRecovery(ctx context.Context, upstream grpc.ClientStream) bool {
+// needsFinalProgress reports whether the call is a watch stream of clientv3, which
+// gets progress before it ends, so that idle watches resume at a recent revision.
+func (c *call) needsFinalProgress() bool {
+	return c.method.fullName == pb.Watch_Watch_FullMethodName && isClientV3(c.ctx)
+}
+
+// waitForRecall returns true once the call ends or the member serves again, or false
+// when ctx ends. A stream that stayed forwarded would depend on two members for good.
+func (c *call) waitForRecall(ctx context.Context) bool {
 	for mode, changed := c.server.member.GetMode(); mode != member.ModeServe; mode, changed = c.server.member.GetMode() {
 		select {
 		case <-changed:
+		case <-c.ctx.Done():
+			return true
 		case <-ctx.Done():
 			return false
 		}
 	}
-	if c.method.fullName == pb.Watch_Watch_FullMethodName && isClientV3(c.ctx) {
-		// RecvMsg reports a failure of SendMsg.
-		_ = upstream.SendMsg(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
-	}
-	return wait.Sleep(ctx, forwardProgressDelay) == nil
+	return true
 }
 
 func (c *call) forwardRequests(upstream grpc.ClientStream, cancel context.CancelFunc) {
 	for {
 		var request encodedMessage
 		if err := c.receiveEncoded(&request); errors.Is(err, io.EOF) {
-			_ = upstream.CloseSend()
+			if !c.needsFinalProgress() {
+				_ = upstream.CloseSend()
+			}
 			return
 		} else if err != nil {
 			cancel()

@@ -87,7 +87,7 @@ type renewal struct{ id, ttl int64 }
 
 // keepAliveStream passes answers from the consensus loop, which must not block, to a stream's handler.
 type keepAliveStream struct {
-	// pending has one element for each renewal that was received and not answered.
+	// pending has one element for each unanswered renewal, and one for a Recv in progress.
 	pending chan struct{}
 	changed chan struct{}
 
@@ -145,14 +145,16 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 
 func (s leaseService) receiveRenewals(stream pb.Lease_LeaseKeepAliveServer, k *keepAliveStream) error {
 	for {
-		request, err := stream.Recv()
-		if err != nil {
-			return err
-		}
+		// Recv checks the permission, so nothing may wait between it and the renewal.
 		select {
 		case k.pending <- struct{}{}:
 		case <-stream.Context().Done():
 			return context.Cause(stream.Context())
+		}
+		request, err := stream.Recv()
+		if err != nil {
+			<-k.pending
+			return err
 		}
 		s.member.RenewLease(request.ID, func(answer member.LeaseAnswer, err error) {
 			k.record(renewal{id: request.ID, ttl: answer.TTL}, err)

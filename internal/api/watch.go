@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
@@ -89,9 +90,11 @@ func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_
 	defer cancel(nil)
 	context.AfterFunc(ctx, w.stream.Wake)
 	go func() {
-		// The watches outlive the client's half of the stream.
+		// The watches outlive the client's half of the stream, but not a forwarding member's.
 		if err := w.receiveRequests(ctx, requestLimiter); !errors.Is(err, io.EOF) {
 			cancel(err)
+		} else if len(metadata.ValueFromIncomingContext(ctx, endsOnCloseKey)) > 0 {
+			cancel(errStreamMoved)
 		}
 	}()
 

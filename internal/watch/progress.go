@@ -73,14 +73,18 @@ func (s *Stream) answerProgress() {
 	}
 	if s.activeCount > 0 && !s.startsAfter(revision) {
 		for range p.requestCount {
-			s.enqueueProgress(noWatchID, revision)
+			s.enqueueStreamProgress(revision)
 		}
 	}
 	p.requestCount = 0
 }
 
-func (s *Stream) enqueueProgress(watchID, revision int64) {
-	s.enqueueControl(queuedResponse{kind: kindProgress, watchID: watchID, revision: revision})
+func (s *Stream) enqueueStreamProgress(revision int64) {
+	s.enqueueControl(queuedResponse{kind: kindProgress, watchID: noWatchID, revision: revision})
+}
+
+func (s *Stream) enqueueProgress(w *watcher, revision int64) {
+	s.enqueueControl(queuedResponse{kind: kindProgress, watchID: w.id, watcher: w, revision: revision})
 }
 
 // getLiveRevision returns the revision up to which the events of the live watchers
@@ -98,7 +102,7 @@ func (s *Stream) NotifyIdle() {
 	revision := s.getLiveRevision()
 	for _, w := range s.listWatchers(func(w *watcher) bool { return w.notifiesIdle && w.state == stateLive }) {
 		if !w.hasEvents && w.startRevision <= revision {
-			s.enqueueProgress(w.id, max(revision, w.nextRevision-1))
+			s.enqueueProgress(w, max(revision, w.nextRevision-1))
 		}
 		w.hasEvents = false
 	}
@@ -106,23 +110,36 @@ func (s *Stream) NotifyIdle() {
 
 // Finish queues the progress from which the client can resume on another member.
 // The stream queues nothing afterwards, and Next returns what remains.
+//
+// A watch gets no progress at the revision of its last event. clientv3 up to 3.5.7
+// resumes at a progress revision, not after it, and would get that event again.
 func (s *Stream) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	revision := s.getLiveRevision()
-	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) {
-		s.enqueueProgress(noWatchID, revision)
+	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
+		s.enqueueStreamProgress(revision)
 	} else {
-		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded }) {
+		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision }) {
 			switch {
 			case w.state == stateLive && w.startRevision <= revision:
-				s.enqueueProgress(w.id, max(revision, w.nextRevision-1))
-			case w.startRevision == 0 && w.lastSequence == 0:
+				s.enqueueProgress(w, max(revision, w.nextRevision-1))
+			case w.startRevision == 0 && w.lastRevision == 0:
 				// With nothing received, clientv3 would resume at the "created"
 				// revision and see a change that is older than the watch.
-				s.enqueueProgress(w.id, w.nextRevision-1)
+				s.enqueueProgress(w, w.nextRevision-1)
 			}
 		}
 	}
 	s.isFinished = true
+}
+
+// hasEventAt reports whether a watcher's last event is at revision. The caller holds mutex.
+func (s *Stream) hasEventAt(revision int64) bool {
+	for _, w := range s.watchers {
+		if w.lastRevision == revision {
+			return true
+		}
+	}
+	return false
 }

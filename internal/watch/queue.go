@@ -33,6 +33,7 @@ const (
 	kindRejected
 	kindCanceled
 	kindCompacted
+	kindDiscarded // keeps its sequence number, and is not sent
 )
 
 type queuedResponse struct {
@@ -45,10 +46,11 @@ type queuedResponse struct {
 	revision int64
 	bytes    int
 	reason   string
-	// For kindEvents. Most responses have one event, which needs no slice.
+	// watcher is set in the responses that follow the creation of one watch.
 	watcher *watcher
-	first   *mvccpb.Event
-	rest    []*mvccpb.Event
+	// For kindEvents. Most responses have one event, which needs no slice.
+	first *mvccpb.Event
+	rest  []*mvccpb.Event
 }
 
 // responseQueue is a FIFO queue whose responses have consecutive sequence numbers.
@@ -76,6 +78,16 @@ func (q *responseQueue) push(response queuedResponse) uint64 {
 	q.responses = append(q.responses, response)
 	q.bytes += response.bytes
 	return q.headSequence + uint64(q.getLength()-1)
+}
+
+// replace overwrites the queued response with replacement, which has no events.
+func (q *responseQueue) replace(response *queuedResponse, replacement queuedResponse) {
+	if response.kind == kindEvents {
+		q.controlCount++
+	}
+	replacement.bytes = responseOverheadBytes
+	q.bytes += replacement.bytes - response.bytes
+	*response = replacement
 }
 
 func (q *responseQueue) pop() {
@@ -110,7 +122,7 @@ func (s *Stream) enqueueEvent(w *watcher, event *mvccpb.Event) {
 	if previous := event.PrevKv; previous != nil {
 		bytes += eventOverheadBytes + len(previous.Key) + len(previous.Value)
 	}
-	w.hasEvents = true
+	w.hasEvents, w.lastRevision = true, revision
 	q.unpublishedEvents++
 	if w.lastSequence >= max(q.headSequence, q.openSequence) {
 		last := &q.responses[q.head+int(w.lastSequence-q.headSequence)]
@@ -180,7 +192,7 @@ func (s *Stream) NextUnless(response *pb.WatchResponse, isBlocked func() bool) b
 	q, found := &s.queue, false
 	for !found && q.getLength() > 0 {
 		head := &q.responses[q.head]
-		if found = head.kind != kindEvents || head.isPartial || !head.watcher.isRevoked; found {
+		if found = head.kind != kindDiscarded; found {
 			head.fill(response, s.hub.config.MaxFragmentBytes)
 		}
 		if found && response.Fragment {

@@ -45,10 +45,12 @@ type watcher struct {
 	nextRevision int64
 	// lastSequence is the queue sequence number of the last response with events.
 	lastSequence uint64
+	// lastRevision is the revision of the last queued event, or 0.
+	lastRevision int64
 
-	state                                         watcherState
-	needsPrevious, allowsFragments, notifiesIdle  bool
-	skipsPuts, skipsDeletes, hasEvents, isRevoked bool
+	state                                        watcherState
+	needsPrevious, allowsFragments, notifiesIdle bool
+	skipsPuts, skipsDeletes, hasEvents           bool
 	// startsAtCompaction means that startRevision was the compact revision at creation.
 	startsAtCompaction bool
 }
@@ -207,28 +209,6 @@ func (s *Stream) Cancel(id int64) {
 	}
 }
 
-// Revoke cancels each watch for whose range check returns an error, with that
-// error's text as the reason, and discards its queued events. check runs unlocked.
-func (s *Stream) Revoke(check func(keyrange.Range) error) {
-	s.mutex.Lock()
-	watchers := s.listWatchers(func(w *watcher) bool { return w.state != stateEnded })
-	ranges := make([]keyrange.Range, len(watchers))
-	for i, w := range watchers {
-		ranges[i] = w.bucket.getRange()
-	}
-	s.mutex.Unlock()
-	for i, w := range watchers {
-		if err := check(ranges[i]); err != nil {
-			s.lockWithHub()
-			w.isRevoked = true
-			if s.watchers[w.id] == w && !s.isFinished {
-				s.cancelWatcher(w, err.Error())
-			}
-			s.unlockWithHub()
-		}
-	}
-}
-
 // listWatchers returns the watchers that satisfy include, ordered by ID so that
 // the order of map iteration has no effect. The caller holds mutex.
 func (s *Stream) listWatchers(include func(*watcher) bool) []*watcher {
@@ -255,13 +235,13 @@ func (s *Stream) cancelWatcher(w *watcher, reason string) {
 func (s *Stream) removeWatcher(w *watcher, reason string) {
 	s.endWatcher(w)
 	delete(s.watchers, w.id)
-	s.enqueueControl(queuedResponse{kind: kindCanceled, watchID: w.id, revision: s.hub.config.Source.Revision(), reason: reason})
+	s.enqueueControl(queuedResponse{kind: kindCanceled, watchID: w.id, watcher: w, revision: s.hub.config.Source.Revision(), reason: reason})
 }
 
 // endCompacted ends w, which is not in the live index. The caller holds mutex.
 func (s *Stream) endCompacted(w *watcher, compactRevision int64) {
 	s.endWatcher(w)
-	s.enqueueControl(queuedResponse{kind: kindCompacted, watchID: w.id, revision: compactRevision})
+	s.enqueueControl(queuedResponse{kind: kindCompacted, watchID: w.id, watcher: w, revision: compactRevision})
 }
 
 // endWatcher updates the counters for the end of w. The caller holds mutex.

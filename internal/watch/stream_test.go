@@ -167,7 +167,7 @@ func TestRevokeDiscardsQueuedEvents(t *testing.T) {
 		return nil
 	})
 	source.write(testValue, "secret")
-	expectResponses(t, stream, "0@1 created", "1@1 created", "0@2 PUT:public@2", "1@2 canceled(denied)")
+	expectResponses(t, stream, "0@1 created", "1@1 created", "0@2 PUT:public@2", "1@1 canceled(denied)")
 }
 
 // etcd-io/etcd#15271

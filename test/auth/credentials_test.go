@@ -77,6 +77,13 @@ func TestLaggingMemberEnforcesEveryAcknowledgedChange(t *testing.T) {
 		expectError(t, rpctypes.ErrGRPCUserEmpty, invoke(anonymous, follower, sent.method, sent.message))
 		agent, root = logIn(t, leader, "agent"), logIn(t, leader, "root")
 	}
+
+	// The list includes a lease that the follower does not have yet when the call arrives.
+	expectError(t, nil, invoke(root, follower, "Lease/LeaseRevoke", &pb.LeaseRevokeRequest{ID: secretLease}))
+	expectError(t, nil, invoke(agent, follower, "Lease/LeaseLeases", &pb.LeaseLeasesRequest{}))
+	expectError(t, nil, invoke(root, leader, "Lease/LeaseGrant", &pb.LeaseGrantRequest{ID: secretLease, TTL: 600}))
+	expectError(t, nil, invoke(root, leader, "KV/Put", &pb.PutRequest{Key: readSecret.Key, Lease: secretLease}))
+	expectError(t, rpctypes.ErrGRPCPermissionDenied, invoke(agent, follower, "Lease/LeaseLeases", &pb.LeaseLeasesRequest{}))
 }
 
 func TestWatchEndsWhenItsPermissionIsRevoked(t *testing.T) {

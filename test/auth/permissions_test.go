@@ -59,13 +59,13 @@ func enableAuth(t *testing.T, cluster *harness.Cluster) *harness.Cluster {
 }
 
 // connect returns a connection to one member, without the retries of clientv3.
-func connect(t *testing.T, cluster *harness.Cluster, memberIndex int) *grpc.ClientConn {
+func connect(t *testing.T, cluster *harness.Cluster, memberIndex int, options ...grpc.DialOption) *grpc.ClientConn {
 	transport := insecure.NewCredentials()
 	if cluster.ClientTLS != nil {
 		transport = credentials.NewTLS(cluster.ClientTLS)
 	}
 	_, address, _ := strings.Cut(cluster.Members[memberIndex].ClientURL, "://")
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(transport), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	conn, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(transport), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))...)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn

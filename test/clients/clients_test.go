@@ -1,4 +1,4 @@
-// Package clients tests steadykv with client libraries that are not written in Go.
+// Package clients tests steadykv with Python clients and with old releases of the Go client.
 package clients
 
 import (

@@ -1,0 +1,57 @@
+package harness
+
+import (
+	"path"
+	"testing"
+)
+
+// EtcdRelease selects a version of etcd's server and Go client.
+//
+// Etcd37 is the version in go.mod, and Etcd34 is installed. Each other one has a
+// file etcd/RELEASE.mod. After changing a version there, run its builds once with
+// `go build -mod=mod -modfile=FILE`, which updates the checksums.
+type EtcdRelease string
+
+// Etcd357 is the last 3.5 client that resumes a watch at a progress revision instead of after it.
+const (
+	Etcd34  EtcdRelease = "3.4"
+	Etcd357 EtcdRelease = "3.5.7"
+	Etcd35  EtcdRelease = "3.5"
+	Etcd36  EtcdRelease = "3.6"
+	Etcd37  EtcdRelease = "3.7"
+)
+
+// FindEtcd34Program returns the path of name, which is "etcd" or "etcdctl", in release 3.4.
+func FindEtcd34Program(t testing.TB, name string) string {
+	t.Helper()
+	return FindProgram(t, name+"-3.4", ".ci/run unpacks it from Debian's package")
+}
+
+// BuildWithEtcd returns the path of mainPackage, built as name with the modules of release.
+func BuildWithEtcd(t testing.TB, release EtcdRelease, mainPackage, name string) string {
+	t.Helper()
+	return requireBinary(t, func() (string, error) {
+		if release == Etcd37 {
+			return buildBinary("test", mainPackage, name)
+		}
+		return buildBinary("test", mainPackage, name+"-"+string(release), "-modfile="+path.Join("harness/etcd", string(release)+".mod"))
+	})
+}
+
+// StartEtcd starts one etcd server of release. It does not sync its files.
+func StartEtcd(t testing.TB, release EtcdRelease, arguments ...string) *Cluster {
+	t.Helper()
+	var binary string
+	if release == Etcd34 {
+		binary = FindEtcd34Program(t, "etcd")
+	} else {
+		binary = BuildWithEtcd(t, release, "go.etcd.io/etcd/server/v3", "etcd")
+	}
+	cluster := NewCluster(t, Options{
+		UseEtcd: true, Arguments: append([]string{"--unsafe-no-fsync"}, arguments...),
+		ConfigureMember: func(member *Member) { member.Binary = binary },
+	})
+	RequireNoError(t, cluster.Members[0].Start())
+	cluster.WaitForLeader() // Release 3.4 has no /readyz.
+	return cluster
+}
