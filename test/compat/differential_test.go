@@ -30,11 +30,13 @@ const (
 	longTTL = 100_000
 )
 
-func TestRandomSequencesMatchEtcd(t *testing.T) {
+func TestRandomSequencesMatchEtcd(t *testing.T) { runForEachRelease(t, compareRandomSequences) }
+
+func compareRandomSequences(t *testing.T, release harness.EtcdRelease) {
 	for i := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", i+1), func(t *testing.T) {
 			t.Parallel()
-			s := startSequence(t, i+1)
+			s := startSequence(startServerPair(t, release), i+1)
 			for range *stepCount {
 				s.runStep()
 			}
@@ -61,9 +63,10 @@ type sequence struct {
 	rewritingRevisions map[int64]bool
 }
 
-func startSequence(t *testing.T, seed uint64) *sequence {
-	s := &sequence{serverPair: startServerPair(t), generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1}}
-	s.etcdWatches, s.steadykvWatches = openWatchStream(t, s.etcd), openWatchStream(t, s.members[0])
+func startSequence(pair *serverPair, seed uint64) *sequence {
+	s := &sequence{serverPair: pair, generator: generator{Rand: rand.New(rand.NewPCG(seed, 0)), revision: 1}}
+	s.skipsInvalidSort = pair.release == harness.Etcd35
+	s.etcdWatches, s.steadykvWatches = openWatchStream(s.t, s.etcd), openWatchStream(s.t, s.members[0])
 	s.createWatch(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, PrevKv: true})
 	s.watchIDs, s.rewritingRevisions = nil, map[int64]bool{}
 	return s

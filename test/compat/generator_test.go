@@ -26,6 +26,8 @@ type generator struct {
 	*rand.Rand
 	// The servers' current and compacted revisions.
 	revision, compactRevision int64
+	// skipsInvalidSort avoids the undefined sort options, which crash etcd 3.5.
+	skipsInvalidSort bool
 	// deletedRanges holds the deletions so far of the Txn that is being built.
 	deletedRanges []keyrange.Range
 }
@@ -97,6 +99,9 @@ func (g *generator) drawRange() *pb.RangeRequest {
 	}
 	if g.drawBool(40) {
 		request.SortOrder, request.SortTarget = pb.RangeRequest_SortOrder(g.drawEnum(3)), pb.RangeRequest_SortTarget(g.drawEnum(5))
+		if g.skipsInvalidSort {
+			request.SortOrder, request.SortTarget = max(request.SortOrder, 0)%3, max(request.SortTarget, 0)%5
+		}
 	}
 	return request
 }

@@ -35,10 +35,11 @@ func newRangeOfAllKeys() *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}
 }
 
-func TestLimitsMatchEtcd(t *testing.T) {
-	t.Parallel()
+func TestLimitsMatchEtcd(t *testing.T) { runForEachRelease(t, compareLimits) }
+
+func compareLimits(t *testing.T, release harness.EtcdRelease) {
 	const maxRequestBytes, maxMessageBytes = 1536 << 10, 2048 << 10
-	pair := startServerPair(t)
+	pair := startServerPair(t, release)
 	var requests []proto.Message
 	for _, size := range []int{maxRequestBytes - 64, maxRequestBytes, maxMessageBytes - 64, maxMessageBytes} {
 		large := bytes.Repeat([]byte("x"), size)
@@ -70,9 +71,10 @@ func TestLimitsMatchEtcd(t *testing.T) {
 
 // TestMalformedMessagesMatchEtcd sends every prefix of valid messages and other
 // invalid encodings. The text of a decoding error is unspecified.
-func TestMalformedMessagesMatchEtcd(t *testing.T) {
-	t.Parallel()
-	pair := startServerPair(t)
+func TestMalformedMessagesMatchEtcd(t *testing.T) { runForEachRelease(t, compareMalformedMessages) }
+
+func compareMalformedMessages(t *testing.T, release harness.EtcdRelease) {
+	pair := startServerPair(t, release)
 	put := newPutOperation("key", 3)
 	for method, request := range map[string]proto.Message{
 		pb.KV_Range_FullMethodName:          &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Limit: 300},
@@ -88,9 +90,12 @@ func TestMalformedMessagesMatchEtcd(t *testing.T) {
 		for length := range len(valid) + 1 {
 			encodings = append(encodings, valid[:length])
 		}
-		// An unknown field, a wrong wire type, field number 0, a group, an overlong varint and a repetition.
-		for _, suffix := range []string{"\xf8\x07\x01", "\x0d\x00\x00\x00\x00", "\x00\x00", "\x7b\x7c", "\x18\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01", string(valid)} {
+		// An unknown field, field number 0, a group, an overlong varint and a repetition.
+		for _, suffix := range []string{"\xf8\x07\x01", "\x00\x00", "\x7b\x7c", "\x18\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01", string(valid)} {
 			encodings = append(encodings, slices.Concat(valid, []byte(suffix)))
+		}
+		if release == harness.Etcd37 { // Older releases refuse a wrong wire type; see docs/differences.md.
+			encodings = append(encodings, slices.Concat(valid, []byte("\x0d\x00\x00\x00\x00")))
 		}
 		for _, encoding := range encodings {
 			raw := &emptypb.Empty{}

@@ -24,17 +24,31 @@ import (
 
 // serverPair sends each request to etcd and to steadykv and requires equal results.
 type serverPair struct {
-	t    *testing.T
-	etcd *grpc.ClientConn
+	t       *testing.T
+	release harness.EtcdRelease
+	etcd    *grpc.ClientConn
 	// members are the steadykv members, which receive the requests in turn.
 	members      []*grpc.ClientConn
 	requestCount int
 }
 
-func startServerPair(t *testing.T, arguments ...string) *serverPair {
-	etcd := harness.StartCluster(t, harness.Options{UseEtcd: true, Arguments: append([]string{"--unsafe-no-fsync"}, arguments...)})
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: arguments})
-	pair := &serverPair{t: t, etcd: dialMember(t, etcd.Members[0])}
+// runForEachRelease runs test in parallel for each release of etcd that steadykv is compared with.
+func runForEachRelease(t *testing.T, test func(*testing.T, harness.EtcdRelease)) {
+	t.Parallel()
+	for _, release := range []harness.EtcdRelease{harness.Etcd35, harness.Etcd36, harness.Etcd37} {
+		t.Run("etcd="+string(release), func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
+	}
+}
+
+func startServerPair(t *testing.T, release harness.EtcdRelease) *serverPair {
+	return connectServerPair(t, release, harness.StartEtcd(t, release), harness.StartCluster(t, harness.Options{MemberCount: 3}))
+}
+
+func connectServerPair(t *testing.T, release harness.EtcdRelease, etcd, cluster *harness.Cluster) *serverPair {
+	pair := &serverPair{t: t, release: release, etcd: dialMember(t, etcd.Members[0])}
 	for _, member := range cluster.Members {
 		pair.members = append(pair.members, dialMember(t, member))
 	}
@@ -113,6 +127,9 @@ func (p *serverPair) compareRequest(request proto.Message) (proto.Message, error
 // compareRangeStream compares the merged chunks, because their sizes are unspecified.
 func (p *serverPair) compareRangeStream(request *pb.RangeRequest) {
 	p.t.Helper()
+	if p.release != harness.Etcd37 {
+		return // Older releases have no RangeStream.
+	}
 	_, _ = p.compare(request, func(connection *grpc.ClientConn) (proto.Message, error) {
 		if connection == p.etcd && request.SortTarget != pb.RangeRequest_KEY && request.SortOrder == pb.RangeRequest_NONE &&
 			request.MinModRevision|request.MaxModRevision|request.MinCreateRevision|request.MaxCreateRevision == 0 {

@@ -15,7 +15,7 @@ import (
 // missing prev_kv only where this test finds it missing on both servers.
 func TestPreviousValuesAtCompactRevision(t *testing.T) {
 	t.Parallel()
-	pair := startServerPair(t)
+	pair := startServerPair(t, harness.Etcd37)
 	for _, server := range []struct {
 		name       string
 		connection *grpc.ClientConn
