@@ -197,8 +197,7 @@ func (s *State) deleteRole(name string) error {
 }
 
 func (s *State) grantPermission(roleName string, permission Permission) error {
-	_, isKnownType := authpb.Permission_Type_name[int32(permission.Type)]
-	if !isKnownType || len(permission.Key) == 0 || permission.IsEmpty() {
+	if !permission.isValid() {
 		return rpctypes.ErrGRPCInvalidAuthMgmt
 	}
 	role := s.GetRole(roleName)

@@ -15,6 +15,10 @@ func ImportState(isEnabled bool, revision uint64, users []*authpb.User, roles []
 		imported := Role{Name: string(role.Name)}
 		for _, source := range role.KeyPermission {
 			permission := Permission{Type: source.PermType, Range: keyrange.Range{Key: source.Key, End: source.RangeEnd}}
+			// etcd can store an invalid permission, which grants nothing: it orders the empty key last.
+			if !permission.isValid() {
+				continue
+			}
 			// etcd can hold one range twice, and then grants the union.
 			if index, exists := slices.BinarySearchFunc(imported.Permissions, permission, comparePermissions); !exists {
 				imported.Permissions = slices.Insert(imported.Permissions, index, permission)

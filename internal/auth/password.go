@@ -56,7 +56,7 @@ func (p *Passwords) Hash(ctx context.Context, password string) ([]byte, error) {
 
 // Verify returns ErrGRPCAuthFailed unless user is not nil and has password.
 func (p *Passwords) Verify(ctx context.Context, user *User, password string) error {
-	if user == nil || len(user.PasswordHash) == 0 {
+	if user == nil || user.NoPassword || len(user.PasswordHash) == 0 {
 		return rpctypes.ErrGRPCAuthFailed
 	}
 	digest := computeSignature(p.digestKey, wire.AppendString(wire.AppendBytes(nil, user.PasswordHash), password))

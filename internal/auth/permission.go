@@ -17,6 +17,11 @@ type Permission struct {
 	keyrange.Range
 }
 
+func (p Permission) isValid() bool {
+	_, isKnownType := authpb.Permission_Type_name[int32(p.Type)]
+	return isKnownType && len(p.Key) > 0 && !p.IsEmpty()
+}
+
 func comparePermissions(left, right Permission) int {
 	return cmp.Or(bytes.Compare(left.Key, right.Key), bytes.Compare(left.End, right.End))
 }

@@ -18,7 +18,8 @@ type User struct {
 	Name string
 	// PasswordHash is a bcrypt hash. If it is empty, no password matches.
 	PasswordHash []byte
-	// NoPassword marks a user that authenticates only with a certificate.
+	// NoPassword marks a user that authenticates only with a certificate. One that
+	// was imported from etcd 3.4 can have a PasswordHash nevertheless.
 	NoPassword bool
 	// Roles is sorted. Every role but Root exists in the State.
 	Roles []string

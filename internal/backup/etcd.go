@@ -85,6 +85,7 @@ func scanEtcdBucket(transaction *bbolt.Tx, name string, visit func(key, value []
 func scanEtcdVersions(transaction *bbolt.Tx, visit func(mvcc.Version) error, report func(fraction float64)) (lastRevision int64, err error) {
 	versionCount, visitedCount := transaction.Bucket([]byte("key")).Stats().KeyN, 0
 	var pair mvccpb.KeyValue
+	var nextSequence uint32
 	err = scanEtcdBucket(transaction, "key", func(key, value []byte) error {
 		version, err := decodeEtcdRevision(key)
 		if err != nil {
@@ -95,12 +96,17 @@ func scanEtcdVersions(transaction *bbolt.Tx, visit func(mvcc.Version) error, rep
 		}
 		visitedCount++
 		report(float64(visitedCount) / float64(versionCount))
-		lastRevision = version.ModRevision
+		if version.ModRevision != lastRevision {
+			lastRevision, nextSequence = version.ModRevision, 0
+		}
 		if len(pair.Key) == 0 {
 			// etcdutl's --bump-revision leaves a record that only holds the revision.
 			return nil
 		}
-		version.Key = pair.Key
+		// The store needs consecutive sequences. etcd's sub-revisions have gaps where
+		// an older release removed the tombstones of the compact revision.
+		version.Key, version.Sequence = pair.Key, nextSequence
+		nextSequence++
 		if !version.IsTombstone {
 			version.Value, version.CreateRevision, version.Version, version.Lease = pair.Value, pair.CreateRevision, pair.Version, pair.Lease
 		}
@@ -114,11 +120,11 @@ func decodeEtcdRevision(encoded []byte) (mvcc.Version, error) {
 	if len(encoded) != etcdRevisionBytes && !isTombstone || encoded[8] != '_' {
 		return mvcc.Version{}, errors.New("malformed revision")
 	}
-	main, sub := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[9:])
-	if main > math.MaxInt64 || sub > math.MaxUint32 {
-		return mvcc.Version{}, fmt.Errorf("revision %d.%d is out of range", main, sub)
+	main := binary.BigEndian.Uint64(encoded)
+	if main > math.MaxInt64 {
+		return mvcc.Version{}, fmt.Errorf("revision %d is out of range", main)
 	}
-	return mvcc.Version{ModRevision: int64(main), Sequence: uint32(sub), IsTombstone: isTombstone}, nil
+	return mvcc.Version{ModRevision: int64(main), IsTombstone: isTombstone}, nil
 }
 
 func readEtcdMetadata(transaction *bbolt.Tx) (*state.Capture, error) {

@@ -73,9 +73,7 @@ func (m *model) readRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	}
 	for _, keyValue := range keyValues {
 		if request.KeysOnly {
-			if keyValue.Value = nil; request.SortTarget != pb.RangeRequest_VALUE {
-				keyValue.Lease = 0
-			}
+			keyValue.Value = nil
 		}
 	}
 	response.Kvs = keyValues

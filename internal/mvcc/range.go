@@ -196,23 +196,13 @@ func (s *Store) makeRangeResponse(query *rangeQuery, items []item, count, revisi
 			keyValues = keyValues[:query.limit]
 		}
 	}
-	query.stripKeyValues(keyValues)
-	response.Kvs = keyValues
-	return response, nil
-}
-
-// stripKeyValues applies keys_only, for which etcd also omits the lease unless
-// it had to load the values.
-func (q *rangeQuery) stripKeyValues(keyValues []*mvccpb.KeyValue) {
-	if !q.isKeysOnly {
-		return
-	}
-	for _, keyValue := range keyValues {
-		keyValue.Value = nil
-		if !q.isSortedByValue() {
-			keyValue.Lease = 0
+	if query.isKeysOnly && query.isSortedByValue() {
+		for _, keyValue := range keyValues {
+			keyValue.Value = nil
 		}
 	}
+	response.Kvs = keyValues
+	return response, nil
 }
 
 // Range executes request. The header carries only the revision.
@@ -306,6 +296,5 @@ func (s *Store) readStreamChunk(stream *rangeStream) (*pb.RangeResponse, error) 
 	}
 	x.unlock()
 	chunk.Kvs, err = s.makeKeyValues(items, !query.isKeysOnly)
-	query.stripKeyValues(chunk.Kvs)
 	return chunk, err
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 	"strings"
 	"testing"
 
@@ -250,10 +249,7 @@ func TestManagementResponsesMatchEtcd(t *testing.T) {
 		for range 2 {
 			expected, expectedErr := call(referenceContext, reference, "Auth/"+method, message)
 			response, err := call(actualContext, actual, "Auth/"+method, message)
-			for _, received := range []proto.Message{expected, response} {
-				reflect.ValueOf(received).Elem().FieldByName("Header").SetZero()
-			}
-			if status.Convert(err).Message() != status.Convert(expectedErr).Message() || !proto.Equal(response, expected) {
+			if status.Convert(err).Message() != status.Convert(expectedErr).Message() || !areEqualWithoutHeader(response, expected) {
 				t.Errorf("%s {%v}: {%v} and error %v, but etcd returns {%v} and error %v", method, message, response, err, expected, expectedErr)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -75,11 +76,24 @@ func (p *serverPair) compare(request proto.Message, send exchange) (proto.Messag
 	actual, actualErr := send(p.members[p.requestCount%len(p.members)])
 	normalizeResponse(expected)
 	normalizeResponse(actual)
-	if !proto.Equal(status.Convert(expectedErr).Proto(), status.Convert(actualErr).Proto()) || expectedErr == nil && !proto.Equal(expected, actual) {
+	if p.release == harness.Etcd37 {
+		removeKeysOnlyLeases(request, actual)
+	}
+	if !p.isEqualError(request, expectedErr, actualErr) || expectedErr == nil && !proto.Equal(expected, actual) {
 		p.t.Fatalf("request %d: %T %s\netcd:     %s, error %v\nsteadykv: %s, error %v",
 			p.requestCount, request, formatMessage(request), formatMessage(expected), expectedErr, formatMessage(actual), actualErr)
 	}
 	return expected, expectedErr
+}
+
+// operationErrors are the errors of a Txn's operations. If several apply, releases
+// before 3.7 report another one; see docs/differences.md.
+var operationErrors = errors.Join(rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev)
+
+func (p *serverPair) isEqualError(request proto.Message, expected, actual error) bool {
+	_, isTxn := request.(*pb.TxnRequest)
+	return proto.Equal(status.Convert(expected).Proto(), status.Convert(actual).Proto()) ||
+		isTxn && p.release != harness.Etcd37 && errors.Is(operationErrors, expected) && errors.Is(operationErrors, actual)
 }
 
 // longLiteralPattern matches a quoted value of over 40 characters.
@@ -183,5 +197,26 @@ func normalizeResponse(response proto.Message) {
 		slices.SortFunc(typed.Keys, bytes.Compare)
 	case *pb.LeaseLeasesResponse:
 		slices.SortFunc(typed.Leases, func(a, b *pb.LeaseStatus) int { return cmp.Compare(a.ID, b.ID) })
+	}
+}
+
+// removeKeysOnlyLeases removes the leases that etcd 3.7 omits; see docs/differences.md.
+func removeKeysOnlyLeases(request, response proto.Message) {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		if request.GetKeysOnly() && request.SortTarget != pb.RangeRequest_VALUE {
+			for _, keyValue := range response.(*pb.RangeResponse).GetKvs() {
+				keyValue.Lease = 0
+			}
+		}
+	case *pb.TxnRequest:
+		response, operations := response.(*pb.TxnResponse), request.GetFailure()
+		if response.GetSucceeded() {
+			operations = request.GetSuccess()
+		}
+		for i := range min(len(operations), len(response.GetResponses())) {
+			removeKeysOnlyLeases(operations[i].GetRequestRange(), response.Responses[i].GetResponseRange())
+			removeKeysOnlyLeases(operations[i].GetRequestTxn(), response.Responses[i].GetResponseTxn())
+		}
 	}
 }

@@ -1,7 +1,8 @@
 package harness
 
 import (
-	"path"
+	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -34,7 +35,7 @@ func BuildWithEtcd(t testing.TB, release EtcdRelease, mainPackage, name string) 
 		if release == Etcd37 {
 			return buildBinary("test", mainPackage, name)
 		}
-		return buildBinary("test", mainPackage, name+"-"+string(release), "-modfile="+path.Join("harness/etcd", string(release)+".mod"))
+		return buildBinary("test", mainPackage, name+"-"+string(release), "-modfile=harness/etcd/"+string(release)+".mod")
 	})
 }
 
@@ -54,4 +55,15 @@ func StartEtcd(t testing.TB, release EtcdRelease, arguments ...string) *Cluster 
 	RequireNoError(t, cluster.Members[0].Start())
 	cluster.WaitForLeader() // Release 3.4 has no /readyz.
 	return cluster
+}
+
+// ImportSnapshot starts one steadykv member from a snapshot of c, with the same revisions.
+func (c *Cluster) ImportSnapshot(etcdctlFlags ...string) *Cluster {
+	c.t.Helper()
+	path, imported := filepath.Join(c.t.TempDir(), "snapshot.db"), NewCluster(c.t, Options{})
+	member := imported.Members[0]
+	RunCommand(c.t, c.NewEtcdctl(append(etcdctlFlags, "snapshot", "save", path)...))
+	RunCommand(c.t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--bump-revision", "0"))
+	imported.StartMembers(member)
+	return imported
 }
