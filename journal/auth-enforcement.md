@@ -40,3 +40,23 @@ The first login sets the key, not `AuthEnable`. A backup can then omit it, and a
 - Review found that a watch stream compared only the first and last auth state that its sender saw. A watch created
   between `auth disable` and `auth enable`, on a stream whose sender was blocked, kept a range that it could not read. The
   stream now records that it skipped a check.
+
+## Access that outlived its permission
+
+Release 0.2.0 had five such paths. The first two were reported; the others came from reading every path between a check and its
+effect. Each was reproduced on real processes. The earlier tests revoked only from a client that kept reading, and their
+"lagging" follower did not lag, because an injected delay applies to what a member sends.
+
+| Path | Cause | Fix |
+|---|---|---|
+| Queued events of a canceled or compacted watch | The recheck visited the active watches, not the queue. | It visits every watcher with queued events too. |
+| A revocation while auth is disabled | The stream moved its baseline to the disabled state without a check. | Only a state that was compared becomes the baseline. |
+| Progress after discarded events | The cancellation went to the end of the queue, behind progress from which the client would resume with a gap. | It replaces the first discarded response. |
+| A renewal on an unread stream | It was checked, and then waited for a slot for as long as the client liked. | The slot is taken first. |
+| `LeaseLeases` on a lagging member | The check saw the leases before the linearizable wait. | The response is checked. |
+
+A check for each response would need no recheck, but costs 164 ns for each delivery, so it was not built. One race was fixed
+without a test: a check could record that it was skipped just after the sender had seen auth enabled again.
+
+Read and found correct: `RangeStream` and `Snapshot` check each chunk; a forwarded call is checked by the peer that serves it; locks and
+elections are clients with the caller's credentials; a catch-up installs the auth state before it publishes the revision.

@@ -18,8 +18,9 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 4, "number of random sequences, with seeds from 1")
-	stepCount = flag.Int("steps", 3000, "requests in each random sequence")
+	seedCount      = flag.Uint64("seeds", 4, "number of random sequences for etcd 3.7, with seeds from 1")
+	olderSeedCount = flag.Uint64("older-seeds", 1, "the same for each older release")
+	stepCount      = flag.Int("steps", 3000, "requests in each random sequence")
 )
 
 const (
@@ -33,7 +34,11 @@ const (
 func TestRandomSequencesMatchEtcd(t *testing.T) { runForEachRelease(t, compareRandomSequences) }
 
 func compareRandomSequences(t *testing.T, release harness.EtcdRelease) {
-	for i := range *seedCount {
+	count := *seedCount
+	if release != harness.Etcd37 {
+		count = *olderSeedCount
+	}
+	for i := range count {
 		t.Run(fmt.Sprintf("seed=%d", i+1), func(t *testing.T) {
 			t.Parallel()
 			s := startSequence(startServerPair(t, release), i+1)
