@@ -45,6 +45,9 @@ func (h *host) stopCleanly(afterStop func()) bool {
 
 // injectVolumeMove moves the disk between two machines, each of which keeps its marker.
 func (h *host) injectVolumeMove() bool {
+	if h.damage.isColdCopy {
+		return false // The marker of injectColdCopy must not outlast that fault.
+	}
 	h.killProcess()
 	// A backup would be restored together with its marker.
 	h.marker, h.otherMarker, h.backup, h.synced.isMarked = h.otherMarker, h.marker, nil, false
@@ -101,7 +104,7 @@ func (h *host) injectColdCopy() bool {
 }
 
 // acceptDisksIfSafe acts as the operator whom status asks to accept disks, and who
-// knows that none of them lacks a write. The command reaches only the member that gets it and the
+// knows that no write is lost by it. The command reaches only the member that gets it and the
 // voters of its configuration. It reports whether the operator had to refuse unverified disks.
 func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 	for _, h := range s.hosts {
@@ -116,6 +119,7 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		lacksData := func(other *host) bool {
 			return other.damage.isCorrupt || other.damage.isLost && !other.damage.isColdCopy
 		}
+		comparesAllLogs := !slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(c *raft.Configuration) bool { return c.CountVoters() != 2 })
 		switch action := p.status.Recovery; {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld):
 			isRefused = true
@@ -123,7 +127,7 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		case action == raft.RecoveryAcceptUnverified:
 			s.count("operator accepted disks")
 			p.replica.AcceptUnverifiedDisks()
-		case action == raft.RecoveryAcceptOld && !slices.ContainsFunc(s.hosts, lacksData):
+		case action == raft.RecoveryAcceptOld && (comparesAllLogs || !slices.ContainsFunc(s.hosts, lacksData)):
 			s.count("operator accepted old disks")
 			p.replica.AcceptUnverifiedDisks()
 		}
