@@ -103,7 +103,8 @@ func (m *membership) hasTwoVoterQuorum(votes tally, isAccepted bool) bool {
 }
 
 // hasAcceptableQuorum reports whether votes are a quorum once the operator has accepted the unverified disks.
+// To override the guards of two voters for a stale disk could lose a write, although no disk is a copy.
 func (m *membership) hasAcceptableQuorum(votes tally) bool {
 	votes[DiskVerified], votes[DiskUnverified] = votes[DiskVerified]+votes[DiskUnverified], 0
-	return m.hasQuorum(votes, true)
+	return m.hasQuorum(votes, votes[DiskStale] == 0)
 }

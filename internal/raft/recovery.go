@@ -94,7 +94,7 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		return getAcceptedStatus(p.preVote.hasData && (!p.preVote.flags.has(FlagImporting) || !p.preVote.hasLongerLog)), canVote(p)
 	})
 	switch {
-	case c.hasQuorum(votes):
+	case c.hasQuorum(votes), informedAction == RecoveryAcceptOld:
 		// A longer log may show that one of these disks is foreign.
 		return informedAction
 	case c.members.hasAcceptableQuorum(votes):
@@ -103,7 +103,7 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		return RecoveryNone
 	case c.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale] <= c.members.voterCount/2:
 		return RecoveryStartMembers
-	case c.members.hasAcceptableQuorum(withData), informedAction == RecoveryAcceptOld:
+	case c.members.hasQuorum(withData, true):
 		return RecoveryAcceptOld
 	default:
 		return RecoveryRestore

@@ -139,6 +139,34 @@ func TestOperatorRecoversBareMajorityWithoutTokenHolder(t *testing.T) {
 	c.waitUntilPromoted(started...)
 }
 
+// The copy's own configuration does not show that it is foreign.
+func TestForeignCopyReportsThatAcceptanceCanLoseWrites(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	restore, copied := c.copyDisks(), c.getOtherNodes(leader)[0]
+	c.cutPower(copied)
+	c.start(copied)
+	c.waitUntilPromoted(copied)
+	c.cutPower(c.getOtherNodes(leader)...)
+	restore(copied)
+	c.start(copied)
+	c.runFor(2 * time.Second)
+	c.expectRecovery(RecoveryAcceptOld, leader, copied)
+}
+
+func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
+	c, leader := newRunningCluster(t, 2, 1, Config{})
+	leader.core.leader.resizeDeadline = leader.core.clock + time.Second
+	leader.core.appendResizing(true)
+	c.runFor(20 * time.Millisecond)
+	c.crash(leader)
+	c.wipe(c.getOtherNodes(leader)[0])
+	c.start(c.nodes...)
+	c.expectNoLeader()
+	c.expectRecovery(RecoveryAcceptOld, c.nodes...)
+	leader.core.AcceptUnverifiedDisks()
+	c.waitUntilPromoted(c.nodes...)
+}
+
 func TestCommandHasNoEffectUnlessStatusNamesIt(t *testing.T) {
 	c, _ := newRunningCluster(t, 3, 1, Config{})
 	c.cutPower(c.nodes...)

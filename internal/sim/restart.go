@@ -119,7 +119,7 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		lacksData := func(other *host) bool {
 			return other.damage.isCorrupt || other.damage.isLost && !other.damage.isColdCopy
 		}
-		comparesAllLogs := !slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(c *raft.Configuration) bool { return c.CountVoters() != 2 })
+		comparesAllLogs := p.status.Configuration.CountVoters() == 2
 		switch action := p.status.Recovery; {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld):
 			isRefused = true

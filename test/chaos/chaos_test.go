@@ -241,7 +241,7 @@ func (r *run) acceptDisksIfRequired() {
 		if current.wasDamaged && status.DiskStatus == "stale" {
 			staleCount++
 		}
-		needsOperator = needsOperator || harness.NeedsOperator(status)
+		needsOperator = needsOperator || status.Recovery == "accept_unverified"
 	}
 	if needsOperator && staleCount >= r.voterCount/2 {
 		r.recordStep("accept-unverified-disks")
