@@ -35,5 +35,6 @@ func (c *Clock) Advance(elapsed, silence time.Duration) {
 func (c *Clock) Now() time.Duration { return c.now }
 
 // GetExpiryTime returns the latest deadline that has passed. It never decreases,
-// and leaves a margin for an outage that is too short to detect.
-func (c *Clock) GetExpiryTime() time.Duration { return c.confirmed - c.MaxSilence }
+// and leaves a margin for an outage that is too short to detect. That outage can
+// exceed MaxSilence, because a delayed answer can arrive during it.
+func (c *Clock) GetExpiryTime() time.Duration { return c.confirmed - 2*c.MaxSilence }

@@ -16,6 +16,3 @@ func (c *Core) MeasureQuorumSilence(now time.Duration) time.Duration {
 	c.advanceClock(now)
 	return c.clock - c.getQuorumContactTime()
 }
-
-// GetHeartbeatInterval returns Config.HeartbeatInterval, or its default.
-func (c *Core) GetHeartbeatInterval() time.Duration { return c.config.HeartbeatInterval }

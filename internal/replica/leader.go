@@ -145,6 +145,9 @@ func (r *Replica) serveAsLeader(isTick bool) {
 		l.keepsLeases = true
 		r.keeper.StartTerm(r.leaseClock.Now())
 	}
+	if isTick {
+		r.pollQuorum()
+	}
 	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.leaseClock.GetExpiryTime()) {
 		// Renewals that have arrived get this round too, and so precede the expiry.
 		r.startRequests()

@@ -1,14 +1,17 @@
 package replica
 
-import (
-	"time"
+import "steadykv/internal/lease"
 
-	"steadykv/internal/lease"
-)
+// newLeaseClock returns a clock that counts all the time of a healthy leader, which
+// steps, and hears from a quorum, once a tick.
+func newLeaseClock() lease.Clock {
+	return lease.Clock{MaxStepGap: TickInterval * 3 / 2, MaxSilence: TickInterval * 5 / 2}
+}
 
-// newLeaseClock returns a clock that counts all the time of an idle, healthy leader.
-// That leader steps once a tick, and sends each heartbeat up to a tick after it is due.
-func newLeaseClock(heartbeatInterval time.Duration) lease.Clock {
-	const maxTimelyStepGap = TickInterval * 3 / 2
-	return lease.Clock{MaxStepGap: maxTimelyStepGap, MaxSilence: heartbeatInterval + 2*TickInterval}
+// pollQuorum makes the voters answer, even if they are idle. Heartbeats are too
+// rare to reveal a short outage to the lease clock.
+func (r *Replica) pollQuorum() {
+	if r.keeper.Len() > 0 {
+		r.core.RequestConfirmation()
+	}
 }

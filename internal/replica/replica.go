@@ -147,7 +147,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.serving.mode = ModeRedirect
 	// A reply to a query of an earlier incarnation must match no query of this one.
 	r.queries.nextID = config.Raft.Random.Uint64()
-	r.leaseClock = newLeaseClock(r.core.GetHeartbeatInterval())
+	r.leaseClock = newLeaseClock()
 	r.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.mode.Store(&modeState{mode: ModeRedirect, changed: make(chan struct{})})

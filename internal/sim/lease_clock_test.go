@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"steadykv/internal/watch"
 )
 
 // checkExpiry fails the run if any of the pauses counts against a lease of the workload.
 func TestRepeatedPausesDoNotCountAgainstLeases(t *testing.T) {
+	const seedsPerScenarioRun = 100
 	for _, test := range []struct {
 		memberCount                        int
 		pauseMilliseconds, runMilliseconds time.Duration
@@ -16,21 +19,26 @@ func TestRepeatedPausesDoNotCountAgainstLeases(t *testing.T) {
 		{1, 16, 24, true}, {3, 16, 24, true}, {3, 45, 45, true}, {5, 90, 200, true},
 		{3, 45, 100, false}, {5, 80, 100, false},
 	} {
-		t.Run(fmt.Sprintf("members=%d,pause=%dms,leader=%t", test.memberCount, test.pauseMilliseconds, test.pausesLeader), func(t *testing.T) {
-			runScripted(t, test.memberCount, func(s *simulation) {
-				requireExpiries(s, func() {
-					pause, leader := clockGap{s.now, s.now + test.pauseMilliseconds*time.Millisecond}, s.findLeader()
-					for _, h := range s.hosts {
-						// A leader without a quorum serves no more than a paused one.
-						h.process.clockGaps = append(h.process.clockGaps, pause)
-						if test.pausesLeader || h.process != leader {
-							h.pausedUntil = pause.end
+		for offset := range max(1, *seedCount/seedsPerScenarioRun) {
+			seed := *firstSeed + offset
+			t.Run(fmt.Sprintf("members=%d,pause=%dms,leader=%t,seed=%d", test.memberCount, test.pauseMilliseconds, test.pausesLeader, seed), func(t *testing.T) {
+				t.Parallel()
+				// The smallest replay steps are too slow for a history that is never compacted.
+				runSeeded(t, seed, test.memberCount, func(p *parameters) { p.watch = watch.Config{} }, func(s *simulation) {
+					requireExpiries(s, func() {
+						pause, leader := clockGap{s.now, s.now + test.pauseMilliseconds*time.Millisecond}, s.findLeader()
+						for _, h := range s.hosts {
+							// A leader without a quorum serves no more than a paused one.
+							h.process.clockGaps = append(h.process.clockGaps, pause)
+							if test.pausesLeader || h.process != leader {
+								h.pausedUntil = pause.end
+							}
 						}
-					}
-					s.runFor((test.pauseMilliseconds + test.runMilliseconds) * time.Millisecond)
+						s.runFor((test.pauseMilliseconds + test.runMilliseconds) * time.Millisecond)
+					})
 				})
 			})
-		})
+		}
 	}
 }
 
@@ -39,6 +47,28 @@ func TestLeasesExpireWhileMostStepsAreLate(t *testing.T) {
 		runConfigured(t, memberCount, func(p *parameters) { p.stepLatency, p.raft.ElectionTimeout = 15*time.Millisecond, time.Second }, func(s *simulation) {
 			requireExpiries(s, func() { s.runFor(time.Second) })
 		})
+	}
+}
+
+func TestLeasesExpireWithRareHeartbeatsOnLongLinks(t *testing.T) {
+	result := runScenario(1, Options{}, func(s *simulation) {
+		p := &s.parameters
+		p.founderCount, p.raft.HeartbeatInterval, p.raft.ElectionTimeout = 3, 200*time.Millisecond, time.Second
+		p.stepLatency, p.linkLatency = 100*time.Microsecond, time.Millisecond
+		s.foundCluster()
+		s.workload.writes = map[string]*write{}
+		s.runFor(4 * time.Second)
+		for _, h := range s.hosts {
+			h.degradeLinks(time.Hour, 0, 0, 40*time.Millisecond)
+		}
+		s.findLeader().submitGrant()
+		client := s.workload.leases[0]
+		if s.runFor(client.ttl + time.Second); client.expiry == nil {
+			s.fail("scenario", "the lease of an idle cluster exists 1 s after its TTL")
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
 	}
 }
 

@@ -21,7 +21,13 @@ func runScripted(t *testing.T, founderCount int, script func(*simulation)) map[s
 // runConfigured is runScripted with the parameters that configure leaves.
 func runConfigured(t *testing.T, founderCount int, configure func(*parameters), script func(*simulation)) map[string]int {
 	t.Helper()
-	result := runScenario(1, Options{}, func(s *simulation) {
+	return runSeeded(t, 1, founderCount, configure, script)
+}
+
+// runSeeded is runConfigured with the schedule and the remaining parameters that seed selects.
+func runSeeded(t *testing.T, seed uint64, founderCount int, configure func(*parameters), script func(*simulation)) map[string]int {
+	t.Helper()
+	result := runScenario(seed, Options{}, func(s *simulation) {
 		p := &s.parameters
 		p.founderCount, p.raft.MaxLogBytes, p.chunkBytes, p.triggerProbability = founderCount, 32<<10, 256, 0
 		p.keyCount, p.maxValueBytes, p.requestInterval, p.compactionInterval = 12, 300, 8*time.Millisecond, 1000*time.Hour

@@ -55,11 +55,11 @@ func TestPausesDoNotCountAgainstLease(t *testing.T) {
 	}{
 		{"all members for 30 ms", 30 * time.Millisecond, true},
 		{"all members for 150 ms", 150 * time.Millisecond, true},
-		{"all followers for 150 ms", 150 * time.Millisecond, false},
+		{"all followers for 100 ms", 100 * time.Millisecond, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{electionFlag, "--heartbeat-interval=20"}})
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{electionFlag, "--heartbeat-interval=100"}})
 			leader, paused := cluster.WaitForLeader(), cluster.Members
 			if !test.pausesLeader {
 				paused = cluster.ListOthers(leader)
