@@ -18,3 +18,6 @@ which records that index.
 - Correcting one byte from a block's CRC was not built. For 1 MiB, 6% of all syndromes look like one wrong byte (calculated), so it would produce wrong keys.
 
 The test inverts bytes in, truncates and removes the files of a directory, and compares each export, less what it reports, with the state after the entry that it names.
+
+With 1 MiB zeroed in the middle of a 6.4 MB checkpoint of 300,000 keys, export recovered 248,891 keys, and 149,009 from a directory that 0.2.0 had
+written and quarantined (one run each). Both lacked the 960 or so entries after the checkpoint.

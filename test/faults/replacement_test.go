@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv/internal/member"
 	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
@@ -90,6 +91,14 @@ func TestRollingReplacementKeepsHistory(t *testing.T) {
 			"etcdctl endpoint status": func() bool {
 				status, err := cluster.GetStatus(replaced)
 				return err == nil && !status.IsLearner && !slices.ContainsFunc(status.Errors, func(text string) bool { return !strings.HasPrefix(text, "degraded") })
+			},
+			"steadykv status": func() bool {
+				status := cluster.ReadStatus(replaced)
+				return slices.ContainsFunc(status.Members, func(row member.MemberStatus) bool {
+					// A member can lead during its backfill, which the CATCH-UP column then shows.
+					isReadyLeader := row.Role == "leader" && row.Health.Report.CatchUp.Phase == 0
+					return row.ID == status.ID && row.Health.IsHeard && (row.Role == "follower" || isReadyLeader)
+				})
 			},
 		}
 		startWithoutWaiting(t, replaced)
