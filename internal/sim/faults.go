@@ -20,6 +20,8 @@ type fault struct {
 const (
 	membershipFault    = "membership change"
 	transferResetFault = "transfer reset"
+	corruptionFault    = "corrupt file"
+	segmentLossFault   = "short or missing segment"
 )
 
 func listFaults() []fault {
@@ -48,7 +50,10 @@ func listFaults() []fault {
 		{"failed sync on all", func(h *host) bool { return h.injectOnEach(1, (*host).injectFailedSync) }},
 		{"transient errors", (*host).injectTransientErrors},
 		{"transient errors on all", (*host).injectSharedTransientErrors},
-		{"corrupt file", (*host).injectCorruption},
+		{corruptionFault, (*host).injectCorruption},
+		{segmentLossFault, (*host).injectSegmentLoss},
+		{"different damaged values on all", (*host).injectValueDamage},
+		{"one value damaged on all", (*host).injectValueLoss},
 		{"wiped disk", (*host).injectWipe},
 		{"rolled-back disk", (*host).injectRollback},
 		{"clean reboot", (*host).injectCleanReboot},
@@ -72,6 +77,7 @@ type faultState struct {
 	changeDeadlines []time.Duration
 	// isPermanent makes drawEnd return a time after the end of the run.
 	isPermanent bool
+	values      valueDamage
 }
 
 func (s *simulation) startFaults() {
@@ -290,6 +296,9 @@ func (h *host) injectFullDisk() bool {
 // canLoseData reports whether the restart rules promise to survive the loss of h's
 // data: a majority keeps its own, and at most one member is unaware of its loss.
 func (h *host) canLoseData(mayBeUndetected bool) bool {
+	if h.faults.values.isPresent() {
+		return false
+	}
 	isOtherDamaged := slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.damage.isPresent() })
 	if count := h.countOpenChanges(); count > 0 && (isOtherDamaged || h.oracle.configuration.CountVoters()-count < 3) {
 		return false

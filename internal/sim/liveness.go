@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,7 +72,7 @@ func (s *simulation) checkMajorityLiveness() {
 	for range 2 {
 		start := s.now
 		s.runUntil("majority liveness", progressTimeout, func() string {
-			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() || isMinorityObsolete() {
+			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() || isMinorityObsolete() || s.waitsForLostValue() {
 				return ""
 			}
 			return "no write or no read has succeeded"
@@ -113,6 +114,11 @@ func (s *simulation) checkConvergence() {
 	s.runUntil("full liveness", progressTimeout, s.findFinalViolation)
 	for _, p := range s.listMembers() {
 		p.checkHistory()
+	}
+	s.runUntil("values are repaired", progressTimeout, func() string {
+		return cmp.Or(s.findMemberViolation((*process).hasRepairedValues, "has damaged values"), s.findFinalViolation())
+	})
+	for _, p := range s.listMembers() {
 		p.checkDiskUsage()
 	}
 }
@@ -184,6 +190,9 @@ func (p *process) checkDiskUsage() {
 		liveBytes += int64(len(event.Kv.Value) + versionOverheadBytes)
 	}
 	limit := 2*liveBytes + p.peakBacklogBytes + 2*config.MinReplayBytes + checkpointFactor*stats.CheckpointBytes + spareSegmentCount*int64(config.SegmentBytes)
+	// A damaged value keeps its segment, which a large value may have made oversized.
+	damagedCount, _ := p.storage.CountDamagedValues()
+	limit += damagedCount * int64(config.SegmentBytes+16*p.parameters.maxValueBytes)
 	if config.PoolHorizon == 0 {
 		limit += stats.FreeBytes // the default keeps free files while the log is written
 	}

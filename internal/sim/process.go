@@ -60,8 +60,9 @@ type process struct {
 	// pendingChangeCount counts the membership changes among them.
 	pendingChangeCount int
 	// clockGaps lists the pauses and clock jumps, for the check of lease expiry.
-	clockGaps []clockGap
-	stats     storage.Stats
+	clockGaps          []clockGap
+	stats              storage.Stats
+	repairedValueCount int64
 }
 
 func (h *host) startProcess(founders *raft.Configuration) error {
@@ -155,6 +156,9 @@ func (p *process) Append(hardState *raft.HardState, entries []*raft.Entry, write
 }
 
 func (p *process) stepApplier() bool {
+	if p.status.IsImporting && p.replica.GetApplyError() != nil {
+		p.count("import instead of a value")
+	}
 	entry, outcome, err := p.replica.ApplyNext()
 	if errors.Is(err, state.ErrValueNeeded) {
 		p.count("applier waits for a value")
@@ -278,6 +282,7 @@ func (p *process) runHousekeeping() {
 	p.counters["checkpoint"] += int(stats.CheckpointCount - p.stats.CheckpointCount)
 	p.counters["relocated bytes"] += int(stats.RelocatedBytes - p.stats.RelocatedBytes)
 	p.stats = stats
+	p.checkValueDamage()
 	p.maintenance.wake()
 }
 

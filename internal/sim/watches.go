@@ -132,6 +132,9 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 	}
 	w := &c.watches[response.WatchId-1]
 	switch {
+	case response.CancelReason != "":
+		c.skipLostValue(w, response.CancelReason)
+		c.create(int(response.WatchId-1), w.nextRevision)
 	case response.Canceled && response.CompactRevision == 0:
 		// As after a list, the client continues from a retained revision.
 		w.nextRevision = c.oracle.model.compactRevision
@@ -189,6 +192,10 @@ func (p *process) checkHistory() {
 	defer p.disk.SetReadHook(p.drawTransientError)
 	store := p.machine.Store()
 	query := mvcc.ChangeQuery{FromRevision: max(store.CompactRevision(), 1), Select: func([]byte) (bool, bool) { return true, true }}
+	query.OnLostValue = func(keyValue *mvccpb.KeyValue, cause *mvcc.ValueError) {
+		p.checkValueIsLost(cause)
+		keyValue.Value = p.oracle.model.getVersion(string(cause.Key), cause.Revision).Value
+	}
 	for query.FromRevision <= store.Revision() {
 		events, nextRevision, err := store.ReadChanges(query)
 		if errors.Is(err, mvcc.ErrDamaged) && !p.workload.isStopped {

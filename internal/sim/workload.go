@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 )
@@ -192,7 +191,7 @@ func (p *process) submitCompaction(revision int64) {
 }
 
 func (p *process) submitWrite(request *write) {
-	if p.machine.CheckValues(request.command) != nil {
+	if p.isLocalReadFailure(p.machine.CheckValues(request.command)) {
 		p.count("write refused for a value")
 		return
 	}
@@ -247,7 +246,7 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 	actual, expected := outcome{err: result.Err, revision: result.Revision}, request.expected
 	if result.Txn != nil {
 		response, err := result.Txn.Response()
-		if status.Code(err) == codes.Unavailable || mvcc.IsLocalFailure(err) {
+		if status.Code(err) == codes.Unavailable || p.isLocalReadFailure(err) {
 			p.count("write with unreadable response")
 			return
 		}
@@ -298,7 +297,7 @@ func (p *process) submitRead() {
 // minIndex. It reports whether p could answer.
 func (p *process) checkRead(request *pb.RangeRequest, minIndex uint64) bool {
 	response, err := p.machine.Store().Range(request)
-	if mvcc.IsLocalFailure(err) {
+	if p.isLocalReadFailure(err) {
 		p.count("read needs a peer")
 		return false
 	}

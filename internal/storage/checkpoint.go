@@ -98,7 +98,7 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 	}
 
 	s.mutex.Lock()
-	s.stageApplied(max(s.loggedApplied, c.scan.Position().Index))
+	s.stageApplied(max(s.loggedApplied, s.recoveredCommitIndex, c.scan.Position().Index))
 	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendStaged()}
 	s.unapplied.discardThrough(c.scan.Position().Index)
 	unapplied := slices.Clone(s.unapplied)

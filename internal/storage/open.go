@@ -101,7 +101,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		return end, err
 	}
 	s.checkpointBytes.Store(checkpointBytes)
-	s.recoveredCommitIndex = max(replay.loggedApplied, s.machine.Applied().Index)
+	s.recoveredCommitIndex = max(replay.highestApplied, s.machine.Applied().Index)
 	s.consensus, s.unapplied = replay.consensus, replay.entries
 	s.restored = raft.Restored{
 		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),

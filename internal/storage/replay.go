@@ -27,9 +27,10 @@ type replay struct {
 	entries logSuffix
 	// appliedBytes is the size of the applied prefix of entries.
 	appliedBytes int
-	// loggedApplied is the index in the last applied record. blockedBy, unless nil, says why the machine is behind it.
-	loggedApplied uint64
-	blockedBy     error
+	// loggedApplied is the index in the last applied record, and highestApplied the highest in
+	// any. blockedBy, unless nil, says why the machine is behind them.
+	loggedApplied, highestApplied uint64
+	blockedBy                     error
 }
 
 func (r *replay) visitRecord(record wal.Record) error {

@@ -89,7 +89,8 @@ func (s *Storage) logUnavailableValues() {
 // applyAvailable applies the entries through index, but stops before one that compares
 // a damaged value. The member applies the rest once it can reach its peers.
 func (r *replay) applyAvailable(index uint64) error {
-	if r.loggedApplied = index; r.blockedBy != nil {
+	r.loggedApplied, r.highestApplied = index, max(r.highestApplied, index)
+	if r.blockedBy != nil || r.machine.IsImporting() {
 		return nil
 	}
 	err := r.applyThrough(index)

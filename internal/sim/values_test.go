@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// valueSeedDivisor scales -seeds for TestDamagedValuesUnderRandomFaults.
+const valueSeedDivisor = 8
+
+// submitCompares compares the current value of every key, and replaces it.
+func (p *process) submitCompares() {
+	for _, current := range p.oracle.model.readRange([]byte(firstKey), []byte(endKey), p.oracle.model.revision) {
+		put := p.drawPut(current.Key)
+		p.submitTxnRequest(&pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: current.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: current.Value}}},
+			Success: []*pb.RequestOp{newPutOperation(put)},
+		})
+	}
+	p.finishStep()
+}
+
+// runValueDamageScenario damages values, which members that still have them in memory then compare.
+func runValueDamageScenario(s *simulation) {
+	p := &s.parameters
+	p.keyCount, p.maxValueBytes, p.raft.MaxLogBytes, p.storage.MinReplayBytes = 48, 300, 8<<20, int64(p.storage.SegmentBytes)
+	s.foundCluster()
+	s.startWorkload()
+	s.runFor(3 * time.Second)
+	choose(s, (*host).injectValueDamage, (*host).injectValueLoss)(s.hosts[0])
+	// The members that are down return after the others have compacted those values.
+	if s.drawBool(0.5) {
+		for _, h := range s.hosts {
+			h.downUntil = 0
+		}
+		s.hosts[0].killProcess()
+		s.hosts[0].downUntil = s.now + 2*time.Second
+		s.runFor(time.Second)
+	}
+	if leader := s.findLeader(); leader != nil {
+		leader.submitCompares()
+		if s.runFor(500 * time.Millisecond); s.drawBool(0.5) {
+			leader.submitCompaction(s.oracle.model.revision)
+		}
+	}
+	s.startFaults()
+	s.faults.enabled = slices.DeleteFunc(s.faults.enabled, func(enabled fault) bool { return enabled.name == membershipFault })
+	s.faults.changesMembership = false
+	s.runFor(p.faultDuration)
+	s.checkMajorityLiveness()
+	s.checkConvergence()
+}
+
+// The seeds of TestSeeds seldom meet the preconditions of these faults.
+func TestDamagedValuesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	totals := map[string]int{}
+	for seed := *firstSeed; seed <= *firstSeed+*seedCount/valueSeedDivisor; seed++ {
+		var options Options
+		if *isTraced {
+			options.Trace = t.Output()
+		}
+		result := runScenario(seed, options, runValueDamageScenario)
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+		for name, count := range result.Counters {
+			totals[name] += count
+		}
+	}
+	for _, name := range []string{"value repaired", "read of a lost value", "write refused for a value", "watch canceled for a lost value"} {
+		if t.Logf("%10d %s", totals[name], name); totals[name] == 0 && *seedCount >= defaultSeedCount {
+			t.Errorf("%q did not occur", name)
+		}
+	}
+}
+
+// Two of three appliers wait, so every commit needs the acknowledgement of one of them.
+func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
+	keepLog := func(p *parameters) { p.keyCount, p.raft.MaxLogBytes = 48, 8<<20 }
+	counters := runConfigured(t, 3, keepLog, func(s *simulation) {
+		leader := s.findLeader()
+		segments, values := s.listDamageableValues()
+		s.faults.values.repairable = values
+		followers := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader.host })
+		for _, h := range followers {
+			for _, value := range values {
+				s.damageValue(segments[h.id-1], value)
+			}
+			h.killProcess()
+			if err := h.startProcess(nil); err != nil {
+				s.fail("scenario", "member %d cannot start: %v", h.id, err)
+			}
+			// The leader compacts the values before this member asks for them.
+			h.process.maintenance.starvedUntil, h.process.applier.starvedUntil = s.now+3*time.Second, s.now+3*time.Second
+			h.process.machine.Store().SetPeers(nil)
+			s.waitUntil("the member is promoted", func() bool { return h.process.status.IsPromoted })
+		}
+		leader.submitCompares()
+		s.runFor(500 * time.Millisecond)
+		leader.submitCompaction(s.oracle.model.revision)
+		s.runFor(500 * time.Millisecond)
+		for _, h := range followers {
+			h.process.machine.Store().SetPeers(valuePeers{h.process})
+			s.waitUntil("the applier waits", func() bool { return h.process.replica.GetApplyError() != nil })
+		}
+		blockedAt := s.now
+		if s.runFor(500 * time.Millisecond); s.workload.lastWriteAt <= blockedAt {
+			s.fail("scenario", "no write succeeds while the appliers wait")
+		}
+	})
+	if counters["import instead of a value"] != 2 {
+		t.Errorf("%d members imported, expected 2", counters["import instead of a value"])
+	}
+}

@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/version"
+	"steadykv/internal/vfs"
+)
+
+// singlePeer is an mvcc.Peers that calls another store directly.
+type singlePeer struct{ store *mvcc.Store }
+
+func (singlePeer) ListPeers() ([]uint64, bool) { return []uint64{1}, true }
+
+func (p singlePeer) FetchValues(_ uint64, request []byte) ([]byte, error) {
+	return p.store.ServeValues(request)
+}
+
+// findValue returns the location of the first copy of value.
+func (f *fixture) findValue(value string) (path string, offset int64) {
+	directory := filepath.Join(testDirectory, segmentsName)
+	names, err := f.memory.List(directory)
+	f.requireNoError(err)
+	for _, name := range names {
+		content, err := vfs.ReadFile(f.memory, filepath.Join(directory, name))
+		if f.requireNoError(err); bytes.Contains(content, []byte(value)) {
+			return filepath.Join(directory, name), int64(bytes.Index(content, []byte(value)))
+		}
+	}
+	f.t.Fatal("no segment has the value")
+	return "", 0
+}
+
+func TestRepairOfMissingSegmentSurvivesPowerLossAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	f, peer := newRunningFixture(t), newRunningFixture(t)
+	f.writeHistory(60, 20)
+	peer.writeHistory(60, 20)
+	f.requireNoError(f.storage.Close())
+	path, _ := f.findValue(f.model.committed[1].value)
+	f.requireNoError(f.memory.Remove(path))
+	f.requireNoError(f.memory.SyncDirectory(filepath.Dir(path)))
+	damaged, errPowerLoss := f.memory, errors.New("power loss")
+	repair := func() (err error) {
+		if err = f.open(); err == nil {
+			f.storage.Machine().Store().SetPeers(singlePeer{peer.storage.Machine().Store()})
+		}
+		for didWork := true; err == nil && (didWork || f.storage.maintenance.checkpoint != nil); {
+			if didWork, err = f.storage.Maintain(); err == nil {
+				err = f.storage.flushLog()
+			}
+		}
+		return err
+	}
+	for operationLimit, isInterrupted := 0, true; isInterrupted; operationLimit++ {
+		f.replaceDisk(damaged.Clone())
+		operationCount := 0
+		f.memory.SetHook(func(vfs.Operation, string) error {
+			if operationCount++; operationCount > operationLimit {
+				return errPowerLoss
+			}
+			return nil
+		})
+		if isInterrupted = repair() != nil; isInterrupted {
+			f.memory.SetHook(nil)
+			f.memory.LosePower(f.random)
+			f.requireNoError(repair())
+		} else if damagedCount, repairedCount := f.storage.CountDamagedValues(); damagedCount != 0 || repairedCount == 0 {
+			t.Fatalf("%d values are damaged and %d repaired", damagedCount, repairedCount)
+		}
+		f.memory.SetHook(nil)
+		f.memory.LosePower(f.random)
+		if f.mustOpen(); f.storage.log.HasDamagedSegments() || f.restored.Applied.Index != uint64(len(f.model.committed)) {
+			t.Fatalf("after %d operations, the segment is still needed or entries are lost", operationLimit)
+		}
+	}
+}
+
+// commitEntry appends, applies and syncs an entry that the model does not follow.
+func (f *fixture) commitEntry(entryType raft.EntryType, data []byte) {
+	entry := &raft.Entry{Index: f.storage.Machine().Applied().Index + 1, Term: 1, Type: entryType, Data: data}
+	f.storage.Append(&raft.HardState{Term: 1}, []*raft.Entry{entry}, 0)
+	_, err := f.storage.Machine().Apply(entry, 0)
+	f.requireNoError(err)
+	f.storage.Append(&raft.HardState{Term: 1}, nil, 0)
+	f.requireNoError(f.storage.flushLog())
+}
+
+func (f *fixture) commitPutIf(key, value string, compares ...*pb.Compare) {
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: []byte(value)}}}
+	header := state.BatchHeader{Member: 1, Incarnation: 1, Sequence: f.storage.Machine().Applied().Index + 1}
+	f.commitEntry(raft.EntryCommand, state.AppendBatch(nil, header, []state.Command{state.NewTxnCommand(&pb.TxnRequest{Compare: compares, Success: []*pb.RequestOp{put}})}))
+}
+
+func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
+	const value = "compared value"
+	for _, isImported := range []bool{false, true} {
+		c := &catchUp{fixture: newFixture(t, 1), source: newFixture(t, 1)}
+		for _, f := range []*fixture{c.fixture, c.source} {
+			f.mustOpen()
+			f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: version.Cluster2}))
+			f.commitPutIf("a", value)
+			f.requireNoError(f.storage.writeCheckpointNow())
+			f.commitPutIf("b", "dependent", &pb.Compare{Key: []byte("a"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(value)}})
+			f.commitPutIf("c", "later")
+		}
+		expectedAppliedIndex, expectedLastIndex := uint64(2), uint64(4)
+		if isImported {
+			c.source.commitPutIf("d", "imported")
+			for c.resume(); c.receiveChunk(); {
+			}
+			c.requireNoError(c.storage.flushLog())
+			expectedAppliedIndex, expectedLastIndex = 5, 5
+		}
+		c.requireNoError(c.memory.CorruptByte(c.findValue(value)))
+		c.requireNoError(c.open())
+		if applied := c.restored.Applied.Index; applied != expectedAppliedIndex || applied+uint64(len(c.restored.Entries)) != expectedLastIndex {
+			t.Errorf("isImported=%t: applied index %d and %d entries, expected index %d and the entries through %d",
+				isImported, applied, len(c.restored.Entries), expectedAppliedIndex, expectedLastIndex)
+		}
+	}
+}
