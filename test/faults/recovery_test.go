@@ -127,7 +127,7 @@ func TestStatusNamesCommandThatRecoversCluster(t *testing.T) {
 		{"bare majority without the token's holder", []int{3}, killTokenHolder},
 		{"all restored from one cold copy", []int{1, 2, 3, 5}, restoreAllFromColdCopy},
 		{"stale majority beside the only current disk", []int{3, 5}, rollBackAllButOne},
-		{"bare majority with an old copy and no marker", []int{2}, rollBackAndRebootOneOfBareMajority},
+		{"bare majority with an old copy and no marker", []int{2, 3}, rollBackAndRebootOneOfBareMajority},
 		{"bare majority with a replaced machine", []int{3, 5}, returnReplacedMachineToBareMajority},
 	})
 }
