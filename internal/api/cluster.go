@@ -23,7 +23,7 @@ type clusterService struct {
 }
 
 func convertMember(source raft.Member) *pb.Member {
-	return &pb.Member{ID: source.ID, Name: source.Name, PeerURLs: source.PeerURLs, ClientURLs: source.ClientURLs, IsLearner: source.IsLearner}
+	return &pb.Member{ID: source.ID, Name: source.Name, PeerURLs: source.PeerURLs, ClientURLs: source.ClientURLs, IsLearner: source.IsPermanentLearner()}
 }
 
 func convertMembers(configuration *raft.Configuration) []*pb.Member {
@@ -67,8 +67,8 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 		if err := s.member.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
-		configuration := s.member.GetConfiguration()
-		if len(configuration.Members)-configuration.CountVoters() >= s.config.MaxLearners {
+		learners := slices.DeleteFunc(convertMembers(s.member.GetConfiguration()), func(m *pb.Member) bool { return !m.IsLearner })
+		if len(learners) >= s.config.MaxLearners {
 			return nil, rpctypes.ErrGRPCTooManyLearners
 		}
 	}

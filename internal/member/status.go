@@ -142,7 +142,7 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 	switch {
 	case member.ID == current.Raft.Leader:
 		status.Role = "leader"
-	case member.IsLearner:
+	case member.IsPermanentLearner():
 		status.Role = "learner"
 	case status.Health.IsHeard && (!status.Health.Report.IsPromoted || !status.Health.Report.HasCompleteHistory):
 		status.Role = "catching_up"

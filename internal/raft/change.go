@@ -109,7 +109,7 @@ func (c Change) Validate(configuration *Configuration) error {
 		return fmt.Errorf("%w: member ID is 0", ErrInvalidChange)
 	case c.Type == ChangeAdd && len(configuration.Members) >= maxMembers:
 		return fmt.Errorf("%w: the cluster has the maximum of %d members", ErrInvalidChange, maxMembers)
-	case c.Type == ChangePromote && !member.IsLearner:
+	case c.Type == ChangePromote && !member.IsPermanentLearner():
 		return fmt.Errorf("%w: %x", ErrMemberNotLearner, id)
 	case c.Type == ChangeAdd || c.Type == ChangeUpdate:
 		return c.validatePeerURLs(configuration)
@@ -139,11 +139,11 @@ func (c Change) applyTo(configuration *Configuration) *Configuration {
 	switch c.Type {
 	case ChangeAdd:
 		added := c.Member
-		added.Incarnation, added.Generation = 0, 0
+		added.Incarnation, added.Generation, added.IsJoining = 0, 0, false
 		next.Members = append(next.Members, added)
 		slices.SortFunc(next.Members, compareMemberIDs)
 	case ChangePromote:
-		member.IsLearner = false
+		member.IsLearner, member.IsJoining = false, false
 	case ChangeUpdate:
 		member.PeerURLs = c.Member.PeerURLs
 	case ChangePublish:

@@ -16,9 +16,12 @@ type Member struct {
 	Name       string
 	PeerURLs   []string
 	ClientURLs []string
-	// IsLearner marks a permanent learner, which is part of no quorum. A
-	// restarted voter that awaits promotion keeps IsLearner false.
+	// IsLearner marks a member that is part of no quorum. A restarted voter
+	// that awaits promotion keeps IsLearner false.
 	IsLearner bool
+	// IsJoining marks a learner that was added as a voter, and that the leader makes
+	// one once it has caught up. It needs cluster version 2.
+	IsJoining bool
 	// Incarnation is the process that the member's latest promotion entry
 	// named, or 0 if there was none.
 	Incarnation uint64
@@ -26,6 +29,9 @@ type Member struct {
 	// version 1, and until the first promotion of an added member.
 	Generation uint64
 }
+
+// IsPermanentLearner reports whether the API shows the member as a learner.
+func (m *Member) IsPermanentLearner() bool { return m.IsLearner && !m.IsJoining }
 
 // Configuration is the cluster's membership. It is immutable and shared by pointer.
 type Configuration struct {
@@ -73,7 +79,7 @@ func (c *Configuration) FindMember(id uint64) *Member {
 	return nil
 }
 
-// IsVoter reports whether id is a member and not a permanent learner.
+// IsVoter reports whether id is a member and not a learner.
 func (c *Configuration) IsVoter(id uint64) bool {
 	member := c.FindMember(id)
 	return member != nil && !member.IsLearner
@@ -92,7 +98,7 @@ func (c *Configuration) IsRemoved(id uint64) bool {
 	return c != nil && slices.Contains(c.RemovedIDs, id)
 }
 
-// CountVoters returns the number of members that are not permanent learners.
+// CountVoters returns the number of members that are not learners.
 func (c *Configuration) CountVoters() int {
 	voterCount := 0
 	for i := range c.Members {
@@ -108,13 +114,14 @@ func (c *Configuration) CountVoters() int {
 //	cluster version byte | member count uvarint | members | removed count uvarint | removed IDs uint64 | is resizing bool
 //	member: ID uint64 | name | peer URLs | client URLs | is learner bool | incarnation uint64
 //
-// From cluster version 2 on, each member ends with its generation, a uint64.
+// From cluster version 2 on, each member ends with: generation uint64 | is joining bool
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(configuration.GetVersion())), uint64(len(configuration.Members)))
 	for i := range configuration.Members {
 		destination = appendMember(destination, &configuration.Members[i])
 		if configuration.Version >= version.Cluster2 {
 			destination = binary.LittleEndian.AppendUint64(destination, configuration.Members[i].Generation)
+			destination = wire.AppendBool(destination, configuration.Members[i].IsJoining)
 		}
 	}
 	return wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
@@ -140,7 +147,7 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	for range reader.Count() {
 		member := readMember(reader)
 		if configuration.Version >= version.Cluster2 {
-			member.Generation = reader.Uint64()
+			member.Generation, member.IsJoining = reader.Uint64(), reader.Bool()
 		}
 		if member.ID <= previousID {
 			reader.Fail("member IDs are not positive and ascending")

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 // requestChange repeats change like a requester until it is committed or refused.
@@ -59,6 +61,28 @@ func TestClusterGrowsToFiveAndShrinksByRemovingLeaders(t *testing.T) {
 		}
 	}
 	c.expectChange(ChangeRemove, Member{ID: c.getLeader().id}, ErrQuorumLoss)
+}
+
+func TestAddedVoterCountsOnlyOnceItHasData(t *testing.T) {
+	for _, voterCount := range []int{1, 2, 3} {
+		c, leader := newRunningCluster(t, voterCount, 1, Config{})
+		added := c.addMember(false)
+		if c.commitCommand(); voterCount > 1 {
+			c.wipe(leader)
+			c.start(leader)
+			c.waitUntilPromoted(leader)
+		}
+		c.expectChange(ChangePromote, Member{ID: added.id}, ErrMemberNotLearner)
+		c.start(added)
+		c.runUntil("the member is a voter", time.Second, func() bool { return c.getPosition(uint64(len(c.committed))).Configuration.IsVoter(added.id) })
+		previous := c.getPosition(uint64(len(c.committed)))
+		for previous.Configuration.IsVoter(added.id) {
+			previous = c.getPosition(previous.Index - 1)
+		}
+		if previous.Configuration.getGeneration(added.id) == 0 || previous.Configuration.IsResizing != (voterCount == 2) {
+			c.failf("the voter change follows %+v, expected a promotion, and an announcement only by two voters", previous.Configuration)
+		}
+	}
 }
 
 func TestLearnersReplicateButCountInNoQuorum(t *testing.T) {
@@ -149,7 +173,7 @@ func TestTwoVoterExceptionWaitsForCommitOfThirdVotersRemoval(t *testing.T) {
 
 func TestAbandonedResizeIsWithdrawn(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
-	if err := leader.core.ProposeChange(Change{ChangeAdd, newTestMember(3)}); !errors.Is(err, ErrBusy) || !leader.core.members.getLatest().IsResizing {
+	if err := leader.core.ProposeChange(Change{ChangeRemove, Member{ID: leader.id}}); !errors.Is(err, ErrBusy) || !leader.core.members.getLatest().IsResizing {
 		t.Fatalf("error=%v, expected ErrBusy and an announced resize", err)
 	}
 	c.runFor(3 * time.Second)
@@ -185,7 +209,7 @@ func TestValidateChange(t *testing.T) {
 
 // The addition is answered once it is durable, which only a leader can do.
 func TestLeaderKeepsItsRoleForOneTimeoutAfterAddingSecondVoter(t *testing.T) {
-	c, leader := newRunningCluster(t, 1, 1, Config{})
+	c, leader := newRunningCluster(t, 1, 1, Config{MaxVersion: version.Cluster1})
 	c.runFor(10 * leader.core.config.ElectionTimeout)
 	leader.syncLatency = time.Second
 	c.addMember(false)

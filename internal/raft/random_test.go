@@ -200,7 +200,7 @@ func (r *faultRun) isIntact() bool {
 	for _, member := range configuration.Members {
 		node := r.getNode(member.ID)
 		isComplete := node.disk.sequence != 0 && node.disk.sequence >= node.marker && node.disk.hardState.DiskStatus != DiskStale
-		if !isComplete || len(r.replacedNodes) > 0 || node == r.oldNode || node.core == nil || node.core.trust.status == DiskStale ||
+		if !isComplete || member.IsJoining || len(r.replacedNodes) > 0 || node == r.oldNode || node.core == nil || node.core.trust.status == DiskStale ||
 			node.core.members.voterCount != configuration.CountVoters() || r.mayBeForeign(node) {
 			return false
 		}

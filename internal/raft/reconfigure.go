@@ -133,9 +133,15 @@ func (c *Core) ProposeChange(change Change) error {
 	if err := change.Validate(current); err != nil {
 		return err
 	}
+	return c.appendChange(change)
+}
+
+// appendChange is ProposeChange for a valid change.
+func (c *Core) appendChange(change Change) error {
 	if c.members.countUncommitted() >= maxPendingConfigurations {
 		return ErrBusy
 	}
+	current := c.members.getLatest()
 	next := change.applyTo(current)
 	if next.CountVoters() == c.members.voterCount {
 		c.appendConfiguration(next)
@@ -152,6 +158,13 @@ func (c *Core) ProposeChange(change Change) error {
 			return ErrBusy
 		}
 		return err
+	}
+	if change.Type == ChangeAdd && current.GetVersion() >= version.Cluster2 {
+		// A voter without data would raise the quorum and be part of none.
+		added := next.FindMember(change.Member.ID)
+		added.IsLearner, added.IsJoining = true, true
+		c.appendConfiguration(next)
+		return nil
 	}
 	if c.members.voterCount == 2 && !current.IsResizing {
 		c.leader.resizeDeadline = c.clock + resizeTimeouts*c.config.ElectionTimeout
@@ -211,4 +224,10 @@ func (c *Core) maintainConfiguration() {
 		c.appendResizing(false)
 	}
 	c.raiseVersion()
+	for _, peer := range c.peers {
+		member := c.members.getLatest().FindMember(peer.id)
+		if member != nil && member.IsJoining && peer.diskStatus == DiskVerified && c.isActive(peer) {
+			_ = c.appendChange(Change{Type: ChangePromote, Member: Member{ID: peer.id}}) // The next tick repeats it.
+		}
+	}
 }

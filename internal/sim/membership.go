@@ -67,10 +67,18 @@ func (s *simulation) addJoiner() *host {
 	return added
 }
 
-// countOpenChanges counts the requested changes that may still be appended.
+// countOpenChanges counts the changes that may still be appended: requested ones, and one for each joining member.
 func (s *simulation) countOpenChanges() (count int) {
 	for _, deadline := range s.faults.changeDeadlines {
 		if s.now < deadline {
+			count++
+		}
+	}
+	for _, h := range s.hosts {
+		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(configuration *raft.Configuration) bool {
+			member := configuration.FindMember(h.id)
+			return member != nil && member.IsJoining
+		}) {
 			count++
 		}
 	}
