@@ -5,6 +5,8 @@ import "time"
 const (
 	// acceptTimeouts is how many election timeouts AcceptUnverifiedDisks stays in effect.
 	acceptTimeouts = 50
+	// compareTimeouts is how many of them unverified disks wait for the longest log to win.
+	compareTimeouts = 10
 	// blockedCommitTimeouts is how many election timeouts a leader waits for one
 	// more disk before it asks for the operator. It outlasts a 1 s disk stall.
 	blockedCommitTimeouts = 10
@@ -47,6 +49,8 @@ func (a RecoveryAction) isAcceptance() bool {
 // acceptance is the operator's command, which is in effect until deadline.
 type acceptance struct {
 	deadline time.Duration
+	// compareDeadline is the time until which only the longest reachable log may win.
+	compareDeadline time.Duration
 	// forwardedAction is passed on to the peers. It is set only on the member that got the command.
 	forwardedAction RecoveryAction
 }
@@ -171,6 +175,9 @@ func (c *Core) handleAcceptDisk(message *Message) {
 // acceptOwnDisk trusts an unverified disk for good. An old disk counts only until its
 // promotion, and its new generation makes every other disk of this member foreign.
 func (c *Core) acceptOwnDisk(action RecoveryAction) {
+	if c.clock >= c.acceptance.deadline {
+		c.acceptance.compareDeadline = c.clock + compareTimeouts*c.config.ElectionTimeout
+	}
 	if c.acceptance.forwardedAction == RecoveryNone {
 		// Two members that both got the command must not extend each other's deadline.
 		c.acceptance.deadline = c.clock + acceptTimeouts*c.config.ElectionTimeout
@@ -201,6 +208,7 @@ func (c *Core) tickAcceptance() {
 // inspectPollForOldDisks reports whether the open poll counts a disk that the operator
 // accepted as old. A majority then need not have every committed entry, so only the longest
 // reachable log may win. Until isFinal, a voter that has not answered may still have a longer one.
+// For a while the same applies after unverified disks were accepted, in case one of them is old.
 func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
 	hasOldDisks, isLongest := c.trust.isAccepted, true
 	for _, peer := range c.peers {
@@ -209,5 +217,5 @@ func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
 			isLongest = isLongest && (answer.isAnswered || isFinal) && (!answer.hasLongerLog || answer.flags.has(FlagImporting))
 		}
 	}
-	return hasOldDisks, !hasOldDisks || isLongest
+	return hasOldDisks, isLongest || !hasOldDisks && c.clock >= c.acceptance.compareDeadline
 }

@@ -153,6 +153,28 @@ func TestForeignCopyReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c.expectRecovery(RecoveryAcceptOld, leader, copied)
 }
 
+// The operator is wrong: one disk is an old copy, and forms a majority with a member that lags.
+func TestAcceptedUnverifiedDisksElectLongestReachableLog(t *testing.T) {
+	for seed := range uint64(20) {
+		c, leader := newRunningCluster(t, 5, seed, Config{})
+		restore, others := c.copyDisks(), c.getOtherNodes(leader)
+		copied, absent := others[0], others[1]
+		c.crash(others[2:]...)
+		c.commitCommand()
+		c.stopCleanly(copied)
+		c.start(copied)
+		c.waitUntilPromoted(copied)
+		c.cutPower(c.nodes...)
+		restore(copied)
+		c.start(c.getOtherNodes(absent)...)
+		c.expectNoLeader()
+		for _, node := range c.getOtherNodes(absent) {
+			node.core.AcceptUnverifiedDisks()
+		}
+		c.commitCommand()
+	}
+}
+
 func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	leader.core.leader.resizeDeadline = leader.core.clock + time.Second
