@@ -24,4 +24,4 @@ leader, watch gaps after a snapshot. They are all in the code around the core.
 - *Reads, renewals and membership changes are one mechanism*, idempotent queries to the leader that are sent again after a
   leader change or link reset. A batch of reads is closed when it is first sent, so the answer to any attempt is valid.
 - *Lease time is running time.* A gap between two steps adds at most 50 ms to the lease clock, and a gap longer than the
-  election timeout restarts every TTL.
+  election timeout restarts every TTL. [The lease clock](lease-clock.md) later replaced the cap.

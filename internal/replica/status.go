@@ -79,7 +79,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	status.ExpiredLeases = r.applier.expiredLeaseCount.Load()
 	if r.isLeader() {
-		status.OverdueLeases = r.keeper.CountOverdue(r.runningTime)
+		status.OverdueLeases = r.keeper.CountOverdue(r.leaseClock.Now())
 	}
 	return status
 }

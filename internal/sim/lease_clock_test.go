@@ -13,7 +13,7 @@ func TestRepeatedPausesDoNotCountAgainstLeases(t *testing.T) {
 	const seedsPerScenarioRun = 100
 	for _, test := range []struct {
 		memberCount                        int
-		pauseMilliseconds, runMilliseconds time.Duration
+		pauseMilliseconds, runMilliseconds int
 		pausesLeader                       bool
 	}{
 		{1, 16, 24, true}, {3, 16, 24, true}, {3, 45, 45, true}, {5, 90, 200, true},
@@ -26,7 +26,7 @@ func TestRepeatedPausesDoNotCountAgainstLeases(t *testing.T) {
 				// The smallest replay steps are too slow for a history that is never compacted.
 				runSeeded(t, seed, test.memberCount, func(p *parameters) { p.watch = watch.Config{} }, func(s *simulation) {
 					requireExpiries(s, func() {
-						pause, leader := clockGap{s.now, s.now + test.pauseMilliseconds*time.Millisecond}, s.findLeader()
+						pause, leader := clockGap{s.now, s.now + time.Duration(test.pauseMilliseconds)*time.Millisecond}, s.findLeader()
 						for _, h := range s.hosts {
 							// A leader without a quorum serves no more than a paused one.
 							h.process.clockGaps = append(h.process.clockGaps, pause)
@@ -34,7 +34,7 @@ func TestRepeatedPausesDoNotCountAgainstLeases(t *testing.T) {
 								h.pausedUntil = pause.end
 							}
 						}
-						s.runFor((test.pauseMilliseconds + test.runMilliseconds) * time.Millisecond)
+						s.runFor(time.Duration(test.pauseMilliseconds+test.runMilliseconds) * time.Millisecond)
 					})
 				})
 			})
