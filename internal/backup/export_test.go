@@ -282,3 +282,25 @@ func TestExportDuringCatchUp(t *testing.T) {
 		}
 	}
 }
+
+func TestExportLosesNothingWithoutFormatFile(t *testing.T) {
+	t.Parallel()
+	f := newExportFixture(t)
+	f.writeUntilCheckpoint(6, true)
+	for description, content := range map[string][]byte{"removed": nil, "zeroed": make([]byte, 40)} {
+		_, report := f.checkDamage(filepath.Join(f.directory, "format"), description, func([]byte) []byte { return content })
+		if len(report.Losses) > 0 || int(report.Position.Index) != len(f.keysByIndex)-1 {
+			t.Errorf("%s: report %+v, expected every entry and no loss", description, report)
+		}
+	}
+}
+
+func TestExportReportsDivergence(t *testing.T) {
+	t.Parallel()
+	f := newExportFixture(t)
+	f.commit(state.NewPutCommand(&pb.PutRequest{Key: []byte("key")}))
+	requireNoError(t, errors.Join(f.storage.MarkDiverged("the hash was outvoted"), f.storage.Close()))
+	if _, report := f.checkExport("none"); !containsText(report.Notes, "the hash was outvoted") {
+		t.Fatalf("report %+v, expected a note with the cause of the divergence", report)
+	}
+}

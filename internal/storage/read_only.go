@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -99,13 +100,11 @@ type directoryReader struct {
 
 func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error) {
 	r := directoryReader{options: options, config: Config{}.applyDefaults(), directory: directory{fileSystem: files, root: options.Directory}}
-	format, err := r.directory.readSmallFile(formatName)
-	if err != nil {
+	r.logConfig = wal.Config{FS: files, Directory: options.Directory, Now: r.config.Now}
+	divergence, err := r.directory.readReason(divergedName)
+	if err = cmp.Or(err, r.loadSalt()); err != nil {
 		return nil, err
-	} else if format == nil {
-		return nil, fmt.Errorf("%w: the file %q is missing", errNoState, formatName)
 	}
-	r.logConfig = wal.Config{FS: files, Directory: options.Directory, Salt: wire.NewReader(format).Uint32(), Now: r.config.Now}
 	opened, err := r.recoverState(r.loadIntactCheckpoint)
 	if errors.Is(err, ErrCorrupt) {
 		opened, err = r.recoverWithDamagedCheckpoint(err)
@@ -117,7 +116,25 @@ func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error)
 		opened.Close()
 		return nil, fmt.Errorf("%w; missing: %q", errNoState, opened.Losses)
 	}
+	if divergence != "" {
+		opened.Notes = append(opened.Notes, fmt.Sprintf("This member had diverged, so prefer any other member's export, whatever its term and index: %s.", divergence))
+	}
 	return opened, nil
+}
+
+// loadSalt takes the log's salt from the format file or, if that is missing or damaged, from the segments.
+func (r *directoryReader) loadSalt() error {
+	format, err := r.directory.readSmallFile(formatName)
+	isFound := format != nil
+	if isFound {
+		r.logConfig.Salt = wire.NewReader(format).Uint32()
+	} else if err == nil || errors.Is(err, ErrCorrupt) {
+		r.logConfig.Salt, isFound, err = wal.FindSalt(r.logConfig)
+	}
+	if err == nil && !isFound {
+		return fmt.Errorf("%w: it has neither a segment nor an intact file %q", errNoState, formatName)
+	}
+	return err
 }
 
 func (r *directoryReader) loadIntactCheckpoint(opened *ReadOnly) (replayPlan, error) {

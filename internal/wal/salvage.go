@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -18,6 +19,42 @@ func surveyFiles(config Config) (*recovery, error) {
 }
 
 func (h frameHeader) isCold() bool { return h.previous.end == coldPreviousEnd }
+
+// FindSalt replaces a lost Config.Salt by the one with which most files begin with an intact header.
+func FindSalt(config Config) (salt uint32, isFound bool, err error) {
+	r, err := surveyFiles(config)
+	defer r.closeFile()
+	fileCounts := map[uint32]int{}
+	for i := 0; i < len(r.files) && err == nil; i++ {
+		var data []byte
+		if err = r.switchFile(r.files[i]); err == nil {
+			data, err = r.window.Read(0, frameHeaderBytes)
+		}
+		if len(data) < frameHeaderBytes {
+			continue
+		}
+		candidate := computeSeed(binary.LittleEndian.Uint32(data[4:]), data[8:])
+		if _, isIntact := decodeFrameHeader(data, 0, candidate); isIntact {
+			if fileCounts[candidate]++; fileCounts[candidate] > fileCounts[salt] {
+				salt = candidate
+			}
+		}
+	}
+	return salt, len(fileCounts) > 0, err
+}
+
+// computeSeed returns the seed for which Checksum(seed, data) is checksum, by running the CRC backward.
+func computeSeed(checksum uint32, data []byte) uint32 {
+	remainder := ^checksum
+	for _, value := range slices.Backward(data) {
+		for range 8 {
+			carry := remainder >> 31
+			remainder = (remainder^carry*crc32.Castagnoli)<<1 | carry
+		}
+		remainder ^= uint32(value)
+	}
+	return ^remainder
+}
 
 // FindStart replaces the Start of a lost checkpoint. It lists every segment, and
 // begins at the oldest one from which the log's chain reaches the newest.
