@@ -42,11 +42,15 @@ func (s *Storage) GetQuarantineReason() string {
 }
 
 // DiscardQuarantinesIfRepaired deletes the quarantines once the member with status is
-// promoted and has its history on disk again. Until then they may hold the last copy of some data.
+// promoted and has its history and all values on disk again. Until then they may hold the last copy of one.
 func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
 	quarantines := s.ListQuarantines()
 	if len(quarantines) == 0 || !status.IsPromoted || status.DiskStatus != raft.DiskVerified ||
 		!s.machine.Store().HasCompleteHistory() || !s.IsTransferDurable() {
+		return nil
+	}
+	// The condition of a placeholder is not stored, so a restart finds it again only by loading.
+	if damagedCount, _ := s.CountDamagedValues(); damagedCount > 0 || s.machine.Store().HasUnloadedValues() {
 		return nil
 	}
 	for _, quarantine := range quarantines {

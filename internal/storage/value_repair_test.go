@@ -10,6 +10,7 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
+	"steadykv/internal/snapshot"
 	"steadykv/internal/state"
 	"steadykv/internal/version"
 	"steadykv/internal/vfs"
@@ -127,4 +128,47 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 				isImported, applied, len(c.restored.Entries), expectedAppliedIndex, expectedLastIndex)
 		}
 	}
+}
+
+func TestQuarantineIsKeptWhileAnImportedValueIsMissing(t *testing.T) {
+	const value = "value that only the quarantine has"
+	c := &catchUp{fixture: newFixture(t, 1), source: newFixture(t, 1)}
+	for _, f := range []*fixture{c.fixture, c.source} {
+		f.mustOpen()
+		f.commitPutIf("a", value)
+		f.requireNoError(f.storage.writeCheckpointNow())
+	}
+	c.source.requireNoError(c.source.storage.Close())
+	c.source.requireNoError(c.source.memory.CorruptByte(c.source.findValue(value)))
+	c.source.requireNoError(c.source.open())
+	c.corruptCheckpoint()
+	c.requireNoError(c.open())
+	expectQuarantines := func(expected int) {
+		t.Helper()
+		c.requireNoError(errors.Join(c.storage.flushLog(), c.storage.DiscardQuarantinesIfRepaired(repairedStatus)))
+		if len(c.storage.ListQuarantines()) != expected {
+			t.Fatalf("quarantines = %v, expected %d", c.storage.ListQuarantines(), expected)
+		}
+	}
+	receiver := snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: c.storage.Machine(), ApplyTransfer: c.storage.ApplyTransfer})
+	for receiver.BeginImport(0); receiver.GetPhase() != snapshot.PhaseNone; {
+		stream := (&snapshot.Source{Machine: c.source.storage.Machine()}).Open(receiver.NextRequest())
+		for isLast := false; !isLast; {
+			message, _ := stream.Next()
+			isLast, _ = receiver.HandleResponse(0, message) // The receiver rejects the value once.
+		}
+		stream.Close()
+	}
+	expectQuarantines(1)
+
+	intact := newFixture(t, 1)
+	intact.mustOpen()
+	intact.commitPutIf("a", value)
+	c.storage.Machine().Store().SetPeers(singlePeer{intact.storage.Machine().Store()})
+	for damagedCount := int64(1); damagedCount > 0; damagedCount, _ = c.storage.CountDamagedValues() {
+		expectQuarantines(1)
+		_, err := c.storage.Maintain()
+		c.requireNoError(err)
+	}
+	expectQuarantines(0)
 }
