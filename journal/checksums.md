@@ -42,9 +42,8 @@ byte, so value addresses and the parser's end stay as they were. With the checks
 ## The state hash
 
 The hash covers each value's digest and not its bytes. Hashing the bytes was rejected: an outvoted member stops, although one value
-can be fetched from a peer, and 0.2.0's hash must not change. Instead, bytes are checked against their digest whenever they enter memory, and a
-background scan checks them there. `Hash` and `HashKV` run a whole scan and add the number of wrong values. A read does not verify a resident value,
-so a bit that inverts in memory can be served until the scan reaches it.
+can be fetched from a peer, and 0.2.0's hash must not change. Instead, bytes are checked against their digest whenever they enter or leave memory.
+[safety-review.md](safety-review.md) compares that with the background scan that it replaced.
 
 ## Cost
 
@@ -61,4 +60,4 @@ Three runs each on a shared virtual machine (32 AMD EPYC vCPUs). Times are for e
 | Batch, 10 x 4 KB | 0.7 µs | 4.0-4.2 µs |
 
 That is about 21 GB/s from the cache. By calculation, the leader of five makes at most seven passes over 60 MB/s, or 2% of one core, and a follower 1%.
-A scan of 400 MB of resident 4 KB values runs at 11.2-11.3 GB/s. The reference load was not measured. Service streams copy each byte once more on each side; the session's channel does not.
+The reference load was not measured. Service streams copy each byte once more on each side; the session's channel does not.

@@ -103,14 +103,13 @@ func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (
 }
 
 // Hash returns a hash of this member's current keys, leases and auth state.
-// Like HashKV, it changes if a resident value is wrong.
 func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResponse, error) {
 	machine := s.member.Machine()
 	if machine == nil {
 		return nil, member.ErrRedirect
 	}
 	hash := machine.Hash().Hash
-	return &pb.HashResponse{Header: s.newCurrentHeader(), Hash: uint32(hash^hash>>32) + uint32(machine.Store().VerifyResidentValues())}, nil
+	return &pb.HashResponse{Header: s.newCurrentHeader(), Hash: uint32(hash ^ hash>>32)}, nil
 }
 
 // HashKV is never forwarded, because its purpose is to compare members.

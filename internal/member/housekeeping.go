@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 
-	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
@@ -18,8 +17,6 @@ import (
 const (
 	housekeepingInterval = 100 * time.Millisecond
 	hashCheckInterval    = 5 * time.Second
-	// verifiedBytesPerRound covers 8 GB of resident values in about 7 minutes.
-	verifiedBytesPerRound = 2 << 20
 	// removalGracePeriod lets the answers to a member's own removal reach their clients.
 	removalGracePeriod = time.Second
 )
@@ -31,11 +28,13 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	var hashedRevision int64
 	var backlog backlogSample
 	removedCount, discardLog := 0, rate.Sometimes{Interval: time.Minute}
-	var verifier mvcc.Verifier
 	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
 		if status.Failure != nil {
 			return storage.ClassifyError(status.Failure)
+		}
+		if err := n.replica.GetDamagedEntryError(); err != nil {
+			return err
 		}
 		if status.IsRemoved {
 			_ = wait.Sleep(ctx, removalGracePeriod)
@@ -54,7 +53,6 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		now, revision, stats := n.getTime(), store.Revision(), store.Stats()
 		compactor.observe(now, revision)
 		backlog = n.observeBacklog(backlog)
-		verifier.Step(store, verifiedBytesPerRound)
 		if status.Leader != n.identity.ID {
 			continue
 		}

@@ -167,6 +167,7 @@ func (s *Store) copyResidentValues(items []item, scratch *byteBuffer) {
 			} else {
 				it.stored = raw.clone(stored)
 			}
+			it.dropWrongValue()
 		}
 		x.work += int(it.record.length) / bytesPerWork
 		_ = x.yieldIfDue()

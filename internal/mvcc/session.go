@@ -253,7 +253,7 @@ type item struct {
 	isDecoded bool
 }
 
-// copyItem copies version, with its value if includeValue and it is resident.
+// copyItem copies version, with its value if includeValue and it is resident and intact.
 func (x *session) copyItem(version *versionRecord, includeValue bool) item {
 	key := x.getKey(version.keyID)
 	if !includeValue || !version.isResident() {
@@ -261,7 +261,9 @@ func (x *session) copyItem(version *versionRecord, includeValue bool) item {
 	}
 	x.work += int(version.length) / bytesPerWork
 	x.buffer.reserve(len(key) + int(version.length))
-	return item{record: *version, key: x.buffer.clone(key), stored: x.buffer.clone(x.getResidentValue(version))}
+	copied := item{record: *version, key: x.buffer.clone(key), stored: x.buffer.clone(x.getResidentValue(version))}
+	copied.dropWrongValue()
+	return copied
 }
 
 // copyResponseItem is copyItem for makeKeyValues, to which it leaves the values

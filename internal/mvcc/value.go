@@ -190,19 +190,23 @@ func (s *Store) readLocalValues(items []item) (damaged []*item, err error) {
 }
 
 // refreshItem updates the item's address and condition, copies its value if it is
-// resident and otherwise its key, and reports whether the version still exists.
+// resident and intact, and otherwise its key, and reports whether the version still exists.
 func (s *Store) refreshItem(it *item) bool {
 	s.mutex.RLock()
-	defer s.mutex.RUnlock()
 	version := s.findChange(it.record.getChangeID())
 	if version == nil {
+		s.mutex.RUnlock()
 		return false
 	}
 	it.record.address, it.record.condition = version.address, version.condition
-	if it.key == nil && !version.isResident() {
+	it.stored = slices.Clone(s.getResidentValue(version))
+	if it.dropWrongValue(); it.key == nil && it.stored == nil {
 		it.key = slices.Clone(s.getKey(version.keyID))
 	}
-	it.stored = slices.Clone(s.getResidentValue(version))
+	isWrongInMemory := it.stored == nil && version.isResident()
+	if s.mutex.RUnlock(); isWrongInMemory {
+		s.evictWrongValue(it.record.getChangeID())
+	}
 	return true
 }
 

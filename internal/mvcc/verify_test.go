@@ -3,67 +3,84 @@ package mvcc
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-func (s testStore) damageResidentValue(key string) {
-	stored := s.getResidentValue(s.getLatest(s.findKey([]byte(key))))
-	stored[len(stored)-1] ^= 1
+func TestValueDamagedInMemoryIsReadFromDisk(t *testing.T) {
+	readers := map[string]func(t *testing.T, store testStore, expected string) (isCorrect bool){
+		"range": func(t *testing.T, store testStore, expected string) bool {
+			store.requireValue(t, "b", expected)
+			return true
+		},
+		"large range": func(t *testing.T, store testStore, expected string) bool {
+			response, err := store.Range(&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c")})
+			requireNoError(t, err)
+			return string(response.Kvs[1].Value) == expected
+		},
+		"changes": func(t *testing.T, store testStore, expected string) bool {
+			events, _, err := store.ReadChanges(ChangeQuery{FromRevision: 2, Select: func([]byte) (bool, bool) { return true, true }})
+			requireNoError(t, err)
+			return string(events[1].Kv.Value) == expected
+		},
+		"compare": func(t *testing.T, store testStore, expected string) bool {
+			response, err := store.apply(makeValueCompare("b", pb.Compare_EQUAL, expected))
+			requireNoError(t, err)
+			return response.Succeeded
+		},
+		"backup": func(t *testing.T, store testStore, expected string) (isCorrect bool) {
+			view := store.OpenView()
+			defer view.Close()
+			requireNoError(t, view.ScanVersions(true, func(version Version) error {
+				isCorrect = string(version.Value) == expected
+				return nil
+			}))
+			return isCorrect
+		},
+	}
+	for codec, value := range map[string]string{"raw": "value", "compressed": strings.Repeat("value", 100)} {
+		for name, readValue := range readers {
+			t.Run(codec+" "+name, func(t *testing.T) {
+				store := newTestStore(t, Config{})
+				store.mustApply(t, makePut("a", makeRandomValue(maxReadCopyBytes)), makePut("b", value))
+				residentBytes := store.Stats().ResidentBytes
+				store.getResidentValue(store.getLatest(store.findKey([]byte("b"))))[storedHeaderBytes+4] ^= 1
+				if !readValue(t, store, value) {
+					t.Fatal("the result is not that of the written value")
+				}
+				store.repair(t)
+				if stats := store.Stats(); stats.RepairedValues != 1 || stats.ResidentBytes < residentBytes {
+					t.Fatalf("stats %+v, expected 1 repaired value and at least %d resident bytes", stats, residentBytes)
+				}
+			})
+		}
+	}
 }
 
-func TestHashKVRevealsWrongResidentValue(t *testing.T) {
-	store := newTestStore(t, Config{})
-	store.mustApply(t, makePut("a", "value-a"), makePut("b", "value-b"))
-	expected, err := store.HashKV(0)
-	requireNoError(t, err)
-	store.damageResidentValue("b")
-	if actual, err := store.HashKV(0); err != nil || actual.Hash == expected.Hash {
-		t.Fatalf("HashKV returned %+v and %v with a wrong value, and %+v without", actual, err, expected)
-	}
-	store.requireValue(t, "b", "value-b")
-	if response, err := store.apply(makeValueCompare("b", pb.Compare_EQUAL, "value-b")); err != nil || !response.Succeeded {
-		t.Fatalf("a compare with the written value returned %v and %v", response, err)
-	}
-	store.repair(t)
-	if actual, err := store.HashKV(0); err != nil || actual != expected || store.Stats().RepairedValues != 1 {
-		t.Fatalf("HashKV returned %+v and %v after %d repairs, expected %+v after 1", actual, err, store.Stats().RepairedValues, expected)
-	}
-}
-
-func TestVerifierReachesEveryValueInBoundedSteps(t *testing.T) {
-	const keyCount = 100
-	store := newTestStore(t, Config{BatchKeys: 2})
-	for index := range keyCount {
-		store.mustApply(t, makePut(fmt.Sprint(index), "value"))
-	}
-	residentBytes := store.Stats().ResidentBytes
-	var verifier Verifier
-	for range 2 {
-		for index := range keyCount {
-			store.damageResidentValue(fmt.Sprint(index))
-		}
-		for step := range keyCount {
-			if wrongCount := verifier.Step(store.Store, 1); wrongCount != 1 {
-				t.Fatalf("step %d with maxBytes=1 found %d wrong values, expected 1", step, wrongCount)
-			}
-		}
-		store.repair(t)
-		if wrongCount, actual := store.VerifyResidentValues(), store.Stats().ResidentBytes; wrongCount != 0 || actual != residentBytes {
-			t.Fatalf("the repair left %d wrong values and %d resident bytes, expected 0 and %d", wrongCount, actual, residentBytes)
-		}
-	}
-}
-
-func BenchmarkVerifyResidentValues(b *testing.B) {
-	store, value := newTestStore(b, Config{}), make([]byte, 4000)
+func makeRandomValue(byteCount int) string {
+	value := make([]byte, byteCount)
 	_, _ = rand.Read(value) // It never fails.
-	for index := range 100000 {
-		store.mustApply(b, makePut(fmt.Sprint(index), string(value)))
+	return string(value)
+}
+
+func BenchmarkRangeOfResidentValues(b *testing.B) {
+	const keyCount = 100000
+	store, value := newTestStore(b, Config{}), makeRandomValue(4000)
+	for index := range keyCount {
+		store.mustApply(b, makePut(fmt.Sprint(index), value))
 	}
-	b.SetBytes(store.Stats().ResidentBytes)
-	for b.Loop() {
-		store.VerifyResidentValues()
+	for _, limit := range []int64{1, 500} {
+		b.Run(fmt.Sprint(limit), func(b *testing.B) {
+			for index := 0; b.Loop(); index = (index + 7919) % keyCount {
+				request := &pb.RangeRequest{Key: fmt.Append(nil, index), Limit: limit}
+				if limit > 1 {
+					request.RangeEnd = []byte{0}
+				}
+				_, err := store.Range(request)
+				requireNoError(b, err)
+			}
+		})
 	}
 }

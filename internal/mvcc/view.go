@@ -222,7 +222,7 @@ type HistoryHash struct {
 }
 
 // HashKV hashes the retained history up to revision; 0 means the current one.
-// It covers the digests of the values, and changes if a resident value does not match its digest.
+// It reads no values: their digests are in the index.
 func (s *Store) HashKV(revision int64) (HistoryHash, error) {
 	x, err := s.beginSession(modeRead)
 	defer x.end()
@@ -242,7 +242,5 @@ func (s *Store) HashKV(revision int64) (HistoryHash, error) {
 		sum += version.computeHash(key)
 		return true
 	})
-	x.end()
-	hash := uint32(sum^sum>>32) + uint32(s.VerifyResidentValues())
-	return HistoryHash{Hash: hash, HashRevision: revision, CompactRevision: x.baseCompactRevision, Revision: x.baseRevision}, err
+	return HistoryHash{Hash: uint32(sum ^ sum>>32), HashRevision: revision, CompactRevision: x.baseCompactRevision, Revision: x.baseRevision}, err
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"steadykv/internal/raft"
@@ -36,4 +38,29 @@ func (r *Replica) hasDamagedBatch(from uint64, frame []byte) bool {
 		return err == nil && r.hasDamagedEntry(from, message.Entries)
 	}
 	return kind == frameProposal && r.isBatchDamaged(from, payload)
+}
+
+// ErrDamagedEntry says that an entry was damaged in this member's memory. A restart reads it from the disk.
+var ErrDamagedEntry = errors.New("a log entry in memory is damaged")
+
+// verifyRetainedEntries checks the entries of output's messages that were verified before
+// this step. No follower could pass one that was damaged since, however often it is sent.
+func (r *Replica) verifyRetainedEntries(output *raft.Output) {
+	for i := range output.Messages {
+		for _, entry := range output.Messages[i].Entries {
+			if entry.Type != raft.EntryCommand || len(output.Entries) > 0 && entry.Index >= output.Entries[0].Index {
+				continue
+			}
+			if err := state.VerifyBatch(entry.Data); err != nil {
+				r.damagedEntryError = fmt.Errorf("%w: index %d: %s", ErrDamagedEntry, entry.Index, err.Error())
+			}
+		}
+	}
+}
+
+// GetDamagedEntryError returns an error that matches ErrDamagedEntry once this member has sent such an entry.
+func (r *Replica) GetDamagedEntryError() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.damagedEntryError
 }

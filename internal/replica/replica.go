@@ -122,6 +122,8 @@ type Replica struct {
 	counters     Counters
 	lastHandoff  *HandoffRecord
 	stopError    error
+
+	damagedEntryError error
 }
 
 // published has the values that request handlers read without a lock.
@@ -278,6 +280,7 @@ func (r *Replica) refreshPeers() {
 func (r *Replica) executeOutput() {
 	output := r.core.TakeOutput()
 	r.refreshStatus()
+	r.verifyRetainedEntries(&output)
 	for i := range output.Messages {
 		r.sendRaftMessage(&output.Messages[i])
 	}

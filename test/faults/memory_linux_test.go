@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"steadykv/internal/version"
 	"steadykv/test/harness"
 )
 
@@ -45,6 +46,30 @@ func TestValueDamagedInMemoryIsRepaired(t *testing.T) {
 	putThroughMember(t, cluster, leader, "key", value)
 	expectValueOnEachMember(t, cluster, "key", value)
 	damageMemory(t, follower, value[:32])
-	harness.WaitUntil(t, "the follower finds the damage", func() bool { return cluster.CountInLog(follower, "checksum mismatch in memory") > 0 })
+	expectValueOnEachMember(t, cluster, "key", value)
+	harness.WaitUntil(t, "the follower reports and repairs the damage", func() bool {
+		expectValueOnEachMember(t, cluster, "key", value) // A follower may forward some reads.
+		return cluster.CountInLog(follower, "checksum mismatch in memory") > 0 && cluster.ReadMetric(follower, repairedValuesName) > 0
+	})
+}
+
+func TestFollowerCatchesUpPastEntryDamagedInLeaderMemory(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	value, lagging := generateIncompressibleValue(512), cluster.ListOthers(cluster.WaitForLeader())[0]
+	for _, member := range cluster.Members {
+		cluster.WaitForStatus(member, "adds checksums to batches", func(status harness.Status) bool { return status.ClusterVersion >= version.Cluster2 })
+	}
+	lagging.Kill()
+	running := cluster.ListOthers(lagging)
+	putThroughMember(t, cluster, running[0], "key", value)
+	index := cluster.ReadStatus(running[0]).AppliedIndex
+	for _, member := range running {
+		putThroughMember(t, cluster, member, "other", nil)
+		cluster.WaitForStatus(member, "has synced the value", func(status harness.Status) bool { return status.DurableIndex > index })
+	}
+	damageMemory(t, cluster.WaitForLeader(running...), value[:32])
+	cluster.StartMembers(lagging)
+	cluster.WaitForMembers(cluster.Members...)
 	expectValueOnEachMember(t, cluster, "key", value)
 }
