@@ -175,7 +175,7 @@ func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) erro
 	if m.stream.ClientStreams {
 		err = c.serveLongLived()
 	} else {
-		err = c.serveRequest()
+		err = c.serveRequest(startTime)
 	}
 	code := codes.OK
 	if err != nil {
@@ -216,7 +216,7 @@ func (c *call) hasExpired() bool {
 }
 
 // serveRequest serves a method with one request, within the in-flight limits.
-func (c *call) serveRequest() error {
+func (c *call) serveRequest(startTime time.Time) error {
 	s := c.server
 	requestCount := s.inflightRequests.Add(1)
 	defer s.inflightRequests.Add(-1)
@@ -241,7 +241,7 @@ func (c *call) serveRequest() error {
 		return c.shed()
 	}
 	if c.connection != nil {
-		c.connection.lastCallTime.Store(s.frontend.coarseTime.Load())
+		c.connection.RecordCall(startTime)
 		if err := s.responses.waitForReader(c.ctx, c.connection); err != nil {
 			return err
 		}
@@ -263,7 +263,7 @@ func (c *call) serveLongLived() error {
 		return member.ErrRedirect
 	}
 	defer c.server.streams.remove(c)
-	if c.connection != nil && c.connection.generation != nil && c.connection.generation.isDraining.Load() {
+	if c.connection != nil && c.connection.IsDraining() {
 		return member.ErrRedirect
 	}
 	err := c.route()

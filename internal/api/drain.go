@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"steadykv/internal/frontend"
 	"steadykv/internal/member"
 )
 
@@ -25,7 +26,7 @@ const (
 	unobservedDrainDuration = time.Minute
 	maxDrainDuration        = 10 * time.Minute
 	// drainRequestDelay lets the peers learn of this member's drain request before it checks for permission.
-	drainRequestDelay = lossSampleInterval / 2
+	drainRequestDelay = frontend.LossSampleInterval / 2
 )
 
 // drainPolicy decides when a member with lossy client links drains and when it returns.
@@ -71,13 +72,13 @@ type drainer struct {
 // step samples the client links and acts. It reports whether there is anything to observe.
 func (d *drainer) step(now time.Time) (isActive bool) {
 	s, previous := d.server, d.policy
-	evidence := s.frontend.monitor.collectEvidence(now)
-	if evidence.lossyConnectionCount == 0 && !previous.requestsDrain {
-		return len(s.frontend.monitor.links) > 0
+	evidence, isSampling := s.frontend.CollectLossEvidence(now)
+	if evidence.LossyConnectionCount == 0 && !previous.requestsDrain {
+		return isSampling
 	}
 	hasPeerLoss, isWidespread := summarizePeers(s.member.Status())
 	d.policy.update(now, drainInput{
-		isLocalFault: evidence.isLocalFault(hasPeerLoss),
+		isLocalFault: evidence.IsLocalFault(hasPeerLoss),
 		hasPeerLoss:  hasPeerLoss,
 		isPermitted:  s.member.MayDrain() && (hasPeerLoss || !isWidespread),
 	})
@@ -88,13 +89,13 @@ func (d *drainer) step(now time.Time) (isActive bool) {
 	case d.policy.isDrained && !previous.isDrained:
 		s.counters.drains.Add(1)
 		s.logger.Warn("draining clients because of packet loss",
-			"lossy_connections", evidence.lossyConnectionCount, "sampled_connections", evidence.connectionCount,
-			"lossy_networks", evidence.lossyNetworkCount, "sampled_networks", evidence.networkCount,
+			"lossy_connections", evidence.LossyConnectionCount, "sampled_connections", evidence.ConnectionCount,
+			"lossy_networks", evidence.LossyNetworkCount, "sampled_networks", evidence.NetworkCount,
 			"peer_links_lossy", hasPeerLoss, "minimum_duration", d.policy.duration.String())
 		go closeStalledConnections(s.moveClients(), now)
 	case !d.policy.isDrained && previous.isDrained:
 		s.logger.Info("accepting clients again", "drained_for", now.Sub(previous.changeTime).String())
-		s.frontend.resume()
+		s.frontend.Resume()
 	}
 	return true
 }
@@ -121,36 +122,32 @@ type goAwayBudget struct {
 	elapsed, weighted time.Duration
 }
 
-// spend reports whether stalledCount connections may wait for another lossSampleInterval.
+// spend reports whether stalledCount connections may wait for another frontend.LossSampleInterval.
 func (b *goAwayBudget) spend(stalledCount int) bool {
-	b.elapsed += lossSampleInterval
-	b.weighted += lossSampleInterval * time.Duration(stalledCount) / time.Duration(b.connectionCount)
+	b.elapsed += frontend.LossSampleInterval
+	b.weighted += frontend.LossSampleInterval * time.Duration(stalledCount) / time.Duration(b.connectionCount)
 	return b.weighted <= goAwayTimeout && b.elapsed <= maxGoAwayTimeout
 }
 
-// closeStalledConnections closes the connections of retired on which loss holds
+// closeStalledConnections closes the draining connections on which loss holds
 // back the GOAWAY or the ends of streams.
-func closeStalledConnections(retired *generation, drainTime time.Time) {
-	var callers []*connection
-	for _, conn := range retired.listConnections() {
-		shortenRetransmissionTimeout(conn.socket.raw)
-		limitRetransmissionBackoff(conn.socket.raw)
-		if callTime := conn.lastCallTime.Load(); callTime != nil && drainTime.Sub(*callTime) < recentCallWindow {
+func closeStalledConnections(draining []*frontend.Connection, drainTime time.Time) {
+	var callers []*frontend.Connection
+	for _, conn := range draining {
+		conn.AccelerateRetransmissions()
+		if conn.HasCallSince(drainTime.Add(-recentCallWindow)) {
 			callers = append(callers, conn)
 		}
 	}
 	for budget := (goAwayBudget{connectionCount: len(callers)}); len(callers) > 0 && budget.spend(len(callers)); {
-		time.Sleep(lossSampleInterval)
-		callers = slices.DeleteFunc(callers, (*connection).hasReceivedGoAway)
+		time.Sleep(frontend.LossSampleInterval)
+		callers = slices.DeleteFunc(callers, (*frontend.Connection).HasReceivedGoAway)
 	}
 	for _, conn := range callers {
-		conn.reset()
+		conn.Reset()
 	}
-	select {
-	case <-retired.stopped:
-	case <-time.After(drainTimeout):
-		for _, conn := range retired.listConnections() {
-			conn.socket.Close()
-		}
+	time.Sleep(drainTimeout)
+	for _, conn := range draining {
+		conn.CloseSocket()
 	}
 }

@@ -61,7 +61,7 @@ func (s *Server) getCredentials(ctx context.Context) credentials {
 		return presented
 	}
 	if conn := getConnection(ctx); conn != nil {
-		presented.CommonName = conn.getCommonName()
+		presented.CommonName = conn.GetCommonName()
 	} else {
 		presented.CommonName = getFirst(commonNameKey)
 	}

@@ -53,7 +53,7 @@ func newGateway(server *grpcserver.Server, schema lockSchema) (*gateway, error) 
 			return key, key == rpctypes.MetadataRequireLeaderKey || key == rpctypes.TokenFieldNameGRPC
 		}),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			return metadata.Pairs(commonNameKey, getHTTPConnection(request).getCommonName())
+			return metadata.Pairs(commonNameKey, getHTTPConnection(request).GetCommonName())
 		}),
 	)}
 	for _, m := range lockMethods {

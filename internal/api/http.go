@@ -112,7 +112,7 @@ func (s *Server) restrictAccess(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		hostname := (&url.URL{Host: request.Host}).Hostname()
 		isLoopback := net.ParseIP(hostname).IsLoopback()
-		if allowed := s.config.AllowedHosts; len(allowed) > 0 && getHTTPConnection(request).tlsState == nil && !isLoopback && !isListed(allowed, hostname) {
+		if allowed := s.config.AllowedHosts; len(allowed) > 0 && !getHTTPConnection(request).UsesTLS() && !isLoopback && !isListed(allowed, hostname) {
 			http.Error(writer, fmt.Sprintf("host %q is not in --host-whitelist", hostname), http.StatusMisdirectedRequest)
 			return
 		}
@@ -165,7 +165,7 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 	}
 	ctx := metadata.NewIncomingContext(request.Context(), metadata.Pairs(
 		rpctypes.TokenFieldNameSwagger, request.Header.Get("Authorization"),
-		commonNameKey, getHTTPConnection(request).getCommonName(),
+		commonNameKey, getHTTPConnection(request).GetCommonName(),
 	))
 	if err := s.authorizeRoot(ctx, request); err != nil {
 		http.Error(writer, status.Convert(err).Message(), runtime.HTTPStatusFromCode(status.Code(err)))

@@ -23,11 +23,6 @@ const (
 	minCallLimit = 1024
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = 700 * time.Millisecond
-	// The readers of full sockets share readerRoundDuration of each pass through a
-	// processor's run queue. With the runtime's 10 ms each, everything else would wait
-	// for them. With much less, requests would time out unread instead of being refused.
-	readerRoundDuration = 20 * time.Millisecond
-	maxReaderSlice      = 2 * time.Millisecond
 )
 
 // overloadGuard sheds calls while the CPU is the bottleneck. The Go scheduler has
@@ -37,9 +32,8 @@ const (
 type overloadGuard struct {
 	// callCount is the number of calls between admission and their end, including
 	// those whose goroutine has not run yet.
-	callCount          atomic.Int64
-	yieldedReaderCount atomic.Int64
-	monitor            *processors.Monitor
+	callCount atomic.Int64
+	monitor   *processors.Monitor
 	// limitedUntil is congestionHoldTime after the last sustained congestion, as an offset from startTime.
 	limitedUntil atomic.Int64
 	startTime    time.Time
@@ -68,23 +62,6 @@ func (g *overloadGuard) checkCongestion() bool {
 func (g *overloadGuard) shouldShed(now time.Time) bool {
 	count := g.callCount.Load()
 	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0))
-}
-
-// getReaderSlice returns how long the reader of a full socket may run before it yields.
-func (g *overloadGuard) getReaderSlice() time.Duration {
-	return min(maxReaderSlice, readerRoundDuration*time.Duration(runtime.GOMAXPROCS(0))/time.Duration(g.yieldedReaderCount.Load()+1))
-}
-
-// yieldIfCongested ends the time slice of a full socket's reader, which began at
-// sliceStart, once it is used up. It returns the start of the current slice.
-func (g *overloadGuard) yieldIfCongested(sliceStart time.Time) time.Time {
-	if !g.checkCongestion() || time.Since(sliceStart) < g.getReaderSlice() {
-		return sliceStart
-	}
-	g.yieldedReaderCount.Add(1)
-	defer g.yieldedReaderCount.Add(-1)
-	runtime.Gosched()
-	return time.Now()
 }
 
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.

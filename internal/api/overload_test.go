@@ -5,7 +5,6 @@ import (
 	"errors"
 	"runtime"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -87,29 +86,6 @@ func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
 	}
 }
 
-func TestReadersOfFullSocketsShareOneRound(t *testing.T) {
-	guard, processorCount := newFixedGuard(true), int64(runtime.GOMAXPROCS(0))
-	for readerCount, expected := range map[int64]time.Duration{1: maxReaderSlice, 100 * processorCount: readerRoundDuration / 100} {
-		guard.yieldedReaderCount.Store(readerCount - 1)
-		if actual := guard.getReaderSlice(); actual != expected {
-			t.Errorf("readerCount=%d: slice is %v, expected %v", readerCount, actual, expected)
-		}
-	}
-}
-
-// This test runs on synctest's clock.
-func TestReaderYieldsOnlyAfterItsSlice(t *testing.T) {
-	for _, isCongested := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			c := &connection{socket: &socket{hasBacklog: true}, frontend: &frontend{overload: newFixedGuard(isCongested)}}
-			startTime := time.Now()
-			for i := range 3 {
-				c.limitTimeSlice()
-				if hasYielded := c.sliceStart.After(startTime); hasYielded != (isCongested && i == 2) {
-					t.Errorf("isCongested=%t: hasYielded is %t after %v", isCongested, hasYielded, time.Since(startTime))
-				}
-				time.Sleep(maxReaderSlice / 2)
-			}
-		})
-	}
+func newFixedGuard(isCongested bool) *overloadGuard {
+	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }))
 }

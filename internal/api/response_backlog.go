@@ -59,15 +59,15 @@ func (m *responseMemory) scheduleProgressCheck(conn *connection) {
 		return
 	}
 	backlog.hasEmptied.Store(false)
-	startOffset := conn.socket.io.writtenBytes.Load()
+	startOffset := conn.GetWrittenBytes()
 	time.AfterFunc(progressInterval, func() {
-		isStalled := !backlog.hasEmptied.Load() && conn.socket.io.writtenBytes.Load()-startOffset < minProgressBytes
+		isStalled := !backlog.hasEmptied.Load() && conn.GetWrittenBytes()-startOffset < minProgressBytes
 		backlog.isMonitored.Store(false)
 		switch unsentBytes := backlog.unsentBytes.Load(); {
 		case unsentBytes == 0:
 		case isStalled && (m.small.isExhausted() || m.selectBudget(unsentBytes).isExhausted()):
 			m.onStall(conn, unsentBytes)
-			conn.reset()
+			conn.Reset()
 		default:
 			m.scheduleProgressCheck(conn)
 		}

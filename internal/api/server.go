@@ -1,6 +1,6 @@
 // Package api serves etcd's gRPC services and HTTP endpoints for one member.
 //
-// The frontend accepts connections and separates gRPC from HTTP. Every gRPC
+// Package frontend accepts connections and separates gRPC from HTTP. Every gRPC
 // call, whether from a client, the JSON gateway or a forwarding peer, passes
 // through the dispatcher (dispatch.go), which decides from the member's mode
 // whether to serve, forward or redirect it. The supervisor (supervisor.go) ends
@@ -30,6 +30,7 @@ import (
 
 	"steadykv/internal/admission"
 	"steadykv/internal/config"
+	"steadykv/internal/frontend"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/vfs"
@@ -87,9 +88,11 @@ type Server struct {
 	startup    context.Context
 	endStartup context.CancelFunc
 
-	frontend  *frontend
-	forwarder forwarder
-	gateway   *gateway
+	frontend *frontend.Frontend
+	// clientServer serves the gRPC connections of frontend.
+	clientServer *grpcserver.Server
+	forwarder    forwarder
+	gateway      *gateway
 	// peerServer serves the calls that other members forward.
 	peerServer *grpcserver.Server
 	// httpCallServer serves the calls that arrive on connections of httpServers.
@@ -146,7 +149,11 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s.frontend = newFrontend(s.logger, s.overload, descriptors, func() *grpcserver.Server { return s.newGRPCServer(originClient) })
+	s.clientServer = s.newGRPCServer(originClient)
+	s.frontend = frontend.New(frontend.Config{
+		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
+		GRPCServer: s.clientServer, NewContext: newConnectionContext,
+	})
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}
@@ -156,22 +163,21 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.peerServer = s.newGRPCServer(originPeer)
 	go s.peerServer.Serve(s.member.ForwardListener())
 	s.httpCallServer = s.newGRPCServer(originClient)
-	s.serveHTTP(s.frontend.httpQueue, s.routeCalls(s.newClientHandler(options)))
-	s.serveHTTP(s.frontend.metricsQueue, s.newMonitoringHandler(options))
-	s.frontend.resume()
+	s.serveHTTP(s.frontend.GetHTTPListener(), s.routeCalls(s.newClientHandler(options)))
+	s.serveHTTP(s.frontend.GetMetricsListener(), s.newMonitoringHandler(options))
 
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopSupervisor = cancel
 	s.supervisor.Go(func() { s.supervise(ctx) })
 
-	clientPort := portShared
+	clientPort := frontend.PortShared
 	if len(settings.ListenClientHTTPURLs) > 0 {
-		clientPort = portGRPC
+		clientPort = frontend.PortGRPC
 	}
 	if err := errors.Join(
-		s.frontend.listen(settings.ListenClientURLs, clientPort, options.ClientTLS),
-		s.frontend.listen(settings.ListenClientHTTPURLs, portHTTP, options.ClientTLS),
-		s.frontend.listen(settings.ListenMetricsURLs, portMetrics, options.ClientTLS),
+		s.frontend.Listen(settings.ListenClientURLs, clientPort, options.ClientTLS),
+		s.frontend.Listen(settings.ListenClientHTTPURLs, frontend.PortHTTP, options.ClientTLS),
+		s.frontend.Listen(settings.ListenMetricsURLs, frontend.PortMetrics, options.ClientTLS),
 	); err != nil {
 		s.Close()
 		return nil, err
@@ -198,7 +204,7 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 }
 
 func (s *Server) reportStalledReader(conn *connection, unsentBytes int64) {
-	s.frontend.logWarning("closing the connection of a client that does not read its responses", conn.RemoteAddr(),
+	s.frontend.LogWarning("closing the connection of a client that does not read its responses", conn.RemoteAddr(),
 		fmt.Errorf("%d bytes are unsent, and --max-inflight-response-bytes=%d is exhausted", unsentBytes, s.config.MaxInflightResponseBytes))
 }
 
@@ -210,12 +216,12 @@ func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
 		Protocols:         &protocols,
 		HTTP2:             s.newHTTP2Config(),
 		Handler:           handler,
-		ReadHeaderTimeout: handshakeTimeout,
+		ReadHeaderTimeout: frontend.HandshakeTimeout,
 		IdleTimeout:       10 * time.Minute,
 		MaxHeaderBytes:    maxHeaderListBytes,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, httpConnectionKey{}, conn)
+			return context.WithValue(ctx, httpConnectionKey{}, &connection{Connection: conn.(*frontend.Connection)})
 		},
 	}
 	s.httpServers = append(s.httpServers, server)
@@ -244,22 +250,20 @@ func (s *Server) Drain(ctx context.Context) {
 	for _, server := range s.httpServers {
 		servers.Go(func() { _ = server.Shutdown(ctx) })
 	}
-	peersStopped := make(chan struct{})
-	go func() {
-		s.peerServer.GracefulStop()
-		close(peersStopped)
-	}()
+	for _, server := range []*grpcserver.Server{s.clientServer, s.peerServer} {
+		stopped := make(chan struct{})
+		go func() {
+			server.GracefulStop()
+			close(stopped)
+		}()
+		servers.Go(func() {
+			select {
+			case <-stopped:
+			case <-ctx.Done():
+			}
+		})
+	}
 	s.streams.close()
-	pending := []chan struct{}{peersStopped}
-	for _, g := range s.frontend.listGenerations() {
-		pending = append(pending, g.stopped)
-	}
-	for _, stopped := range pending {
-		select {
-		case <-stopped:
-		case <-ctx.Done():
-		}
-	}
 	servers.Wait()
 }
 
@@ -270,7 +274,7 @@ func (s *Server) Close() {
 	for _, server := range s.httpServers {
 		server.Close()
 	}
-	s.frontend.close()
+	s.frontend.Close()
 	s.httpCallServer.Stop()
 	s.gateway.close()
 	s.peerServer.Stop()

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/frontend"
 	"steadykv/internal/member"
 )
 
@@ -95,7 +96,6 @@ func (s *Server) supervise(ctx context.Context) {
 		case <-timer.C:
 		}
 		now := time.Now()
-		s.frontend.coarseTime.Store(&now)
 		// A member that is still loading does not know whether there is a leader.
 		if view := s.member.GetView(); view.Leader != 0 || view.ID == 0 {
 			lastLeaderTime, hasEndedStreams = now, false
@@ -106,7 +106,7 @@ func (s *Server) supervise(ctx context.Context) {
 			s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return requiresLeader(c.ctx) })
 		}
 		if drainer.step(now) {
-			timer.Reset(lossSampleInterval)
+			timer.Reset(frontend.LossSampleInterval)
 		} else {
 			timer.Reset(idleInterval)
 		}
@@ -124,12 +124,14 @@ func (s *Server) moveStreams(mode member.Mode) {
 }
 
 // moveClients sends GOAWAY to all gRPC clients, ends their streams and holds new
-// connections. It returns the retired generation, or nil during a drain.
-func (s *Server) moveClients() *generation {
-	retired := s.frontend.startDrain()
-	if retired != nil {
-		time.Sleep(goAwayLeadTime)
-		s.streams.end(errStreamMoved, func(c *call) bool { return c.connection != nil })
+// connections. It returns the connections that drain.
+func (s *Server) moveClients() []*frontend.Connection {
+	s.frontend.Hold()
+	connections := s.frontend.ListConnections()
+	for _, conn := range connections {
+		conn.Drain()
 	}
-	return retired
+	time.Sleep(goAwayLeadTime)
+	s.streams.end(errStreamMoved, func(c *call) bool { return c.connection != nil })
+	return connections
 }

@@ -26,8 +26,8 @@ const (
 	prefaceTimeout        = 30 * time.Second
 )
 
-// connection is one HTTP/2 connection. Only serve reads from conn.
-type connection struct {
+// Connection is one HTTP/2 connection. Only serve reads from conn.
+type Connection struct {
 	server *Server
 	conn   net.Conn
 	ctx    context.Context
@@ -52,8 +52,8 @@ type connection struct {
 	drain   drainState
 }
 
-func newConnection(ctx context.Context, server *Server, conn net.Conn) *connection {
-	c := &connection{
+func newConnection(ctx context.Context, server *Server, conn net.Conn) *Connection {
+	c := &Connection{
 		server: server, conn: conn, ctx: context.WithoutCancel(ctx), streams: map[uint32]*stream{},
 		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
@@ -72,7 +72,7 @@ func newConnection(ctx context.Context, server *Server, conn net.Conn) *connecti
 }
 
 // serve returns once the connection is closed.
-func (c *connection) serve() {
+func (c *Connection) serve() {
 	defer c.close()
 	c.mutex.Lock()
 	c.startKeepalive()
@@ -90,7 +90,7 @@ func (c *connection) serve() {
 	}
 }
 
-func (c *connection) readPreface() error {
+func (c *Connection) readPreface() error {
 	timer := time.AfterFunc(prefaceTimeout, c.close)
 	defer timer.Stop()
 	preface := make([]byte, len(http2.ClientPreface))
@@ -103,7 +103,7 @@ func (c *connection) readPreface() error {
 	return nil
 }
 
-func (c *connection) readFrames() error {
+func (c *Connection) readFrames() error {
 	framer := http2.NewFramer(nil, c.conn)
 	framer.SetReuseFrames()
 	framer.SetMaxReadFrameSize(maxFrameBytes)
@@ -133,7 +133,7 @@ func (c *connection) readFrames() error {
 	}
 }
 
-func (c *connection) handleFrame(frame http2.Frame) error {
+func (c *Connection) handleFrame(frame http2.Frame) error {
 	c.pings.hasReceivedFrame = true
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
@@ -154,7 +154,7 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	return nil
 }
 
-func (c *connection) handleData(frame *http2.DataFrame) error {
+func (c *Connection) handleData(frame *http2.DataFrame) error {
 	if c.unacknowledgedBytes += int(frame.Length); c.unacknowledgedBytes >= connectionWindowBytes/4 {
 		c.output.addWindowUpdate(0, c.unacknowledgedBytes)
 		c.unacknowledgedBytes = 0
@@ -165,7 +165,7 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 	return nil
 }
 
-func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
+func (c *Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
 	if frame.StreamID == 0 {
 		if c.sendWindow += int(frame.Increment); c.sendWindow > math.MaxInt32 {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
@@ -180,7 +180,7 @@ func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
 	return nil
 }
 
-func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
+func (c *Connection) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
 		return nil
 	}
@@ -206,7 +206,7 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	return nil
 }
 
-func (c *connection) resetStream(id uint32, code http2.ErrCode) {
+func (c *Connection) resetStream(id uint32, code http2.ErrCode) {
 	c.output.addReset(id, code)
 	if s := c.streams[id]; s != nil {
 		c.removeStream(s)
@@ -214,7 +214,7 @@ func (c *connection) resetStream(id uint32, code http2.ErrCode) {
 }
 
 // removeStream ends s without sending a frame. Its handler may still be running.
-func (c *connection) removeStream(s *stream) {
+func (c *Connection) removeStream(s *stream) {
 	delete(c.streams, s.id)
 	if !s.method.hasServerStream {
 		c.unaryCallCount--
@@ -225,7 +225,7 @@ func (c *connection) removeStream(s *stream) {
 	c.closeIfDrained()
 }
 
-func (c *connection) close() {
+func (c *Connection) close() {
 	c.mutex.Lock()
 	wasClosed := c.isClosed
 	c.isClosed = true

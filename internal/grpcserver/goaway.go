@@ -8,8 +8,8 @@ import (
 	"golang.org/x/net/http2"
 )
 
-// DrainReason is the debug data of the first GOAWAY frame of GracefulStop.
-const DrainReason = "graceful_stop"
+// drainReason is the debug data of the first GOAWAY frame of a drain, as in grpc-go.
+const drainReason = "graceful_stop"
 
 const (
 	// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
@@ -33,15 +33,16 @@ const (
 	drainComplete
 )
 
-// startDrain begins the two-step shutdown of RFC 9113, section 6.8, which fails no call.
-func (c *connection) startDrain() {
+// Drain begins the two-step shutdown of RFC 9113, section 6.8, which fails no call.
+// It does not block. onAnnounced, if not nil, follows the write of the first GOAWAY.
+func (c *Connection) Drain(onAnnounced func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.drain != drainNone {
 		return
 	}
-	c.drain = drainAnnounced
-	c.output.addGoAway(math.MaxInt32, http2.ErrCodeNo, DrainReason)
+	c.drain, c.output.onWritten = drainAnnounced, onAnnounced
+	c.output.addGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
 	c.output.addFrame(http2.FramePing, 0, 0, drainPing[:])
 	c.startFlush()
 	time.AfterFunc(drainPingTimeout, func() {
@@ -51,7 +52,7 @@ func (c *connection) startDrain() {
 	})
 }
 
-func (c *connection) refuseNewStreams() {
+func (c *Connection) refuseNewStreams() {
 	if c.drain == drainAnnounced && !c.isClosed {
 		c.drain, c.lastAcceptedID = drainRefusing, c.lastStreamID
 		c.output.addGoAway(c.lastAcceptedID, http2.ErrCodeNo, "")
@@ -61,7 +62,7 @@ func (c *connection) refuseNewStreams() {
 
 // closeIfDrained lets the client close first, because a close with unread input
 // resets the connection and discards the last responses.
-func (c *connection) closeIfDrained() {
+func (c *Connection) closeIfDrained() {
 	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
 		c.drain = drainComplete
 		time.AfterFunc(drainCloseTimeout, c.close)
@@ -69,7 +70,7 @@ func (c *connection) closeIfDrained() {
 }
 
 // sendFinalGoAway reports a client's violation of the protocol, and waits for it to close.
-func (c *connection) sendFinalGoAway(code http2.ErrCode) {
+func (c *Connection) sendFinalGoAway(code http2.ErrCode) {
 	reason := ""
 	if code == http2.ErrCodeEnhanceYourCalm {
 		reason = "too_many_pings" // gRPC clients then double their ping interval

@@ -111,7 +111,7 @@ func (s *Server) admitCall(ctx context.Context, fields []hpack.HeaderField) (req
 }
 
 // openStream starts the call that frame describes, or refuses it.
-func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
+func (c *Connection) openStream(frame *http2.MetaHeadersFrame) error {
 	id := frame.StreamID
 	if id%2 == 0 || id <= c.lastStreamID {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
@@ -144,7 +144,7 @@ func (c *connection) openStream(frame *http2.MetaHeadersFrame) error {
 	return nil
 }
 
-func (c *connection) refuseCall(frame *http2.MetaHeadersFrame, err error) {
+func (c *Connection) refuseCall(frame *http2.MetaHeadersFrame, err error) {
 	httpStatus := "200"
 	if errors.Is(err, errNotGRPC) {
 		httpStatus = "415"
@@ -153,7 +153,7 @@ func (c *connection) refuseCall(frame *http2.MetaHeadersFrame, err error) {
 }
 
 // endResponse sends trailers, and tells a client that is still sending to stop.
-func (c *connection) endResponse(streamID uint32, trailers []hpack.HeaderField, isRequestComplete bool) {
+func (c *Connection) endResponse(streamID uint32, trailers []hpack.HeaderField, isRequestComplete bool) {
 	c.output.addHeaders(streamID, http2.FlagHeadersEndStream, trailers)
 	c.countResponseBytes(0)
 	if !isRequestComplete {

@@ -26,6 +26,8 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // output collects frames for the next write. An idle connection holds no buffer.
 type output struct {
 	buffer *[]byte
+	// onWritten, if not nil, follows the write of buffer.
+	onWritten func()
 	// isFlushing is set while one goroutine has the right to write to the socket.
 	isFlushing bool
 	// isWriting is set during a write.
@@ -95,7 +97,7 @@ func (o *output) addHeaders(streamID uint32, flags http2.Flags, fields []hpack.H
 
 // startFlush writes the output on another goroutine. The reader uses it, because
 // a client may read nothing until its own write has completed.
-func (c *connection) startFlush() {
+func (c *Connection) startFlush() {
 	if c.output.isFlushing || c.output.buffer == nil {
 		return
 	}
@@ -112,7 +114,7 @@ func (c *connection) startFlush() {
 
 // flush writes the output on the calling goroutine, unless another one is about
 // to. It releases the mutex meanwhile, and makes one write at most.
-func (c *connection) flush() {
+func (c *Connection) flush() {
 	if c.output.isFlushing || c.output.buffer == nil {
 		return
 	}
@@ -128,13 +130,15 @@ func (c *connection) flush() {
 	c.startFlush()
 }
 
-func (c *connection) writeOutput() {
-	buffer := c.output.buffer
-	c.output.buffer, c.output.isWriting = nil, true
+func (c *Connection) writeOutput() {
+	buffer, onWritten := c.output.buffer, c.output.onWritten
+	c.output.buffer, c.output.onWritten, c.output.isWriting = nil, nil, true
 	c.wakeFirstSender()
 	c.mutex.Unlock()
 	if _, err := c.conn.Write(*buffer); err != nil {
 		c.close()
+	} else if onWritten != nil {
+		onWritten()
 	}
 	if *buffer = (*buffer)[:0]; cap(*buffer) <= maxOutputBytes {
 		outputBuffers.Put(buffer)
@@ -145,11 +149,11 @@ func (c *connection) writeOutput() {
 	c.closeIfDrained()
 }
 
-func (c *connection) canSendData() bool {
+func (c *Connection) canSendData() bool {
 	return c.sendWindow > 0 && c.output.getLength() < writeBytes
 }
 
-func (c *connection) wakeFirstSender() {
+func (c *Connection) wakeFirstSender() {
 	if len(c.senders) > 0 && c.canSendData() {
 		c.senders[0].changed.Broadcast()
 	}

@@ -38,7 +38,7 @@ type pings struct {
 	idleCheckCount int
 }
 
-func (c *connection) handlePing(frame *http2.PingFrame) error {
+func (c *Connection) handlePing(frame *http2.PingFrame) error {
 	p := &c.pings
 	switch {
 	case frame.IsAck():
@@ -62,7 +62,7 @@ func (c *connection) handlePing(frame *http2.PingFrame) error {
 }
 
 // countResponseBytes follows each frame of a response, which permits further pings.
-func (c *connection) countResponseBytes(dataBytes int) {
+func (c *Connection) countResponseBytes(dataBytes int) {
 	p := &c.pings
 	p.strikeCount, p.lastPingTime = 0, time.Time{}
 	if p.deferralBytes > 0 && p.deferralBytes <= dataBytes {
@@ -74,13 +74,13 @@ func (c *connection) countResponseBytes(dataBytes int) {
 // keepaliveCheckCount is the number of checks in a KeepaliveInterval, which spare each frame a clock reading.
 const keepaliveCheckCount = 8
 
-func (c *connection) startKeepalive() {
+func (c *Connection) startKeepalive() {
 	if config := &c.server.config; config.KeepaliveInterval > 0 && config.KeepaliveTimeout > 0 && !c.isClosed {
 		c.pings.keepaliveTimer = time.AfterFunc(config.KeepaliveInterval/keepaliveCheckCount, c.checkKeepalive)
 	}
 }
 
-func (c *connection) checkKeepalive() {
+func (c *Connection) checkKeepalive() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, config := &c.pings, &c.server.config

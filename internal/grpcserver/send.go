@@ -194,7 +194,7 @@ func (s *stream) waitForTurn() error {
 	return nil
 }
 
-func (c *connection) removeSender(s *stream) {
+func (c *Connection) removeSender(s *stream) {
 	if index := slices.Index(c.senders, s); index == 0 {
 		c.senders[0], c.senders = nil, c.senders[1:]
 	} else {

@@ -68,14 +68,14 @@ type Server struct {
 	tasks sync.WaitGroup
 
 	mutex       sync.Mutex
-	connections map[*connection]struct{}
+	connections map[*Connection]struct{}
 	listeners   []net.Listener
 	isStopping  bool
 }
 
 // New returns a Server without services.
 func New(config Config) *Server {
-	s := &Server{config: config, methods: map[string]*method{}, calls: make(chan *stream), connections: map[*connection]struct{}{}}
+	s := &Server{config: config, methods: map[string]*method{}, calls: make(chan *stream), connections: map[*Connection]struct{}{}}
 	s.stopWorkers = sync.OnceFunc(func() { close(s.calls) })
 	return s
 }
@@ -126,13 +126,13 @@ func (c bufferedConn) Read(destination []byte) (int, error) { return c.reader.Re
 
 // AddConnection takes over conn, or closes it if the Server is stopping. The
 // contexts of its calls have the values of ctx. conn should buffer its reads.
-func (s *Server) AddConnection(ctx context.Context, conn net.Conn) {
+func (s *Server) AddConnection(ctx context.Context, conn net.Conn) *Connection {
 	c := newConnection(ctx, s, conn)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopping {
-		go conn.Close()
-		return
+		go c.close()
+		return c
 	}
 	s.connections[c] = struct{}{}
 	s.tasks.Go(func() {
@@ -141,16 +141,17 @@ func (s *Server) AddConnection(ctx context.Context, conn net.Conn) {
 		defer s.mutex.Unlock()
 		delete(s.connections, c)
 	})
+	return c
 }
 
 // GracefulStop sends GOAWAY on every connection, and waits until all calls have
 // finished and all connections have ended.
-func (s *Server) GracefulStop() { s.stop((*connection).startDrain) }
+func (s *Server) GracefulStop() { s.stop(func(c *Connection) { c.Drain(nil) }) }
 
 // Stop closes every connection and waits for the handlers.
-func (s *Server) Stop() { s.stop((*connection).close) }
+func (s *Server) Stop() { s.stop((*Connection).close) }
 
-func (s *Server) stop(end func(*connection)) {
+func (s *Server) stop(end func(*Connection)) {
 	s.mutex.Lock()
 	s.isStopping = true
 	for _, listener := range s.listeners {

@@ -44,7 +44,7 @@ func (s *callState) getContextError() error { return status.FromContextError(s.c
 // stream is one call on a connection. It implements grpc.ServerStream.
 type stream struct {
 	callState
-	connection *connection
+	connection *Connection
 	id         uint32
 	cancel     context.CancelFunc
 

@@ -1,4 +1,4 @@
-package api
+package frontend
 
 import (
 	"net"
@@ -10,20 +10,17 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"steadykv/internal/processors"
 	"steadykv/internal/testhttp2"
 	"steadykv/internal/wait"
 )
 
-func newFixedGuard(isCongested bool) *overloadGuard {
-	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }))
-}
+func newFixedCongestion(isCongested bool) func() bool { return func() bool { return isCongested } }
 
 // The next two tests run on synctest's clock.
 func TestConnectionPacerSlowsDownDuringCongestion(t *testing.T) {
 	for isCongested, eventsPerSecond := range map[bool]int{false: connectionsPerSecond, true: congestedConnectionsPerSecond} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer, startTime := newConnectionPacer(newFixedGuard(isCongested)), time.Now()
+			pacer, startTime := newConnectionPacer(newFixedCongestion(isCongested)), time.Now()
 			var events sync.WaitGroup
 			for range connectionBurst + eventsPerSecond {
 				events.Go(func() { pacer.waitForTurn(t.Context()) })
@@ -40,7 +37,7 @@ func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
 	const handshakeDuration = 3 * time.Millisecond
 	for _, isCongested := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			slots := &handshakeSlots{overload: newFixedGuard(isCongested), held: make(chan struct{}, 1)}
+			slots := &handshakeSlots{isCongested: newFixedCongestion(isCongested), held: make(chan struct{}, 1)}
 			first, second, third := handshake{slots: slots}, handshake{slots: slots}, handshake{slots: slots}
 			_ = first.acquireSlot()
 			time.Sleep(handshakeDuration)
@@ -62,16 +59,43 @@ func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
 func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	f, address := startFrontend(t, time.Hour)
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, testhttp2.Dial(t, address))
-	conn := f.listGenerations()[0].listConnections()[0]
+	conn := f.ListConnections()[0]
 	limiter := f.disconnections.limiter
 	limiter.SetLimit(0)
 	if err := conn.socket.Conn.(*net.TCPConn).CloseRead(); err != nil {
 		t.Fatal(err)
 	}
-	if err := wait.Until(t.Context(), 10*time.Second, "the connection is removed", func() bool { return f.countConnections() == 0 }); err != nil {
+	if err := wait.Until(t.Context(), 10*time.Second, "the connection is removed", func() bool { return f.CountConnections() == 0 }); err != nil {
 		t.Fatal(err)
 	}
 	if limiter.Limit() != connectionsPerSecond {
 		t.Error("the connection was removed without a turn of the pacer")
+	}
+}
+
+func TestReadersOfFullSocketsShareOneRound(t *testing.T) {
+	readers, processorCount := new(readerSlices), int64(runtime.GOMAXPROCS(0))
+	for readerCount, expected := range map[int64]time.Duration{1: maxReaderSlice, 100 * processorCount: readerRoundDuration / 100} {
+		readers.yieldedReaderCount.Store(readerCount - 1)
+		if actual := readers.getReaderSlice(); actual != expected {
+			t.Errorf("readerCount=%d: slice is %v, expected %v", readerCount, actual, expected)
+		}
+	}
+}
+
+// This test runs on synctest's clock.
+func TestReaderYieldsOnlyAfterItsSlice(t *testing.T) {
+	for _, isCongested := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &Connection{socket: &socket{hasBacklog: true}, frontend: &Frontend{readers: readerSlices{isCongested: newFixedCongestion(isCongested)}}}
+			startTime := time.Now()
+			for i := range 3 {
+				c.limitTimeSlice()
+				if hasYielded := c.sliceStart.After(startTime); hasYielded != (isCongested && i == 2) {
+					t.Errorf("isCongested=%t: hasYielded is %t after %v", isCongested, hasYielded, time.Since(startTime))
+				}
+				time.Sleep(maxReaderSlice / 2)
+			}
+		})
 	}
 }

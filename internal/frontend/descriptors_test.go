@@ -1,25 +1,19 @@
-package api
+package frontend
 
 import (
-	"log/slog"
 	"net"
 	"net/url"
 	"testing"
 
 	"golang.org/x/net/http2"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/grpcserver"
 	"steadykv/internal/testhttp2"
 )
 
 // With a budget of one, a single leak would block every later connection.
 func TestEveryClosedConnectionReturnsItsDescriptor(t *testing.T) {
-	f := newFrontend(slog.New(slog.DiscardHandler), newFixedGuard(false), admission.Descriptors{Clients: admission.NewBudget(1)},
-		func() *grpcserver.Server { return grpcserver.New(grpcserver.Config{}) })
-	f.resume()
-	t.Cleanup(f.close)
-	if err := f.listen([]url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}, portGRPC, nil); err != nil {
+	f := newTestFrontend(t, 1)
+	if err := f.Listen([]url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}, PortGRPC, nil); err != nil {
 		t.Fatal(err)
 	}
 	address := f.listeners[0].Addr().String()

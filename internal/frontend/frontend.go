@@ -1,4 +1,6 @@
-package api
+// Package frontend owns the listeners and sockets of clients: it completes TLS, separates
+// gRPC from HTTP, measures the links, and drains single connections.
+package frontend
 
 import (
 	"bytes"
@@ -15,7 +17,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -27,8 +28,8 @@ import (
 )
 
 const (
-	// handshakeTimeout bounds the time from accepting a connection to knowing its protocol.
-	handshakeTimeout = 30 * time.Second
+	// HandshakeTimeout bounds the time from accepting a connection to knowing its protocol.
+	HandshakeTimeout = 30 * time.Second
 	// defaultHoldDuration is how long a new connection waits during a drain. It is below
 	// gRPC's connect timeout of 20 s, which would start the client's backoff.
 	defaultHoldDuration = 10 * time.Second
@@ -43,95 +44,85 @@ const (
 	protocolHTTP2 = "h2"
 )
 
-// portKind selects the protocols of a listener.
-type portKind uint8
+// PortKind selects the protocols of a listener.
+type PortKind uint8
 
+// The kinds of listeners. PortShared serves gRPC and HTTP.
 const (
-	portShared portKind = iota
-	portGRPC
-	portHTTP
-	portMetrics
+	PortShared PortKind = iota
+	PortGRPC
+	PortHTTP
+	PortMetrics
 )
 
-// generation is one gRPC server and its connections. Each drain retires a generation.
-type generation struct {
-	server     *grpcserver.Server
-	isDraining atomic.Bool
-	// stopped is closed when a drain has finished.
-	stopped chan struct{}
-
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
+// Config holds the parameters of New.
+type Config struct {
+	Logger      *slog.Logger
+	Descriptors admission.Descriptors
+	// IsCongested reports whether the CPU has no headroom.
+	IsCongested func() bool
+	// GRPCServer serves the gRPC connections. Close stops it.
+	GRPCServer *grpcserver.Server
+	// NewContext returns the context whose values the calls of a gRPC connection have.
+	NewContext func(*Connection) context.Context
 }
 
-func (g *generation) remove(conn *connection) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	delete(g.connections, conn)
-}
-
-func (g *generation) listConnections() []*connection {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return slices.Collect(maps.Keys(g.connections))
-}
-
-// frontend accepts client connections, completes TLS, and passes each one to
+// Frontend accepts client connections, completes TLS, and passes each one to
 // gRPC or to HTTP according to its first bytes and the protocols that it offers.
-type frontend struct {
-	logger         *slog.Logger
-	newGRPCServer  func() *grpcserver.Server
+type Frontend struct {
+	config         Config
 	monitor        *lossMonitor
-	overload       *overloadGuard
-	descriptors    admission.Descriptors
 	httpQueue      *connectionQueue
 	metricsQueue   *connectionQueue
 	listeners      []net.Listener
 	holdDuration   time.Duration
 	handshakeSlots *handshakeSlots
+	readers        readerSlices
 	// disconnections paces the cleanup after clients that have closed their connections.
 	disconnections *connectionPacer
 	warningLimiter *rate.Limiter
-	// coarseTime is the time of the supervisor's latest step, or nil before the first.
-	coarseTime atomic.Pointer[time.Time]
-	// ctx ends when the frontend closes.
+	// ctx ends when the Frontend closes.
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mutex sync.Mutex
-	// current is nil during a drain. resumed is closed when the drain ends.
-	current *generation
+	mutex       sync.Mutex
+	connections map[*Connection]struct{}
+	// resumed is nil unless new connections are held. Resume closes it.
 	resumed chan struct{}
-	// generations holds those that may still have connections.
-	generations []*generation
 }
 
-func newFrontend(logger *slog.Logger, overload *overloadGuard, descriptors admission.Descriptors, newGRPCServer func() *grpcserver.Server) *frontend {
-	f := &frontend{
-		logger:         logger,
-		newGRPCServer:  newGRPCServer,
-		overload:       overload,
-		descriptors:    descriptors,
+// New returns a Frontend without listeners.
+func New(config Config) *Frontend {
+	f := &Frontend{
+		config:         config,
 		monitor:        newLossMonitor(),
 		holdDuration:   defaultHoldDuration,
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
-		handshakeSlots: newHandshakeSlots(overload),
+		handshakeSlots: newHandshakeSlots(config.IsCongested),
+		readers:        readerSlices{isCongested: config.IsCongested},
 		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
-		disconnections: newConnectionPacer(overload),
-		resumed:        make(chan struct{}),
+		disconnections: newConnectionPacer(config.IsCongested),
+		connections:    make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	return f
 }
 
-// listen binds each of urls and starts to accept connections.
-func (f *frontend) listen(urls []url.URL, kind portKind, serverTLS *tls.Config) error {
+// GetHTTPListener returns the listener that yields the HTTP connections of PortShared
+// and PortHTTP, each as a *Connection.
+func (f *Frontend) GetHTTPListener() net.Listener { return f.httpQueue }
+
+// GetMetricsListener is GetHTTPListener for PortMetrics.
+func (f *Frontend) GetMetricsListener() net.Listener { return f.metricsQueue }
+
+// Listen binds each of urls and starts to accept connections.
+func (f *Frontend) Listen(urls []url.URL, kind PortKind, serverTLS *tls.Config) error {
 	for _, u := range urls {
 		var portTLS *tls.Config
 		if config.UsesTLS(u) {
-			portTLS = offerProtocols(serverTLS, map[portKind][]string{
-				portShared: {protocolHTTP2, protocolHTTP1}, portGRPC: {protocolHTTP2}, portHTTP: {protocolHTTP1}, portMetrics: {protocolHTTP1},
+			portTLS = offerProtocols(serverTLS, map[PortKind][]string{
+				PortShared: {protocolHTTP2, protocolHTTP1}, PortGRPC: {protocolHTTP2}, PortHTTP: {protocolHTTP1}, PortMetrics: {protocolHTTP1},
 			}[kind])
 		}
 		network, address := config.GetAddress(u)
@@ -179,23 +170,23 @@ func removeStaleSocket(path string) {
 	os.Remove(path)
 }
 
-func (f *frontend) acceptConnections(listener net.Listener, kind portKind, portTLS *tls.Config) {
-	budget := f.descriptors.Clients
-	if kind == portMetrics {
-		budget = f.descriptors.Monitoring
+func (f *Frontend) acceptConnections(listener net.Listener, kind PortKind, portTLS *tls.Config) {
+	budget := f.config.Descriptors.Clients
+	if kind == PortMetrics {
+		budget = f.config.Descriptors.Monitoring
 	}
-	for pacer := newConnectionPacer(f.overload); ; pacer.waitForTurn(f.ctx) {
+	for pacer := newConnectionPacer(f.config.IsCongested); ; pacer.waitForTurn(f.ctx) {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			f.logWarning("cannot accept a client connection", listener.Addr(), err)
+			f.LogWarning("cannot accept a client connection", listener.Addr(), err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
 		if budget.IsExhausted() {
-			f.logWarning("new connections wait for a file descriptor", listener.Addr(),
+			f.LogWarning("new connections wait for a file descriptor", listener.Addr(),
 				fmt.Errorf("%d connections are open, which is this listener's share of RLIMIT_NOFILE", budget.Capacity()))
 		}
 		// Further connections wait in the kernel's backlog, where they hold no descriptor.
@@ -210,24 +201,25 @@ func (f *frontend) acceptConnections(listener net.Listener, kind portKind, portT
 			}
 			if err != nil {
 				socket.Close()
-				f.logWarning("rejected a client connection", conn.RemoteAddr(), err)
+				f.LogWarning("rejected a client connection", conn.RemoteAddr(), err)
 			}
 		}()
 	}
 }
 
-func (f *frontend) logWarning(message string, address net.Addr, err error) {
+// LogWarning logs a problem with the client at address, at a limited rate.
+func (f *Frontend) LogWarning(message string, address net.Addr, err error) {
 	if !errors.Is(err, io.EOF) && f.ctx.Err() == nil && f.warningLimiter.Allow() {
-		f.logger.Warn(message, "address", address.String(), "error", err)
+		f.config.Logger.Warn(message, "address", address.String(), "error", err)
 	}
 }
 
-func (f *frontend) routeConnection(socket *socket, kind portKind, portTLS *tls.Config) error {
+func (f *Frontend) routeConnection(socket *socket, kind PortKind, portTLS *tls.Config) error {
 	defer context.AfterFunc(f.ctx, func() { socket.Close() })()
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := socket.SetDeadline(time.Now().Add(HandshakeTimeout)); err != nil {
 		return err
 	}
-	conn := &connection{Conn: socket, socket: socket}
+	conn := &Connection{Conn: socket, socket: socket}
 	if portTLS != nil {
 		if err := f.startTLS(conn, portTLS); err != nil {
 			return fmt.Errorf("TLS handshake: %w", err)
@@ -242,18 +234,18 @@ func (f *frontend) routeConnection(socket *socket, kind portKind, portTLS *tls.C
 		return err
 	}
 	switch {
-	case kind == portShared && socket.offersHTTP1:
+	case kind == PortShared && socket.offersHTTP1:
 		// gRPC libraries offer only HTTP/2. Any other client may send both kinds of request.
 		f.httpQueue.offer(conn)
-	case isGRPC && (kind == portShared || kind == portGRPC):
+	case isGRPC && (kind == PortShared || kind == PortGRPC):
 		return f.serveGRPC(conn)
 	case isGRPC:
 		return errors.New("this port serves only HTTP/1.1")
-	case kind == portGRPC:
+	case kind == PortGRPC:
 		return errors.New("this port serves only gRPC, because --listen-client-http-urls is set")
 	case portTLS == nil && conn.prefix[0] == tlsHandshakeRecord:
 		return errors.New("the client uses TLS, but this URL has the scheme http")
-	case kind == portMetrics:
+	case kind == PortMetrics:
 		f.metricsQueue.offer(conn)
 	default:
 		f.httpQueue.offer(conn)
@@ -264,7 +256,7 @@ func (f *frontend) routeConnection(socket *socket, kind portKind, portTLS *tls.C
 // tlsHandshakeRecord is the first byte that a TLS client sends.
 const tlsHandshakeRecord = 0x16
 
-func (f *frontend) startTLS(conn *connection, portTLS *tls.Config) error {
+func (f *Frontend) startTLS(conn *Connection, portTLS *tls.Config) error {
 	secured := tls.Server(conn.socket, portTLS)
 	conn.socket.handshake = &handshake{slots: f.handshakeSlots}
 	err := secured.Handshake()
@@ -282,19 +274,12 @@ func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
 	return prefix, strings.HasPrefix(http2.ClientPreface, string(prefix)), err
 }
 
-// serveGRPC gives conn to the current generation. During a drain it holds conn instead.
-func (f *frontend) serveGRPC(conn *connection) error {
+// serveGRPC gives conn to the gRPC server. Between Hold and Resume it holds conn instead.
+func (f *Frontend) serveGRPC(conn *Connection) error {
 	var holdTimeout <-chan time.Time
 	for {
-		f.mutex.Lock()
-		current, resumed := f.current, f.resumed
-		f.mutex.Unlock()
-		if current != nil {
-			conn.generation, conn.monitor, conn.frontend = current, f.monitor, f
-			current.mutex.Lock()
-			current.connections[conn] = struct{}{}
-			current.mutex.Unlock()
-			current.server.AddConnection(context.WithValue(f.ctx, connectionKey{}, conn), conn)
+		resumed := f.addConnection(conn)
+		if resumed == nil {
 			return nil
 		}
 		if holdTimeout == nil {
@@ -310,12 +295,29 @@ func (f *frontend) serveGRPC(conn *connection) error {
 	}
 }
 
+// addConnection serves conn and returns nil, or returns the channel that Resume will close.
+func (f *Frontend) addConnection(conn *Connection) <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.resumed == nil {
+		conn.frontend, f.connections[conn] = f, struct{}{}
+		conn.grpc = f.config.GRPCServer.AddConnection(f.config.NewContext(conn), conn)
+	}
+	return f.resumed
+}
+
+func (f *Frontend) removeConnection(conn *Connection) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.connections, conn)
+}
+
 // refuseWithGoAway completes the HTTP/2 handshake and sends a GOAWAY that
 // accepts no call. The client counts a success and reconnects without backoff.
-func refuseWithGoAway(conn *connection) error {
+func refuseWithGoAway(conn *Connection) error {
 	var frames bytes.Buffer
 	framer := http2.NewFramer(&frames, nil)
-	err := errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeNo, nil), conn.SetDeadline(time.Now().Add(handshakeTimeout)))
+	err := errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeNo, nil), conn.SetDeadline(time.Now().Add(HandshakeTimeout)))
 	if err != nil {
 		return err
 	}
@@ -328,62 +330,47 @@ func refuseWithGoAway(conn *connection) error {
 	return nil
 }
 
-// resume starts a generation, which receives the held connections and new ones.
-func (f *frontend) resume() {
-	next := &generation{server: f.newGRPCServer(), stopped: make(chan struct{}), connections: make(map[*connection]struct{})}
+// Hold makes new gRPC connections wait for Resume. A later ListConnections therefore
+// returns every connection that is served until then.
+func (f *Frontend) Hold() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.current = next
-	f.generations = append(f.generations, next)
-	close(f.resumed)
-}
-
-// startDrain sends GOAWAY on every gRPC connection and holds new ones until
-// resume. It returns the retired generation, or nil during a drain.
-func (f *frontend) startDrain() *generation {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	retired := f.current
-	if retired == nil {
-		return nil
+	if f.resumed == nil {
+		f.resumed = make(chan struct{})
 	}
-	f.current, f.resumed = nil, make(chan struct{})
-	retired.isDraining.Store(true)
-	go func() {
-		retired.server.GracefulStop()
-		close(retired.stopped)
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.generations = slices.DeleteFunc(f.generations, func(g *generation) bool { return g == retired })
-	}()
-	return retired
 }
 
-func (f *frontend) listGenerations() []*generation {
+// Resume serves the held connections and new ones.
+func (f *Frontend) Resume() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.Clone(f.generations)
-}
-
-func (f *frontend) countConnections() int {
-	count := 0
-	for _, g := range f.listGenerations() {
-		g.mutex.Lock()
-		count += len(g.connections)
-		g.mutex.Unlock()
+	if f.resumed != nil {
+		close(f.resumed)
+		f.resumed = nil
 	}
-	return count
 }
 
-// close closes the listeners and all gRPC connections, and waits for their handlers.
-func (f *frontend) close() {
+// ListConnections returns the open gRPC connections, including those that drain.
+func (f *Frontend) ListConnections() []*Connection {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Collect(maps.Keys(f.connections))
+}
+
+// CountConnections returns the length of ListConnections.
+func (f *Frontend) CountConnections() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.connections)
+}
+
+// Close closes the listeners and all gRPC connections, and waits for their handlers.
+func (f *Frontend) Close() {
 	f.cancel()
 	for _, listener := range f.listeners {
 		listener.Close()
 	}
 	f.httpQueue.Close()
 	f.metricsQueue.Close()
-	for _, g := range f.listGenerations() {
-		g.server.Stop()
-	}
+	f.config.GRPCServer.Stop()
 }

@@ -1,9 +1,10 @@
-package api
+package frontend
 
 import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,22 +25,22 @@ const (
 
 // connectionPacer admits events in FIFO order, at a rate that depends on the CPU's headroom.
 type connectionPacer struct {
-	overload *overloadGuard
+	isCongested func() bool
 	// turn is held by the first waiter. The others reserve no time, so a delay of
 	// the process does not release them together.
 	turn    chan struct{}
 	limiter *rate.Limiter
 }
 
-func newConnectionPacer(overload *overloadGuard) *connectionPacer {
-	return &connectionPacer{overload: overload, turn: make(chan struct{}, 1), limiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
+func newConnectionPacer(isCongested func() bool) *connectionPacer {
+	return &connectionPacer{isCongested: isCongested, turn: make(chan struct{}, 1), limiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
 }
 
 // waitForTurn returns at once after ctx has ended.
 func (p *connectionPacer) waitForTurn(ctx context.Context) {
 	p.turn <- struct{}{}
 	defer func() { <-p.turn }()
-	if p.overload.checkCongestion() {
+	if p.isCongested() {
 		p.limiter.SetLimit(congestedConnectionsPerSecond)
 	} else {
 		p.limiter.SetLimit(connectionsPerSecond)
@@ -49,12 +50,12 @@ func (p *connectionPacer) waitForTurn(ctx context.Context) {
 
 // handshakeSlots keeps TLS handshakes to half of the processors.
 type handshakeSlots struct {
-	overload *overloadGuard
-	held     chan struct{}
+	isCongested func() bool
+	held        chan struct{}
 }
 
-func newHandshakeSlots(overload *overloadGuard) *handshakeSlots {
-	return &handshakeSlots{overload: overload, held: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+func newHandshakeSlots(isCongested func() bool) *handshakeSlots {
+	return &handshakeSlots{isCongested: isCongested, held: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
 }
 
 // handshake is one connection's use of handshakeSlots.
@@ -82,9 +83,40 @@ func (h *handshake) releaseSlot() {
 	}
 	held, heldDuration := h.slots.held, time.Since(h.acquiredAt)
 	h.acquiredAt = time.Time{}
-	if 2*cap(held) > runtime.GOMAXPROCS(0) || h.slots.overload.checkCongestion() {
+	if 2*cap(held) > runtime.GOMAXPROCS(0) || h.slots.isCongested() {
 		time.AfterFunc(min(heldDuration, processors.MonitorPeriod), func() { <-held })
 	} else {
 		<-held
 	}
+}
+
+const (
+	// The readers of full sockets share readerRoundDuration of each pass through a
+	// processor's run queue. With the runtime's 10 ms each, everything else would wait
+	// for them. With much less, requests would time out unread instead of being refused.
+	readerRoundDuration = 20 * time.Millisecond
+	maxReaderSlice      = 2 * time.Millisecond
+)
+
+// readerSlices divides the CPU among the readers of full sockets.
+type readerSlices struct {
+	isCongested        func() bool
+	yieldedReaderCount atomic.Int64
+}
+
+// getReaderSlice returns how long the reader of a full socket may run before it yields.
+func (r *readerSlices) getReaderSlice() time.Duration {
+	return min(maxReaderSlice, readerRoundDuration*time.Duration(runtime.GOMAXPROCS(0))/time.Duration(r.yieldedReaderCount.Load()+1))
+}
+
+// yieldIfCongested ends the time slice of a full socket's reader, which began at
+// sliceStart, once it is used up. It returns the start of the current slice.
+func (r *readerSlices) yieldIfCongested(sliceStart time.Time) time.Time {
+	if !r.isCongested() || time.Since(sliceStart) < r.getReaderSlice() {
+		return sliceStart
+	}
+	r.yieldedReaderCount.Add(1)
+	defer r.yieldedReaderCount.Add(-1)
+	runtime.Gosched()
+	return time.Now()
 }

@@ -1,4 +1,4 @@
-package api
+package frontend
 
 import (
 	"net"
@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// lossSampleInterval is the period at which active connections are sampled.
-	lossSampleInterval = 50 * time.Millisecond
+	// LossSampleInterval is the period at which active connections are sampled.
+	LossSampleInterval = 50 * time.Millisecond
 	// maxSampledConnections bounds the system calls of one period.
 	maxSampledConnections = 64
 	// A connection leaves the sample after maxSampleAge, or after maxSampleIdleTime without traffic or loss.
@@ -72,14 +72,14 @@ func (h *linkHistory) isExpired(now time.Time) bool {
 	return h.lossyPeriods == 0 && (isIdle || now.Sub(h.startTime) > maxSampleAge) || now.Sub(h.startTime) > 2*maxSampleAge
 }
 
-// lossEvidence summarizes the sampled connections. A network is an IPv4 /24 or an IPv6 /64.
-type lossEvidence struct {
-	connectionCount, lossyConnectionCount int
-	networkCount, lossyNetworkCount       int
+// LossEvidence summarizes the sampled connections. A network is an IPv4 /24 or an IPv6 /64.
+type LossEvidence struct {
+	ConnectionCount, LossyConnectionCount int
+	NetworkCount, LossyNetworkCount       int
 }
 
-func summarizeLinks(links []sampledLink) lossEvidence {
-	evidence := lossEvidence{connectionCount: len(links)}
+func summarizeLinks(links []sampledLink) LossEvidence {
+	evidence := LossEvidence{ConnectionCount: len(links)}
 	if !slices.ContainsFunc(links, sampledLink.isLossy) {
 		return evidence
 	}
@@ -88,48 +88,48 @@ func summarizeLinks(links []sampledLink) lossEvidence {
 	for _, link := range links {
 		balances[link.network]--
 		if link.isLossy() {
-			evidence.lossyConnectionCount++
+			evidence.LossyConnectionCount++
 			balances[link.network] += 3
 		}
 	}
-	evidence.networkCount = len(balances)
+	evidence.NetworkCount = len(balances)
 	for _, balance := range balances {
 		if balance >= 0 {
-			evidence.lossyNetworkCount++
+			evidence.LossyNetworkCount++
 		}
 	}
 	return evidence
 }
 
-// isLocalFault reports whether the loss is this member's and not that of some
+// IsLocalFault reports whether the loss is this member's and not that of some
 // clients. Loss on the peer links is independent evidence; without it, most of
 // several client networks must be affected.
-func (e lossEvidence) isLocalFault(hasPeerLoss bool) bool {
+func (e LossEvidence) IsLocalFault(hasPeerLoss bool) bool {
 	if hasPeerLoss {
-		return e.lossyConnectionCount > 0 && 5*e.lossyConnectionCount >= e.connectionCount
+		return e.LossyConnectionCount > 0 && 5*e.LossyConnectionCount >= e.ConnectionCount
 	}
-	return e.lossyNetworkCount >= minLossyNetworks && 2*e.lossyNetworkCount > e.networkCount
+	return e.LossyNetworkCount >= minLossyNetworks && 2*e.LossyNetworkCount > e.NetworkCount
 }
 
 type sampledLink struct {
 	linkHistory
-	connection *connection
+	connection *Connection
 }
 
 func (l sampledLink) isLossy() bool { return l.lossyPeriods >= minLossyPeriods }
 
 // lossMonitor samples a bounded, changing set of connections that recently sent data.
 type lossMonitor struct {
-	offers chan *connection
+	offers chan *Connection
 	links  []sampledLink
 }
 
 func newLossMonitor() *lossMonitor {
-	return &lossMonitor{offers: make(chan *connection, maxSampledConnections/8)}
+	return &lossMonitor{offers: make(chan *Connection, maxSampledConnections/8)}
 }
 
 // offer proposes conn for the sample. It is safe from any goroutine and does not block.
-func (m *lossMonitor) offer(conn *connection) {
+func (m *lossMonitor) offer(conn *Connection) {
 	conn.isSampled.Store(true)
 	select {
 	case m.offers <- conn:
@@ -138,7 +138,7 @@ func (m *lossMonitor) offer(conn *connection) {
 	}
 }
 
-func (m *lossMonitor) add(now time.Time, conn *connection) {
+func (m *lossMonitor) add(now time.Time, conn *Connection) {
 	address, isTCP := conn.RemoteAddr().(*net.TCPAddr)
 	sample, ok := readLinkSample(conn.socket.raw)
 	if !isTCP || !ok {
@@ -153,7 +153,7 @@ func (m *lossMonitor) add(now time.Time, conn *connection) {
 }
 
 // collectEvidence samples each connection once and replaces those that expired.
-func (m *lossMonitor) collectEvidence(now time.Time) lossEvidence {
+func (m *lossMonitor) collectEvidence(now time.Time) LossEvidence {
 	retained := m.links[:0]
 	for _, link := range m.links {
 		sample, ok := readLinkSample(link.connection.socket.raw)
@@ -164,7 +164,7 @@ func (m *lossMonitor) collectEvidence(now time.Time) lossEvidence {
 				shortenRetransmissionTimeout(link.connection.socket.raw)
 			}
 		}
-		if ok && !link.isExpired(now) && !link.connection.generation.isDraining.Load() {
+		if ok && !link.isExpired(now) && !link.connection.isDraining.Load() {
 			retained = append(retained, link)
 		} else {
 			link.connection.isSampled.Store(false)
@@ -177,4 +177,11 @@ func (m *lossMonitor) collectEvidence(now time.Time) lossEvidence {
 		m.add(now, <-m.offers)
 	}
 	return evidence
+}
+
+// CollectLossEvidence samples the gRPC connections that recently sent data, and reports
+// whether any remain in the sample. Only one goroutine may call it, every LossSampleInterval.
+func (f *Frontend) CollectLossEvidence(now time.Time) (evidence LossEvidence, isSampling bool) {
+	evidence = f.monitor.collectEvidence(now)
+	return evidence, len(f.monitor.links) > 0
 }
