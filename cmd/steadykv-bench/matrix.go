@@ -68,7 +68,7 @@ faults need steadykv members that were started with --unsafe-fault-injection.`
 func (o *matrixOptions) newCommand(name, summary, example string) *cobra.Command {
 	return &cobra.Command{
 		Use: name, Short: summary, Example: example, Args: cobra.NoArgs,
-		Long: summary + ".\n\nFaults:\n" + scenario.DescribeScenarios(),
+		Long: summary + ".\n\nFaults:\n" + scenario.DescribeScenarios(scenario.ListScenarios()),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := o.resolveMatrix(command); err != nil {
 				return err

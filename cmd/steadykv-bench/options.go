@@ -173,12 +173,16 @@ func (o *options) resolveEndpoints() (endpoints []string, tlsConfig *tls.Config,
 		tlsConfig, err = o.tlsInfo.ClientConfig()
 	}
 	for _, endpoint := range o.workload.Endpoints {
-		if !strings.Contains(endpoint, "://") {
-			endpoint = scheme + endpoint
-		}
-		endpoints = append(endpoints, endpoint)
+		endpoints = append(endpoints, addScheme(scheme, endpoint))
 	}
 	return endpoints, tlsConfig, err
+}
+
+func addScheme(scheme, endpoint string) string {
+	if strings.Contains(endpoint, "://") {
+		return endpoint
+	}
+	return scheme + endpoint
 }
 
 // resolveNetwork decides whether the members get network namespaces.

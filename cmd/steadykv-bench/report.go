@@ -54,13 +54,18 @@ func newReport[Result any](o *options, targets []scenario.Target, formatTable fu
 func runAndReport[Result any](o *options, command *cobra.Command, formatTable func([]Result) string,
 	run func(ctx context.Context, target scenario.Target, addResult func(Result) error) error,
 ) error {
-	return o.runWithTargets(command, func(targets []scenario.Target) error {
-		report := newReport(o, targets, formatTable)
-		err := o.runAlternately(command, targets, func(target scenario.Target) error {
-			return run(command.Context(), target, report.add)
-		})
-		return errors.Join(err, report.print(command, formatTable(report.Results)))
+	return o.runWithTargets(command, func(targets []scenario.Target) error { return measureAndReport(o, command, targets, formatTable, run) })
+}
+
+// measureAndReport is runAndReport for resolved targets.
+func measureAndReport[Result any](o *options, command *cobra.Command, targets []scenario.Target, formatTable func([]Result) string,
+	run func(ctx context.Context, target scenario.Target, addResult func(Result) error) error,
+) error {
+	report := newReport(o, targets, formatTable)
+	err := o.runAlternately(command, targets, func(target scenario.Target) error {
+		return run(command.Context(), target, report.add)
 	})
+	return errors.Join(err, report.print(command, formatTable(report.Results)))
 }
 
 func (r *report[Result]) describeWorkload() string {

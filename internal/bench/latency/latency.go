@@ -138,13 +138,5 @@ func (s *Series) Record(offset, duration time.Duration, err error) {
 // Summarize returns the quantiles of the whole series and of each second up to
 // the last one that has a sample.
 func (s *Series) Summarize() (total Summary, seconds []Summary) {
-	var histograms []*Histogram
-	for i := range s.seconds {
-		if histogram := s.seconds[i].Load(); histogram != nil {
-			histograms = append(histograms, histogram)
-			seconds = append(seconds, make([]Summary, i-len(seconds))...)
-			seconds = append(seconds, Summarize(histogram))
-		}
-	}
-	return Summarize(histograms...), seconds
+	return SummarizeSeconds(s.GetCounts())
 }

@@ -31,14 +31,18 @@ const (
 
 // NewClient returns a stock clientv3 client that balances over endpoints.
 func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
-	return clientv3.New(clientv3.Config{
+	return clientv3.New(newClientConfig(endpoints, tlsConfig, options...))
+}
+
+func newClientConfig(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) clientv3.Config {
+	return clientv3.Config{
 		Endpoints:            endpoints,
 		TLS:                  tlsConfig,
 		Logger:               zap.NewNop(),
 		DialKeepAliveTime:    keepaliveTime,
 		DialKeepAliveTimeout: keepaliveTimeout,
 		DialOptions:          append(options, grpc.WithNoProxy()),
-	})
+	}
 }
 
 // GetStreamOptions returns the call options that clientv3 gives its own streams.

@@ -32,6 +32,8 @@ type Generator struct {
 	agents        []*clientv3.Client
 	watchStreams  []*watchStream
 	leaseRenewers []*leaseRenewer
+	// fleet is empty unless StartAgents was called.
+	fleet []*agent
 
 	backgroundContext context.Context
 	cancelBackground  context.CancelFunc
@@ -44,7 +46,7 @@ type Generator struct {
 	// compactedRevision caches the value of compactionKey.
 	compactedRevision atomic.Int64
 	counters          struct {
-		createdWatches, watchEvents, watchStreamRestarts, watchResyncs, lostLeases atomic.Int64
+		createdWatches, watchEvents, watchStreamRestarts, keepAliveStreamRestarts, watchResyncs, lostLeases atomic.Int64
 	}
 	wrongAnswers  errorLog
 	requestErrors errorLog
@@ -146,6 +148,7 @@ func (g *Generator) startBackground(run func(context.Context)) {
 func (g *Generator) stopBackground() {
 	g.cancelBackground()
 	g.background.Wait()
+	g.DisconnectAgents()
 }
 
 // Close stops all activity and closes the connections. It leaves the keys.
@@ -174,6 +177,9 @@ func (g *Generator) GetLoadEndpoints() []string {
 }
 
 func (g *Generator) getClient(index int) *clientv3.Client { return g.clients[index%len(g.clients)] }
+
+// GetClient returns a client for requests that prepare a run.
+func (g *Generator) GetClient() *clientv3.Client { return g.getClient(0) }
 
 // Logf writes a status line.
 func (g *Generator) Logf(format string, values ...any) {
@@ -204,9 +210,12 @@ func CallPeriodically(interval time.Duration, report func()) (stop func()) {
 
 // runWithProgress is RunParallel with status lines.
 func (g *Generator) runWithProgress(ctx context.Context, description string, taskCount, workerCount int, task func(context.Context, int) error) error {
+	if taskCount == 0 {
+		return nil
+	}
 	var finishedCount atomic.Int64
 	defer CallPeriodically(progressInterval, func() {
-		g.Logf("%s: %d%%", description, 100*finishedCount.Load()/int64(max(taskCount, 1)))
+		g.Logf("%s: %d%%", description, 100*finishedCount.Load()/int64(taskCount))
 	})()
 	startTime := time.Now()
 	err := RunParallel(ctx, taskCount, workerCount, func(ctx context.Context, index int) error {

@@ -57,26 +57,35 @@ func (g *Generator) formatLeaseKey(id int64) string {
 // startLeases grants the leases, attaches one key to each and starts renewing.
 func (g *Generator) startLeases(ctx context.Context) error {
 	for _, agent := range g.agents[:min(len(g.agents), g.config.LeaseCount)] {
-		renewer := &leaseRenewer{generator: g, client: pb.NewLeaseClient(agent.ActiveConnection()), leasesByID: map[int64]*leaseState{}}
-		g.leaseRenewers = append(g.leaseRenewers, renewer)
-		g.startBackground(renewer.run)
+		g.startBackground(g.addLeaseRenewer(pb.NewLeaseClient(agent.ActiveConnection())).run)
 	}
 	return g.runWithProgress(ctx, "grant leases", g.config.LeaseCount, smallRequestWorkerCount, func(ctx context.Context, index int) error {
-		agentIndex, sentAt := index%len(g.agents), time.Now()
-		agent := g.agents[agentIndex]
-		grant, err := Retry(ctx, func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
-			return agent.Grant(ctx, int64(g.config.LeaseTTL/time.Second))
-		})
-		if err != nil {
-			return err
-		}
-		dueAt := time.Now().Add(rand.N(g.config.RenewInterval))
-		g.leaseRenewers[agentIndex].addLease(&leaseState{id: int64(grant.ID), dueAt: dueAt, validUntil: sentAt.Add(g.config.LeaseTTL)})
-		_, err = Retry(ctx, func(ctx context.Context) (*clientv3.PutResponse, error) {
-			return agent.Put(ctx, g.formatLeaseKey(int64(grant.ID)), "alive", clientv3.WithLease(grant.ID))
-		})
-		return err
+		agentIndex := index % len(g.agents)
+		return g.leaseRenewers[agentIndex].grantLease(ctx, g.agents[agentIndex])
 	})
+}
+
+func (g *Generator) addLeaseRenewer(client pb.LeaseClient) *leaseRenewer {
+	renewer := &leaseRenewer{generator: g, client: client, leasesByID: map[int64]*leaseState{}}
+	g.leaseRenewers = append(g.leaseRenewers, renewer)
+	return renewer
+}
+
+// grantLease adds a lease with one key.
+func (r *leaseRenewer) grantLease(ctx context.Context, client *clientv3.Client) error {
+	g, sentAt := r.generator, time.Now()
+	grant, err := Retry(ctx, func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) {
+		return client.Grant(ctx, int64(g.config.LeaseTTL/time.Second))
+	})
+	if err != nil {
+		return err
+	}
+	dueAt := time.Now().Add(rand.N(g.config.RenewInterval))
+	r.addLease(&leaseState{id: int64(grant.ID), dueAt: dueAt, validUntil: sentAt.Add(g.config.LeaseTTL)})
+	_, err = Retry(ctx, func(ctx context.Context) (*clientv3.PutResponse, error) {
+		return client.Put(ctx, g.formatLeaseKey(int64(grant.ID)), "alive", clientv3.WithLease(grant.ID))
+	})
+	return err
 }
 
 func (r *leaseRenewer) addLease(lease *leaseState) {
@@ -93,11 +102,17 @@ func (r *leaseRenewer) run(ctx context.Context) {
 			return
 		}
 		r.generator.requestErrors.add(fmt.Errorf("keepalive stream: %w", err))
-		r.mutex.Lock()
-		for _, lease := range r.leases {
-			lease.sentTimes = nil
-		}
-		r.mutex.Unlock()
+		r.generator.counters.keepAliveStreamRestarts.Add(1)
+		r.forgetRequests()
+	}
+}
+
+// forgetRequests discards the unanswered renewals of a stream that has ended.
+func (r *leaseRenewer) forgetRequests() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, lease := range r.leases {
+		lease.sentTimes = nil
 	}
 }
 

@@ -138,8 +138,8 @@ func newMetricsReader(endpoints []string, tlsConfig *tls.Config) func() []Member
 			group.Go(func() {
 				if metrics, err := localcluster.SendRequest(ctx, client, http.MethodGet, endpoint+"/metrics", nil); err == nil {
 					usage := &usages[i]
-					usage.CPU = time.Duration(parseMetric(string(metrics), "process_cpu_seconds_total") * float64(time.Second))
-					usage.ResidentBytes = int64(parseMetric(string(metrics), "process_resident_memory_bytes"))
+					usage.CPU = time.Duration(ParseMetric(string(metrics), "process_cpu_seconds_total") * float64(time.Second))
+					usage.ResidentBytes = int64(ParseMetric(string(metrics), "process_resident_memory_bytes"))
 					usage.PeakResidentBytes = max(usage.PeakResidentBytes, usage.ResidentBytes)
 				}
 			})
@@ -149,8 +149,8 @@ func newMetricsReader(endpoints []string, tlsConfig *tls.Config) func() []Member
 	}
 }
 
-// parseMetric returns the value of a metric without labels, or 0 if it is absent.
-func parseMetric(metrics, name string) float64 {
+// ParseMetric returns the value of a metric without labels, or 0 if it is absent.
+func ParseMetric(metrics, name string) float64 {
 	_, rest, _ := strings.Cut(metrics, "\n"+name+" ")
 	text, _, _ := strings.Cut(rest, "\n")
 	value, _ := strconv.ParseFloat(text, 64)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +21,15 @@ type Phase struct {
 	WriteRate float64
 	Warmup    time.Duration
 	Duration  time.Duration
+	// StartTime, if set, replaces Warmup as the start of the measurement, so that the
+	// seconds of several generators coincide.
+	StartTime time.Time
 	// SurplusRate adds writes for the first SurplusDuration of the measurement, so
 	// that one phase covers an overload and the instant at which it ends.
 	SurplusRate     float64
 	SurplusDuration time.Duration
+	// SurplusReadRate adds reads likewise.
+	SurplusReadRate float64
 	// OnStart, if set, runs from the start of the measurement, which lasts until
 	// Duration has elapsed and OnStart has returned. It may inject a fault.
 	OnStart func(context.Context) error
@@ -40,8 +46,9 @@ type measurement struct {
 	endOffset     atomic.Int64
 	inFlightCount atomic.Int64
 
-	requests                             [requestKindCount]latency.Series
-	watchDelivery, renewals, scheduleLag latency.Histogram
+	requests                [requestKindCount]latency.Series
+	scheduleLag             latency.Series
+	watchDelivery, renewals latency.Histogram
 
 	commitCount, lastCommitOffset, longestCommitGap atomic.Int64
 }
@@ -75,17 +82,19 @@ type checkpoint struct {
 	term                                                       uint64
 	leaderChanges                                              []LeaderChange
 	watchEvents, watchStreamRestarts, watchResyncs, lostLeases int64
+	keepAliveStreamRestarts                                    int64
 }
 
 func (g *Generator) takeCheckpoint() checkpoint {
 	c := checkpoint{
-		time:                time.Now(),
-		generatorCPU:        localcluster.ReadProcessUsage(os.Getpid()).CPU,
-		watchEvents:         g.counters.watchEvents.Load(),
-		watchStreamRestarts: g.counters.watchStreamRestarts.Load(),
-		watchResyncs:        g.counters.watchResyncs.Load(),
-		lostLeases:          g.counters.lostLeases.Load(),
-		usages:              g.config.GetUsage(),
+		time:                    time.Now(),
+		generatorCPU:            localcluster.ReadProcessUsage(os.Getpid()).CPU,
+		watchEvents:             g.counters.watchEvents.Load(),
+		watchStreamRestarts:     g.counters.watchStreamRestarts.Load(),
+		watchResyncs:            g.counters.watchResyncs.Load(),
+		lostLeases:              g.counters.lostLeases.Load(),
+		keepAliveStreamRestarts: g.counters.keepAliveStreamRestarts.Load(),
+		usages:                  g.config.GetUsage(),
 	}
 	c.term, c.leaderChanges = g.monitor.getHistory()
 	return c
@@ -124,16 +133,22 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	defer traffic.stop()
 	previous := g.takeCheckpoint()
 	defer CallPeriodically(progressInterval, func() { previous = g.reportProgress(previous, result) })()
-	if err := wait.Sleep(ctx, phase.Warmup); err != nil {
+	current := &measurement{startTime: time.Now().Add(phase.Warmup)}
+	if !phase.StartTime.IsZero() {
+		current.startTime = time.Now().Add(time.Until(phase.StartTime)) // This adds a monotonic reading.
+	}
+	current.endOffset.Store(math.MaxInt64)
+	g.measurement.Store(current)
+	if err := wait.Sleep(ctx, time.Until(current.startTime)); err != nil {
 		return start, end, err
 	}
 
 	g.requestErrors.clearMessages()
-	start = g.takeCheckpoint()
-	current := &measurement{startTime: time.Now()}
-	current.endOffset.Store(math.MaxInt64)
-	g.measurement.Store(current)
-	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.SurplusRate})
+	// Reading the members' usage must not delay the surplus and OnStart.
+	getStart := sync.OnceValue(g.takeCheckpoint)
+	go getStart()
+	defer func() { start = getStart() }()
+	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.SurplusRate, requestRead: phase.SurplusReadRate})
 	defer surplus.stop()
 	defer time.AfterFunc(phase.SurplusDuration, surplus.stopScheduling).Stop()
 	if phase.OnStart != nil {
@@ -143,7 +158,9 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	}
 	// Whole seconds give every one-second quantile the same number of samples.
 	duration := max(phase.Duration, (time.Since(current.startTime) + time.Second).Truncate(time.Second))
-	current.endOffset.Store(int64(duration))
+	if !current.endOffset.CompareAndSwap(math.MaxInt64, int64(duration)) {
+		duration = time.Duration(current.endOffset.Load())
+	}
 	if err := wait.Sleep(ctx, duration-time.Since(current.startTime)); err != nil {
 		return start, end, err
 	}
@@ -160,6 +177,12 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 		err = wait.Sleep(ctx, phase.Cooldown)
 	}
 	return start, end, err
+}
+
+// SetPhaseDuration replaces Phase.Duration, however late OnStart returns. Only
+// OnStart may call it, before duration has elapsed.
+func (g *Generator) SetPhaseDuration(duration time.Duration) {
+	g.measurement.Load().endOffset.Store(int64(duration))
 }
 
 // reportProgress prints the figures since previous, adds a resource sample to

@@ -30,8 +30,9 @@ type Result struct {
 	WatchDelivery latency.Summary `json:"watch_delivery"`
 	Renewals      latency.Summary `json:"renewals"`
 
-	// The next three counts include the recovery after the measurement.
-	WatchStreamRestarts int64 `json:"watch_stream_restarts"`
+	// The next four counts include the recovery after the measurement.
+	WatchStreamRestarts     int64 `json:"watch_stream_restarts"`
+	KeepAliveStreamRestarts int64 `json:"keepalive_stream_restarts"`
 	// WatchResyncs counts watches that were canceled as compacted.
 	WatchResyncs int64 `json:"watch_resyncs"`
 	LostLeases   int64 `json:"lost_leases"`
@@ -100,12 +101,30 @@ func (r *Result) addLatencies(m *measurement) {
 	r.LongestCommitGap = latency.FromDuration(time.Duration(m.longestCommitGap.Load()))
 	r.Reads, _ = m.requests[requestRead].Summarize()
 	r.Lists, _ = m.requests[requestList].Summarize()
-	r.WatchDelivery, r.Renewals, r.ScheduleLag = latency.Summarize(&m.watchDelivery), latency.Summarize(&m.renewals), latency.Summarize(&m.scheduleLag)
+	r.ScheduleLag, _ = m.scheduleLag.Summarize()
+	r.WatchDelivery, r.Renewals = latency.Summarize(&m.watchDelivery), latency.Summarize(&m.renewals)
+}
+
+// Histograms holds the distributions behind a Result, so that those of several
+// generators can be merged. The slices have one element per second.
+type Histograms struct {
+	Writes, Reads, Lists, ScheduleLag []latency.Counts
+	WatchDelivery, Renewals           latency.Counts
+}
+
+// GetHistograms returns the distributions of the latest phase.
+func (g *Generator) GetHistograms() Histograms {
+	m := g.measurement.Load()
+	return Histograms{
+		Writes: m.requests[requestWrite].GetCounts(), Reads: m.requests[requestRead].GetCounts(), Lists: m.requests[requestList].GetCounts(),
+		ScheduleLag: m.scheduleLag.GetCounts(), WatchDelivery: m.watchDelivery.GetCounts(), Renewals: m.renewals.GetCounts(),
+	}
 }
 
 // addCounters follows addLatencies. verified is taken after the recovery.
 func (r *Result) addCounters(start, end, verified checkpoint, meanValueBytes int) {
 	r.WatchStreamRestarts = verified.watchStreamRestarts - start.watchStreamRestarts
+	r.KeepAliveStreamRestarts = verified.keepAliveStreamRestarts - start.keepAliveStreamRestarts
 	r.WatchResyncs = verified.watchResyncs - start.watchResyncs
 	r.LostLeases = verified.lostLeases - start.lostLeases
 	r.LeaderChanges, r.TermChanges = end.leaderChanges[len(start.leaderChanges):], end.term-start.term
@@ -136,32 +155,45 @@ func FormatBytes(size int64) string {
 	return fmt.Sprintf("%.2f GB", float64(size)/1e9)
 }
 
+// Printer writes labeled lines of figures.
+type Printer struct{ Output io.Writer }
+
+// PrintLine writes one line.
+func (p Printer) PrintLine(label, format string, values ...any) {
+	fmt.Fprintf(p.Output, "  %-16s%s\n", label, fmt.Sprintf(format, values...))
+}
+
+// PrintLatency writes the quantiles of s.
+func (p Printer) PrintLatency(label string, s latency.Summary) {
+	p.PrintLine(label, "p50 %s  p99 %s  p99.9 %s  max %s ms; %d of %d failed", s.P50, s.P99, s.P999, s.Max, s.FailedCount, s.Count)
+}
+
+// PrintErrors writes one line for each message.
+func (p Printer) PrintErrors(counts map[string]int64) {
+	for _, message := range slices.Sorted(maps.Keys(counts)) {
+		p.PrintLine("error", "%d x %q", counts[message], message)
+	}
+}
+
 // Print writes the figures as text.
 func (r *Result) Print(output io.Writer) {
-	printLine := func(label, format string, values ...any) {
-		fmt.Fprintf(output, "  %-16s"+format+"\n", append([]any{label}, values...)...)
-	}
-	printLatency := func(label string, s latency.Summary) {
-		printLine(label, "p50 %s  p99 %s  p99.9 %s  max %s ms; %d of %d failed", s.P50, s.P99, s.P999, s.Max, s.FailedCount, s.Count)
-	}
+	p := Printer{output}
 	fmt.Fprintf(output, "%s: %.0f s, %.0f writes/s offered, %.0f changes/s committed\n", r.Name, r.Seconds, r.OfferedWriteRate, r.CommitRate)
-	printLatency("writes", r.Writes)
-	printLine("", "worst one-second p99 %s ms; longest commit gap %s ms", r.WorstSecondP99, r.LongestCommitGap)
-	printLatency("reads", r.Reads)
-	printLatency("lists", r.Lists)
-	printLatency("watch delivery", r.WatchDelivery)
-	printLatency("lease renewals", r.Renewals)
-	printLine("streams", "%d watch stream restarts; %d watches resynchronized; %d leases lost", r.WatchStreamRestarts, r.WatchResyncs, r.LostLeases)
-	printLine("leadership", "%d leader changes; %d term changes; %d leader changes in recovery", len(r.LeaderChanges), r.TermChanges, r.RecoveryLeaderChanges)
-	printLine("server CPU", "%.3f ms per write; %.2f cores, by member %.2f", float64(r.CPUPerWrite), r.ServerCores, r.MemberCores)
-	printLine("largest member", "peak RSS %s; data directory %s", FormatBytes(r.PeakResidentBytes), FormatBytes(r.DirectoryBytes))
+	p.PrintLatency("writes", r.Writes)
+	p.PrintLine("", "worst one-second p99 %s ms; longest commit gap %s ms", r.WorstSecondP99, r.LongestCommitGap)
+	p.PrintLatency("reads", r.Reads)
+	p.PrintLatency("lists", r.Lists)
+	p.PrintLatency("watch delivery", r.WatchDelivery)
+	p.PrintLatency("lease renewals", r.Renewals)
+	p.PrintLine("streams", "%d watch stream restarts; %d watches resynchronized; %d leases lost", r.WatchStreamRestarts, r.WatchResyncs, r.LostLeases)
+	p.PrintLine("leadership", "%d leader changes; %d term changes; %d leader changes in recovery", len(r.LeaderChanges), r.TermChanges, r.RecoveryLeaderChanges)
+	p.PrintLine("server CPU", "%.3f ms per write; %.2f cores, by member %.2f", float64(r.CPUPerWrite), r.ServerCores, r.MemberCores)
+	p.PrintLine("largest member", "peak RSS %s; data directory %s", FormatBytes(r.PeakResidentBytes), FormatBytes(r.DirectoryBytes))
 	if r.DiskBytesPerUserByte > 0 {
-		printLine("disk", "%.2f bytes written per user byte on each member", r.DiskBytesPerUserByte)
+		p.PrintLine("disk", "%.2f bytes written per user byte on each member", r.DiskBytesPerUserByte)
 	}
-	printLine("values", "compress %.2fx with s2 and %.2fx with zstd", r.Compressibility.S2, r.Compressibility.Zstd)
-	printLine("generator", "%.2f cores; schedule lag p99 %s  max %s ms", r.GeneratorCores, r.ScheduleLag.P99, r.ScheduleLag.Max)
-	for _, message := range slices.Sorted(maps.Keys(r.Errors)) {
-		printLine("error", "%d x %q", r.Errors[message], message)
-	}
-	printLine("wrong answers", "%d", r.WrongAnswers)
+	p.PrintLine("values", "compress %.2fx with s2 and %.2fx with zstd", r.Compressibility.S2, r.Compressibility.Zstd)
+	p.PrintLine("generator", "%.2f cores; schedule lag p99 %s  max %s ms", r.GeneratorCores, r.ScheduleLag.P99, r.ScheduleLag.Max)
+	p.PrintErrors(r.Errors)
+	p.PrintLine("wrong answers", "%d", r.WrongAnswers)
 }

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 const (
@@ -204,25 +202,30 @@ func (w *worker) drawKeyIndex() int {
 	return int(w.zipf.Uint64() * zipfScatterPrime % uint64(w.generator.config.KeyCount))
 }
 
-func (w *worker) drawClient() clientv3.KV { return w.generator.getClient(w.random.Int()) }
-
 func (w *worker) send(next request) error {
 	g := w.generator
 	if next.measurement != nil {
-		next.measurement.scheduleLag.Record(time.Since(next.scheduledAt), nil)
+		next.measurement.scheduleLag.Record(next.scheduledAt.Sub(next.measurement.startTime), time.Since(next.scheduledAt), nil)
 	}
 	// A cancelable parent would make all workers contend for its mutex.
 	ctx, cancel := context.WithDeadline(context.Background(), next.scheduledAt.Add(g.config.RequestTimeout))
 	defer cancel()
+	client := g.getClient(w.random.Int())
+	if len(g.fleet) > 0 {
+		sender := g.fleet[w.random.IntN(len(g.fleet))]
+		sender.clientMutex.RLock()
+		defer sender.clientMutex.RUnlock()
+		client = sender.client
+	}
 	switch next.kind {
 	case requestRead:
-		return g.sendRead(ctx, w.drawClient(), w.drawKeyIndex())
+		return g.sendRead(ctx, client, w.drawKeyIndex())
 	case requestList:
 		keyCount := min(g.config.ListKeyCount, g.config.KeyCount)
 		firstIndex := w.random.IntN(g.config.KeyCount - keyCount + 1)
-		return g.sendList(ctx, w.drawClient(), firstIndex, firstIndex+keyCount, g.config.ListPageSize)
+		return g.sendList(ctx, client, firstIndex, firstIndex+keyCount, g.config.ListPageSize)
 	}
-	isCommitted, err := w.sendRandomWrite(ctx, next.scheduledAt)
+	isCommitted, err := w.sendRandomWrite(ctx, client, next.scheduledAt)
 	if now := time.Now(); isCommitted {
 		if current := g.getMeasurement(now); current != nil {
 			current.recordCommit(now)

@@ -50,21 +50,10 @@ type streamWatch struct {
 func (g *Generator) startWatches(ctx context.Context, wideClients []*clientv3.Client) error {
 	keyCount, watchCount := g.config.KeyCount, g.config.WatchCount
 	addStream := func(client *clientv3.Client, watches []streamWatch) {
-		stream := &watchStream{
-			generator: g, client: pb.NewWatchClient(client.ActiveConnection()),
-			watches: watches, baseRevision: g.model.observedRevision.Load(),
-		}
-		g.watchStreams = append(g.watchStreams, stream)
-		g.startBackground(stream.run)
+		g.startBackground(g.addWatchStream(pb.NewWatchClient(client.ActiveConnection()), watches).run)
 	}
 	for agentIndex, agent := range g.agents[:min(len(g.agents), watchCount)] {
-		var watches []streamWatch
-		for i := agentIndex; i < watchCount; i += len(g.agents) {
-			firstIndex := i * keyCount / watchCount
-			endIndex := max((i+1)*keyCount/watchCount, firstIndex+1)
-			watches = append(watches, streamWatch{watchChecker: g.model.newWatchChecker(firstIndex, endIndex, false)})
-		}
-		addStream(agent, watches)
+		addStream(agent, g.newNarrowWatches(agentIndex, len(g.agents), watchCount))
 	}
 	for i, client := range wideClients {
 		length := max(ScaleCount(keyCount, g.config.WideWatchShare), 1)
@@ -72,11 +61,30 @@ func (g *Generator) startWatches(ctx context.Context, wideClients []*clientv3.Cl
 		addStream(client, []streamWatch{{watchChecker: g.model.newWatchChecker(firstIndex, firstIndex+length, true)}})
 	}
 	startTime, expectedCount := time.Now(), int64(watchCount+len(wideClients))
+	if expectedCount == 0 {
+		return nil
+	}
 	err := wait.Until(ctx, watchCreationTimeout, "all watches are created", func() bool {
 		return g.counters.createdWatches.Load() == expectedCount || g.wrongAnswers.getError() != nil
 	})
 	g.Logf("%d watches created in %s", g.counters.createdWatches.Load(), time.Since(startTime).Round(time.Millisecond))
 	return err
+}
+
+func (g *Generator) addWatchStream(client pb.WatchClient, watches []streamWatch) *watchStream {
+	stream := &watchStream{generator: g, client: client, watches: watches, baseRevision: g.model.observedRevision.Load()}
+	g.watchStreams = append(g.watchStreams, stream)
+	return stream
+}
+
+// newNarrowWatches returns one agent's share of watchCount watches that partition the keys.
+func (g *Generator) newNarrowWatches(agentIndex, agentCount, watchCount int) (watches []streamWatch) {
+	for i := agentIndex; i < watchCount; i += agentCount {
+		firstIndex := i * g.config.KeyCount / watchCount
+		endIndex := max((i+1)*g.config.KeyCount/watchCount, firstIndex+1)
+		watches = append(watches, streamWatch{watchChecker: g.model.newWatchChecker(firstIndex, endIndex, false)})
+	}
+	return watches
 }
 
 func (s *watchStream) run(ctx context.Context) {
@@ -177,15 +185,18 @@ func (s *watchStream) buildCancelRequest(i int) *pb.WatchRequest {
 func (s *watchStream) buildCreateRequest(i int) *pb.WatchCreateRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	watch, model := &s.watches[i], s.generator.model
-	request := &pb.WatchCreateRequest{
-		WatchId: int64(i + 1), Key: []byte(model.formatKey(watch.firstIndex)), StartRevision: watch.nextRevision,
-		PrevKv: watch.needsPrevious, ProgressNotify: watch.needsPrevious,
-	}
-	if watch.endIndex > watch.firstIndex+1 {
-		request.RangeEnd = []byte(model.formatKey(watch.endIndex))
-	}
+	watch := &s.watches[i]
+	request := s.generator.model.buildWatchRequest(watch.firstIndex, watch.endIndex, watch.nextRevision)
+	request.WatchId, request.PrevKv, request.ProgressNotify = int64(i+1), watch.needsPrevious, watch.needsPrevious
 	watch.startRevision = watch.nextRevision
+	return request
+}
+
+func (m *model) buildWatchRequest(firstIndex, endIndex int, startRevision int64) *pb.WatchCreateRequest {
+	request := &pb.WatchCreateRequest{Key: []byte(m.formatKey(firstIndex)), StartRevision: startRevision}
+	if endIndex > firstIndex+1 {
+		request.RangeEnd = []byte(m.formatKey(endIndex))
+	}
 	return request
 }
 
@@ -267,10 +278,16 @@ func (s *watchStream) checkComplete() error {
 
 // verifyWatches waits until every watch has delivered every acknowledged write.
 func (g *Generator) verifyWatches(ctx context.Context) error {
+	return g.waitForEvents(ctx, len(g.watchStreams), func(i int) error { return g.watchStreams[i].checkComplete() })
+}
+
+// waitForEvents waits until checkComplete passes for each index below checkCount.
+// A check that still fails when events have stopped arriving is a wrong answer.
+func (g *Generator) waitForEvents(ctx context.Context, checkCount int, checkComplete func(index int) error) error {
 	const pollInterval = 100 * time.Millisecond
 	eventCount, lastEventAt := g.counters.watchEvents.Load(), time.Now()
-	for _, stream := range g.watchStreams {
-		for err := stream.checkComplete(); err != nil; err = stream.checkComplete() {
+	for i := range checkCount {
+		for err := checkComplete(i); err != nil; err = checkComplete(i) {
 			if count := g.counters.watchEvents.Load(); count != eventCount {
 				eventCount, lastEventAt = count, time.Now()
 			}

@@ -144,7 +144,7 @@ func getOnlyKey(keyValues []*mvccpb.KeyValue) (*mvccpb.KeyValue, error) {
 
 // sendRandomWrite writes to a Zipf-distributed key and reports whether that
 // committed a change.
-func (w *worker) sendRandomWrite(ctx context.Context, scheduledAt time.Time) (isCommitted bool, err error) {
+func (w *worker) sendRandomWrite(ctx context.Context, client clientv3.KV, scheduledAt time.Time) (isCommitted bool, err error) {
 	config, kind := &w.generator.config, writePut
 	if draw := w.random.Float64(); draw < config.DeleteShare {
 		kind = writeDelete
@@ -157,7 +157,7 @@ func (w *worker) sendRandomWrite(ctx context.Context, scheduledAt time.Time) (is
 			keyIndex = w.random.IntN(config.KeyCount)
 		}
 		if attempt, isClaimed := w.generator.model.beginWrite(keyIndex, kind); isClaimed {
-			return w.generator.sendWrite(ctx, w.drawClient(), attempt, scheduledAt)
+			return w.generator.sendWrite(ctx, client, attempt, scheduledAt)
 		}
 	}
 	return false, errNoIdleKey

@@ -113,17 +113,17 @@ func FindScenarios(names []string) ([]Scenario, error) {
 	for _, name := range names {
 		index := slices.IndexFunc(catalog, func(s Scenario) bool { return s.Name == name })
 		if index < 0 {
-			return nil, fmt.Errorf("unknown fault %q; the faults are:\n%s", name, DescribeScenarios())
+			return nil, fmt.Errorf("unknown fault %q; the faults are:\n%s", name, DescribeScenarios(catalog))
 		}
 		scenarios = append(scenarios, catalog[index])
 	}
 	return scenarios, nil
 }
 
-// DescribeScenarios returns one line per built-in scenario.
-func DescribeScenarios() string {
+// DescribeScenarios returns one line per scenario.
+func DescribeScenarios(scenarios []Scenario) string {
 	var text strings.Builder
-	for _, s := range ListScenarios() {
+	for _, s := range scenarios {
 		fmt.Fprintf(&text, "  %-16s%s\n", s.Name, s.Description)
 	}
 	return text.String()
@@ -190,15 +190,8 @@ func (s Scenario) restore(ctx context.Context, i *injection) error {
 	if s.cleanUp != nil {
 		return s.cleanUp(ctx, i)
 	}
-	if i.testbed != nil {
-		if err := i.testbed.StartKilled(); err != nil {
-			return err
-		}
-	}
-	if s.UsesInjector() || i.target.Testbed.HasBaselineFsync {
-		if err := i.setFaults(ctx, i.victims, testbed.Fault{}); err != nil {
-			return err
-		}
+	if err := i.restoreMembers(ctx, i.victims, s.UsesInjector()); err != nil {
+		return err
 	}
 	if s.Name == HealthyScenario {
 		return nil

@@ -7,8 +7,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"steadykv/internal/bench/load"
 	"steadykv/internal/wait"
 )
@@ -110,8 +108,11 @@ func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixC
 				return err
 			}
 		}
-		run := Run{Server: session.target.Label, Fault: cell.scenario.Name, Role: cell.role}
-		err := m.runCell(ctx, session, cell, &run)
+		phase := session.NewPhase(formatFault(cell.scenario.Name, cell.role), m.Timing)
+		if cell.scenario.Name != HealthyScenario {
+			phase.Cooldown = m.Cooldown
+		}
+		run, err := session.RunFaultPhase(ctx, FaultPhase{Phase: phase, Scenario: cell.scenario, Role: cell.role, Markers: m.Markers})
 		if err != nil {
 			run.Error, run.IsSkipped = err.Error(), errors.Is(err, errors.ErrUnsupported)
 			session.Generator.Logf("%s %s: %v", run.Fault, run.Role, err)
@@ -125,59 +126,6 @@ func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixC
 		}
 	}
 	return nil
-}
-
-func (m *Matrix) runCell(ctx context.Context, session *Session, cell matrixCell, run *Run) error {
-	scenario := cell.scenario
-	active, err := scenario.newInjection(ctx, session, cell.role)
-	if err == nil {
-		run.Mechanism, err = scenario.getMechanism(active)
-	}
-	if err == nil && session.target.UseSingleEndpoint && !scenario.IsClusterWide {
-		err = session.assignSingleEndpointRole(ctx, cell.role)
-	}
-	if err != nil {
-		return err
-	}
-
-	faultContext, cancelFault := context.WithCancel(ctx)
-	var injectors errgroup.Group
-	isInjected := false
-	endFault := func(ctx context.Context) error {
-		cancelFault()
-		if !isInjected {
-			return nil
-		}
-		isInjected = false
-		fmt.Fprintln(m.Markers, "MARK")
-		return errors.Join(injectors.Wait(), scenario.restore(ctx, active))
-	}
-	phase := session.NewPhase(formatFault(run.Fault, run.Role), m.Timing)
-	phase.OnEnd = endFault
-	if scenario.Name != HealthyScenario {
-		phase.Cooldown = m.Cooldown
-	}
-	phase.OnStart = func(ctx context.Context) error {
-		// The leader may have changed during the warm-up.
-		if active, err = scenario.newInjection(ctx, session, cell.role); err != nil {
-			return err
-		}
-		if !scenario.IsClusterWide {
-			run.Victims = active.victims
-			fmt.Fprintln(m.Markers, "VICTIM", active.victims[0], session.getEndpoints()[active.victims[0]])
-		}
-		fmt.Fprintln(m.Markers, "READY")
-		isInjected = true
-		injectors.Go(func() error { return scenario.inject(faultContext, active) })
-		return nil
-	}
-	run.Result, err = session.Generator.RunPhase(ctx, phase)
-
-	// An interrupted run must not leave its fault on an external cluster.
-	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
-	defer cancel()
-	_ = endFault(cleanupContext) // Does nothing unless err is set.
-	return err
 }
 
 func formatFault(name string, role Role) string {

@@ -37,6 +37,8 @@ type Target struct {
 	Load    load.Config
 	// UseSingleEndpoint sends all load to member 0, which is then every fault's victim.
 	UseSingleEndpoint bool
+	// Preload, if set, writes further data before the baseline fsync latency applies.
+	Preload func(context.Context, *Session) error
 }
 
 // Session is a cluster with a prepared data set.
@@ -88,11 +90,14 @@ func RunSession(ctx context.Context, target Target, run func(context.Context, *S
 }
 
 func (s *Session) runAndVerify(ctx context.Context, run func(context.Context, *Session) error) error {
-	// The baseline starts after the preload, which it would only slow down.
-	if s.target.Testbed.HasBaselineFsync {
-		if err := s.setFaults(ctx, s.getAllMembers(), testbed.Fault{}); err != nil {
+	if s.target.Preload != nil {
+		if err := s.target.Preload(ctx, s); err != nil {
 			return err
 		}
+	}
+	// The baseline starts after the preload, which it would only slow down.
+	if err := s.restoreMembers(ctx, s.getAllMembers(), false); err != nil {
+		return err
 	}
 	if err := run(ctx, s); err != nil {
 		return errors.Join(err, s.Generator.GetWrongAnswers())
@@ -153,6 +158,20 @@ func (s *Session) setFaults(ctx context.Context, memberIndexes []int, fault test
 		})
 		return errors.Join(waitErr, err)
 	})
+}
+
+// restoreMembers starts the stopped members, and resets the fault state of
+// memberIndexes if they have a fault or need the baseline fsync latency.
+func (s *Session) restoreMembers(ctx context.Context, memberIndexes []int, hasFault bool) error {
+	if s.testbed != nil {
+		if err := s.testbed.StartKilled(); err != nil {
+			return err
+		}
+	}
+	if !hasFault && !s.target.Testbed.HasBaselineFsync {
+		return nil
+	}
+	return s.setFaults(ctx, memberIndexes, testbed.Fault{})
 }
 
 // Role selects the victim of a fault.

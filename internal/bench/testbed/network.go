@@ -71,7 +71,10 @@ func createNetwork(members []*localcluster.Member) (*network, error) {
 	if len(members) > maxNamespaceMembers {
 		return nil, fmt.Errorf("%d members, expected at most %d with network namespaces", len(members), maxNamespaceMembers)
 	}
+	// The default ephemeral ports do not suffice for a fleet that reconnects.
 	if err := runScript(nil, fmt.Sprintf(`
+		echo 1024 65535 > /proc/sys/net/ipv4/ip_local_port_range
+		echo 1 > /proc/sys/net/ipv4/tcp_tw_reuse
 		ip link add name br-peer up type bridge
 		ip link add name br-client address 02:00:00:00:00:01 up type bridge
 		ip address add %s.254/24 dev br-client`, clientLink.subnet)); err != nil {

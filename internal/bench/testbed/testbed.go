@@ -12,20 +12,24 @@ package testbed
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"steadykv/internal/localca"
 	"steadykv/internal/localcluster"
 	"steadykv/internal/transport"
 )
 
 const (
 	readyTimeout      = 5 * time.Minute
+	terminateTimeout  = time.Minute
 	crashLogTailBytes = 4 << 10
 )
 
@@ -33,6 +37,9 @@ const (
 // executable in front of a server. The program must pass the remaining arguments
 // to ExecWithSyncFilter.
 const SyncFilterCommand = "exec-with-sync-filter"
+
+// RootUser is the common name of a client certificate that stays authorized when auth is enabled.
+const RootUser = "root"
 
 // Config describes a testbed.
 type Config struct {
@@ -49,6 +56,8 @@ type Config struct {
 	UseFaults bool
 	// HasBaselineFsync adds the healthy fsync latency to every SetFault.
 	HasBaselineFsync bool
+	// Authority, if set, issues the certificates for mutual TLS on the client URLs.
+	Authority *localca.Identity
 }
 
 // Testbed is a running cluster.
@@ -89,8 +98,14 @@ func (t *Testbed) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var clientTLS *tls.Config
+	if t.config.Authority != nil {
+		if clientTLS, err = t.config.Authority.IssueTLSConfig(RootUser); err != nil {
+			return err
+		}
+	}
 	t.Cluster, err = localcluster.New(localcluster.Config{
-		Binary: server.Binary, MemberCount: t.config.MemberCount, Directory: directory,
+		Binary: server.Binary, MemberCount: t.config.MemberCount, Directory: directory, ClientTLS: clientTLS,
 		Arguments: server.Arguments, Environment: append([]string{"NO_PROXY=*"}, server.Environment...),
 	})
 	if err != nil {
@@ -104,7 +119,7 @@ func (t *Testbed) start(ctx context.Context) error {
 	if err := t.configureMembers(); err != nil {
 		return err
 	}
-	t.builtIn = HTTPInjector{&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, t.Cluster.Endpoints(), t.config.HasBaselineFsync}
+	t.builtIn = HTTPInjector{&http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS, DisableKeepAlives: true}}, t.Cluster.Endpoints(), t.config.HasBaselineFsync}
 	t.isKilled = make([]bool, len(t.Cluster.Members))
 	for _, member := range t.Cluster.Members {
 		if err := member.Start(); err != nil {
@@ -135,6 +150,11 @@ func (t *Testbed) configureMembers() error {
 		if t.config.LogDirectory != "" {
 			member.LogPath = filepath.Join(t.config.LogDirectory, server.Label+"-"+member.Name+".log")
 		}
+		if t.config.Authority != nil {
+			if err := requireMutualTLS(member, t.config.Authority); err != nil {
+				return err
+			}
+		}
 		if server.IsSteadykv {
 			member.Arguments = append(member.Arguments, "--marker-dir="+runtimeDirectory, fmt.Sprintf("--unsafe-fault-injection=%t", t.config.UseFaults))
 		} else if t.config.UseFaults {
@@ -147,6 +167,22 @@ func (t *Testbed) configureMembers() error {
 		}
 	}
 	return nil
+}
+
+// requireMutualTLS writes the member's certificates beside its data directory.
+func requireMutualTLS(member *localcluster.Member, authority *localca.Identity) error {
+	clientURL, err := url.Parse(member.ClientURL)
+	if err != nil {
+		return err
+	}
+	identity, err := authority.Issue(member.Name, clientURL.Hostname())
+	if err != nil {
+		return err
+	}
+	authorityPath, certificatePath, keyPath := member.DataDirectory+"-ca.crt", member.DataDirectory+".crt", member.DataDirectory+".key"
+	member.ClientURL = "https://" + clientURL.Host
+	member.Arguments = append(member.Arguments, "--client-cert-auth", "--trusted-ca-file="+authorityPath, "--cert-file="+certificatePath, "--key-file="+keyPath)
+	return errors.Join(localca.WritePEM(authorityPath, "CERTIFICATE", authority.Parsed.Raw), identity.WriteFiles(certificatePath, keyPath))
 }
 
 // WaitReady waits until every member serves.
@@ -227,7 +263,15 @@ func (t *Testbed) Kill(memberIndex int) {
 	t.Cluster.Members[memberIndex].Kill()
 }
 
-// StartKilled starts every member that Kill has stopped.
+// Terminate sends SIGTERM to a member and waits for its exit.
+func (t *Testbed) Terminate(memberIndex int) error {
+	t.mutex.Lock()
+	t.isKilled[memberIndex] = true
+	t.mutex.Unlock()
+	return t.Cluster.Members[memberIndex].Terminate(terminateTimeout)
+}
+
+// StartKilled starts every member that Kill or Terminate has stopped.
 func (t *Testbed) StartKilled() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

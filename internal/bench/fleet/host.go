@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"runtime/metrics"
+
+	"steadykv/internal/localcluster"
+)
+
+// hostCounters holds cumulative figures of this process and its machine. Those
+// from /proc are 0 without Linux.
+type hostCounters struct {
+	collectionCount                   uint64
+	process                           localcluster.Usage
+	totalTicks, idleTicks, stealTicks float64
+}
+
+func readHostCounters() hostCounters {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal float64
+	stat, _ := os.ReadFile("/proc/stat")
+	_, _ = fmt.Sscanf(string(stat), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
+	return hostCounters{
+		collectionCount: samples[0].Value.Uint64(), process: localcluster.ReadProcessUsage(os.Getpid()),
+		totalTicks: user + nice + system + idle + ioWait + interrupt + softInterrupt + steal, idleTicks: idle + ioWait, stealTicks: steal,
+	}
+}
+
+// hostUsage describes one worker and its machine during a window.
+type hostUsage struct {
+	CollectionCount       uint64
+	CPUSeconds            float64
+	ResidentBytes         int64
+	BusyShare, StealShare float64
+}
+
+func (c hostCounters) getUsageSince(start hostCounters) hostUsage {
+	ticks := c.totalTicks - start.totalTicks
+	return hostUsage{
+		CollectionCount: c.collectionCount - start.collectionCount,
+		CPUSeconds:      (c.process.CPU - start.process.CPU).Seconds(),
+		ResidentBytes:   c.process.ResidentBytes,
+		BusyShare:       (ticks - (c.idleTicks - start.idleTicks)) / max(ticks, 1),
+		StealShare:      (c.stealTicks - start.stealTicks) / max(ticks, 1),
+	}
+}
+
+// GetDefaultMemoryBytes returns a Machine.MemoryBytes that leaves room for local members.
+func GetDefaultMemoryBytes(hasLocalMembers bool) int64 {
+	totalKilobytes := int64(16 << 20) // Assumed without Linux.
+	content, _ := os.ReadFile("/proc/meminfo")
+	_, _ = fmt.Sscanf(string(content), "MemTotal: %d", &totalKilobytes)
+	if hasLocalMembers {
+		return totalKilobytes << 10 * 2 / 5
+	}
+	return totalKilobytes << 10 * 3 / 4
+}

@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"steadykv/internal/bench/load"
+)
+
+// FaultPhase is a phase during which a scenario is injected.
+type FaultPhase struct {
+	// Phase must have no OnStart and no OnEnd.
+	Phase    load.Phase
+	Scenario Scenario
+	Role     Role
+	// Markers is described in Matrix.
+	Markers io.Writer
+	// OnInject, if set, is like load.Phase.OnStart. waitForInjection returns when a
+	// trigger has ended.
+	OnInject func(ctx context.Context, waitForInjection func() error) error
+}
+
+// RunFaultPhase measures a phase, and then restores the cluster. It does not set Run.Error.
+func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) {
+	scenario, phase := f.Scenario, f.Phase
+	run := Run{Server: s.target.Label, Fault: scenario.Name, Role: f.Role}
+	active, err := scenario.newInjection(ctx, s, f.Role)
+	if err == nil {
+		run.Mechanism, err = scenario.getMechanism(active)
+	}
+	if err == nil && s.target.UseSingleEndpoint && !scenario.IsClusterWide {
+		err = s.assignSingleEndpointRole(ctx, f.Role)
+	}
+	if err != nil {
+		return run, err
+	}
+
+	faultContext, cancelFault := context.WithCancel(ctx)
+	var injectors errgroup.Group
+	isInjected := false
+	endFault := func(ctx context.Context) error {
+		cancelFault()
+		if !isInjected {
+			return nil
+		}
+		isInjected = false
+		fmt.Fprintln(f.Markers, "MARK")
+		return errors.Join(injectors.Wait(), scenario.restore(ctx, active))
+	}
+	phase.OnEnd = endFault
+	phase.OnStart = func(ctx context.Context) error {
+		// The leader may have changed during the warm-up.
+		if active, err = scenario.newInjection(ctx, s, f.Role); err != nil {
+			return err
+		}
+		if !scenario.IsClusterWide {
+			run.Victims = active.victims
+			fmt.Fprintln(f.Markers, "VICTIM", active.victims[0], s.getEndpoints()[active.victims[0]])
+		}
+		fmt.Fprintln(f.Markers, "READY")
+		isInjected = true
+		injectors.Go(func() error { return scenario.inject(faultContext, active) })
+		if f.OnInject == nil {
+			return nil
+		}
+		return f.OnInject(ctx, injectors.Wait)
+	}
+	run.Result, err = s.Generator.RunPhase(ctx, phase)
+
+	// An interrupted run must not leave its fault on an external cluster.
+	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+	defer cancel()
+	_ = endFault(cleanupContext) // Does nothing unless err is set.
+	return run, err
+}
+
+// CheckSupport returns the reason why the session cannot inject scenario, or nil.
+func (s *Session) CheckSupport(ctx context.Context, scenario Scenario, role Role) error {
+	active, err := scenario.newInjection(ctx, s, role)
+	if err == nil {
+		_, err = scenario.getMechanism(active)
+	}
+	return err
+}

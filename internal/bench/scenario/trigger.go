@@ -1,0 +1,62 @@
+package scenario
+
+import (
+	"context"
+	"time"
+
+	"steadykv/internal/bench/testbed"
+	"steadykv/internal/transport"
+	"steadykv/internal/wait"
+)
+
+const (
+	lossSpikeProbability = 0.2
+	lossSpikeDuration    = 2 * time.Second
+)
+
+// ListTriggers returns the scenarios that end by themselves. What matters about
+// them is how soon the cluster recovers.
+func ListTriggers() []Scenario {
+	return []Scenario{
+		{Name: "rolling-restart", Description: "SIGTERM and restart of each member, as soon as the previous one is ready",
+			IsClusterWide: true, mechanism: "signal", needsTestbed: true, run: restartEachMember},
+		{Name: "leader-change", Description: "MoveLeader to the next member", mechanism: "request", run: moveLeaderToNextMember},
+		{Name: "loss-spike", Description: "20% loss on every peer link and client link for 2 s", IsClusterWide: true, run: injectLossSpike,
+			fault: testbed.Fault{Link: transport.LinkFault{LossOut: lossSpikeProbability}, ClientLoss: lossSpikeProbability}},
+	}
+}
+
+// NewIdleScenario returns a scenario that injects nothing and lasts for duration.
+func NewIdleScenario(name, description string, duration time.Duration) Scenario {
+	return Scenario{Name: name, Description: description, mechanism: "-",
+		run: func(ctx context.Context, _ *injection) error { return wait.Sleep(ctx, duration) }}
+}
+
+func restartEachMember(ctx context.Context, i *injection) error {
+	for _, victim := range i.victims {
+		if err := i.testbed.Terminate(victim); err != nil {
+			return err
+		}
+		if err := i.restoreMembers(ctx, []int{victim}, false); err != nil {
+			return err
+		}
+		if err := i.waitUntilCaughtUp(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func moveLeaderToNextMember(ctx context.Context, i *injection) error {
+	return i.moveLeader(ctx, i.leader, (i.leader+1)%len(i.getEndpoints()))
+}
+
+func injectLossSpike(ctx context.Context, i *injection) error {
+	if err := i.setFaults(ctx, i.victims, i.fault); err != nil {
+		return err
+	}
+	if err := wait.Sleep(ctx, lossSpikeDuration); err != nil {
+		return err
+	}
+	return i.setFaults(ctx, i.victims, testbed.Fault{})
+}
