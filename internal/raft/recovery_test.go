@@ -171,7 +171,7 @@ func TestAcceptedUnverifiedDisksElectLongestReachableLog(t *testing.T) {
 		for _, node := range c.getOtherNodes(absent) {
 			node.core.AcceptUnverifiedDisks()
 		}
-		c.commitCommand()
+		c.waitUntilPromoted(c.getOtherNodes(absent)...)
 	}
 }
 
