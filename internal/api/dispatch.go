@@ -175,7 +175,7 @@ func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) erro
 	if m.stream.ClientStreams {
 		err = c.serveLongLived()
 	} else {
-		err = c.serveRequest(startTime)
+		err = c.serveRequest()
 	}
 	code := codes.OK
 	if err != nil {
@@ -216,7 +216,7 @@ func (c *call) hasExpired() bool {
 }
 
 // serveRequest serves a method with one request, within the in-flight limits.
-func (c *call) serveRequest(startTime time.Time) error {
+func (c *call) serveRequest() error {
 	s := c.server
 	requestCount := s.inflightRequests.Add(1)
 	defer s.inflightRequests.Add(-1)
@@ -241,7 +241,7 @@ func (c *call) serveRequest(startTime time.Time) error {
 		return c.shed()
 	}
 	if c.connection != nil {
-		c.connection.RecordCall(startTime)
+		c.connection.RecordCall(time.Now())
 		if err := s.responses.waitForReader(c.ctx, c.connection); err != nil {
 			return err
 		}
