@@ -71,6 +71,7 @@ type watchSession struct {
 	response pb.WatchResponse
 	// hasSent wakes a receiver that waits for a backlog to shrink.
 	hasSent chan struct{}
+	ready   chan struct{}
 
 	// authMutex makes the check and the creation of a watch atomic with respect to
 	// a recheck, which could otherwise miss that watch.
@@ -82,13 +83,14 @@ type watchSession struct {
 
 // serveWatches serves client until its context ends or it fails.
 func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_WatchServer, fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) error {
-	w := &watchSession{client: client, stream: hub.NewStream(), fillHeader: fillHeader, hasSent: make(chan struct{}, 1)}
+	w := &watchSession{client: client, ready: make(chan struct{}, 1), fillHeader: fillHeader, hasSent: make(chan struct{}, 1)}
+	w.stream = hub.NewStream(w)
 	w.authorizer, _ = client.(watchAuthorizer)
 	defer w.stream.Close()
 
 	ctx, cancel := context.WithCancelCause(client.Context())
 	defer cancel(nil)
-	context.AfterFunc(ctx, w.stream.Wake)
+	context.AfterFunc(ctx, w.Wake)
 	go func() {
 		// The watches outlive the client's half of the stream, but not a forwarding member's.
 		if err := w.receiveRequests(ctx, requestLimiter); !errors.Is(err, io.EOF) {
@@ -117,7 +119,9 @@ func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_
 			return err
 		} else if !didSend {
 			flush()
-			w.stream.Wait()
+			w.stream.SetSenderIdle(true)
+			<-w.ready
+			w.stream.SetSenderIdle(false)
 		}
 	}
 
@@ -136,7 +140,7 @@ func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_
 
 func (w *watchSession) markIdleDue() {
 	w.isIdleDue.Store(true)
-	w.stream.Wake()
+	w.Wake()
 }
 
 // sendResponse sends the next response, and reports whether there was one.
@@ -214,3 +218,5 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest) {
 	}
 	w.stream.Create(request)
 }
+
+func (w *watchSession) Wake() { wait.Notify(w.ready) }

@@ -99,7 +99,7 @@ func (c *watchClient) connect() {
 		return
 	}
 	c.count("watch stream opened")
-	c.stream = c.server.hub.NewStream()
+	c.stream = c.server.hub.NewStream(nil)
 	for i := range c.watches {
 		if c.options.defect == defectResumeWatchFromNow {
 			c.create(i, 0)

@@ -80,7 +80,7 @@ func BenchmarkDispatch(b *testing.B) {
 			streams := make([]*Stream, streamCount)
 			for i := range test.watchCount {
 				if i < streamCount {
-					streams[i] = hub.NewStream()
+					streams[i] = hub.NewStream(nil)
 				}
 				streams[i%streamCount].Create(buildRequest(i % test.keyCount))
 				drainStream(streams[i%streamCount], response)
@@ -108,7 +108,7 @@ func BenchmarkDispatch(b *testing.B) {
 }
 
 func BenchmarkCreate(b *testing.B) {
-	stream, response := NewHub(Config{Source: &syntheticSource{}}).NewStream(), &pb.WatchResponse{}
+	stream, response := NewHub(Config{Source: &syntheticSource{}}).NewStream(nil), &pb.WatchResponse{}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		stream.Create(buildRequest(i))

@@ -49,7 +49,7 @@ func TestTransientReadErrorDelaysOnlyTheWatchesOfItsKey(t *testing.T) {
 	store := newFaultyStore(t)
 	store.putKeys(t, "a")
 	hub := NewHub(Config{Source: store})
-	delayed, finished, other := hub.NewStream(), hub.NewStream(), hub.NewStream()
+	delayed, finished, other := hub.NewStream(nil), hub.NewStream(nil), hub.NewStream(nil)
 	delayed.Create(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 	finished.Create(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
 	finished.Finish()
@@ -73,7 +73,7 @@ func TestLostValueCancelsOnlyTheWatchesThatNeedIt(t *testing.T) {
 	store.putKeys(t, "a", "b")
 	store.putKeys(t, "b")
 	store.log[bytes.Index(store.log, []byte("b@3"))] ^= 1
-	stream := NewHub(Config{Source: store}).NewStream()
+	stream := NewHub(Config{Source: store}).NewStream(nil)
 	canceled := fmt.Sprintf("canceled(%v)", &mvcc.ValueError{Key: []byte("b"), Revision: 3, SupersededAt: 4, IsLost: true})
 	tests := []struct {
 		request  *pb.WatchCreateRequest

@@ -68,7 +68,7 @@ type modelClient struct {
 }
 
 func newModelClient(source *fakeSource, hub *Hub, counts map[string]int) *modelClient {
-	return &modelClient{source: source, stream: hub.NewStream(), watches: map[int64]*modelWatch{}, counts: counts}
+	return &modelClient{source: source, stream: hub.NewStream(nil), watches: map[int64]*modelWatch{}, counts: counts}
 }
 
 func generateKey(random *rand.Rand) string { return string(rune('a' + random.IntN(12))) }

@@ -157,7 +157,7 @@ func (s *Stream) publishQueue() {
 		return
 	}
 	if q.publishedBytes == 0 && !s.isInWakeQueue {
-		s.Wake()
+		s.wakeConsumer()
 	}
 	s.hub.queuedBytes.Add(int64(q.bytes - q.publishedBytes))
 	if q.unpublishedEvents > 0 {

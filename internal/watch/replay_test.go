@@ -24,7 +24,7 @@ func TestManyResumedStreamsCatchUpUnderWrites(t *testing.T) {
 	}
 	runSteps(t, hub)
 	for range streamCount {
-		hub.NewStream().Create(newRequest("idle", 2))
+		hub.NewStream(nil).Create(newRequest("idle", 2))
 	}
 	for stepCount := 0; hub.Stats().LaggingWatchers > 0; stepCount++ {
 		if stepCount == maxStepCount {
@@ -68,7 +68,7 @@ func TestLongReplayDoesNotDelayARecentOne(t *testing.T) {
 		}
 		runSteps(t, distant.hub)
 		distant.Create(newRequest("idle", 2))
-		distant.hub.NewStream().Create(newRequest("idle", source.Revision()))
+		distant.hub.NewStream(nil).Create(newRequest("idle", source.Revision()))
 		for range 3 {
 			if _, err := distant.hub.Replay(t.Context()); err != nil {
 				t.Fatal(err)
@@ -117,7 +117,7 @@ func TestReplayBlocksTheDispatcherForOnePageAtMost(t *testing.T) {
 		lockedCount = 0
 		advanceDispatcher()
 	}
-	hub.NewStream().Create(newRequest("key", 2))
+	hub.NewStream(nil).Create(newRequest("key", 2))
 	runSteps(t, hub)
 	if laggingCount := hub.Stats().LaggingWatchers; maxLockedCount != stepChanges || laggingCount != 0 {
 		t.Errorf("maxLockedCount=%d, laggingCount=%d, expected %d and 0", maxLockedCount, laggingCount, stepChanges)
@@ -148,7 +148,7 @@ func TestReplayRunsOneStepAtATimeUnlessItBlocks(t *testing.T) {
 		}
 		hub := NewHub(Config{Source: source, MaxStepChanges: 1})
 		for range DefaultReplayWorkers {
-			hub.NewStream().Create(newRequest("idle", 2))
+			hub.NewStream(nil).Create(newRequest("idle", 2))
 		}
 		go hub.RunReplay(t.Context())
 		for expected := range int32(DefaultReplayWorkers) {

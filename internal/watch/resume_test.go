@@ -60,7 +60,7 @@ func TestResumedWatchesVisitOnlyTheirOwnChanges(t *testing.T) {
 	}
 	hub := NewHub(Config{Source: source})
 	for streamIndex := range streamCount {
-		stream := hub.NewStream()
+		stream := hub.NewStream(nil)
 		for i := streamIndex; i < watchCount; i += streamCount {
 			stream.Create(&pb.WatchCreateRequest{
 				WatchId: int64(i + 1), Key: formatObjectKey(i * keysPerWatch), RangeEnd: formatObjectKey((i + 1) * keysPerWatch), StartRevision: 2,
@@ -108,7 +108,7 @@ func TestOvertakenScanReturnsToSeeks(t *testing.T) {
 		}
 	}}})
 	writeBurst()
-	stream := hub.NewStream()
+	stream := hub.NewStream(nil)
 	for i := range watchCount {
 		stream.Create(&pb.WatchCreateRequest{Key: formatObjectKey(i), StartRevision: 2})
 	}
@@ -158,7 +158,7 @@ func BenchmarkResume(b *testing.B) {
 				startRevision := store.Revision() - int64(test.lagSeconds*writeRate)
 				streams := make([]*Stream, test.streamCount)
 				for i := range streams {
-					streams[i] = hub.NewStream()
+					streams[i] = hub.NewStream(nil)
 				}
 				for i := range watchCount {
 					first := i * (keyCount / watchCount)

@@ -72,8 +72,8 @@ func (w *watcher) accepts(event *mvccpb.Event) bool {
 // Stream is the set of watches of one gRPC stream, and its queue of responses.
 // Its methods are safe for concurrent use, and none waits for the client.
 type Stream struct {
-	hub   *Hub
-	ready chan struct{}
+	hub      *Hub
+	consumer Consumer
 
 	// Guarded by Hub.mutex.
 	hubIndex              int
@@ -93,15 +93,16 @@ type Stream struct {
 	dispatchedRevision int64
 	replay             *replay // nil unless a watcher lags
 	isFinished         bool
-	// isSenderIdle is set during Wait.
+	// isSenderIdle is the argument of the last SetSenderIdle.
 	isSenderIdle, isInWakeQueue bool
 
 	wake wakeState
 }
 
-// NewStream returns an empty stream, which the caller must close.
-func (h *Hub) NewStream() *Stream {
-	s := &Stream{hub: h, ready: make(chan struct{}, 1), watchers: make(map[int64]*watcher)}
+// NewStream returns an empty stream, which the caller must close. A caller that polls
+// Next may pass a nil consumer.
+func (h *Hub) NewStream(consumer Consumer) *Stream {
+	s := &Stream{hub: h, consumer: consumer, watchers: make(map[int64]*watcher)}
 	s.queue.headSequence = 1
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

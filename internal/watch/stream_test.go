@@ -45,7 +45,7 @@ func expectResponses(t *testing.T, stream *Stream, expected ...string) {
 func newTestStream(config Config) (*fakeSource, *Stream) {
 	source := newFakeSource()
 	config.Source, config.FetchRemote = source, newRemoteFetcher(source)
-	return source, NewHub(config).NewStream()
+	return source, NewHub(config).NewStream(nil)
 }
 
 func newRequest(key string, startRevision int64) *pb.WatchCreateRequest {
@@ -143,7 +143,7 @@ func TestFinishSendsResumeRevisions(t *testing.T) {
 	stream.Create(newRequest("a", 0))
 	source.write(testValue, "b")
 	runSteps(t, stream.hub)
-	mixed := stream.hub.NewStream()
+	mixed := stream.hub.NewStream(nil)
 	mixed.Create(newRequest("a", 0))
 	mixed.Create(newRequest("b", 2))
 	mixed.Create(newRequest("c", 9))
@@ -208,7 +208,7 @@ func TestStuckStreamsHaveBoundedMemory(t *testing.T) {
 	expectResponses(t, healthy, "0@1 created")
 	var stuck *Stream
 	for range streamCount {
-		stuck = hub.NewStream()
+		stuck = hub.NewStream(nil)
 		stuck.Create(newRequest("a", 0))
 	}
 	for i := range writeCount {

@@ -2,8 +2,6 @@ package watch
 
 import (
 	"sync"
-
-	"steadykv/internal/wait"
 )
 
 // maxWokenSenders bounds the senders that a dispatch step wakes at once, and those
@@ -17,7 +15,7 @@ type wakeState struct{ isListed, isWaiting, isWoken bool }
 // has no priorities, so thousands of runnable senders would delay every request
 // and the consensus loop until all had run.
 //
-// It holds only senders that are in Wait. One that is blocked on its client
+// It holds only senders that are idle. One that is blocked on its client
 // would not run, and would stop the queue.
 type wakeQueue struct {
 	mutex sync.Mutex
@@ -57,20 +55,21 @@ func (q *wakeQueue) wakeGroup() {
 		q.streams[0], q.streams = nil, q.streams[1:]
 		if s.wake = (wakeState{isWoken: s.wake.isWaiting}); s.wake.isWoken {
 			q.wokenCount++
-			s.Wake()
+			s.wakeConsumer()
 		}
 	}
 }
 
-// Wait blocks until the queue has stopped being empty or Wake was called, since the
-// last Wait. The sender then calls Next until it returns false.
-func (s *Stream) Wait() {
-	s.setSenderIdle(true)
-	<-s.ready
-	s.setSenderIdle(false)
+// Consumer sends the responses of a Stream.
+type Consumer interface {
+	// Wake reports that the queue has stopped being empty, after which the consumer
+	// calls Next until it returns false. It runs under the hub's locks and must not block.
+	Wake()
 }
 
-func (s *Stream) setSenderIdle(isIdle bool) {
+// SetSenderIdle tells whether the consumer would run promptly after a Wake. Only such
+// consumers are paced, and they must call SetSenderIdle(false) when they run.
+func (s *Stream) SetSenderIdle(isIdle bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isSenderIdle = isIdle; s.isInWakeQueue {
@@ -79,5 +78,8 @@ func (s *Stream) setSenderIdle(isIdle bool) {
 	}
 }
 
-// Wake ends the current or the next Wait.
-func (s *Stream) Wake() { wait.Notify(s.ready) }
+func (s *Stream) wakeConsumer() {
+	if s.consumer != nil {
+		s.consumer.Wake()
+	}
+}
