@@ -33,17 +33,21 @@ func (r diskReport) isForeign(namedGeneration uint64) bool {
 	return namedGeneration != 0 && !slices.Contains(r.generations, namedGeneration)
 }
 
-// getCountedStatus returns how the disk counts under a configuration that names namedGeneration.
+// classifyDisk returns the disk's status under a configuration that names namedGeneration.
 // The list of a stale disk says nothing, because it would continue any generation.
-func (r diskReport) getCountedStatus(namedGeneration uint64) DiskStatus {
-	switch {
-	case r.flags.has(FlagAccepted):
-		return DiskVerified
-	case r.diskStatus != DiskStale && r.isForeign(namedGeneration):
+func (r diskReport) classifyDisk(namedGeneration uint64) DiskStatus {
+	if r.diskStatus != DiskStale && r.isForeign(namedGeneration) {
 		return diskForeign
-	default:
-		return r.diskStatus
 	}
+	return r.diskStatus
+}
+
+// getCountedStatus is classifyDisk, unless the operator has accepted the disk.
+func (r diskReport) getCountedStatus(namedGeneration uint64) DiskStatus {
+	if r.flags.has(FlagAccepted) {
+		return DiskVerified
+	}
+	return r.classifyDisk(namedGeneration)
 }
 
 // isNamedBy reports whether member, which may be nil, records the promotion of this process and disk.

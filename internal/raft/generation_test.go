@@ -63,6 +63,49 @@ func TestReplacedLeaderThatKeepsRunningCommitsNothing(t *testing.T) {
 	c.commitCommand()
 }
 
+// The replaced machine still regards itself as promoted.
+func TestReplacedMachineHelpsNoLeader(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	old, replacement := c.promoteReplacement(leader)
+	c.block(func(m *Message) bool { return m.Type == MessageForeignDisk })
+	c.assignAddress(old)
+	c.runFor(time.Second)
+	c.crash(replacement, c.getOtherNodes(leader, old)[0])
+	commitCount := len(c.committed)
+	if c.runWithLoad(time.Second, 0); len(c.committed) != commitCount {
+		c.failf("a foreign disk's acknowledgements counted")
+	}
+	// Its own log now names the replacement, so its vote must not count for itself either.
+	c.expectNoLeader()
+}
+
+func TestDelayedForeignDiskMessageIsIgnored(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	var delayed Message
+	c.block(func(m *Message) bool {
+		if m.Type == MessageForeignDisk {
+			delayed = *m
+		}
+		return false
+	})
+	_, replacement := c.promoteReplacement(leader)
+	if replacement.core.Step(c.now, delayed); replacement.core.Status().DiskStatus != DiskVerified {
+		c.failf("a promoted disk became stale")
+	}
+}
+
+func TestPromotionNamesOnlySyncedGeneration(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	rebooted := c.getOtherNodes(leader)[0]
+	c.cutPower(rebooted)
+	c.start(rebooted)
+	rebooted.isDiskHung = true
+	c.runFor(time.Second)
+	c.cutPower(c.nodes...)
+	c.start(c.nodes...)
+	c.waitUntilPromoted(c.nodes...)
+}
+
 func TestCopyFromBeforeRebootIsForeign(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
 	follower := c.getOtherNodes(leader)[0]

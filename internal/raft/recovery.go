@@ -67,12 +67,14 @@ func (c *Core) hasData() bool { return c.log.getLastIndex() > 0 || c.trust.statu
 
 // findRecoveryAction evaluates the answers to a poll that has run for an election timeout.
 func (c *Core) findRecoveryAction() RecoveryAction {
+	// An earlier command is left out, because it has not had its effect yet and may have to be repeated.
+	ownStatus := c.trust.getReport().classifyDisk(c.members.namedGeneration)
 	getStatus := func(p *peer) DiskStatus {
 		if p.preVote.hasLongerLog {
 			// This member's configuration may name an outdated generation.
-			return p.preVote.getCountedStatus(0)
+			return p.preVote.diskStatus
 		}
-		return p.preVote.getCountedStatus(p.namedGeneration)
+		return p.preVote.classifyDisk(p.namedGeneration)
 	}
 	getAcceptedStatus := func(hasData bool) DiskStatus {
 		if hasData {
@@ -84,8 +86,8 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 	canVote := func(p *peer) bool {
 		return p.preVote.isGranted || p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy)
 	}
-	answered := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
-	votes := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
+	answered := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
+	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
 	informedAction, hasLeader, isLongest := RecoveryNone, false, true
 	for _, peer := range c.peers {
 		hasLeader, isLongest = hasLeader || peer.preVote.flags.has(FlagHasLeader), isLongest && !peer.preVote.hasLongerLog
@@ -98,7 +100,7 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		return getAcceptedStatus(p.preVote.hasData && (!p.preVote.flags.has(FlagImporting) || !p.preVote.hasLongerLog)), canVote(p)
 	})
 	switch {
-	case c.hasQuorum(votes), informedAction == RecoveryAcceptOld:
+	case c.members.hasQuorum(votes, false), informedAction == RecoveryAcceptOld:
 		// A longer log may show that one of these disks is foreign.
 		return informedAction
 	case c.members.hasAcceptableQuorum(votes):

@@ -175,6 +175,25 @@ func TestAcceptedUnverifiedDisksElectLongestReachableLog(t *testing.T) {
 	}
 }
 
+func TestStatusAsksAgainIfAcceptedMemberRestarts(t *testing.T) {
+	c, leader := newRunningCluster(t, 2, 1, Config{})
+	follower, restoreFollower := c.getOtherNodes(leader)[0], c.copyDisks()
+	c.commitCommand()
+	restoreLeader, commitCount := c.copyDisks(), len(c.committed)
+	c.commitCommand()
+	restoreFollower(follower)
+	restoreLeader(leader)
+	c.forgetCommitsAfter(commitCount)
+	c.start(c.nodes...)
+	c.expectNoLeader()
+	leader.core.AcceptUnverifiedDisks()
+	c.runUntil("the command has reached the follower", time.Second, func() bool { return follower.core.trust.isAccepted })
+	c.crash(leader)
+	c.start(leader)
+	c.expectNoLeader()
+	c.expectRecovery(RecoveryAcceptOld, c.nodes...)
+}
+
 func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	leader.core.leader.resizeDeadline = leader.core.clock + time.Second

@@ -77,6 +77,24 @@ func TestStopEndsIfHolderCannotSync(t *testing.T) {
 	}
 }
 
+func TestUnverifiedDiskGetsNoToken(t *testing.T) {
+	c, running := newBareMajority(t, 3, 1)
+	c.cutPower(running[0])
+	c.start(running[0])
+	c.stopCleanly(running[0])
+	c.start(running[0])
+	c.expectNoLeader()
+}
+
+func TestStoppingMemberAcknowledgesNothing(t *testing.T) {
+	c, running := newBareMajority(t, 3, 1)
+	commitCount := len(c.committed)
+	running[1].core.BeginStop()
+	if c.runWithLoad(100*time.Millisecond, 0); running[1].core == nil || len(c.committed) != commitCount {
+		c.failf("expected a stop in progress and no commit")
+	}
+}
+
 func TestTokenVerifiesOnlyOneCopy(t *testing.T) {
 	c, running := newBareMajority(t, 3, 1)
 	stopped, holder := running[0], running[1]
