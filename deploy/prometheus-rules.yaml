@@ -79,11 +79,18 @@ groups:
           summary: "An alarm rejects writes; run etcdctl alarm list."
           runbook: docs/operations.md#quota
       - alert: SteadykvCorruptionDetected
-        expr: time() - steadykv_last_repair_timestamp_seconds < 3600 or increase(steadykv_hash_mismatches_total[1h]) > 0
+        expr: time() - steadykv_last_repair_timestamp_seconds < 3600 or increase(steadykv_hash_mismatches_total[1h]) > 0 or increase(steadykv_repaired_values_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data, a failed sync or a peer with different state."
           runbook: docs/operations.md#corruption
+      - alert: SteadykvValueUnavailable
+        expr: steadykv_unavailable_values > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged values that no peer supplies; run steadykv status."
+          runbook: docs/operations.md#a-lost-value
       - alert: SteadykvFileDescriptorsLow
         expr: process_open_fds{job=~".*(etcd|steadykv).*"} / process_max_fds > 0.8
         for: 5m

@@ -184,9 +184,6 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 		case vfs.IsTransient(err):
 			s.config.Logger.Warn("a maintenance step failed and will be repeated", "error", err)
 			pause = retryInterval
-		case mvcc.IsLocalFailure(err):
-			s.config.Logger.Warn("maintenance cannot read a value, and will retry", "error", err)
-			pause = idleInterval
 		case err != nil:
 			return err
 		default:
