@@ -72,7 +72,7 @@ func buildBinary(moduleDirectory, mainPackage, name string, flags ...string) (st
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path)
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags=steadykv_poison", "-o", path)
 	command.Args, command.Dir = append(append(command.Args, flags...), mainPackage), filepath.Join(root, moduleDirectory)
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", mainPackage, err, output)

@@ -1,0 +1,5 @@
+//go:build steadykv_poison
+
+package pool
+
+func init() { isPoisoning = true }
