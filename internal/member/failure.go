@@ -69,7 +69,7 @@ func describeReplacement(directory string) string {
 
 func describeExport(directory string) string {
 	return fmt.Sprintf("stop all members, run `steadykv snapshot export --allow-incomplete %s FILE` on each, "+
-		"and pass the file with the highest term and index to `steadykv snapshot restore`", directory)
+		"and pass the file with the highest term and index, or a backup if every export fails, to `steadykv snapshot restore`", directory)
 }
 
 // setRetriedError publishes the result of an operation that is repeated until it

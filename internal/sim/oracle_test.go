@@ -17,6 +17,10 @@ func TestChecksRejectFalsifiedRecords(t *testing.T) {
 			p.submitWrite(&write{command: state.NewLeaseRevokeCommand(unknownLeaseID), execute: func() outcome { return outcome{} }})
 			p.finishStep()
 		},
+		"one entry per index": func(_ *simulation, p *process) {
+			applied := p.machine.Applied()
+			p.recordEntry(&raft.Entry{Index: applied.Index, Term: applied.Term, Data: []byte("different")})
+		},
 		"equal state": func(s *simulation, p *process) {
 			s.oracle.committed[p.machine.Applied().Index].hash++
 			p.checkState()
