@@ -48,7 +48,6 @@ type node struct {
 	// dispatchNeeded holds a value when the store has changes that the hub has not seen.
 	dispatchNeeded      chan struct{}
 	failedProposalCount atomic.Uint64
-	hasDiskFailed       atomic.Bool
 	isCPUCongested      atomic.Bool
 	observations        observations
 	catchUp             catchUp
