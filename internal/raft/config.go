@@ -25,6 +25,8 @@ type Config struct {
 	// MaxVersion holds the cluster version down. It defaults to version.MaxCluster.
 	MaxVersion version.Cluster
 	Random     *rand.Rand
+	// StartTime is the wall-clock time at which the caller's time was 0. It is optional, and no timer uses it.
+	StartTime time.Time
 	// Logger may be nil.
 	Logger *slog.Logger
 

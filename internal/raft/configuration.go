@@ -44,7 +44,19 @@ type Configuration struct {
 	IsResizing bool
 	// Version is the cluster version, or 0 for version 1. Read it with GetVersion.
 	Version version.Cluster
+	// RecoveryEntry is the first entry of the latest leader that was elected with old disks. A member
+	// that committed another entry at its index has writes that were lost. It needs cluster version 2.
+	RecoveryEntry EntryID
 }
+
+// EntryID identifies a log entry. The zero value identifies none.
+type EntryID struct{ Index, Term uint64 }
+
+func appendEntryID(destination []byte, id EntryID) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(destination, id.Index), id.Term)
+}
+
+func readEntryID(reader *wire.Reader) EntryID { return EntryID{reader.Uvarint(), reader.Uvarint()} }
 
 // GetVersion returns the cluster version. The configuration may be nil.
 func (c *Configuration) GetVersion() version.Cluster {
@@ -63,7 +75,9 @@ func compareMemberIDs(a, b Member) int { return cmp.Compare(a.ID, b.ID) }
 
 // clone returns a copy whose members can be modified. URL slices stay shared.
 func (c *Configuration) clone() *Configuration {
-	return &Configuration{Members: slices.Clone(c.Members), RemovedIDs: slices.Clip(c.RemovedIDs), IsResizing: c.IsResizing, Version: c.Version}
+	cloned := *c
+	cloned.Members, cloned.RemovedIDs = slices.Clone(c.Members), slices.Clip(c.RemovedIDs)
+	return &cloned
 }
 
 // FindMember returns the member with id, or nil. The configuration may be nil.
@@ -114,7 +128,8 @@ func (c *Configuration) CountVoters() int {
 //	cluster version byte | member count uvarint | members | removed count uvarint | removed IDs uint64 | is resizing bool
 //	member: ID uint64 | name | peer URLs | client URLs | is learner bool | incarnation uint64
 //
-// From cluster version 2 on, each member ends with: generation uint64 | is joining bool
+// From cluster version 2 on, each member ends with: generation uint64 | is joining bool,
+// and the whole with: recovery index uvarint | recovery term uvarint
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(configuration.GetVersion())), uint64(len(configuration.Members)))
 	for i := range configuration.Members {
@@ -124,7 +139,11 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 			destination = wire.AppendBool(destination, configuration.Members[i].IsJoining)
 		}
 	}
-	return wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
+	destination = wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
+	if configuration.Version >= version.Cluster2 {
+		destination = appendEntryID(destination, configuration.RecoveryEntry)
+	}
+	return destination
 }
 
 // DecodeConfiguration decodes the output of AppendConfiguration. The result
@@ -158,6 +177,9 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	}
 	configuration.RemovedIDs = readIDs(reader)
 	configuration.IsResizing = reader.Bool()
+	if configuration.Version >= version.Cluster2 {
+		configuration.RecoveryEntry = readEntryID(reader)
+	}
 	return configuration
 }
 

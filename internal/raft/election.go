@@ -266,7 +266,7 @@ func (c *Core) evaluatePoll(isFinal bool) bool {
 		return false
 	}
 	if hasOldDisks {
-		c.term += minSkippedTerms + c.config.Random.Uint64N(minSkippedTerms)
+		c.skipTerms()
 	}
 	c.startCampaign(c.election.isHandoff)
 	return true

@@ -20,23 +20,27 @@ type Extension struct {
 	// Recovery is the sender's in a pre-vote response. MessageType describes the other uses of these fields.
 	Recovery                                  RecoveryAction
 	Token, NamedGeneration, ForeignGeneration uint64
+	// RecoveryEntry is that of the leader's configuration, in an append with FlagLogStart.
+	RecoveryEntry EntryID
 }
 
 func (e *Extension) getSizeBound() int {
-	return 4 + 3 + 5*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
+	return 4 + 3 + 7*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
 }
 
 // appendExtension appends the following. A reader ignores any later fields.
 //
 //	length of the rest uint32 | min version byte | max version byte | release |
 //	generation count uvarint | generations uint64 | recovery action byte |
-//	token uvarint | named generation uvarint | foreign generation uvarint
+//	token uvarint | named generation uvarint | foreign generation uvarint |
+//	recovery index uvarint | recovery term uvarint
 func appendExtension(destination []byte, extension *Extension) []byte {
 	start := len(destination) + 4
 	destination = append(destination, 0, 0, 0, 0, byte(extension.MinVersion), byte(extension.MaxVersion))
 	destination = appendIDs(wire.AppendString(destination, extension.Release), extension.Generations)
 	destination = binary.AppendUvarint(append(destination, byte(extension.Recovery)), extension.Token)
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, extension.NamedGeneration), extension.ForeignGeneration)
+	destination = appendEntryID(destination, extension.RecoveryEntry)
 	binary.LittleEndian.PutUint32(destination[start-4:], uint32(len(destination)-start))
 	return destination
 }
@@ -47,6 +51,7 @@ func readExtension(message *wire.Reader) Extension {
 		MinVersion: version.Cluster(reader.Byte()), MaxVersion: version.Cluster(reader.Byte()),
 		Release: reader.Text(), Generations: readIDs(reader), Recovery: RecoveryAction(reader.Byte()),
 		Token: reader.Uvarint(), NamedGeneration: reader.Uvarint(), ForeignGeneration: reader.Uvarint(),
+		RecoveryEntry: readEntryID(reader),
 	}
 	if reader.Err() != nil || len(extension.Generations) > maxGenerations || extension.Recovery >= recoveryActionCount {
 		message.Fail("invalid extension")

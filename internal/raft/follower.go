@@ -139,10 +139,14 @@ func (c *Core) rejectAppend(message *Message) {
 	if message.Epoch >= follower.rejection.epoch {
 		follower.rejection = rejection{message.Epoch, hintIndex, c.log.getTerm(hintIndex)}
 	}
-	if message.Flags.has(FlagLogStart) && message.Index > c.commitIndex {
+	c.detectConflict(message.Index, message.LogTerm)
+	if entry := message.Extension.RecoveryEntry; entry.Index != 0 {
+		c.detectConflict(entry.Index, entry.Term)
+	}
+	// After a conflict, an import would overwrite the only copy of the lost writes.
+	if message.Flags.has(FlagLogStart) && message.Index > c.commitIndex && follower.conflictIndex == 0 {
 		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
 	}
-	c.detectConflict(message.Index, message.LogTerm)
 }
 
 // detectConflict compares the leader's entry with the committed log. A conflict breaks

@@ -213,7 +213,7 @@ func (c *testCluster) startCore(node *testNode, isFounder bool) {
 	}
 	config := c.template
 	disk.nonce = cmp.Or(disk.nonce, c.random.Uint64()|1)
-	config.FirstGeneration = disk.nonce
+	config.FirstGeneration, config.StartTime = disk.nonce, time.Unix(1<<30, 0)
 	if c.holdPercent > 0 && c.random.IntN(100) < c.holdPercent {
 		config.MaxVersion = version.Cluster1
 	}

@@ -45,6 +45,7 @@ func (c *Core) becomeLeader() {
 	// Winning promotes the winner and its voters. The first entry of a new
 	// cluster gives the state machine the initial configuration.
 	if promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale }); promoted != nil {
+		c.recordRecovery(promoted)
 		c.appendConfiguration(promoted)
 	} else if c.members.getLatest() == c.config.InitialConfiguration {
 		c.appendConfiguration(c.members.getLatest())

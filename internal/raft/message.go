@@ -87,7 +87,8 @@ const (
 	FlagAccepted
 	// FlagCannotCampaign marks a pre-vote request that only serves Status.Recovery.
 	FlagCannotCampaign
-	// FlagNeedsToken marks a stop request that asks for a token.
+	// FlagNeedsToken marks a stop request that asks for a token, and a stop response
+	// from a member whose disk is stalled, so that the others cannot commit with it.
 	FlagNeedsToken
 
 	// FlagHasExtension says that the message has an Extension.

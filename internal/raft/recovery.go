@@ -1,6 +1,11 @@
 package raft
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"steadykv/internal/version"
+)
 
 const (
 	// acceptTimeouts is how many election timeouts AcceptUnverifiedDisks stays in effect.
@@ -220,4 +225,19 @@ func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
 		}
 	}
 	return hasOldDisks, isLongest || !hasOldDisks && c.clock >= c.acceptance.compareDeadline
+}
+
+// skipTerms precedes an election with old disks. The wall clock orders two such elections that
+// start from the same copy. Otherwise one member of the first could depose the majority of the second.
+func (c *Core) skipTerms() {
+	clockTerm := uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro()))
+	c.term = max(c.term+minSkippedTerms+c.config.Random.Uint64N(minSkippedTerms), clockTerm)
+}
+
+// recordRecovery sets the RecoveryEntry of first, a new leader's first entry, if old disks elected it.
+func (c *Core) recordRecovery(first *Configuration) {
+	hasOldDisks := c.trust.isAccepted || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.vote.flags.has(FlagAccepted) })
+	if hasOldDisks && first.GetVersion() >= version.Cluster2 {
+		first.RecoveryEntry = EntryID{c.leader.firstIndex, c.term}
+	}
 }

@@ -219,7 +219,11 @@ func (c *Core) sendAppend(peer *peer, entries []*Entry) {
 	message := c.newLeaderMessage(MessageAppend, peer)
 	message.Index, message.LogTerm = peer.sentIndex, c.log.getTerm(peer.sentIndex)
 	message.Epoch, message.Entries = peer.epoch, entries
-	message.Flags = FlagProbe.selectIf(peer.needsProbe) | FlagLogStart.selectIf(peer.sentIndex == c.log.baseIndex)
+	message.Flags = FlagProbe.selectIf(peer.needsProbe)
+	if peer.sentIndex == c.log.baseIndex {
+		message.Flags |= FlagLogStart
+		message.Extension.RecoveryEntry = c.members.getLatest().RecoveryEntry
+	}
 	c.send(message)
 	peer.sentIndex += uint64(len(entries))
 	peer.needsProbe, peer.sentRound, peer.sentCommit = false, c.round, min(c.commitIndex, peer.sentIndex)

@@ -7,8 +7,13 @@ import (
 	"steadykv/internal/version"
 )
 
-// stopTimeouts is how many election timeouts a stopping member tries to get a token.
-const stopTimeouts = 10
+const (
+	// maxStopPollTimeout limits the wait for a silent peer, which is otherwise an election
+	// timeout. A stop has only seconds, however long that timeout is.
+	maxStopPollTimeout = 400 * time.Millisecond
+	// stopTimeouts is how many such timeouts a stopping member tries to get a token.
+	stopTimeouts = 10
+)
 
 // stopState is the state of a clean stop.
 type stopState struct {
@@ -24,8 +29,8 @@ type stopState struct {
 type stopAnswer struct {
 	time time.Duration
 	// canHold is true for a verified disk whose member is not stopping.
-	canHold     bool
-	isUnhealthy bool
+	canHold                    bool
+	isUnhealthy, isDiskStalled bool
 }
 
 // tokenReceipt lets a holder repeat an answer, to the same process only.
@@ -60,21 +65,25 @@ func (c *Core) isStopped() bool {
 // tickStop polls the voters, and asks one of them for a token once the answers show the need.
 func (c *Core) tickStop() {
 	var holder *peer
-	elapsed, holderCount, silentCount := c.clock-c.stop.startTime, 0, 0
+	timeout := min(c.config.ElectionTimeout, maxStopPollTimeout)
+	elapsed, workingCount, silentCount := c.clock-c.stop.startTime, 0, 0
 	for _, peer := range c.peers {
 		switch answer := peer.stopAnswer; {
 		case !peer.isVoter:
-		case c.clock-answer.time > c.config.ElectionTimeout:
+		case c.clock-answer.time > timeout:
 			silentCount++
 		case answer.canHold:
-			if holderCount++; holder == nil || holder.stopAnswer.isUnhealthy && !answer.isUnhealthy {
+			if !answer.isDiskStalled {
+				workingCount++
+			}
+			if holder == nil || holder.stopAnswer.isUnhealthy && !answer.isUnhealthy {
 				holder = peer
 			}
 		}
 	}
-	isPollComplete := silentCount == 0 || elapsed >= c.config.ElectionTimeout
-	c.stop.isDecided = c.stop.isDecided || holderCount > c.members.voterCount/2 || isPollComplete && holder == nil ||
-		elapsed > stopTimeouts*c.config.ElectionTimeout
+	isPollComplete := silentCount == 0 || elapsed >= timeout
+	c.stop.isDecided = c.stop.isDecided || workingCount > c.members.voterCount/2 || isPollComplete && holder == nil ||
+		elapsed > stopTimeouts*timeout
 	for _, peer := range c.peers {
 		if peer.isVoter && !c.stop.isDecided {
 			c.send(Message{Type: MessageStopRequest, To: peer.id, Flags: FlagNeedsToken.selectIf(isPollComplete && peer == holder)})
@@ -86,7 +95,8 @@ func (c *Core) tickStop() {
 func (c *Core) handleStopRequest(request *Message) {
 	peer := c.findPeer(request.From)
 	canHold := peer != nil && c.trust.status == DiskVerified && !c.trust.isAccepted && !c.stop.isAnnounced
-	response := Message{Type: MessageStopResponse, To: request.From, ToIncarnation: request.Incarnation, Flags: FlagRejected.selectIf(!canHold)}
+	response := Message{Type: MessageStopResponse, To: request.From, ToIncarnation: request.Incarnation}
+	response.Flags = FlagRejected.selectIf(!canHold) | FlagNeedsToken.selectIf(c.isDiskStalled())
 	if canHold && request.Flags.has(FlagNeedsToken) {
 		if peer.issuedToken.incarnation != request.Incarnation {
 			peer.issuedToken = tokenReceipt{request.Incarnation, c.trust.issueToken(peer.id)}
@@ -104,7 +114,7 @@ func (c *Core) handleStopResponse(response *Message) {
 		return
 	}
 	canHold := !response.Flags.has(FlagRejected) && !newDiskReport(response).isForeign(peer.namedGeneration)
-	peer.stopAnswer = stopAnswer{c.clock, canHold, response.Flags.has(FlagUnhealthy)}
+	peer.stopAnswer = stopAnswer{c.clock, canHold, response.Flags.has(FlagUnhealthy), response.Flags.has(FlagNeedsToken)}
 	if value := response.Extension.Token; value != 0 && canHold {
 		c.config.Logger.Info("the other members have no quorum without this one; leaving a token that verifies its disk at the next start",
 			"holder", formatID(peer.id))

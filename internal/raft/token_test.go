@@ -142,3 +142,14 @@ func TestHolderThatMayBeOldCopyRedeemsNothing(t *testing.T) {
 		c.failf("the holder kept the token at its promotion")
 	}
 }
+
+func TestStopTakesTokenIfQuorumNeedsHungDisk(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	hung, rebooted := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	hung.isDiskHung = true
+	c.runWithLoad(200*time.Millisecond, 0)
+	c.stopCleanly(rebooted)
+	c.cutPower(rebooted)
+	c.start(rebooted)
+	c.waitUntilPromoted(rebooted)
+}

@@ -322,6 +322,12 @@ func TestStatusNamesExportWhenMajorityIsEmpty(t *testing.T) {
 }
 
 func TestMemberWithWritesThatOperatorGaveUpStopsAndKeepsThem(t *testing.T) {
+	t.Run("within the leader's log", func(t *testing.T) { returnMemberWithLostWrites(t, 0) })
+	t.Run("before the leader's log", func(t *testing.T) { returnMemberWithLostWrites(t, 30) })
+}
+
+// returnMemberWithLostWrites starts that member after largeWriteCount writes of 64 KiB.
+func returnMemberWithLostWrites(t *testing.T, largeWriteCount int) {
 	cluster := startClusterWithGenerations(t, 3)
 	putKey(t, cluster, "second", cluster.Members...)
 	takeColdCopy(cluster)
@@ -338,6 +344,11 @@ func TestMemberWithWritesThatOperatorGaveUpStopsAndKeepsThem(t *testing.T) {
 	startWithoutWaiting(t, rolledBack...)
 	runOperatorCommand(t, cluster, rolledBack...)
 	requireRecovery(t, cluster, rolledBack...)
+	client := cluster.NewClient(rolledBack...)
+	for range largeWriteCount {
+		_, err := client.Put(harness.NewContext(t), "large", harness.NewRandomValue(64<<10))
+		harness.RequireNoError(t, err)
+	}
 
 	startWithoutWaiting(t, current)
 	harness.WaitUntil(t, "the member with the lost writes exits", func() bool { return !current.IsRunning() })

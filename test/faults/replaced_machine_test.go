@@ -19,11 +19,15 @@ func startClusterWithGenerations(t *testing.T, memberCount int) *harness.Cluster
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(memberCount))
 	putKey(t, cluster, "first", cluster.Members...)
 	requireKey(t, cluster, "first", cluster.Members...)
+	waitForGenerations(cluster)
+	return cluster
+}
+
+func waitForGenerations(cluster *harness.Cluster) {
 	for _, member := range cluster.Members {
 		cluster.WaitForStatus(member, "has left cluster version 1", func(status harness.Status) bool { return status.ClusterVersion != 1 })
 	}
 	waitForVerifiedDisks(cluster, cluster.Members...)
-	return cluster
 }
 
 // waitForVerifiedDisks waits until members serve and have synced their promotions.
