@@ -23,7 +23,7 @@ const (
 )
 
 // unusedFleetFlags are shared flags that have no meaning for a fleet.
-var unusedFleetFlags = []string{"single-endpoint", "leases", "renew-interval", "clients"}
+var unusedFleetFlags = []string{"single-endpoint", "leases", "renew-interval"}
 
 type fleetOptions struct {
 	*options
@@ -35,7 +35,7 @@ type fleetOptions struct {
 
 func newFleetCommand() *cobra.Command {
 	o := &fleetOptions{options: newOptions()}
-	o.network, o.testbed.HasBaselineFsync, o.shardCount = networkAuto, true, 1
+	o.network, o.testbed.HasBaselineFsync, o.shardCount, o.workload.ClientCount = networkAuto, true, 1, 2
 	o.timing.Warmup, o.workload.CompactionInterval, o.workload.WideWatchCount = 10*time.Second, time.Minute, 0
 	const summary = "Measure a cluster under agents that each have their own connections"
 	command := &cobra.Command{
@@ -84,6 +84,7 @@ and reads. All windows of a server run on one connected fleet.
 	for name, usage := range map[string]string{"agents": "number of agents, in place of that of --shape", "watches": "narrow watches of all agents (default 7.5 for each)"} {
 		flags.Lookup(name).Usage, flags.Lookup(name).DefValue = usage, "0"
 	}
+	flags.Lookup("clients").Usage = "clients of each process that preload and verify the keys"
 	for _, name := range unusedFleetFlags {
 		cobra.CheckErr(flags.MarkHidden(name))
 	}

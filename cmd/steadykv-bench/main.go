@@ -94,7 +94,7 @@ exit status is 1 if any answer was wrong.`,
 	root.PersistentFlags().StringVar(&profilePath, "cpu-profile", "", "file for a CPU profile of the generator")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error { return startCPUProfile(profilePath) }
 	root.AddCommand(newRunCommand(), newLoadCommand(), newFaultsCommand(), newCatchUpCommand(), newMaxRateCommand(), newOperationsCommand(), newAgentsCommand(),
-		newFleetCommand(), newFleetWorkerCommand(),
+		newFleetCommand(), newFleetAuthorityCommand(), newFleetMemberCommand(), newFleetWorkerCommand(),
 		&cobra.Command{
 			Use:                testbed.SyncFilterCommand + " SOCKET EXECUTABLE [ARGUMENT ...]",
 			Hidden:             true,

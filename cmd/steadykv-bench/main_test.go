@@ -32,6 +32,12 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		"faults --roles=learner":         `"learner"`,
 		"operations --operations=sort":   `unknown operation "sort"`,
 		"catch-up --disruptions=restart": `"restart"`,
+		"fleet --shape=40000":            `--shape="40000"`,
+		"fleet --windows=flood":          `unknown window "flood"`,
+		"fleet --windows=kill:learner":   `"learner"`,
+		"fleet --shard-count=2":          "needs --endpoints",
+		"fleet --endpoints=127.0.0.1:1":  "needs --authority",
+		"fleet --leases=5":               "--leases does not apply",
 		"catch-up --control-run":         "needs --empty-disk",
 	} {
 		command := newRootCommand()

@@ -308,7 +308,7 @@ func (c *coordinator) writeUpdates(ctx, windowContext context.Context, startTime
 	spacing := min(c.Plan.UpdateInterval, c.Plan.Duration) / time.Duration(len(c.broadcasts)+1)
 	for roundStart := startTime; ; roundStart = roundStart.Add(c.Plan.UpdateInterval) {
 		for i, broadcast := range c.broadcasts {
-			if wait.Sleep(windowContext, time.Until(roundStart.Add(time.Duration(i+1)*spacing))) != nil {
+			if wait.Sleep(windowContext, time.Until(roundStart.Add(time.Duration(i+1)*spacing))) != nil && roundStart.After(startTime) {
 				return nil
 			}
 			if err := broadcast.WriteUpdate(ctx, c.session.Generator.GetClient()); err != nil {

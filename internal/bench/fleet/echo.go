@@ -75,7 +75,7 @@ func sendEchoes(ctx context.Context, address string, roundTrips *latency.Histogr
 		}
 	}()
 	var response [echoBytes]byte
-	for scheduledAt := startTime; ctx.Err() == nil; scheduledAt = scheduledAt.Add(echoInterval) {
+	for scheduledAt := startTime; ; scheduledAt = scheduledAt.Add(echoInterval) {
 		if err := connection.SetReadDeadline(scheduledAt.Add(echoTimeout)); err != nil {
 			return err
 		}
@@ -83,6 +83,8 @@ func sendEchoes(ctx context.Context, address string, roundTrips *latency.Histogr
 			return err
 		}
 		roundTrips.Record(time.Since(scheduledAt), nil)
+		if ctx.Err() != nil {
+			return nil
+		}
 	}
-	return nil
 }

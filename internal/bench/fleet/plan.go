@@ -21,8 +21,6 @@ import (
 const (
 	// maxWorkerConnections keeps a worker below a limit of 20,000 descriptors.
 	maxWorkerConnections = 16_000
-	// setupClientCount clients of each worker preload and verify its keys.
-	setupClientCount = 2
 
 	overloadFactor   = 3
 	overloadDuration = 5 * time.Second
@@ -134,7 +132,7 @@ func (p *Plan) buildWorkerLoad(workerIndex int) (load.Config, error) {
 	err := config.SelectShard(workerIndex, p.getWorkerCount())
 	config.ListKeyCount, config.ListRate = p.Workload.ListKeyCount, p.Workload.ListRate/float64(p.getWorkerCount())
 	config.MaxInFlight = load.ScaleCount(config.MaxInFlight, 1/float64(p.getWorkerCount()))
-	config.ClientCount, config.AgentCount, config.WatchCount, config.LeaseCount, config.CompactionInterval = setupClientCount, 1, 0, 0, 0
+	config.AgentCount, config.WatchCount, config.LeaseCount, config.CompactionInterval = 1, 0, 0, 0
 	return config, err
 }
 

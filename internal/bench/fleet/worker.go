@@ -44,6 +44,7 @@ type worker struct {
 func RunWorker(ctx context.Context, input io.Reader, progress io.Writer) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	useHugePages()
 	var w worker
 	if err := json.NewDecoder(input).Decode(&w.WorkerConfig); err != nil {
 		return err
@@ -146,7 +147,7 @@ func (w *worker) prepareWindow(ctx context.Context) error {
 func (w *worker) runWindow(ctx context.Context, current window, startTime time.Time) (err error) {
 	var report workerReport
 	var end release
-	phase := load.Phase{Name: current.name, StartTime: startTime}
+	phase := load.Phase{Name: current.name, StartTime: startTime, Warmup: time.Until(startTime).Round(time.Second), Duration: w.Plan.Duration}
 	if config := w.generator.GetConfig(); current.scenario.Name == overloadWindow {
 		phase.SurplusRate, phase.SurplusReadRate = (overloadFactor-1)*config.WriteRate, (overloadFactor-1)*config.ReadRate
 		phase.SurplusDuration = overloadDuration

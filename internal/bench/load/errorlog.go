@@ -28,7 +28,8 @@ func (l *errorLog) add(err error) {
 	if err == nil {
 		return
 	}
-	message := err.Error()
+	// The ports in a network error would make the message of each connection distinct.
+	message, _, _ := strings.Cut(err.Error(), " tcp ")
 	count, isKnown := l.counts.Load(message)
 	if !isKnown && l.distinctCount.Load() < maxDistinctErrors {
 		if count, isKnown = l.counts.LoadOrStore(message, new(atomic.Int64)); !isKnown {

@@ -58,6 +58,9 @@ type Config struct {
 	HasBaselineFsync bool
 	// Authority, if set, issues the certificates for mutual TLS on the client URLs.
 	Authority *localca.Identity
+
+	// configureMember, if set, may change the name and the addresses of each member.
+	configureMember func(*localcluster.Member) error
 }
 
 // Testbed is a running cluster.
@@ -147,6 +150,11 @@ func (t *Testbed) configureMembers() error {
 	server := t.config.Server
 	for _, member := range t.Cluster.Members {
 		member.InitialCluster = localcluster.FormatInitialCluster(t.Cluster.Members)
+		if t.config.configureMember != nil {
+			if err := t.config.configureMember(member); err != nil {
+				return err
+			}
+		}
 		if t.config.LogDirectory != "" {
 			member.LogPath = filepath.Join(t.config.LogDirectory, server.Label+"-"+member.Name+".log")
 		}
