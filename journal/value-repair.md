@@ -31,8 +31,8 @@ Only a compare of values makes a result depend on a value.
 - 0.2.0 compares the wrong bytes of a value that was damaged in transit, and may have acknowledged the result. Under cluster
   version 1 those bytes are used instead of the digest, if the replay has them.
 
-The simulator found one bug, in 11 of 2,406 runs. After a replay that stopped for a value, the repair's checkpoint recorded
-the lower applied index, so a moved volume looked like an old copy.
+The first version had a bug: after a replay that stopped for a value, the repair's checkpoint recorded the lower applied
+index, which makes a moved volume look like an old copy.
 
 ## Catch-up without the value
 

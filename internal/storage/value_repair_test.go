@@ -127,6 +127,11 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 			t.Errorf("isImported=%t: applied index %d and %d entries, expected index %d and the entries through %d",
 				isImported, applied, len(c.restored.Entries), expectedAppliedIndex, expectedLastIndex)
 		}
+		// A marker takes a disk with a lower commit index for an old copy.
+		c.requireNoError(c.storage.writeCheckpointNow())
+		if c.requireNoError(c.open()); c.storage.recoveredCommitIndex != expectedLastIndex {
+			t.Errorf("isImported=%t: commit index %d after a checkpoint, expected %d", isImported, c.storage.recoveredCommitIndex, expectedLastIndex)
+		}
 	}
 }
 
