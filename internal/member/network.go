@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/transport"
@@ -47,7 +48,7 @@ func (n *network) removePeers(ids []uint64) {
 // peerHandler is the transport's view of the replica.
 type peerHandler struct{ node *node }
 
-func (h peerHandler) HandleMessage(from uint64, message []byte) {
+func (h peerHandler) HandleMessage(from uint64, message *pool.Buffer) {
 	h.node.replica.HandleMessage(from, message)
 }
 

@@ -75,3 +75,12 @@ func (b *Buffer) Release() {
 		classes[class].Put(b)
 	}
 }
+
+// ReleaseAll releases buffers and returns the emptied slice.
+func ReleaseAll(buffers []*Buffer) []*Buffer {
+	for _, b := range buffers {
+		b.Release()
+	}
+	clear(buffers)
+	return buffers[:0]
+}

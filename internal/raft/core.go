@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"time"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/version"
 )
 
@@ -134,7 +135,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 }
 
-// Step handles a message from a peer. The core takes ownership of its entries.
+// Step handles a message from a peer. The core takes ownership of its entries, but copies their data.
 func (c *Core) Step(now time.Duration, message Message) {
 	c.advanceClock(now)
 	isForOtherIncarnation := message.ToIncarnation != 0 && message.ToIncarnation != c.config.Incarnation
@@ -242,8 +243,12 @@ func (c *Core) becomeFollower() {
 	c.election.isPolling, c.election.isCampaigning = false, false
 }
 
-// appendToLog adds entry, which follows the last one.
+// appendToLog adds entry, which follows the last one, and replaces its data by a copy.
 func (c *Core) appendToLog(entry *Entry) {
+	if len(entry.Data) > 0 {
+		entry.buffer = pool.Clone(entry.Data)
+		entry.Data = entry.buffer.Data
+	}
 	c.log.append(entry)
 	c.trackConfiguration(entry)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // Entry is one record of the replicated log. Except for Address, it is
-// immutable once the core has output it.
+// immutable once the core has output it. Core.ReleaseEntries ends the life of Data.
 type Entry struct {
 	Index uint64
 	Term  uint64
@@ -32,6 +33,9 @@ type Entry struct {
 	// Address is the local storage address of Data[0]. Storage sets it; the
 	// core neither reads nor sends it.
 	Address uint64
+
+	// buffer, unless nil, holds Data and belongs to the log.
+	buffer *pool.Buffer
 }
 
 // DiskStatus says whether a member's disk is known to hold everything that the

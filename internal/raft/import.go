@@ -24,6 +24,10 @@ func (c *Core) FinishImport(position Position) {
 	}
 	if c.log.contains(position.Index, position.Term) {
 		c.commitTo(position.Index)
+		// These entries count as durable from now on, but their writes may be pending.
+		for _, entry := range c.log.getEntries(c.disk.durableIndex, position.Index) {
+			entry.buffer = nil
+		}
 	} else {
 		previous := c.members.getCommitted()
 		c.log.reset(position.Index, position.Term)

@@ -1,6 +1,10 @@
 package raft
 
-import "sort"
+import (
+	"sort"
+
+	"steadykv/internal/pool"
+)
 
 // entryOverheadBytes is the memory that an entry takes besides its data.
 const entryOverheadBytes = 96
@@ -9,11 +13,13 @@ const entryOverheadBytes = 96
 type memoryLog struct {
 	baseIndex uint64
 	baseTerm  uint64
-	entries   []*Entry
+	entries   pool.Queue[*Entry]
 	// endOffsets[i] is the total size of all entries ever appended, up to and
 	// including entries[i]. baseOffset is that total at baseIndex.
-	endOffsets []int
+	endOffsets pool.Queue[int]
 	baseOffset int
+	// trimmed has the entries that trimPrefix dropped, until they are applied.
+	trimmed pool.Queue[*Entry]
 }
 
 // restore loads the recovered entries, unless they end before applied or conflict with it.
@@ -41,7 +47,7 @@ func (l *memoryLog) reset(index, term uint64) {
 	*l = memoryLog{baseIndex: index, baseTerm: term}
 }
 
-func (l *memoryLog) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.entries)) }
+func (l *memoryLog) getLastIndex() uint64 { return l.baseIndex + uint64(l.entries.Len()) }
 
 func (l *memoryLog) getLastTerm() uint64 { return l.getTerm(l.getLastIndex()) }
 
@@ -50,7 +56,7 @@ func (l *memoryLog) getTerm(index uint64) uint64 {
 	if index == l.baseIndex {
 		return l.baseTerm
 	}
-	return l.entries[index-l.baseIndex-1].Term
+	return l.entries.Items()[index-l.baseIndex-1].Term
 }
 
 // getOffset requires baseIndex <= index <= getLastIndex().
@@ -58,7 +64,7 @@ func (l *memoryLog) getOffset(index uint64) int {
 	if index == l.baseIndex {
 		return l.baseOffset
 	}
-	return l.endOffsets[index-l.baseIndex-1]
+	return l.endOffsets.Items()[index-l.baseIndex-1]
 }
 
 func (l *memoryLog) getBytesAfter(index uint64) int {
@@ -75,14 +81,14 @@ func (l *memoryLog) getEntries(afterIndex, lastIndex uint64) []*Entry {
 		return nil
 	}
 	end := lastIndex - l.baseIndex
-	return l.entries[afterIndex-l.baseIndex : end : end]
+	return l.entries.Items()[afterIndex-l.baseIndex : end : end]
 }
 
 // getBatch returns the longest prefix of getEntries that fits maxBytes, but at least one entry.
 func (l *memoryLog) getBatch(afterIndex, lastIndex uint64, maxBytes int) []*Entry {
 	entries := l.getEntries(afterIndex, lastIndex)
 	limit := l.getOffset(afterIndex) + maxBytes
-	count := sort.SearchInts(l.endOffsets[afterIndex-l.baseIndex:lastIndex-l.baseIndex], limit+1)
+	count := sort.SearchInts(l.endOffsets.Items()[afterIndex-l.baseIndex:lastIndex-l.baseIndex], limit+1)
 	return entries[:max(count, 1)]
 }
 
@@ -95,21 +101,23 @@ func (l *memoryLog) findLastPossibleMatch(maxIndex, maxTerm uint64) uint64 {
 }
 
 func (l *memoryLog) append(entry *Entry) {
-	l.endOffsets = append(l.endOffsets, l.getOffset(l.getLastIndex())+len(entry.Data)+entryOverheadBytes)
-	l.entries = append(l.entries, entry)
+	l.endOffsets.Push(l.getOffset(l.getLastIndex()) + len(entry.Data) + entryOverheadBytes)
+	l.entries.Push(entry)
 }
 
 func (l *memoryLog) truncateAfter(index uint64) {
-	count := index - l.baseIndex
-	clear(l.entries[count:])
-	l.entries, l.endOffsets = l.entries[:count], l.endOffsets[:count]
+	count := int(index - l.baseIndex)
+	l.entries.Truncate(count)
+	l.endOffsets.Truncate(count)
 }
 
 // trimPrefix drops entries up to maxIndex while the log is larger than maxBytes.
 func (l *memoryLog) trimPrefix(maxIndex uint64, maxBytes int) {
 	for l.baseIndex < maxIndex && l.getBytesAfter(l.baseIndex) > maxBytes {
-		l.baseIndex, l.baseTerm, l.baseOffset = l.baseIndex+1, l.entries[0].Term, l.endOffsets[0]
-		l.entries[0] = nil
-		l.entries, l.endOffsets = l.entries[1:], l.endOffsets[1:]
+		first := l.entries.Items()[0]
+		l.baseIndex, l.baseTerm, l.baseOffset = l.baseIndex+1, first.Term, l.endOffsets.Items()[0]
+		l.trimmed.Push(first)
+		l.entries.DropFirst(1)
+		l.endOffsets.DropFirst(1)
 	}
 }

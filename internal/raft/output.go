@@ -3,7 +3,7 @@ package raft
 import "time"
 
 // Output is the work that the caller must do. Its slices are valid until the
-// next call of any method that changes the core; the entries stay valid.
+// next call of any method that changes the core; the entries stay valid until ReleaseEntries.
 type Output struct {
 	// HardState, if not nil, and then Entries go to the log, in this order and
 	// after those of earlier outputs. Entries may overwrite a suffix.
@@ -119,6 +119,15 @@ func (c *Core) trimLog() {
 	limit := min(c.disk.durableIndex, c.deliveredIndex)
 	c.log.trimPrefix(limit, c.config.MaxLogBytes)
 	c.log.trimPrefix(min(limit, c.replicatedIndex), c.config.MaxLogBytes/8)
+}
+
+// ReleaseEntries recycles the data of the entries up to appliedIndex that are synced and have
+// left the log. The caller must have sent every message that it took. Overwritten entries
+// may still await the disk, so they are left to the garbage collector.
+func (c *Core) ReleaseEntries(appliedIndex uint64) {
+	for trimmed := &c.log.trimmed; trimmed.Len() > 0 && trimmed.Items()[0].Index <= appliedIndex; trimmed.DropFirst(1) {
+		trimmed.Items()[0].buffer.Release()
+	}
 }
 
 func (c *Core) getUnsyncedBytes() int { return c.log.getBytesAfter(c.disk.durableIndex) }

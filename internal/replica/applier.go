@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"steadykv/internal/lease"
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
@@ -36,7 +37,7 @@ type applier struct {
 	absorbed appliedProgress
 
 	mutex    sync.Mutex
-	queue    []*raft.Entry
+	queue    pool.Queue[*raft.Entry]
 	progress appliedProgress
 	// leaseChanges is emptied by every Step.
 	leaseChanges []lease.Change
@@ -62,7 +63,9 @@ func (a *applier) enqueue(entries []*raft.Entry) {
 	a.queuedCount.Add(int64(len(entries)))
 	a.queuedBytes.Add(int64(byteCount))
 	a.mutex.Lock()
-	a.queue = append(a.queue, entries...)
+	for _, entry := range entries {
+		a.queue.Push(entry)
+	}
 	a.mutex.Unlock()
 	a.wake.notify()
 }
@@ -70,7 +73,7 @@ func (a *applier) enqueue(entries []*raft.Entry) {
 func (a *applier) discardQueue() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.isQueueObsolete = len(a.queue) > 0
+	a.isQueueObsolete = a.queue.Len() > 0
 	a.wake.notify()
 }
 
@@ -78,10 +81,10 @@ func (a *applier) discardQueue() {
 func (a *applier) getNext() (entry *raft.Entry, isObsolete bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.queue) == 0 {
+	if a.queue.Len() == 0 {
 		return nil, false
 	}
-	return a.queue[0], a.isQueueObsolete
+	return a.queue.Items()[0], a.isQueueObsolete
 }
 
 // removeNext removes the result of getNext.
@@ -89,10 +92,10 @@ func (a *applier) removeNext() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.blocked.Store(nil)
-	a.queuedBytes.Add(-int64(len(a.queue[0].Data)))
+	a.queuedBytes.Add(-int64(len(a.queue.Items()[0].Data)))
 	a.queuedCount.Add(-1)
-	a.queue[0], a.queue = nil, a.queue[1:]
-	a.isQueueObsolete = a.isQueueObsolete && len(a.queue) > 0
+	a.queue.DropFirst(1)
+	a.isQueueObsolete = a.isQueueObsolete && a.queue.Len() > 0
 }
 
 // addWaiter returns false if the state machine has already reached waiter.index.
@@ -119,8 +122,8 @@ func (r *Replica) ApplyNeeded() <-chan struct{} { return r.applier.wake }
 func (r *Replica) HasUnappliedEntries() bool { return r.applier.hasBacklog() }
 
 // ApplyNext applies one committed entry and answers the requests that waited for
-// it. The entry is nil if there was none. After state.ErrValueNeeded the caller
-// waits for ApplyRetryInterval. Any other error means that the local state is corrupt.
+// it. The entry is nil if there was none, and its Data is valid until the next Step. After state.ErrValueNeeded
+// the caller waits for ApplyRetryInterval. Any other error means that the local state is corrupt.
 func (r *Replica) ApplyNext() (*raft.Entry, state.Outcome, error) {
 	a := &r.applier
 	entry, isObsolete := a.getNext()

@@ -66,7 +66,7 @@ func TestBatchHasChecksumOnceClusterVersion2IsApplied(t *testing.T) {
 		if _, err := r.config.Machine.Apply(entry, 0); err != nil {
 			t.Fatal(err)
 		}
-		header, err := state.DecodeBatchHeader(r.encodeBatch(&batch{sequence: 1}, 1)[frameHeaderBytes:])
+		header, err := state.DecodeBatchHeader(state.AppendBatch(nil, r.newBatchHeader(), nil))
 		if err != nil || header.HasChecksum != (clusterVersion == version.Cluster2) {
 			t.Errorf("cluster version %d: header %+v, error %v", clusterVersion, header, err)
 		}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
@@ -24,6 +25,10 @@ func (discardNetwork) SendDatagram(uint64, []byte)               {}
 func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
 func (discardNetwork) DiscardUnsent(uint64)                      {}
 func (discardNetwork) SetConfiguration(*raft.Configuration)      {}
+
+func newFrame(kind frameKind, payloadBytes int) []byte {
+	return new(outbox).newFrame(kind, payloadBytes)
+}
 
 // newFollower returns member 1 of a new cluster of three.
 func newFollower(t *testing.T, network Network) *Replica {
@@ -49,7 +54,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := newFollower(t, discardNetwork{})
-		r.HandleMessage(2, message)
+		r.HandleMessage(2, pool.Clone(message))
 		r.Step(TickInterval)
 		if status := r.GetRaftStatus(); status.Role == raft.RoleLeader || status.CommitIndex > status.LastIndex {
 			t.Fatalf("status after one message: %+v", status)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/wire"
 )
@@ -33,9 +34,11 @@ const (
 )
 
 // newFrame returns a frame header with capacity for payloadBytes. The caller
-// appends the payload and calls sealFrame.
-func newFrame(kind frameKind, payloadBytes int) []byte {
-	return append(make([]byte, 0, frameHeaderBytes+payloadBytes), frameVersion, byte(kind), 0, 0, 0, 0)
+// appends the payload and calls sealFrame. The frame is valid until flush.
+func (o *outbox) newFrame(kind frameKind, payloadBytes int) []byte {
+	buffer := pool.Get(frameHeaderBytes + payloadBytes)
+	o.buffers = append(o.buffers, buffer)
+	return append(buffer.Data, frameVersion, byte(kind), 0, 0, 0, 0)
 }
 
 func sealFrame(frame []byte) []byte {
@@ -60,7 +63,7 @@ func isUrgentMessage(message []byte) bool {
 }
 
 // receive handles each frame of message. It stops at the first one that is
-// malformed or has a kind above maxKind.
+// malformed or has a kind above maxKind. It does not retain message.
 func (r *Replica) receive(from uint64, message []byte, maxKind frameKind) error {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		version, kind := reader.Byte(), frameKind(reader.Byte())
@@ -124,11 +127,15 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 
 func (r *Replica) sendRaftMessage(message *raft.Message) {
 	if message.IsDatagram() {
-		frame := sealFrame(raft.AppendMessage(newFrame(frameRaft, message.GetSizeBound()), message))
-		r.config.Network.SendDatagram(r.routeFrame(message.To, frame, true))
+		frame := sealFrame(raft.AppendMessage(r.outbox.newFrame(frameRaft, message.GetSizeBound()), message))
+		hop := r.getNextHop(message.To)
+		if hop != message.To {
+			frame = r.newRelayRequest(message.To, true, frame)
+		}
+		r.config.Network.SendDatagram(hop, frame)
 		return
 	}
-	parts := raft.AppendMessageParts(r.outbox.parts, newFrame(frameRaft, message.GetHeaderSizeBound()), message)
+	parts := raft.AppendMessageParts(r.outbox.parts, r.outbox.newFrame(frameRaft, message.GetHeaderSizeBound()), message)
 	setFrameLength(parts[0], countBytes(parts))
 	r.outbox.add(r, message.To, parts...)
 	clear(parts)
@@ -143,7 +150,7 @@ func countBytes(parts [][]byte) (byteCount int) {
 }
 
 func (r *Replica) sendProbe(to uint64, probe []byte) {
-	r.config.Network.SendDatagram(to, sealFrame(append(newFrame(frameProbe, len(probe)), probe...)))
+	r.config.Network.SendDatagram(to, sealFrame(append(r.outbox.newFrame(frameProbe, len(probe)), probe...)))
 }
 
 // outbox joins the frames of one Step into one sequenced message for each peer.
@@ -151,6 +158,8 @@ type outbox struct {
 	messages []outgoingMessage
 	// parts is scratch space for one frame.
 	parts [][]byte
+	// buffers holds the results of newFrame.
+	buffers []*pool.Buffer
 }
 
 type outgoingMessage struct {
@@ -161,12 +170,11 @@ type outgoingMessage struct {
 
 // add queues the frame that is the concatenation of parts.
 func (o *outbox) add(r *Replica, to uint64, parts ...[]byte) {
-	if r.getNextHop(to) == to {
+	if hop := r.getNextHop(to); hop == to {
 		o.addDirect(r, to, parts...)
-		return
+	} else {
+		o.addDirect(r, hop, r.newRelayRequest(to, false, parts...))
 	}
-	hop, routed := r.routeFrame(to, slices.Concat(parts...), false)
-	o.addDirect(r, hop, routed)
 }
 
 func (o *outbox) addDirect(r *Replica, to uint64, parts ...[]byte) {
@@ -187,6 +195,7 @@ func (o *outbox) flush(r *Replica) {
 			o.messages[i].send(r)
 		}
 	}
+	o.buffers = pool.ReleaseAll(o.buffers)
 }
 
 func (m *outgoingMessage) send(r *Replica) {

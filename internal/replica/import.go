@@ -38,7 +38,7 @@ func (r *Replica) announceConfiguration() {
 	r.leadership.nextAnnouncementAt = r.now + announceInterval
 	for _, progress := range r.core.AppendProgress(nil) {
 		if progress.NeedsSnapshot && progress.IsActive {
-			r.outbox.add(r, progress.ID, sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), r.status.Configuration)))
+			r.outbox.add(r, progress.ID, sealFrame(raft.AppendConfiguration(r.outbox.newFrame(frameConfiguration, 0), r.status.Configuration)))
 		}
 	}
 }

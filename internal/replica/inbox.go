@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
@@ -23,8 +24,8 @@ const (
 
 type peerMessage struct {
 	from uint64
-	// data is nil for a reset of the link.
-	data []byte
+	// buffer is nil for a reset of the link.
+	buffer *pool.Buffer
 }
 
 type inputs struct {
@@ -71,15 +72,19 @@ func (r *Replica) addInput(isUrgent bool, change func(*inputs)) bool {
 	return isOpen
 }
 
-// HandleMessage takes a datagram or sequenced message from a peer, and retains it.
-func (r *Replica) HandleMessage(from uint64, message []byte) {
-	r.addInput(isUrgentMessage(message), func(pending *inputs) {
+// HandleMessage takes a datagram or sequenced message from a peer, and releases it later.
+func (r *Replica) HandleMessage(from uint64, message *pool.Buffer) {
+	var data []byte
+	if message != nil {
+		data = message.Data
+	}
+	r.addInput(isUrgentMessage(data), func(pending *inputs) {
 		if len(pending.messages) >= maxInboxMessages || pending.messageBytes > maxInboxBytes {
 			pending.hasOverflowed = true
 			return
 		}
 		pending.messages = append(pending.messages, peerMessage{from, message})
-		pending.messageBytes += len(message)
+		pending.messageBytes += len(data)
 	})
 }
 
@@ -93,7 +98,7 @@ func (r *Replica) ReportSynced(writeID uint64) {
 
 // Propose replicates and applies command at most once, and then calls done.
 // ErrRedirect and ErrGRPCRequestTooManyRequests mean that the command had no
-// effect. After any other error its outcome is unknown.
+// effect. After any other error its outcome is unknown. command must not change before done is called.
 func (r *Replica) Propose(command state.Command, done func(state.Result, error)) {
 	request := proposal{command, done}
 	r.inbox.pendingProposalCount.Add(1)
@@ -155,11 +160,12 @@ func (r *Replica) drainMessages() {
 		r.monitor.ObserveSynced(r.now, taken.syncedWriteID)
 	}
 	for _, message := range taken.messages {
-		if message.data == nil {
+		if message.buffer == nil {
 			r.resetLink(message.from)
-		} else if err := r.receive(message.from, message.data, frameRelayed); err != nil {
+		} else if err := r.receive(message.from, message.buffer.Data, frameRelayed); err != nil {
 			r.logger.Warn("dropped a malformed peer message", "peer", FormatID(message.from), "error", err)
 		}
+		message.buffer.Release()
 	}
 	if taken.hasOverflowed {
 		for _, member := range r.status.Configuration.Members {

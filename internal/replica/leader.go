@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv/internal/lease"
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
@@ -22,7 +23,7 @@ const (
 
 // leadership is the state of a leader for one term.
 type leadership struct {
-	backlog      [][]byte
+	backlog      []*pool.Buffer
 	backlogBytes int
 	// receivedBatches has an element for each member that has proposed in this term.
 	receivedBatches map[uint64]receivedPrefix
@@ -91,7 +92,7 @@ func (l *leadership) addToBacklog(header state.BatchHeader, data []byte) {
 		l.receivedBatches = map[uint64]receivedPrefix{}
 	}
 	l.receivedBatches[header.Member] = prefix
-	l.backlog, l.backlogBytes = append(l.backlog, data), l.backlogBytes+len(data)
+	l.backlog, l.backlogBytes = append(l.backlog, pool.Clone(data)), l.backlogBytes+len(data)
 }
 
 func (r *Replica) receiveQuery(from uint64, payload []byte) error {
@@ -123,11 +124,12 @@ func (r *Replica) startRequests() bool {
 		l.queries[i].round, hasQueries = r.core.RequestConfirmation(), true
 	}
 	appendedCount := 0
-	for _, data := range l.backlog {
-		if r.applier.isFull() || r.core.Propose(data) != nil {
+	for _, buffer := range l.backlog {
+		if r.applier.isFull() || r.core.Propose(buffer.Data) != nil {
 			break
 		}
-		appendedCount, l.backlogBytes = appendedCount+1, l.backlogBytes-len(data)
+		appendedCount, l.backlogBytes = appendedCount+1, l.backlogBytes-len(buffer.Data)
+		buffer.Release()
 	}
 	l.backlog = slices.Delete(l.backlog, 0, appendedCount)
 	return hasQueries || appendedCount > 0
@@ -278,5 +280,5 @@ func (r *Replica) sendAnswer(to uint64, response queryResponse) {
 		r.handleAnswer(response)
 		return
 	}
-	r.outbox.add(r, to, sealFrame(appendQueryResponse(newFrame(frameAnswer, 24+4*len(response.answers)), response)))
+	r.outbox.add(r, to, sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response)))
 }

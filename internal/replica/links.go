@@ -83,13 +83,14 @@ func (r *Replica) setNextHop(destination, hop uint64) {
 	r.logger.Info("route to a peer changed", "peer", FormatID(destination), "next_hop", FormatID(hop))
 }
 
-// routeFrame returns the next hop to destination, and the frame to send to it.
-func (r *Replica) routeFrame(destination uint64, frame []byte, isDatagram bool) (hop uint64, routed []byte) {
-	if hop = r.getNextHop(destination); hop == destination {
-		return hop, frame
+// newRelayRequest wraps the frame that is the concatenation of parts.
+func (r *Replica) newRelayRequest(destination uint64, isDatagram bool, parts ...[]byte) []byte {
+	request := binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameRelayRequest, 9+countBytes(parts)), destination)
+	request = wire.AppendBool(request, isDatagram)
+	for _, part := range parts {
+		request = append(request, part...)
 	}
-	routed = binary.LittleEndian.AppendUint64(newFrame(frameRelayRequest, 9+len(frame)), destination)
-	return hop, sealFrame(append(wire.AppendBool(routed, isDatagram), frame...))
+	return sealFrame(request)
 }
 
 // receiveRelayRequest always uses the direct link, so that no frame can loop.
@@ -99,7 +100,7 @@ func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
 	if reader.Err() != nil || destination == r.id || r.peers.FindMember(destination) == nil || r.hasDamagedBatch(from, frame) {
 		return reader.Err()
 	}
-	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(newFrame(frameRelayed, 8+len(frame)), from), frame...))
+	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameRelayed, 8+len(frame)), from), frame...))
 	if isDatagram {
 		r.config.Network.SendDatagram(destination, relayed)
 	} else {

@@ -16,9 +16,6 @@ import (
 const (
 	// maxBatchBytes is the size from which a batch takes no more commands.
 	maxBatchBytes = 256 << 10
-	// batchOverheadBytes bounds a batch's header, and commandOverheadBytes a command's length prefix.
-	batchOverheadBytes   = 64
-	commandOverheadBytes = 4
 	// maxSentBytes bounds the batches that this member has sent and not applied.
 	// The rest wait here, where they can still be shed or redirected, and where
 	// they neither fill the leader's links nor are sent again after an election.
@@ -46,10 +43,10 @@ type proposal struct {
 
 // batch is the unit of replication and deduplication. It is one log entry.
 type batch struct {
-	sequence uint64
 	requests []proposal
-	// frame is nil until the batch is first sent. From then on it may commit.
-	frame             []byte
+	// header and frameBytes are zero until the batch is first sent. From then on it may commit.
+	header            state.BatchHeader
+	frameBytes        int
 	createdAt, sentAt time.Duration
 	// appendedTerm is the term of the latest entry of this batch in the local log, or 0.
 	// Only a change of term can lose that entry.
@@ -58,9 +55,10 @@ type batch struct {
 
 // proposals holds this member's batches until they are applied.
 type proposals struct {
-	// unsent and nextSequence belong to Step.
+	// unsent, nextSequence and commands, which is scratch space, belong to Step.
 	unsent       []*batch
 	nextSequence uint64
+	commands     []state.Command
 
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex
@@ -130,12 +128,11 @@ func (r *Replica) sendProposals() {
 	for len(p.unsent) > 0 && p.sentBytes < windowBytes {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
-		pending.sequence = p.nextSequence
+		pending.header = r.newBatchHeader()
 		p.nextSequence++
 		p.sent = append(p.sent, pending)
-		pending.frame = r.encodeBatch(pending, p.sent[0].sequence)
-		p.sentBytes += len(pending.frame)
 		r.sendBatch(pending)
+		p.sentBytes += pending.frameBytes
 	}
 	p.isWindowFull = len(p.unsent) > 0
 }
@@ -171,7 +168,7 @@ func (p *proposals) markAppended(entries []*raft.Entry, incarnation uint64) {
 }
 
 func (p *proposals) findSent(sequence uint64) (index int, isPending bool) {
-	return slices.BinarySearchFunc(p.sent, sequence, func(pending *batch, sequence uint64) int { return cmp.Compare(pending.sequence, sequence) })
+	return slices.BinarySearchFunc(p.sent, sequence, func(pending *batch, sequence uint64) int { return cmp.Compare(pending.header.Sequence, sequence) })
 }
 
 // needsResend reports whether a request that was sent at sentAt may be lost. A
@@ -181,26 +178,33 @@ func (r *Replica) needsResend(sentAt time.Duration) bool {
 		len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < resendInterval/2
 }
 
-func (r *Replica) encodeBatch(pending *batch, floor uint64) []byte {
-	commands := make([]state.Command, len(pending.requests))
-	byteCount := batchOverheadBytes
-	for i, request := range pending.requests {
-		commands[i] = request.command
-		byteCount += commandOverheadBytes + len(request.command)
-	}
+// newBatchHeader returns the header of the next batch. It requires proposals.mutex.
+func (r *Replica) newBatchHeader() state.BatchHeader {
+	p := &r.proposals
 	header := state.BatchHeader{
-		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: pending.sequence, Floor: floor,
+		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: p.nextSequence, Floor: p.nextSequence,
 		AppliedIndex: r.applier.absorbed.index, HasChecksum: r.config.Machine.ClusterVersion() >= version.Cluster2,
 	}
-	return sealFrame(state.AppendBatch(newFrame(frameProposal, byteCount), header, commands))
+	if len(p.sent) > 0 {
+		header.Floor = p.sent[0].header.Sequence
+	}
+	return header
 }
 
+// sendBatch encodes pending for each transmission, so that no frame outlives a Step. It
+// requires proposals.mutex, because the callers reuse the commands of a completed batch.
 func (r *Replica) sendBatch(pending *batch) {
-	pending.sentAt = r.now
+	commands := r.proposals.commands
+	for _, request := range pending.requests {
+		commands = append(commands, request.command)
+	}
+	frame := sealFrame(state.AppendBatch(r.outbox.newFrame(frameProposal, state.GetBatchSizeBound(commands)), pending.header, commands))
+	clear(commands)
+	r.proposals.commands, pending.sentAt, pending.frameBytes = commands[:0], r.now, len(frame)
 	if r.isLeader() {
-		_ = r.receiveProposal(pending.frame[frameHeaderBytes:]) // encodeBatch wrote a valid header.
+		_ = r.receiveProposal(frame[frameHeaderBytes:]) // AppendBatch wrote a valid header.
 	} else {
-		r.outbox.add(r, r.status.Leader, pending.frame)
+		r.outbox.add(r, r.status.Leader, frame)
 	}
 }
 
@@ -221,8 +225,8 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	if p.isWindowFull {
 		p.inbox.wake.notify()
 	}
-	p.sentBytes -= len(finished.frame)
-	p.recentBytes += len(finished.frame)
+	p.sentBytes -= finished.frameBytes
+	p.recentBytes += finished.frameBytes
 	p.mutex.Unlock()
 	for i, request := range finished.requests {
 		p.inbox.finishProposal(request, results[i], nil)
@@ -245,7 +249,7 @@ func (p *proposals) failSent(isSelected func(*batch) bool, err error) {
 	defer p.mutex.Unlock()
 	p.sent, p.sentBytes = p.failBatches(p.sent, isSelected, err), 0
 	for _, pending := range p.sent {
-		p.sentBytes += len(pending.frame)
+		p.sentBytes += pending.frameBytes
 	}
 }
 

@@ -43,7 +43,7 @@ func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 	}
 	checkSent(1, 2)
 
-	first := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: r.proposals.sent[0].frame[frameHeaderBytes:]}
+	first := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, r.proposals.sent[0].header, nil)}
 	foreign := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 3, Sequence: 2}, nil)}
 	r.proposals.markAppended([]*raft.Entry{first, foreign}, r.config.Raft.Incarnation)
 	r.now += resendInterval
@@ -84,9 +84,9 @@ func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 			}}})
 		}
 		writtenBytes = min(writtenBytes+load.diskBytesPerSecond/ticksPerSecond, p.sentBytes)
-		for len(p.sent) > 0 && writtenBytes >= len(p.sent[0].frame) && (r.now < load.slowdownTime || r.now-p.sent[0].sentAt >= load.commitLatency) {
-			writtenBytes -= len(p.sent[0].frame)
-			p.complete(p.sent[0].sequence, make([]state.Result, 1))
+		for len(p.sent) > 0 && writtenBytes >= p.sent[0].frameBytes && (r.now < load.slowdownTime || r.now-p.sent[0].sentAt >= load.commitLatency) {
+			writtenBytes -= p.sent[0].frameBytes
+			p.complete(p.sent[0].header.Sequence, make([]state.Result, 1))
 		}
 		r.status.UnsyncedBytes = 5 * p.sentBytes // The log also has the batches of four peers.
 		p.decayRecentBytes()
@@ -133,7 +133,7 @@ func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 		for len(r.StepNeeded()) > 0 {
 			<-r.StepNeeded()
 		}
-		r.proposals.complete(r.proposals.sent[0].sequence, make([]state.Result, 1))
+		r.proposals.complete(r.proposals.sent[0].header.Sequence, make([]state.Result, 1))
 		if actual := len(r.StepNeeded()); actual != expected {
 			t.Errorf("signalCount=%d with %d unsent batches, expected %d", actual, len(r.proposals.unsent), expected)
 		}

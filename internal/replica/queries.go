@@ -84,7 +84,7 @@ func (r *Replica) sendQueries() {
 		if request := pending.buildRequest(); r.isLeader() {
 			r.enqueueQuery(r.id, request)
 		} else {
-			r.outbox.add(r, r.status.Leader, sealFrame(appendQueryRequest(newFrame(frameQuery, 16+8*len(request.leaseIDs)), request)))
+			r.outbox.add(r, r.status.Leader, sealFrame(appendQueryRequest(r.outbox.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request)))
 		}
 	}
 }

@@ -43,6 +43,7 @@ const (
 var ErrRedirect = status.Error(codes.Unavailable, "there is no connection available")
 
 // Log is the durable log. Append does not block, and sets each entry's Address.
+// It reads no entry's Data after the write is reported as synced.
 type Log interface {
 	Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64)
 }
@@ -50,7 +51,7 @@ type Log interface {
 // Network connects the members. No method blocks.
 type Network interface {
 	// Send queues the concatenation of parts on the sequenced channel, and
-	// retains their bytes. It returns false if the message was dropped.
+	// does not retain them. It returns false if the message was dropped.
 	Send(to uint64, parts ...[]byte) bool
 	// SendDatagram does not retain message.
 	SendDatagram(to uint64, message []byte)
@@ -211,6 +212,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	r.executeOutput()
 	r.answerConfirmedQueries()
 	r.outbox.flush(r)
+	r.core.ReleaseEntries(r.applier.absorbed.index)
 	if hasRequests {
 		r.startBatchDelay()
 	}

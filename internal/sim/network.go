@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 )
 
@@ -106,7 +107,7 @@ func (h *host) deliverDatagram(peer *host, message []byte, delay time.Duration) 
 	message = bytes.Clone(message)
 	h.schedule(delay, func() {
 		if receiver := peer.process; receiver != nil {
-			receiver.replica.HandleMessage(h.id, message)
+			receiver.replica.HandleMessage(h.id, pool.Clone(message))
 			receiver.finishStep()
 		}
 	})
@@ -139,7 +140,7 @@ func (h *host) deliverSequenced(peer *host) {
 	l := h.getLink(peer.id)
 	heldUntil := max(l.blockedUntil, l.channelStalledUntil)
 	for len(l.queue) > 0 && h.now >= max(l.queue[0].arrivesAt, heldUntil) {
-		peer.process.replica.HandleMessage(h.id, l.queue[0].data)
+		peer.process.replica.HandleMessage(h.id, pool.Clone(l.queue[0].data))
 		l.queue = l.queue[1:]
 		peer.process.finishStep()
 	}

@@ -224,7 +224,7 @@ func (p *process) recordEntry(entry *raft.Entry) *appendedEntry {
 	id := entryID{entry.Index, entry.Term}
 	known := p.oracle.appended[id]
 	if known == nil {
-		known = &appendedEntry{entryID: id, data: entry.Data, appendedAt: p.now}
+		known = &appendedEntry{entryID: id, data: bytes.Clone(entry.Data), appendedAt: p.now}
 		p.oracle.appended[id] = known
 		if entry.Type == raft.EntryConfiguration {
 			known.configuration, _ = raft.DecodeConfiguration(entry.Data) // The core has decoded it.

@@ -13,6 +13,7 @@ import (
 	"steadykv/internal/keyrange"
 	"steadykv/internal/lease"
 	"steadykv/internal/mvcc"
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/wire"
 )
@@ -57,7 +58,13 @@ type batch struct {
 // Apply executes a committed entry. Entries must arrive in order without gaps.
 // localIncarnation is 0 during recovery. An error other than ErrValueNeeded means that
 // this member's state or log is corrupt, and the Machine must not be used any further.
+// Neither the Machine nor outcome reads entry.Data afterwards.
 func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Outcome, err error) {
+	if pool.IsPoisoning() {
+		// The log would release the data too late for most tests to notice an alias.
+		entry = &raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: bytes.Clone(entry.Data), Address: entry.Address}
+		defer pool.Poison(entry.Data)
+	}
 	if err := m.loadValues(entry); err != nil {
 		return Outcome{}, err
 	}

@@ -153,11 +153,8 @@ type BatchHeader struct {
 //
 // The checksum is the CRC32C of everything after it. Version 1 has none.
 func AppendBatch(destination []byte, header BatchHeader, commands []Command) []byte {
-	start, size := len(destination), batchChecksumEnd+16+4*binary.MaxVarintLen64
-	for _, command := range commands {
-		size += binary.MaxVarintLen32 + len(command)
-	}
-	if destination = slices.Grow(destination, size); header.HasChecksum {
+	start := len(destination)
+	if destination = slices.Grow(destination, GetBatchSizeBound(commands)); header.HasChecksum {
 		destination = append(destination, batchVersionWithChecksum, 0, 0, 0, 0)
 	} else {
 		destination = append(destination, batchVersionPlain)
@@ -174,6 +171,15 @@ func AppendBatch(destination []byte, header BatchHeader, commands []Command) []b
 		binary.LittleEndian.PutUint32(data[batchChecksumOffset:], computeBatchChecksum(data))
 	}
 	return destination
+}
+
+// GetBatchSizeBound returns the free capacity with which AppendBatch does not allocate.
+func GetBatchSizeBound(commands []Command) int {
+	size := batchChecksumEnd + 16 + 4*binary.MaxVarintLen64
+	for _, command := range commands {
+		size += binary.MaxVarintLen32 + len(command)
+	}
+	return size
 }
 
 func computeBatchChecksum(data []byte) uint32 {

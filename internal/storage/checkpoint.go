@@ -101,12 +101,11 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 	s.stageApplied(max(s.loggedApplied, s.recoveredCommitIndex, c.scan.Position().Index))
 	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendStaged()}
 	s.unapplied.discardThrough(c.scan.Position().Index)
-	unapplied := slices.Clone(s.unapplied)
+	c.manifest.unapplied = slices.Clone(s.unapplied.Items())
 	s.mutex.Unlock()
 
-	for _, entry := range unapplied {
-		c.manifest.unapplied = append(c.manifest.unapplied, makeEntryReference(&entry))
-		c.getUsage(entry.Address).hasUnappliedEntry = true
+	for _, entry := range c.manifest.unapplied {
+		c.getUsage(entry.address).hasUnappliedEntry = true
 	}
 	return nil
 }

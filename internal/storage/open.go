@@ -102,12 +102,13 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	}
 	s.checkpointBytes.Store(checkpointBytes)
 	s.recoveredCommitIndex = max(replay.highestApplied, s.machine.Applied().Index)
-	s.consensus, s.unapplied = replay.consensus, replay.entries
+	s.consensus, s.unapplied = replay.consensus, logSuffix[entryReference]{}
 	s.restored = raft.Restored{
 		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),
 	}
-	for _, entry := range replay.entries {
-		s.restored.Entries = append(s.restored.Entries, &entry)
+	for _, entry := range replay.entries.Items() {
+		s.restored.Entries = append(s.restored.Entries, entry.Entry)
+		s.unapplied.add(makeEntryReference(entry.Entry))
 	}
 	s.maintenance = maintenanceState{
 		replaySegment:      wal.GetSegmentNumber(manifest.replayStart.address),

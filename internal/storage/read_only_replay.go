@@ -95,7 +95,7 @@ func (t *tolerantReplay) visitRecord(record wal.Record) (err error) {
 	case t.plan.startsEarly && recordType == recordTransfer:
 		// The checkpoint may include it. If not, the entries after its cutover do not follow.
 	case t.plan.startsEarly && recordType == recordEntry && (index <= t.loaded.Index || term < t.loaded.Term):
-		t.entries = nil
+		t.entries = logSuffix[loadedEntry]{}
 	case recordType == recordApplied:
 		if record.Address == t.manifest.replayStart.address {
 			err = t.loadUnappliedEntries()

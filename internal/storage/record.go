@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/wal"
 	"steadykv/internal/wire"
@@ -70,32 +71,40 @@ type recordLocation struct {
 }
 
 // logSuffix is a contiguous run of entries that ends where the log ends.
-type logSuffix []raft.Entry
+type logSuffix[E interface{ getID() (index, term uint64) }] struct{ pool.Queue[E] }
+
+// loadedEntry is an entry with its data.
+type loadedEntry struct{ *raft.Entry }
+
+func (e loadedEntry) getID() (index, term uint64) { return e.Index, e.Term }
+
+func (e entryReference) getID() (index, term uint64) { return e.index, e.term }
+
+// countBefore returns the number of entries below index.
+func (l *logSuffix[E]) countBefore(index uint64) int {
+	if l.Len() == 0 {
+		return 0
+	}
+	firstIndex, _ := l.Items()[0].getID()
+	return int(min(max(index, firstIndex)-firstIndex, uint64(l.Len())))
+}
 
 // add appends entry, and drops the entries that it overwrites.
-func (l *logSuffix) add(entry raft.Entry) {
-	kept := *l
-	for len(kept) > 0 && kept[len(kept)-1].Index >= entry.Index {
-		kept = kept[:len(kept)-1]
-	}
-	*l = append(kept, entry)
+func (l *logSuffix[E]) add(entry E) {
+	index, _ := entry.getID()
+	l.Truncate(l.countBefore(index))
+	l.Push(entry)
 }
 
-func (l *logSuffix) discardThrough(index uint64) {
-	if entries := *l; len(entries) > 0 && entries[0].Index <= index {
-		count := min(index+1-entries[0].Index, uint64(len(entries)))
-		clear(entries[:count])
-		*l = entries[count:]
-	}
-}
+func (l *logSuffix[E]) discardThrough(index uint64) { l.DropFirst(l.countBefore(index + 1)) }
 
 // discardUnlessContains applies Raft's rule for an installed snapshot: the log
 // is kept only if it has the entry at position.
-func (l *logSuffix) discardUnlessContains(position raft.Position) {
-	if entries := *l; len(entries) > 0 {
-		offset := position.Index - entries[0].Index
-		if offset >= uint64(len(entries)) || entries[offset].Term != position.Term {
-			*l = nil
+func (l *logSuffix[E]) discardUnlessContains(position raft.Position) {
+	if offset := l.countBefore(position.Index); offset < l.Len() {
+		if index, term := l.Items()[offset].getID(); index == position.Index && term == position.Term {
+			return
 		}
 	}
+	l.DropFirst(l.Len())
 }

@@ -24,7 +24,7 @@ type replay struct {
 	consensus      consensusState
 	hasTransferred bool
 	// entries is empty, or covers the applied index or its successor.
-	entries logSuffix
+	entries logSuffix[loadedEntry]
 	// appliedBytes is the size of the applied prefix of entries.
 	appliedBytes int
 	// loggedApplied is the index in the last applied record, and highestApplied the highest in
@@ -96,10 +96,10 @@ func (r *replay) loadUnappliedEntries() error {
 
 // getNextIndex returns the index after the last entry.
 func (r *replay) getNextIndex() uint64 {
-	if len(r.entries) == 0 {
+	if r.entries.Len() == 0 {
 		return r.machine.Applied().Index + 1
 	}
-	return r.entries[0].Index + uint64(len(r.entries))
+	return r.entries.Items()[0].Index + uint64(r.entries.Len())
 }
 
 func (r *replay) addEntry(entry raft.Entry) error {
@@ -107,7 +107,7 @@ func (r *replay) addEntry(entry raft.Entry) error {
 	if entry.Index <= appliedIndex || entry.Index > nextIndex {
 		return fmt.Errorf("entry has index %d, expected %d to %d", entry.Index, appliedIndex+1, nextIndex)
 	}
-	r.entries.add(entry)
+	r.entries.add(loadedEntry{&entry})
 	return nil
 }
 
@@ -116,13 +116,13 @@ func (r *replay) applyThrough(index uint64) error {
 		return fmt.Errorf("index %d was applied, but the log ends at index %d", index, nextIndex-1)
 	}
 	for next := r.machine.Applied().Index + 1; next <= index; next++ {
-		entry := &r.entries[next-r.entries[0].Index]
+		entry := r.entries.Items()[r.entries.countBefore(next)].Entry
 		if _, err := r.machine.Apply(entry, 0); err != nil {
 			return fmt.Errorf("apply index %d: %w", next, err)
 		}
 		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {
-			r.appliedBytes -= getEntryBytes(&r.entries[0])
-			r.entries.discardThrough(r.entries[0].Index)
+			r.appliedBytes -= getEntryBytes(r.entries.Items()[0].Entry)
+			r.entries.discardThrough(r.entries.Items()[0].Index)
 		}
 	}
 	return nil

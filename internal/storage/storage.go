@@ -43,7 +43,7 @@ type Storage struct {
 	consensus consensusState
 	// unapplied includes every unapplied entry. Only maintenance drops applied
 	// ones, so that a checkpoint finds all that follow its capture.
-	unapplied logSuffix
+	unapplied logSuffix[entryReference]
 	// loggedApplied is the highest applied index that a record names.
 	loggedApplied uint64
 	// transferAddress is that of the last transfer record.
@@ -82,7 +82,8 @@ func (s *Storage) TakeRestored() raft.Restored {
 // Append buffers hardState, unless it is nil, and entries, which may overwrite a
 // suffix of the log. They become durable together. It sets each entry's Address,
 // which is readable at once, and never blocks; the caller bounds the unsynced
-// bytes. The machine's applied index is logged too, and recovery replays that far.
+// bytes, and keeps their data unchanged until they are synced.
+// The machine's applied index is logged too, and recovery replays that far.
 //
 // The first hard state after Open must include raft.Restored.DiskStatus. Until
 // then the Storage itself remembers that status across restarts.
@@ -118,7 +119,7 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	}
 	for index, entry := range entries {
 		entry.Address = s.records[firstEntry+index].Address
-		s.unapplied.add(*entry)
+		s.unapplied.add(makeEntryReference(entry))
 	}
 	s.clearStaged()
 }

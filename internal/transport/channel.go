@@ -225,6 +225,7 @@ func (c *channel) getSendTime() time.Duration {
 	return c.detector.congestion.getSendTime(c.detector.inFlightBytes, &c.detector.roundTrip)
 }
 
+// takeSegment returns a reference to the next segment that is due, or nil.
 func (c *channel) takeSegment(now time.Duration) *segment {
 	if !c.path.isDegraded {
 		return nil
@@ -232,7 +233,7 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 	if c.repeatCount > 0 {
 		c.repeatCount--
 		if c.repeated.offset+uint64(c.repeated.length) > c.queue.start {
-			return c.repeated
+			return c.repeated.addReference()
 		}
 	}
 	data := c.detector.peekLostSegment(c.queue.start)
@@ -243,10 +244,10 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 		return nil
 	}
 	if data != nil {
-		c.detector.lostSegments = c.detector.lostSegments[1:]
+		c.detector.lostSegments.DropFirst(1)
 		c.retransmitted++
 	} else {
-		data = &segment{offset: c.sendOffset, length: min(c.segmentBytes, c.getUnsentBytes())}
+		data = newSegment(c.sendOffset, min(c.segmentBytes, c.getUnsentBytes()))
 		c.advanceSendOffset(data.length)
 	}
 	data.attempts++
@@ -255,7 +256,8 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 	// and on a long path for those that were lost once.
 	isUrgent := data.attempts > 2 || data.attempts > 1 && c.isRoundTripLong()
 	if c.queue.getSize() <= sparseQueueBytes || isUrgent && c.getUnsentBytes() < c.detector.congestion.window {
-		c.repeated, c.repeatCount = data, c.getRedundancy()-1
+		c.repeated.dropReference()
+		c.repeated, c.repeatCount = data.addReference(), c.getRedundancy()-1
 	}
 	return data
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/pool"
 )
 
 // linkModel describes one simulated link, with the same conditions each way.
@@ -68,8 +70,8 @@ func newSimulation(t *testing.T, seed uint64, model linkModel) *simulation {
 	for index, end := range s.ends {
 		sender := s.ends[1-index]
 		end.peer = sender
-		end.reassembler.deliver = func(message []byte) {
-			if len(sender.sent) == 0 || !bytes.Equal(message, sender.sent[0]) {
+		end.reassembler.deliver = func(message *pool.Buffer) {
+			if len(sender.sent) == 0 || !bytes.Equal(message.Data, sender.sent[0]) {
 				t.Fatalf("seed %d: message %d is not the one that was sent", seed, len(sender.latencies))
 			}
 			sender.latencies = append(sender.latencies, s.now-sender.sentTimes[0])
@@ -282,7 +284,7 @@ func TestChannelLeavesStalledTCP(t *testing.T) {
 		limit, receiver := 20*time.Millisecond+acknowledgementDelay, s.ends[1]
 		if deliver := receiver.reassembler.deliver; seed < 20 {
 			limit = 20 * time.Millisecond
-			receiver.reassembler.deliver = func(message []byte) {
+			receiver.reassembler.deliver = func(message *pool.Buffer) {
 				deliver(message)
 				s.schedule(s.now, func() { s.sendMessage(receiver, []byte("reply")) })
 			}
@@ -340,7 +342,7 @@ func TestDiscardUnsentKeepsMessagesInTransit(t *testing.T) {
 	c.enqueue(0, [][]byte{next})
 
 	var messages [][]byte
-	receiver := reassembler{deliver: func(message []byte) { messages = append(messages, message) }}
+	receiver := reassembler{deliver: func(message *pool.Buffer) { messages = append(messages, message.Data) }}
 	err := receiver.add(0, bytes.Join(c.queue.appendRange(nil, 0, c.queue.getSize()), nil))
 	if err != nil || !slices.EqualFunc(messages, [][]byte{started, next}, bytes.Equal) {
 		t.Errorf("received %d messages, err=%v, expected the first and the third", len(messages), err)

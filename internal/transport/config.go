@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"steadykv/internal/pool"
 )
 
 const (
@@ -33,7 +35,7 @@ var ErrClosed = errors.New("transport is closed")
 type Handler interface {
 	// HandleMessage delivers a datagram or the next sequenced message. The
 	// handler owns message.
-	HandleMessage(from uint64, message []byte)
+	HandleMessage(from uint64, message *pool.Buffer)
 	// HandleReset reports that a new session with peer is established. Messages
 	// sent before it, in either direction, may have been lost. It precedes the
 	// session's first HandleMessage, and follows the previous session's last.

@@ -155,6 +155,18 @@ func (s *session) collectFrames(c *connection) {
 	s.link.metrics.sentBytes.Add(float64(len(c.headers) + f.length))
 }
 
+// writeFrames writes the next frames, and returns the result of writeBuffers. It requires
+// the right to write and s.mutex, which it releases during the system call.
+func (s *session) writeFrames(c *connection) (isComplete bool) {
+	s.collectFrames(c)
+	s.channel.queue.pin()
+	s.mutex.Unlock()
+	isComplete = c.writeBuffers()
+	s.mutex.Lock()
+	s.channel.queue.unpin()
+	return isComplete
+}
+
 // hasFrames requires s.mutex.
 func (s *session) hasFrames(c *connection) bool {
 	return c == s.connection && (len(c.datagrams) > 0 || s.channel.hasFrame())
@@ -169,11 +181,7 @@ func (s *session) flushFrames() {
 	}
 	c.isWriting = true
 	if s.channel.path.isDegraded || s.channel.queue.end-s.channel.sendOffset <= maxFrameBytes {
-		s.collectFrames(c)
-		s.mutex.Unlock()
-		isComplete := c.writeBuffers()
-		s.mutex.Lock()
-		if isComplete && !s.hasFrames(c) {
+		if s.writeFrames(c) && !s.hasFrames(c) {
 			c.isWriting = false
 			return
 		}
@@ -194,14 +202,11 @@ func (s *session) runWriter(c *connection) {
 				return
 			}
 			s.mutex.Lock()
-			if isWriting = s.hasFrames(c); isWriting {
-				s.collectFrames(c)
+			isWriting = s.hasFrames(c)
+			if c.isWriting = isWriting; isWriting {
+				s.writeFrames(c)
 			}
-			c.isWriting = isWriting
 			s.mutex.Unlock()
-			if isWriting {
-				c.writeBuffers()
-			}
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/pool"
 )
 
 func TestReplayWindowMatchesSet(t *testing.T) {
@@ -39,7 +41,7 @@ func TestReassemblerAcceptsAnyOrderAndOverlap(t *testing.T) {
 			queue.push(0, [][]byte{message})
 		}
 		var actual [][]byte
-		r := reassembler{deliver: func(message []byte) { actual = append(actual, message) }}
+		r := reassembler{deliver: func(message *pool.Buffer) { actual = append(actual, message.Data) }}
 		for r.offset < queue.end {
 			offset := min(r.offset-min(r.offset, 1000)+random.Uint64N(1<<random.IntN(21)), queue.end-1)
 			length := 1 + random.IntN(min(int(queue.end-offset), 1<<random.IntN(16)))
@@ -88,7 +90,7 @@ func FuzzPacket(f *testing.F) {
 	f.Add(codec.appendPacket(nil, &packet{number: 1, kind: kindPing, largest: 20, receivedOffset: 5000, bitmap: [bitmapWords]uint64{3: 1<<20 | 0xf0}}),
 		codec.appendPacket(nil, &packet{number: 2, kind: kindData, largest: 9}, []byte{1, 0, 0, 0, 7}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		c, r := newChannel(0, DefaultMaxQueuedBytes), reassembler{deliver: func([]byte) {}}
+		c, r := newChannel(0, DefaultMaxQueuedBytes), reassembler{deliver: (*pool.Buffer).Release}
 		c.enqueue(0, [][]byte{make([]byte, 30000)})
 		c.switchToUDP(0)
 		for index, data := range [][]byte{nil, first, second} {
@@ -134,7 +136,7 @@ func FuzzFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte, hasChecksums bool) {
 		deliveredBytes := 0
-		r := reassembler{deliver: func(message []byte) { deliveredBytes += len(message) }}
+		r := reassembler{deliver: func(message *pool.Buffer) { deliveredBytes += len(message.Data) }}
 		for reader := bufio.NewReaderSize(bytes.NewReader(data), readBufferBytes); ; {
 			decoded, payload, err := readFrame(reader, hasChecksums)
 			if err != nil || r.add(decoded.offset, payload) != nil {

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"steadykv/internal/pool"
 )
 
 const (
@@ -29,10 +31,10 @@ type recorder struct {
 	rejections []Rejection
 }
 
-func (r *recorder) HandleMessage(_ uint64, message []byte) {
+func (r *recorder) HandleMessage(_ uint64, message *pool.Buffer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.messages = append(r.messages, message)
+	r.messages = append(r.messages, message.Data)
 }
 
 func (r *recorder) HandleReset(uint64) {

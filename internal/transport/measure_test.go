@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/wait"
 )
 
@@ -45,7 +46,9 @@ type echoHandler struct {
 	samples   [measuredStop][]time.Duration
 }
 
-func (h *echoHandler) HandleMessage(from uint64, message []byte) {
+func (h *echoHandler) HandleMessage(from uint64, buffer *pool.Buffer) {
+	defer buffer.Release()
+	message := buffer.Data
 	switch kind := message[0]; kind {
 	case measuredRequest:
 		h.transport.Send(from, append([]byte{measuredReply}, message[1:measuredHeaderBytes]...))

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"steadykv/internal/pool"
 )
 
 const (
@@ -22,11 +24,12 @@ type byteRange struct{ start, end uint64 }
 // reassembler turns ranges of the stream, in any order and with any overlap,
 // into messages. Bytes that arrive in order are copied once.
 type reassembler struct {
-	deliver func(message []byte)
+	deliver func(message *pool.Buffer)
 	offset  uint64 // every byte below it has been consumed
 
-	prefix  []byte // the incomplete length prefix
-	message []byte // the incomplete message; its capacity is its final length
+	prefix       []byte       // the incomplete length prefix
+	message      *pool.Buffer // the incomplete message, or nil
+	missingBytes int          // of message
 
 	ring    []byte      // early bytes by offset; the length is a power of two
 	pending []byteRange // the valid parts of ring: sorted, disjoint, above offset
@@ -106,18 +109,11 @@ func (r *reassembler) consume(data []byte) error {
 			if length <= 0 || length > MaxMessageBytes {
 				return fmt.Errorf("message length %d is outside [1, %d]", length, MaxMessageBytes)
 			}
-			r.prefix = r.prefix[:0]
-			if length <= len(data) {
-				// Unlike make, Clone does not zero the memory first.
-				r.deliver(slices.Clone(data[:length]))
-				data = data[length:]
-				continue
-			}
-			r.message = make([]byte, 0, length)
+			r.prefix, r.message, r.missingBytes = r.prefix[:0], pool.Get(length), length
 		}
-		count := min(len(data), cap(r.message)-len(r.message))
-		r.message, data = append(r.message, data[:count]...), data[count:]
-		if len(r.message) == cap(r.message) {
+		count := min(len(data), r.missingBytes)
+		r.message.Data, data = append(r.message.Data, data[:count]...), data[count:]
+		if r.missingBytes -= count; r.missingBytes == 0 {
 			r.deliver(r.message)
 			r.message = nil
 		}

@@ -1,6 +1,11 @@
 package transport
 
-import "time"
+import (
+	"sync"
+	"time"
+
+	"steadykv/internal/pool"
+)
 
 const (
 	// maxTrackedPackets bounds the record of sent packets. The oldest is
@@ -19,6 +24,33 @@ type segment struct {
 	attempts       int // rounds of transmission; the copies of one round count once
 	copiesInFlight int
 	isFinished     bool // acknowledged, or left to TCP
+	// referenceCount counts the pointers in sentPacket, lostSegments and channel.repeated.
+	referenceCount int
+}
+
+var segmentPool = sync.Pool{New: func() any { return new(segment) }}
+
+// newSegment returns a segment with one reference.
+func newSegment(offset uint64, length int) *segment {
+	data := segmentPool.Get().(*segment)
+	*data = segment{offset: offset, length: length, referenceCount: 1}
+	return data
+}
+
+func (s *segment) addReference() *segment {
+	s.referenceCount++
+	return s
+}
+
+// dropReference accepts nil.
+func (s *segment) dropReference() {
+	if s == nil {
+		return
+	}
+	if s.referenceCount--; s.referenceCount == 0 {
+		*s = segment{}
+		segmentPool.Put(s)
+	}
 }
 
 type packetState byte
@@ -39,14 +71,14 @@ type sentPacket struct {
 // lost once a later one is acknowledged and the reordering window has passed.
 // Datagrams and pings therefore measure a link whose data uses TCP.
 type lossDetector struct {
-	packets       []sentPacket
+	packets       pool.Queue[sentPacket]
 	firstNumber   uint64 // the number of packets[0]
 	cursor        uint64 // no packet below it is in flight
 	largest       uint64 // the largest acknowledged number
 	largestSentAt time.Duration
 
 	inFlightBytes    int
-	lostSegments     []*segment // awaiting retransmission, oldest loss first
+	lostSegments     pool.Queue[*segment] // awaiting retransmission, oldest loss first
 	reorderingWindow time.Duration
 	// reorderingDecayAt limits the decay of reorderingWindow to one step for each round trip with loss.
 	reorderingDecayAt time.Duration
@@ -82,19 +114,21 @@ func (d *lossDetector) getSchedulingDelay() time.Duration {
 	return 0
 }
 
-func (d *lossDetector) getNextNumber() uint64 { return d.firstNumber + uint64(len(d.packets)) }
+func (d *lossDetector) getNextNumber() uint64 { return d.firstNumber + uint64(d.packets.Len()) }
 
-func (d *lossDetector) getPacket(number uint64) *sentPacket { return &d.packets[number-d.firstNumber] }
+func (d *lossDetector) getPacket(number uint64) *sentPacket {
+	return &d.packets.Items()[number-d.firstNumber]
+}
 
-// recordSend returns the number for a new packet. data is nil if it has none.
+// recordSend returns the number for a new packet. It takes over a reference to data, which is nil if the packet has none.
 func (d *lossDetector) recordSend(now time.Duration, data *segment) uint64 {
-	if len(d.packets) == maxTrackedPackets {
-		if d.packets[0].state == stateInFlight {
-			d.resolvePacket(&d.packets[0], stateLost)
+	if d.packets.Len() == maxTrackedPackets {
+		if d.packets.Items()[0].state == stateInFlight {
+			d.resolvePacket(&d.packets.Items()[0], stateLost)
 		}
 		d.discardPackets(d.firstNumber + 1)
 	}
-	d.packets = append(d.packets, sentPacket{sentAt: now, segment: data})
+	d.packets.Push(sentPacket{sentAt: now, segment: data})
 	d.sentCount++
 	if data != nil {
 		data.copiesInFlight++
@@ -106,8 +140,11 @@ func (d *lossDetector) recordSend(now time.Duration, data *segment) uint64 {
 
 func (d *lossDetector) discardPackets(below uint64) {
 	if below > d.firstNumber {
-		clear(d.packets[:below-d.firstNumber])
-		d.packets = d.packets[below-d.firstNumber:]
+		count := int(below - d.firstNumber)
+		for _, sent := range d.packets.Items()[:count] {
+			sent.segment.dropReference()
+		}
+		d.packets.DropFirst(count)
 		d.firstNumber, d.cursor = below, max(d.cursor, below)
 	}
 }
@@ -131,7 +168,7 @@ func (d *lossDetector) resolvePacket(sent *sentPacket, state packetState) {
 	d.inFlightBytes -= data.length + dataOverheadBytes
 	d.congestion.recordOutcome(state == stateLost)
 	if state == stateLost && data.copiesInFlight == 0 && !data.isFinished {
-		d.lostSegments = append(d.lostSegments, data)
+		d.lostSegments.Push(data.addReference())
 	}
 }
 
@@ -191,18 +228,20 @@ func (d *lossDetector) detectLosses(now time.Duration) {
 
 // peekLostSegment returns the next segment to retransmit, or nil.
 func (d *lossDetector) peekLostSegment(acknowledgedOffset uint64) *segment {
-	for ; len(d.lostSegments) > 0; d.lostSegments = d.lostSegments[1:] {
-		if data := d.lostSegments[0]; !data.isFinished && data.offset+uint64(data.length) > acknowledgedOffset {
+	for ; d.lostSegments.Len() > 0; d.lostSegments.DropFirst(1) {
+		data := d.lostSegments.Items()[0]
+		if !data.isFinished && data.offset+uint64(data.length) > acknowledgedOffset {
 			return data
 		}
+		data.dropReference()
 	}
 	return nil
 }
 
 // abandonSegments stops the retransmission of everything sent so far.
 func (d *lossDetector) abandonSegments() {
-	for index := range d.packets {
-		d.packets[index].segment = nil
+	for index := range d.packets.Items() {
+		d.packets.Items()[index].segment = nil
 	}
-	d.lostSegments, d.inFlightBytes = nil, 0
+	d.lostSegments, d.inFlightBytes = pool.Queue[*segment]{}, 0
 }

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/wait"
 )
 
@@ -86,7 +86,7 @@ func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDial
 			return nil, err
 		}
 	}
-	s.reassembler.deliver = func(message []byte) { l.handler.HandleMessage(l.peer, message) }
+	s.reassembler.deliver = func(message *pool.Buffer) { l.handler.HandleMessage(l.peer, message) }
 	s.timer = time.NewTimer(0)
 	s.ctx, s.cancel = context.WithCancelCause(l.ctx)
 	return s, nil
@@ -291,7 +291,7 @@ func (s *session) deliverPayload(isDatagram bool, offset uint64, payload []byte)
 		return
 	}
 	if isDatagram {
-		s.link.handler.HandleMessage(s.link.peer, slices.Clone(payload))
+		s.link.handler.HandleMessage(s.link.peer, pool.Clone(payload))
 		return
 	}
 	// Publishing the offset first lets the handler's reply acknowledge the message.

@@ -251,9 +251,7 @@ func (t *Transport) findSession(token uint64) *session {
 // Send queues one message, the concatenation of parts, on the sequenced channel.
 // Delivery is reliable and ordered while the session lasts. Send does not
 // block. It returns false if there is no session, the queue is full, or the
-// message is empty or exceeds MaxMessageBytes. The bytes are retained and must not
-// change afterwards; they may be shared between peers. The parts slice itself
-// is not retained.
+// message is empty or exceeds MaxMessageBytes. It does not retain parts.
 func (t *Transport) Send(to uint64, parts ...[]byte) bool {
 	l := t.getLink(to)
 	if l == nil {

@@ -34,7 +34,7 @@ func (l *Log) ReadValue(address uint64, destination []byte) error {
 	}
 	l.mutex.Lock()
 	if data, ok := l.findBuffered(address); ok {
-		l.mutex.Unlock()
+		defer l.mutex.Unlock() // The caller of Append may reuse data once it is synced.
 		if len(data) < len(destination) {
 			return fmt.Errorf("read %d bytes at address %#x: the record ends after %d", len(destination), address, len(data))
 		}

@@ -20,6 +20,7 @@ import (
 
 	"steadykv/internal/api"
 	"steadykv/internal/localcluster"
+	"steadykv/internal/pool"
 	"steadykv/internal/testcert"
 	"steadykv/internal/transport"
 	"steadykv/test/harness"
@@ -30,7 +31,7 @@ var rejectedPacketsPattern = regexp.MustCompile(`\nsteadykv_network_peer_rejecte
 // ignoredEvents is the handler of a transport that only dials services.
 type ignoredEvents struct{}
 
-func (ignoredEvents) HandleMessage(uint64, []byte)                {}
+func (ignoredEvents) HandleMessage(uint64, *pool.Buffer)          {}
 func (ignoredEvents) HandleReset(uint64)                          {}
 func (ignoredEvents) HandleRejection(uint64, transport.Rejection) {}
 
