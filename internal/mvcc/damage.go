@@ -146,7 +146,7 @@ func (s *Store) ListUnavailableValues() (values []*ValueError) {
 // fetchTransferValues is fetchValues for a catch-up chunk, in which a value that
 // no peer supplies fails its checksum. See ChunkValueError.
 func (s *Store) fetchTransferValues(items []item) error {
-	err := s.fetchAvailableValues(items)
+	err := s.fetchAvailableValues(items, &byteBuffer{})
 	for i := 0; i < len(items) && err == nil; i++ {
 		if it := &items[i]; it.needsFetch() {
 			it.stored = make([]byte, it.record.length)

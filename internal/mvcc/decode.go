@@ -48,7 +48,7 @@ func (s *Store) convertItems(items []item, includeValues bool, onLostValue func(
 	// Only the caller reads the disk, so the order of disk reads is deterministic.
 	err := s.decodeValues(items, messages)
 	if err == nil && !areDecoded(items) {
-		if err = s.fetchAvailableValues(items); err == nil {
+		if err = s.fetchAvailableValues(items, &byteBuffer{}); err == nil {
 			err = s.decodeValues(items, messages)
 		}
 		for i := 0; i < len(items) && err == nil; i++ {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"steadykv/internal/pool"
 )
 
 // versionOverheadBytes is the size that Stats charges for a version's metadata.
@@ -107,7 +109,7 @@ type index struct {
 	// unlinkedIDs are the versions from insertPrevious that await a skip link, by ascending rank.
 	unlinkedIDs []uint32
 
-	recentValues []recentValue
+	recentValues pool.Queue[recentValue]
 	recentBytes  int64
 	// maxRecentBytes is negative if values must never be evicted.
 	maxRecentBytes int64
@@ -348,9 +350,9 @@ func (x *index) queueEviction(versionID, length uint32) {
 		return
 	}
 	cost := max(length, minRecentValueCost)
-	x.recentValues = append(x.recentValues, recentValue{versionID, cost})
-	for x.recentBytes += int64(cost); x.recentBytes > x.maxRecentBytes; x.recentValues = x.recentValues[1:] {
-		oldest := x.recentValues[0]
+	x.recentValues.Push(recentValue{versionID, cost})
+	for x.recentBytes += int64(cost); x.recentBytes > x.maxRecentBytes; x.recentValues.DropFirst(1) {
+		oldest := x.recentValues.Items()[0]
 		x.recentBytes -= int64(oldest.cost)
 		// The ID may have been trimmed and reused since it was queued.
 		if version := x.versions.get(oldest.versionID); version.keyID != 0 && x.keys.get(version.keyID).latestID != oldest.versionID {

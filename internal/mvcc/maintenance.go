@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/pool"
 )
 
 // recordsPerWork is the number of version records that a sequential scan reads
@@ -137,11 +139,19 @@ func (s *Store) LoadValuesStep() (bool, error) {
 		}
 	}
 	x.end()
-	return true, ignoreTrimmedVersion(s.updateVersions(items, nil, s.installValue, func() {
+	scratch, buffer := s.getStepBuffer()
+	defer scratch.Release()
+	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, nil, s.installValue, func() {
 		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 {
 			s.setLoader(nil)
 		}
 	}))
+}
+
+// getStepBuffer returns space for the values of one step, which is valid until scratch is released.
+func (s *Store) getStepBuffer() (scratch *pool.Buffer, buffer byteBuffer) {
+	scratch = pool.Get(2 * s.config.StepBytes)
+	return scratch, byteBuffer{unused: scratch.Data[:cap(scratch.Data)]}
 }
 
 // installValue makes it.stored, the value of version, resident if it is still the key's current value.
@@ -162,8 +172,8 @@ func ignoreTrimmedVersion(err error) error {
 // updateVersions fetches the values of items and calls prepare (unless nil) for
 // each with no lock held. Then, under the write lock, it calls update for each
 // version that still exists, and finish. It skips unavailable values.
-func (s *Store) updateVersions(items []item, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
-	if err := s.fetchAvailableValues(items); err != nil {
+func (s *Store) updateVersions(items []item, buffer *byteBuffer, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
+	if err := s.fetchAvailableValues(items, buffer); err != nil {
 		return err
 	}
 	for i := 0; i < len(items) && prepare != nil; i++ {
@@ -199,6 +209,8 @@ type Relocator struct {
 	// A put with ignore_value copies an old address into a new record, possibly
 	// behind nextID. So the revisions from nextRevision on are checked last.
 	nextRevision int64
+	// items is scratch space.
+	items []item
 }
 
 // NewRelocator returns a scan that copies every value whose address shouldMove
@@ -215,8 +227,10 @@ func (r *Relocator) Step() (isDone bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	var items []item
-	size, next := 0, *r
+	var scratch *pool.Buffer
+	scratch, x.buffer = s.getStepBuffer()
+	defer scratch.Release()
+	items, size, next := r.items[:0], 0, *r
 	collect := func(version *versionRecord) {
 		if version.length > 0 && (version.condition != conditionIntact || r.shouldMove(version.address)) {
 			items = append(items, x.copyItem(version, true))
@@ -242,11 +256,11 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		isDone = len(items) == 0 && next.nextRevision > s.Revision() && s.pendingChanges == 0
 	}
 	x.end()
-	if len(items) == 0 {
+	if next.items = items; len(items) == 0 {
 		*r = next
 		return isDone, nil
 	}
-	return false, ignoreTrimmedVersion(s.updateVersions(items, func(it *item) (err error) {
+	return false, ignoreTrimmedVersion(s.updateVersions(items, &x.buffer, func(it *item) (err error) {
 		it.record.address, err = r.write(it.stored)
 		return err
 	}, s.moveValue, func() { *r = next }))

@@ -145,7 +145,7 @@ func (s *Store) ServeValues(request []byte) (response []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	damaged, err := s.readLocalValues(items)
+	damaged, err := s.readLocalValues(items, &byteBuffer{})
 	if err != nil {
 		return nil, err
 	}

@@ -49,7 +49,7 @@ type ValueReader interface {
 }
 
 // ValueWriter persists a copy of stored and returns its address, which must be
-// readable at once.
+// readable at once. It must not retain stored.
 type ValueWriter func(stored []byte) (address uint64, err error)
 
 // Config configures a Store. Zero sizes select the defaults.

@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/pool"
 	"steadykv/internal/vfs"
 )
 
@@ -141,7 +142,7 @@ func (it *item) needsFetch() bool { return it.stored == nil && it.record.length 
 // fetchValues sets the stored value of every item. The caller holds no lock.
 // It fails with ErrGRPCCompacted if a value was compacted and its space freed.
 func (s *Store) fetchValues(items []item) error {
-	err := s.fetchAvailableValues(items)
+	err := s.fetchAvailableValues(items, &byteBuffer{})
 	for i := 0; i < len(items) && err == nil; i++ {
 		if items[i].needsFetch() {
 			err = s.newValueError(&items[i], ErrDamaged)
@@ -151,8 +152,9 @@ func (s *Store) fetchValues(items []item) error {
 }
 
 // fetchAvailableValues is fetchValues, but skips the damaged values that no peer supplies.
-func (s *Store) fetchAvailableValues(items []item) error {
-	damaged, err := s.readLocalValues(items)
+// buffer receives the values that come from the disk.
+func (s *Store) fetchAvailableValues(items []item, buffer *byteBuffer) error {
+	damaged, err := s.readLocalValues(items, buffer)
 	if len(damaged) > 0 {
 		s.fetchFromPeers(damaged)
 		s.recordConditions(damaged)
@@ -161,7 +163,7 @@ func (s *Store) fetchAvailableValues(items []item) error {
 }
 
 // readLocalValues sets the stored value of every item but those that it returns.
-func (s *Store) readLocalValues(items []item) (damaged []*item, err error) {
+func (s *Store) readLocalValues(items []item, buffer *byteBuffer) (damaged []*item, err error) {
 	var onDisk []*item
 	for i := range items {
 		if it := &items[i]; it.needsFetch() {
@@ -175,9 +177,9 @@ func (s *Store) readLocalValues(items []item) (damaged []*item, err error) {
 	}
 	slices.SortFunc(onDisk, func(a, b *item) int { return cmp.Compare(a.record.address, b.record.address) })
 	for len(onDisk) > 0 {
-		count := s.readSpan(onDisk)
+		count := s.readSpan(onDisk, buffer)
 		for _, it := range onDisk[:count] {
-			if err := s.readValue(it); err != nil {
+			if err := s.readValue(it, buffer); err != nil {
 				return nil, err
 			}
 			if it.needsFetch() {
@@ -212,7 +214,7 @@ func (s *Store) refreshItem(it *item) bool {
 
 // readSpan tries to read a prefix of items, which are in address order, with
 // one disk read. It returns the length of that prefix.
-func (s *Store) readSpan(items []*item) (count int) {
+func (s *Store) readSpan(items []*item, buffer *byteBuffer) (count int) {
 	start := items[0].record.address
 	end := start
 	for _, it := range items {
@@ -225,13 +227,15 @@ func (s *Store) readSpan(items []*item) (count int) {
 	if count <= 1 || s.config.Values == nil {
 		return 1
 	}
-	span := make([]byte, end-start)
+	scratch := pool.Get(int(end - start))
+	defer scratch.Release()
+	span := scratch.Data[:end-start]
 	if s.config.Values.ReadValue(start, span) != nil {
 		return count
 	}
 	for _, it := range items[:count] {
 		if stored := span[it.record.address-start:][:it.record.length]; verifyStoredValue(stored, it.record.digest) == nil {
-			it.stored = slices.Clone(stored)
+			it.stored = buffer.clone(stored)
 		}
 	}
 	return count
@@ -239,11 +243,11 @@ func (s *Store) readSpan(items []*item) (count int) {
 
 // readValue reads one value if it is still missing, following relocations. If
 // the value is damaged, it only sets the item's condition.
-func (s *Store) readValue(it *item) error {
+func (s *Store) readValue(it *item, buffer *byteBuffer) error {
 	for it.needsFetch() {
 		address, err := it.record.address, ErrDamaged
 		if s.config.Values != nil {
-			stored := make([]byte, it.record.length)
+			stored := buffer.allocate(int(it.record.length))
 			if err = s.config.Values.ReadValue(address, stored); err == nil {
 				err = verifyStoredValue(stored, it.record.digest)
 			}

@@ -88,6 +88,7 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 		cause: cause, revision: s.machine.Store().Revision(), started: s.config.Now(), blocks: blockWriter{file: file, checksum: baseFormatVersion},
 		usage: map[uint32]*segmentUsage{}, hasTransferred: s.maintenance.hasTransferred,
 	}
+	c.blocks.unwritten, c.blocks.buffer = s.maintenance.lastBlocks.unwritten[:0], s.maintenance.lastBlocks.buffer
 	s.maintenance.checkpoint, s.maintenance.hasTransferred = c, false
 	if cause == causeGarbage {
 		s.log.StartSegment() // the segment in which replay starts cannot be freed
@@ -219,7 +220,7 @@ func (s *Storage) closeCheckpointWriter() {
 			c.scan.Close()
 		}
 		c.blocks.file.Close() // synced already, or abandoned
-		s.maintenance.checkpoint = nil
+		s.maintenance.checkpoint, s.maintenance.lastBlocks = nil, c.blocks
 	}
 }
 

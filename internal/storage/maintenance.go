@@ -45,6 +45,8 @@ type maintenanceState struct {
 	release      releaseState
 	verification checkpointVerification
 	repair       repairState
+	// lastBlocks passes its buffers to the next checkpoint.
+	lastBlocks blockWriter
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
 	repairedValueCount atomic.Int64
 	// deferredVictims are the segments that exceeded the last cleaning budget.
