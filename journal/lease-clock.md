@@ -23,7 +23,8 @@ A process sees only samples. After a late step it cannot know when the pause beg
 | Lower the cap to one tick | Not built. Each pause still counts for up to 10 ms. |
 | Restart every TTL after any late step | Not built. One late step per TTL keeps an abandoned lease for ever. |
 | Leave out late gaps, and silences of the quorum longer than a heartbeat plus 20 ms (before commit 7f151e2) | With repeated 45 ms pauses of the followers, 26 of 200 simulator seeds failed. With `--heartbeat-interval=100` the limit is 120 ms. |
-| The same, with a confirmation round at each tick and a limit of 25 ms (chosen) | No early expiry in 200 seeds of each of six pause patterns. |
+| The same, with a confirmation round at each tick and a limit of 25 ms | No early expiry in 200 seeds of each of six pause patterns. On long lossy links [no lease expired](restart-review.md). |
+| The same, with a heartbeat in place of that round (chosen) | No early expiry in 100 seeds of each pattern. |
 
 The third option passed on one seed and was landed. The wrong guess was that an outage longer than the limit is always seen: an answer
 that is delayed in transit arrives during the outage and shortens the silence. Without jitter, none of the 200 seeds expired a lease early.
@@ -33,10 +34,10 @@ one outage that is too short to see. A pause longer than the election timeout st
 
 ## Cost and limit
 
-While leases exist, the leader exchanges up to 100 more messages a second with each voter. On a busy machine, expiries are later. The table has
+While leases exist, the leader sends each peer 100 heartbeats a second instead of 50. On a busy machine, expiries are later. The table has
 the time until an abandoned 5 s lease expired, with three members and busy loops pinned to two cores of a machine under other load. The runs alternated.
 
-| Busy loops | 0.2.0 | Chosen |
+| Busy loops | 0.2.0 | With rounds |
 |---|---|---|
 | 0 | 5.02, 5.01, 5.01 s | 5.08, 5.07, 5.07 s |
 | 16 | 5.05, 5.04, 5.04 s | 6.07, 5.48, 6.14 s |

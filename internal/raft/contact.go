@@ -16,3 +16,6 @@ func (c *Core) MeasureQuorumSilence(now time.Duration) time.Duration {
 	c.advanceClock(now)
 	return c.clock - c.getQuorumContactTime()
 }
+
+// RequestHeartbeats makes a leader send its heartbeats at the next Tick, even if they are not due.
+func (c *Core) RequestHeartbeats() { c.leader.nextHeartbeatTime = 0 }

@@ -8,10 +8,10 @@ func newLeaseClock() lease.Clock {
 	return lease.Clock{MaxStepGap: TickInterval * 3 / 2, MaxSilence: TickInterval * 5 / 2}
 }
 
-// pollQuorum makes the voters answer, even if they are idle. Heartbeats are too
-// rare to reveal a short outage to the lease clock.
+// pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long
+// to reveal a short outage. The sequenced channel would not do: with loss it delivers only in bursts.
 func (r *Replica) pollQuorum() {
 	if r.keeper.Len() > 0 {
-		r.core.RequestConfirmation()
+		r.core.RequestHeartbeats()
 	}
 }

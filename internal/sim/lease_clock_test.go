@@ -50,7 +50,15 @@ func TestLeasesExpireWhileMostStepsAreLate(t *testing.T) {
 	}
 }
 
-func TestLeasesExpireWithRareHeartbeatsOnLongLinks(t *testing.T) {
+func TestLeasesExpireWithRareHeartbeatsOnLongLinks(t *testing.T) { requireTimelyExpiry(t, 0) }
+
+// With packet loss, TCP delivers one burst after each retransmission.
+func TestLeasesExpireWhileChannelsDeliverInBursts(t *testing.T) {
+	requireTimelyExpiry(t, 95*time.Millisecond)
+}
+
+// requireTimelyExpiry stalls every sequenced channel for stallDuration in each 100 ms.
+func requireTimelyExpiry(t *testing.T, stallDuration time.Duration) {
 	result := runScenario(1, Options{}, func(s *simulation) {
 		p := &s.parameters
 		p.founderCount, p.raft.HeartbeatInterval, p.raft.ElectionTimeout = 3, 200*time.Millisecond, time.Second
@@ -63,7 +71,14 @@ func TestLeasesExpireWithRareHeartbeatsOnLongLinks(t *testing.T) {
 		}
 		s.findLeader().submitGrant()
 		client := s.workload.leases[0]
-		if s.runFor(client.ttl + time.Second); client.expiry == nil {
+		for end := s.now + client.ttl + time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
+			for _, sender := range s.hosts {
+				for _, receiver := range s.hosts {
+					sender.getLink(receiver.id).channelStalledUntil = s.now + stallDuration
+				}
+			}
+		}
+		if client.expiry == nil {
 			s.fail("scenario", "the lease of an idle cluster exists 1 s after its TTL")
 		}
 	})
