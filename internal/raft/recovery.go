@@ -230,7 +230,7 @@ func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
 // skipTerms precedes an election with old disks. The wall clock orders two such elections that
 // start from the same copy. Otherwise one member of the first could depose the majority of the second.
 func (c *Core) skipTerms() {
-	clockTerm := uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro()))
+	clockTerm := uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and the term rises even if this one steps.
 	c.term = max(c.term+minSkippedTerms+c.config.Random.Uint64N(minSkippedTerms), clockTerm)
 }
 
