@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // valueSeedDivisor scales -seeds for TestDamagedValuesUnderRandomFaults.
@@ -83,6 +84,13 @@ func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
 	keepLog := func(p *parameters) { p.keyCount, p.raft.MaxLogBytes = 48, 8<<20 }
 	counters := runConfigured(t, 3, keepLog, func(s *simulation) {
 		leader := s.findLeader()
+		s.waitUntil("a current value can be damaged", func() bool {
+			_, values := s.listDamageableValues()
+			current := s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision)
+			return slices.ContainsFunc(current, func(keyValue *mvccpb.KeyValue) bool { return containsValue(values, keyValue.Value) })
+		})
+		// No client may replace that value before it is compared.
+		s.workload.isPaused = true
 		segments, values := s.listDamageableValues()
 		s.faults.values.repairable = values
 		followers := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader.host })
@@ -100,6 +108,7 @@ func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
 			s.waitUntil("the member is promoted", func() bool { return h.process.status.IsPromoted })
 		}
 		leader.submitCompares()
+		s.workload.isPaused = false
 		s.runFor(500 * time.Millisecond)
 		leader.submitCompaction(s.oracle.model.revision)
 		s.runFor(500 * time.Millisecond)

@@ -22,6 +22,8 @@ const firstKey, endKey = "key/", "key0"
 // workload is the clients. They are open loop, and choose a member for each request.
 type workload struct {
 	isStopped bool
+	// isPaused skips the requests of repeatRequest until it is cleared.
+	isPaused bool
 	// writes has every write by its command, which is unique.
 	writes   map[string]*write
 	leases   []*leaseClient
@@ -68,7 +70,7 @@ func (s *simulation) startWorkload() {
 // repeatRequest calls submit on random members until the workload stops.
 func (s *simulation) repeatRequest(meanInterval time.Duration, submit func(*process)) {
 	s.repeat(meanInterval, func() bool {
-		if p := s.chooseServer(); p != nil && !s.workload.isStopped {
+		if p := s.chooseServer(); p != nil && !s.workload.isStopped && !s.workload.isPaused {
 			submit(p)
 			p.finishStep()
 		}
