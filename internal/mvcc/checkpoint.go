@@ -42,14 +42,19 @@ type keyCodec struct {
 	key []byte
 }
 
+// countSharedBytes returns the length of the longest common prefix of a and b.
+func countSharedBytes(a, b []byte) (count int) {
+	if bytes.HasPrefix(b, a) {
+		return len(a)
+	}
+	for limit := min(len(a), len(b)); count < limit && a[count] == b[count]; {
+		count++
+	}
+	return count
+}
+
 func (c *keyCodec) appendKey(destination, key []byte) []byte {
-	shared := 0
-	if bytes.Equal(key, c.key) {
-		shared = len(key)
-	}
-	for limit := min(len(key), len(c.key)); shared < limit && key[shared] == c.key[shared]; {
-		shared++
-	}
+	shared := countSharedBytes(c.key, key)
 	c.key = append(c.key[:shared], key[shared:]...)
 	return wire.AppendBytes(binary.AppendUvarint(destination, uint64(shared)), key[shared:])
 }

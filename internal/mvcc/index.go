@@ -83,8 +83,9 @@ type keyRecord struct {
 	latestID uint32
 	hash     uint32
 	hashNext uint32
-	// leaseNext and leasePrevious link the live keys of one lease.
-	leaseNext, leasePrevious uint32
+	// leaseOffset is the key's index in the leaseList of its lease, if it has one.
+	leaseOffset uint32
+	leafID      uint32 // see keyTree
 }
 
 // recentValue is a superseded value in the queue for eviction.
@@ -104,8 +105,8 @@ type index struct {
 	keySeed  maphash.Seed
 	// timeline finds a version by changeID. Unlike an ordered structure it takes
 	// inserts in any order in constant time, which loading and catch-up need.
-	timeline   hashIndex
-	leaseHeads map[int64]uint32
+	timeline hashIndex
+	leases   *leaseIndex // Store.leaseIndex
 	// unlinkedIDs are the versions from insertPrevious that await a skip link, by ascending rank.
 	unlinkedIDs []uint32
 
@@ -127,9 +128,11 @@ type index struct {
 	liveHash uint64
 }
 
-func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64) {
+func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, leases *leaseIndex) {
 	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, damagedCounter: damagedCounter, loggedValues: map[uint64][]byte{}}
-	x.tree.getKey, x.tree.prefetch = x.getKey, x.prefetchKeys
+	leases.reset()
+	x.leases = leases
+	x.tree.keys, x.tree.getKey, x.tree.prefetch = &x.keys, x.getKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)
 		return key.hash, &key.hashNext
@@ -236,6 +239,12 @@ func (x *index) pushVersion(keyID uint32, key []byte, record *versionRecord) *ve
 	if keyID == 0 {
 		return x.addKey(key, record, false)
 	}
+	x.moveLease(keyID, x.getLatest(keyID).lease, record.lease)
+	return x.supersedeLatest(keyID, record)
+}
+
+// supersedeLatest is pushVersion for an existing key, without the change of its lease's list.
+func (x *index) supersedeLatest(keyID uint32, record *versionRecord) *versionRecord {
 	head := x.keys.get(keyID)
 	supersededID := head.latestID
 	superseded := x.versions.get(supersededID)
@@ -243,7 +252,6 @@ func (x *index) pushVersion(keyID uint32, key []byte, record *versionRecord) *ve
 	id, version := x.addVersion(record)
 	head.latestID = id
 	x.linkLatest(version)
-	x.moveLease(keyID, superseded.lease, version.lease)
 	removed := x.removeLive(superseded)
 	if delta := x.addLive(version) - removed; delta != 0 {
 		x.tree.addLiveCount(keyID, delta)
@@ -279,7 +287,7 @@ func (x *index) removeKey(keyID uint32) {
 	x.moveLease(keyID, latest.lease, 0)
 	x.removeLive(latest)
 	x.freeVersion(head.latestID)
-	x.tree.remove(x.getKey(keyID))
+	x.tree.remove(keyID)
 	x.keyIndex.remove(keyID)
 	x.memory.free(head.bytes)
 	x.keys.free(keyID)

@@ -3,99 +3,134 @@ package mvcc
 import (
 	"bytes"
 	"slices"
+	"sync"
+
+	"steadykv/internal/keyrange"
 )
 
-// moveLease moves a key between the lists of two leases; 0 is no lease. A key
-// that stays attached keeps its position, which collectLeaseKeys relies on.
+// leaseList has the live keys of one lease, at least one, in no particular order.
+type leaseList struct {
+	keyIDs []uint32
+	// prefixLength is the length of a prefix, not always the longest, that all the keys share.
+	prefixLength int
+}
+
+// leaseIndex finds the keys of a lease. The map changes under both mutex and
+// Store.mutex, and is read under either. The elements of keyIDs need Store.mutex.
+type leaseIndex struct {
+	mutex sync.Mutex
+	lists map[int64]leaseList
+}
+
+func (l *leaseIndex) setList(leaseID int64, list leaseList) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(list.keyIDs) == 0 {
+		delete(l.lists, leaseID)
+	} else {
+		l.lists[leaseID] = list
+	}
+}
+
+func (l *leaseIndex) reset() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lists = map[int64]leaseList{}
+}
+
+// moveLease moves a key between the lists of two leases; 0 is no lease.
 func (x *index) moveLease(keyID uint32, from, to int64) {
-	if from == to {
-		return
+	if from != to && from != 0 {
+		x.detachKey(keyID, from)
 	}
-	key := x.keys.get(keyID)
-	if from != 0 {
-		if key.leaseNext != 0 {
-			x.keys.get(key.leaseNext).leasePrevious = key.leasePrevious
-		}
-		switch {
-		case key.leasePrevious != 0:
-			x.keys.get(key.leasePrevious).leaseNext = key.leaseNext
-		case key.leaseNext != 0:
-			x.leaseHeads[from] = key.leaseNext
-		default:
-			delete(x.leaseHeads, from)
-		}
-	}
-	if to != 0 {
-		if x.leaseHeads == nil {
-			x.leaseHeads = make(map[int64]uint32)
-		}
-		key.leasePrevious, key.leaseNext = 0, x.leaseHeads[to]
-		if key.leaseNext != 0 {
-			x.keys.get(key.leaseNext).leasePrevious = keyID
-		}
-		x.leaseHeads[to] = keyID
+	if from != to && to != 0 {
+		x.attachKey(keyID, to)
 	}
 }
 
-// leaseKey is a copy of a key that is attached to a lease.
-type leaseKey struct {
-	key   []byte
-	keyID uint32
+func (x *index) attachKey(keyID uint32, leaseID int64) {
+	list, key := x.leases.lists[leaseID], x.getKey(keyID)
+	if len(list.keyIDs) == 0 {
+		list.prefixLength = len(key)
+	} else {
+		list.prefixLength = countSharedBytes(x.getKey(list.keyIDs[0])[:list.prefixLength], key)
+	}
+	x.keys.get(keyID).leaseOffset, list.keyIDs = uint32(len(list.keyIDs)), append(list.keyIDs, keyID)
+	x.leases.setList(leaseID, list)
 }
 
-// collectLeaseKeys returns the keys of leaseID in no particular order. If the
-// applier runs meanwhile, it has at least the keys that stay attached, possibly
-// more than once.
-func (x *session) collectLeaseKeys(leaseID int64) (keys []leaseKey) {
-	for keyID := x.leaseHeads[leaseID]; keyID != 0; {
-		keys = append(keys, leaseKey{x.buffer.clone(x.getKey(keyID)), keyID})
-		if x.yieldIfDue() != nil {
-			return nil
+// detachKey moves other keys only to lower offsets, which scanLeaseKeys relies on.
+func (x *index) detachKey(keyID uint32, leaseID int64) {
+	list, offset := x.leases.lists[leaseID], x.keys.get(keyID).leaseOffset
+	if lastID := pop(&list.keyIDs); lastID != keyID {
+		list.keyIDs[offset], x.keys.get(lastID).leaseOffset = lastID, offset
+	}
+	if len(list.keyIDs) < cap(list.keyIDs)/4 {
+		list.keyIDs = slices.Clone(list.keyIDs)
+	}
+	x.leases.setList(leaseID, list)
+}
+
+// scanLeaseKeys calls visit for the keys of leaseID until it returns false. If the applier
+// runs meanwhile, it visits at least the keys that stay attached, possibly more than once.
+func (x *session) scanLeaseKeys(leaseID int64, visit func(key []byte) bool) {
+	for _, keyID := range slices.Backward(x.leases.lists[leaseID].keyIDs) {
+		version := x.getLatest(keyID)
+		if version.lease != leaseID {
+			version = x.findLiveVersion(keyID, x.baseRevision)
 		}
-		if x.getLatest(keyID).lease == leaseID {
-			keyID = x.keys.get(keyID).leaseNext
-		} else {
-			keys, keyID = keys[:0], x.leaseHeads[leaseID]
+		if version != nil && version.lease == leaseID && !visit(x.getKey(keyID)) || x.yieldIfDue() != nil {
+			return
 		}
 	}
-	return keys
 }
 
-func sortLeaseKeys(keys []leaseKey) {
-	slices.SortFunc(keys, func(a, b leaseKey) int { return bytes.Compare(a.key, b.key) })
-}
-
-// DeleteLeaseKeys deletes the keys of leaseID in one revision, in key order,
-// and returns their count.
-func (s *Store) DeleteLeaseKeys(leaseID int64) int {
-	x, err := s.beginSession(modeApply)
-	defer x.end()
-	if err != nil {
-		return 0
-	}
-	keys := x.collectLeaseKeys(leaseID)
-	if len(keys) == 0 || len(keys) > 1 && x.runUnlocked(func() { sortLeaseKeys(keys) }) != nil {
-		return 0
-	}
-	keyIDs := make([]uint32, len(keys))
-	for i := range keys {
-		keyIDs[i] = keys[i].keyID
-	}
-	if x.deleteKeys(keyIDs) != nil {
-		return 0
-	}
-	s.publish(x.baseRevision + 1)
-	return len(keys)
+// CountLeaseKeys returns the number of keys attached to leaseID. It does not wait for the store's lock.
+func (s *Store) CountLeaseKeys(leaseID int64) int {
+	s.leaseIndex.mutex.Lock()
+	defer s.leaseIndex.mutex.Unlock()
+	return len(s.leaseIndex.lists[leaseID].keyIDs)
 }
 
 // GetLeaseKeys returns the keys attached to leaseID, in key order.
 func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
+	keys = slices.Grow(keys, s.CountLeaseKeys(leaseID))
 	x, _ := s.beginSession(modeInspect) // a closed store has no keys
-	attached := x.collectLeaseKeys(leaseID)
+	x.scanLeaseKeys(leaseID, func(key []byte) bool {
+		keys = append(keys, x.buffer.clone(key))
+		return true
+	})
 	x.end()
-	sortLeaseKeys(attached)
-	for _, entry := range attached {
-		keys = append(keys, entry.key)
-	}
+	slices.SortFunc(keys, bytes.Compare)
 	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// AreLeaseKeysCovered reports whether isCovered holds for each key of leaseID. That takes
+// constant time if it holds for their common prefix. isCovered must be true for a range
+// only if it is for each key in it, and must not retain the range or call the store.
+func (s *Store) AreLeaseKeysCovered(leaseID int64, isCovered func(keyrange.Range) bool) bool {
+	x, _ := s.beginSession(modeInspect) // a closed store has no keys
+	defer x.end()
+	if list := x.leases.lists[leaseID]; len(list.keyIDs) > 1 && isCovered(makePrefixRange(x.getKey(list.keyIDs[0])[:list.prefixLength])) {
+		return true
+	}
+	areCovered := true
+	x.scanLeaseKeys(leaseID, func(key []byte) bool {
+		areCovered = isCovered(keyrange.Range{Key: key})
+		return areCovered
+	})
+	return areCovered
+}
+
+// makePrefixRange selects the keys that start with prefix.
+func makePrefixRange(prefix []byte) keyrange.Range {
+	for index, value := range slices.Backward(prefix) {
+		if value < 0xff {
+			return keyrange.Range{Key: prefix, End: append(prefix[:index:index], value+1)}
+		}
+	}
+	if len(prefix) == 0 {
+		prefix = []byte{0}
+	}
+	return makeOpenRange(prefix)
 }

@@ -45,7 +45,9 @@ func (s *Store) TrimStep() bool {
 	if !s.needsTrim() {
 		return false
 	}
+	s.markMutex.Lock()
 	x, err := s.beginSession(modeMaintain)
+	s.markMutex.Unlock()
 	defer x.end()
 	if err != nil {
 		return false

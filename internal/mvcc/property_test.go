@@ -196,7 +196,7 @@ func (c *modelChecker) checkRebuild() {
 func (c *modelChecker) checkNothingLeaks() {
 	c.subject.trim()
 	stats := c.subject.Stats()
-	if stats.Keys != 1 || stats.Versions != 1 || stats.ResidentBytes != 0 || stats.RetainedBytes != stats.CurrentBytes || len(c.subject.leaseHeads) != 0 {
+	if stats.Keys != 1 || stats.Versions != 1 || stats.ResidentBytes != 0 || stats.RetainedBytes != stats.CurrentBytes || len(c.subject.leases.lists) != 0 {
 		c.Fatalf("stats = %+v, expected one key with an empty value", stats)
 	}
 }

@@ -162,4 +162,4 @@ func (s *Store) DiscardDamagedValues(ctx context.Context, report func(DamagedVal
 }
 
 // ListAttachedLeases returns the IDs of the leases that have keys, in ascending order.
-func (s *Store) ListAttachedLeases() []int64 { return slices.Sorted(maps.Keys(s.leaseHeads)) }
+func (s *Store) ListAttachedLeases() []int64 { return slices.Sorted(maps.Keys(s.leases.lists)) }

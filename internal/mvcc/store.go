@@ -110,6 +110,9 @@ type Store struct {
 	// damagedCount is Stats.DamagedValues. It changes under mutex and is read without it.
 	damagedCount atomic.Int64
 	peers        atomic.Pointer[Peers]
+	leaseIndex   leaseIndex
+	// markMutex keeps a TrimStep from starting while the tree has marks. It is locked before mutex.
+	markMutex sync.Mutex
 
 	mutex sync.RWMutex
 	index
@@ -147,7 +150,7 @@ func New(config Config) *Store {
 		config.RecentHistoryBytes = -1
 	}
 	s := &Store{config: config}
-	s.initialize(config.RecentHistoryBytes, &s.damagedCount)
+	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
 	s.revision.Store(1)
@@ -162,7 +165,7 @@ func (s *Store) Close() {
 	s.isClosed = true
 	s.memory.release()
 	s.values.release()
-	s.initialize(s.maxRecentBytes, &s.damagedCount)
+	s.initialize(s.maxRecentBytes, &s.damagedCount, &s.leaseIndex)
 	s.setLoader(nil)
 }
 

@@ -60,7 +60,13 @@ func TestTreeMatchesSortedArray(t *testing.T) {
 	for id := range keys {
 		keys[id] = fmt.Appendf(nil, "%06d", id)
 	}
-	tree := keyTree{getKey: func(id uint32) []byte { return keys[id] }, prefetch: func([]treeEntry) uint32 { return 0 }}
+	var memory arena
+	defer memory.release()
+	var records table[keyRecord]
+	for range keys {
+		records.grow(&memory)
+	}
+	tree := keyTree{keys: &records, getKey: func(id uint32) []byte { return keys[id] }, prefetch: func([]treeEntry) uint32 { return 0 }}
 	isPresent, liveCounts := make([]bool, keyCount), make([]int32, keyCount)
 	check := func() {
 		start := random.IntN(keyCount)
@@ -92,7 +98,7 @@ func TestTreeMatchesSortedArray(t *testing.T) {
 				tree.insert(uint32(id), liveCount, false)
 			default:
 				if liveCount = 0; isPresent[id] {
-					tree.remove(keys[id])
+					tree.remove(uint32(id))
 				}
 			}
 			if isPresent[id], liveCounts[id] = shouldBePresent, liveCount; step%500 == 0 {

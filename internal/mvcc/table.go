@@ -126,6 +126,11 @@ func (h *hashIndex) link(id uint32) (formerNext uint32) {
 	return formerNext
 }
 
+// getFirstToSplit returns the first record of the bucket that is split after skippedCount others, or 0.
+func (h *hashIndex) getFirstToSplit(skippedCount uint32) uint32 {
+	return h.getFirst(h.buckets.length + skippedCount)
+}
+
 func (h *hashIndex) splitBucket(memory *arena) {
 	added := h.buckets.grow(memory)
 	if added == 0 {

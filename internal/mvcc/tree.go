@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// maxNodeEntries is at most the number of bits in treeNode.marks.
 	maxNodeEntries  = 64
 	prefetchEntries = 16
 )
@@ -19,23 +20,28 @@ type treeEntry struct {
 
 // treeNode is never empty, unless it is the root. children is nil in a leaf.
 type treeNode struct {
-	entries  []treeEntry
+	entries []treeEntry
+	// parent is nil in the root.
+	parent        *treeNode
+	indexInParent uint32
+	// leafID is a leaf's index in keyTree.leaves.
+	leafID uint32
+	// marks has a bit for each entry that covers a key of markKey.
+	marks    uint64
 	children []*treeNode
 }
 
-// keyTree is a counted B+ tree of key IDs in key order.
+// keyTree is a counted B+ tree of key IDs in key order. A key links to its leaf and a
+// node to its parent, so only an insert or the start of a scan compares keys.
 type keyTree struct {
 	root   treeNode
 	getKey func(keyID uint32) []byte
 	// prefetch is told of the keys that a scan is about to visit.
 	prefetch func(entries []treeEntry) uint32
-	// path leads from root to the key of the last addLiveCount. An insert or removal empties it.
-	path []treePosition
-}
-
-type treePosition struct {
-	node  *treeNode
-	index int
+	// keys is the table whose leafID fields the tree maintains.
+	keys        *table[keyRecord]
+	leaves      []*treeNode
+	freeLeafIDs []uint32
 }
 
 func (n *treeNode) summarize() treeEntry {
@@ -73,14 +79,55 @@ func (t *keyTree) search(node *treeNode, key []byte) int {
 // insert adds keyID, which must be absent. If isLargest it compares no keys and
 // leaves nodes full, which suits loading in key order.
 func (t *keyTree) insert(keyID uint32, liveCount int32, isLargest bool) {
-	t.path = t.path[:0]
+	if t.leaves == nil {
+		t.leaves = []*treeNode{&t.root}
+	}
 	if sibling := t.insertBelow(&t.root, treeEntry{keyID, liveCount}, isLargest); sibling != nil {
 		first := t.root
 		t.root = treeNode{
 			entries:  []treeEntry{first.summarize(), sibling.summarize()},
 			children: []*treeNode{&first, sibling},
 		}
+		t.relinkNode(&first)
+		t.relinkNode(&t.root)
 	}
+}
+
+// relinkNode updates the links to node after it was copied from another address.
+func (t *keyTree) relinkNode(node *treeNode) {
+	if node.children == nil {
+		t.leaves[node.leafID] = node
+	} else {
+		t.linkEntries(node, 0)
+	}
+}
+
+// linkEntries links the keys or children of node to it, from firstIndex on.
+func (t *keyTree) linkEntries(node *treeNode, firstIndex int) {
+	for index := firstIndex; index < len(node.entries); index++ {
+		if node.children == nil {
+			t.keys.get(node.entries[index].keyID).leafID = node.leafID
+		} else {
+			node.children[index].parent, node.children[index].indexInParent = node, uint32(index)
+		}
+	}
+}
+
+func (t *keyTree) addLeaf(leaf *treeNode) {
+	if len(t.freeLeafIDs) == 0 {
+		t.freeLeafIDs, t.leaves = append(t.freeLeafIDs, uint32(len(t.leaves))), append(t.leaves, nil)
+	}
+	leaf.leafID = pop(&t.freeLeafIDs)
+	t.leaves[leaf.leafID] = leaf
+}
+
+// locateKey returns the position of keyID, which must be present.
+func (t *keyTree) locateKey(keyID uint32) (leaf *treeNode, index int) {
+	leaf = t.leaves[t.keys.get(keyID).leafID]
+	for leaf.entries[index].keyID != keyID {
+		index++
+	}
+	return leaf, index
 }
 
 // insertBelow returns the new right sibling of node if node was split.
@@ -93,12 +140,14 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 	}
 	if node.children == nil {
 		node.entries = slices.Insert(node.entries, index, entry)
+		t.keys.get(entry.keyID).leafID = node.leafID
 	} else {
 		child := node.children[index]
 		if sibling := t.insertBelow(child, entry, isLargest); sibling != nil {
 			node.entries[index] = child.summarize()
 			node.entries = slices.Insert(node.entries, index+1, sibling.summarize())
 			node.children = slices.Insert(node.children, index+1, sibling)
+			t.linkEntries(node, index+1)
 		} else {
 			node.entries[index].keyID = child.entries[0].keyID
 			node.entries[index].liveCount += entry.liveCount
@@ -116,66 +165,50 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 	if node.children != nil {
 		sibling.children = slices.Clone(node.children[kept:])
 		node.children = slices.Delete(node.children, kept, len(node.children))
+	} else {
+		t.addLeaf(sibling)
 	}
+	t.linkEntries(sibling, 0)
 	return sibling
 }
 
-// remove deletes key, which must be present.
-func (t *keyTree) remove(key []byte) {
-	t.path = t.path[:0]
-	t.removeBelow(&t.root, key)
+// remove deletes keyID, which must be present.
+func (t *keyTree) remove(keyID uint32) {
+	node, index := t.locateKey(keyID)
+	liveCount := node.entries[index].liveCount
+	node.entries = slices.Delete(node.entries, index, index+1)
+	for parent := node.parent; parent != nil; node, parent = parent, parent.parent {
+		index = int(node.indexInParent)
+		if len(node.entries) > 0 {
+			parent.entries[index] = treeEntry{node.entries[0].keyID, parent.entries[index].liveCount - liveCount}
+			if index == 0 || len(parent.children[index-1].entries)+len(node.entries) > maxNodeEntries/2 {
+				continue
+			}
+			left := parent.children[index-1]
+			left.entries = append(left.entries, node.entries...)
+			left.children = append(left.children, node.children...)
+			t.linkEntries(left, len(left.entries)-len(node.entries))
+			parent.entries[index-1] = left.summarize()
+		}
+		if node.children == nil {
+			t.leaves[node.leafID], t.freeLeafIDs = nil, append(t.freeLeafIDs, node.leafID)
+		}
+		parent.children = slices.Delete(parent.children, index, index+1)
+		parent.entries = slices.Delete(parent.entries, index, index+1)
+		t.linkEntries(parent, index)
+	}
 	for len(t.root.children) == 1 {
 		t.root = *t.root.children[0]
+		t.root.parent = nil
+		t.relinkNode(&t.root)
 	}
 }
 
-func (t *keyTree) removeBelow(node *treeNode, key []byte) {
-	index := t.search(node, key)
-	if node.children != nil {
-		child := node.children[index]
-		t.removeBelow(child, key)
-		if len(child.entries) > 0 {
-			node.entries[index] = child.summarize()
-			if index == 0 || len(node.children[index-1].entries)+len(child.entries) > maxNodeEntries/2 {
-				return
-			}
-			left := node.children[index-1]
-			left.entries = append(left.entries, child.entries...)
-			left.children = append(left.children, child.children...)
-			node.entries[index-1] = left.summarize()
-		}
-		node.children = slices.Delete(node.children, index, index+1)
-	}
-	node.entries = slices.Delete(node.entries, index, index+1)
-}
-
-// addLiveCount adds delta to the live count of keyID, which must be present. A
-// range delete calls it in key order, which takes one descent per leaf.
+// addLiveCount adds delta to the live count of keyID, which must be present.
 func (t *keyTree) addLiveCount(keyID uint32, delta int32) {
-	if !t.advancePath(keyID) {
-		t.path = t.path[:0]
-		for node, key := &t.root, t.getKey(keyID); ; {
-			index := t.search(node, key)
-			if t.path = append(t.path, treePosition{node, index}); node.children == nil {
-				break
-			}
-			node = node.children[index]
-		}
+	for node, index := t.locateKey(keyID); node != nil; node, index = node.parent, int(node.indexInParent) {
+		node.entries[index].liveCount += delta
 	}
-	for _, position := range t.path {
-		position.node.entries[position.index].liveCount += delta
-	}
-}
-
-// advancePath moves path to keyID if that is further right in the same leaf.
-func (t *keyTree) advancePath(keyID uint32) bool {
-	if len(t.path) == 0 {
-		return false
-	}
-	leaf := &t.path[len(t.path)-1]
-	offset := slices.IndexFunc(leaf.node.entries[leaf.index:], func(entry treeEntry) bool { return entry.keyID == keyID })
-	leaf.index += max(offset, 0)
-	return offset >= 0
 }
 
 // countLiveBelow returns the number of live keys that are less than key.

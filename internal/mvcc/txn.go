@@ -342,33 +342,3 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 	t.logExistence(version)
 	return previousItems, t.yieldIfDue()
 }
-
-func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previousItems []item, count int64, err error) {
-	keyIDs := make([]uint32, 0, 1)
-	err = t.scanKeys(step.query.keys, func(keyID uint32, _ []byte) bool {
-		if latest := t.getLatest(keyID); !latest.isTombstone() {
-			keyIDs = append(keyIDs, keyID)
-			if needsPrevious {
-				previousItems = append(previousItems, t.copyResponseItem(latest, true))
-			}
-		}
-		return true
-	})
-	if err == nil {
-		err = t.deleteKeys(keyIDs)
-	}
-	return previousItems, int64(len(keyIDs)), err
-}
-
-// deleteKeys adds a tombstone to each of the live keys keyIDs. Only the applier
-// can end a key's life, so the IDs stay valid while it yields.
-func (x *session) deleteKeys(keyIDs []uint32) error {
-	for _, keyID := range keyIDs {
-		record := x.makeChange()
-		x.logExistence(x.pushVersion(keyID, x.getKey(keyID), &record))
-		if err := x.yieldIfDue(); err != nil {
-			return err
-		}
-	}
-	return nil
-}

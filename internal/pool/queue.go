@@ -1,5 +1,7 @@
 package pool
 
+import "slices"
+
 // minShrinkCapacity is the capacity up to which a Queue keeps an array that is mostly unused.
 const minShrinkCapacity = 4096
 
@@ -18,6 +20,9 @@ func (q *Queue[T]) Len() int { return len(q.array) - q.start }
 
 // Push appends item.
 func (q *Queue[T]) Push(item T) { q.array = append(q.array, item) }
+
+// Grow lets the next count calls of Push share one allocation.
+func (q *Queue[T]) Grow(count int) { q.array = slices.Grow(q.array, count) }
 
 // DropFirst removes the count oldest elements, in amortized constant time for each.
 func (q *Queue[T]) DropFirst(count int) {

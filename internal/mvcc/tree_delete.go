@@ -1,0 +1,72 @@
+package mvcc
+
+import "math/bits"
+
+// entriesPerCacheLine is the number of treeEntry values in 64 bytes.
+const entriesPerCacheLine = 8
+
+// listLive fills keyIDs with the first live keys at or above start, which must exist.
+func (t *keyTree) listLive(start []byte, keyIDs []uint32) { t.listLiveBelow(&t.root, start, keyIDs) }
+
+func (t *keyTree) listLiveBelow(node *treeNode, start []byte, keyIDs []uint32) (count int) {
+	index := 0
+	if len(start) > 0 {
+		index = t.search(node, start)
+	}
+	for ; index < len(node.entries) && count < len(keyIDs); index, start = index+1, nil {
+		switch entry := node.entries[index]; {
+		case entry.liveCount == 0:
+		case node.children != nil:
+			count += t.listLiveBelow(node.children[index], start, keyIDs[count:])
+		default:
+			keyIDs[count] = entry.keyID
+			count++
+		}
+	}
+	return count
+}
+
+// markKey marks the path to keyID. No key may be inserted or removed until takeMarked.
+func (t *keyTree) markKey(keyID uint32) {
+	for node, index := t.locateKey(keyID); node != nil; node, index = node.parent, int(node.indexInParent) {
+		isPathMarked := node.marks != 0
+		if node.marks |= 1 << index; isPathMarked {
+			return
+		}
+	}
+}
+
+// takeMarked appends the marked keys below n to keyIDs, in key order, and clears the marks.
+func (n *treeNode) takeMarked(keyIDs *[]uint32, afterNode func()) {
+	for ; n.marks != 0; n.marks &= n.marks - 1 {
+		if index := bits.TrailingZeros64(n.marks); n.children == nil {
+			*keyIDs = append(*keyIDs, n.entries[index].keyID)
+		} else {
+			n.children[index].takeMarked(keyIDs, afterNode)
+		}
+	}
+	afterNode()
+}
+
+// prefetchLeaves loads what locateKey accesses for at most deleteGroupKeys keys.
+//
+//go:noinline
+func (t *keyTree) prefetchLeaves(keyIDs []uint32) (sum uint32) {
+	var buffer [deleteGroupKeys]*treeNode
+	leaves := buffer[:len(keyIDs)]
+	for i, keyID := range keyIDs {
+		leaves[i] = t.leaves[t.keys.get(keyID).leafID]
+	}
+	for _, leaf := range leaves {
+		sum += uint32(len(leaf.entries)) + uint32(leaf.marks)
+	}
+	for i, leaf := range leaves {
+		if i > 0 && leaf == leaves[i-1] {
+			continue
+		}
+		for index := 0; index < len(leaf.entries); index += entriesPerCacheLine {
+			sum += leaf.entries[index].keyID
+		}
+	}
+	return sum
+}
