@@ -217,15 +217,10 @@ func (m *Machine) checkGuard(reader *wire.Reader) error {
 // CheckLeaseAccess returns ErrGRPCPermissionDenied unless isPermitted accepts
 // user for every key that is attached to the lease with id.
 func (m *Machine) CheckLeaseAccess(user *auth.User, id int64, isPermitted func(*auth.User, keyrange.Range) bool) error {
-	if user.IsRoot() {
+	if user.IsRoot() || m.store.AreLeaseKeysCovered(id, func(keys keyrange.Range) bool { return isPermitted(user, keys) }) {
 		return nil
 	}
-	for _, key := range m.store.GetLeaseKeys(id) {
-		if !isPermitted(user, keyrange.Range{Key: key}) {
-			return rpctypes.ErrGRPCPermissionDenied
-		}
-	}
-	return nil
+	return rpctypes.ErrGRPCPermissionDenied
 }
 
 func (m *Machine) grantLease(current *batch, granted lease.Lease) error {
