@@ -34,7 +34,6 @@ func newAuthorizer(server *Server) (*authorizer, error) {
 func (a *authorizer) protectServices(inner services) services {
 	return services{
 		kv:          protectedKV{authorizer: a, inner: inner.kv},
-		watch:       protectedWatch{authorizer: a, inner: inner.watch},
 		lease:       protectedLease{authorizer: a, inner: inner.lease},
 		cluster:     protectedCluster{authorizer: a, inner: inner.cluster},
 		maintenance: protectedMaintenance{authorizer: a, inner: inner.maintenance},

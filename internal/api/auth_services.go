@@ -53,16 +53,6 @@ func (p protectedKV) Compact(ctx context.Context, request *pb.CompactionRequest)
 	return serveAdministration(ctx, p.authorizer, p.inner.Compact, request)
 }
 
-type protectedWatch struct {
-	pb.UnimplementedWatchServer
-	*authorizer
-	inner pb.WatchServer
-}
-
-func (p protectedWatch) Watch(stream pb.Watch_WatchServer) error {
-	return p.inner.Watch(&protectedWatchStream{Watch_WatchServer: stream, access: streamAccess{authorizer: p.authorizer, ctx: stream.Context()}})
-}
-
 type protectedLease struct {
 	pb.UnimplementedLeaseServer
 	*authorizer
@@ -76,10 +66,6 @@ func (p protectedLease) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRe
 func (p protectedLease) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
 	check := func(c *caller) error { return c.checkLeaseWrite(request.ID) }
 	return serveWrite(ctx, p.authorizer, check, p.inner.LeaseRevoke, request)
-}
-
-func (p protectedLease) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	return p.inner.LeaseKeepAlive(&protectedKeepAliveStream{stream, streamAccess{authorizer: p.authorizer, ctx: stream.Context()}})
 }
 
 func (p protectedLease) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"steadykv/internal/auth"
@@ -80,44 +79,23 @@ func (s *protectedResponseStream[Response]) SendMsg(response any) error {
 	return s.ServerStreamingServer.SendMsg(response)
 }
 
-// protectedKeepAliveStream fails at the first renewal that is not permitted, as etcd's does.
-type protectedKeepAliveStream struct {
-	pb.Lease_LeaseKeepAliveServer
-	access streamAccess
-}
-
-func (s *protectedKeepAliveStream) Recv() (*pb.LeaseKeepAliveRequest, error) {
-	request := &pb.LeaseKeepAliveRequest{}
-	return request, s.RecvMsg(request)
-}
-
-func (s *protectedKeepAliveStream) RecvMsg(request any) error {
-	if err := s.Lease_LeaseKeepAliveServer.RecvMsg(request); err != nil {
-		return err
-	}
-	return s.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(request.(*pb.LeaseKeepAliveRequest).ID) })
-}
-
-var _ watchAuthorizer = (*protectedWatchStream)(nil)
-
-// protectedWatchStream supplies the checks that the watch service runs.
-type protectedWatchStream struct {
-	pb.Watch_WatchServer
+// watchAccess supplies the checks that a watchSession runs.
+type watchAccess struct {
 	access streamAccess
 	// seen is the last state with auth enabled that hasAuthChanged has compared.
 	seen *auth.State
 }
 
-func (s *protectedWatchStream) checkWatch(keys keyrange.Range) error {
+func (s *watchAccess) checkWatch(keys keyrange.Range) error {
 	return s.access.checkRequest(func(c *caller) error { return c.checkRead(keys.Key, keys.End) })
 }
 
-func (s *protectedWatchStream) recheckWatch(keys keyrange.Range) error {
+func (s *watchAccess) recheckWatch(keys keyrange.Range) error {
 	return s.access.checkLocally(func(c *caller) error { return c.checkRead(keys.Key, keys.End) }, false)
 }
 
 // hasAuthChanged reports whether the stream's user may have lost access since the previous call.
-func (s *protectedWatchStream) hasAuthChanged() bool {
+func (s *watchAccess) hasAuthChanged() bool {
 	previous, current := s.seen, s.access.authorizer.loadState()
 	if !current.IsEnabled() {
 		return false

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -11,38 +10,21 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// rawMessage is an encoded message that the codec sends without a copy. gRPC
-// frees the buffers once they are written.
-type rawMessage struct {
-	buffers mem.BufferSlice
-}
-
 // encodedMessage is a received message that the codec does not decode or copy.
 // The receiver frees buffer, also after it has sent the message on.
 type encodedMessage struct {
 	buffer mem.Buffer
 }
 
-// codec is gRPC's protobuf codec, extended by rawMessage and encodedMessage.
-type codec struct {
-	// sentBytes, if not nil, counts the bytes of encoded messages.
-	sentBytes *atomic.Uint64
-}
+// codec is gRPC's protobuf codec, extended by encodedMessage.
+type codec struct{}
 
 func (codec) Name() string { return "proto" }
 
-func (c codec) Marshal(value any) (mem.BufferSlice, error) {
-	buffers, err := encodeMessage(value)
-	if c.sentBytes != nil {
-		c.sentBytes.Add(uint64(buffers.Len()))
-	}
-	return buffers, err
-}
+func (codec) Marshal(value any) (mem.BufferSlice, error) { return encodeMessage(value) }
 
 func encodeMessage(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
-	case rawMessage:
-		return message.buffers, nil
 	case *encodedMessage:
 		message.buffer.Ref()
 		return mem.BufferSlice{message.buffer}, nil

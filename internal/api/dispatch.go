@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"time"
-	"unicode/utf8"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 )
 
@@ -85,7 +84,7 @@ func listMethods(all services) []*method {
 		}
 	}
 	add(&pb.KV_ServiceDesc, all.kv)
-	add(&pb.Watch_ServiceDesc, all.watch)
+	add(&pb.Watch_ServiceDesc, nil)
 	add(&pb.Lease_ServiceDesc, all.lease)
 	add(&pb.Cluster_ServiceDesc, all.cluster)
 	add(&pb.Maintenance_ServiceDesc, all.maintenance)
@@ -113,7 +112,7 @@ func (s *Server) describeServices(from origin) map[string]*grpc.ServiceDesc {
 		}
 		stream := m.stream
 		stream.Handler = func(_ any, serverStream grpc.ServerStream) error {
-			return s.dispatch(m, from, serverStream)
+			return s.dispatch(m, from, serverStream.(*grpcserver.Call))
 		}
 		descriptions[m.serviceName].Streams = append(descriptions[m.serviceName].Streams, stream)
 	}
@@ -123,7 +122,7 @@ func (s *Server) describeServices(from origin) map[string]*grpc.ServiceDesc {
 // call is one gRPC call. As a grpc.ServerStream it counts messages, and yields
 // the request that the dispatcher has already received.
 type call struct {
-	grpc.ServerStream
+	*grpcserver.Call
 	server *Server
 	method *method
 	origin origin
@@ -132,58 +131,70 @@ type call struct {
 	connection *connection
 	// request is the only request of a method without a client stream.
 	request encodedMessage
+	// session is set for a watch or keepalive stream that this member serves itself.
+	session grpcserver.Session
+	// startTime is the result of methodCounters.start.
+	startTime time.Time
 }
 
 func (c *call) Context() context.Context { return c.ctx }
 
 func (c *call) RecvMsg(message any) error {
-	if !c.method.stream.ClientStreams {
-		return decodeRequest(c.request.buffer.ReadOnlyData(), message)
-	}
-	var encoded encodedMessage
-	if err := c.receiveEncoded(&encoded); err != nil {
-		return err
-	}
-	defer encoded.buffer.Free()
-	return decodeRequest(encoded.buffer.ReadOnlyData(), message)
+	return decodeRequest(c.request.buffer.ReadOnlyData(), message)
 }
 
-func (c *call) receiveEncoded(message *encodedMessage) error {
-	if err := c.ServerStream.RecvMsg(message); err != nil {
-		return err
+func (c *call) receiveEncoded(message *encodedMessage) (err error) {
+	if message.buffer, err = c.Receive(); err == nil {
+		c.countRequest(message.buffer.Len())
 	}
+	return err
+}
+
+func (c *call) countRequest(byteCount int) {
 	c.method.counters.receivedMessages.Add(1)
-	c.server.counters.receivedBytes.Add(uint64(message.buffer.Len()))
-	return nil
+	c.server.counters.receivedBytes.Add(uint64(byteCount))
 }
 
 func (c *call) SendMsg(message any) error {
-	c.method.counters.sentMessages.Add(1)
-	if !c.method.stream.ClientStreams {
-		return c.sendCounted(message)
+	body, err := encodeMessage(message)
+	if err != nil {
+		return status.Errorf(codes.Internal, "encode the response: %v", err)
 	}
-	return c.ServerStream.SendMsg(message)
+	c.method.counters.sentMessages.Add(1)
+	c.server.counters.sentBytes.Add(uint64(body.Len()))
+	if !c.method.stream.ClientStreams {
+		return c.sendCounted(body)
+	}
+	if body, err = c.Compress(body); err != nil {
+		return err
+	}
+	return c.Send(body)
 }
 
-func (s *Server) dispatch(m *method, from origin, stream grpc.ServerStream) error {
-	startTime := m.counters.start()
-	c := &call{ServerStream: stream, server: s, method: m, origin: from, ctx: stream.Context()}
+func (s *Server) dispatch(m *method, from origin, stream *grpcserver.Call) error {
+	c := &call{Call: stream, server: s, method: m, origin: from, ctx: stream.Context(), startTime: m.counters.start()}
 	if from == originClient {
 		c.connection = getConnection(c.ctx)
 	}
-	var err error
-	if m.stream.ClientStreams {
-		err = c.serveLongLived()
-	} else {
-		err = c.serveRequest()
+	if !m.stream.ClientStreams {
+		return c.finish(c.serveRequest())
 	}
+	if err := c.serveLongLived(); c.session == nil {
+		return c.finishLongLived(err)
+	}
+	c.StartSession(countedSession{c})
+	return nil
+}
+
+// finish counts the end of the call, and returns the error for the client.
+func (c *call) finish(err error) error {
 	code := codes.OK
 	if err != nil {
 		code, err = c.convertError(err)
 	}
-	m.counters.finish(startTime, code)
-	if from == originClient && m.countsAsLoad() {
-		s.overload.callCount.Add(-1)
+	c.method.counters.finish(c.startTime, code)
+	if c.origin == originClient && c.method.countsAsLoad() {
+		c.server.overload.callCount.Add(-1)
 	}
 	return err
 }
@@ -198,21 +209,15 @@ func (c *call) convertError(err error) (codes.Code, error) {
 		converted = status.FromContextError(err)
 	}
 	switch code := converted.Code(); {
-	case errors.Is(c.ServerStream.Context().Err(), context.Canceled):
+	case errors.Is(c.GetCause(), context.Canceled):
 		return codes.Canceled, rpctypes.ErrGRPCTimeout
-	case c.connection != nil && c.hasExpired() && !isClientV3(c.ctx):
+	case c.connection != nil && c.HasExpired() && !isClientV3(c.ctx):
 		return codes.DeadlineExceeded, status.FromContextError(context.DeadlineExceeded).Err()
 	case code == codes.Canceled || code == codes.DeadlineExceeded:
 		return codes.Unavailable, rpctypes.ErrGRPCTimeout
 	default:
 		return code, converted.Err()
 	}
-}
-
-// hasExpired reports whether the caller's own deadline has passed.
-func (c *call) hasExpired() bool {
-	deadline, hasDeadline := c.ServerStream.Context().Deadline()
-	return hasDeadline && !time.Now().Before(deadline)
 }
 
 // serveRequest serves a method with one request, within the in-flight limits.
@@ -247,30 +252,6 @@ func (c *call) serveRequest() error {
 		}
 	}
 	return c.route()
-}
-
-// serveLongLived serves a watch or keepalive stream. It is never shed, and the
-// supervisor can end it by canceling its context, after which it can still send.
-func (c *call) serveLongLived() error {
-	if values := metadata.ValueFromIncomingContext(c.ctx, rpctypes.MetadataClientAPIVersionKey); len(values) > 0 && !utf8.ValidString(values[0]) {
-		return rpctypes.ErrGRPCInvalidClientAPIVersion
-	}
-	ctx, cancel := context.WithCancelCause(c.ctx)
-	defer cancel(nil)
-	c.ctx = ctx
-	// Registering before the mode is read leaves no gap in which a change is missed.
-	if !c.server.streams.add(c, cancel) {
-		return member.ErrRedirect
-	}
-	defer c.server.streams.remove(c)
-	if c.connection != nil && c.connection.IsDraining() {
-		return member.ErrRedirect
-	}
-	err := c.route()
-	if cause := context.Cause(ctx); cause != nil {
-		return cause
-	}
-	return err
 }
 
 // route serves, forwards or redirects the call according to the member's mode.
@@ -314,8 +295,12 @@ func (c *call) route() error {
 	return err
 }
 
-func (c *call) serveLocally() error {
+func (c *call) serveLocally() (err error) {
 	m := c.method
+	if m.stream.ClientStreams {
+		c.session, err = c.openSession()
+		return err
+	}
 	if m.unaryHandler == nil {
 		return m.stream.Handler(m.service, c)
 	}
@@ -334,7 +319,8 @@ func (c *call) canRedirect(now time.Time) bool {
 
 // isClientV3 reports whether the caller in ctx is etcd's Go client, which alone sends its API version.
 func isClientV3(ctx context.Context) bool {
-	return len(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataClientAPIVersionKey)) > 0
+	_, hasVersion := grpcserver.GetMetadata(ctx).Lookup(rpctypes.MetadataClientAPIVersionKey)
+	return hasVersion
 }
 
 // shouldDeflect reports whether to redirect a call that this member could answer, but not well.
@@ -348,6 +334,5 @@ func (c *call) shouldDeflect() bool {
 }
 
 func requiresLeader(ctx context.Context) bool {
-	values := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
-	return len(values) > 0 && values[0] == rpctypes.MetadataHasLeader
+	return grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 )
 
@@ -47,12 +48,7 @@ type credentials struct {
 // getCredentials returns the credentials of the original caller of a gRPC,
 // gateway or forwarded call.
 func (s *Server) getCredentials(ctx context.Context) credentials {
-	getFirst := func(key string) string {
-		if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
-			return values[0]
-		}
-		return ""
-	}
+	getFirst := grpcserver.GetMetadata(ctx).Get
 	presented := credentials{Token: getFirst(rpctypes.TokenFieldNameGRPC)}
 	if presented.Token == "" {
 		presented.Token = getFirst(rpctypes.TokenFieldNameSwagger)

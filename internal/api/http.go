@@ -13,7 +13,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcserver"
@@ -163,7 +162,7 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 		http.Error(writer, "the member is still "+s.member.Status().Phase, http.StatusServiceUnavailable)
 		return
 	}
-	ctx := metadata.NewIncomingContext(request.Context(), metadata.Pairs(
+	ctx := grpcserver.WithMetadata(request.Context(), grpcserver.NewMetadata(
 		rpctypes.TokenFieldNameSwagger, request.Header.Get("Authorization"),
 		commonNameKey, getHTTPConnection(request).GetCommonName(),
 	))

@@ -1,9 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -12,11 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/grpcserver"
 	"steadykv/internal/lease"
 	"steadykv/internal/member"
 	"steadykv/internal/state"
-	"steadykv/internal/wait"
 )
 
 const (
@@ -85,79 +82,100 @@ func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest)
 // renewal is the leader's answer for one lease. ttl is 0 for an unknown lease.
 type renewal struct{ id, ttl int64 }
 
-// keepAliveStream passes answers from the consensus loop, which must not block, to a stream's handler.
-type keepAliveStream struct {
-	// pending has one element for each unanswered renewal, and one for a Recv in progress.
-	pending chan struct{}
-	changed chan struct{}
+// keepAliveSession pipelines the renewals of a stream, so that one quorum round serves
+// many. It passes answers from the consensus loop, which must not block, to the client.
+type keepAliveSession struct {
+	server *Server
+	call   sessionCall
+	access streamAccess
+	// sent is the storage of answers that SendResponses used last.
+	sent []renewal
 
 	mutex   sync.Mutex
 	answers []renewal
-	// err is the first failure of a renewal or of the stream. isClosed means that the client sends no more.
-	err      error
-	isClosed bool
+	// pendingCount is the number of renewals whose response is not sent. hasRoom is signaled when it falls.
+	pendingCount int
+	hasRoom      sync.Cond
+	// hasEOF means that the client sends no more.
+	hasEOF, isFinished bool
 }
 
-func (k *keepAliveStream) record(answer renewal, err error) {
+func newKeepAliveSession(server *Server, call sessionCall) *keepAliveSession {
+	k := &keepAliveSession{server: server, call: call, access: streamAccess{authorizer: server.authorizer, ctx: call.Context()}}
+	k.hasRoom.L = &k.mutex
+	return k
+}
+
+// HandleRequest fails at the first renewal that is not permitted, as etcd does.
+func (k *keepAliveSession) HandleRequest(data []byte) error {
+	var request pb.LeaseKeepAliveRequest
+	if err := decodeRequest(data, &request); err != nil {
+		return err
+	}
+	if !k.reserveRenewal() {
+		return context.Canceled
+	}
+	// Nothing may wait between the check and the renewal.
+	id := request.ID
+	if err := k.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(id) }); err != nil {
+		return err
+	}
+	k.server.member.RenewLease(id, func(answer member.LeaseAnswer, err error) { k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err) })
+	return nil
+}
+
+// reserveRenewal waits until a renewal may be pending, or returns false once the session has finished.
+func (k *keepAliveSession) reserveRenewal() bool {
 	k.mutex.Lock()
-	switch {
-	case err == nil:
-		k.answers = append(k.answers, answer)
-	case errors.Is(err, io.EOF):
-		k.isClosed = true
-	case k.err == nil:
-		k.err = err
+	defer k.mutex.Unlock()
+	for k.pendingCount == maxPendingRenewals && !k.isFinished {
+		k.hasRoom.Wait()
 	}
+	k.pendingCount++
+	return !k.isFinished
+}
+
+func (k *keepAliveSession) recordAnswer(answer renewal, err error) {
+	if err != nil {
+		k.call.Interrupt(err)
+		return
+	}
+	k.mutex.Lock()
+	k.answers = append(k.answers, answer)
 	k.mutex.Unlock()
-	wait.Notify(k.changed)
+	k.call.Wake()
 }
 
-// LeaseKeepAlive pipelines the renewals of a stream, so that one quorum round serves many.
-func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	ctx := stream.Context()
-	k := &keepAliveStream{pending: make(chan struct{}, maxPendingRenewals), changed: make(chan struct{}, 1)}
-	go func() { k.record(renewal{}, s.receiveRenewals(stream, k)) }()
-	var answers []renewal
-	flush := grpcserver.DeferWrites(ctx)
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-k.changed:
-		}
-		k.mutex.Lock()
-		answers, k.answers = k.answers, answers[:0]
-		err, isClosed := k.err, k.isClosed
-		k.mutex.Unlock()
-		header := s.newCurrentHeader()
-		for _, answer := range answers {
-			if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: answer.id, TTL: answer.ttl}); err != nil {
-				return err
-			}
-			<-k.pending
-		}
-		flush()
-		if err != nil || isClosed && len(k.pending) == 0 {
+func (k *keepAliveSession) HandleEOF() {
+	k.mutex.Lock()
+	k.hasEOF = true
+	k.mutex.Unlock()
+	k.call.Wake()
+}
+
+func (k *keepAliveSession) SendResponses() (bool, error) {
+	// The answers that preceded a failure are still sent.
+	cause := k.call.GetCause()
+	k.mutex.Lock()
+	k.sent, k.answers = k.answers, k.sent[:0]
+	k.mutex.Unlock()
+	err := cmp.Or(cause, k.sendAnswers(k.sent))
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.pendingCount -= len(k.sent)
+	k.isFinished = err != nil || k.hasEOF && k.pendingCount == 0
+	k.hasRoom.Signal()
+	return k.isFinished, err
+}
+
+func (k *keepAliveSession) sendAnswers(answers []renewal) error {
+	response := &pb.LeaseKeepAliveResponse{Header: k.server.newCurrentHeader()}
+	for _, answer := range answers {
+		response.ID, response.TTL = answer.id, answer.ttl
+		if err := k.call.SendMsg(response); err != nil {
 			return err
 		}
 	}
-}
-
-func (s leaseService) receiveRenewals(stream pb.Lease_LeaseKeepAliveServer, k *keepAliveStream) error {
-	for {
-		// Recv checks the permission, so nothing may wait between it and the renewal.
-		select {
-		case k.pending <- struct{}{}:
-		case <-stream.Context().Done():
-			return context.Cause(stream.Context())
-		}
-		request, err := stream.Recv()
-		if err != nil {
-			<-k.pending
-			return err
-		}
-		s.member.RenewLease(request.ID, func(answer member.LeaseAnswer, err error) {
-			k.record(renewal{id: request.ID, ttl: answer.TTL}, err)
-		})
-	}
+	k.call.Flush()
+	return nil
 }

@@ -8,9 +8,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/processors"
 )
@@ -69,9 +69,9 @@ func (m *method) countsAsLoad() bool {
 	return m.unaryHandler != nil && (m.serviceName == pb.KV_ServiceDesc.ServiceName || m.serviceName == pb.Lease_ServiceDesc.ServiceName)
 }
 
-// admitCall runs on a connection's reader, where a refusal costs no goroutine.
+// admitCall runs on a poller, which must not block, and where a refusal costs no goroutine.
 // dispatch finishes each call that it counts.
-func (s *Server) admitCall(ctx context.Context, fullMethodName string, md metadata.MD) error {
+func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcserver.Metadata) error {
 	m := s.methodsByName[fullMethodName]
 	if m == nil || !m.countsAsLoad() {
 		return nil
@@ -80,7 +80,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md metada
 		s.overload.callCount.Add(1)
 		return nil
 	}
-	refused := call{server: s, method: m, ctx: metadata.NewIncomingContext(ctx, md), connection: getConnection(ctx)}
+	refused := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
 	err := refused.shed()
 	s.counters.countRedirect(err)
 	m.counters.finish(m.counters.start(), status.Code(err))

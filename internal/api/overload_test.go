@@ -9,8 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/processors"
 )
@@ -54,15 +54,15 @@ func newLimitingServer() (s *Server, limit int) {
 func TestMemberThatCannotServeRedirectsCallsBeyondTheLimit(t *testing.T) {
 	s, limit := newLimitingServer()
 	s.overload.callCount.Store(int64(limit))
-	clientV3Metadata := metadata.Pairs(rpctypes.MetadataClientAPIVersionKey, "3.7")
+	clientV3Metadata := grpcserver.NewMetadata(rpctypes.MetadataClientAPIVersionKey, "3.7")
 	for name, test := range map[string]struct {
 		connection *connection
-		md         metadata.MD
+		md         grpcserver.Metadata
 		expected   error
 	}{
 		"clientv3":      {new(connection), clientV3Metadata, member.ErrRedirect},
 		"sole endpoint": {&connection{retries: retryTracker{soleUntil: time.Now().Add(time.Hour)}}, clientV3Metadata, rpctypes.ErrGRPCRequestTooManyRequests},
-		"other client":  {new(connection), nil, rpctypes.ErrGRPCRequestTooManyRequests},
+		"other client":  {new(connection), grpcserver.Metadata{}, rpctypes.ErrGRPCRequestTooManyRequests},
 	} {
 		ctx := context.WithValue(t.Context(), connectionKey{}, test.connection)
 		if err := s.admitCall(ctx, pb.KV_Txn_FullMethodName, test.md); !errors.Is(err, test.expected) {
@@ -75,12 +75,12 @@ func TestMemberThatCannotServeRedirectsCallsBeyondTheLimit(t *testing.T) {
 func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
 	s, limit := newLimitingServer()
 	for i := range 2 * limit {
-		if err := s.admitCall(t.Context(), pb.KV_Txn_FullMethodName, nil); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) != (i >= limit) {
+		if err := s.admitCall(t.Context(), pb.KV_Txn_FullMethodName, grpcserver.Metadata{}); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) != (i >= limit) {
 			t.Errorf("call %d returned %v with a limit of %d", i, err, limit)
 		}
 	}
 	for _, name := range []string{pb.Lease_LeaseKeepAlive_FullMethodName, pb.Watch_Watch_FullMethodName, pb.Maintenance_Status_FullMethodName} {
-		if err := s.admitCall(t.Context(), name, nil); err != nil {
+		if err := s.admitCall(t.Context(), name, grpcserver.Metadata{}); err != nil {
 			t.Errorf("%s returned %v at the limit, expected admission", name, err)
 		}
 	}

@@ -3,13 +3,11 @@ package api
 import (
 	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"steadykv/internal/grpcserver"
+	"google.golang.org/grpc/mem"
 )
 
 const (
@@ -20,6 +18,8 @@ const (
 	// unless it accepts minProgressBytes in each progressInterval.
 	progressInterval = 2 * time.Second
 	minProgressBytes = 1 << 20
+	// The checks that begin within progressBatchDuration share a timer.
+	progressBatchDuration = progressInterval / 32
 )
 
 // responseBacklog is one connection's part of responseMemory.
@@ -51,17 +51,42 @@ func (m *responseMemory) finishSend(conn *connection, byteCount int64) {
 	}
 }
 
+// progressCheck is a connection and its GetWrittenBytes at the start of a progressInterval.
+type progressCheck struct {
+	connection  *connection
+	startOffset int64
+}
+
+// progressBatch collects the checks for the next timer, at most one for each connection.
+type progressBatch struct {
+	mutex  sync.Mutex
+	checks []progressCheck
+}
+
 // scheduleProgressCheck closes conn after progressInterval if a budget is exhausted
 // and its client is too slow. The check repeats while conn has unsent responses.
 func (m *responseMemory) scheduleProgressCheck(conn *connection) {
-	backlog := &conn.backlog
+	backlog, batch := &conn.backlog, &m.progressBatch
 	if backlog.isMonitored.Load() || backlog.isMonitored.Swap(true) {
 		return
 	}
 	backlog.hasEmptied.Store(false)
-	startOffset := conn.GetWrittenBytes()
-	time.AfterFunc(progressInterval, func() {
-		isStalled := !backlog.hasEmptied.Load() && conn.GetWrittenBytes()-startOffset < minProgressBytes
+	batch.mutex.Lock()
+	defer batch.mutex.Unlock()
+	if batch.checks = append(batch.checks, progressCheck{conn, conn.GetWrittenBytes()}); len(batch.checks) == 1 {
+		time.AfterFunc(progressBatchDuration, m.runProgressChecks)
+	}
+}
+
+func (m *responseMemory) runProgressChecks() {
+	m.progressBatch.mutex.Lock()
+	checks := m.progressBatch.checks
+	m.progressBatch.checks = make([]progressCheck, 0, len(checks))
+	m.progressBatch.mutex.Unlock()
+	time.Sleep(progressInterval)
+	for _, check := range checks {
+		conn, backlog := check.connection, &check.connection.backlog
+		isStalled := !backlog.hasEmptied.Load() && conn.GetWrittenBytes()-check.startOffset < minProgressBytes
 		backlog.isMonitored.Store(false)
 		switch unsentBytes := backlog.unsentBytes.Load(); {
 		case unsentBytes == 0:
@@ -71,22 +96,18 @@ func (m *responseMemory) scheduleProgressCheck(conn *connection) {
 		default:
 			m.scheduleProgressCheck(conn)
 		}
-	})
+	}
 }
 
 // sendCounted sends a response to a call with one request.
-func (c *call) sendCounted(message any) error {
-	buffers, err := encodeMessage(message)
-	if err != nil {
-		return status.Errorf(codes.Internal, "encode the response: %v", err)
-	}
+func (c *call) sendCounted(buffers mem.BufferSlice) error {
 	byteCount := int64(buffers.Len()) + blockedCallBytes
 	responses := c.server.responses
 	budget := responses.selectBudget(byteCount)
 	budget.add(byteCount)
 	defer budget.release(byteCount)
 	// Compression can take seconds, which must not count as a stall of the client.
-	response, err := grpcserver.Compress(c.ServerStream, rawMessage{buffers})
+	response, err := c.Compress(buffers)
 	if err != nil {
 		return err
 	}
@@ -94,7 +115,7 @@ func (c *call) sendCounted(message any) error {
 		responses.startSend(c.connection, byteCount)
 		defer responses.finishSend(c.connection, byteCount)
 	}
-	return c.ServerStream.SendMsg(response)
+	return c.Send(response)
 }
 
 // countedWriter counts the writes of the JSON gateway while they block.

@@ -28,7 +28,8 @@ type responseMemory struct {
 	// buildSlots bounds the processors that build reserved responses.
 	buildSlots chan struct{}
 	// onStall is called before a connection is closed.
-	onStall func(conn *connection, unsentBytes int64)
+	onStall       func(conn *connection, unsentBytes int64)
+	progressBatch progressBatch
 }
 
 func newResponseMemory(limitBytes int64, onStall func(*connection, int64)) *responseMemory {

@@ -73,6 +73,7 @@ type Server struct {
 
 	authorizer    *authorizer
 	services      services
+	watches       *watchService
 	lockSchema    lockSchema
 	methods       []*method
 	methodsByName map[string]*method
@@ -103,10 +104,10 @@ type Server struct {
 	supervisor     sync.WaitGroup
 }
 
-// services holds the implementation of each gRPC service.
+// services holds the implementation of each gRPC service. Watch and keepalive streams
+// are sessions instead (session.go).
 type services struct {
 	kv          pb.KVServer
-	watch       pb.WatchServer
 	lease       pb.LeaseServer
 	cluster     pb.ClusterServer
 	maintenance pb.MaintenanceServer
@@ -119,7 +120,6 @@ func (s *Server) newServices() (_ services, err error) {
 	}
 	return s.authorizer.protectServices(services{
 		kv:          kvService{Server: s},
-		watch:       watchService{Server: s, requestLimiter: newWatchRequestLimiter()},
 		lease:       leaseService{Server: s},
 		cluster:     clusterService{Server: s},
 		maintenance: maintenanceService{Server: s},
@@ -133,6 +133,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.startup, s.endStartup = context.WithTimeout(context.Background(), maxStartupWait)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
 	s.responses = newResponseMemory(settings.MaxInflightResponseBytes, s.reportStalledReader)
+	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
 	}
@@ -187,7 +188,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 
 func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	settings := grpcserver.Config{
-		Codec: codec{sentBytes: &s.counters.sentBytes}, Buffers: messageBuffers,
+		Codec: codec{}, Buffers: messageBuffers,
 		MaxMessageBytes: s.config.MaxRequestBytes + messageOverheadBytes,
 	}
 	if from == originClient {

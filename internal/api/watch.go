@@ -1,9 +1,6 @@
 package api
 
 import (
-	"context"
-	"errors"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,11 +8,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
-	"steadykv/internal/member"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
 )
@@ -31,10 +26,6 @@ const (
 	watchRequestBurst = 16 * watchRequestGroupSize
 )
 
-func newWatchRequestLimiter() *rate.Limiter {
-	return rate.NewLimiter(maxWatchRequestRate, watchRequestBurst)
-}
-
 // watchAuthorizer is implemented by a watch stream whose caller has permissions
 // to check. The text of an error becomes the cancel_reason of the watch.
 type watchAuthorizer interface {
@@ -45,123 +36,135 @@ type watchAuthorizer interface {
 	hasAuthChanged() bool
 }
 
+// watchService has what all watch sessions share.
 type watchService struct {
-	pb.UnimplementedWatchServer
-	*Server
-	requestLimiter *rate.Limiter
+	fillHeader       func(*pb.ResponseHeader)
+	progressInterval time.Duration
+	requestLimiter   *rate.Limiter
 }
 
-func (s watchService) Watch(client pb.Watch_WatchServer) error {
-	hub := s.member.Watches()
-	if hub == nil {
-		return member.ErrRedirect
+func newWatchService(fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) *watchService {
+	return &watchService{
+		fillHeader: fillHeader, progressInterval: max(progressInterval, minWatchProgressInterval),
+		requestLimiter: rate.NewLimiter(maxWatchRequestRate, watchRequestBurst),
 	}
-	return serveWatches(hub, s.requestLimiter, client, s.fillHeader, s.config.WatchProgressInterval)
 }
 
-// watchSession connects a gRPC stream to a watch.Stream. It takes two goroutines:
-// the handler sends, and another one receives. The sender waits in
-// Stream.Wait alone, which is cheaper to wake than a select.
+// watchResponses can be reused, because SendMsg encodes a response before it returns.
+var watchResponses = sync.Pool{New: func() any { return new(pb.WatchResponse) }}
+
+// watchSession connects a gRPC stream to a watch.Stream.
 type watchSession struct {
-	client     pb.Watch_WatchServer
+	service    *watchService
+	call       sessionCall
 	stream     *watch.Stream
-	authorizer watchAuthorizer // nil without access control
-	fillHeader func(*pb.ResponseHeader)
-	// response is reused, because Send encodes it before it returns.
-	response pb.WatchResponse
-	// hasSent wakes a receiver that waits for a backlog to shrink.
-	hasSent chan struct{}
-	ready   chan struct{}
+	authorizer watchAuthorizer
 
 	// authMutex makes the check and the creation of a watch atomic with respect to
 	// a recheck, which could otherwise miss that watch.
 	authMutex sync.Mutex
 
+	requestCount int
+	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
+	hasSent      sync.Cond
+	backlogMutex sync.Mutex
+
 	// needsIdleTimer is set by the first watch with progress_notify.
 	needsIdleTimer, isIdleDue atomic.Bool
+	idleTimer                 *time.Timer
 }
 
-// serveWatches serves client until its context ends or it fails.
-func serveWatches(hub *watch.Hub, requestLimiter *rate.Limiter, client pb.Watch_WatchServer, fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) error {
-	w := &watchSession{client: client, ready: make(chan struct{}, 1), fillHeader: fillHeader, hasSent: make(chan struct{}, 1)}
-	w.stream = hub.NewStream(w)
-	w.authorizer, _ = client.(watchAuthorizer)
-	defer w.stream.Close()
+func (s *watchService) newSession(hub *watch.Hub, call sessionCall, authorizer watchAuthorizer) *watchSession {
+	w := &watchSession{service: s, call: call, stream: hub.NewStream(call), authorizer: authorizer}
+	w.hasSent.L = &w.backlogMutex
+	return w
+}
 
-	ctx, cancel := context.WithCancelCause(client.Context())
-	defer cancel(nil)
-	context.AfterFunc(ctx, w.Wake)
-	go func() {
-		// The watches outlive the client's half of the stream, but not a forwarding member's.
-		if err := w.receiveRequests(ctx, requestLimiter); !errors.Is(err, io.EOF) {
-			cancel(err)
-		} else if len(metadata.ValueFromIncomingContext(ctx, endsOnCloseKey)) > 0 {
-			cancel(errStreamMoved)
-		}
-	}()
+func (w *watchSession) SendResponses() (bool, error) {
+	w.stream.SetSenderIdle(false)
+	if err := w.sendQueued(); err != nil {
+		w.close()
+		return true, err
+	}
+	w.call.Flush()
+	w.stream.SetSenderIdle(true)
+	return false, nil
+}
 
-	// The jitter keeps streams that were opened together from notifying together.
-	progressInterval = max(progressInterval, minWatchProgressInterval)
-	progressInterval += rand.N(progressInterval / 10)
-	var idleTimer *time.Timer
-	flush := grpcserver.DeferWrites(ctx)
-	for ctx.Err() == nil {
-		if idleTimer == nil && w.needsIdleTimer.Load() {
-			idleTimer = time.AfterFunc(progressInterval, w.markIdleDue)
-			defer idleTimer.Stop()
-		}
-		if w.isIdleDue.Load() {
-			w.isIdleDue.Store(false)
-			w.stream.NotifyIdle()
-			idleTimer.Reset(progressInterval)
-		}
-		if didSend, err := w.sendResponse(); err != nil {
+// sendQueued returns nil once the queue is empty, or the result of the call.
+func (w *watchSession) sendQueued() error {
+	response := watchResponses.Get().(*pb.WatchResponse)
+	defer watchResponses.Put(response)
+	for w.call.GetCause() == nil {
+		w.notifyIdleWatches()
+		if didSend, err := w.sendResponse(response); err != nil || !didSend {
 			return err
-		} else if !didSend {
-			flush()
-			w.stream.SetSenderIdle(true)
-			<-w.ready
-			w.stream.SetSenderIdle(false)
 		}
 	}
-
 	// clientv3 gets the revision at which to resume. Other clients do not expect
 	// progress that they did not request: Node's etcd3 throws an uncaught exception.
-	if !isClientV3(ctx) {
-		return context.Cause(ctx)
-	}
-	w.stream.Finish()
-	for {
-		if didSend, err := w.sendResponse(); err != nil || !didSend {
-			return context.Cause(ctx)
+	if isClientV3(w.call.Context()) {
+		w.stream.Finish()
+		for {
+			if didSend, err := w.sendResponse(response); err != nil || !didSend {
+				break
+			}
 		}
+	}
+	return w.call.GetCause()
+}
+
+func (w *watchSession) close() {
+	if w.idleTimer != nil {
+		w.idleTimer.Stop()
+	}
+	w.stream.Close()
+	w.signalSent()
+}
+
+func (w *watchSession) notifyIdleWatches() {
+	// The jitter keeps streams that were opened together from notifying together.
+	getInterval := func() time.Duration { return w.service.progressInterval + rand.N(w.service.progressInterval/10) }
+	if w.idleTimer == nil && w.needsIdleTimer.Load() {
+		w.idleTimer = time.AfterFunc(getInterval(), w.markIdleDue)
+	}
+	if w.isIdleDue.Load() {
+		w.isIdleDue.Store(false)
+		w.stream.NotifyIdle()
+		w.idleTimer.Reset(getInterval())
 	}
 }
 
 func (w *watchSession) markIdleDue() {
 	w.isIdleDue.Store(true)
-	w.Wake()
+	w.call.Wake()
+}
+
+func (w *watchSession) signalSent() {
+	w.backlogMutex.Lock()
+	defer w.backlogMutex.Unlock()
+	w.hasSent.Signal()
 }
 
 // sendResponse sends the next response, and reports whether there was one.
-func (w *watchSession) sendResponse() (bool, error) {
-	if !w.takeResponse() {
+func (w *watchSession) sendResponse(response *pb.WatchResponse) (bool, error) {
+	if !w.takeResponse(response) {
 		return false, nil
 	}
-	if len(w.response.Events) == 0 {
-		wait.Notify(w.hasSent)
+	if len(response.Events) == 0 {
+		w.signalSent()
 	}
-	w.fillHeader(w.response.Header)
-	return true, w.client.Send(&w.response)
+	w.service.fillHeader(response.Header)
+	return true, w.call.SendMsg(response)
 }
 
 // takeResponse dequeues the next response, after it has canceled the watches that
 // lost their permission. No change after a revocation reaches the client.
-func (w *watchSession) takeResponse() bool {
+func (w *watchSession) takeResponse(response *pb.WatchResponse) bool {
 	for {
 		hasChanged := false
-		found := w.stream.NextUnless(&w.response, func() bool {
-			hasChanged = w.authorizer != nil && w.authorizer.hasAuthChanged()
+		found := w.stream.NextUnless(response, func() bool {
+			hasChanged = w.authorizer.hasAuthChanged()
 			return hasChanged
 		})
 		if !hasChanged {
@@ -173,50 +176,50 @@ func (w *watchSession) takeResponse() bool {
 	}
 }
 
-func (w *watchSession) receiveRequests(ctx context.Context, limiter *rate.Limiter) error {
-	for requestCount := 1; ; requestCount++ {
-		request, err := w.client.Recv()
-		if err != nil {
-			return err
+func (w *watchSession) HandleRequest(data []byte) error {
+	var request pb.WatchRequest
+	if err := decodeRequest(data, &request); err != nil {
+		return err
+	}
+	// Like etcd, it ignores a request of an unknown type.
+	switch {
+	case request.GetCreateRequest() != nil:
+		w.createWatch(request.GetCreateRequest())
+	case request.GetCancelRequest() != nil:
+		w.stream.Cancel(request.GetCancelRequest().WatchId)
+	case request.GetProgressRequest() != nil:
+		w.stream.RequestProgress()
+	}
+	if w.requestCount++; w.requestCount%watchRequestGroupSize == 0 {
+		now := time.Now()
+		if delay := w.service.requestLimiter.ReserveN(now, watchRequestGroupSize).DelayFrom(now); delay > 0 && wait.Sleep(w.call.Context(), delay) != nil {
+			return w.call.GetCause()
 		}
-		// Like etcd, it ignores a request of an unknown type.
-		switch {
-		case request.GetCreateRequest() != nil:
-			w.createWatch(request.GetCreateRequest())
-		case request.GetCancelRequest() != nil:
-			w.stream.Cancel(request.GetCancelRequest().WatchId)
-		case request.GetProgressRequest() != nil:
-			w.stream.RequestProgress()
-		}
-		if requestCount%watchRequestGroupSize == 0 {
-			now := time.Now()
-			if delay := limiter.ReserveN(now, watchRequestGroupSize).DelayFrom(now); delay > 0 && wait.Sleep(ctx, delay) != nil {
-				return context.Cause(ctx)
-			}
-		}
-		for w.stream.IsBacklogged() {
-			select {
-			case <-w.hasSent:
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		}
+	}
+	w.backlogMutex.Lock()
+	defer w.backlogMutex.Unlock()
+	for w.stream.IsBacklogged() {
+		w.hasSent.Wait()
+	}
+	return nil
+}
+
+// HandleEOF lets the watches outlive the client's half of the stream, but not a forwarding member's.
+func (w *watchSession) HandleEOF() {
+	if _, endsOnClose := grpcserver.GetMetadata(w.call.Context()).Lookup(endsOnCloseKey); endsOnClose {
+		w.call.Interrupt(errStreamMoved)
 	}
 }
 
 func (w *watchSession) createWatch(request *pb.WatchCreateRequest) {
-	if w.authorizer != nil {
-		w.authMutex.Lock()
-		defer w.authMutex.Unlock()
-		if err := w.authorizer.checkWatch(watch.GetRange(request)); err != nil {
-			w.stream.Reject(err.Error())
-			return
-		}
+	w.authMutex.Lock()
+	defer w.authMutex.Unlock()
+	if err := w.authorizer.checkWatch(watch.GetRange(request)); err != nil {
+		w.stream.Reject(err.Error())
+		return
 	}
 	if request.ProgressNotify {
 		w.needsIdleTimer.Store(true)
 	}
 	w.stream.Create(request)
 }
-
-func (w *watchSession) Wake() { wait.Notify(w.ready) }

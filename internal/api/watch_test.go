@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
 	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
@@ -28,7 +29,6 @@ import (
 
 // watchFixture serves watches of a real store over gRPC, without a member.
 type watchFixture struct {
-	pb.UnimplementedWatchServer
 	t          testing.TB
 	ctx        context.Context
 	store      *mvcc.Store
@@ -43,15 +43,12 @@ type watchFixture struct {
 
 // watchTestStream can be sent away, and denies access to the key in deniedKey.
 type watchTestStream struct {
-	pb.Watch_WatchServer
-	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	deniedKey  atomic.Pointer[string]
 	hasChanged atomic.Bool
 }
 
-func (s *watchTestStream) Context() context.Context { return s.ctx }
-func (s *watchTestStream) hasAuthChanged() bool     { return s.hasChanged.Swap(false) }
+func (s *watchTestStream) hasAuthChanged() bool { return s.hasChanged.Swap(false) }
 
 func (s *watchTestStream) recheckWatch(keys keyrange.Range) error { return s.checkWatch(keys) }
 
@@ -71,10 +68,12 @@ func newWatchFixture(t testing.TB, config watch.Config) *watchFixture {
 	f.hub = watch.NewHub(config)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	f.check(err)
-	server := grpc.NewServer(grpc.WaitForHandlers(true))
-	pb.RegisterWatchServer(server, f)
+	server := grpcserver.New(grpcserver.Config{Codec: codec{}, Buffers: messageBuffers, MaxMessageBytes: 1 << 20})
+	description := pb.Watch_ServiceDesc.Streams[0]
+	description.Handler = f.serveWatches
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: pb.Watch_ServiceDesc.ServiceName, Streams: []grpc.StreamDesc{description}}, nil)
 	var background sync.WaitGroup
-	background.Go(func() { _ = server.Serve(listener) })
+	background.Go(func() { server.Serve(listener) })
 	background.Go(func() { f.hub.RunReplay(ctx) })
 	f.connection, err = grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 	f.check(err)
@@ -91,12 +90,12 @@ func newWatchFixture(t testing.TB, config watch.Config) *watchFixture {
 	return f
 }
 
-func (f *watchFixture) Watch(client pb.Watch_WatchServer) error {
-	stream := &watchTestStream{Watch_WatchServer: client}
-	stream.ctx, stream.cancel = context.WithCancelCause(client.Context())
-	defer stream.cancel(nil)
+func (f *watchFixture) serveWatches(_ any, client grpc.ServerStream) error {
+	call := client.(*grpcserver.Call)
+	stream := &watchTestStream{cancel: call.Interrupt}
 	f.sessions <- stream
-	return serveWatches(f.hub, newWatchRequestLimiter(), stream, func(header *pb.ResponseHeader) { header.MemberId = 7 }, minWatchProgressInterval)
+	call.StartSession(newWatchService(func(header *pb.ResponseHeader) { header.MemberId = 7 }, 0).newSession(f.hub, call, stream))
+	return nil
 }
 
 func (f *watchFixture) ReadValue(address uint64, destination []byte) error {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -176,10 +177,18 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 	}
 	server.ClientAuth, server.ClientCAs, client.RootCAs = tls.RequireAndVerifyClientCert, getAuthorities(), getAuthorities()
 	template := server.Clone()
+	// A connection retains its configuration, so they share one until the authorities change.
+	var shared atomic.Pointer[tls.Config]
+	shared.Store(template)
 	server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		config := template.Clone()
-		config.ClientCAs = getAuthorities()
+		config := shared.Load()
+		if authorities := getAuthorities(); config.ClientCAs != authorities {
+			config = template.Clone()
+			config.ClientCAs = authorities
+			shared.Store(config)
+		}
 		if address, isTCP := hello.Conn.RemoteAddr().(*net.TCPAddr); isTCP && !t.SkipAddressCheck {
+			config = config.Clone()
 			requireMatchingAddress(config, address.IP)
 		}
 		return config, nil

@@ -2,9 +2,9 @@ package frontend
 
 import (
 	"crypto/tls"
-	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"steadykv/internal/grpcserver"
@@ -18,15 +18,16 @@ type Connection struct {
 	net.Conn
 	socket *socket
 	// prefix holds the bytes that protocol detection consumed.
-	prefix   []byte
-	tlsState *tls.ConnectionState
+	prefix     []byte
+	commonName string
 
 	// The remaining fields are used only for gRPC. The first two are nil for a connection of net/http.
 	grpc                  *grpcserver.Connection
 	frontend              *Frontend
 	isSampled, isDraining atomic.Bool
-	// sliceStart is when the reader began to work on a backlog without yielding, or zero.
-	sliceStart time.Time
+	// polled is nil unless a poller reads the connection.
+	polled  *polledSocket
+	records recordBuffer
 	// goAwayOffset is the number of TCP bytes up to the end of the first GOAWAY, or 0.
 	goAwayOffset atomic.Uint64
 	// lastCallTime is the argument of the latest RecordCall, as an offset from clockOrigin.
@@ -34,15 +35,8 @@ type Connection struct {
 }
 
 func (c *Connection) Read(destination []byte) (int, error) {
-	if c.frontend != nil && len(c.socket.unread) == 0 {
-		c.limitTimeSlice()
-	}
 	if len(c.prefix) == 0 {
-		length, err := c.Conn.Read(destination)
-		if err != nil && c.frontend != nil && !errors.Is(err, net.ErrClosed) && !c.isDraining.Load() {
-			c.frontend.disconnections.waitForTurn(c.frontend.ctx)
-		}
-		return length, err
+		return c.Conn.Read(destination)
 	}
 	length := copy(destination, c.prefix)
 	if c.prefix = c.prefix[length:]; len(c.prefix) == 0 {
@@ -51,24 +45,19 @@ func (c *Connection) Read(destination []byte) (int, error) {
 	return length, nil
 }
 
-// limitTimeSlice runs before each read from the kernel.
-func (c *Connection) limitTimeSlice() {
-	switch {
-	case !c.socket.hasBacklog:
-		c.sliceStart = time.Time{}
-	case c.sliceStart.IsZero():
-		c.sliceStart = time.Now()
-	default:
-		c.sliceStart = c.frontend.readers.yieldIfCongested(c.sliceStart)
-	}
-}
-
 func (c *Connection) Write(data []byte) (int, error) {
 	if c.frontend != nil && !c.isSampled.Load() {
 		c.frontend.monitor.offer(c)
 	}
-	return c.Conn.Write(data)
+	length, err := c.Conn.Write(data)
+	if err == nil && c.polled != nil {
+		err = c.polled.waitUntilSent()
+	}
+	return length, err
 }
+
+// SetReading implements grpcserver.Transport.
+func (c *Connection) SetReading(isEnabled bool) { c.polled.setPaused(!isEnabled) }
 
 // Close closes the connection, after TLS's closing alert.
 func (c *Connection) Close() error {
@@ -106,10 +95,19 @@ func (c *Connection) HasCallSince(startTime time.Time) bool {
 }
 
 // CloseSocket closes the connection without blocking. The kernel still sends the data that it has.
-func (c *Connection) CloseSocket() { c.socket.Close() }
+func (c *Connection) CloseSocket() {
+	if c.socket.Close(); c.polled != nil {
+		// addConnection sets grpc under the mutex.
+		c.frontend.removeConnection(c)
+		c.grpc.Close()
+	}
+}
 
 // UsesTLS reports whether the connection is encrypted.
-func (c *Connection) UsesTLS() bool { return c.tlsState != nil }
+func (c *Connection) UsesTLS() bool {
+	_, usesTLS := c.Conn.(*tls.Conn)
+	return usesTLS
+}
 
 // HasReceivedGoAway reports whether the client's kernel acknowledged the first GOAWAY.
 func (c *Connection) HasReceivedGoAway() bool {
@@ -120,19 +118,14 @@ func (c *Connection) HasReceivedGoAway() bool {
 
 // Reset closes the connection with a TCP reset, which does not wait behind unacknowledged data.
 func (c *Connection) Reset() {
-	if conn, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
-		_ = conn.SetLinger(0)
-	}
-	c.socket.Close()
+	_ = c.socket.raw.Control(func(descriptor uintptr) {
+		_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	})
+	c.CloseSocket()
 }
 
 // GetCommonName returns the common name of the client's verified certificate, or "".
-func (c *Connection) GetCommonName() string {
-	if c.tlsState == nil || len(c.tlsState.VerifiedChains) == 0 {
-		return ""
-	}
-	return c.tlsState.VerifiedChains[0][0].Subject.CommonName
-}
+func (c *Connection) GetCommonName() string { return c.commonName }
 
-// GetWrittenBytes returns the number of bytes that the kernel has accepted.
-func (c *Connection) GetWrittenBytes() int64 { return c.socket.io.writtenBytes.Load() }
+// GetWrittenBytes returns the number of bytes that the kernel has accepted, and those of a blocked write.
+func (c *Connection) GetWrittenBytes() int64 { return c.socket.writtenBytes.Load() }

@@ -14,9 +14,11 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -77,9 +79,9 @@ type Frontend struct {
 	listeners      []net.Listener
 	holdDuration   time.Duration
 	handshakeSlots *handshakeSlots
-	readers        readerSlices
-	// disconnections paces the cleanup after clients that have closed their connections.
-	disconnections *connectionPacer
+	// pollers is empty where the system has none.
+	pollers        []*poller
+	disconnections disconnectionQueue
 	warningLimiter *rate.Limiter
 	// ctx ends when the Frontend closes.
 	ctx    context.Context
@@ -87,6 +89,8 @@ type Frontend struct {
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
+	// addedCount selects the poller of the next connection.
+	addedCount int
 	// resumed is nil unless new connections are held. Resume closes it.
 	resumed chan struct{}
 }
@@ -100,12 +104,20 @@ func New(config Config) *Frontend {
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
 		handshakeSlots: newHandshakeSlots(config.IsCongested),
-		readers:        readerSlices{isCongested: config.IsCongested},
 		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
-		disconnections: newConnectionPacer(config.IsCongested),
+		disconnections: disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
 		connections:    make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
+	for range min(maxPollers, runtime.GOMAXPROCS(0)) {
+		p, err := newPoller()
+		if err != nil {
+			config.Logger.Warn("cannot create a poller for client connections", "error", err)
+			break
+		}
+		f.pollers = append(f.pollers, p)
+		go p.run()
+	}
 	return f
 }
 
@@ -144,6 +156,11 @@ func (f *Frontend) Listen(urls []url.URL, kind PortKind, serverTLS *tls.Config) 
 func offerProtocols(serverTLS *tls.Config, protocols []string) *tls.Config {
 	portTLS := serverTLS.Clone()
 	portTLS.NextProtos = protocols
+	// Each record is a system call, and a gRPC client cannot use a part of a message.
+	portTLS.DynamicRecordSizingDisabled = true
+	// A connection retains its configuration, so they share the copy of the selected one.
+	type selection struct{ original, derived *tls.Config }
+	var latest atomic.Pointer[selection]
 	portTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		hello.Conn.(*socket).offersHTTP1 = slices.Contains(hello.SupportedProtos, protocolHTTP1)
 		if serverTLS.GetConfigForClient == nil {
@@ -153,7 +170,12 @@ func offerProtocols(serverTLS *tls.Config, protocols []string) *tls.Config {
 		if selected == nil {
 			return nil, err
 		}
-		return offerProtocols(selected, protocols), err
+		current := latest.Load()
+		if current == nil || current.original != selected {
+			current = &selection{selected, offerProtocols(selected, protocols)}
+			latest.Store(current)
+		}
+		return current.derived, err
 	}
 	return portTLS
 }
@@ -262,8 +284,11 @@ func (f *Frontend) startTLS(conn *Connection, portTLS *tls.Config) error {
 	err := secured.Handshake()
 	conn.socket.handshake.releaseSlot()
 	conn.socket.handshake = nil
-	state := secured.ConnectionState()
-	conn.Conn, conn.tlsState = secured, &state
+	if chains := secured.ConnectionState().VerifiedChains; len(chains) > 0 {
+		conn.commonName = chains[0][0].Subject.CommonName
+	}
+	releaseHandshakeMemory(secured)
+	conn.Conn = secured
 	return err
 }
 
@@ -280,6 +305,9 @@ func (f *Frontend) serveGRPC(conn *Connection) error {
 	for {
 		resumed := f.addConnection(conn)
 		if resumed == nil {
+			if conn.polled != nil {
+				conn.startPolling()
+			}
 			return nil
 		}
 		if holdTimeout == nil {
@@ -299,11 +327,17 @@ func (f *Frontend) serveGRPC(conn *Connection) error {
 func (f *Frontend) addConnection(conn *Connection) <-chan struct{} {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.resumed == nil {
-		conn.frontend, f.connections[conn] = f, struct{}{}
-		conn.grpc = f.config.GRPCServer.AddConnection(f.config.NewContext(conn), conn)
+	if f.resumed != nil {
+		return f.resumed
 	}
-	return f.resumed
+	conn.frontend, f.connections[conn] = f, struct{}{}
+	f.addedCount++
+	if ctx := f.config.NewContext(conn); len(f.pollers) > 0 && f.pollers[f.addedCount%len(f.pollers)].addConnection(conn) == nil {
+		conn.grpc = f.config.GRPCServer.AddTransport(ctx, conn)
+	} else {
+		conn.grpc = f.config.GRPCServer.AddConnection(ctx, conn)
+	}
+	return nil
 }
 
 func (f *Frontend) removeConnection(conn *Connection) {
@@ -373,4 +407,7 @@ func (f *Frontend) Close() {
 	f.httpQueue.Close()
 	f.metricsQueue.Close()
 	f.config.GRPCServer.Stop()
+	for _, p := range f.pollers {
+		p.events.close()
+	}
 }

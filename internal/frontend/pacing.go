@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,23 +23,18 @@ const (
 	maxHandshakeDelay = 15 * time.Second
 )
 
-// connectionPacer admits events in FIFO order, at a rate that depends on the CPU's headroom.
+// connectionPacer limits the loop of one goroutine to a rate that depends on the CPU's headroom.
 type connectionPacer struct {
 	isCongested func() bool
-	// turn is held by the first waiter. The others reserve no time, so a delay of
-	// the process does not release them together.
-	turn    chan struct{}
-	limiter *rate.Limiter
+	limiter     *rate.Limiter
 }
 
 func newConnectionPacer(isCongested func() bool) *connectionPacer {
-	return &connectionPacer{isCongested: isCongested, turn: make(chan struct{}, 1), limiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
+	return &connectionPacer{isCongested: isCongested, limiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
 }
 
 // waitForTurn returns at once after ctx has ended.
 func (p *connectionPacer) waitForTurn(ctx context.Context) {
-	p.turn <- struct{}{}
-	defer func() { <-p.turn }()
 	if p.isCongested() {
 		p.limiter.SetLimit(congestedConnectionsPerSecond)
 	} else {
@@ -90,33 +85,41 @@ func (h *handshake) releaseSlot() {
 	}
 }
 
-const (
-	// The readers of full sockets share readerRoundDuration of each pass through a
-	// processor's run queue. With the runtime's 10 ms each, everything else would wait
-	// for them. With much less, requests would time out unread instead of being refused.
-	readerRoundDuration = 20 * time.Millisecond
-	maxReaderSlice      = 2 * time.Millisecond
-)
+// disconnectionQueue paces the cleanup after clients that have closed their connections.
+type disconnectionQueue struct {
+	pacer *connectionPacer
 
-// readerSlices divides the CPU among the readers of full sockets.
-type readerSlices struct {
-	isCongested        func() bool
-	yieldedReaderCount atomic.Int64
+	mutex sync.Mutex
+	// connections is bounded by the descriptor budget. A goroutine runs while it is not empty.
+	connections []*Connection
 }
 
-// getReaderSlice returns how long the reader of a full socket may run before it yields.
-func (r *readerSlices) getReaderSlice() time.Duration {
-	return min(maxReaderSlice, readerRoundDuration*time.Duration(runtime.GOMAXPROCS(0))/time.Duration(r.yieldedReaderCount.Load()+1))
-}
-
-// yieldIfCongested ends the time slice of a full socket's reader, which began at
-// sliceStart, once it is used up. It returns the start of the current slice.
-func (r *readerSlices) yieldIfCongested(sliceStart time.Time) time.Time {
-	if !r.isCongested() || time.Since(sliceStart) < r.getReaderSlice() {
-		return sliceStart
+func (f *Frontend) handleDisconnection(conn *Connection) {
+	// A drain has been paced already, and its connection has no streams left.
+	if conn.IsDraining() {
+		conn.grpc.Close()
+		return
 	}
-	r.yieldedReaderCount.Add(1)
-	defer r.yieldedReaderCount.Add(-1)
-	runtime.Gosched()
-	return time.Now()
+	q := &f.disconnections
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.connections = append(q.connections, conn); len(q.connections) == 1 {
+		go func() {
+			for next := conn; next != nil; next = q.removeFirst() {
+				q.pacer.waitForTurn(f.ctx)
+				next.grpc.Close()
+			}
+		}()
+	}
+}
+
+// removeFirst returns the connection that becomes the first, or nil.
+func (q *disconnectionQueue) removeFirst() *Connection {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.connections[0], q.connections = nil, q.connections[1:]; len(q.connections) == 0 {
+		q.connections = nil
+		return nil
+	}
+	return q.connections[0]
 }

@@ -1,9 +1,7 @@
 package frontend
 
 import (
-	"net"
 	"runtime"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,11 +19,9 @@ func TestConnectionPacerSlowsDownDuringCongestion(t *testing.T) {
 	for isCongested, eventsPerSecond := range map[bool]int{false: connectionsPerSecond, true: congestedConnectionsPerSecond} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer, startTime := newConnectionPacer(newFixedCongestion(isCongested)), time.Now()
-			var events sync.WaitGroup
 			for range connectionBurst + eventsPerSecond {
-				events.Go(func() { pacer.waitForTurn(t.Context()) })
+				pacer.waitForTurn(t.Context())
 			}
-			events.Wait()
 			if elapsed := time.Since(startTime).Round(time.Millisecond); elapsed != time.Second {
 				t.Errorf("isCongested=%t: %d events after the burst took %v, expected 1s", isCongested, eventsPerSecond, elapsed)
 			}
@@ -58,11 +54,11 @@ func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
 
 func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	f, address := startFrontend(t, time.Hour)
-	testhttp2.ReadFrame[*http2.SettingsFrame](t, testhttp2.Dial(t, address))
-	conn := f.ListConnections()[0]
-	limiter := f.disconnections.limiter
+	client := testhttp2.Dial(t, address)
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, client)
+	limiter := f.disconnections.pacer.limiter
 	limiter.SetLimit(0)
-	if err := conn.socket.Conn.(*net.TCPConn).CloseRead(); err != nil {
+	if err := client.Conn.Close(); err != nil {
 		t.Fatal(err)
 	}
 	if err := wait.Until(t.Context(), 10*time.Second, "the connection is removed", func() bool { return f.CountConnections() == 0 }); err != nil {
@@ -70,32 +66,5 @@ func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	}
 	if limiter.Limit() != connectionsPerSecond {
 		t.Error("the connection was removed without a turn of the pacer")
-	}
-}
-
-func TestReadersOfFullSocketsShareOneRound(t *testing.T) {
-	readers, processorCount := new(readerSlices), int64(runtime.GOMAXPROCS(0))
-	for readerCount, expected := range map[int64]time.Duration{1: maxReaderSlice, 100 * processorCount: readerRoundDuration / 100} {
-		readers.yieldedReaderCount.Store(readerCount - 1)
-		if actual := readers.getReaderSlice(); actual != expected {
-			t.Errorf("readerCount=%d: slice is %v, expected %v", readerCount, actual, expected)
-		}
-	}
-}
-
-// This test runs on synctest's clock.
-func TestReaderYieldsOnlyAfterItsSlice(t *testing.T) {
-	for _, isCongested := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			c := &Connection{socket: &socket{hasBacklog: true}, frontend: &Frontend{readers: readerSlices{isCongested: newFixedCongestion(isCongested)}}}
-			startTime := time.Now()
-			for i := range 3 {
-				c.limitTimeSlice()
-				if hasYielded := c.sliceStart.After(startTime); hasYielded != (isCongested && i == 2) {
-					t.Errorf("isCongested=%t: hasYielded is %t after %v", isCongested, hasYielded, time.Since(startTime))
-				}
-				time.Sleep(maxReaderSlice / 2)
-			}
-		})
 	}
 }

@@ -3,7 +3,6 @@ package frontend
 import (
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,30 +15,6 @@ const maxUnsentBytes = 128 << 10
 // which Linux delays an acknowledgement, so that it causes no spurious retransmission.
 const lossyRetransmissionTimeout = 45 * time.Millisecond
 
-// readDescriptor and writeDescriptor do not notify the scheduler, because they
-// cannot block. A notification wakes the runtime's monitor thread whenever the
-// process was idle, which is before most calls at moderate load.
-func readDescriptor(descriptor uintptr, destination []byte) (int, error) {
-	return transferBytes(unix.SYS_READ, descriptor, destination)
-}
-
-func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
-	return transferBytes(unix.SYS_WRITE, descriptor, data)
-}
-
-func transferBytes(call, descriptor uintptr, data []byte) (int, error) {
-	for {
-		length, _, errno := syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-		switch errno {
-		case 0:
-			return int(length), nil
-		case unix.EINTR:
-		default:
-			return 0, errno
-		}
-	}
-}
-
 // configureListener sets the options that accepted TCP sockets inherit. They are optimizations, so errors are ignored.
 func configureListener(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
@@ -50,7 +25,7 @@ func configureListener(_, _ string, raw syscall.RawConn) error {
 // shortenRetransmissionTimeout lowers the socket's minimum retransmission timeout
 // (Linux 6.15 and later) and delays its exponential backoff. Errors are ignored,
 // because both are optimizations.
-func shortenRetransmissionTimeout(raw syscall.RawConn) {
+func shortenRetransmissionTimeout(raw descriptorOwner) {
 	const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
 	_ = raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMinTimeoutMicroseconds, int(lossyRetransmissionTimeout.Microseconds()))
@@ -60,7 +35,7 @@ func shortenRetransmissionTimeout(raw syscall.RawConn) {
 
 // limitRetransmissionBackoff caps the socket's retransmission timeout at the least
 // that Linux allows. The kernel then also abandons a silent client after seconds.
-func limitRetransmissionBackoff(raw syscall.RawConn) {
+func limitRetransmissionBackoff(raw descriptorOwner) {
 	const optionMaxTimeoutMilliseconds, maxTimeoutMilliseconds = 44, 1000 // TCP_RTO_MAX_MS
 	_ = raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxTimeoutMilliseconds, maxTimeoutMilliseconds)
@@ -68,7 +43,7 @@ func limitRetransmissionBackoff(raw syscall.RawConn) {
 }
 
 // readLinkSample returns false for a socket that is closed or is not TCP.
-func readLinkSample(raw syscall.RawConn) (sample linkSample, ok bool) {
+func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 	err := raw.Control(func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if ok = err == nil; !ok {
@@ -89,7 +64,7 @@ func readLinkSample(raw syscall.RawConn) (sample linkSample, ok bool) {
 
 // countWrittenBytes returns the value that linkSample.acknowledgedBytes has, at
 // most, once all data written so far is acknowledged.
-func countWrittenBytes(raw syscall.RawConn) uint64 {
+func countWrittenBytes(raw descriptorOwner) uint64 {
 	sample, _ := readLinkSample(raw)
 	var queuedBytes int
 	_ = raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })

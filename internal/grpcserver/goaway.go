@@ -1,7 +1,7 @@
 package grpcserver
 
 import (
-	"io"
+	"errors"
 	"math"
 	"time"
 
@@ -65,12 +65,18 @@ func (c *Connection) refuseNewStreams() {
 func (c *Connection) closeIfDrained() {
 	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
 		c.drain = drainComplete
-		time.AfterFunc(drainCloseTimeout, c.close)
+		time.AfterFunc(drainCloseTimeout, c.Close)
 	}
 }
 
-// sendFinalGoAway reports a client's violation of the protocol, and waits for it to close.
-func (c *Connection) sendFinalGoAway(code http2.ErrCode) {
+// handleViolation reports a client's violation of the protocol, and lets it close first.
+func (c *Connection) handleViolation(err error) {
+	violation, isHTTP2 := errors.AsType[http2.ConnectionError](err)
+	if !isHTTP2 {
+		go c.Close()
+		return
+	}
+	code := http2.ErrCode(violation)
 	reason := ""
 	if code == http2.ErrCodeEnhanceYourCalm {
 		reason = "too_many_pings" // gRPC clients then double their ping interval
@@ -83,6 +89,5 @@ func (c *Connection) sendFinalGoAway(code http2.ErrCode) {
 	c.output.addGoAway(c.lastAcceptedID, code, reason)
 	c.startFlush()
 	c.mutex.Unlock()
-	defer time.AfterFunc(errorCloseTimeout, c.close).Stop()
-	_, _ = io.Copy(io.Discard, c.conn)
+	time.AfterFunc(errorCloseTimeout, c.Close)
 }

@@ -1,20 +1,23 @@
 package grpcserver
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"math"
+	"net"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -24,52 +27,99 @@ const (
 	maxStatusMessageBytes = 2048
 )
 
-// requestHeaders is the meaning of a request's HEADERS frame.
+// requestHeaders collects the meaning of a request's header fields. It is reused.
 type requestHeaders struct {
-	path       string
-	isPost     bool
-	isGRPC     bool
-	timeout    time.Duration
-	hasTimeout bool
+	server *Server
+	// method is nil unless the path names one.
+	method         *method
+	unknownPath    string
+	isPost, isGRPC bool
+	timeout        time.Duration
+	hasTimeout     bool
 	// compressor is nil for the identity encoding.
 	compressor encoding.Compressor
-	metadata   metadata.MD
+	// metadata is set by admitCall.
+	metadata Metadata
+	// err is the status error for a field that is malformed or not supported.
+	err error
+
+	listBytes int
+	// pseudoFields has a bit for each of pseudoFieldNames that may no longer appear.
+	pseudoFields uint8
+	// violatesHTTP2 is set by a forbidden field.
+	violatesHTTP2 bool
+
+	encodedMetadata []byte
+	scratch         bytes.Buffer
 }
 
-// parseHeaders returns a status error for a field that is malformed or not supported.
-func parseHeaders(fields []hpack.HeaderField) (h requestHeaders, err error) {
-	for _, field := range fields {
-		value := field.Value
-		switch field.Name {
-		case ":path":
-			h.path = value
-		case ":method":
-			h.isPost = value == "POST"
-		case "content-type":
-			h.isGRPC = isGRPCContentType(value)
-		case "grpc-timeout":
-			if h.timeout, h.hasTimeout = parseTimeout(value); !h.hasTimeout {
-				err = status.Errorf(codes.Internal, "malformed grpc-timeout %q", value)
-			}
-		case "grpc-encoding":
-			if h.compressor = encoding.GetCompressor(value); h.compressor == nil && value != encoding.Identity {
-				err = status.Errorf(codes.Unimplemented, "grpc-encoding %q is not supported", value)
-			}
-		case ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding":
-		default:
-			if strings.HasSuffix(field.Name, "-bin") {
-				decoded, decodeErr := base64.RawStdEncoding.DecodeString(strings.TrimRight(value, "="))
-				if value = string(decoded); decodeErr != nil {
-					err = status.Errorf(codes.Internal, "malformed binary metadata %q: %v", field.Name, decodeErr)
-				}
-			}
-			if h.metadata == nil {
-				h.metadata = metadata.MD{}
-			}
-			h.metadata[field.Name] = append(h.metadata[field.Name], value)
+var (
+	pseudoFieldNames   = []string{":method", ":scheme", ":path", ":authority"}
+	requestHeadersPool = sync.Pool{New: func() any { return new(requestHeaders) }}
+)
+
+func newRequestHeaders(server *Server) *requestHeaders {
+	h := requestHeadersPool.Get().(*requestHeaders)
+	h.server = server
+	return h
+}
+
+func (h *requestHeaders) release() {
+	*h = requestHeaders{encodedMetadata: h.encodedMetadata[:0], scratch: h.scratch}
+	requestHeadersPool.Put(h)
+}
+
+// addDecodedField is addField after the checks that net/http also makes.
+func (h *requestHeaders) addDecodedField(field headerField) {
+	if h.listBytes += len(field.name) + len(field.value) + fieldOverheadBytes; h.listBytes > maxHeaderListBytes {
+		return
+	}
+	switch {
+	case !field.isValid:
+		h.violatesHTTP2 = true
+	case field.name[0] != ':':
+		h.pseudoFields = math.MaxUint8
+	default:
+		if index := slices.Index(pseudoFieldNames, string(field.name)); index < 0 || h.pseudoFields&(1<<index) != 0 {
+			h.violatesHTTP2 = true
+		} else {
+			h.pseudoFields |= 1 << index
 		}
 	}
-	return h, err
+	h.addField(field.name, field.value)
+}
+
+func (h *requestHeaders) addField(name, value []byte) {
+	if h.err != nil && string(name) != "content-type" {
+		return
+	}
+	switch string(name) {
+	case ":path":
+		if h.method = h.server.methods[string(value)]; h.method == nil {
+			h.unknownPath = string(value)
+		}
+	case ":method":
+		h.isPost = string(value) == "POST"
+	case "content-type":
+		h.isGRPC = isGRPCContentType(string(value))
+	case "grpc-timeout":
+		if h.timeout, h.hasTimeout = parseTimeout(string(value)); !h.hasTimeout {
+			h.err = status.Errorf(codes.Internal, "malformed grpc-timeout %q", value)
+		}
+	case "grpc-encoding":
+		if h.compressor = encoding.GetCompressor(string(value)); h.compressor == nil && string(value) != encoding.Identity {
+			h.err = status.Errorf(codes.Unimplemented, "grpc-encoding %q is not supported", value)
+		}
+	case ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding":
+	default:
+		if bytes.HasSuffix(name, []byte("-bin")) {
+			var err error
+			if value, err = base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(value, "=")); err != nil {
+				h.err = status.Errorf(codes.Internal, "malformed binary metadata %q: %v", name, err)
+			}
+		}
+		h.encodedMetadata = appendMetadataString(appendMetadataString(h.encodedMetadata, name), value)
+	}
 }
 
 func isGRPCContentType(value string) bool {
@@ -94,62 +144,76 @@ func parseTimeout(text string) (time.Duration, bool) {
 
 var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection serves only gRPC; use HTTP/1.1")
 
-// admitCall returns the method that fields name, or the status error that refuses the call.
-func (s *Server) admitCall(ctx context.Context, fields []hpack.HeaderField) (requestHeaders, *method, error) {
-	headers, err := parseHeaders(fields)
-	selected := s.methods[headers.path]
+// admitCall follows the last field, and returns the status error that refuses the call.
+// It sets h.metadata, to previous if that is equal.
+func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata) error {
+	if h.metadata = previous; previous.encoded != string(h.encodedMetadata) {
+		h.metadata = Metadata{string(h.encodedMetadata)}
+	}
 	switch {
-	case !headers.isGRPC || !headers.isPost:
-		err = errNotGRPC
-	case err != nil:
-	case selected == nil:
-		err = status.Errorf(codes.Unimplemented, "unknown method %s", headers.path)
-	case s.config.Admit != nil:
-		err = s.config.Admit(ctx, headers.path, headers.metadata)
+	case h.listBytes > maxHeaderListBytes:
+		return status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes)
+	case !h.isGRPC || !h.isPost:
+		return errNotGRPC
+	case h.err != nil:
+		return h.err
+	case h.method == nil:
+		return status.Errorf(codes.Unimplemented, "unknown method %s", h.unknownPath)
+	case h.server.config.Admit != nil:
+		return h.server.config.Admit(ctx, h.method.fullName, h.metadata)
 	}
-	return headers, selected, err
-}
-
-// openStream starts the call that frame describes, or refuses it.
-func (c *Connection) openStream(frame *http2.MetaHeadersFrame) error {
-	id := frame.StreamID
-	if id%2 == 0 || id <= c.lastStreamID {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
-	c.lastStreamID = id
-	if limit := c.server.config.MaxConcurrentStreams; c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit) {
-		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
-	}
-	if frame.Truncated {
-		c.refuseCall(frame, status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes))
-		return nil
-	}
-	headers, selected, err := c.server.admitCall(c.ctx, frame.Fields)
-	if err != nil {
-		c.refuseCall(frame, err)
-		return nil
-	}
-
-	s := &stream{connection: c, id: id, sendWindow: c.initialSendWindow, isRequestComplete: frame.StreamEnded()}
-	s.changed.L = &c.mutex
-	s.callState, s.cancel = c.server.newCallState(c.ctx, headers, selected)
-	if s.method.hasServerStream {
-		s.ctx = context.WithValue(s.ctx, streamKey{}, s)
-	}
-	c.streams[id] = s
-	if !selected.hasServerStream {
-		c.unaryCallCount++
-	}
-	c.server.startHandler(s)
 	return nil
 }
 
-func (c *Connection) refuseCall(frame *http2.MetaHeadersFrame, err error) {
+// handleHeaders starts or refuses the call whose complete header block is in f.
+func (c *Connection) handleHeaders(f frame) error {
+	headers := newRequestHeaders(c.server)
+	defer headers.release()
+	if err := c.parser.table.decodeBlock(f.payload, &headers.scratch, headers.addDecodedField); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if f.streamID%2 == 0 || f.streamID <= c.lastStreamID {
+		return errProtocol
+	}
+	c.lastStreamID = f.streamID
+	switch limit := c.server.config.MaxConcurrentStreams; {
+	case c.isClosed:
+		return net.ErrClosed
+	case headers.violatesHTTP2:
+		c.resetStream(f.streamID, http2.ErrCodeProtocol)
+	case c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit):
+		c.resetStream(f.streamID, http2.ErrCodeRefusedStream)
+	default:
+		c.openStream(f, headers)
+	}
+	return nil
+}
+
+func (c *Connection) openStream(f frame, headers *requestHeaders) {
+	err := headers.admitCall(c.ctx, c.parser.metadata)
+	if c.parser.metadata = headers.metadata; err != nil {
+		c.refuseCall(f, err)
+		return
+	}
+	s := &stream{connection: c, id: f.streamID, isRequestComplete: f.endsStream()}
+	s.changed.L = &c.mutex
+	s.call.initialize(c.ctx, headers, s)
+	c.streams[s.id] = s
+	if !headers.method.hasServerStream {
+		c.unaryCallCount++
+	}
+	c.server.tasks.Add(1)
+	c.server.workers.start(&s.call)
+}
+
+func (c *Connection) refuseCall(f frame, err error) {
 	httpStatus := "200"
 	if errors.Is(err, errNotGRPC) {
 		httpStatus = "415"
 	}
-	c.endResponse(frame.StreamID, appendStatus(appendResponseHeaders(nil, httpStatus, nil), err), frame.StreamEnded())
+	c.endResponse(f.streamID, appendStatus(appendResponseHeaders(nil, httpStatus, nil), err), f.endsStream())
 }
 
 // endResponse sends trailers, and tells a client that is still sending to stop.
@@ -171,6 +235,9 @@ func appendResponseHeaders(fields []hpack.HeaderField, httpStatus string, compre
 
 // appendStatus appends the trailers for the result of a handler.
 func appendStatus(fields []hpack.HeaderField, err error) []hpack.HeaderField {
+	if err == nil {
+		return append(fields, hpack.HeaderField{Name: "grpc-status", Value: "0"})
+	}
 	result, isStatus := status.FromError(err)
 	if !isStatus {
 		result = status.FromContextError(err)

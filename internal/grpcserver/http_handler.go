@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 )
 
@@ -26,34 +27,40 @@ func IsCall(request *http.Request) bool {
 // ServeHTTP serves a call on a connection of net/http, which may also carry other
 // requests. That server owns flow control, pings and GOAWAY, and must be closed before Stop.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	call := &httpStream{writer: writer, controller: http.NewResponseController(writer), body: request.Body}
+	stream := &httpStream{writer: writer, controller: http.NewResponseController(writer), body: request.Body, finished: make(chan struct{})}
 	// net/http would add both to a response that consists of trailers.
 	writer.Header()["Date"], writer.Header()["Content-Length"] = nil, nil
-	call.finish(s.runHTTPCall(call, request))
+	if !s.addTask() {
+		stream.sendStatus(status.Error(codes.Unavailable, "the server is stopping"))
+		return
+	}
+	if err := s.admitHTTPCall(stream, request); err != nil {
+		stream.sendStatus(err)
+		s.tasks.Done()
+		return
+	}
+	call := &stream.call
+	defer context.AfterFunc(request.Context(), func() { call.Interrupt(context.Canceled) })()
+	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
+		_ = stream.controller.SetReadDeadline(deadline) // HTTP/2 supports it
+	}
+	call.run()
+	<-stream.finished
 }
 
-func (s *Server) runHTTPCall(call *httpStream, request *http.Request) error {
-	if !s.addTask() {
-		return status.Error(codes.Unavailable, "the server is stopping")
-	}
-	defer s.tasks.Done()
-	fields := []hpack.HeaderField{{Name: ":method", Value: request.Method}, {Name: ":path", Value: request.URL.Path}}
+func (s *Server) admitHTTPCall(stream *httpStream, request *http.Request) error {
+	headers := newRequestHeaders(s)
+	defer headers.release()
+	headers.addField([]byte(":method"), []byte(request.Method))
+	headers.addField([]byte(":path"), []byte(request.URL.Path))
 	for name, values := range request.Header {
 		for _, value := range values {
-			fields = append(fields, hpack.HeaderField{Name: strings.ToLower(name), Value: value})
+			headers.addField([]byte(strings.ToLower(name)), []byte(value))
 		}
 	}
-	headers, selected, err := s.admitCall(request.Context(), fields)
-	if err != nil {
-		return err
-	}
-	var cancel context.CancelFunc
-	call.callState, cancel = s.newCallState(request.Context(), headers, selected)
-	defer cancel()
-	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
-		_ = call.controller.SetReadDeadline(deadline) // HTTP/2 supports it
-	}
-	return selected.handle(call)
+	err := headers.admitCall(request.Context(), Metadata{})
+	stream.call.initialize(context.WithoutCancel(request.Context()), headers, stream)
+	return err
 }
 
 // addTask counts a handler in s.tasks, unless the Server is stopping.
@@ -66,9 +73,11 @@ func (s *Server) addTask() bool {
 	return !s.isStopping
 }
 
-// httpStream is a call of ServeHTTP. It implements grpc.ServerStream.
+// httpStream is the callTransport of ServeHTTP.
 type httpStream struct {
-	callState
+	call Call
+	// finished is closed by sendStatus.
+	finished   chan struct{}
 	controller *http.ResponseController
 
 	body              io.Reader
@@ -82,47 +91,51 @@ type httpStream struct {
 	hasSentHeaders, isFinished bool
 }
 
-func (s *httpStream) RecvMsg(message any) error {
+func (s *httpStream) waitForMessage() (receivedMessage, error) {
 	for {
-		received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.method)
-		if err != nil {
-			return err
-		}
-		if isReady {
-			return s.decodeRequest(received, message)
+		if received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.call.method); isReady || err != nil {
+			return received, err
 		}
 		length, err := s.body.Read(s.readBuffer[:])
-		s.input.addData(s.readBuffer[:length], s.config)
+		s.input.addData(s.readBuffer[:length], &s.call.server.config)
 		if s.isRequestComplete = errors.Is(err, io.EOF); err != nil && !s.isRequestComplete {
-			return convertTransportError(err)
+			return receivedMessage{}, s.handleTransportError(err)
 		}
 	}
 }
 
-// convertTransportError returns the status error for a failed read or write.
-func convertTransportError(err error) error {
+// pollMessage waits, because net/http cannot report that a body is readable.
+func (s *httpStream) pollMessage() (receivedMessage, bool, error) {
+	received, err := s.waitForMessage()
+	return received, err == nil, err
+}
+
+// net/http applies the deadline to reads, and sendMessage flushes.
+func (*httpStream) handleDeadline() {}
+func (*httpStream) flush()          {}
+
+// handleTransportError ends the call's context after a failed read or write, and returns the status error.
+func (s *httpStream) handleTransportError(err error) error {
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return status.FromContextError(context.DeadlineExceeded).Err()
+		s.call.Interrupt(context.DeadlineExceeded)
+		return errDeadlineExceeded
 	}
+	s.call.Interrupt(context.Canceled)
 	return status.Error(codes.Canceled, err.Error())
 }
 
-func (s *httpStream) SendMsg(message any) error {
-	prefix, body, err := s.encodeResponse(message)
-	if err != nil {
-		return err
-	}
+func (s *httpStream) sendMessage(prefix [messagePrefixBytes]byte, body mem.BufferSlice) error {
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
 	if s.isFinished {
 		body.Free()
-		return s.getContextError()
+		return s.call.getEndError()
 	}
 	if !s.hasSentHeaders {
 		s.hasSentHeaders = true
-		s.setFields("", appendResponseHeaders(nil, "200", s.compressor))
+		s.setFields("", appendResponseHeaders(nil, "200", s.call.compressor))
 	}
-	_, err = s.writer.Write(prefix[:])
+	_, err := s.writer.Write(prefix[:])
 	for i := 0; i < len(body) && err == nil; i++ {
 		_, err = s.writer.Write(body[i].ReadOnlyData())
 	}
@@ -131,7 +144,7 @@ func (s *httpStream) SendMsg(message any) error {
 	}
 	if err != nil {
 		// net/http may still be reading body, so it does not return to its pool.
-		return convertTransportError(err)
+		return s.handleTransportError(err)
 	}
 	body.Free()
 	return nil
@@ -146,8 +159,10 @@ func (s *httpStream) setFields(namePrefix string, fields []hpack.HeaderField) {
 	}
 }
 
-// finish ends the call with the result of its handler. It resets the stream if a SendMsg is blocked.
-func (s *httpStream) finish(result error) {
+// sendStatus resets the stream if a SendMsg is blocked.
+func (s *httpStream) sendStatus(result error) {
+	defer close(s.finished)
+	s.call.Interrupt(context.Canceled)
 	if !s.sendMutex.TryLock() {
 		_ = s.controller.SetWriteDeadline(time.Now()) // HTTP/2 supports it
 		s.sendMutex.Lock()

@@ -1,7 +1,6 @@
 package grpcserver
 
 import (
-	"bytes"
 	"encoding/binary"
 	"runtime"
 	"sync"
@@ -13,7 +12,7 @@ import (
 const (
 	// writeBytes is the length of the output from which no DATA frame is added.
 	writeBytes = 64 << 10
-	// maxOutputBytes is the length at which the connection's reader pauses, which
+	// maxOutputBytes is the length at which the connection's input pauses, which
 	// bounds the frames that are exempt from flow control.
 	maxOutputBytes = 4 * writeBytes
 	// minCallsToYield is the number of other calls on a connection from which a
@@ -21,7 +20,16 @@ const (
 	minCallsToYield = 4
 )
 
-var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// getFrameBuffer returns an empty buffer.
+func getFrameBuffer() *[]byte { return frameBuffers.Get().(*[]byte) }
+
+func releaseFrameBuffer(buffer *[]byte) {
+	if *buffer = (*buffer)[:0]; cap(*buffer) <= maxOutputBytes {
+		frameBuffers.Put(buffer)
+	}
+}
 
 // output collects frames for the next write. An idle connection holds no buffer.
 type output struct {
@@ -32,14 +40,10 @@ type output struct {
 	isFlushing bool
 	// isWriting is set during a write.
 	isWriting bool
-	// written is signaled after each write.
-	written     sync.Cond
-	encoder     *hpack.Encoder
-	headerBlock bytes.Buffer
-}
-
-func (o *output) initialize(mutex *sync.Mutex) {
-	o.written.L, o.encoder = mutex, hpack.NewEncoder(&o.headerBlock)
+	// hasPausedInput is set while the input waits for the write of buffer.
+	hasPausedInput bool
+	// needsTableSize is set if the client has reduced the header table, which the next block must confirm.
+	needsTableSize bool
 }
 
 func (o *output) getLength() int {
@@ -52,7 +56,7 @@ func (o *output) getLength() int {
 // startFrame adds a frame header. The caller adds payloadBytes with addPayload.
 func (o *output) startFrame(kind http2.FrameType, flags http2.Flags, streamID uint32, payloadBytes int) {
 	if o.buffer == nil {
-		o.buffer = outputBuffers.Get().(*[]byte)
+		o.buffer = getFrameBuffer()
 	}
 	header := append(binary.BigEndian.AppendUint32(*o.buffer, uint32(payloadBytes)<<8|uint32(kind)), byte(flags))
 	*o.buffer = binary.BigEndian.AppendUint32(header, streamID)
@@ -88,28 +92,36 @@ func (o *output) addGoAway(lastStreamID uint32, code http2.ErrCode, reason strin
 
 // addHeaders adds fields, which must fit one frame.
 func (o *output) addHeaders(streamID uint32, flags http2.Flags, fields []hpack.HeaderField) {
-	o.headerBlock.Reset()
-	for _, field := range fields {
-		_ = o.encoder.WriteField(field) // a bytes.Buffer does not fail
+	block := make([]byte, 0, 128)
+	if o.needsTableSize {
+		block, o.needsTableSize = append(block, patternTableSize), false
 	}
-	o.addFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, streamID, o.headerBlock.Bytes())
+	for _, field := range fields {
+		block = appendField(block, field)
+	}
+	o.addFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, streamID, block)
 }
 
-// startFlush writes the output on another goroutine. The reader uses it, because
+// startFlush writes the output on another goroutine. Receive uses it, because
 // a client may read nothing until its own write has completed.
 func (c *Connection) startFlush() {
 	if c.output.isFlushing || c.output.buffer == nil {
 		return
 	}
 	c.output.isFlushing = true
-	go func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for c.output.buffer != nil {
-			c.writeOutput()
-		}
-		c.output.isFlushing = false
-	}()
+	c.server.workers.start((*flushJob)(c))
+}
+
+type flushJob Connection
+
+func (j *flushJob) run() {
+	c := (*Connection)(j)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.output.buffer != nil {
+		c.writeOutput()
+	}
+	c.output.isFlushing = false
 }
 
 // flush writes the output on the calling goroutine, unless another one is about
@@ -134,18 +146,19 @@ func (c *Connection) writeOutput() {
 	buffer, onWritten := c.output.buffer, c.output.onWritten
 	c.output.buffer, c.output.onWritten, c.output.isWriting = nil, nil, true
 	c.wakeFirstSender()
+	if c.output.hasPausedInput {
+		c.output.hasPausedInput = false
+		go c.resumeReading()
+	}
 	c.mutex.Unlock()
-	if _, err := c.conn.Write(*buffer); err != nil {
-		c.close()
+	if _, err := c.transport.Write(*buffer); err != nil {
+		c.Close()
 	} else if onWritten != nil {
 		onWritten()
 	}
-	if *buffer = (*buffer)[:0]; cap(*buffer) <= maxOutputBytes {
-		outputBuffers.Put(buffer)
-	}
+	releaseFrameBuffer(buffer)
 	c.mutex.Lock()
 	c.output.isWriting = false
-	c.output.written.Broadcast()
 	c.closeIfDrained()
 }
 

@@ -31,26 +31,27 @@ type pings struct {
 	lastPingTime time.Time
 	strikeCount  int
 
-	keepaliveTimer *time.Timer
-	// hasReceivedFrame is cleared by each expiry of keepaliveTimer.
-	hasReceivedFrame bool
+	// timer limits the wait for the preface, and then runs checkKeepalive.
+	timer *time.Timer
+	// hasReceivedData is cleared by each expiry of timer.
+	hasReceivedData bool
 	// idleCheckCount is the number of consecutive expiries that found it clear.
 	idleCheckCount int
 }
 
-func (c *Connection) handlePing(frame *http2.PingFrame) error {
-	p := &c.pings
+func (c *Connection) handlePing(f frame) error {
+	p, data := &c.pings, [pingBytes]byte(f.payload)
 	switch {
-	case frame.IsAck():
-		if frame.Data == drainPing {
+	case f.flags.Has(http2.FlagPingAck):
+		if data == drainPing {
 			c.refuseNewStreams()
 		}
 		return nil
-	case frame.Data == bandwidthPing && p.deferralBytes == 0:
+	case data == bandwidthPing && p.deferralBytes == 0:
 		p.deferralBytes = pingDeferralBytes
 		return nil
 	}
-	c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
+	c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, f.payload)
 	if time.Since(p.lastPingTime) < c.server.config.MinPingInterval {
 		p.strikeCount++
 	}
@@ -75,8 +76,14 @@ func (c *Connection) countResponseBytes(dataBytes int) {
 const keepaliveCheckCount = 8
 
 func (c *Connection) startKeepalive() {
-	if config := &c.server.config; config.KeepaliveInterval > 0 && config.KeepaliveTimeout > 0 && !c.isClosed {
-		c.pings.keepaliveTimer = time.AfterFunc(config.KeepaliveInterval/keepaliveCheckCount, c.checkKeepalive)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return
+	}
+	c.pings.timer.Stop()
+	if config := &c.server.config; config.KeepaliveInterval > 0 && config.KeepaliveTimeout > 0 {
+		c.pings.timer = time.AfterFunc(config.KeepaliveInterval/keepaliveCheckCount, c.checkKeepalive)
 	}
 }
 
@@ -84,18 +91,18 @@ func (c *Connection) checkKeepalive() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, config := &c.pings, &c.server.config
-	if p.idleCheckCount++; p.hasReceivedFrame {
-		p.hasReceivedFrame, p.idleCheckCount = false, 0
+	if p.idleCheckCount++; p.hasReceivedData {
+		p.hasReceivedData, p.idleCheckCount = false, 0
 	}
 	switch {
 	case c.isClosed:
 	case p.idleCheckCount < keepaliveCheckCount:
-		p.keepaliveTimer.Reset(config.KeepaliveInterval / keepaliveCheckCount)
+		p.timer.Reset(config.KeepaliveInterval / keepaliveCheckCount)
 	case p.idleCheckCount == keepaliveCheckCount:
 		c.output.addFrame(http2.FramePing, 0, 0, keepalivePing[:])
 		c.startFlush()
-		p.keepaliveTimer.Reset(config.KeepaliveTimeout)
+		p.timer.Reset(config.KeepaliveTimeout)
 	default:
-		go c.close()
+		go c.Close()
 	}
 }

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 
@@ -25,27 +26,31 @@ type input struct {
 	// partial holds the start of the message that a complete prefix announces.
 	partial  *[]byte
 	messages []receivedMessage
+	// inline stores messages while there is only one.
+	inline [1]receivedMessage
 	// unacknowledgedBytes were received since the stream's last WINDOW_UPDATE.
 	unacknowledgedBytes int
 	// err follows messages. Later data is discarded.
 	err error
 }
 
-func (s *stream) receiveData(frame *http2.DataFrame) error {
+func (s *stream) receiveData(f frame) {
 	in := &s.input
 	if s.isRequestComplete {
-		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeStreamClosed}
+		s.connection.resetStream(s.id, http2.ErrCodeStreamClosed)
+		return
 	}
-	if in.unacknowledgedBytes += int(frame.Length); in.unacknowledgedBytes > streamWindowBytes {
-		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
+	if in.unacknowledgedBytes += f.paddedBytes; in.unacknowledgedBytes > streamWindowBytes {
+		s.connection.resetStream(s.id, http2.ErrCodeFlowControl)
+		return
 	}
-	in.addData(frame.Data(), s.config)
-	s.isRequestComplete = frame.StreamEnded()
+	in.addData(f.payload, &s.call.server.config)
+	s.isRequestComplete = f.endsStream()
 	s.acknowledgeData()
 	if len(in.messages) > 0 || in.err != nil || s.isRequestComplete {
 		s.changed.Broadcast()
+		s.call.wakeReceiver()
 	}
-	return nil
 }
 
 func (in *input) addData(data []byte, config *Config) {
@@ -59,6 +64,9 @@ func (in *input) takeMessage(isRequestComplete bool, called *method) (first rece
 	switch {
 	case len(in.messages) > 0:
 		first, in.messages[0], in.messages = in.messages[0], receivedMessage{}, in.messages[1:]
+		if len(in.messages) == 0 {
+			in.messages = nil
+		}
 		return first, true, nil
 	case in.err != nil || !isRequestComplete:
 		return first, false, in.err
@@ -80,6 +88,10 @@ func (in *input) consume(data []byte, config *Config) ([]byte, error) {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", messageBytes, config.MaxMessageBytes)
 	}
 	if in.partial == nil {
+		if len(data) >= messageBytes && mem.IsBelowBufferPoolingThreshold(messageBytes) {
+			in.addMessage(mem.SliceBuffer(append(make([]byte, 0, messageBytes), data[:messageBytes]...)))
+			return data[messageBytes:], nil
+		}
 		in.partial = newMessageBuffer(config.Buffers, messageBytes)
 	}
 	count := min(len(data), messageBytes-len(*in.partial))
@@ -90,10 +102,19 @@ func (in *input) consume(data []byte, config *Config) ([]byte, error) {
 		in.partial = larger
 	}
 	if *in.partial = append(*in.partial, data[:count]...); len(*in.partial) == messageBytes {
-		in.messages = append(in.messages, receivedMessage{mem.NewBuffer(in.partial, config.Buffers), in.prefix[0] != 0})
-		in.partial, in.prefixLength = nil, 0
+		in.addMessage(mem.NewBuffer(in.partial, config.Buffers))
 	}
 	return data[count:], nil
+}
+
+func (in *input) addMessage(buffer mem.Buffer) {
+	if in.messages == nil {
+		in.messages = in.inline[:0]
+	}
+	if in.messages = append(in.messages, receivedMessage{buffer, in.prefix[0] != 0}); len(in.messages) > 1 {
+		clear(in.inline[:])
+	}
+	in.partial, in.prefixLength = nil, 0
 }
 
 // newMessageBuffer returns an empty buffer for the start of a message. A small one
@@ -116,57 +137,68 @@ func (s *stream) acknowledgeData() {
 	}
 }
 
-func (s *stream) RecvMsg(message any) error {
-	received, err := s.waitForMessage()
-	if err != nil {
-		return err
+func (s *stream) takeMessage() (receivedMessage, bool, error) {
+	if s.isRemoved {
+		return receivedMessage{}, false, s.call.getEndError()
 	}
-	return s.decodeRequest(received, message)
+	received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.call.method)
+	s.acknowledgeData()
+	return received, isReady, err
+}
+
+func (s *stream) pollMessage() (receivedMessage, bool, error) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	return s.takeMessage()
 }
 
 func (s *stream) waitForMessage() (receivedMessage, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
-	for !s.isRemoved {
-		received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.method)
-		if isReady {
-			s.acknowledgeData()
-			return received, nil
+	for {
+		if received, isReady, err := s.takeMessage(); isReady || err != nil {
+			return received, err
 		}
-		if err == nil {
-			err = s.waitForChange()
-		}
-		if err != nil {
+		if err := s.waitForChange(); err != nil {
 			return receivedMessage{}, err
 		}
 	}
-	return receivedMessage{}, s.getContextError()
 }
 
-// decodeRequest decodes received into message and frees it.
-func (s *callState) decodeRequest(received receivedMessage, message any) (err error) {
-	defer received.buffer.Free()
-	data := mem.BufferSlice{received.buffer}
-	if received.isCompressed {
-		if data, err = s.decompress(data); err != nil {
-			return err
-		}
+// Receive waits for the next message, and does not decode it. The caller frees it.
+func (c *Call) Receive() (mem.Buffer, error) {
+	received, err := c.transport.waitForMessage()
+	if err != nil {
+		return nil, err
 	}
-	if err := s.config.Codec.Unmarshal(data, message); err != nil {
+	return c.decompress(received)
+}
+
+// RecvMsg decodes the result of Receive into message.
+func (c *Call) RecvMsg(message any) error {
+	buffer, err := c.Receive()
+	if err != nil {
+		return err
+	}
+	defer buffer.Free()
+	if err := c.server.config.Codec.Unmarshal(mem.BufferSlice{buffer}, message); err != nil {
 		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}
 	return nil
 }
 
-func (s *callState) decompress(compressed mem.BufferSlice) (mem.BufferSlice, error) {
-	if s.compressor == nil {
+// decompress returns the buffer of received, or frees it if it is compressed.
+func (c *Call) decompress(received receivedMessage) (mem.Buffer, error) {
+	if !received.isCompressed {
+		return received.buffer, nil
+	}
+	defer received.buffer.Free()
+	if c.compressor == nil {
 		return nil, status.Error(codes.Internal, "the message is compressed, but the request has no grpc-encoding")
 	}
-	source := compressed.Reader()
-	defer source.Close()
 	var data []byte
-	maxBytes := s.config.MaxMessageBytes
-	reader, err := s.compressor.Decompress(source)
+	maxBytes := c.server.config.MaxMessageBytes
+	reader, err := c.compressor.Decompress(bytes.NewReader(received.buffer.ReadOnlyData()))
 	if err == nil {
 		data, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))
 	}
@@ -176,5 +208,5 @@ func (s *callState) decompress(compressed mem.BufferSlice) (mem.BufferSlice, err
 	if len(data) > maxBytes {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message after decompression larger than max %d", maxBytes)
 	}
-	return mem.BufferSlice{mem.SliceBuffer(data)}, nil
+	return mem.SliceBuffer(data), nil
 }

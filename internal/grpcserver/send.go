@@ -2,7 +2,6 @@ package grpcserver
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -10,23 +9,28 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 )
 
 // outgoingMessage is the part of a message that is not in the output yet.
 type outgoingMessage struct {
-	// head precedes tail. It starts as the message's prefix.
-	head      []byte
-	tail      mem.BufferSlice
-	byteCount int
+	prefix [messagePrefixBytes]byte
+	// The unsent bytes are prefix[prefixOffset:], head and tail.
+	prefixOffset int
+	head         []byte
+	tail         mem.BufferSlice
+	byteCount    int
 }
 
 // moveTo adds the next byteCount bytes to o.
 func (m *outgoingMessage) moveTo(o *output, byteCount int) {
 	m.byteCount -= byteCount
+	prefixBytes := min(byteCount, messagePrefixBytes-m.prefixOffset)
+	o.addPayload(m.prefix[m.prefixOffset:][:prefixBytes])
+	m.prefixOffset, byteCount = m.prefixOffset+prefixBytes, byteCount-prefixBytes
 	for byteCount > len(m.head) {
 		o.addPayload(m.head)
 		byteCount -= len(m.head)
@@ -36,74 +40,53 @@ func (m *outgoingMessage) moveTo(o *output, byteCount int) {
 	m.head = m.head[byteCount:]
 }
 
-// SendMsg returns once all of message is in the connection's output or beyond.
-func (s *stream) SendMsg(message any) error {
-	prefix, body, err := s.encodeResponse(message)
+// SendMsg encodes, compresses and sends message.
+func (c *Call) SendMsg(message any) error {
+	body, err := c.server.config.Codec.Marshal(message)
 	if err != nil {
+		return status.Errorf(codes.Internal, "encode the response: %v", err)
+	}
+	if body, err = c.Compress(body); err != nil {
 		return err
 	}
-	defer body.Free()
-	return s.sendData(&outgoingMessage{head: prefix[:], tail: body, byteCount: messagePrefixBytes + body.Len()})
+	return c.Send(body)
 }
 
-// compressedMessage is a response that Compress has encoded and compressed.
-type compressedMessage struct{ body mem.BufferSlice }
-
-// Compress does the compression of call.SendMsg(message) in advance, and returns
-// the message to send instead. For a call without compression that is message.
-func Compress(call grpc.ServerStream, message any) (any, error) {
-	if own, isOwn := call.(interface{ compressResponse(any) (any, error) }); isOwn {
-		return own.compressResponse(message)
-	}
-	return message, nil
-}
-
-func (s *callState) compressResponse(message any) (any, error) {
-	if s.compressor == nil {
-		return message, nil
-	}
-	body, err := s.encodeBody(message)
-	return compressedMessage{body}, err
-}
-
-func (s *callState) encodeBody(message any) (mem.BufferSlice, error) {
-	if compressed, isCompressed := message.(compressedMessage); isCompressed {
-		return compressed.body, nil
-	}
-	body, err := s.config.Codec.Marshal(message)
-	if err != nil {
-		return nil, status.Errorf(codes.Internal, "encode the response: %v", err)
-	}
-	if s.compressor != nil {
-		if body, err = s.compress(body); err != nil {
-			return nil, status.Errorf(codes.Internal, "compress the response: %v", err)
-		}
-	}
-	return body, nil
-}
-
-// encodeResponse returns message as it is sent. The caller frees body.
-func (s *callState) encodeResponse(message any) (prefix [messagePrefixBytes]byte, body mem.BufferSlice, err error) {
-	if body, err = s.encodeBody(message); err != nil {
-		return prefix, nil, err
-	}
-	if s.compressor != nil {
+// Send sends and frees body, a result of Compress. It returns once all of it is in
+// the connection's output or beyond.
+func (c *Call) Send(body mem.BufferSlice) error {
+	var prefix [messagePrefixBytes]byte
+	if c.compressor != nil {
 		prefix[0] = 1
 	}
 	bodyBytes := body.Len()
 	if bodyBytes > math.MaxInt32 {
 		body.Free()
-		return prefix, nil, status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
+		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
 	}
 	binary.BigEndian.PutUint32(prefix[1:], uint32(bodyBytes))
-	return prefix, body, nil
+	return c.transport.sendMessage(prefix, body)
 }
 
-// compress frees data.
-func (s *callState) compress(data mem.BufferSlice) (mem.BufferSlice, error) {
+// Flush writes the messages of a Session, which share a write until then. It can block.
+func (c *Call) Flush() { c.transport.flush() }
+
+// Compress takes over an encoded message, and applies the call's compression, if any.
+func (c *Call) Compress(data mem.BufferSlice) (mem.BufferSlice, error) {
+	if c.compressor == nil {
+		return data, nil
+	}
 	defer data.Free()
+	compressed, err := compress(c.compressor, data)
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "compress the response: %v", err)
+	}
+	return compressed, nil
+}
+
+func compress(compressor encoding.Compressor, data mem.BufferSlice) (mem.BufferSlice, error) {
 	var compressed bytes.Buffer
-	writer, err := s.compressor.Compress(&compressed)
+	writer, err := compressor.Compress(&compressed)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +98,9 @@ func (s *callState) compress(data mem.BufferSlice) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.SliceBuffer(compressed.Bytes())}, err
 }
 
-func (s *stream) sendData(message *outgoingMessage) error {
+func (s *stream) sendMessage(prefix [messagePrefixBytes]byte, body mem.BufferSlice) error {
+	defer body.Free()
+	message := outgoingMessage{prefix: prefix, tail: body, byteCount: messagePrefixBytes + body.Len()}
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -128,11 +113,11 @@ func (s *stream) sendData(message *outgoingMessage) error {
 		}
 		if !s.hasSentHeaders {
 			s.hasSentHeaders = true
-			c.output.addHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.compressor))
+			c.output.addHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.call.compressor))
 		}
-		for message.byteCount > 0 && s.sendWindow > 0 && c.canSendData() {
-			frameBytes := min(message.byteCount, maxFrameBytes, s.sendWindow, c.sendWindow)
-			s.sendWindow, c.sendWindow = s.sendWindow-frameBytes, c.sendWindow-frameBytes
+		for message.byteCount > 0 && s.getSendWindow() > 0 && c.canSendData() {
+			frameBytes := min(message.byteCount, maxFrameBytes, s.getSendWindow(), c.sendWindow)
+			s.sendWindowOffset, c.sendWindow = s.sendWindowOffset-frameBytes, c.sendWindow-frameBytes
 			c.output.startFrame(http2.FrameData, 0, s.id, frameBytes)
 			message.moveTo(&c.output, frameBytes)
 			s.isInsideMessage = message.byteCount > 0
@@ -140,41 +125,25 @@ func (s *stream) sendData(message *outgoingMessage) error {
 		}
 		// The end of a single response shares a write with its trailers.
 		// Without room for another message, the client must see what it has to acknowledge.
-		canDefer := s.defersWrites && s.sendWindow > 0 && c.canSendData()
-		if message.byteCount > 0 || s.method.hasServerStream && !canDefer {
+		canDefer := s.call.session.Load() != nil && s.getSendWindow() > 0 && c.canSendData()
+		if message.byteCount > 0 || s.call.method.hasServerStream && !canDefer {
 			c.flush()
 		}
 	}
 	return nil
 }
 
-// streamKey is the context key of a call with a server stream.
-type streamKey struct{}
-
-// DeferWrites lets consecutive messages of the call of ctx share a write. They may
-// stay in the output until the handler returns or calls flush, which can block.
-// For a context of another server it does nothing.
-func DeferWrites(ctx context.Context) (flush func()) {
-	s, isKnown := ctx.Value(streamKey{}).(*stream)
-	if !isKnown {
-		return func() {}
-	}
-	c := s.connection
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	s.defersWrites = true
-	return func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.flush()
-	}
+func (s *stream) flush() {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.connection.flush()
 }
 
 // waitForTurn waits until the connection can take data and no stream has waited
 // longer. A small response therefore waits for one write of each large one.
 func (s *stream) waitForTurn() error {
 	c := s.connection
-	for s.sendWindow <= 0 {
+	for s.getSendWindow() <= 0 {
 		if err := s.waitForChange(); err != nil {
 			return err
 		}
@@ -189,7 +158,7 @@ func (s *stream) waitForTurn() error {
 		}
 	}
 	if s.isRemoved {
-		return s.getContextError()
+		return s.call.getEndError()
 	}
 	return nil
 }
@@ -203,8 +172,7 @@ func (c *Connection) removeSender(s *stream) {
 	c.wakeFirstSender()
 }
 
-// finish ends the call with the result of its handler.
-func (s *stream) finish(result error) {
+func (s *stream) sendStatus(result error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

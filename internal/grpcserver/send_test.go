@@ -33,16 +33,16 @@ func (c countingConnection) Write(data []byte) (int, error) {
 func TestDeferredMessagesShareWrites(t *testing.T) {
 	const messageCount, windowBytes = 10_000, 64 << 10
 	message := bytes.Repeat([]byte{1}, 128-messagePrefixBytes)
-	server := newTestServer(Config{}, nil, func(call grpc.ServerStream) error {
-		flush := DeferWrites(call.Context())
-		for range messageCount {
-			if err := call.SendMsg(&message); err != nil {
-				return err
+	server := newSessionServer(func(call *Call) Session {
+		return testSession{send: func() (bool, error) {
+			for range messageCount {
+				if err := call.SendMsg(&message); err != nil {
+					return true, err
+				}
 			}
-		}
-		flush()
-		<-call.Context().Done()
-		return nil
+			call.Flush()
+			return false, nil
+		}}
 	})
 	tcpListener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

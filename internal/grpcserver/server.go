@@ -1,33 +1,25 @@
 // Package grpcserver is the server side of gRPC over HTTP/2, for handlers that
 // are generated for grpc-go.
 //
-// A connection has one goroutine, which reads. A handler writes its own
-// responses to the socket, and blocks while the client does not read them, so no
-// response waits in a queue. Frames are parsed by golang.org/x/net/http2. Handlers
+// A connection has no goroutine: its owner passes the input to Connection.Receive,
+// which never blocks. A handler writes its own responses to the socket, and blocks
+// while the client does not read them, so no response waits in a queue. A long-lived
+// call can become a Session, which has a goroutine only while it works. Handlers
 // cannot send metadata. ServeHTTP serves the same handlers on a connection of
-// net/http. See journal/grpc-server.md for the comparison with grpc-go.
+// net/http. See journal/grpc-server.md and journal/idle-connections.md.
 package grpcserver
 
 import (
-	"bufio"
 	"context"
 	"maps"
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
-)
-
-const (
-	// maxIdleWorkers goroutines keep their grown stacks between calls.
-	maxIdleWorkers  = 1024
-	readBufferBytes = 32 << 10
 )
 
 // Config holds the parameters of New.
@@ -39,10 +31,10 @@ type Config struct {
 	MaxMessageBytes int
 	// MaxConcurrentStreams bounds the calls on one connection, unless it is 0.
 	MaxConcurrentStreams uint32
-	// Admit, if not nil, runs on a connection's reader before each call of a
+	// Admit, if not nil, runs in Connection.Receive before each call of a
 	// registered method, with the connection's context and the call's metadata.
-	// An error refuses the call without starting a goroutine.
-	Admit func(ctx context.Context, fullMethodName string, md metadata.MD) error
+	// It must not block. An error refuses the call without starting a goroutine.
+	Admit func(ctx context.Context, fullMethodName string, metadata Metadata) error
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
 	// A client that sent nothing for KeepaliveInterval must answer a ping within
@@ -51,6 +43,7 @@ type Config struct {
 }
 
 type method struct {
+	fullName                         string
 	handle                           func(grpc.ServerStream) error
 	hasClientStream, hasServerStream bool
 }
@@ -60,11 +53,8 @@ type Server struct {
 	config  Config
 	methods map[string]*method
 
-	// calls passes a stream to an idle worker.
-	calls           chan *stream
-	idleWorkerCount atomic.Int32
-	stopWorkers     func()
-	// tasks counts the connections' readers and the running handlers.
+	workers workerPool
+	// tasks counts the open connections and the unfinished calls.
 	tasks sync.WaitGroup
 
 	mutex       sync.Mutex
@@ -75,16 +65,14 @@ type Server struct {
 
 // New returns a Server without services.
 func New(config Config) *Server {
-	s := &Server{config: config, methods: map[string]*method{}, calls: make(chan *stream), connections: map[*Connection]struct{}{}}
-	s.stopWorkers = sync.OnceFunc(func() { close(s.calls) })
-	return s
+	return &Server{config: config, methods: map[string]*method{}, connections: map[*Connection]struct{}{}}
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede the first connection.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	prefix := "/" + description.ServiceName + "/"
 	for _, unary := range description.Methods {
-		s.methods[prefix+unary.MethodName] = &method{handle: func(call grpc.ServerStream) error {
+		s.methods[prefix+unary.MethodName] = &method{fullName: prefix + unary.MethodName, handle: func(call grpc.ServerStream) error {
 			response, err := unary.Handler(service, call.Context(), call.RecvMsg, nil)
 			if err != nil {
 				return err
@@ -94,6 +82,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	}
 	for _, streaming := range description.Streams {
 		s.methods[prefix+streaming.StreamName] = &method{
+			fullName:        prefix + streaming.StreamName,
 			handle:          func(call grpc.ServerStream) error { return streaming.Handler(service, call) },
 			hasClientStream: streaming.ClientStreams, hasServerStream: streaming.ServerStreams,
 		}
@@ -113,35 +102,33 @@ func (s *Server) Serve(listener net.Listener) {
 		if err != nil {
 			return
 		}
-		s.AddConnection(context.Background(), bufferedConn{conn, bufio.NewReaderSize(conn, readBufferBytes)})
+		s.AddConnection(context.Background(), conn)
 	}
 }
 
-type bufferedConn struct {
-	net.Conn
-	reader *bufio.Reader
-}
-
-func (c bufferedConn) Read(destination []byte) (int, error) { return c.reader.Read(destination) }
-
-// AddConnection takes over conn, or closes it if the Server is stopping. The
-// contexts of its calls have the values of ctx. conn should buffer its reads.
-func (s *Server) AddConnection(ctx context.Context, conn net.Conn) *Connection {
-	c := newConnection(ctx, s, conn)
+// AddTransport takes over transport, or closes it if the Server is stopping. The
+// contexts of its calls have the values of ctx.
+func (s *Server) AddTransport(ctx context.Context, transport Transport) *Connection {
+	c := newConnection(ctx, s, transport)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopping {
-		go c.close()
+		go c.Close()
 		return c
 	}
 	s.connections[c] = struct{}{}
-	s.tasks.Go(func() {
-		c.serve()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, c)
-	})
+	s.tasks.Add(1)
+	c.start()
 	return c
+}
+
+func (s *Server) removeConnection(c *Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isCounted := s.connections[c]; isCounted {
+		delete(s.connections, c)
+		s.tasks.Done()
+	}
 }
 
 // GracefulStop sends GOAWAY on every connection, and waits until all calls have
@@ -149,7 +136,7 @@ func (s *Server) AddConnection(ctx context.Context, conn net.Conn) *Connection {
 func (s *Server) GracefulStop() { s.stop(func(c *Connection) { c.Drain(nil) }) }
 
 // Stop closes every connection and waits for the handlers.
-func (s *Server) Stop() { s.stop((*Connection).close) }
+func (s *Server) Stop() { s.stop((*Connection).Close) }
 
 func (s *Server) stop(end func(*Connection)) {
 	s.mutex.Lock()
@@ -163,26 +150,5 @@ func (s *Server) stop(end func(*Connection)) {
 		end(c)
 	}
 	s.tasks.Wait()
-	s.stopWorkers()
-}
-
-func (s *Server) startHandler(call *stream) {
-	s.tasks.Add(1)
-	select {
-	case s.calls <- call:
-	default:
-		go s.runWorker(call)
-	}
-}
-
-func (s *Server) runWorker(call *stream) {
-	for call != nil {
-		call.finish(call.method.handle(call))
-		s.tasks.Done()
-		call = nil
-		if s.idleWorkerCount.Add(1) <= maxIdleWorkers {
-			call = <-s.calls
-		}
-		s.idleWorkerCount.Add(-1)
-	}
+	s.workers.stop()
 }

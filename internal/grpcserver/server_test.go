@@ -184,7 +184,7 @@ func TestErrorsReachTheClient(t *testing.T) {
 		const text = "etcdserver: 100% \"quoted\"\n, schön+"
 		refusal := status.Error(codes.ResourceExhausted, "refused")
 		var isRefusing atomic.Bool
-		ctx, client := dialAddress(t, start(t, newTestServer(Config{Admit: func(context.Context, string, metadata.MD) error {
+		ctx, client := dialAddress(t, start(t, newTestServer(Config{Admit: func(context.Context, string, Metadata) error {
 			if isRefusing.Load() {
 				return refusal
 			}
@@ -234,7 +234,7 @@ func TestHandlerSeesMetadataDeadlineAndCancellation(t *testing.T) {
 			t.Fatal(err)
 		}
 		handlerCtx := <-contexts
-		if received, _ := metadata.FromIncomingContext(handlerCtx); strings.Join(append(received["token"], received["name-bin"]...), " ") != "a b \x00\xff" {
+		if received := GetMetadata(handlerCtx); received.Get("token")+received.Get("name-bin") != "a\x00\xff" {
 			t.Errorf("metadata is %q", received)
 		}
 		if deadline, _ := handlerCtx.Deadline(); time.Until(deadline) <= 0 || time.Until(deadline) > testTimeout {

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package frontend
+
+import "errors"
+
+// eventQueue needs Linux's epoll, so each connection has a reading goroutine here.
+type eventQueue struct{}
+
+func newEventQueue() (*eventQueue, error) { return nil, errors.ErrUnsupported }
+
+func (*eventQueue) close()                                         {}
+func (*eventQueue) changeInterest(int, readiness, readiness) error { return errors.ErrUnsupported }
+func (*eventQueue) dispatchEvents(func(int, readiness))            {}
+
+func readDescriptor(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }
+func writeDescriptor(int, []byte) (int, error) { return 0, errors.ErrUnsupported }

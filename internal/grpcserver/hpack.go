@@ -1,0 +1,207 @@
+package grpcserver
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// This file has the header compression of RFC 7541. Package hpack keeps two maps and
+// a string for each entry of a table, which grpc-go fills with its calls' timeouts.
+
+const (
+	// fieldOverheadBytes is added to the lengths of a field's name and value in every limit.
+	fieldOverheadBytes = 32
+	staticFieldCount   = 61
+
+	// The first byte of each representation has one of these patterns before an integer.
+	patternIndexed     = 0x80
+	patternAddsToTable = 0x40
+	patternTableSize   = 0x20
+	// patternHuffman precedes the length of a compressed string.
+	patternHuffman = 0x80
+
+	errCompression = http2.ConnectionError(http2.ErrCodeCompression)
+)
+
+// headerField is a decoded field, whose slices are valid until the next one is decoded.
+type headerField struct {
+	name, value []byte
+	// isValid is false if the field has a character that HTTP/2 forbids.
+	isValid bool
+}
+
+var staticFields = func() (fields [staticFieldCount]headerField) {
+	for i := range fields {
+		decoded, _ := hpack.NewDecoder(0, nil).DecodeFull([]byte{patternIndexed | byte(i+1)})
+		fields[i] = headerField{[]byte(decoded[0].Name), []byte(decoded[0].Value), true}
+	}
+	return fields
+}()
+
+// headerTable is the dynamic table of a connection's requests, in two objects without pointers.
+type headerTable struct {
+	// data has the name and the value of each of entries, oldest first.
+	data     []byte
+	entries  []tableEntry
+	maxBytes int
+	// startOffset is the offset of data[0]. Offsets wrap around.
+	startOffset uint16
+}
+
+type tableEntry struct {
+	offset, nameBytes, valueBytes uint16
+	isValid                       bool
+}
+
+func (t *headerTable) getField(index int) (headerField, error) {
+	switch {
+	case index == 0 || index > staticFieldCount+len(t.entries):
+		return headerField{}, errCompression
+	case index <= staticFieldCount:
+		return staticFields[index-1], nil
+	}
+	entry := t.entries[staticFieldCount+len(t.entries)-index]
+	data := t.data[entry.offset-t.startOffset:]
+	return headerField{data[:entry.nameBytes], data[entry.nameBytes:][:entry.valueBytes], entry.isValid}, nil
+}
+
+// addField adds field, which must not point into the table.
+func (t *headerTable) addField(field headerField) {
+	freeBytes := t.maxBytes - len(field.name) - len(field.value) - fieldOverheadBytes
+	if t.evictEntries(freeBytes); freeBytes >= 0 {
+		t.entries = append(t.entries, tableEntry{t.startOffset + uint16(len(t.data)), uint16(len(field.name)), uint16(len(field.value)), field.isValid})
+		t.data = append(append(t.data, field.name...), field.value...)
+	}
+}
+
+// evictEntries removes the oldest entries until the table is empty or has at most maxBytes.
+func (t *headerTable) evictEntries(maxBytes int) {
+	entryCount, byteCount := 0, 0
+	for entryCount < len(t.entries) && len(t.data)-byteCount+(len(t.entries)-entryCount)*fieldOverheadBytes > maxBytes {
+		byteCount += int(t.entries[entryCount].nameBytes + t.entries[entryCount].valueBytes)
+		entryCount++
+	}
+	t.entries, t.data = slices.Delete(t.entries, 0, entryCount), slices.Delete(t.data, 0, byteCount)
+	t.startOffset += uint16(byteCount)
+}
+
+// decodeBlock passes each field of a complete header block to emit. It overwrites scratch.
+func (t *headerTable) decodeBlock(block []byte, scratch *bytes.Buffer, emit func(headerField)) (err error) {
+	for len(block) > 0 && block[0]&^(patternTableSize-1) == patternTableSize {
+		var maxBytes int
+		if maxBytes, block, err = cutInteger(block, patternTableSize-1); err != nil || maxBytes > headerTableBytes {
+			return errCompression
+		}
+		t.maxBytes = maxBytes
+		t.evictEntries(maxBytes)
+	}
+	for len(block) > 0 {
+		var field headerField
+		if field, block, err = t.cutField(block, scratch); err != nil {
+			return err
+		}
+		emit(field)
+	}
+	return nil
+}
+
+func (t *headerTable) cutField(block []byte, scratch *bytes.Buffer) (field headerField, rest []byte, err error) {
+	indexMask := byte(0x0f)
+	switch first := block[0]; {
+	case first >= patternIndexed:
+		indexMask = patternIndexed - 1
+	case first >= patternAddsToTable:
+		indexMask = patternAddsToTable - 1
+	case first >= patternTableSize:
+		return field, nil, errCompression
+	}
+	index, rest, err := cutInteger(block, indexMask)
+	if err != nil {
+		return field, nil, err
+	}
+	scratch.Reset()
+	switch field, err = t.getField(index); {
+	case block[0] >= patternIndexed:
+		return field, rest, err
+	case index == 0:
+		rest, err = cutString(rest, scratch)
+	default:
+		scratch.Write(field.name)
+	}
+	nameBytes := scratch.Len()
+	if err == nil {
+		rest, err = cutString(rest, scratch)
+	}
+	if err != nil {
+		return field, nil, err
+	}
+	field.name, field.value = scratch.Bytes()[:nameBytes], scratch.Bytes()[nameBytes:]
+	if field.isValid = isValidField(field.name, field.value); block[0] >= patternAddsToTable {
+		t.addField(field)
+	}
+	return field, rest, nil
+}
+
+// cutInteger decodes the integer that starts in the bits mask of data[0].
+func cutInteger(data []byte, mask byte) (value int, rest []byte, err error) {
+	if len(data) == 0 {
+		return 0, nil, errCompression
+	}
+	if data[0]&mask < mask {
+		return int(data[0] & mask), data[1:], nil
+	}
+	excess, length := binary.Uvarint(data[1:])
+	if length <= 0 || excess > math.MaxInt32-math.MaxUint8 {
+		return 0, nil, errCompression
+	}
+	return int(mask) + int(excess), data[1+length:], nil
+}
+
+// cutString appends the string at the start of data to destination.
+func cutString(data []byte, destination *bytes.Buffer) (rest []byte, err error) {
+	length, rest, err := cutInteger(data, patternHuffman-1)
+	if err != nil || length > len(rest) {
+		return nil, errCompression
+	}
+	if data[0] < patternHuffman {
+		destination.Write(rest[:length])
+	} else if _, err := hpack.HuffmanDecode(destination, rest[:length]); err != nil {
+		return nil, errCompression
+	}
+	return rest[length:], nil
+}
+
+func isValidField(name, value []byte) bool {
+	isForbiddenInName := func(b byte) bool { return !httpguts.IsTokenRune(rune(b)) || 'A' <= b && b <= 'Z' }
+	isForbiddenInValue := func(b byte) bool { return b < ' ' && b != '\t' || b == 0x7f }
+	name = bytes.TrimPrefix(name, []byte(":"))
+	return len(name) > 0 && !slices.ContainsFunc(name, isForbiddenInName) && !slices.ContainsFunc(value, isForbiddenInValue)
+}
+
+// appendField encodes a field as literals, so that responses need no table.
+func appendField(block []byte, field hpack.HeaderField) []byte {
+	const statusOKIndex, contentTypeIndex, indexMask = 8, 31, 0x0f
+	switch {
+	case field.Name == ":status" && field.Value == "200":
+		return append(block, patternIndexed|statusOKIndex)
+	case field.Name == "content-type":
+		block = append(block, indexMask, contentTypeIndex-indexMask)
+	default:
+		block = appendString(append(block, 0), field.Name)
+	}
+	return appendString(block, field.Value)
+}
+
+func appendString(block []byte, text string) []byte {
+	const lengthMask = patternHuffman - 1
+	if block = append(block, byte(min(len(text), lengthMask))); len(text) >= lengthMask {
+		block = binary.AppendUvarint(block, uint64(len(text)-lengthMask))
+	}
+	return append(block, text...)
+}
