@@ -54,7 +54,7 @@ type Connection struct {
 
 func newConnection(ctx context.Context, server *Server, transport Transport) *Connection {
 	c := &Connection{
-		server: server, transport: transport, ctx: context.WithoutCancel(ctx), streams: map[uint32]*stream{},
+		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{},
 		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
 	}
 	c.parser.table.maxBytes = headerTableBytes

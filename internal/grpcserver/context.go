@@ -10,7 +10,7 @@ import (
 
 // callContext is the context.Context of a call, and part of the same allocation.
 type callContext struct {
-	// values is never canceled.
+	// values supplies only Value.
 	values   context.Context
 	metadata Metadata
 	deadline time.Time

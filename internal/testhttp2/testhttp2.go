@@ -32,10 +32,16 @@ func Dial(t *testing.T, address string) Client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return NewClient(t, conn)
+}
+
+// NewClient is Dial for an open connection.
+func NewClient(t *testing.T, conn net.Conn) Client {
+	t.Helper()
 	t.Cleanup(func() { conn.Close() })
 	c := Client{http2.NewFramer(conn, conn), conn}
 	c.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	_, err = io.WriteString(conn, http2.ClientPreface)
+	_, err := io.WriteString(conn, http2.ClientPreface)
 	if err := errors.Join(err, conn.SetDeadline(time.Now().Add(connectionTimeout)), c.WriteSettings()); err != nil {
 		t.Fatal(err)
 	}
