@@ -120,13 +120,17 @@ func (t *trial) measureThenCount(run timedFunction, expectedCount int) timedFunc
 }
 
 func prepareRangeDelete(ctx context.Context, t *trial) (timedFunction, error) {
+	return t.measurePrefixDelete(), t.writeScratchKeys(ctx)
+}
+
+func (t *trial) measurePrefixDelete() timedFunction {
 	return t.measureThenCount(measureElapsed(func(ctx context.Context) error {
 		response, err := t.getClient(0).Delete(ctx, t.prefix, clientv3.WithPrefix())
 		if err == nil && response.Deleted != int64(t.size) {
 			return newWrongAnswer("deleted=%d, expected %d", response.Deleted, t.size)
 		}
 		return err
-	}), 0), t.writeScratchKeys(ctx)
+	}), 0)
 }
 
 func prepareTransactions(_ context.Context, t *trial) (timedFunction, error) {

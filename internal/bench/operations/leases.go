@@ -137,6 +137,15 @@ func (s *leaseSet) renewFirst(ctx context.Context, leaseCount int) error {
 	})
 }
 
+// recordExpiry returns an error if the lease at index has expired before expiryTTL.
+func (s *leaseSet) recordExpiry(index int) error {
+	if age := time.Since(s.sentAt[index]); age < expiryTTL {
+		return newWrongAnswer("lease %x expired %s after its renewal, expected at least %s", s.ids[index], age, expiryTTL)
+	}
+	s.ids[index] = clientv3.NoLease
+	return nil
+}
+
 func prepareLeaseGrants(_ context.Context, t *trial) (timedFunction, error) {
 	leases := t.newLeaseSet()
 	return measureParallel(t.size, concurrentRequestCount, func(ctx context.Context, i int) error { return leases.grantLease(ctx, i, longTTL) }), nil
@@ -175,11 +184,8 @@ func prepareLeaseExpiry(ctx context.Context, t *trial) (timedFunction, error) {
 		ctx, cancel := context.WithTimeout(ctx, expiryTTL+maxExpiryDelay)
 		defer cancel()
 		err = t.receiveEvents(ctx, revision, mvccpb.Event_DELETE, func(i int, _ *mvccpb.Event) error {
-			if age := time.Since(leases.sentAt[i]); age < expiryTTL {
-				return newWrongAnswer("lease %x expired %s after its renewal, expected at least %s", leases.ids[i], age, expiryTTL)
-			}
-			leases.ids[i], longestDelay = clientv3.NoLease, max(longestDelay, time.Since(leases.answeredAt[i])-expiryTTL)
-			return nil
+			longestDelay = max(longestDelay, time.Since(leases.answeredAt[i])-expiryTTL)
+			return leases.recordExpiry(i)
 		})
 		return longestDelay, err
 	}, leases.renewAll(ctx)

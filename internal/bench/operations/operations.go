@@ -61,8 +61,11 @@ func List() []Operation {
 		{"lease-revoke", "leases", "all revocations, or those of 10 s", 100, 40_000, repeatIfSmall(prepareLeaseRevocations)},
 		{"connect", "connections", "connect, get and create a watch, all at once", 100, 40_000, prepareConnections},
 		{"reconnect", "connections", "close all, then the same as connect", 100, 40_000, prepareReconnections},
+		{"event-delete", "keys of 500 bytes", "one DeleteRange", eventsPerLease, 1_000_000, prepareEventDelete},
+		{"event-revoke", "keys of 500 bytes", "the revocation of their one lease", eventsPerLease, 1_000_000, prepareEventRevocation},
 		// Last, because expiries that outlast the trial would disturb the next ones.
 		{"lease-expiry", "leases", "longest delay from the end of a TTL to the delete event", 1, 40_000, prepareLeaseExpiry},
+		{"event-expiry", "keys of 500 bytes", "the same for leases of 1,000 keys, after a leader change", eventsPerLease, 1_000_000, prepareEventExpiry},
 	}
 }
 
@@ -239,7 +242,7 @@ func newWrongAnswer(format string, values ...any) error {
 
 // FormatTable puts the servers of each operation and size on adjacent rows.
 func FormatTable(results []Result) string {
-	table := scenario.NewTable("Operation", "Size", "Server", "Time, each run", "Ratio", "Write p99", "Worst second p99", "Failed writes", "Leader changes", "Lost leases")
+	table := scenario.NewTable("Operation", "Size", "Server", "Time, each run", "Ratio", "Write p99", "Worst second p99", "Read p99", "Renewal p99", "Failed writes", "Leader changes", "Lost leases")
 	getMedian := func(results []Result) latency.Milliseconds {
 		var times []latency.Milliseconds
 		for _, result := range results {
@@ -264,6 +267,8 @@ func FormatTable(results []Result) string {
 				scenario.FormatEach(runs, func(r Result) latency.Milliseconds { return r.Time }), ratio,
 				scenario.GetWorst(backgrounds, func(r *load.Result) latency.Milliseconds { return r.Writes.P99 }),
 				scenario.GetWorst(backgrounds, func(r *load.Result) latency.Milliseconds { return r.WorstSecondP99 }),
+				scenario.GetWorst(backgrounds, func(r *load.Result) latency.Milliseconds { return r.Reads.P99 }),
+				scenario.GetWorst(backgrounds, func(r *load.Result) latency.Milliseconds { return r.Renewals.P99 }),
 				scenario.GetWorst(backgrounds, func(r *load.Result) int64 { return r.Writes.FailedCount }),
 				scenario.GetWorst(backgrounds, func(r *load.Result) int { return len(r.LeaderChanges) }),
 				scenario.GetWorst(backgrounds, func(r *load.Result) int64 { return r.LostLeases }))
