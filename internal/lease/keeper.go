@@ -2,7 +2,17 @@ package lease
 
 import (
 	"container/heap"
+	"math/bits"
 	"time"
+)
+
+const (
+	// maxDueLeases bounds the leases that are ordered by size for their expiry, and
+	// maxClassifiedLeases those that one TakeExpired adds. The others wait in order of deadline.
+	maxDueLeases        = 1 << 16
+	maxClassifiedLeases = 1 << 13
+	// maxOverdueCount bounds the result of CountOverdue, and so its cost.
+	maxOverdueCount = 10_000
 )
 
 // Status is what a Keeper knows about a lease ID.
@@ -33,6 +43,8 @@ type Keeper struct {
 	// expiring lists the timers that TakeExpired returned, and retries those
 	// that it must return again.
 	expiring, retries queue
+	// due has live timers whose deadline has passed, by the bit length of their key count.
+	due [bits.UintSize]queue
 	// restartTime is the earliest time from which any TTL counts.
 	restartTime time.Duration
 }
@@ -58,16 +70,18 @@ func (k *Keeper) Restart(now time.Duration, leases []Lease) {
 }
 
 // StartTerm is Restart for a Keeper that received every Change while its member
-// was a follower. Its cost does not depend on the number of live leases.
+// was a follower. Its cost does not depend on the number of leases that are not due.
 func (k *Keeper) StartTerm(now time.Duration) {
-	for _, list := range []*queue{&k.expiring, &k.retries} {
-		for list.head != nil {
-			expiring := list.head
-			k.unlink(expiring)
-			k.start(now, expiring)
-		}
-	}
+	k.startAll(now, &k.expiring)
+	k.startAll(now, &k.retries)
 	k.Extend(now)
+}
+
+func (k *Keeper) startAll(now time.Duration, list *queue) {
+	for started := list.head; started != nil; started = list.head {
+		k.unlink(started)
+		k.start(now, started)
+	}
 }
 
 // Extend starts the TTL of every live lease again at now, after the leader was
@@ -75,6 +89,9 @@ func (k *Keeper) StartTerm(now time.Duration) {
 // expiry can still commit.
 func (k *Keeper) Extend(now time.Duration) {
 	k.restartTime = now
+	for class := range k.due {
+		k.startAll(now, &k.due[class])
+	}
 	for _, queue := range k.heap {
 		queue.deadline = k.getDeadline(queue.head)
 	}
@@ -120,11 +137,15 @@ func (k *Keeper) Renew(now time.Duration, id int64) (ttl int64, status Status) {
 	if status = k.getStatus(renewed); status != StatusLive {
 		return 0, status
 	}
-	queue := renewed.queue
-	queue.remove(renewed)
-	renewed.renewTime = now
-	queue.push(renewed)
-	k.updateDeadline(queue)
+	if queue := renewed.queue; queue.ttl == 0 {
+		k.unlink(renewed)
+		k.start(now, renewed)
+	} else {
+		queue.remove(renewed)
+		renewed.renewTime = now
+		queue.push(renewed)
+		k.updateDeadline(queue)
+	}
 	return renewed.lease.TTL, StatusLive
 }
 
@@ -142,24 +163,44 @@ func (k *Keeper) GetRemaining(now time.Duration, id int64) (remaining time.Durat
 	}
 }
 
-// HasDue reports whether TakeExpired(now, 1) would return a lease.
+// HasDue reports whether TakeExpired at now would return a lease.
 func (k *Keeper) HasDue(now time.Duration) bool {
-	return k.retries.head != nil || len(k.heap) > 0 && k.heap[0].deadline <= now
+	return k.retries.head != nil || k.hasUnclassified(now) || k.countClassified() > 0
 }
 
-// TakeExpired marks at most limit leases whose deadline is at or before
-// roundStart as expiring, and returns them. roundStart is when a quorum round
-// that has since confirmed this leader began.
-func (k *Keeper) TakeExpired(roundStart time.Duration, limit int) []Lease {
-	var expired []Lease
-	for len(expired) < limit && k.HasDue(roundStart) {
-		due := k.retries.head
-		if due == nil {
-			due = k.heap[0].head
-		}
+func (k *Keeper) hasUnclassified(now time.Duration) bool {
+	return len(k.heap) > 0 && k.heap[0].deadline <= now
+}
+
+func (k *Keeper) countClassified() (count int) {
+	for class := range k.due {
+		count += k.due[class].length
+	}
+	return count
+}
+
+// TakeExpired marks leases whose deadline is at or before roundStart as expiring, and
+// returns them. It takes small leases first, until their number plus that of their keys
+// reaches maxCost. The others stay live. roundStart is when a quorum round that has since
+// confirmed this leader began, and must never decrease.
+func (k *Keeper) TakeExpired(roundStart time.Duration, maxCost int, countKeys func(id int64) int) []Lease {
+	for count := min(maxClassifiedLeases, maxDueLeases-k.countClassified()); count > 0 && k.hasUnclassified(roundStart); count-- {
+		due := k.heap[0].head
 		k.unlink(due)
-		k.expiring.push(due)
-		expired = append(expired, due.lease)
+		k.due[bits.Len(uint(countKeys(due.lease.ID)))].push(due)
+	}
+	var expired []Lease
+	cost := 0
+	takeFrom := func(list *queue) {
+		for due := list.head; due != nil && cost < maxCost; due = list.head {
+			k.unlink(due)
+			k.expiring.push(due)
+			expired, cost = append(expired, due.lease), cost+1+countKeys(due.lease.ID)
+		}
+	}
+	takeFrom(&k.retries)
+	for class := range k.due {
+		takeFrom(&k.due[class])
 	}
 	return expired
 }
@@ -180,11 +221,11 @@ func (k *Keeper) Len() int { return len(k.timers) }
 
 // CountOverdue returns the number of live leases whose last renewal known to
 // this Keeper is more than one TTL before now. They are live because StartTerm
-// or Extend moved their deadline. The cost is linear in the result.
+// or Extend moved their deadline. It counts up to maxOverdueCount.
 func (k *Keeper) CountOverdue(now time.Duration) int {
 	count := 0
 	for _, queue := range k.heap {
-		for current := queue.head; current != nil && current.renewTime+queue.getDuration() < now; current = current.next {
+		for current := queue.head; current != nil && count < maxOverdueCount && current.renewTime+queue.getDuration() < now; current = current.next {
 			count++
 		}
 	}
@@ -195,7 +236,7 @@ func (k *Keeper) getStatus(found *timer) Status {
 	switch {
 	case found == nil:
 		return StatusUnknown
-	case found.queue.ttl == 0:
+	case found.queue == &k.expiring, found.queue == &k.retries:
 		return StatusExpiring
 	default:
 		return StatusLive
@@ -203,7 +244,7 @@ func (k *Keeper) getStatus(found *timer) Status {
 }
 
 func (k *Keeper) getDeadline(live *timer) time.Duration {
-	return max(live.renewTime, k.restartTime) + live.queue.getDuration()
+	return max(live.renewTime, k.restartTime) + time.Duration(live.lease.TTL)*time.Second
 }
 
 // start puts an unlinked timer at the end of the queue for its TTL.

@@ -29,7 +29,7 @@ func (m *modelTimer) isDue(now time.Duration) bool {
 func TestKeeperMatchesLinearModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var keeper Keeper
-		var now time.Duration
+		var now, roundStart time.Duration
 		var grantIndex uint64
 		model := map[int64]*modelTimer{}
 		ids := rapid.Int64Range(1, 8)
@@ -83,17 +83,21 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				}
 			},
 			"expire": func(t *rapid.T) {
-				roundStart, limit := now-time.Duration(rapid.IntRange(0, 1).Draw(t, "round"))*time.Second, rapid.IntRange(1, 3).Draw(t, "limit")
-				expired := keeper.TakeExpired(roundStart, limit)
-				for _, lease := range expired {
+				roundStart = max(roundStart, now-time.Duration(rapid.IntRange(0, 1).Draw(t, "round"))*time.Second)
+				cost, maxCost := 0, rapid.IntRange(1, 12).Draw(t, "maxCost")
+				for _, lease := range keeper.TakeExpired(roundStart, maxCost, func(id int64) int { return int(id) }) {
+					if cost >= maxCost {
+						t.Fatalf("TakeExpired(%v, %d) returned %+v after a cost of %d", roundStart, maxCost, lease, cost)
+					}
+					cost += 1 + int(lease.ID)
 					if expected := model[lease.ID]; expected == nil || expected.lease != lease || !expected.isDue(roundStart) {
 						t.Fatalf("TakeExpired(%v) returned %+v; model has %+v", roundStart, lease, expected)
 					}
 					model[lease.ID].status, model[lease.ID].isAwaitingNextExpiry = StatusExpiring, false
 				}
 				for _, expected := range model {
-					if len(expired) < limit && expected.isDue(roundStart) {
-						t.Fatalf("TakeExpired(%v, %d) omitted %+v", roundStart, limit, expected)
+					if cost < maxCost && expected.isDue(roundStart) {
+						t.Fatalf("TakeExpired(%v, %d) omitted %+v", roundStart, maxCost, expected)
 					}
 				}
 			},

@@ -4,10 +4,11 @@ import "time"
 
 // queue is a doubly linked list of timers in the order of their last renewal.
 type queue struct {
-	ttl        int64 // in seconds; 0 in the lists of expiring timers
+	ttl        int64 // in seconds; 0 in the lists of due and expiring timers
 	head, tail *timer
 	deadline   time.Duration // of head
 	heapIndex  int
+	length     int
 }
 
 func (q *queue) getDuration() time.Duration { return time.Duration(q.ttl) * time.Second }
@@ -20,6 +21,7 @@ func (q *queue) push(added *timer) {
 		q.tail.next = added
 	}
 	q.tail = added
+	q.length++
 }
 
 func (q *queue) remove(removed *timer) {
@@ -34,6 +36,7 @@ func (q *queue) remove(removed *timer) {
 		removed.next.previous = removed.previous
 	}
 	removed.queue, removed.previous, removed.next = nil, nil, nil
+	q.length--
 }
 
 // queueHeap implements heap.Interface, ordered by deadline.

@@ -191,4 +191,5 @@ func (r *Replica) absorbApplied() {
 	a.absorbed, a.leaseChanges = a.progress, nil
 	a.mutex.Unlock()
 	r.keeper.Apply(r.leaseClock.Now(), changes)
+	r.leadership.unappliedLeases.removeApplied(a.absorbed.index)
 }

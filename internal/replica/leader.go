@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"steadykv/internal/lease"
 	"steadykv/internal/pool"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
@@ -17,8 +16,6 @@ const (
 	// It drops what exceeds them, and the senders send it again.
 	maxBacklogBytes  = 256 << 20
 	maxLeaderQueries = 1 << 16
-	// maxExpiriesPerTick bounds one entry of a mass expiry to about 10 ms of apply time.
-	maxExpiriesPerTick = 2000
 )
 
 // leadership is the state of a leader for one term.
@@ -31,7 +28,8 @@ type leadership struct {
 	queries []leaderQuery
 	changes []leaderQuery
 	// keepsLeases is set once an entry of this term is applied and every TTL is restarted.
-	keepsLeases bool
+	keepsLeases     bool
+	unappliedLeases unappliedLeases
 	// expiry is the round that precedes the next expiry. It is nil between expiries.
 	expiry *expiryAttempt
 	// lostHistoryAt, if not 0, is the running time since which no member has had complete history.
@@ -53,14 +51,6 @@ type leaderQuery struct {
 	index uint64
 	// receivedAt limits how long the leader retries a change.
 	receivedAt time.Duration
-}
-
-type expiryAttempt struct {
-	round, index uint64
-	roundStart   time.Duration
-	// leases and result are set once the expiry is proposed.
-	leases []lease.Lease
-	result chan error
 }
 
 func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
@@ -212,67 +202,14 @@ func (r *Replica) answerConfirmedQueries() {
 
 // answerQuery returns false if pending must wait.
 func (r *Replica) answerQuery(pending leaderQuery) bool {
-	if pending.index == 0 || pending.kind != queryRead && !r.hasLeasesAsOf(pending.index) {
-		return false
+	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index)}, pending.index != 0
+	if isAnswered && pending.kind != queryRead {
+		response.answers, isAnswered = r.answerLeaseQuery(pending)
 	}
-	answers := make([]Answer, len(pending.leaseIDs))
-	isComplete := true
-	for i, id := range pending.leaseIDs {
-		var status lease.Status
-		if pending.kind == queryRenewLease {
-			answers[i].TTL, status = r.keeper.Renew(r.leaseClock.Now(), id)
-		} else {
-			answers[i].Remaining, answers[i].TTL, status = r.keeper.GetRemaining(r.leaseClock.Now(), id)
-		}
-		// An expiry that is proposed can still be lost, so neither answer is true yet.
-		isComplete = isComplete && status != lease.StatusExpiring
+	if isAnswered {
+		r.sendAnswer(pending.from, response)
 	}
-	if isComplete {
-		r.sendAnswer(pending.from, queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index), answers: answers})
-	}
-	return isComplete
-}
-
-// hasLeasesAsOf reports whether the keeper has every grant and revocation up to
-// index. If not, the applier requests a Step once it has applied index.
-func (r *Replica) hasLeasesAsOf(index uint64) bool {
-	if r.leadership.keepsLeases && r.applier.absorbed.index >= index {
-		return true
-	}
-	r.requestStepAt(index)
-	return false
-}
-
-// advanceExpiry expires the leases that were due when a now confirmed round
-// began. Renewals that arrived before that round have been applied to the keeper.
-func (r *Replica) advanceExpiry(confirmedRound, confirmedIndex uint64) {
-	attempt := r.leadership.expiry
-	if attempt.result != nil {
-		select {
-		case err := <-attempt.result:
-			if err != nil {
-				r.keeper.RetryExpiry(attempt.leases)
-			}
-			r.leadership.expiry = nil
-		default:
-		}
-		return
-	}
-	if attempt.index == 0 && attempt.round <= confirmedRound {
-		attempt.index = confirmedIndex
-	}
-	if attempt.index == 0 || !r.hasLeasesAsOf(attempt.index) {
-		return
-	}
-	if attempt.leases = r.keeper.TakeExpired(attempt.roundStart, maxExpiriesPerTick); len(attempt.leases) == 0 {
-		r.leadership.expiry = nil
-		return
-	}
-	attempt.result = make(chan error, 1)
-	r.Propose(state.NewLeaseExpiryCommand(r.status.Term, attempt.leases), func(result state.Result, err error) {
-		attempt.result <- errors.Join(err, result.Err)
-		r.inbox.wake.notify()
-	})
+	return isAnswered
 }
 
 func (r *Replica) sendAnswer(to uint64, response queryResponse) {

@@ -54,14 +54,20 @@ type queries struct {
 	pending []*queryBatch
 }
 
+func (q *queries) addBatch(createdAt time.Duration) *queryBatch {
+	q.nextID++
+	added := &queryBatch{id: q.nextID, createdAt: createdAt}
+	q.pending = append(q.pending, added)
+	return added
+}
+
 func (r *Replica) acceptQueries(requests []query) {
 	var open [queryChange + 1]*queryBatch
 	for _, request := range requests {
 		current := open[request.kind]
 		if current == nil || request.kind == queryChange || len(current.requests) == maxQueryBatchLength {
-			r.queries.nextID++
-			current = &queryBatch{id: r.queries.nextID, createdAt: r.now}
-			open[request.kind], r.queries.pending = current, append(r.queries.pending, current)
+			current = r.queries.addBatch(r.now)
+			open[request.kind] = current
 		}
 		current.requests = append(current.requests, request)
 	}
@@ -122,6 +128,9 @@ func (r *Replica) handleAnswer(response queryResponse) {
 	first := answered.requests[0]
 	removesSelf := first.kind == queryChange && first.change.Type == raft.ChangeRemove && first.change.Member.ID == r.id
 	answered.index = response.index
+	if first.kind == queryRenewLease {
+		r.repeatUndecidedRenewals(answered)
+	}
 	if response.refusal != nil || first.kind == queryRenewLease || removesSelf || !r.applier.addWaiter(answered) {
 		r.finishQueries(answered, response.refusal)
 	}

@@ -76,6 +76,8 @@ type Config struct {
 	RequestTimeout time.Duration
 	// MaxBatchDelay bounds the time that a request waits for others. Zero disables the wait.
 	MaxBatchDelay time.Duration
+	// MaxExpiryCost is the number of leases and their keys from which an expiry takes no more leases.
+	MaxExpiryCost int
 
 	Log     Log
 	Machine *state.Machine
@@ -136,6 +138,7 @@ type published struct {
 // New returns a Replica that continues from restored.
 func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
+	config.MaxExpiryCost = cmp.Or(config.MaxExpiryCost, defaultMaxExpiryCost)
 	config.Raft.ElectionTimeout = cmp.Or(config.Raft.ElectionTimeout, defaultElectionTimeout)
 	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
 	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
@@ -290,6 +293,9 @@ func (r *Replica) executeOutput() {
 		r.config.Log.Append(output.HardState, output.Entries, output.WriteID)
 		r.monitor.ObserveWrite(r.now, output.WriteID)
 		r.proposals.markAppended(output.Entries, r.config.Raft.Incarnation)
+	}
+	if r.isLeader() {
+		r.leadership.unappliedLeases.addEntries(output.Committed)
 	}
 	r.applier.enqueue(output.Committed)
 }

@@ -20,6 +20,7 @@ type parameters struct {
 	storage                       storage.Config
 	watch                         watch.Config
 	requestTimeout, maxBatchDelay time.Duration
+	maxExpiryCost                 int
 	chunkBytes                    int
 	// smallRoundBytes is snapshot.ReceiverConfig.SmallRoundBytes.
 	smallRoundBytes int64

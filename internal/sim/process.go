@@ -90,7 +90,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		raftConfig.MaxVersion = version.Cluster1
 	}
 	p.replica = replica.New(replica.Config{
-		Raft: raftConfig, Health: h.parameters.health, MaxBatchDelay: h.parameters.maxBatchDelay,
+		Raft: raftConfig, Health: h.parameters.health, MaxBatchDelay: h.parameters.maxBatchDelay, MaxExpiryCost: h.parameters.maxExpiryCost,
 		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()

@@ -201,7 +201,7 @@ func (p *process) checkHistory() {
 		if errors.Is(err, mvcc.ErrDamaged) && !p.workload.isStopped {
 			return // The peers that have the value may be unreachable.
 		}
-		expected := p.oracle.model.listEvents([]byte(firstKey), []byte(endKey), query.FromRevision, nextRevision-1)
+		expected := p.oracle.model.listEvents(nil, []byte{0xff}, query.FromRevision, nextRevision-1)
 		if err != nil || !areSameEvents(events, expected, true) {
 			p.fail("equal history", "member %d has %v and error %v from revision %d, expected %v", p.id, events, err, query.FromRevision, expected)
 		}

@@ -16,7 +16,7 @@ import (
 	"steadykv/internal/state"
 )
 
-// Every key is in the range from firstKey up to endKey.
+// Every key of the workload is in the range from firstKey up to endKey.
 const firstKey, endKey = "key/", "key0"
 
 // workload is the clients. They are open loop, and choose a member for each request.

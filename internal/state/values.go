@@ -6,7 +6,6 @@ import (
 
 	"steadykv/internal/raft"
 	"steadykv/internal/version"
-	"steadykv/internal/wire"
 )
 
 // ErrValueNeeded is wrapped by an error of Apply that changed nothing: the entry
@@ -16,15 +15,13 @@ var ErrValueNeeded = errors.New("the entry compares a value that is not readable
 // comparesDigests is false while members of release 0.2.0 may apply the same entry.
 func (m *Machine) comparesDigests() bool { return m.ClusterVersion() >= version.Cluster2 }
 
-// loadValues makes resident the values that entry may compare. It leaves a malformed entry to Apply.
+// loadValues makes resident the values that entry may compare.
 func (m *Machine) loadValues(entry *raft.Entry) error {
-	if entry.Type != raft.EntryCommand || !m.store.HasUnloadedValues() {
+	if !m.store.HasUnloadedValues() {
 		return nil
 	}
-	reader := wire.NewReader(entry.Data)
-	readBatchHeader(reader)
-	for range reader.Count() {
-		if encoded := Command(reader.Bytes()).getTxn(); encoded != nil {
+	for command := range iterateCommands(entry) {
+		if encoded := command.getTxn(); encoded != nil {
 			if err := m.store.PrepareTxn(encoded, m.comparesDigests()); err != nil {
 				return fmt.Errorf("%w: %w", ErrValueNeeded, err)
 			}
@@ -47,14 +44,8 @@ func (m *Machine) CheckValues(command Command) error {
 
 // getTxn returns the encoded transaction in c, or nil if c is of another kind.
 func (c Command) getTxn() []byte {
-	reader := wire.NewReader(c)
-	kind := reader.Byte()
-	if kind == kindGuarded {
-		readGuard(reader)
-		kind = reader.Byte()
+	if kind, payload := c.splitKind(); kind == kindTxn {
+		return payload
 	}
-	if kind != kindTxn {
-		return nil
-	}
-	return reader.Raw(reader.Remaining())
+	return nil
 }

@@ -1,0 +1,44 @@
+package state
+
+import (
+	"iter"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/wire"
+)
+
+// iterateCommands yields the commands of entry. It leaves a malformed entry to Apply.
+func iterateCommands(entry *raft.Entry) iter.Seq[Command] {
+	return func(yield func(Command) bool) {
+		if entry.Type != raft.EntryCommand {
+			return
+		}
+		reader := wire.NewReader(entry.Data)
+		readBatchHeader(reader)
+		for range reader.Count() {
+			if !yield(reader.Bytes()) {
+				return
+			}
+		}
+	}
+}
+
+// splitKind returns the kind and the payload of c, without its guard.
+func (c Command) splitKind() (kind byte, payload []byte) {
+	reader := wire.NewReader(c)
+	if kind = reader.Byte(); kind == kindGuarded {
+		readGuard(reader)
+		kind = reader.Byte()
+	}
+	return kind, reader.Raw(reader.Remaining())
+}
+
+// VisitLeaseRequests calls visit with the lease ID of each grant and revocation that
+// clients request in entry. It does not include expiries.
+func VisitLeaseRequests(entry *raft.Entry, visit func(id int64)) {
+	for command := range iterateCommands(entry) {
+		if kind, payload := command.splitKind(); kind == kindLeaseGrant || kind == kindLeaseRevoke {
+			visit(int64(wire.NewReader(payload).Uint64()))
+		}
+	}
+}
