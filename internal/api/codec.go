@@ -16,7 +16,13 @@ type encodedMessage struct {
 	buffer mem.Buffer
 }
 
-// codec is gRPC's protobuf codec, extended by encodedMessage.
+// borrowedMessage is an encoded message that the codec sends without a copy or an allocation.
+type borrowedMessage struct {
+	data    mem.SliceBuffer
+	buffers [1]mem.Buffer
+}
+
+// codec is gRPC's protobuf codec, extended by encodedMessage and borrowedMessage.
 type codec struct{}
 
 func (codec) Name() string { return "proto" }
@@ -25,6 +31,9 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) { return encodeMessage(
 
 func encodeMessage(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
+	case *borrowedMessage:
+		message.buffers[0] = &message.data
+		return message.buffers[:], nil
 	case *encodedMessage:
 		message.buffer.Ref()
 		return mem.BufferSlice{message.buffer}, nil

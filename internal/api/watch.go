@@ -11,6 +11,7 @@ import (
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
+	"steadykv/internal/pool"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
 )
@@ -50,9 +51,6 @@ func newWatchService(fillHeader func(*pb.ResponseHeader), progressInterval time.
 	}
 }
 
-// watchResponses can be reused, because SendMsg encodes a response before it returns.
-var watchResponses = sync.Pool{New: func() any { return new(pb.WatchResponse) }}
-
 // watchSession connects a gRPC stream to a watch.Stream.
 type watchSession struct {
 	service    *watchService
@@ -63,6 +61,9 @@ type watchSession struct {
 	// authMutex makes the check and the creation of a watch atomic with respect to
 	// a recheck, which could otherwise miss that watch.
 	authMutex sync.Mutex
+
+	// response belongs to SendResponses.
+	response borrowedMessage
 
 	requestCount int
 	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
@@ -93,11 +94,9 @@ func (w *watchSession) SendResponses() (bool, error) {
 
 // sendQueued returns nil once the queue is empty, or the result of the call.
 func (w *watchSession) sendQueued() error {
-	response := watchResponses.Get().(*pb.WatchResponse)
-	defer watchResponses.Put(response)
 	for w.call.GetCause() == nil {
 		w.notifyIdleWatches()
-		if didSend, err := w.sendResponse(response); err != nil || !didSend {
+		if didSend, err := w.sendResponse(); err != nil || !didSend {
 			return err
 		}
 	}
@@ -106,7 +105,7 @@ func (w *watchSession) sendQueued() error {
 	if isClientV3(w.call.Context()) {
 		w.stream.Finish()
 		for {
-			if didSend, err := w.sendResponse(response); err != nil || !didSend {
+			if didSend, err := w.sendResponse(); err != nil || !didSend {
 				break
 			}
 		}
@@ -147,28 +146,32 @@ func (w *watchSession) signalSent() {
 }
 
 // sendResponse sends the next response, and reports whether there was one.
-func (w *watchSession) sendResponse(response *pb.WatchResponse) (bool, error) {
-	if !w.takeResponse(response) {
+func (w *watchSession) sendResponse() (bool, error) {
+	buffer := w.takeResponse()
+	if buffer == nil {
 		return false, nil
 	}
-	if len(response.Events) == 0 {
-		w.signalSent()
+	w.signalSent()
+	w.response.data = buffer.Data
+	err := w.call.SendMsg(&w.response)
+	// After an error, net/http may still read the buffer.
+	if w.response.data = nil; err == nil {
+		buffer.Release()
 	}
-	w.service.fillHeader(response.Header)
-	return true, w.call.SendMsg(response)
+	return true, err
 }
 
 // takeResponse dequeues the next response, after it has canceled the watches that
 // lost their permission. No change after a revocation reaches the client.
-func (w *watchSession) takeResponse(response *pb.WatchResponse) bool {
+func (w *watchSession) takeResponse() *pool.Buffer {
 	for {
 		hasChanged := false
-		found := w.stream.NextUnless(response, func() bool {
+		buffer := w.stream.NextEncoded(w.service.fillHeader, func() bool {
 			hasChanged = w.authorizer.hasAuthChanged()
 			return hasChanged
 		})
 		if !hasChanged {
-			return found
+			return buffer
 		}
 		w.authMutex.Lock()
 		w.stream.Revoke(w.authorizer.recheckWatch)

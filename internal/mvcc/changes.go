@@ -15,6 +15,8 @@ const (
 	defaultMaxChangeBytes = 4 << 20
 	// maxListedKeys bounds the keys whose chains one query follows.
 	maxListedKeys = 4096
+	// maxVisitedKeys bounds ChangeQuery.MaxRangeKeys. A key without a change costs only its visit.
+	maxVisitedKeys = 1 << 16
 	// windowDivisor shortens the revisions of a query whose keys have too many changes.
 	windowDivisor = 4
 )
@@ -33,7 +35,7 @@ type ChangeQuery struct {
 	// keys in them. If they hold few keys, the changes of others are not scanned.
 	Ranges []keyrange.Range
 	// MaxRangeKeys, if positive, forbids a scan. If Ranges hold more keys, or
-	// too many for one query, nextRevision is FromRevision.
+	// too many changed keys for one query, nextRevision is FromRevision.
 	MaxRangeKeys int64
 	// IncludesCompacted reads below the compact revision as long as that
 	// history has not been discarded. See RetainHistory.
@@ -41,45 +43,49 @@ type ChangeQuery struct {
 	// OnLostValue, unless nil, keeps a value that is damaged on every member from
 	// failing the query. It receives each such Kv or PrevKv, whose Value is unset.
 	OnLostValue func(*mvccpb.KeyValue, *ValueError)
+	// Buffer, unless nil, holds the events and the key of a ValueError, which are then
+	// valid until its next use.
+	Buffer *ChangeBuffer
 }
 
 // ReadChanges returns one event per selected change of the revisions
 // [query.FromRevision, nextRevision). It fails with ErrGRPCCompacted if
 // FromRevision is below the compact revision.
 func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error) {
-	x, err := s.beginSession(modeRead)
-	defer x.end()
-	if err != nil {
-		return nil, query.FromRevision, err
-	}
 	reader := changeReader{
-		session: &x, selectKey: query.Select,
+		ChangeBuffer: query.Buffer, selectKey: query.Select,
 		nextRevision:     max(query.FromRevision, 1),
-		lastRevision:     min(x.baseRevision, cmp.Or(query.ToRevision, x.baseRevision)),
 		remainingChanges: cmp.Or(query.MaxChanges, defaultMaxChanges),
 		remainingBytes:   cmp.Or(query.MaxBytes, defaultMaxChangeBytes),
 	}
-	if err := reader.collect(&query); err != nil {
-		return nil, query.FromRevision, err
+	if reader.ChangeBuffer == nil {
+		reader.ChangeBuffer = &ChangeBuffer{}
 	}
-	x.unlock()
-	keyValues, err := s.convertItems(reader.items, true, query.OnLostValue)
+	storage := reader.recycle()
+	reader.session, err = s.beginSession(modeRead)
+	defer reader.end()
 	if err != nil {
 		return nil, query.FromRevision, err
 	}
-	return makeEvents(keyValues, reader.hasPrevious), reader.nextRevision, nil
+	reader.buffer = byteBuffer{unused: storage}
+	reader.lastRevision = min(reader.baseRevision, cmp.Or(query.ToRevision, reader.baseRevision))
+	if err = reader.collect(&query); err == nil {
+		reader.unlock()
+		events, err = reader.makeEvents(query.OnLostValue)
+	}
+	if reader.usedBytes = reader.buffer.totalBytes; err != nil {
+		return nil, query.FromRevision, err
+	}
+	return events, reader.nextRevision, nil
 }
 
 // changeReader collects the items of one ChangeQuery.
 type changeReader struct {
-	*session
+	session
+	*ChangeBuffer
 	selectKey                        func(key []byte) (isSelected, needsPrevious bool)
 	nextRevision, lastRevision       int64
 	remainingChanges, remainingBytes int
-	// items has each event's version, followed by its previous value if the
-	// event's element of hasPrevious is set.
-	items       []item
-	hasPrevious []bool
 }
 
 func (r *changeReader) collect(query *ChangeQuery) error {
@@ -96,7 +102,7 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 	if !isComplete {
 		return ErrHistoryUnavailable
 	}
-	newestVersions, isListed, err := r.listNewestVersions(query.Ranges, cmp.Or(query.MaxRangeKeys, r.lastRevision-r.nextRevision))
+	newestVersions, isListed, err := r.listNewestVersions(query.Ranges, cmp.Or(query.MaxRangeKeys, min(r.lastRevision-r.nextRevision, maxListedKeys)))
 	switch {
 	case isListed:
 		return r.collectListed(newestVersions)
@@ -116,7 +122,7 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 // of each key in ranges, unless they hold more than maxKeys keys. The session's pin
 // keeps these versions valid across yields.
 func (r *changeReader) listNewestVersions(ranges []keyrange.Range, maxKeys int64) (versions []*versionRecord, isListed bool, err error) {
-	remainingKeys := min(maxKeys, maxListedKeys)
+	remainingKeys := min(maxKeys, maxVisitedKeys)
 	if len(ranges) == 0 || int64(len(ranges)) > remainingKeys || r.lastRevision < r.nextRevision {
 		return nil, false, nil
 	}
@@ -129,9 +135,9 @@ func (r *changeReader) listNewestVersions(ranges []keyrange.Range, maxKeys int64
 				versions = append(versions, version)
 			}
 			remainingKeys--
-			return remainingKeys >= 0
+			return remainingKeys >= 0 && len(versions) <= maxListedKeys
 		})
-		if err != nil || remainingKeys < 0 {
+		if err != nil || remainingKeys < 0 || len(versions) > maxListedKeys {
 			return nil, false, err
 		}
 	}
@@ -204,27 +210,7 @@ func (r *changeReader) addChange(version *versionRecord) {
 }
 
 func (r *changeReader) addItem(version *versionRecord) {
-	added := r.copyResponseItem(version, true)
+	added := r.copyItem(version, true)
 	r.items = append(r.items, added)
 	r.remainingBytes -= len(added.key) + added.estimateValueBytes()
-}
-
-func makeEvents(keyValues []*mvccpb.KeyValue, hasPrevious []bool) []*mvccpb.Event {
-	if len(hasPrevious) == 0 {
-		return nil
-	}
-	messages := make([]mvccpb.Event, len(hasPrevious))
-	events := make([]*mvccpb.Event, len(hasPrevious))
-	for i := range messages {
-		event := &messages[i]
-		event.Kv, keyValues = keyValues[0], keyValues[1:]
-		if event.Kv.Version == 0 {
-			event.Type = mvccpb.Event_DELETE
-		}
-		if hasPrevious[i] {
-			event.PrevKv, keyValues = keyValues[0], keyValues[1:]
-		}
-		events[i] = event
-	}
-	return events
 }

@@ -51,15 +51,20 @@ func buildRequest(i int) *pb.WatchCreateRequest {
 	return &pb.WatchCreateRequest{Key: fmt.Appendf(nil, "%s/", prefix), RangeEnd: fmt.Appendf(nil, "%s0", prefix)}
 }
 
-func measureHeap() uint64 {
-	var stats runtime.MemStats
+func measureHeap() (stats runtime.MemStats) {
 	runtime.GC()
+	runtime.GC() // The second collection empties each sync.Pool.
 	runtime.ReadMemStats(&stats)
-	return stats.HeapAlloc
+	return stats
 }
 
-func drainStream(stream *Stream, response *pb.WatchResponse) {
-	for stream.Next(response) {
+func drainStream(stream *Stream) {
+	for {
+		buffer := stream.NextEncoded(func(*pb.ResponseHeader) {}, func() bool { return false })
+		if buffer == nil {
+			return
+		}
+		buffer.Release()
 	}
 }
 
@@ -75,17 +80,17 @@ func BenchmarkDispatch(b *testing.B) {
 				keyIndexes[i] = random.IntN(test.keyCount)
 				source.events = append(source.events, &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: formatKey(keyIndexes[i])}})
 			}
-			hub, response := NewHub(Config{Source: source}), &pb.WatchResponse{}
-			heapBefore := measureHeap()
+			hub := NewHub(Config{Source: source})
+			heapBefore := measureHeap().HeapAlloc
 			streams := make([]*Stream, streamCount)
 			for i := range test.watchCount {
 				if i < streamCount {
 					streams[i] = hub.NewStream(nil)
 				}
 				streams[i%streamCount].Create(buildRequest(i % test.keyCount))
-				drainStream(streams[i%streamCount], response)
+				drainStream(streams[i%streamCount])
 			}
-			bytesPerWatch := float64(measureHeap()-heapBefore) / float64(test.watchCount)
+			bytesPerWatch := float64(measureHeap().HeapAlloc-heapBefore) / float64(test.watchCount)
 			b.ReportAllocs()
 			for b.Loop() {
 				source.revision += stepChanges
@@ -93,12 +98,12 @@ func BenchmarkDispatch(b *testing.B) {
 				}
 				if test.keyCount == 1 {
 					for _, stream := range streams {
-						drainStream(stream, response)
+						drainStream(stream)
 					}
 					continue
 				}
 				for i := range int64(stepChanges) {
-					drainStream(streams[keyIndexes[(source.revision-i)%int64(len(keyIndexes))]%streamCount], response)
+					drainStream(streams[keyIndexes[(source.revision-i)%int64(len(keyIndexes))]%streamCount])
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(hub.Stats().Events), "ns/event")
@@ -108,22 +113,22 @@ func BenchmarkDispatch(b *testing.B) {
 }
 
 func BenchmarkCreate(b *testing.B) {
-	stream, response := NewHub(Config{Source: &syntheticSource{}}).NewStream(nil), &pb.WatchResponse{}
+	stream := NewHub(Config{Source: &syntheticSource{}}).NewStream(nil)
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		stream.Create(buildRequest(i))
-		drainStream(stream, response)
+		drainStream(stream)
 	}
 }
 
 // BenchmarkSelectRange looks up random keys among disjoint ranges that are not prefixes.
 func BenchmarkSelectRange(b *testing.B) {
 	const rangeCount, keysPerRange = 300_000, 7
-	var x index
+	x := index{buckets: &bucketTable{}}
 	random := rand.New(rand.NewPCG(1, 1))
 	formatObject := func(i int) string { return fmt.Sprintf("/registry/objects/%09d", i) }
 	for _, i := range random.Perm(rangeCount) {
-		x.insert(&watcher{}, formatObject(i*keysPerRange), formatObject((i+1)*keysPerRange))
+		x.insert(makeRange(formatObject(i*keysPerRange), formatObject((i+1)*keysPerRange)))
 	}
 	keys := make([][]byte, 1<<17)
 	for i := range keys {

@@ -1,7 +1,9 @@
 package watch
 
 import (
-	"cmp"
+	"errors"
+	"math"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -12,18 +14,19 @@ import (
 // failed read without delaying other streams. The caller holds mutex.
 func (h *Hub) demoteWatchersOf(key []byte, revision int64) (hadWatchers bool) {
 	buckets := h.live.appendMatches(nil, key)
-	for _, b := range buckets {
-		for w := b.head; w != nil; {
-			s, next := w.stream, w.next
+	for _, id := range buckets {
+		for row := h.buckets.get(id).head; row != 0; {
+			w := h.getWatcher(row)
+			s := h.streams[w.streamIndex]
+			row = w.next
 			s.mutex.Lock()
 			if s.isFinished {
-				h.live.remove(w)
+				h.removeLive(w)
 				w.state = stateEnded
 			} else {
 				s.demote(w, revision)
 			}
 			s.mutex.Unlock()
-			w = next
 		}
 	}
 	return len(buckets) > 0
@@ -39,26 +42,49 @@ func (l *lostValues) add(keyValue *mvccpb.KeyValue, cause *mvcc.ValueError) {
 	(*l)[keyValue] = cause
 }
 
-// cancelWatchersOfLostValues cancels each watcher of r that needs a lost value for the
-// revision of events[0], before it gets any event of that revision. The caller holds mutex.
-func (s *Stream) cancelWatchersOfLostValues(r *replay, events []*mvccpb.Event, lost lostValues) {
-	for i, event := range events {
-		if i > 0 && isFirstOfRevision(events, i) {
-			return
+// trimAtLostValue returns the events before the first revision for which w needs a lost
+// value, and that value's error, if any.
+func (p *historyPage) trimAtLostValue(w *watcher, eventIndexes []int32) ([]int32, *mvcc.ValueError) {
+	if p.lost == nil {
+		return eventIndexes, nil
+	}
+	revisionStart := 0
+	for i, eventIndex := range eventIndexes {
+		event := p.events[eventIndex]
+		if event.Kv.ModRevision != p.events[eventIndexes[revisionStart]].Kv.ModRevision {
+			revisionStart = i
 		}
-		if cmp.Or(lost[event.Kv], lost[event.PrevKv]) == nil {
-			continue
+		cause := p.lost[event.Kv]
+		if cause == nil && w.includesPrevious(event) {
+			cause = p.lost[event.PrevKv]
 		}
-		for _, b := range r.index.appendMatches(nil, event.Kv.Key) {
-			for w := b.head; w != nil; w = w.next {
-				cause := lost[event.Kv]
-				if cause == nil && w.includesPrevious(event) {
-					cause = lost[event.PrevKv]
-				}
-				if cause != nil && w.state == stateLagging && w.accepts(event) {
-					s.removeWatcher(w, cause.Error())
-				}
+		if cause != nil && w.accepts(event) {
+			return eventIndexes[:revisionStart], cause
+		}
+	}
+	return eventIndexes, nil
+}
+
+// isolateFailure keeps the oldest readers that need what c could not read, and returns c.
+// The others go back to their streams, so that they do not wait for a repair.
+func (c *scan) isolateFailure(cause error) *scan {
+	unreadable, isValueError := errors.AsType[*mvcc.ValueError](cause)
+	needsRead := func(g *group, r reader) bool {
+		return !isValueError || c.getRange(g).Contains(unreadable.Key) && (r.needsPrevious || unreadable.Revision >= c.cursor)
+	}
+	isValueError = isValueError && slices.ContainsFunc(c.groups, func(g *group) bool {
+		return slices.ContainsFunc(g.readers, func(r reader) bool { return needsRead(g, r) })
+	})
+	oldest := int64(math.MaxInt64)
+	for _, g := range c.groups {
+		for _, r := range g.readers {
+			if needsRead(g, r) {
+				oldest = min(oldest, max(r.nextRevision, c.cursor))
 			}
 		}
 	}
+	c.filterReaders(func(g *group, r *reader) bool {
+		return r.nextRevision == oldest && needsRead(g, *r) || r.returnToStream()
+	})
+	return c
 }

@@ -3,13 +3,13 @@
 //
 // A watcher is live or lagging. The dispatcher tails the store once for all live
 // watchers. A watcher lags if it starts in the past, if its stream's queue is
-// full, or if the store jumps over history. Replay then reads the history of each
-// narrow watcher through the key index, reads the rest for all lagging watchers of
-// a stream in one scan, and makes them live again.
+// full, or if the store jumps over history. Replay takes lagging watchers of all streams
+// in batches. It reads the history of each narrow range through the key index, reads
+// the rest in scans that the watchers share, and makes them live again.
 //
-// Dispatch and Replay are bounded, deterministic steps, and only RunReplay has
-// goroutines. The lock order is Hub.mutex, Stream.mutex, and then the mutex
-// of the replayQueue or the wakeQueue.
+// Dispatch and Replay are bounded, deterministic steps. Only RunReplay and the pacing
+// of idle consumers use goroutines and time. The lock order is Hub.requestMutex,
+// Hub.mutex, Stream.mutex, and then any other.
 package watch
 
 import (
@@ -63,7 +63,8 @@ type Config struct {
 	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
 
 	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream
-	// and for all streams. A stream can exceed its share by one step.
+	// and for all streams. The total counts a shared event once. A stream can exceed
+	// its share by one step.
 	MaxStreamBytes, MaxTotalBytes int
 	// MaxResponseBytes is the size at which a response takes no further revision.
 	MaxResponseBytes int
@@ -87,10 +88,12 @@ type Stats struct {
 
 // match pairs a watcher with an event of the current step.
 type match struct {
-	watcher    *watcher
+	watcher    watcherID
 	eventIndex int32
 	// next is the index of the stream's next match, 0 after its last one.
 	next int32
+	// isFanOut is true if the event has more than maxUnpacedWatchers matches.
+	isFanOut bool
 }
 
 // Hub holds every watch of a member. Its methods are safe for concurrent use.
@@ -101,18 +104,29 @@ type Hub struct {
 	// under mutex.
 	revision atomic.Int64
 
-	mutex   sync.Mutex
-	live    index
-	streams []*Stream
-	// progressWaiters are the streams with a progress request that waits for revision.
-	progressWaiters []*Stream
+	watchers table[watcherID, watcherRow]
+	buckets  bucketTable
+
+	// requestMutex admits one request of a stream to mutex at a time, so that the
+	// dispatcher does not queue behind thousands.
+	requestMutex sync.Mutex
+	mutex        sync.Mutex
+	live         index
+	// streams is nil at freeStreamIndexes.
+	streams           []*Stream
+	freeStreamIndexes fifo[uint32]
 	// Scratch space of a dispatch step.
-	buckets        []*bucket
+	storage        stepStorage
 	matches        []match
 	matchedStreams []*Stream
 
-	replays replayQueue
-	wakes   wakeQueue
+	progressWaiters progressWaiters
+	wakes           wakeQueue
+
+	replays      replayQueue
+	scans        scanSet
+	nextStepKind atomic.Uint32
+	replayNeeded chan struct{}
 
 	streamCount, watcherCount, laggingCount atomic.Int64
 	queuedBytes, eventCount, demotionCount  atomic.Int64
@@ -127,8 +141,8 @@ func NewHub(config Config) *Hub {
 	config.MaxStepChanges = cmp.Or(config.MaxStepChanges, DefaultMaxStepChanges)
 	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
 	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
-	h := &Hub{config: config}
-	h.replays.pending = make(chan struct{}, 1)
+	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
+	h.live.buckets = &h.buckets
 	h.advanceRevision(config.Source.Revision())
 	return h
 }
@@ -157,17 +171,19 @@ func (h *Hub) Dispatch() bool {
 		h.advanceRevision(to)
 		return true
 	}
-	query := h.buildQuery(&h.live, from, to)
+	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
 	// A compaction that follows a write at once must not cancel a live watcher.
 	query.IncludesCompacted = true
 	events, next, err := h.config.Source.ReadChanges(query)
 	switch {
 	case err == nil:
-		h.advanceRevision(h.dispatchEvents(events, next) - 1)
+		h.advanceRevision(h.dispatchPage(historyPage{events: events, nextRevision: next}) - 1)
 	case errors.Is(err, mvcc.ErrHistoryUnavailable), errors.Is(err, rpctypes.ErrGRPCCompacted):
 		// The store has jumped. Replay finds the history elsewhere, or cancels.
 		for _, s := range h.streams {
-			s.demoteAll(from, to)
+			if s != nil {
+				s.demoteAll(from, to)
+			}
 		}
 		h.advanceRevision(to)
 	default:
@@ -177,52 +193,58 @@ func (h *Hub) Dispatch() bool {
 	return true
 }
 
-func (h *Hub) buildQuery(watchers *index, from, to int64) mvcc.ChangeQuery {
+func (h *Hub) buildQuery(storage *stepStorage, selectKey func([]byte) (isSelected, needsPrevious bool), from, to int64) mvcc.ChangeQuery {
 	return mvcc.ChangeQuery{
-		FromRevision: from, ToRevision: to, Select: watchers.selectKey,
+		FromRevision: from, ToRevision: to, Select: selectKey, Buffer: &storage.changes,
 		MaxChanges: h.config.MaxStepChanges, MaxBytes: h.config.MaxStepBytes,
 	}
 }
 
-// dispatchEvents queues events, which end before the revision next, and returns
-// the first revision that it did not handle. It groups the matches by stream
-// first, so that each stream is locked and woken once and sees whole revisions.
-func (h *Hub) dispatchEvents(events []*mvccpb.Event, next int64) int64 {
+// dispatchPage queues the events of page, and returns the first revision that it did
+// not handle. It groups the matches by stream first, so that each stream is locked and
+// woken once and sees whole revisions.
+func (h *Hub) dispatchPage(page historyPage) int64 {
 	h.matches = append(h.matches[:0], match{}) // index 0 ends a list
-	for i, event := range events {
-		if len(h.matches) > maxStepMatches && isFirstOfRevision(events, i) {
-			next = event.Kv.ModRevision
-			break
-		}
-		h.buckets = h.live.appendMatches(h.buckets[:0], event.Kv.Key)
-		for _, b := range h.buckets {
-			for w := b.head; w != nil; w = w.next {
-				if w.accepts(event) {
-					h.addMatch(w, i)
-				}
-			}
-		}
+	page.matchEvents(func(eventIndex int32) int { return h.matchEvent(page.events[eventIndex], eventIndex) })
+	priority := wakeImmediate
+	if len(h.matchedStreams) > maxWokenSenders {
+		priority = wakeGrouped
 	}
-	batch := eventBatch{events: events}
+	h.storage.batch.reset(h, page.events)
 	for _, s := range h.matchedStreams {
-		s.enqueueMatches(&batch, next-1, len(h.matchedStreams) > maxWokenSenders)
+		s.enqueueMatches(&h.storage.batch, page.nextRevision-1, priority)
 	}
+	h.storage.batch.reset(h, nil)
 	clear(h.matchedStreams)
-	clear(h.matches)
 	h.matchedStreams = h.matchedStreams[:0]
 	if cap(h.matches) > 4*maxStepMatches {
 		h.matches = nil
 	}
-	return next
+	return page.nextRevision
 }
 
-func isFirstOfRevision(events []*mvccpb.Event, i int) bool {
-	return i == 0 || events[i].Kv.ModRevision != events[i-1].Kv.ModRevision
+// matchEvent adds a match for each live watcher of event, and returns their number.
+func (h *Hub) matchEvent(event *mvccpb.Event, eventIndex int32) int {
+	firstIndex := len(h.matches)
+	h.storage.buckets = h.live.appendMatches(h.storage.buckets[:0], event.Kv.Key)
+	for _, id := range h.storage.buckets {
+		for row := h.buckets.get(id).head; row != 0; {
+			w := h.getWatcher(row)
+			if row = w.next; w.accepts(event) {
+				h.addMatch(w, eventIndex)
+			}
+		}
+	}
+	added := h.matches[firstIndex:]
+	for i := range added {
+		added[i].isFanOut = len(added) > maxUnpacedWatchers
+	}
+	return len(added)
 }
 
-func (h *Hub) addMatch(w *watcher, eventIndex int) {
-	s, matchIndex := w.stream, int32(len(h.matches))
-	h.matches = append(h.matches, match{watcher: w, eventIndex: int32(eventIndex)})
+func (h *Hub) addMatch(w *watcher, eventIndex int32) {
+	s, matchIndex := h.streams[w.streamIndex], int32(len(h.matches))
+	h.matches = append(h.matches, match{watcher: w.row, eventIndex: eventIndex})
 	if s.firstMatch == 0 {
 		s.firstMatch = matchIndex
 		h.matchedStreams = append(h.matchedStreams, s)
@@ -233,9 +255,9 @@ func (h *Hub) addMatch(w *watcher, eventIndex int) {
 }
 
 // enqueueMatches queues the stream's matches of the step that ends at revision.
-// If the queue is full, the matched watchers begin to lag instead. The caller
-// holds Hub.mutex.
-func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, isFanOut bool) {
+// If the queue is full, the matched watchers begin to lag instead. unpacedPriority
+// applies unless all matches are fan-outs. The caller holds Hub.mutex.
+func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, unpacedPriority wakePriority) {
 	matches, first := s.hub.matches, s.firstMatch
 	s.firstMatch = 0
 	s.mutex.Lock()
@@ -244,54 +266,27 @@ func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, isFanOut bool
 		return
 	}
 	s.dispatchedRevision = revision
-	isFull := s.queue.bytes > s.getQueueLimit()
+	isFull, priority := s.queue.bytes > s.getQueueLimit(), wakePaced
 	for i := first; i != 0; i = matches[i].next {
-		w, eventIndex := matches[i].watcher, int(matches[i].eventIndex)
+		w, eventIndex := s.hub.getWatcher(matches[i].watcher), int(matches[i].eventIndex)
+		if !matches[i].isFanOut {
+			priority = unpacedPriority
+		}
 		if !isFull {
-			s.enqueueEvent(w, batch.get(eventIndex, w.includesPrevious(batch.events[eventIndex])))
+			s.enqueueEvent(w, batch.getEncoded(s.hub, eventIndex, w))
 		} else if w.state == stateLive {
 			s.demote(w, batch.events[eventIndex].Kv.ModRevision)
 		}
 	}
-	if isFanOut && s.isSenderIdle && s.queue.publishedBytes == 0 && s.queue.bytes > 0 {
-		s.isInWakeQueue = true
-		s.hub.wakes.add(s)
+	if !s.hasReplayRoom() {
+		priority = unpacedPriority // Pacing must not fill the queue.
 	}
-	s.publishQueue()
+	s.publishQueue(priority)
 }
 
 // advanceRevision publishes the end of a step. The caller holds mutex.
 func (h *Hub) advanceRevision(revision int64) {
 	h.revision.Store(revision)
 	h.config.Source.RetainHistory(revision + 1)
-	waiters := h.progressWaiters
-	h.progressWaiters = h.progressWaiters[:0]
-	for _, s := range waiters {
-		s.mutex.Lock()
-		s.isProgressWaiter = false
-		s.answerProgress() // appends at most s itself, at or before its old index
-		s.mutex.Unlock()
-	}
-	clear(waiters[len(h.progressWaiters):])
-}
-
-// eventBatch shares the events of one step between watchers.
-type eventBatch struct {
-	events []*mvccpb.Event
-	// withoutPrevious holds copies without PrevKv, made on demand.
-	withoutPrevious []*mvccpb.Event
-}
-
-func (b *eventBatch) get(i int, needsPrevious bool) *mvccpb.Event {
-	event := b.events[i]
-	if needsPrevious || event.PrevKv == nil {
-		return event
-	}
-	if b.withoutPrevious == nil {
-		b.withoutPrevious = make([]*mvccpb.Event, len(b.events))
-	}
-	if b.withoutPrevious[i] == nil {
-		b.withoutPrevious[i] = &mvccpb.Event{Type: event.Type, Kv: event.Kv}
-	}
-	return b.withoutPrevious[i]
+	h.answerProgressWaiters()
 }

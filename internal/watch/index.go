@@ -5,94 +5,95 @@ import "steadykv/internal/keyrange"
 // unboundedEnd is the range_end that selects every key from the start key on.
 const unboundedEnd = "\x00"
 
-// bucket holds the watchers of one key or one range.
-type bucket struct {
-	key, end string // end is empty for a single key
-	head     *watcher
-	// previousCount is the number of watchers that need previous values.
-	previousCount int
-}
-
-func (b *bucket) getRange() keyrange.Range {
-	return keyrange.Range{Key: []byte(b.key), End: []byte(b.end)}
-}
-
-// index finds the watchers of a key: single keys and prefixes in hash maps, and
-// other ranges in an interval tree. The zero value is empty.
+// index finds the buckets that contain a key: single keys and prefixes in hash maps,
+// and other ranges in an interval tree.
 type index struct {
-	keys     map[string]*bucket
+	buckets  *bucketTable
+	keys     bucketMap
 	prefixes prefixTable
 	ranges   rangeTree
 }
 
 func (x *index) isEmpty() bool {
-	return len(x.keys) == 0 && len(x.prefixes.buckets) == 0 && x.ranges.root == nil
+	return len(x.keys) == 0 && len(x.prefixes.lengths) == 0 && x.ranges.root == nil
 }
 
-// insert adds w, which must be in no index, as a watcher of key and end.
-func (x *index) insert(w *watcher, key, end string) {
-	var b *bucket
-	if end != "" {
-		if b = x.prefixes.insert(key, end); b == nil {
-			b = x.ranges.insert(key, end)
+// insert returns the bucket of keys, which it adds if it is absent.
+func (x *index) insert(keys keyrange.Range) bucketID {
+	if keys.IsSingleKey() {
+		if id := x.keys.find(x.buckets, keys.Key); id != 0 {
+			return id
 		}
-	} else if b = x.keys[key]; b == nil {
-		if x.keys == nil {
-			x.keys = make(map[string]*bucket)
-		}
-		b = &bucket{key: key}
-		x.keys[key] = b
+		return x.keys.add(x.buckets, keys)
 	}
-	w.bucket, w.previous, w.next = b, nil, b.head
-	if b.head != nil {
-		b.head.previous = w
+	if id := x.prefixes.insert(x.buckets, keys); id != 0 {
+		return id
 	}
-	b.head = w
-	if w.needsPrevious {
-		b.previousCount++
-	}
+	return x.ranges.insert(x.buckets, keys)
 }
 
-// remove takes w out of the index. w.bucket still names its key and end.
-func (x *index) remove(w *watcher) {
-	b := w.bucket
-	if w.next != nil {
-		w.next.previous = w.previous
+// remove takes a bucket out of the index, and drops the index's reference to it.
+func (x *index) remove(id bucketID) {
+	if x.buckets.get(id).endLength == 0 {
+		x.keys.remove(x.buckets, id)
+	} else if !x.prefixes.remove(x.buckets, id) {
+		x.ranges.remove(id)
 	}
-	if w.previous != nil {
-		w.previous.next = w.next
-	} else {
-		b.head = w.next
-	}
-	w.previous, w.next = nil, nil
-	if w.needsPrevious {
-		b.previousCount--
-	}
-	switch {
-	case b.head != nil:
-	case b.end == "":
-		delete(x.keys, b.key)
-	case !x.prefixes.remove(b):
-		x.ranges.remove(b)
-	}
+	x.buckets.release(id)
 }
 
 // appendMatches appends the buckets that contain key.
-func (x *index) appendMatches(matches []*bucket, key []byte) []*bucket {
-	if b := x.keys[string(key)]; b != nil {
-		matches = append(matches, b)
+func (x *index) appendMatches(matches []bucketID, key []byte) []bucketID {
+	if id := x.keys.find(x.buckets, key); id != 0 {
+		matches = append(matches, id)
 	}
-	return x.ranges.appendMatches(x.prefixes.appendMatches(matches, key), key)
+	return x.ranges.appendMatches(x.prefixes.appendMatches(x.buckets, matches, key), key)
 }
 
 // selectKey implements mvcc.ChangeQuery.Select.
 func (x *index) selectKey(key []byte) (selected, needsPrevious bool) {
-	var storage [8]*bucket
-	for _, b := range x.appendMatches(storage[:0], key) {
-		if b.previousCount > 0 {
+	var storage [16]bucketID
+	for _, id := range x.appendMatches(storage[:0], key) {
+		if x.buckets.get(id).previousCount > 0 {
 			return true, true
 		}
 		selected = true
 	}
 	return selected, false
+}
+
+// insertLive adds w to the live index as a watcher of keys. The caller holds mutex.
+func (h *Hub) insertLive(w *watcher, keys keyrange.Range) {
+	id := h.live.insert(keys)
+	b := h.buckets.get(id)
+	if b.referenceCount.Add(1); w.bucket != 0 {
+		h.buckets.release(w.bucket)
+	}
+	w.state, w.bucket, w.previous, w.next = stateLive, id, 0, b.head
+	if b.head != 0 {
+		h.getWatcher(b.head).previous = w.row
+	}
+	b.head = w.row
+	if w.needsPrevious {
+		b.previousCount++
+	}
+}
+
+// removeLive takes w out of the live index. w.bucket still names its range. The caller holds mutex.
+func (h *Hub) removeLive(w *watcher) {
+	b := h.buckets.get(w.bucket)
+	if w.next != 0 {
+		h.getWatcher(w.next).previous = w.previous
+	}
+	if w.previous != 0 {
+		h.getWatcher(w.previous).next = w.next
+	} else {
+		b.head = w.next
+	}
+	if w.needsPrevious {
+		b.previousCount--
+	}
+	if b.head == 0 {
+		h.live.remove(w.bucket)
+	}
 }

@@ -6,35 +6,45 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/keyrange"
 )
+
+func makeRange(key, end string) keyrange.Range {
+	return keyrange.Range{Key: []byte(key), End: []byte(end)}
+}
 
 func TestIndexMatchesLinearScan(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	generate := func() string { return fmt.Sprintf("%0*x", random.IntN(2*maxPrefixLengths), random.IntN(40)) }
-	var x index
+	_, stream := newTestStream(Config{})
+	hub, x := stream.hub, &stream.hub.live
 	var watchers []*watcher
 	for step := range 4000 {
 		if len(watchers) > 0 && random.IntN(3) == 0 {
 			i := random.IntN(len(watchers))
-			x.remove(watchers[i])
+			hub.removeLive(watchers[i])
+			stream.releaseWatcher(watchers[i])
 			watchers = slices.Delete(watchers, i, i+1)
 		} else {
-			w, key := &watcher{id: int64(step), needsPrevious: random.IntN(200) == 0}, generate()
+			w, key := stream.allocateWatcher(int64(step), &pb.WatchCreateRequest{PrevKv: random.IntN(200) == 0}), generate()
 			prefixEnd := key[:len(key)-1] + string(key[len(key)-1]+1)
-			x.insert(w, key, []string{"", prefixEnd, prefixEnd, max(key+"0", generate()), unboundedEnd}[random.IntN(5)])
+			hub.insertLive(w, makeRange(key, []string{"", prefixEnd, prefixEnd, max(key+"0", generate()), unboundedEnd}[random.IntN(5)]))
 			watchers = append(watchers, w)
 		}
 		key := []byte(generate() + "x"[:random.IntN(2)])
 		var actual, expected []int64
 		expectsPrevious := false
 		for _, w := range watchers {
-			if w.bucket.getRange().Contains(key) {
+			if hub.buckets.getRange(w.bucket).Contains(key) {
 				expected, expectsPrevious = append(expected, w.id), expectsPrevious || w.needsPrevious
 			}
 		}
 		for _, b := range x.appendMatches(nil, key) {
-			for w := b.head; w != nil; w = w.next {
-				actual = append(actual, w.id)
+			for row := hub.buckets.get(b).head; row != 0; row = hub.getWatcher(row).next {
+				actual = append(actual, hub.getWatcher(row).id)
 			}
 		}
 		slices.Sort(actual)
@@ -63,12 +73,13 @@ func TestRangeTreeGrowsAndShrinks(t *testing.T) {
 		return prefixes[random.IntN(len(prefixes))] + fmt.Sprint(random.IntN(3000)) + "\x00\x00"[:random.IntN(3)]
 	}
 	var tree rangeTree
-	var buckets []*bucket
+	var rows bucketTable
+	var buckets []bucketID
 	checkMatches := func() {
 		key := []byte(generate())
 		actual := tree.appendMatches(nil, key)
-		expected := slices.DeleteFunc(slices.Clone(buckets), func(b *bucket) bool { return string(key) < b.key || !isBelowEnd(key, b.end) })
-		if len(actual) != len(expected) || slices.ContainsFunc(expected, func(b *bucket) bool { return !slices.Contains(actual, b) }) {
+		expected := slices.DeleteFunc(slices.Clone(buckets), func(b bucketID) bool { return !rows.getRange(b).Contains(key) })
+		if len(actual) != len(expected) || slices.ContainsFunc(expected, func(b bucketID) bool { return !slices.Contains(actual, b) }) {
 			t.Fatalf("key=%q matches %d of %d ranges, expected %d", key, len(actual), len(buckets), len(expected))
 		}
 	}
@@ -78,7 +89,7 @@ func TestRangeTreeGrowsAndShrinks(t *testing.T) {
 		if random.IntN(100) == 0 {
 			end = []string{max(end, generate()), unboundedEnd}[random.IntN(2)]
 		}
-		if b := tree.insert(key, end); !slices.Contains(buckets, b) {
+		if b := tree.insert(&rows, makeRange(key, end)); !slices.Contains(buckets, b) {
 			buckets = append(buckets, b)
 		}
 		checkMatches()

@@ -212,6 +212,16 @@ func checkEmpty(t *testing.T, hub *Hub) {
 	if stats := hub.Stats(); stats.Streams+stats.Watchers != 0 || stats.LaggingWatchers != 0 || stats.QueuedBytes != 0 || !hub.live.isEmpty() {
 		t.Errorf("hub is not empty after every stream was closed: %+v", stats)
 	}
+	runSteps(t, hub) // A scan drops its ended readers at its next step.
+	buckets := &hub.buckets
+	rowCounts := []int{countRows(&hub.watchers), countRows(&buckets.rows), countRows(&buckets.small), countRows(&buckets.medium), countRows(&buckets.large), countRows(&buckets.oversized)}
+	if slices.Min(rowCounts) != 0 || slices.Max(rowCounts) != 0 {
+		t.Errorf("rowCounts=%v after every stream was closed", rowCounts)
+	}
+}
+
+func countRows[ID ~uint32, Row any](rows *table[ID, Row]) int {
+	return int(rows.lastID) - len(rows.freeIDs)
 }
 
 func newSmallHub(random *rand.Rand, source *fakeSource, fetch func(context.Context, []byte) ([]byte, error)) *Hub {

@@ -1,6 +1,11 @@
 package watch
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+
+	"steadykv/internal/keyrange"
+)
 
 // maxPrefixLengths bounds the hash lookups for one key. Prefixes of further
 // lengths go to the interval tree.
@@ -10,65 +15,59 @@ const maxPrefixLengths = 24
 // do. A lookup for each prefix length in use takes fewer cache misses than a
 // descent of the interval tree.
 type prefixTable struct {
-	buckets map[string]*bucket
-	lengths []prefixLength
+	byPrefix bucketMap
+	lengths  []prefixLength
 }
 
 type prefixLength struct{ length, bucketCount int }
 
 // isPrefixRange reports whether end is key with its last byte incremented.
-func isPrefixRange(key, end string) bool {
+func isPrefixRange(key, end []byte) bool {
 	last := len(key) - 1
-	return last >= 0 && len(end) == len(key) && key[:last] == end[:last] && int(key[last])+1 == int(end[last])
+	return last >= 0 && len(end) == len(key) && bytes.Equal(key[:last], end[:last]) && int(key[last])+1 == int(end[last])
 }
 
 func (t *prefixTable) findLength(length int) int {
 	return slices.IndexFunc(t.lengths, func(l prefixLength) bool { return l.length == length })
 }
 
-// insert returns the bucket of key and end, or nil if the table cannot hold it.
-func (t *prefixTable) insert(key, end string) *bucket {
-	if !isPrefixRange(key, end) {
-		return nil
+// insert returns the bucket of keys, or 0 if the table cannot hold it.
+func (t *prefixTable) insert(buckets *bucketTable, keys keyrange.Range) bucketID {
+	if !isPrefixRange(keys.Key, keys.End) {
+		return 0
 	}
-	if b := t.buckets[key]; b != nil {
-		return b
+	if id := t.byPrefix.find(buckets, keys.Key); id != 0 {
+		return id
 	}
-	if i := t.findLength(len(key)); i >= 0 {
+	if i := t.findLength(len(keys.Key)); i >= 0 {
 		t.lengths[i].bucketCount++
 	} else if len(t.lengths) < maxPrefixLengths {
-		t.lengths = append(t.lengths, prefixLength{len(key), 1})
+		t.lengths = append(t.lengths, prefixLength{len(keys.Key), 1})
 	} else {
-		return nil
+		return 0
 	}
-	if t.buckets == nil {
-		t.buckets = make(map[string]*bucket)
-	}
-	b := &bucket{key: key, end: end}
-	t.buckets[key] = b
-	return b
+	return t.byPrefix.add(buckets, keys)
 }
 
-// remove deletes b and reports whether the table held it.
-func (t *prefixTable) remove(b *bucket) bool {
-	if t.buckets[b.key] != b {
+// remove deletes id and reports whether the table held it.
+func (t *prefixTable) remove(buckets *bucketTable, id bucketID) bool {
+	if !t.byPrefix.remove(buckets, id) {
 		return false
 	}
-	delete(t.buckets, b.key)
-	i := t.findLength(len(b.key))
+	i := t.findLength(int(buckets.get(id).keyLength))
 	if t.lengths[i].bucketCount--; t.lengths[i].bucketCount == 0 {
 		t.lengths = slices.Delete(t.lengths, i, i+1)
 	}
 	return true
 }
 
-func (t *prefixTable) appendMatches(matches []*bucket, key []byte) []*bucket {
+func (t *prefixTable) appendMatches(buckets *bucketTable, matches []bucketID, key []byte) []bucketID {
 	for _, l := range t.lengths {
 		if l.length > len(key) {
 			continue
 		}
-		if b := t.buckets[string(key[:l.length])]; b != nil {
-			matches = append(matches, b)
+		if id := t.byPrefix.find(buckets, key[:l.length]); id != 0 {
+			matches = append(matches, id)
 		}
 	}
 	return matches

@@ -1,5 +1,7 @@
 package watch
 
+import "sync"
+
 // progressState is the part of a Stream that answers progress requests.
 //
 // A client resumes after a progress revision. It must therefore be at or above
@@ -34,7 +36,7 @@ func (s *Stream) startsAfter(revision int64) bool {
 	p := &s.progress
 	if p.maxStart > revision && p.isMaxStartStale {
 		p.maxStart, p.isMaxStartStale = 0, false
-		for _, w := range s.watchers {
+		for w := range s.watchers.iterate(s.hub) {
 			if w.state != stateEnded {
 				p.maxStart = max(p.maxStart, w.startRevision)
 			}
@@ -47,8 +49,8 @@ func (s *Stream) startsAfter(revision int64) bool {
 // its watches have caught up with the store's current revision. Like etcd, it drops
 // the request if the stream has no watch or one that starts above that revision.
 func (s *Stream) RequestProgress() {
-	s.lockWithHub()
-	defer s.unlockWithHub()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.progress.requestCount = min(s.progress.requestCount+1, maxProgressRequests)
 	s.progress.minRevision = s.hub.config.Source.Revision()
 	if s.startsAfter(s.progress.minRevision) {
@@ -57,26 +59,53 @@ func (s *Stream) RequestProgress() {
 	s.answerProgress()
 }
 
-// answerProgress answers the waiting requests if it can. It requires both locks.
+// answerProgress answers the waiting requests if it can. The caller holds mutex.
 func (s *Stream) answerProgress() {
-	h, p := s.hub, &s.progress
+	p := &s.progress
 	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished {
 		return // the end of the replay calls it again
 	}
-	revision := h.revision.Load()
-	if revision < p.minRevision {
-		if !s.isProgressWaiter {
-			s.isProgressWaiter = true
-			h.progressWaiters = append(h.progressWaiters, s)
-		}
+	if s.isProgressWaiter = s.isProgressWaiter || s.hub.addProgressWaiter(s, p.minRevision); s.isProgressWaiter {
 		return
 	}
+	revision := s.getLiveRevision()
 	if s.activeCount > 0 && !s.startsAfter(revision) {
 		for range p.requestCount {
 			s.enqueueStreamProgress(revision)
 		}
 	}
 	p.requestCount = 0
+}
+
+// progressWaiters are the streams with a progress request that waits for the dispatcher.
+type progressWaiters struct {
+	mutex   sync.Mutex
+	streams []*Stream
+}
+
+// addProgressWaiter adds s and returns true if the dispatcher is below minRevision.
+func (h *Hub) addProgressWaiter(s *Stream, minRevision int64) bool {
+	h.progressWaiters.mutex.Lock()
+	defer h.progressWaiters.mutex.Unlock()
+	if h.revision.Load() >= minRevision {
+		return false
+	}
+	h.progressWaiters.streams = append(h.progressWaiters.streams, s)
+	return true
+}
+
+// answerProgressWaiters follows each change of Hub.revision.
+func (h *Hub) answerProgressWaiters() {
+	h.progressWaiters.mutex.Lock()
+	streams := h.progressWaiters.streams
+	h.progressWaiters.streams = nil
+	h.progressWaiters.mutex.Unlock()
+	for _, s := range streams {
+		s.mutex.Lock()
+		s.isProgressWaiter = false
+		s.answerProgress()
+		s.mutex.Unlock()
+	}
 }
 
 func (s *Stream) enqueueStreamProgress(revision int64) {
@@ -136,7 +165,7 @@ func (s *Stream) Finish() {
 
 // hasEventAt reports whether a watcher's last event is at revision. The caller holds mutex.
 func (s *Stream) hasEventAt(revision int64) bool {
-	for _, w := range s.watchers {
+	for w := range s.watchers.iterate(s.hub) {
 		if w.lastRevision == revision {
 			return true
 		}

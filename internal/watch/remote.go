@@ -102,13 +102,13 @@ func decodePage(data []byte, from, to int64) (historyPage, error) {
 	return page, reader.Finish()
 }
 
-func (h *Hub) readRemote(ctx context.Context, r *replay, to int64) (historyPage, error) {
-	needsPrevious := slices.ContainsFunc(r.watchers, func(w *watcher) bool { return w.needsPrevious })
-	data, err := h.config.FetchRemote(ctx, encodeRemoteRequest(remoteRequest{r.cursor, to, needsPrevious, r.listRanges()}))
+func (c *scan) readRemote(ctx context.Context, to int64) (historyPage, error) {
+	needsPrevious := slices.ContainsFunc(c.groups, c.needsPrevious)
+	data, err := c.hub.config.FetchRemote(ctx, encodeRemoteRequest(remoteRequest{c.cursor, to, needsPrevious, c.listRanges()}))
 	if err != nil {
 		return historyPage{}, fmt.Errorf("fetch from a peer: %w", err)
 	}
-	return decodePage(data, r.cursor, to)
+	return decodePage(data, c.cursor, to)
 }
 
 // ServeRemote answers a peer's Config.FetchRemote from the local store. It reads
@@ -122,14 +122,16 @@ func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
 	if revision < request.from {
 		return nil, fmt.Errorf("history request from revision %d: this member is at revision %d", request.from, revision)
 	}
-	var selection index
+	selection, storage := h.newScan(request.from), stepStorages.Get().(*stepStorage)
+	defer stepStorages.Put(storage)
+	defer selection.trimReaders(func(*reader) bool { return false })
 	for _, keys := range request.ranges {
-		selection.insert(&watcher{needsPrevious: request.needsPrevious}, string(keys.Key), string(keys.End))
+		selection.addReader(keys, reader{needsPrevious: request.needsPrevious})
 	}
 	if len(request.ranges) == 0 {
-		selection.insert(&watcher{needsPrevious: request.needsPrevious}, "", unboundedEnd)
+		selection.addReader(keyrange.Range{End: []byte(unboundedEnd)}, reader{needsPrevious: request.needsPrevious})
 	}
-	page, err := h.readLocal(&selection, request.ranges, request.from, min(request.to, revision))
+	page, err := h.readLocal(storage, &selection.index, request.ranges, request.from, min(request.to, revision))
 	if page.lost != nil {
 		err = mvcc.ErrDamaged
 	}

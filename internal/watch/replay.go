@@ -2,104 +2,63 @@ package watch
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"steadykv/internal/keyrange"
-	"steadykv/internal/mvcc"
 	"steadykv/internal/wait"
 )
 
 const (
-	// replayQueueDivisor stops replay at this fraction of the stream's queue limit,
-	// which leaves the rest to the stream's live watchers.
-	replayQueueDivisor = 8
-	// maxReplayRanges bounds the ranges that a query lists. Beyond it, the store
-	// scans all changes, and a peer sends the changes of all keys.
-	maxReplayRanges = 1024
-	// maxTurnSteps bounds the preferred steps of a stream that is about to catch up.
-	// In strict round robin, each stream scans every new change, so none finishes once
-	// their number times the write rate exceeds the speed of a scan.
-	maxTurnSteps = 512
+	// A stream's replay starts and stops at these fractions of its queue limit, which
+	// leaves the rest to its live watchers.
+	replayStartDivisor = 8
+	replayStopDivisor  = 4
+	// maxStreamShare bounds the watchers that a batch takes from one stream before
+	// it has visited the other waiting streams.
+	maxStreamShare = 128
 	// blockedStepTimeout is the time after which a step is assumed to wait for the
 	// disk or a peer, and no longer excludes the steps of other RunReplay workers.
 	blockedStepTimeout = 50 * time.Millisecond
-	// replayRetryDelay is the pause of a RunReplay worker after a failed read.
+	// replayRetryDelay is the pause of a RunReplay worker that has only failed reads to repeat.
 	replayRetryDelay = 20 * time.Millisecond
 )
 
-// replay is the shared cursor of a stream's lagging watchers.
-type replay struct {
-	// Guarded by Stream.mutex. Watchers pass from seeking to incoming to watchers.
-	seeking, incoming []*watcher
-	hasEndedWatchers  bool
-	// isScheduled is true while the stream is in the replayQueue or in a step.
-	isScheduled bool
-	// turnStepCount is the number of steps in the current turn, or 0 between turns.
-	turnStepCount int
+// stepKind selects the work of a replay step. The kinds take turns.
+type stepKind uint32
 
-	// Owned by the step, which reads history without a lock.
-	watchers []*watcher
-	index    index
-	// cursor is the next revision to read, or math.MaxInt64 without watchers. A
-	// watcher continues at the larger of cursor and its nextRevision.
-	cursor int64
-	// needsScan is true if a seek has failed for one of the watchers.
-	needsScan bool
-}
+const (
+	stepBatch stepKind = iota
+	stepSweep
+	stepRoundRobin
+	stepRetry
+	stepKindCount
+)
 
-// replayQueue holds the streams that can take a replay step.
+// replayQueue holds the streams that have waiting watchers and room for their events.
 type replayQueue struct {
-	mutex sync.Mutex
-	// continuing streams are in their turn, and get every other step.
-	continuing, waiting []*Stream
-	isWaitingNext       bool
-	pending             chan struct{}
+	mutex   sync.Mutex
+	streams fifo[*Stream]
 }
 
-func (q *replayQueue) signal() { wait.Notify(q.pending) }
-
-func (q *replayQueue) push(s *Stream, isContinuing bool) {
+func (q *replayQueue) push(s *Stream) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if isContinuing {
-		q.continuing = append(q.continuing, s)
-	} else {
-		q.waiting = append(q.waiting, s)
-	}
-	q.signal()
-}
-
-func (q *replayQueue) hasContinuing() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.continuing) > 0
+	q.streams.push(s)
 }
 
 func (q *replayQueue) pop() *Stream {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	streams := &q.continuing
-	if len(*streams) == 0 || q.isWaitingNext && len(q.waiting) > 0 {
-		streams = &q.waiting
-	}
-	q.isWaitingNext = streams == &q.continuing
-	if len(*streams) == 0 {
+	if q.streams.getLength() == 0 {
 		return nil
 	}
-	s := (*streams)[0]
-	(*streams)[0], *streams = nil, (*streams)[1:]
-	if len(q.continuing)+len(q.waiting) > 0 {
-		q.signal()
-	}
-	return s
+	return q.streams.pop()
+}
+
+func (q *replayQueue) hasStreams() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.streams.getLength() > 0
 }
 
 // RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.
@@ -108,21 +67,24 @@ func (q *replayQueue) pop() *Stream {
 func (h *Hub) RunReplay(ctx context.Context) {
 	var workers sync.WaitGroup
 	semaphore := make(chan struct{}, 1)
-	release := func() { <-semaphore }
+	admitNextWorker := func() {
+		<-semaphore
+		wait.Notify(h.replayNeeded)
+	}
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				semaphore <- struct{}{}
-				timer := time.AfterFunc(blockedStepTimeout, release)
+				timer := time.AfterFunc(blockedStepTimeout, admitNextWorker)
 				didWork, err := h.Replay(ctx)
 				if timer.Stop() {
-					release()
+					<-semaphore
 				}
-				if err != nil {
+				if err != nil && !h.replays.hasStreams() && !h.scans.hasScans() {
 					time.Sleep(replayRetryDelay)
 				} else if !didWork {
 					select {
-					case <-h.replays.pending:
+					case <-h.replayNeeded:
 					case <-ctx.Done():
 					}
 				}
@@ -132,41 +94,96 @@ func (h *Hub) RunReplay(ctx context.Context) {
 	workers.Wait()
 }
 
-// Replay takes one bounded step for the next stream with lagging watchers, and
-// reports whether there was one. It may block on the disk or on FetchRemote. After
-// an error the stream stays scheduled.
+// Replay takes one bounded step for lagging watchers, and reports whether there was one.
+// It may block on the disk or on FetchRemote. A later step repeats a read that failed.
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
-	s := h.replays.pop()
-	if s == nil {
+	storage := stepStorages.Get().(*stepStorage)
+	defer stepStorages.Put(storage)
+	firstKind := stepKind(h.nextStepKind.Load())
+	for i := stepKind(0); i < stepKindCount && !didWork; i++ {
+		kind := (firstKind + i) % stepKindCount
+		if h.nextStepKind.Store(uint32(kind + 1)); kind == stepBatch {
+			didWork, err = h.runBatchStep(ctx, storage)
+		} else {
+			didWork, err = h.runScanStep(ctx, storage, kind)
+		}
+	}
+	return didWork, err
+}
+
+// runBatchStep replays up to maxLockedWatchers waiting watchers of any streams.
+func (h *Hub) runBatchStep(ctx context.Context, storage *stepStorage) (didWork bool, err error) {
+	if !h.replays.hasStreams() {
 		return false, nil
 	}
-	err = s.stepReplay(ctx)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	r := s.replay
-	r.isScheduled = false
-	// The turn continues if its remaining steps can reach the dispatcher. None begins
-	// while another stream is in its turn, or if seeks can replace the scan.
-	isRefused := r.turnStepCount == 0 && h.replays.hasContinuing()
-	r.turnStepCount++
-	reach := int64(maxTurnSteps-r.turnStepCount) * int64(h.config.MaxStepChanges)
-	if err != nil || isRefused || !r.needsScan || len(r.watchers) == 0 || !s.hasReplayRoom() || max(h.revision.Load()-r.cursor, 0) >= reach {
-		r.turnStepCount = 0
+	batch, remainingCount := h.newScan(0), maxLockedWatchers
+	for remainingCount > 0 {
+		s := h.replays.pop()
+		if s == nil {
+			break
+		}
+		remainingCount -= s.moveWaiting(batch, min(remainingCount, maxStreamShare))
 	}
-	if s.laggingCount == 0 {
-		s.replay = nil
+	isComplete, err := batch.replayBatch(ctx, storage)
+	if isComplete && remainingCount == 0 {
+		// The rest of a burst joins the scans before they advance.
+		h.nextStepKind.Store(uint32(stepBatch))
 	}
-	s.scheduleReplay()
 	return true, err
 }
 
-func (s *Stream) hasReplayRoom() bool { return s.queue.bytes <= s.getQueueLimit()/replayQueueDivisor }
+func (h *Hub) runScanStep(ctx context.Context, storage *stepStorage, kind stepKind) (didWork bool, err error) {
+	c, endRevision := h.scans.takeScan(kind)
+	if c == nil {
+		return false, nil
+	}
+	// A page is read only if some reader can take it.
+	c.trimReaders(func(r *reader) bool { return r.updateWatcher((*Stream).admitPage) })
+	if err = c.readPage(ctx, storage, endRevision, int64(h.config.MaxStepChanges)); err != nil {
+		h.scans.addFailed(c.isolateFailure(err))
+	} else {
+		h.scans.returnScan(c, kind)
+	}
+	return true, err
+}
+
+// moveWaiting moves up to maxCount waiting watchers to batch, and returns their number.
+func (s *Stream) moveWaiting(batch *scan, maxCount int) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; count < maxCount && s.waiting.getLength() > 0 && s.hasReplayRoom(); count++ {
+		reference := s.waiting.pop()
+		if w := s.resolveLagging(reference); w != nil {
+			batch.addReader(s.hub.buckets.getRange(w.bucket), reader{s, reference, w.nextRevision, w.needsPrevious})
+		}
+	}
+	if s.waiting.getLength() == 0 {
+		s.waiting = fifo[watcherReference]{}
+	}
+	s.isReplayScheduled = false
+	s.scheduleReplay()
+	return count
+}
+
+// resolveLagging returns nil if the watcher or the stream has ended. The caller holds mutex.
+func (s *Stream) resolveLagging(reference watcherReference) *watcher {
+	if s.isFinished {
+		return nil
+	}
+	if w := s.resolveReference(reference); w != nil && w.state == stateLagging {
+		return w
+	}
+	return nil
+}
+
+func (s *Stream) hasReplayRoom() bool { return s.queue.bytes <= s.getQueueLimit()/replayStartDivisor }
 
 // scheduleReplay requests a step if the queue has room. The caller holds mutex.
 func (s *Stream) scheduleReplay() {
-	if r := s.replay; r != nil && !r.isScheduled && !s.isFinished && s.hasReplayRoom() {
-		r.isScheduled = true
-		s.hub.replays.push(s, r.turnStepCount > 0)
+	if s.waiting.getLength() > 0 && !s.isReplayScheduled && !s.isFinished && s.hasReplayRoom() {
+		s.isReplayScheduled = true
+		s.hub.replays.push(s)
+		wait.Notify(s.hub.replayNeeded)
 	}
 }
 
@@ -175,20 +192,30 @@ func (s *Stream) addLaggingCount(delta int) {
 	s.hub.laggingCount.Add(int64(delta))
 }
 
+// addWaiting queues the lagging watcher w, which is in no scan, for a batch. The caller holds mutex.
+func (s *Stream) addWaiting(w *watcher) {
+	// Watches that are created and canceled while the queue has no room must not accumulate.
+	if length := s.waiting.getLength(); length > 2*s.laggingCount {
+		for range length {
+			if reference := s.waiting.pop(); s.resolveLagging(reference) != nil {
+				s.waiting.push(reference)
+			}
+		}
+	}
+	s.waiting.push(s.hub.makeReference(w))
+	s.scheduleReplay()
+}
+
 // addLagging passes w, which is in no index, to the replay. The caller holds mutex.
 func (s *Stream) addLagging(w *watcher) {
-	if s.replay == nil {
-		s.replay = &replay{cursor: math.MaxInt64}
-	}
 	w.state = stateLagging
-	s.replay.seeking = append(s.replay.seeking, w)
 	s.addLaggingCount(1)
-	s.scheduleReplay()
+	s.addWaiting(w)
 }
 
 // demote makes the live watcher w lag from revision on. It requires both locks.
 func (s *Stream) demote(w *watcher, revision int64) {
-	s.hub.live.remove(w)
+	s.hub.removeLive(w)
 	s.hub.demotionCount.Add(1)
 	w.nextRevision = max(w.nextRevision, revision)
 	s.addLagging(w)
@@ -205,190 +232,4 @@ func (s *Stream) demoteAll(from, to int64) {
 	for _, w := range s.listWatchers(func(w *watcher) bool { return w.state == stateLive && w.nextRevision <= to }) {
 		s.demote(w, from)
 	}
-}
-
-// updateMembers adds the incoming watchers to the scan and drops the ended ones.
-// The caller holds Stream.mutex.
-func (r *replay) updateMembers() {
-	if len(r.incoming) == 0 && !r.hasEndedWatchers {
-		return
-	}
-	for _, w := range r.watchers {
-		w.nextRevision = max(w.nextRevision, r.cursor)
-	}
-	for _, w := range r.incoming {
-		r.index.insert(w, w.bucket.key, w.bucket.end)
-	}
-	r.cursor = math.MaxInt64
-	r.watchers = slices.DeleteFunc(append(r.watchers, r.incoming...), func(w *watcher) bool {
-		if w.state == stateEnded {
-			r.index.remove(w)
-			return true
-		}
-		r.cursor = min(r.cursor, w.nextRevision)
-		return false
-	})
-	r.incoming, r.hasEndedWatchers = nil, false
-}
-
-// listRanges returns the watched ranges, or nil if there may be too many.
-func (r *replay) listRanges() []keyrange.Range {
-	if len(r.watchers) > maxReplayRanges {
-		return nil
-	}
-	ranges := make([]keyrange.Range, 0, len(r.watchers))
-	for _, w := range r.watchers {
-		if w.bucket.head == w {
-			ranges = append(ranges, w.bucket.getRange())
-		}
-	}
-	return ranges
-}
-
-func (s *Stream) stepReplay(ctx context.Context) error {
-	s.mutex.Lock()
-	r := s.replay
-	// New watchers would move the cursor back, so they wait for the next turn.
-	if r.turnStepCount == 0 && !s.isFinished {
-		s.restartSeeks(r)
-		s.seekWatchers(r)
-		r.updateMembers()
-	}
-	isFinished := s.isFinished
-	s.mutex.Unlock()
-	if isFinished {
-		return nil
-	}
-	// On a busy member, the dispatcher advances by several pages during the seeks.
-	pageCount := maxPagesAfterSeek
-	if r.needsScan {
-		pageCount = 1
-	}
-	for i := 1; ; i++ {
-		err := s.scanPage(ctx, r, int64(pageCount*s.hub.config.MaxStepChanges))
-		s.mutex.Lock()
-		canContinue := len(r.watchers) > 0 && !s.isFinished && s.hasReplayRoom()
-		s.mutex.Unlock()
-		if err != nil || i == pageCount || !canContinue {
-			return err
-		}
-	}
-}
-
-// scanPage reads one page for the watchers of r. If the page is the last, and the
-// dispatcher is then less than maxLockedLag revisions ahead, it tries to make them live.
-func (s *Stream) scanPage(ctx context.Context, r *replay, maxLockedLag int64) error {
-	h := s.hub
-	// Replay never passes the dispatcher, so Hub.revision is valid as progress.
-	if to := h.revision.Load(); r.cursor <= to {
-		page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to)
-		if mvcc.IsLocalFailure(err) && h.config.FetchRemote != nil {
-			page, err = h.readRemote(ctx, r, to)
-		}
-		if err != nil {
-			return fmt.Errorf("replay revisions %d to %d: %w", r.cursor, to, err)
-		}
-		if s.enqueuePage(r, page); r.cursor <= to {
-			return nil
-		}
-	}
-
-	// Under constant writes the dispatcher is always a little ahead, so the last
-	// few revisions are read while it waits. They are recent, and thus in memory.
-	// That is one page at most, whatever maxLockedLag is: a page covers more than
-	// MaxStepChanges revisions only if the store can skip the changes of other keys.
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if to := h.revision.Load(); r.cursor <= to && to-r.cursor < maxLockedLag {
-		if page, err := h.readLocal(&r.index, r.listRanges(), r.cursor, to); err == nil {
-			s.enqueuePage(r, page)
-		}
-	}
-	s.promoteWatchers(r)
-	return nil
-}
-
-// historyPage is the answer to one read of history.
-type historyPage struct {
-	events       []*mvccpb.Event
-	nextRevision int64
-	// compactRevision is nonzero if the read began below it and returned nothing.
-	compactRevision int64
-	lost            lostValues
-}
-
-func (h *Hub) readLocal(watchers *index, ranges []keyrange.Range, from, to int64) (historyPage, error) {
-	query := h.buildQuery(watchers, from, to)
-	var lost lostValues
-	query.Ranges, query.OnLostValue = ranges, lost.add
-	events, next, err := h.config.Source.ReadChanges(query)
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		if compactRevision := h.config.Source.CompactRevision(); from < compactRevision {
-			return historyPage{compactRevision: compactRevision}, nil
-		}
-	}
-	return historyPage{events: events, nextRevision: next, lost: lost}, err
-}
-
-// enqueuePage queues page for the watchers of r and advances its cursor.
-func (s *Stream) enqueuePage(r *replay, page historyPage) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isFinished {
-		return
-	}
-	if page.compactRevision != 0 {
-		for _, w := range r.watchers {
-			if w.state == stateLagging && w.nextRevision < page.compactRevision {
-				s.endCompacted(w, page.compactRevision)
-			}
-		}
-		r.updateMembers()
-		return
-	}
-	r.cursor = page.nextRevision
-	batch, matchCount := eventBatch{events: page.events}, 0
-	var buckets []*bucket
-	for i, event := range page.events {
-		if matchCount > maxStepMatches && isFirstOfRevision(page.events, i) {
-			r.cursor = event.Kv.ModRevision
-			break
-		}
-		if page.lost != nil && isFirstOfRevision(page.events, i) {
-			s.cancelWatchersOfLostValues(r, page.events[i:], page.lost)
-		}
-		buckets = r.index.appendMatches(buckets[:0], event.Kv.Key)
-		for _, b := range buckets {
-			for w := b.head; w != nil; w = w.next {
-				if matchCount++; w.state == stateLagging && w.accepts(event) {
-					s.enqueueEvent(w, batch.get(i, w.includesPrevious(event)))
-				}
-			}
-		}
-	}
-	s.publishQueue()
-}
-
-// promoteWatchers makes the watchers of r live if its cursor has reached the
-// dispatcher. The caller holds Hub.mutex.
-func (s *Stream) promoteWatchers(r *replay) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isFinished || r.cursor <= s.hub.revision.Load() {
-		return
-	}
-	remainingCount := max(len(r.watchers)-maxLockedWatchers, 0)
-	for _, w := range r.watchers[remainingCount:] {
-		r.index.remove(w)
-		if w.state == stateLagging {
-			w.state, w.nextRevision = stateLive, max(w.nextRevision, r.cursor)
-			s.hub.live.insert(w, w.bucket.key, w.bucket.end)
-			s.addLaggingCount(-1)
-		}
-	}
-	r.watchers = slices.Delete(r.watchers, remainingCount, len(r.watchers))
-	if remainingCount == 0 {
-		r.cursor, r.needsScan = math.MaxInt64, false
-	}
-	s.answerProgress()
 }

@@ -49,18 +49,19 @@ func TestNewWatchesDoNotRestartAReplay(t *testing.T) {
 	runSteps(t, stream.hub)
 	for i := range stepCount {
 		stream.Create(newRequest(fmt.Sprint(i), 2))
-		if _, err := stream.hub.Replay(t.Context()); err != nil {
-			t.Fatal(err)
+		for range stepRetry { // one step of each kind that has work
+			if _, err := stream.hub.Replay(t.Context()); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
-	if count := stream.hub.Stats().LaggingWatchers; count != stepCount-1 {
-		t.Errorf("%d watchers lag, expected all but the first of %d", count, stepCount)
+	if stream.watchers.find(stream.hub, 0).state != stateLive {
+		t.Errorf("the first watcher lags after %d steps of the sweep", stepCount)
 	}
 }
 
-// The shorter replay is in its turn, and the longer one is too distant for a turn.
 func TestLongReplayDoesNotDelayARecentOne(t *testing.T) {
-	for _, writeCount := range []int{maxTurnSteps / 2, 2 * maxTurnSteps} {
+	for _, writeCount := range []int{256, 1024} {
 		source, distant := newTestStream(Config{MaxStepChanges: 1})
 		source.requiresScan = true
 		for range writeCount {
@@ -147,15 +148,18 @@ func TestReplayRunsOneStepAtATimeUnlessItBlocks(t *testing.T) {
 			source.write(testValue, "other")
 		}
 		hub := NewHub(Config{Source: source, MaxStepChanges: 1})
-		for range DefaultReplayWorkers {
-			hub.NewStream(nil).Create(newRequest("idle", 2))
-		}
 		go hub.RunReplay(t.Context())
 		for expected := range int32(DefaultReplayWorkers) {
+			hub.NewStream(nil).Create(newRequest("idle", 2))
+			if synctest.Wait(); expected > 0 {
+				if source.blockedCount.Load() != expected {
+					t.Errorf("%d steps run before timeout %d", source.blockedCount.Load(), expected)
+				}
+				time.Sleep(blockedStepTimeout)
+			}
 			if synctest.Wait(); source.blockedCount.Load() != expected+1 {
 				t.Errorf("%d steps run after %d timeouts, expected %d", source.blockedCount.Load(), expected, expected+1)
 			}
-			time.Sleep(blockedStepTimeout)
 		}
 		close(source.unblocked)
 		if synctest.Wait(); hub.Stats().LaggingWatchers != 0 {

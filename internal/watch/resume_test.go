@@ -113,7 +113,7 @@ func TestOvertakenScanReturnsToSeeks(t *testing.T) {
 		stream.Create(&pb.WatchCreateRequest{Key: formatObjectKey(i), StartRevision: 2})
 	}
 	isOvertaken = true
-	for range watchCount / maxStepSeeks {
+	for range 6 {
 		if _, err := hub.Replay(t.Context()); err != nil {
 			t.Fatal(err)
 		}
@@ -166,9 +166,9 @@ func BenchmarkResume(b *testing.B) {
 						Key: formatObjectKey(first), RangeEnd: formatObjectKey(first + keysPerWatch), StartRevision: startRevision,
 					})
 				}
-				for response := (&pb.WatchResponse{}); hub.Stats().LaggingWatchers > 0; time.Sleep(5 * time.Millisecond) {
+				for ; hub.Stats().LaggingWatchers > 0; time.Sleep(5 * time.Millisecond) {
 					for _, stream := range streams {
-						drainStream(stream, response)
+						drainStream(stream)
 					}
 				}
 				b.StopTimer()

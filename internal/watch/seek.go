@@ -1,93 +1,134 @@
 package watch
 
 import (
+	"context"
 	"math"
+	"slices"
 
 	"steadykv/internal/keyrange"
-	"steadykv/internal/mvcc"
 )
 
-// A seek reads the history of one lagging watcher through the store's key index.
-// Its cost depends on the watcher's keys and events, whereas that of a scan grows
-// with the lag, and thus with the time that a stream waits for the scans of others.
+// A seek reads the history of one range through the store's key index, for all
+// readers of that range in a batch. Its cost depends on the range's keys and events,
+// whereas that of a scan grows with the lag.
 
 const (
-	// maxStepSeeks bounds the seeks of one step. Each step waits for Hub.mutex, which
-	// takes longer than many seeks on a busy member.
-	maxStepSeeks = 512
-	// maxSeekOverhead bounds the keys that the seeks of a stream visit, as a multiple
-	// of the revisions that one scan for all its watchers would read.
+	// maxSeekOverhead bounds the keys that the seeks of a batch visit, as a multiple
+	// of the revisions that one scan for all its readers would read.
 	maxSeekOverhead = 16
+	// maxStepSeekKeys bounds those keys for any lag.
+	maxStepSeekKeys = 1 << 21
 	// maxPagesAfterSeek bounds the pages of the scan that completes the seeks of a step.
 	maxPagesAfterSeek = 8
 )
 
-// restartSeeks takes the watchers out of a scan that has fallen behind, unless one
-// of them needs it. The caller holds mutex.
-func (s *Stream) restartSeeks(r *replay) {
-	if r.needsScan || s.hub.revision.Load()-r.cursor < int64(s.hub.config.MaxStepChanges) {
+// seekStep brings a batch of readers close to the dispatcher.
+type seekStep struct {
+	*scan
+	storage *stepStorage
+	// A reader needs a seek if its nextRevision is in [compactRevision, recentRevision).
+	compactRevision, recentRevision int64
+	batchSize, eventCount           int
+	// unfinished readers got a page, but not the last one.
+	unfinished []reader
+}
+
+// replayBatch makes the readers of c live, or passes them to the scanSet, or returns
+// them to their streams. It reports whether it had to return none for lack of time.
+func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplete bool, err error) {
+	h := c.hub
+	step := seekStep{
+		scan: c, storage: storage, batchSize: c.readerCount,
+		compactRevision: h.config.Source.CompactRevision(), recentRevision: h.revision.Load() + 1 - int64(h.config.MaxStepChanges),
+	}
+	for _, g := range slices.Clone(c.groups) {
+		step.seekGroup(g)
+	}
+	// The readers that got nothing go first, so that they precede the others in the next batch.
+	c.filterReaders(func(_ *group, r *reader) bool { return !step.needsSeek(*r) || r.returnToStream() })
+	for _, r := range step.unfinished {
+		r.returnToStream()
+	}
+	// On a busy member, the dispatcher advances by several pages during the seeks.
+	for i := 0; i < maxPagesAfterSeek && c.readerCount > 0; i++ {
+		if err := c.readPage(ctx, storage, math.MaxInt64, int64(maxPagesAfterSeek*h.config.MaxStepChanges)); err != nil {
+			h.scans.addFailed(c.isolateFailure(err))
+			return false, err
+		}
+	}
+	isComplete = c.readerCount == 0 && len(step.unfinished) == 0 && !step.isExhausted()
+	c.filterReaders(func(_ *group, r *reader) bool { return r.returnToStream() })
+	return isComplete, nil
+}
+
+func (k *seekStep) needsSeek(r reader) bool {
+	return r.nextRevision >= k.compactRevision && r.nextRevision < k.recentRevision
+}
+
+func (k *seekStep) isExhausted() bool { return k.eventCount >= k.hub.config.MaxStepChanges }
+
+// seekGroup seeks for the reader that has waited longest, which thus does not wait for
+// the history of an older one, and then for the oldest reader.
+func (k *seekStep) seekGroup(g *group) {
+	if i := slices.IndexFunc(g.readers, k.needsSeek); i >= 0 {
+		k.seekFrom(g, g.readers[i].nextRevision)
+	}
+	oldest := k.recentRevision
+	for _, r := range g.readers {
+		if k.needsSeek(r) {
+			oldest = min(oldest, r.nextRevision)
+		}
+	}
+	if oldest < k.recentRevision {
+		k.seekFrom(g, oldest)
+	}
+}
+
+func selectWithPrevious([]byte) (isSelected, needsPrevious bool) { return true, true }
+
+func selectWithoutPrevious([]byte) (isSelected, needsPrevious bool) { return true, false }
+
+// seekFrom queues one page for the readers of g that continue within it. If g has too
+// many keys or the read fails, the readers go to the scanSet: a scan handles compacted
+// and missing history, and reports errors.
+func (k *seekStep) seekFrom(g *group, from int64) {
+	if k.isExhausted() {
 		return
 	}
-	for _, w := range r.watchers {
-		r.index.remove(w)
-		w.nextRevision = max(w.nextRevision, r.cursor)
+	h, to := k.hub, k.hub.revision.Load()
+	query := h.buildQuery(k.storage, selectWithoutPrevious, from, to)
+	if k.needsPrevious(g) {
+		query.Select = selectWithPrevious
 	}
-	r.seeking, r.watchers, r.cursor = append(r.watchers, r.seeking...), nil, math.MaxInt64
-}
-
-// seekWatchers brings some of the seeking watchers close to the dispatcher, and
-// passes them to the scan. The caller holds mutex, which is released for each read.
-func (s *Stream) seekWatchers(r *replay) {
-	h := s.hub
-	// The scan reads from scanRevision on in any case, so later watchers need no seek.
-	scanRevision := r.cursor
-	for seekCount, eventCount := 0, 0; len(r.seeking) > 0 && !s.isFinished; {
-		w := r.seeking[0]
-		from, to := w.nextRevision, h.revision.Load()
-		needsSeek := w.state == stateLagging && to-from >= int64(h.config.MaxStepChanges) &&
-			from < scanRevision && from >= h.config.Source.CompactRevision()
-		if needsSeek && seekCount > 0 && (seekCount == maxStepSeeks || eventCount >= h.config.MaxStepChanges || !s.hasReplayRoom()) {
-			return
-		}
-		r.seeking[0], r.seeking = nil, r.seeking[1:]
-		if needsSeek {
-			seekCount, eventCount = seekCount+1, eventCount+s.seekWatcher(w, to)
-			if w.nextRevision == from {
-				scanRevision, r.needsScan = from, true
-			} else if w.nextRevision <= to {
-				r.seeking = append(r.seeking, w)
-				return
+	keyShare := min(maxSeekOverhead*(to-from), maxStepSeekKeys) * int64(len(g.readers)) / int64(k.batchSize)
+	query.Ranges, query.MaxRangeKeys = []keyrange.Range{k.getRange(g)}, max(min(to-from, keyShare), 1)
+	events, nextRevision, err := h.config.Source.ReadChanges(query)
+	if err != nil || nextRevision == from {
+		k.filterGroup(g, 0, func(r *reader) bool {
+			if k.needsSeek(*r) {
+				h.scans.addReader(h, k.getRange(g), *r)
 			}
+			return !k.needsSeek(*r)
+		})
+		return
+	}
+	page := historyPage{events: events, nextRevision: nextRevision}
+	page.matchEvents(func(eventIndex int32) int {
+		g.eventIndexes = append(g.eventIndexes, eventIndex)
+		return len(g.readers)
+	})
+	k.eventCount += len(events)
+	k.storage.batch.reset(h, page.events)
+	k.filterGroup(g, 0, func(r *reader) bool {
+		if r.nextRevision < from || r.nextRevision >= page.nextRevision {
+			return true
 		}
-		r.incoming = append(r.incoming, w)
-	}
-}
-
-// seekWatcher queues one page of the events of w up to the revision to, advances
-// w.nextRevision, and returns the length of the page. It leaves w unchanged if it has
-// too many keys or the read fails: the scan handles compacted and missing history,
-// and reports errors. The caller holds mutex, which is released for the read.
-func (s *Stream) seekWatcher(w *watcher, to int64) (eventCount int) {
-	config, lag := &s.hub.config, to-w.nextRevision
-	query := mvcc.ChangeQuery{
-		FromRevision: w.nextRevision, ToRevision: to, MaxChanges: config.MaxStepChanges, MaxBytes: config.MaxStepBytes,
-		Select:       func([]byte) (isSelected, needsPrevious bool) { return true, w.needsPrevious },
-		Ranges:       []keyrange.Range{w.bucket.getRange()},
-		MaxRangeKeys: max(min(lag, maxSeekOverhead*lag/int64(s.laggingCount)), 1),
-	}
-	s.mutex.Unlock()
-	events, nextRevision, err := config.Source.ReadChanges(query)
-	s.mutex.Lock()
-	if err != nil || w.state != stateLagging || s.isFinished {
-		return 0
-	}
-	batch := eventBatch{events: events}
-	for i, event := range events {
-		if w.accepts(event) {
-			s.enqueueEvent(w, batch.get(i, w.includesPrevious(event)))
+		isKept := r.enqueueEvents(&k.storage.batch, &page, g.eventIndexes)
+		if isKept && page.nextRevision <= to {
+			k.unfinished, isKept = append(k.unfinished, *r), false
 		}
-	}
-	w.nextRevision = nextRevision
-	s.publishQueue()
-	return len(events)
+		return isKept
+	})
+	k.storage.batch.reset(h, nil)
+	g.eventIndexes = g.eventIndexes[:0]
 }

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/keyrange"
@@ -22,67 +21,23 @@ const (
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 )
 
-type watcherState uint8
-
-const (
-	stateLive    watcherState = iota // in Hub.live
-	stateLagging                     // in the stream's replay
-	stateEnded                       // canceled or compacted
-)
-
-// watcher is one watch. Stream.mutex guards it, and a live watcher's state,
-// nextRevision and index fields change only under Hub.mutex as well.
-type watcher struct {
-	// Index fields. While the watcher lags, the replay step owns previous and next.
-	bucket         *bucket
-	previous, next *watcher
-
-	stream        *Stream
-	id            int64
-	startRevision int64 // as requested
-	// nextRevision is a lower bound: earlier events are queued already or are not
-	// part of the watch. Queuing an event does not advance it.
-	nextRevision int64
-	// lastSequence is the queue sequence number of the last response with events.
-	lastSequence uint64
-	// lastRevision is the revision of the last queued event, or 0.
-	lastRevision int64
-
-	state                                        watcherState
-	needsPrevious, allowsFragments, notifiesIdle bool
-	skipsPuts, skipsDeletes, hasEvents           bool
-	// startsAtCompaction means that startRevision was the compact revision at creation.
-	startsAtCompaction bool
-}
-
-// includesPrevious reports whether event is sent with its PrevKv. As in etcd, a new
-// watch does not get the compacted value that a PUT replaced, which Kubernetes'
-// storage tests require. A DELETE has no other value, and always includes it.
-func (w *watcher) includesPrevious(event *mvccpb.Event) bool {
-	return w.needsPrevious && (!w.startsAtCompaction || event.Type == mvccpb.Event_DELETE || event.Kv.ModRevision != w.startRevision)
-}
-
-func (w *watcher) accepts(event *mvccpb.Event) bool {
-	if event.Type == mvccpb.Event_DELETE {
-		return !w.skipsDeletes && event.Kv.ModRevision >= w.nextRevision
-	}
-	return !w.skipsPuts && event.Kv.ModRevision >= w.nextRevision
-}
-
 // Stream is the set of watches of one gRPC stream, and its queue of responses.
 // Its methods are safe for concurrent use, and none waits for the client.
 type Stream struct {
 	hub      *Hub
 	consumer Consumer
 
+	// hubIndex is the index in Hub.streams.
+	hubIndex uint32
+
 	// Guarded by Hub.mutex.
-	hubIndex              int
 	firstMatch, lastMatch int32
-	isProgressWaiter      bool
+
+	wake wakeState
 
 	mutex sync.Mutex
 	// watchers keeps a compacted watcher until the client cancels it, as etcd does.
-	watchers map[int64]*watcher
+	watchers watcherSet
 	nextID   int64
 	// activeCount counts the watchers that have not ended, lagging ones included.
 	activeCount, laggingCount int
@@ -91,29 +46,37 @@ type Stream struct {
 	// dispatchedRevision is the end of the last step that matched this stream. It
 	// is ahead of Hub.revision until that step has handled every stream.
 	dispatchedRevision int64
-	replay             *replay // nil unless a watcher lags
-	isFinished         bool
+	// waiting has the lagging watchers that are in no scan, and some that have ended.
+	waiting fifo[watcherReference]
+	// isReplayScheduled is true while the stream is in the replayQueue.
+	isReplayScheduled                      bool
+	isProgressWaiter, isFinished, isClosed bool
 	// isSenderIdle is the argument of the last SetSenderIdle.
-	isSenderIdle, isInWakeQueue bool
-
-	wake wakeState
+	isSenderIdle bool
+	// queuedPriority is wakeNone unless the stream is in the wakeQueue.
+	queuedPriority wakePriority
 }
 
 // NewStream returns an empty stream, which the caller must close. A caller that polls
 // Next may pass a nil consumer.
 func (h *Hub) NewStream(consumer Consumer) *Stream {
-	s := &Stream{hub: h, consumer: consumer, watchers: make(map[int64]*watcher)}
+	s := &Stream{hub: h, consumer: consumer}
 	s.queue.headSequence = 1
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	s.hubIndex = len(h.streams)
-	h.streams = append(h.streams, s)
+	s.lockWithHub()
+	defer s.unlockWithHub()
+	if h.freeStreamIndexes.getLength() == 0 {
+		h.freeStreamIndexes.push(uint32(len(h.streams)))
+		h.streams = append(h.streams, nil)
+	}
+	s.hubIndex = h.freeStreamIndexes.pop()
+	h.streams[s.hubIndex] = s
 	h.streamCount.Add(1)
 	return s
 }
 
 // lockWithHub locks the hub and the stream, for changes to the live index.
 func (s *Stream) lockWithHub() {
+	s.hub.requestMutex.Lock()
 	s.hub.mutex.Lock()
 	s.mutex.Lock()
 }
@@ -121,6 +84,7 @@ func (s *Stream) lockWithHub() {
 func (s *Stream) unlockWithHub() {
 	s.mutex.Unlock()
 	s.hub.mutex.Unlock()
+	s.hub.requestMutex.Unlock()
 }
 
 // GetRange returns the keys that request watches. An empty key means the smallest key.
@@ -129,15 +93,6 @@ func GetRange(request *pb.WatchCreateRequest) keyrange.Range {
 		return keyrange.Range{Key: []byte{0}, End: request.RangeEnd}
 	}
 	return keyrange.Range{Key: request.Key, End: request.RangeEnd}
-}
-
-func newWatcher(s *Stream, request *pb.WatchCreateRequest) *watcher {
-	return &watcher{
-		stream: s, id: request.WatchId, startRevision: request.StartRevision, nextRevision: request.StartRevision,
-		needsPrevious: request.PrevKv, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify,
-		skipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
-		skipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
-	}
 }
 
 // Create adds a watch and queues its "created" response, or its rejection. A
@@ -153,26 +108,31 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		s.Reject(reasonEmptyRange)
 		return
 	}
-	bounds := string(keys.Key) + string(keys.End) // one object for the garbage collector
-	w, key, end := newWatcher(s, request), bounds[:len(keys.Key)], bounds[len(keys.Key):]
-	s.lockWithHub()
-	defer s.unlockWithHub()
+	h := s.hub
+	// A watch that resumes does not enter the live index yet.
+	if request.StartRevision > 0 && request.StartRevision <= h.revision.Load() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+	} else {
+		s.lockWithHub()
+		defer s.unlockWithHub()
+	}
 	if s.isFinished {
 		return
 	}
-	h := s.hub
-	revision := h.config.Source.Revision()
-	if w.id == 0 {
-		for s.watchers[s.nextID] != nil {
+	id, revision := request.WatchId, h.config.Source.Revision()
+	if id == 0 {
+		for s.watchers.find(h, s.nextID) != nil {
 			s.nextID++
 		}
-		w.id = s.nextID
+		id = s.nextID
 		s.nextID++
-	} else if s.watchers[w.id] != nil {
+	} else if s.watchers.find(h, id) != nil {
 		s.enqueueControl(queuedResponse{kind: kindRejected, watchID: noWatchID, revision: revision, reason: reasonDuplicateID})
 		return
 	}
-	s.watchers[w.id] = w
+	w := s.allocateWatcher(id, request)
+	s.watchers.add(h, w)
 	s.activeCount++
 	h.watcherCount.Add(1)
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision})
@@ -183,13 +143,14 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 	}
 	compactRevision := h.config.Source.CompactRevision()
 	w.startsAtCompaction = w.startRevision == compactRevision
+	if w.nextRevision > h.revision.Load() {
+		h.insertLive(w, keys)
+	} else {
+		w.bucket = h.buckets.create(keys)
+		s.addLagging(w)
+	}
 	if w.startRevision > 0 && w.startRevision < compactRevision {
 		s.endCompacted(w, compactRevision)
-	} else if w.nextRevision > h.revision.Load() {
-		h.live.insert(w, key, end)
-	} else {
-		w.bucket = &bucket{key: key, end: end}
-		s.addLagging(w)
 	}
 }
 
@@ -205,16 +166,16 @@ func (s *Stream) Reject(reason string) {
 func (s *Stream) Cancel(id int64) {
 	s.lockWithHub()
 	defer s.unlockWithHub()
-	if w := s.watchers[id]; w != nil && !s.isFinished {
+	if w := s.watchers.find(s.hub, id); w != nil && !s.isFinished {
 		s.cancelWatcher(w, "")
 	}
 }
 
 // listWatchers returns the watchers that satisfy include, ordered by ID so that
-// the order of map iteration has no effect. The caller holds mutex.
+// the hash seed has no effect. The caller holds mutex.
 func (s *Stream) listWatchers(include func(*watcher) bool) []*watcher {
 	var watchers []*watcher
-	for _, w := range s.watchers {
+	for w := range s.watchers.iterate(s.hub) {
 		if include(w) {
 			watchers = append(watchers, w)
 		}
@@ -225,34 +186,32 @@ func (s *Stream) listWatchers(include func(*watcher) bool) []*watcher {
 
 // cancelWatcher requires both locks.
 func (s *Stream) cancelWatcher(w *watcher, reason string) {
-	if w.state == stateLive {
-		s.hub.live.remove(w)
-	}
 	s.removeWatcher(w, reason)
 	s.answerProgress()
 }
 
-// removeWatcher cancels w, which is not in the live index. The caller holds mutex.
+// removeWatcher cancels w. It requires the locks of endWatcher.
 func (s *Stream) removeWatcher(w *watcher, reason string) {
 	s.endWatcher(w)
-	delete(s.watchers, w.id)
-	s.enqueueControl(queuedResponse{kind: kindCanceled, watchID: w.id, watcher: w, revision: s.hub.config.Source.Revision(), reason: reason})
+	s.watchers.remove(s.hub, w)
+	s.enqueueControl(queuedResponse{kind: kindCanceled, watchID: w.id, watcher: w, ownsWatcher: true, revision: s.hub.config.Source.Revision(), reason: reason})
 }
 
-// endCompacted ends w, which is not in the live index. The caller holds mutex.
+// endCompacted ends w. It requires the locks of endWatcher.
 func (s *Stream) endCompacted(w *watcher, compactRevision int64) {
 	s.endWatcher(w)
 	s.enqueueControl(queuedResponse{kind: kindCompacted, watchID: w.id, watcher: w, revision: compactRevision})
 }
 
-// endWatcher updates the counters for the end of w. The caller holds mutex.
+// endWatcher stops the events of w. The caller holds mutex, and Hub.mutex if w is live.
 func (s *Stream) endWatcher(w *watcher) {
 	if w.state == stateEnded {
 		return
 	}
 	if w.state == stateLagging {
 		s.addLaggingCount(-1)
-		s.replay.hasEndedWatchers = true
+	} else {
+		s.hub.removeLive(w)
 	}
 	w.state = stateEnded
 	s.activeCount--
@@ -264,38 +223,41 @@ func (s *Stream) endWatcher(w *watcher) {
 func (s *Stream) Close() {
 	h := s.hub
 	s.lockWithHub()
-	watchers := s.watchers
-	if watchers == nil {
-		s.unlockWithHub()
+	defer s.unlockWithHub()
+	if s.isClosed {
 		return
 	}
-	last := len(h.streams) - 1
-	h.streams[s.hubIndex], h.streams[last].hubIndex = h.streams[last], s.hubIndex
-	h.streams[last], h.streams = nil, h.streams[:last]
 	h.streamCount.Add(-1)
 	h.watcherCount.Add(int64(-s.activeCount))
-	h.queuedBytes.Add(int64(-s.queue.publishedBytes))
 	s.addLaggingCount(-s.laggingCount)
-	s.watchers, s.activeCount, s.queue, s.isFinished = nil, 0, responseQueue{}, true
-	s.mutex.Unlock()
+	s.leaveWakeQueue()
+	watchers := s.watchers
+	s.watchers, s.waiting, s.consumer = watcherSet{}, fifo[watcherReference]{}, nil
+	s.activeCount, s.isFinished, s.isClosed = 0, true, true
 
-	// No watcher of a finished stream changes its state, so Hub.mutex suffices.
-	removedCount := 0
-	for _, w := range watchers {
-		if w.state != stateLive {
-			continue
-		}
-		h.live.remove(w)
-		if removedCount++; removedCount%maxLockedWatchers == 0 {
-			h.yieldLock()
+	workCount := 0
+	yieldIfDue := func(addedCount int) {
+		if workCount += addedCount; workCount >= maxLockedWatchers {
+			workCount = 0
+			s.unlockWithHub()
+			runtime.Gosched()
+			s.lockWithHub()
 		}
 	}
-	h.mutex.Unlock()
-}
-
-// yieldLock lets a waiting dispatch step run in the middle of a long operation.
-func (h *Hub) yieldLock() {
-	h.mutex.Unlock()
-	defer h.mutex.Lock()
-	runtime.Gosched()
+	for s.queue.storage != nil {
+		response := s.popResponse()
+		eventCount := len(response.getEvents())
+		response.releaseEvents(h)
+		yieldIfDue(1 + eventCount)
+	}
+	s.publishQueue(wakeNone)
+	for w := range watchers.iterate(h) {
+		if w.state == stateLive {
+			h.removeLive(w)
+		}
+		s.releaseWatcher(w)
+		yieldIfDue(1)
+	}
+	h.streams[s.hubIndex] = nil
+	h.freeStreamIndexes.push(s.hubIndex)
 }

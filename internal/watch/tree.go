@@ -1,11 +1,13 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
+
+	"steadykv/internal/keyrange"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // rangeEntry is one range in a leaf, or one subtree in an inner node.
 type rangeEntry struct {
 	// first is the smallest range by key and end, and farthest has the largest end.
-	first, farthest *bucket
+	first, farthest bucketID
 	child           *rangeNode
 }
 
@@ -30,6 +32,7 @@ type abbreviations struct{ key, end uint64 }
 // It therefore compares abbreviations, which are in the node, and reads a bucket
 // only if two are equal.
 type rangeNode struct {
+	buckets                  *bucketTable
 	entryCount, prefixLength int
 	// prefix starts the key of every entry.
 	prefix        [maxNodePrefixBytes]byte
@@ -39,7 +42,7 @@ type rangeNode struct {
 
 // abbreviateKey returns the 8 bytes of key after the node's prefix. It is
 // monotonic for all keys, with or without that prefix.
-func abbreviateKey[Key string | []byte](n *rangeNode, key Key) uint64 {
+func (n *rangeNode) abbreviateKey(key []byte) uint64 {
 	prefix, head := n.prefix[:n.prefixLength], key[:min(len(key), n.prefixLength)]
 	if string(head) != string(prefix) {
 		if string(head) < string(prefix) {
@@ -52,21 +55,30 @@ func abbreviateKey[Key string | []byte](n *rangeNode, key Key) uint64 {
 	return binary.BigEndian.Uint64(suffix[:])
 }
 
-func isBelowEnd(key []byte, end string) bool { return end == unboundedEnd || string(key) < end }
+func isBelowEnd(key, end []byte) bool {
+	return string(end) == unboundedEnd || string(key) < string(end)
+}
 
-func (b *bucket) endsAfter(other *bucket) bool {
-	return other.end != unboundedEnd && (b.end == unboundedEnd || b.end > other.end)
+func (n *rangeNode) getFirstKey(entry rangeEntry) []byte { return n.buckets.getRange(entry.first).Key }
+
+func (n *rangeNode) getFarthestEnd(entry rangeEntry) []byte {
+	return n.buckets.getRange(entry.farthest).End
+}
+
+func (n *rangeNode) endsAfter(entry, other rangeEntry) bool {
+	otherEnd := n.getFarthestEnd(other)
+	return string(otherEnd) != unboundedEnd && isBelowEnd(otherEnd, n.getFarthestEnd(entry))
 }
 
 // appendMatches appends the buckets that contain key.
-func (n *rangeNode) appendMatches(matches []*bucket, key []byte) []*bucket {
-	abbreviation := abbreviateKey(n, key)
+func (n *rangeNode) appendMatches(matches []bucketID, key []byte) []bucketID {
+	abbreviation := n.abbreviateKey(key)
 	for i, bounds := range n.abbreviations[:n.entryCount] {
 		entry := &n.entries[i]
 		switch {
-		case abbreviation < bounds.key || abbreviation == bounds.key && string(key) < entry.first.key:
+		case abbreviation < bounds.key || abbreviation == bounds.key && string(key) < string(n.getFirstKey(*entry)):
 			return matches
-		case abbreviation > bounds.end || abbreviation == bounds.end && !isBelowEnd(key, entry.farthest.end):
+		case abbreviation > bounds.end || abbreviation == bounds.end && !isBelowEnd(key, n.getFarthestEnd(*entry)):
 		case entry.child != nil:
 			matches = entry.child.appendMatches(matches, key)
 		default:
@@ -76,23 +88,27 @@ func (n *rangeNode) appendMatches(matches []*bucket, key []byte) []*bucket {
 	return matches
 }
 
-// search returns the index of the last entry at or below key and end, or -1.
-func (n *rangeNode) search(key, end string) int {
-	abbreviation := abbreviateKey(n, key)
+// search returns the index of the last entry at or below keys, or -1.
+func (n *rangeNode) search(keys keyrange.Range) (index int, isEqual bool) {
+	abbreviation := n.abbreviateKey(keys.Key)
 	low, high := 0, n.entryCount
 	for low < high {
 		middle := (low + high) / 2
 		order := cmp.Compare(n.abbreviations[middle].key, abbreviation)
-		if first := n.entries[middle].first; order == 0 {
-			order = cmp.Or(strings.Compare(first.key, key), strings.Compare(first.end, end))
+		if order == 0 {
+			first := n.buckets.getRange(n.entries[middle].first)
+			order = cmp.Or(bytes.Compare(first.Key, keys.Key), bytes.Compare(first.End, keys.End))
 		}
-		if order <= 0 {
+		if order == 0 {
+			return middle, true
+		}
+		if order < 0 {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	return low - 1
+	return low - 1, false
 }
 
 // summarize returns the entry of n in its parent.
@@ -100,7 +116,7 @@ func (n *rangeNode) summarize() rangeEntry {
 	farthestIndex := 0
 	for i := 1; i < n.entryCount; i++ {
 		end, farthestEnd := n.abbreviations[i].end, n.abbreviations[farthestIndex].end
-		if end > farthestEnd || end == farthestEnd && n.entries[i].farthest.endsAfter(n.entries[farthestIndex].farthest) {
+		if end > farthestEnd || end == farthestEnd && n.endsAfter(n.entries[i], n.entries[farthestIndex]) {
 			farthestIndex = i
 		}
 	}
@@ -111,8 +127,8 @@ func (n *rangeNode) summarize() rangeEntry {
 func (n *rangeNode) setEntries(entries []rangeEntry) {
 	n.entryCount = copy(n.entries[:], entries)
 	clear(n.entries[n.entryCount:])
-	lastKey := n.entries[n.entryCount-1].first.key
-	maxLength := min(copy(n.prefix[:], n.entries[0].first.key), len(lastKey))
+	lastKey := n.getFirstKey(n.entries[n.entryCount-1])
+	maxLength := min(copy(n.prefix[:], n.getFirstKey(n.entries[0])), len(lastKey))
 	for n.prefixLength = 0; n.prefixLength < maxLength && n.prefix[n.prefixLength] == lastKey[n.prefixLength]; {
 		n.prefixLength++
 	}
@@ -122,10 +138,10 @@ func (n *rangeNode) setEntries(entries []rangeEntry) {
 }
 
 func (n *rangeNode) abbreviateEntry(entry rangeEntry) abbreviations {
-	if entry.farthest.end == unboundedEnd {
-		return abbreviations{abbreviateKey(n, entry.first.key), math.MaxUint64}
+	if string(n.getFarthestEnd(entry)) == unboundedEnd {
+		return abbreviations{n.abbreviateKey(n.getFirstKey(entry)), math.MaxUint64}
 	}
-	return abbreviations{abbreviateKey(n, entry.first.key), abbreviateKey(n, entry.farthest.end)}
+	return abbreviations{n.abbreviateKey(n.getFirstKey(entry)), n.abbreviateKey(n.getFarthestEnd(entry))}
 }
 
 func (n *rangeNode) setEntry(index int, entry rangeEntry) {
@@ -133,7 +149,7 @@ func (n *rangeNode) setEntry(index int, entry rangeEntry) {
 		return
 	}
 	n.entries[index], n.abbreviations[index] = entry, n.abbreviateEntry(entry)
-	if n.entryCount == 1 || !strings.HasPrefix(entry.first.key, string(n.prefix[:n.prefixLength])) {
+	if n.entryCount == 1 || !bytes.HasPrefix(n.getFirstKey(entry), n.prefix[:n.prefixLength]) {
 		n.setEntries(n.entries[:n.entryCount])
 	}
 }
@@ -151,34 +167,34 @@ func (n *rangeNode) removeEntry(index int) {
 	n.entryCount--
 }
 
-// insert returns the bucket of key and end, and the new right sibling if n was split.
-func (n *rangeNode) insert(key, end string) (b *bucket, sibling *rangeNode) {
-	index := n.search(key, end)
+// insert returns the bucket of keys, and the new right sibling if n was split.
+func (n *rangeNode) insert(keys keyrange.Range) (b bucketID, sibling *rangeNode) {
+	index, isEqual := n.search(keys)
 	if n.entries[0].child != nil {
 		index = max(index, 0)
 		child := n.entries[index].child
-		b, sibling = child.insert(key, end)
+		b, sibling = child.insert(keys)
 		if n.setEntry(index, child.summarize()); sibling != nil {
 			n.insertEntry(index+1, sibling.summarize())
 		}
-	} else if index >= 0 && n.entries[index].first.key == key && n.entries[index].first.end == end {
+	} else if isEqual {
 		b = n.entries[index].first
 	} else {
-		b = &bucket{key: key, end: end}
+		b = n.buckets.create(keys)
 		n.insertEntry(index+1, rangeEntry{first: b, farthest: b})
 	}
 	if n.entryCount < maxNodeEntries {
 		return b, nil
 	}
-	sibling = &rangeNode{}
+	sibling = &rangeNode{buckets: n.buckets}
 	sibling.setEntries(n.entries[maxNodeEntries/2:])
 	n.setEntries(n.entries[:maxNodeEntries/2])
 	return b, sibling
 }
 
 // remove deletes b, which must be present, and merges small nodes.
-func (n *rangeNode) remove(b *bucket) {
-	index := n.search(b.key, b.end)
+func (n *rangeNode) remove(b bucketID) {
+	index, _ := n.search(n.buckets.getRange(b))
 	if child := n.entries[index].child; child != nil {
 		if child.remove(b); child.entryCount > 0 {
 			n.setEntry(index, child.summarize())
@@ -198,21 +214,21 @@ type rangeTree struct {
 	root *rangeNode // nil if the tree is empty
 }
 
-// insert returns the bucket of key and end, which it adds if it is absent.
-func (t *rangeTree) insert(key, end string) *bucket {
+// insert returns the bucket of keys, which it adds if it is absent.
+func (t *rangeTree) insert(buckets *bucketTable, keys keyrange.Range) bucketID {
 	if t.root == nil {
-		t.root = &rangeNode{}
+		t.root = &rangeNode{buckets: buckets}
 	}
-	b, sibling := t.root.insert(key, end)
+	b, sibling := t.root.insert(keys)
 	if sibling != nil {
 		entries := []rangeEntry{t.root.summarize(), sibling.summarize()}
-		t.root = &rangeNode{}
+		t.root = &rangeNode{buckets: buckets}
 		t.root.setEntries(entries)
 	}
 	return b
 }
 
-func (t *rangeTree) remove(b *bucket) {
+func (t *rangeTree) remove(b bucketID) {
 	t.root.remove(b)
 	for t.root.entryCount == 1 && t.root.entries[0].child != nil {
 		t.root = t.root.entries[0].child
@@ -222,7 +238,7 @@ func (t *rangeTree) remove(b *bucket) {
 	}
 }
 
-func (t *rangeTree) appendMatches(matches []*bucket, key []byte) []*bucket {
+func (t *rangeTree) appendMatches(matches []bucketID, key []byte) []bucketID {
 	if t.root == nil {
 		return matches
 	}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"steadykv/internal/wait"
 
@@ -19,7 +20,7 @@ func addWatchedStream(hub *Hub) *Stream {
 	stream := hub.NewStream(make(channelConsumer, 1))
 	stream.Create(&pb.WatchCreateRequest{Key: []byte("a")})
 	<-stream.consumer.(channelConsumer)
-	drainStream(stream, &pb.WatchResponse{})
+	drainStream(stream)
 	return stream
 }
 
@@ -60,9 +61,68 @@ func TestFanOutReachesWaitingSendersBesideBlockedOnes(t *testing.T) {
 		synctest.Wait()
 		source.write(nil, "a")
 		runSteps(t, hub)
+		time.Sleep(fanOutDuration)
 		synctest.Wait()
 		if count := deliveredCount.Load(); count != senderCount {
 			t.Errorf("%d senders received the event, expected %d", count, senderCount)
+		}
+	})
+}
+
+// startSender runs the consumer of stream until the test ends, and adds its responses to count.
+func startSender(t *testing.T, stream *Stream, count *atomic.Int64) {
+	wakes := stream.consumer.(channelConsumer)
+	go func() {
+		for {
+			stream.SetSenderIdle(true)
+			select {
+			case <-wakes:
+			case <-t.Context().Done():
+				return
+			}
+			for stream.SetSenderIdle(false); stream.Next(&pb.WatchResponse{}); {
+				count.Add(1)
+			}
+		}
+	}()
+}
+
+func TestFanOutIsPacedAndDelaysNoOtherResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount = 7000
+		source := newFakeSource()
+		hub := NewHub(Config{Source: source})
+		var otherCount, narrowCount, progressCount atomic.Int64
+		// The streams that were created first are the last of a fan-out.
+		narrow, requesting, closed := addWatchedStream(hub), addWatchedStream(hub), addWatchedStream(hub)
+		narrow.Create(newRequest("narrow", 0))
+		drainStream(narrow)
+		startSender(t, narrow, &narrowCount)
+		startSender(t, requesting, &progressCount)
+		closed.SetSenderIdle(true)
+		for range streamCount {
+			startSender(t, addWatchedStream(hub), &otherCount)
+		}
+		synctest.Wait()
+		source.write(testValue, "a")
+		runSteps(t, hub)
+		if synctest.Wait(); narrowCount.Load()+progressCount.Load() != 0 {
+			t.Fatal("the last streams got the fan-out without a delay")
+		}
+		source.write(testValue, "narrow")
+		runSteps(t, hub)
+		requesting.RequestProgress()
+		closed.Close()
+		if synctest.Wait(); narrowCount.Load() != 2 || progressCount.Load() != 2 {
+			t.Errorf("narrowCount=%d progressCount=%d, expected 2 responses each at once", narrowCount.Load(), progressCount.Load())
+		}
+		time.Sleep(fanOutDuration / 2)
+		if synctest.Wait(); otherCount.Load() < streamCount*4/10 || otherCount.Load() > streamCount*6/10 {
+			t.Errorf("%d of %d streams have the event after half of fanOutDuration", otherCount.Load(), streamCount)
+		}
+		time.Sleep(fanOutDuration * 6 / 10)
+		if synctest.Wait(); otherCount.Load() != streamCount {
+			t.Errorf("%d of %d streams have the event after fanOutDuration", otherCount.Load(), streamCount)
 		}
 	})
 }
