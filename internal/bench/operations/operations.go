@@ -54,6 +54,8 @@ func List() []Operation {
 		{"transaction", "puts per Txn", "200 transactions", 4, maxTxnPuts, prepareTransactions},
 		{"watch-create", "watches", "creation on 32 streams", 100, 300_000, repeatIfSmall(prepareWatchCreation)},
 		{"watch-replay", "events", "one watch from an old revision", 100, 100_000, repeatIfSmall(prepareWatchReplay)},
+		{"resume-wide", "streams", "all resume a watch of the same 5,000 keys from 5 s ago", 100, 4000, prepareWideResumption},
+		{"resume-narrow", "streams", "all resume 7 watches of single keys from 5 s ago", 100, 4000, prepareNarrowResumption},
 		{"watch-fan-out", "connections", "10 puts to one key, each delivered to all", 100, 40_000, prepareFanOut},
 		{"watch-stuck", "watches", "10 s without reading prev_kv watches on all keys", 1, 100, prepareStuckWatches},
 		{"lease-grant", "leases", "all grants", 100, 40_000, repeatIfSmall(prepareLeaseGrants)},
