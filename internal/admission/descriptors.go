@@ -16,7 +16,7 @@ const (
 	storageDescriptors = wal.MaxReadDescriptors + 16
 	// peerDescriptors covers sessions, forwarding, catch-up and history for a dozen peers.
 	peerDescriptors = 128
-	// processDescriptors covers listeners, standard streams, the runtime and TLS files.
+	// processDescriptors covers listeners, pollers, standard streams, the runtime and TLS files.
 	processDescriptors = 32
 	// monitoringDescriptors bounds the connections to the metrics URLs.
 	monitoringDescriptors = 32

@@ -127,7 +127,8 @@ func (f echoFixture) blockWriter(t *testing.T, client testhttp2.Client) *Connect
 
 func checkLargeResponse(t *testing.T, client testhttp2.Client) {
 	expected := testhttp2.AddMessagePrefix(largeResponse)
-	for hasPrefix := true; len(expected) > 0; {
+	for len(expected) > 0 {
+		var hasPrefix bool
 		if expected, hasPrefix = bytes.CutPrefix(expected, testhttp2.ReadFrame[*http2.DataFrame](t, client).Data()); !hasPrefix {
 			t.Fatalf("the response differs %d bytes before its end", len(expected))
 		}
