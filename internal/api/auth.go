@@ -164,11 +164,11 @@ func serveAdministration[Request, Response any](ctx context.Context, a *authoriz
 // callerKey is the context key of the *caller that serveWrite checked.
 type callerKey struct{}
 
-// attachGuard returns command with the guard of the check that its call passed, if any.
-func attachGuard(ctx context.Context, command state.Command) state.Command {
+// getGuard returns the guard of the check that the call of ctx passed, if any.
+func getGuard(ctx context.Context) (state.Guard, bool) {
 	checked, isChecked := ctx.Value(callerKey{}).(*caller)
 	if !isChecked {
-		return command
+		return state.Guard{}, false
 	}
-	return command.WithGuard(state.Guard{User: checked.user.Name, AuthRevision: checked.state.Revision(), LeaseIDs: checked.leaseIDs})
+	return state.Guard{User: checked.user.Name, AuthRevision: checked.state.Revision(), LeaseIDs: checked.leaseIDs}, true
 }

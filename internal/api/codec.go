@@ -76,12 +76,8 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	return fmt.Errorf("cannot decode a %T", value)
 }
 
-// decodeRequest decodes data into the empty message. A TxnRequest may alias data
-// afterwards, so nothing may retain its keys or values after the call has ended.
+// decodeRequest decodes data into the empty message.
 func decodeRequest(data []byte, message any) error {
-	if request, isTxn := message.(*pb.TxnRequest); isTxn && decodeSimpleTxn(data, request) {
-		return nil
-	}
 	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {
 		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
 	}

@@ -24,10 +24,10 @@ func encodeUpdate(t testing.TB, modRevision int64, valueBytes int) []byte {
 	return data
 }
 
-// checkSimpleTxn compares decodeSimpleTxn with the protobuf library and reports whether it accepted data.
+// checkSimpleTxn compares simpleTxn.decode with the protobuf library and reports whether it accepted data.
 func checkSimpleTxn(t *testing.T, data []byte) bool {
 	var actual, expected pb.TxnRequest
-	isAccepted := decodeSimpleTxn(data, &actual)
+	isAccepted := new(simpleTxn).decode(data, &actual)
 	if isAccepted {
 		if err := proto.Unmarshal(data, &expected); err != nil {
 			t.Fatalf("accepted the malformed request %x: %v", data, err)
@@ -64,8 +64,9 @@ func FuzzDecodeSimpleTxn(f *testing.F) {
 
 func BenchmarkDecodeTxn(b *testing.B) {
 	data := encodeUpdate(b, 300, 4096)
+	memory := callMemory{encodedRequest: data}
 	for name, decode := range map[string]func(*pb.TxnRequest) error{
-		"simple":   func(request *pb.TxnRequest) error { return decodeRequest(data, request) },
+		"simple":   func(request *pb.TxnRequest) error { return memory.decodeRequest(request) },
 		"protobuf": func(request *pb.TxnRequest) error { return proto.Unmarshal(data, request) },
 	} {
 		b.Run(name, func(b *testing.B) {

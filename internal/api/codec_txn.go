@@ -53,10 +53,23 @@ func (r *fieldReader) readInteger(number protowire.Number) (int64, bool) {
 	return int64(value), true
 }
 
-// decodeSimpleTxn decodes the transaction with which Kubernetes creates and
+// decodeSimplePut decodes a Put that has only a key, a value and a lease, aliasing
+// data. For any other input it returns false and leaves request unchanged.
+func decodeSimplePut(data []byte, request *pb.PutRequest) bool {
+	message := fieldReader(data)
+	key, value := message.readBytes(1), message.readBytes(2)
+	lease, _ := message.readInteger(3)
+	if len(message) > 0 {
+		return false
+	}
+	request.Key, request.Value, request.Lease = key, value, lease
+	return true
+}
+
+// decode decodes the transaction with which Kubernetes creates and
 // updates objects, aliasing data. For any other input it returns false and
 // leaves request unchanged. The field numbers are those of etcd's rpc.proto.
-func decodeSimpleTxn(data []byte, request *pb.TxnRequest) bool {
+func (txn *simpleTxn) decode(data []byte, request *pb.TxnRequest) bool {
 	message := fieldReader(data)
 	compare, success, failure := fieldReader(message.readBytes(1)), fieldReader(message.readBytes(2)), fieldReader(message.readBytes(3))
 	hasFailure := failure != nil
@@ -65,15 +78,12 @@ func decodeSimpleTxn(data []byte, request *pb.TxnRequest) bool {
 	if target != int64(pb.Compare_MOD) || put == nil || hasFailure && get == nil || len(message)+len(success)+len(failure) > 0 {
 		return false
 	}
-	txn := new(simpleTxn)
 	var hasRevision bool
 	txn.compare.Target, txn.compare.Key, txn.compare.TargetUnion = pb.Compare_MOD, compare.readBytes(3), &txn.modRevision
 	txn.modRevision.ModRevision, hasRevision = compare.readInteger(6)
-	txn.put.Key, txn.put.Value = put.readBytes(1), put.readBytes(2)
-	txn.put.Lease, _ = put.readInteger(3)
 	txn.get.Key = get.readBytes(1)
 	txn.get.Limit, _ = get.readInteger(3)
-	if !hasRevision || len(compare)+len(put)+len(get) > 0 {
+	if !hasRevision || len(compare)+len(get) > 0 || !decodeSimplePut(put, &txn.put) {
 		return false
 	}
 	txn.compares[0], txn.success[0], txn.failure[0] = &txn.compare, &txn.putOperation, &txn.getOperation

@@ -155,7 +155,10 @@ func (c *call) countRequest(byteCount int) {
 	c.server.counters.receivedBytes.Add(uint64(byteCount))
 }
 
-func (c *call) SendMsg(message any) error {
+func (c *call) SendMsg(message any) error { return c.sendResponse(message, 0) }
+
+// sendResponse sends message, which holds retainedBytes of pooled memory until then.
+func (c *call) sendResponse(message any, retainedBytes int) error {
 	body, err := encodeMessage(message)
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode the response: %v", err)
@@ -163,7 +166,7 @@ func (c *call) SendMsg(message any) error {
 	c.method.counters.sentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(body.Len()))
 	if !c.method.stream.ClientStreams {
-		return c.sendCounted(body)
+		return c.sendCounted(body, retainedBytes)
 	}
 	if body, err = c.Compress(body); err != nil {
 		return err
@@ -304,11 +307,7 @@ func (c *call) serveLocally() (err error) {
 	if m.unaryHandler == nil {
 		return m.stream.Handler(m.service, c)
 	}
-	response, err := m.unaryHandler(m.service, c.ctx, c.RecvMsg, nil)
-	if err != nil {
-		return err
-	}
-	return c.SendMsg(response)
+	return c.serveUnary()
 }
 
 // canRedirect reports whether the caller is clientv3, which repeats a call

@@ -14,6 +14,7 @@ import (
 
 	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
+	"steadykv/internal/pool"
 	"steadykv/internal/state"
 )
 
@@ -26,7 +27,22 @@ func (s *Server) propose(ctx context.Context, command state.Command) (state.Resu
 	if ctx.Value(oversizedKey{}) != nil {
 		return state.Result{}, rpctypes.ErrGRPCRequestTooLarge
 	}
-	return s.member.Propose(ctx, attachGuard(ctx, command))
+	guard, hasGuard := getGuard(ctx)
+	if !hasGuard {
+		return s.member.Propose(ctx, command)
+	}
+	buffer := pool.Get(guard.GetMaxBytes() + len(command))
+	result, err := s.member.Propose(ctx, command.AppendGuarded(buffer.Data, guard))
+	releaseCommand(buffer, err)
+	return result, err
+}
+
+// releaseCommand recycles the buffer of a command whose proposal returned err. After
+// an error, such as a timeout, the command may still be queued.
+func releaseCommand(buffer *pool.Buffer, err error) {
+	if err == nil {
+		buffer.Release()
+	}
 }
 
 type kvService struct {
@@ -60,7 +76,7 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 		return nil, err
 	}
 	defer reserved.release()
-	response, err := store.Range(request)
+	response, err := store.RangeInto(getScratch(ctx), request)
 	if err != nil {
 		return nil, convertReadError(err)
 	}
@@ -98,14 +114,26 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 // streamRangeAhead is store.RangeStream, but reads the next chunk while send writes one.
 func streamRangeAhead(store *mvcc.Store, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	var sender errgroup.Group
-	readErr := store.RangeStream(request, func(chunk *pb.RangeResponse) error {
+	// A chunk is read only after the one before the previous one has been sent.
+	current, previous := new(mvcc.Scratch), new(mvcc.Scratch)
+	swapScratch := func() *mvcc.Scratch {
+		current, previous = previous, current
+		current.Release()
+		return current
+	}
+	readErr := store.RangeStreamInto(swapScratch, request, func(chunk *pb.RangeResponse) error {
 		err := sender.Wait()
 		if err == nil {
 			sender.Go(func() error { return send(chunk) })
 		}
 		return err
 	})
-	return cmp.Or(sender.Wait(), readErr)
+	err := cmp.Or(sender.Wait(), readErr)
+	if err == nil {
+		current.Release()
+		previous.Release()
+	}
+	return err
 }
 
 // reserveWrite reserves the memory for a write's response before the write is proposed.
@@ -126,7 +154,7 @@ func (s kvService) write(ctx context.Context, command state.Command) (*pb.TxnRes
 	if err != nil {
 		return nil, err
 	}
-	response, err := result.Txn.Response()
+	response, err := result.Txn.ResponseInto(getScratch(ctx))
 	if mvcc.IsLocalFailure(err) {
 		return nil, status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is unreadable: %v", err)
 	}
@@ -141,7 +169,9 @@ func (s kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResp
 	if err := mvcc.ValidatePut(request); err != nil {
 		return nil, err
 	}
-	txn, err := s.write(ctx, state.NewPutCommand(request))
+	buffer := pool.Get(state.KindBytes + mvcc.EstimatePutBytes(request))
+	txn, err := s.write(ctx, state.AppendPutCommand(buffer.Data, request))
+	releaseCommand(buffer, err)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +211,10 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 			return nil, err
 		}
 		defer reserved.release()
-		return s.write(ctx, state.NewTxnCommand(request))
+		buffer := pool.Get(state.KindBytes + mvcc.EstimateTxnBytes(request))
+		response, err := s.write(ctx, state.AppendTxnCommand(buffer.Data, request))
+		releaseCommand(buffer, err)
+		return response, err
 	}
 	store, err := s.waitForStore(ctx)
 	if err != nil {
@@ -192,7 +225,7 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		return nil, err
 	}
 	defer reserved.release()
-	response, err := store.ReadTxn(request)
+	response, err := store.ReadTxnInto(getScratch(ctx), request)
 	if err != nil {
 		return nil, convertReadError(err)
 	}

@@ -100,8 +100,8 @@ func (m *responseMemory) runProgressChecks() {
 }
 
 // sendCounted sends a response to a call with one request.
-func (c *call) sendCounted(buffers mem.BufferSlice) error {
-	byteCount := int64(buffers.Len()) + blockedCallBytes
+func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
+	byteCount := int64(max(buffers.Len(), retainedBytes)) + blockedCallBytes
 	responses := c.server.responses
 	budget := responses.selectBudget(byteCount)
 	budget.add(byteCount)

@@ -115,7 +115,7 @@ func (s *Store) recordConditions(damaged []*item) {
 func (s *Store) newValueError(it *item, cause error) *ValueError {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	valueError := &ValueError{Key: it.key, Revision: it.record.modRevision}
+	valueError := &ValueError{Key: bytes.Clone(it.key), Revision: it.record.modRevision}
 	if version := s.findChange(it.record.getChangeID()); version != nil {
 		valueError = s.describeValue(version)
 	}

@@ -26,16 +26,20 @@ var groupBuffers = sync.Pool{New: func() any { return new([2 * decodeGroupBytes]
 // makeKeyValues converts items, fetching and decompressing their values if
 // includeValues. The caller holds no lock.
 func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
-	return s.convertItems(items, includeValues, nil)
+	return s.convertItemsInto(nil, items, includeValues, nil)
 }
 
-// convertItems is makeKeyValues with the option ChangeQuery.OnLostValue.
 func (s *Store) convertItems(items []item, includeValues bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) ([]*mvccpb.KeyValue, error) {
+	return s.convertItemsInto(nil, items, includeValues, onLostValue)
+}
+
+// convertItemsInto is makeKeyValues in the memory of scratch, with the option ChangeQuery.OnLostValue.
+func (s *Store) convertItemsInto(scratch *Scratch, items []item, includeValues bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) ([]*mvccpb.KeyValue, error) {
 	if len(items) == 0 {
 		return nil, nil
 	}
-	messages := make([]mvccpb.KeyValue, len(items))
-	keyValues := make([]*mvccpb.KeyValue, len(items))
+	messages := keyValueArrays.allocate(scratch, len(items))
+	keyValues := keyValueListArrays.allocate(scratch, len(items))
 	for i := range items {
 		it, message := &items[i], &messages[i]
 		message.Key, message.Version, message.Lease = it.key, it.record.version, it.record.lease
@@ -46,10 +50,10 @@ func (s *Store) convertItems(items []item, includeValues bool, onLostValue func(
 		return keyValues, nil
 	}
 	// Only the caller reads the disk, so the order of disk reads is deterministic.
-	err := s.decodeValues(items, messages)
+	err := s.decodeValues(scratch, items, messages)
 	if err == nil && !areDecoded(items) {
-		if err = s.fetchAvailableValues(items, &byteBuffer{}); err == nil {
-			err = s.decodeValues(items, messages)
+		if err = s.fetchAvailableValues(items, &byteBuffer{scratch: scratch}); err == nil {
+			err = s.decodeValues(scratch, items, messages)
 		}
 		for i := 0; i < len(items) && err == nil; i++ {
 			if items[i].isDecoded {
@@ -86,11 +90,11 @@ func countGroupItems(items []item) (count int) {
 }
 
 // decodeValues sets the value of each message whose item is fetched or resident.
-func (s *Store) decodeValues(items []item, messages []mvccpb.KeyValue) error {
+func (s *Store) decodeValues(scratch *Scratch, items []item, messages []mvccpb.KeyValue) error {
 	if countGroupItems(items) == len(items) {
-		return s.decodeGroup(items, messages)
+		return s.decodeGroup(scratch, items, messages)
 	}
-	offsets := []int{0}
+	offsets := make([]int, 1, 64)
 	for end := 0; end < len(items); offsets = append(offsets, end) {
 		end += countGroupItems(items[end:])
 	}
@@ -98,7 +102,7 @@ func (s *Store) decodeValues(items []item, messages []mvccpb.KeyValue) error {
 	var takenCount atomic.Int64
 	decodeGroups := func() {
 		for i := int(takenCount.Add(1)) - 1; i < len(groupErrors); i = int(takenCount.Add(1)) - 1 {
-			groupErrors[i] = s.decodeGroup(items[offsets[i]:offsets[i+1]], messages[offsets[i]:])
+			groupErrors[i] = s.decodeGroup(scratch, items[offsets[i]:offsets[i+1]], messages[offsets[i]:])
 		}
 	}
 	var decoders sync.WaitGroup
@@ -117,7 +121,7 @@ func (s *Store) decodeValues(items []item, messages []mvccpb.KeyValue) error {
 	return errors.Join(groupErrors...)
 }
 
-func (s *Store) decodeGroup(items []item, messages []mvccpb.KeyValue) (err error) {
+func (s *Store) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.KeyValue) (err error) {
 	hasResidentValues := false
 	for i := range items {
 		hasResidentValues = hasResidentValues || items[i].needsFetch() && items[i].record.isResident()
@@ -125,7 +129,7 @@ func (s *Store) decodeGroup(items []item, messages []mvccpb.KeyValue) (err error
 	if hasResidentValues {
 		storage := groupBuffers.Get().(*[2 * decodeGroupBytes]byte)
 		defer groupBuffers.Put(storage)
-		s.copyResidentValues(items, &byteBuffer{unused: storage[:]})
+		s.copyResidentValues(items, &byteBuffer{unused: storage[:]}, &byteBuffer{scratch: scratch})
 	}
 	valueBytes := 0
 	for i := range items {
@@ -133,7 +137,7 @@ func (s *Store) decodeGroup(items []item, messages []mvccpb.KeyValue) (err error
 			valueBytes += it.estimateValueBytes()
 		}
 	}
-	var buffer byteBuffer
+	buffer := byteBuffer{scratch: scratch}
 	buffer.reserve(min(valueBytes, maxBufferChunkBytes))
 	for i := 0; i < len(items) && err == nil; i++ {
 		if it := &items[i]; !it.isDecoded && !it.needsFetch() {
@@ -144,16 +148,16 @@ func (s *Store) decodeGroup(items []item, messages []mvccpb.KeyValue) (err error
 	return err
 }
 
-// copyResidentValues fetches the items that are still resident. It copies
-// compressed values into scratch. Responses alias the others.
-func (s *Store) copyResidentValues(items []item, scratch *byteBuffer) {
+// copyResidentValues fetches the items that are still resident. It copies each
+// value into compressed, or into raw, which responses alias.
+func (s *Store) copyResidentValues(items []item, compressed, raw *byteBuffer) {
 	rawBytes := 0
 	for i := range items {
 		if it := &items[i]; it.needsFetch() && it.valueBytes <= it.record.length {
 			rawBytes += int(it.record.length)
 		}
 	}
-	raw := byteBuffer{unused: make([]byte, rawBytes)}
+	raw.reserve(rawBytes)
 	x, _ := s.beginSession(modeInspect) // a closed store has no versions
 	defer x.end()
 	for i := range items {
@@ -163,7 +167,7 @@ func (s *Store) copyResidentValues(items []item, scratch *byteBuffer) {
 		}
 		if version := x.findChange(it.record.getChangeID()); version != nil && version.isResident() {
 			if stored := x.getResidentValue(version); stored[checksumBytes] == codecS2 {
-				it.stored = scratch.clone(stored)
+				it.stored = compressed.clone(stored)
 			} else {
 				it.stored = raw.clone(stored)
 			}

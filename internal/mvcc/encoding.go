@@ -52,12 +52,12 @@ func getFlag(isSet bool, flag byte) byte {
 
 // AppendTxn appends the log encoding of a validated request.
 func AppendTxn(destination []byte, request *pb.TxnRequest) []byte {
-	return appendTxnBody(append(slices.Grow(destination, estimateTxnBytes(request)), txnFormatVersion), request)
+	return appendTxnBody(append(slices.Grow(destination, EstimateTxnBytes(request)), txnFormatVersion), request)
 }
 
 // AppendPut appends the encoding of a Txn whose only operation is request.
 func AppendPut(destination []byte, request *pb.PutRequest) []byte {
-	destination = append(slices.Grow(destination, estimatePutBytes(request)), txnFormatVersion, 0, 1)
+	destination = append(slices.Grow(destination, EstimatePutBytes(request)), txnFormatVersion, 0, 1)
 	return append(appendPutOperation(destination, request), 0)
 }
 
@@ -69,19 +69,20 @@ func AppendDeleteRange(destination []byte, request *pb.DeleteRangeRequest) []byt
 // fixedFieldBytes is an estimate of the numeric fields of one operation.
 const fixedFieldBytes = 32
 
-func estimatePutBytes(request *pb.PutRequest) int {
+// EstimatePutBytes returns the capacity that AppendPut needs.
+func EstimatePutBytes(request *pb.PutRequest) int {
 	return fixedFieldBytes + len(request.Key) + getMaxStoredBytes(len(request.Value))
 }
 
-// estimateTxnBytes sizes the usual request, so that it takes one allocation.
-func estimateTxnBytes(request *pb.TxnRequest) (size int) {
+// EstimateTxnBytes returns the capacity that AppendTxn needs for the usual request.
+func EstimateTxnBytes(request *pb.TxnRequest) (size int) {
 	for _, compare := range request.Compare {
 		size += fixedFieldBytes + len(compare.Key)
 	}
 	for _, branch := range getBranches(request) {
 		for _, operation := range branch {
 			if put := operation.GetRequestPut(); put != nil {
-				size += estimatePutBytes(put)
+				size += EstimatePutBytes(put)
 			} else {
 				size += fixedFieldBytes + len(operation.GetRequestRange().GetKey()) + len(operation.GetRequestDeleteRange().GetKey())
 			}

@@ -88,7 +88,9 @@ func requireSameHashes(t testing.TB, actual, expected *Store) {
 func (c *modelChecker) checkTxn(request *pb.TxnRequest) {
 	expected, expectedErr := c.model.applyTxn(request)
 	if IsReadOnly(request) {
-		actual, err := c.subject.ReadTxn(request)
+		var scratch Scratch
+		defer scratch.Release()
+		actual, err := c.subject.ReadTxnInto(&scratch, request)
 		requireSameOutcome(c, request, actual, expected, err, expectedErr)
 	}
 	for _, store := range []testStore{c.subject, c.reference} {
@@ -100,13 +102,19 @@ func (c *modelChecker) checkTxn(request *pb.TxnRequest) {
 func (c *modelChecker) checkRange() {
 	request := c.makeRange()
 	expected, expectedErr := c.model.readRange(request)
-	actual, err := c.subject.Range(request)
+	var scratch Scratch
+	defer scratch.Release()
+	actual, err := c.subject.RangeInto(&scratch, request)
 	requireSameOutcome(c, request, actual, expected, err, expectedErr)
 	if ValidateRangeStream(request) != nil || IsSingleChunk(request) {
 		return
 	}
 	merged := &pb.RangeResponse{}
-	err = c.subject.RangeStream(request, func(chunk *pb.RangeResponse) error {
+	reuseScratch := func() *Scratch {
+		scratch.Release()
+		return &scratch
+	}
+	err = c.subject.RangeStreamInto(reuseScratch, request, func(chunk *pb.RangeResponse) error {
 		if merged.Header != nil || merged.Count != 0 || merged.More {
 			c.Fatalf("a chunk followed %v", merged)
 		}

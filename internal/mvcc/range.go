@@ -82,16 +82,10 @@ func sortByOrder[T any](elements []T, order pb.RangeRequest_SortOrder, compare f
 // sortItems sorts by a target other than the value and keeps limit+1 items.
 func (q *rangeQuery) sortItems(items []item) []item {
 	sortByOrder(items, q.sortOrder, func(a, b item) int {
-		switch q.sortTarget {
-		case pb.RangeRequest_VERSION:
-			return cmp.Compare(a.record.version, b.record.version)
-		case pb.RangeRequest_CREATE:
-			return cmp.Compare(a.record.createRevision, b.record.createRevision)
-		case pb.RangeRequest_MOD:
-			return cmp.Compare(a.record.modRevision, b.record.modRevision)
-		default:
+		if q.sortTarget == pb.RangeRequest_KEY {
 			return bytes.Compare(a.key, b.key)
 		}
+		return cmp.Compare(q.getSortNumber(&a.record), q.getSortNumber(&b.record))
 	})
 	if q.limit > 0 && int64(len(items)) > q.limit {
 		return items[:q.limit+1]
@@ -132,11 +126,18 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 		count, err = x.countKeys(query.keys, revision)
 		return nil, count, err
 	}
+	if query.selectsExtremum() {
+		if items, count, isTied, err := x.collectExtremum(query, revision); err != nil || !isTied {
+			return items, count, err
+		}
+	}
 	scanLimit := query.getScanLimit()
 	sortsItems := query.isSorted() && !query.isSortedByValue()
 	includeValues := query.needsValues() && (!sortsItems || query.keys.IsSingleKey())
-	if !query.keys.IsSingleKey() && !query.hasFilters() {
-		items = make([]item, 0, min(scanLimit, x.countLatest(query.keys), maxPreallocatedItems))
+	if query.keys.IsSingleKey() {
+		items = itemArrays.allocate(x.buffer.scratch, 1)[:0]
+	} else if !query.hasFilters() {
+		items = itemArrays.allocate(x.buffer.scratch, int(min(scanLimit, x.countLatest(query.keys), maxPreallocatedItems)))[:0]
 	}
 	for keys, matchCount := query.keys, int64(0); ; {
 		hasSurplus := false
@@ -176,17 +177,20 @@ func (q *rangeQuery) dropSurplus(items []item) []item {
 	return items
 }
 
+// rangeResponseParts holds a RangeResponse in one allocation.
+type rangeResponseParts struct {
+	response pb.RangeResponse
+	header   pb.ResponseHeader
+}
+
 // makeRangeResponse converts the result of collectRange. The caller holds no lock.
-func (s *Store) makeRangeResponse(query *rangeQuery, items []item, count, revision int64) (*pb.RangeResponse, error) {
-	allocation := &struct {
-		response pb.RangeResponse
-		header   pb.ResponseHeader
-	}{}
+func (s *Store) makeRangeResponse(scratch *Scratch, query *rangeQuery, items []item, count, revision int64) (*pb.RangeResponse, error) {
+	allocation := &rangeResponseArrays.allocate(scratch, 1)[0]
 	response := &allocation.response
 	allocation.header.Revision = revision
 	response.Header, response.Count = &allocation.header, count
 	response.More = query.limit > 0 && int64(len(items)) > query.limit
-	keyValues, err := s.makeKeyValues(query.dropSurplus(items), query.needsValues())
+	keyValues, err := s.convertItemsInto(scratch, query.dropSurplus(items), query.needsValues(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -207,18 +211,24 @@ func (s *Store) makeRangeResponse(query *rangeQuery, items []item, count, revisi
 
 // Range executes request. The header carries only the revision.
 func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return s.RangeInto(nil, request)
+}
+
+// RangeInto is Range with the response in the memory of scratch.
+func (s *Store) RangeInto(scratch *Scratch, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	x, err := s.beginSession(modeRead)
 	defer x.end()
 	if err != nil {
 		return nil, err
 	}
+	x.buffer.scratch = scratch
 	query := makeRangeQuery(request)
 	items, count, err := x.collectRange(&query, x.baseRevision)
 	if err != nil {
 		return nil, err
 	}
 	x.unlock()
-	return s.makeRangeResponse(&query, items, count, x.baseRevision)
+	return s.makeRangeResponse(scratch, &query, items, count, x.baseRevision)
 }
 
 // IsSingleChunk reports whether a streamed request must be answered by Range instead of RangeStream.
@@ -232,9 +242,14 @@ func IsSingleChunk(request *pb.RangeRequest) bool {
 // blocks, so a compaction can fail the stream, as in etcd.
 // IsSingleChunk(request) must be false.
 func (s *Store) RangeStream(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+	return s.RangeStreamInto(func() *Scratch { return nil }, request, send)
+}
+
+// RangeStreamInto is RangeStream with each chunk in the memory of one result of getScratch.
+func (s *Store) RangeStreamInto(getScratch func() *Scratch, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	stream := rangeStream{query: makeRangeQuery(request)}
 	for {
-		chunk, err := s.readStreamChunk(&stream)
+		chunk, err := s.readStreamChunk(getScratch(), &stream)
 		if err != nil {
 			return err
 		}
@@ -250,9 +265,11 @@ type rangeStream struct {
 	query          rangeQuery
 	headerRevision int64
 	sentCount      int64
+	// maxChunkKeys is the length of the longest chunk so far.
+	maxChunkKeys int
 }
 
-func (s *Store) readStreamChunk(stream *rangeStream) (*pb.RangeResponse, error) {
+func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.RangeResponse, error) {
 	x, err := s.beginSession(modeRead)
 	defer x.end()
 	if err != nil {
@@ -263,7 +280,8 @@ func (s *Store) readStreamChunk(stream *rangeStream) (*pb.RangeResponse, error) 
 	if query.revision, err = x.resolveRevision(query.revision, x.baseRevision); err != nil {
 		return nil, err
 	}
-	var items []item
+	x.buffer.scratch = scratch
+	items := itemArrays.allocate(scratch, stream.maxChunkKeys)[:0]
 	chunkBytes, hasMore := 0, false
 	isAtLimit := func() bool { return query.limit > 0 && stream.sentCount == query.limit }
 	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
@@ -295,6 +313,7 @@ func (s *Store) readStreamChunk(stream *rangeStream) (*pb.RangeResponse, error) 
 		chunk.Count += stream.sentCount
 	}
 	x.unlock()
-	chunk.Kvs, err = s.makeKeyValues(items, !query.isKeysOnly)
+	stream.maxChunkKeys = max(stream.maxChunkKeys, len(items))
+	chunk.Kvs, err = s.convertItemsInto(scratch, items, !query.isKeysOnly, nil)
 	return chunk, err
 }

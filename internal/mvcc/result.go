@@ -45,11 +45,14 @@ func newResult(store *Store, stepCount int) *Result {
 // Response decompresses and reads the values of the response. Call it once,
 // off the applier. It returns ErrHistoryUnavailable only if the transaction
 // changed nothing, so that error is always safe to retry elsewhere.
-func (r *Result) Response() (*pb.TxnResponse, error) {
+func (r *Result) Response() (*pb.TxnResponse, error) { return r.ResponseInto(nil) }
+
+// ResponseInto is Response in the memory of scratch.
+func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
 	var response *pb.TxnResponse
 	err := r.err
 	if err == nil {
-		response, err = r.takeTxnResponse()
+		response, err = r.takeTxnResponse(scratch)
 	}
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		// A later compaction freed a value. That error would tell the client that the transaction failed.
@@ -65,48 +68,54 @@ func (r *Result) Response() (*pb.TxnResponse, error) {
 	return response, nil
 }
 
+// txnResponseParts holds a TxnResponse in one allocation.
+type txnResponseParts struct {
+	response pb.TxnResponse
+	header   pb.ResponseHeader
+}
+
+// putResponseParts holds the ResponseOp of a put in one allocation.
+type putResponseParts struct {
+	operation pb.ResponseOp
+	variant   pb.ResponseOp_ResponsePut
+	response  pb.PutResponse
+	header    pb.ResponseHeader
+}
+
 // takeTxnResponse converts and removes the txn at the front of steps.
-func (r *Result) takeTxnResponse() (*pb.TxnResponse, error) {
+func (r *Result) takeTxnResponse(scratch *Scratch) (*pb.TxnResponse, error) {
 	step := &r.steps[0]
 	r.steps = r.steps[1:]
-	allocation := &struct {
-		response pb.TxnResponse
-		header   pb.ResponseHeader
-	}{}
+	allocation := &txnResponseArrays.allocate(scratch, 1)[0]
 	response := &allocation.response
 	response.Header, response.Succeeded = &allocation.header, step.succeeded
-	response.Responses = make([]*pb.ResponseOp, step.count)
+	response.Responses = operationListArrays.allocate(scratch, int(step.count))
 	for i := range response.Responses {
 		var err error
-		if response.Responses[i], err = r.takeOperationResponse(); err != nil {
+		if response.Responses[i], err = r.takeOperationResponse(scratch); err != nil {
 			return nil, err
 		}
 	}
 	return response, nil
 }
 
-func (r *Result) takeOperationResponse() (*pb.ResponseOp, error) {
+func (r *Result) takeOperationResponse(scratch *Scratch) (*pb.ResponseOp, error) {
 	step := &r.steps[0]
 	if step.kind == kindTxn {
-		response, err := r.takeTxnResponse()
+		response, err := r.takeTxnResponse(scratch)
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, err
 	}
 	r.steps = r.steps[1:]
 	if step.kind == kindRange {
-		response, err := r.store.makeRangeResponse(step.query, step.items, step.count, step.revision)
+		response, err := r.store.makeRangeResponse(scratch, step.query, step.items, step.count, step.revision)
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
 	}
-	previous, err := r.store.makeKeyValues(step.items, true)
+	previous, err := r.store.convertItemsInto(scratch, step.items, true, nil)
 	if step.kind == kindDelete {
 		response := &pb.DeleteRangeResponse{Header: &pb.ResponseHeader{Revision: step.revision}, Deleted: step.count, PrevKvs: previous}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
 	}
-	put := &struct {
-		operation pb.ResponseOp
-		variant   pb.ResponseOp_ResponsePut
-		response  pb.PutResponse
-		header    pb.ResponseHeader
-	}{}
+	put := &putResponseArrays.allocate(scratch, 1)[0]
 	put.operation.Response, put.variant.ResponsePut, put.response.Header = &put.variant, &put.response, &put.header
 	put.header.Revision = step.revision
 	if len(previous) > 0 {

@@ -216,6 +216,8 @@ func (x *session) scanRevision(revision int64, visit func(*versionRecord)) error
 type byteBuffer struct {
 	unused     []byte
 	totalBytes int
+	// scratch supplies the chunks.
+	scratch *Scratch
 }
 
 const maxBufferChunkBytes = 1 << 20
@@ -223,7 +225,7 @@ const maxBufferChunkBytes = 1 << 20
 // reserve makes the next allocations, of size bytes in total, share a chunk.
 func (b *byteBuffer) reserve(size int) {
 	if len(b.unused) < size {
-		b.unused = make([]byte, max(size, min(b.totalBytes, maxBufferChunkBytes)))
+		b.unused = b.scratch.AllocateBytes(max(size, min(b.totalBytes, maxBufferChunkBytes)))
 	}
 }
 

@@ -36,7 +36,8 @@ func (s *Store) MeasureRange(request *pb.RangeRequest) (size RangeSize) {
 	}
 	isTruncatedAfterSort := query.isSorted() && query.limit > 0
 	scanLimit := query.getScanLimit()
-	if !query.isSorted() && scanLimit != math.MaxInt64 {
+	// Any key is as good an estimate for an extremum as the mean, which would need a scan.
+	if !query.isSorted() && scanLimit != math.MaxInt64 || query.selectsExtremum() {
 		scanLimit = query.limit
 	}
 	var count, keyBytes, valueBytes int64

@@ -63,11 +63,17 @@ func (s *Store) ReleaseLock() {
 
 // ReadTxn executes a request for which IsReadOnly is true.
 func (s *Store) ReadTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return s.ReadTxnInto(nil, request)
+}
+
+// ReadTxnInto is ReadTxn with the response in the memory of scratch.
+func (s *Store) ReadTxnInto(scratch *Scratch, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if !IsReadOnly(request) {
 		return nil, errors.New("mvcc: ReadTxn was given an operation other than Range")
 	}
-	encoded := AppendTxn(nil, request)
+	encoded := AppendTxn(scratch.AllocateBytes(EstimateTxnBytes(request))[:0], request)
 	x, err := s.beginSession(modeRead)
+	x.buffer.scratch = scratch
 	t := transaction{session: x, options: ApplyOptions{NeedsResponse: true}}
 	defer t.end()
 	if err != nil {
@@ -78,7 +84,7 @@ func (s *Store) ReadTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 		return nil, err
 	}
 	t.unlock()
-	return result.Response()
+	return result.ResponseInto(scratch)
 }
 
 // transaction plans, checks and executes one encoded Txn.

@@ -107,7 +107,7 @@ func (it *item) decodeValue(buffer *byteBuffer) ([]byte, error) {
 		value, err = s2.Decode(buffer.allocate(length), payload)
 	}
 	if err != nil {
-		return nil, &ValueError{Key: it.key, Revision: it.record.modRevision, Cause: err}
+		return nil, &ValueError{Key: slices.Clone(it.key), Revision: it.record.modRevision, Cause: err}
 	}
 	return value, nil
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 )
@@ -298,7 +299,9 @@ func (p *process) submitRead() {
 // checkRead executes request, which was submitted when some member had applied
 // minIndex. It reports whether p could answer.
 func (p *process) checkRead(request *pb.RangeRequest, minIndex uint64) bool {
-	response, err := p.machine.Store().Range(request)
+	var scratch mvcc.Scratch
+	defer scratch.Release()
+	response, err := p.machine.Store().RangeInto(&scratch, request)
 	if p.isLocalReadFailure(err) {
 		p.count("read needs a peer")
 		return false

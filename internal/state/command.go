@@ -19,6 +19,9 @@ import (
 // 8 bytes, and other integers are varints.
 type Command []byte
 
+// KindBytes is the length of a Command without its payload.
+const KindBytes = 1
+
 const (
 	kindTxn         byte = iota + 1 // mvcc.AppendTxn
 	kindCompact                     // revision
@@ -34,12 +37,20 @@ const (
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.
-func NewTxnCommand(request *pb.TxnRequest) Command {
-	return mvcc.AppendTxn([]byte{kindTxn}, request)
+func NewTxnCommand(request *pb.TxnRequest) Command { return AppendTxnCommand(nil, request) }
+
+// AppendTxnCommand appends NewTxnCommand(request) to destination.
+func AppendTxnCommand(destination []byte, request *pb.TxnRequest) Command {
+	return mvcc.AppendTxn(append(destination, kindTxn), request)
 }
 
 // NewPutCommand encodes a transaction whose only operation is the validated request.
-func NewPutCommand(request *pb.PutRequest) Command { return mvcc.AppendPut([]byte{kindTxn}, request) }
+func NewPutCommand(request *pb.PutRequest) Command { return AppendPutCommand(nil, request) }
+
+// AppendPutCommand appends NewPutCommand(request) to destination.
+func AppendPutCommand(destination []byte, request *pb.PutRequest) Command {
+	return mvcc.AppendPut(append(destination, kindTxn), request)
+}
 
 // NewDeleteRangeCommand encodes a transaction whose only operation is the validated request.
 func NewDeleteRangeCommand(request *pb.DeleteRangeRequest) Command {
@@ -105,8 +116,15 @@ type Guard struct {
 }
 
 // WithGuard returns a copy of c that is applied only if guard still holds.
-func (c Command) WithGuard(guard Guard) Command {
-	guarded := make([]byte, 0, 1+3*binary.MaxVarintLen64+len(guard.User)+8*len(guard.LeaseIDs)+len(c))
+func (c Command) WithGuard(guard Guard) Command { return c.AppendGuarded(nil, guard) }
+
+// GetMaxBytes bounds what g adds to a command.
+func (g Guard) GetMaxBytes() int {
+	return KindBytes + 3*binary.MaxVarintLen64 + len(g.User) + 8*len(g.LeaseIDs)
+}
+
+// AppendGuarded appends c.WithGuard(guard) to guarded.
+func (c Command) AppendGuarded(guarded []byte, guard Guard) Command {
 	guarded = wire.AppendString(binary.AppendUvarint(append(guarded, kindGuarded), guard.AuthRevision), guard.User)
 	guarded = binary.AppendUvarint(guarded, uint64(len(guard.LeaseIDs)))
 	for _, id := range guard.LeaseIDs {
