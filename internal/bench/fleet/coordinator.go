@@ -219,7 +219,7 @@ func (c *coordinator) scheduleWindow(ctx context.Context, index int, warmup time
 }
 
 func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowResult, err error) {
-	if _, err := c.workers.runStep(ctx, release{}); err != nil { // worker.prepareWindow
+	if err := c.runLoggedStep(ctx, "prepare window"); err != nil {
 		return nil, err
 	}
 	current := c.windows[index]

@@ -11,35 +11,36 @@ import (
 // hostCounters holds cumulative figures of this process and its machine. Those
 // from /proc are 0 without Linux.
 type hostCounters struct {
-	collectionCount                   uint64
+	collectionCount, allocatedBytes   uint64
 	process                           localcluster.Usage
 	totalTicks, idleTicks, stealTicks float64
 }
 
 func readHostCounters() hostCounters {
-	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
 	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal float64
 	stat, _ := os.ReadFile("/proc/stat")
 	_, _ = fmt.Sscanf(string(stat), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
 	return hostCounters{
-		collectionCount: samples[0].Value.Uint64(), process: localcluster.ReadProcessUsage(os.Getpid()),
+		collectionCount: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64(), process: localcluster.ReadProcessUsage(os.Getpid()),
 		totalTicks: user + nice + system + idle + ioWait + interrupt + softInterrupt + steal, idleTicks: idle + ioWait, stealTicks: steal,
 	}
 }
 
 // hostUsage describes one worker and its machine during a window.
 type hostUsage struct {
-	CollectionCount       uint64
-	CPUSeconds            float64
-	ResidentBytes         int64
-	BusyShare, StealShare float64
+	CollectionCount, AllocatedBytes uint64
+	CPUSeconds                      float64
+	ResidentBytes                   int64
+	BusyShare, StealShare           float64
 }
 
 func (c hostCounters) getUsageSince(start hostCounters) hostUsage {
 	ticks := c.totalTicks - start.totalTicks
 	return hostUsage{
 		CollectionCount: c.collectionCount - start.collectionCount,
+		AllocatedBytes:  c.allocatedBytes - start.allocatedBytes,
 		CPUSeconds:      (c.process.CPU - start.process.CPU).Seconds(),
 		ResidentBytes:   c.process.ResidentBytes,
 		BusyShare:       (ticks - (c.idleTicks - start.idleTicks)) / max(ticks, 1),

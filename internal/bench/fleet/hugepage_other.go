@@ -2,4 +2,4 @@
 
 package fleet
 
-func useHugePages() {}
+func adviseHugePages([]byte) {}

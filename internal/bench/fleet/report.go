@@ -56,8 +56,8 @@ func (r *WindowResult) printFigures(output io.Writer) {
 		p.PrintLine(fmt.Sprintf("member %d", i), "%.2f cores; RSS %s; allocates %s/s; %d collections; %d goroutines",
 			m.Cores, load.FormatBytes(m.MaxResidentBytes), load.FormatBytes(m.AllocatedBytesPerSecond), m.CollectionCount, m.MaxGoroutineCount)
 	}
-	p.PrintLine("generator", "%.2f cores; RSS %s; %d collections; its machine's CPUs %.0f%% busy, %.1f%% steal",
-		g.Cores, load.FormatBytes(g.ResidentBytes), g.CollectionCount, 100*g.BusyShare, 100*g.StealShare)
+	p.PrintLine("generator", "%.2f cores; RSS %s; allocates %s/s; %d collections; its machine's CPUs %.0f%% busy, %.1f%% steal",
+		g.Cores, load.FormatBytes(g.ResidentBytes), load.FormatBytes(g.AllocatedBytesPerSecond), g.CollectionCount, 100*g.BusyShare, 100*g.StealShare)
 	p.PrintLatency("schedule lag", g.ScheduleLag)
 	p.PrintLine("p99 by second", "%s", scenario.FormatEach(g.ScheduleLagSeconds, getP99))
 	p.PrintErrors(r.Errors)

@@ -79,13 +79,14 @@ type WindowResult struct {
 
 // GeneratorUsage holds sums over the workers, and the CPU shares of their worst machine.
 type GeneratorUsage struct {
-	Cores              float64           `json:"cores"`
-	ResidentBytes      int64             `json:"resident_bytes"`
-	CollectionCount    uint64            `json:"collections"`
-	BusyShare          float64           `json:"machine_busy_share"`
-	StealShare         float64           `json:"machine_steal_share"`
-	ScheduleLag        latency.Summary   `json:"schedule_lag"`
-	ScheduleLagSeconds []latency.Summary `json:"schedule_lag_seconds"`
+	Cores                   float64           `json:"cores"`
+	ResidentBytes           int64             `json:"resident_bytes"`
+	AllocatedBytesPerSecond int64             `json:"allocated_bytes_per_second"`
+	CollectionCount         uint64            `json:"collections"`
+	BusyShare               float64           `json:"machine_busy_share"`
+	StealShare              float64           `json:"machine_steal_share"`
+	ScheduleLag             latency.Summary   `json:"schedule_lag"`
+	ScheduleLagSeconds      []latency.Summary `json:"schedule_lag_seconds"`
 }
 
 func (r *WindowResult) addReports(reports []*workerReport) {
@@ -108,6 +109,7 @@ func (r *WindowResult) addReports(reports []*workerReport) {
 		}
 		g.Cores += usage.CPUSeconds / r.Seconds
 		g.ResidentBytes += usage.ResidentBytes
+		g.AllocatedBytesPerSecond += int64(float64(usage.AllocatedBytes) / r.Seconds)
 		g.CollectionCount += usage.CollectionCount
 		g.BusyShare, g.StealShare = max(g.BusyShare, usage.BusyShare), max(g.StealShare, usage.StealShare)
 	}

@@ -20,6 +20,9 @@ import (
 // userWorkerCount bounds the password hashes that one worker requests at once.
 const userWorkerCount = 16
 
+// allocatedBytesPerRequest is about what a request with a 4 KB value and its watch event allocate in a worker.
+const allocatedBytesPerRequest = 21_000
+
 // workerReport holds one worker's measurements of a window.
 type workerReport struct {
 	Result     *load.Result
@@ -140,7 +143,8 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 }
 
 func (w *worker) prepareWindow(ctx context.Context) error {
-	defer runtime.GC()
+	config := w.generator.GetConfig()
+	defer prepareHeap(int64((config.WriteRate + config.ReadRate) * (w.Plan.Warmup + w.Plan.Duration).Seconds() * allocatedBytesPerRequest))
 	return w.generator.ReplaceLostLeases(ctx)
 }
 

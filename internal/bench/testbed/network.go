@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"steadykv/internal/localcluster"
 )
 
@@ -127,13 +129,18 @@ func (n *network) setFault(memberIndex int, fault Fault, memberIDs []uint64) err
 	outbound := buildDropRules("daddr", peers.LossOut, peers.BurstLength, peers.BlockedOut, memberIDs)
 	client := buildDropRules("", fault.ClientLoss, 0, nil, nil)
 	hasPeerLoss, hasClientLoss := peers.LossIn+peers.LossOut > 0, fault.ClientLoss > 0
-	return errors.Join(
-		runScript(n.getCommandPrefix(memberIndex),
-			buildDeviceScript(peerLink.name, inbound, hasPeerLoss, peers.BytesPerSecond)+
-				buildDeviceScript(clientLink.name, client, hasClientLoss, 0)),
-		runScript(nil,
-			buildDeviceScript(formatPortName(peerLink, memberIndex), outbound, hasPeerLoss, peers.BytesPerSecond)+
-				buildDeviceScript(formatPortName(clientLink, memberIndex), client, hasClientLoss, 0)))
+	// Each nft call waits for the kernel, so a short fault needs them to run concurrently.
+	var group errgroup.Group
+	shapeDevice := func(commandPrefix []string, device, dropRules string, hasLoss bool, bytesPerSecond int64) {
+		group.Go(func() error {
+			return runScript(commandPrefix, buildDeviceScript(device, dropRules, hasLoss, bytesPerSecond))
+		})
+	}
+	shapeDevice(n.getCommandPrefix(memberIndex), peerLink.name, inbound, hasPeerLoss, peers.BytesPerSecond)
+	shapeDevice(n.getCommandPrefix(memberIndex), clientLink.name, client, hasClientLoss, 0)
+	shapeDevice(nil, formatPortName(peerLink, memberIndex), outbound, hasPeerLoss, peers.BytesPerSecond)
+	shapeDevice(nil, formatPortName(clientLink, memberIndex), client, hasClientLoss, 0)
+	return group.Wait()
 }
 
 // buildDropRules returns nftables rules for IP packets. ARP is never dropped.
