@@ -30,6 +30,8 @@ type Phase struct {
 	SurplusDuration time.Duration
 	// SurplusReadRate adds reads likewise.
 	SurplusReadRate float64
+	// DropLateSurplus omits the surplus that a saturated generator has not dispatched by the end of SurplusDuration.
+	DropLateSurplus bool
 	// OnStart, if set, runs from the start of the measurement, which lasts until
 	// Duration has elapsed and OnStart has returned. It may inject a fault.
 	OnStart func(context.Context) error
@@ -129,7 +131,7 @@ func (g *Generator) RunPhase(ctx context.Context, phase Phase) (*Result, error) 
 
 func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) (start, end checkpoint, err error) {
 	g.recentWrites.Store(new(latency.Histogram))
-	traffic := g.startTraffic(ctx, [...]float64{requestWrite: phase.WriteRate, requestRead: g.config.ReadRate, requestList: g.config.ListRate})
+	traffic := g.startTraffic(ctx, [...]float64{requestWrite: phase.WriteRate, requestRead: g.config.ReadRate, requestList: g.config.ListRate}, math.MaxInt64)
 	defer traffic.stop()
 	previous := g.takeCheckpoint()
 	defer CallPeriodically(progressInterval, func() { previous = g.reportProgress(previous, result) })()
@@ -148,9 +150,11 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	getStart := sync.OnceValue(g.takeCheckpoint)
 	go getStart()
 	defer func() { start = getStart() }()
-	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.SurplusRate, requestRead: phase.SurplusReadRate})
+	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.SurplusRate, requestRead: phase.SurplusReadRate}, phase.SurplusDuration)
 	defer surplus.stop()
-	defer time.AfterFunc(phase.SurplusDuration, surplus.stopScheduling).Stop()
+	if phase.DropLateSurplus {
+		defer time.AfterFunc(phase.SurplusDuration, surplus.stopScheduling).Stop()
+	}
 	if phase.OnStart != nil {
 		if err := phase.OnStart(ctx); err != nil {
 			return start, end, err
@@ -168,7 +172,8 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	end = g.takeCheckpoint()
 
 	err = wait.Until(ctx, g.config.RequestTimeout+retryTimeout, "the measured requests have completed", func() bool {
-		return traffic.hasDispatchedUntil(current.startTime.Add(duration)) && current.inFlightCount.Load() == 0
+		endTime := current.startTime.Add(duration)
+		return traffic.hasDispatchedUntil(endTime) && surplus.hasDispatchedUntil(endTime) && current.inFlightCount.Load() == 0
 	})
 	if err == nil && phase.OnEnd != nil {
 		err = phase.OnEnd(ctx)

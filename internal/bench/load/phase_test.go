@@ -28,16 +28,21 @@ func (kv stallingKV) Get(ctx context.Context, key string, _ ...clientv3.OpOption
 	return kv.fixedKV.Get(ctx, key)
 }
 
+// newReadingFixture returns a generator that sends 1000 reads per second to kv.
+func newReadingFixture(t *testing.T, kv stallingKV) fixture {
+	f := newFixture(t)
+	f.monitor = newMonitor(0)
+	f.config.GetUsage = func() []MemberUsage { return nil }
+	f.config.KeyCount, f.config.WriteRate, f.config.ListRate, f.config.ReadRate = 1, 0, 0, 1000
+	kv.keyValues = append(kv.keyValues, f.buildKeyValue(0, preloadedVersion))
+	f.clients = []*clientv3.Client{{KV: kv}}
+	return f
+}
+
 func TestLoadIsOpenLoopDuringStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t)
-		f.monitor = newMonitor(0)
-		f.config.GetUsage = func() []MemberUsage { return nil }
-		f.config.KeyCount, f.config.WriteRate, f.config.ListRate, f.config.ReadRate = 1, 0, 0, 1000
+		f := newReadingFixture(t, stallingKV{stallStart: time.Now().Add(3 * time.Second), stallEnd: time.Now().Add(5 * time.Second)})
 		f.config.RequestTimeout = 1500 * time.Millisecond
-		kv := stallingKV{stallStart: time.Now().Add(3 * time.Second), stallEnd: time.Now().Add(5 * time.Second)}
-		kv.keyValues = append(kv.keyValues, f.buildKeyValue(0, preloadedVersion))
-		f.clients = []*clientv3.Client{{KV: kv}}
 
 		result, err := f.RunPhase(t.Context(), Phase{Warmup: 2 * time.Second, Duration: 3 * time.Second})
 		requireVerdict(t, err, "")
@@ -49,6 +54,17 @@ func TestLoadIsOpenLoopDuringStall(t *testing.T) {
 		}
 		if result.LongestCommitGap != 3000 || result.WrongAnswers != 0 {
 			t.Errorf("commit gap=%s ms, wrong answers=%d, expected 3000 and 0", result.LongestCommitGap, result.WrongAnswers)
+		}
+	})
+}
+
+func TestSurplusLastsForItsDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newReadingFixture(t, stallingKV{})
+		result, err := f.RunPhase(t.Context(), Phase{StartTime: time.Now().Add(time.Second), Duration: 3 * time.Second, SurplusReadRate: 2000, SurplusDuration: time.Second})
+		requireVerdict(t, err, "")
+		if count := result.Reads.Count; count < 4700 || count > 5300 {
+			t.Errorf("reads=%d, expected about 5000", count)
 		}
 	})
 }

@@ -62,9 +62,11 @@ type traffic struct {
 	goroutines     sync.WaitGroup
 }
 
-func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]float64) *traffic {
+// startTraffic dispatches every request that is scheduled within duration, however late.
+func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]float64, duration time.Duration) *traffic {
 	t := &traffic{generator: g}
 	ctx, t.stopScheduling = context.WithCancel(ctx)
+	startTime := time.Now()
 	g.phaseCount++
 	seeds := rand.New(rand.NewPCG(g.config.Seed, g.phaseCount))
 	for kind, rate := range rates {
@@ -72,7 +74,7 @@ func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]fl
 		for range int(schedulerCount) {
 			s := &scheduler{traffic: t, random: splitRandom(seeds), idleWorkers: make(chan request), startingWorkers: make(chan struct{}, maxStartingWorkers)}
 			t.schedulers = append(t.schedulers, s)
-			t.goroutines.Go(func() { s.run(ctx, requestKind(kind), rate/schedulerCount) })
+			t.goroutines.Go(func() { s.run(ctx, requestKind(kind), rate/schedulerCount, startTime, duration) })
 		}
 	}
 	return t
@@ -108,11 +110,15 @@ type scheduler struct {
 	startingWorkers chan struct{}
 }
 
-func (s *scheduler) run(ctx context.Context, kind requestKind, rate float64) {
+func (s *scheduler) run(ctx context.Context, kind requestKind, rate float64, startTime time.Time, duration time.Duration) {
+	defer s.nextUnixNanos.Store(math.MaxInt64)
 	defer close(s.idleWorkers)
 	timer := time.NewTimer(0)
-	for scheduledAt := time.Now(); ctx.Err() == nil; {
+	for scheduledAt := startTime; ctx.Err() == nil; {
 		scheduledAt = scheduledAt.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
+		if scheduledAt.Sub(startTime) >= duration {
+			return
+		}
 		s.nextUnixNanos.Store(scheduledAt.UnixNano())
 		if delay := time.Until(scheduledAt); delay > 0 {
 			timer.Reset(delay)
