@@ -146,7 +146,7 @@ func (c *Core) Step(now time.Duration, message Message) {
 		return
 	}
 	if message.Extension.MinVersion >= version.Cluster2 {
-		c.trust.enableGenerations()
+		c.trust.usesGenerations = true
 	}
 	switch message.Type {
 	case MessagePreVoteRequest:

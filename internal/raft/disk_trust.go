@@ -70,7 +70,7 @@ type diskTrust struct {
 	// offeredToken is the StopToken with which this process started, while it can still verify the disk.
 	offeredToken Token
 
-	// usesGenerations is false while release 0.2.0 must be able to read the hard state.
+	// usesGenerations is false until there is evidence of cluster version 2, so that release 0.2.0 can read the hard state.
 	usesGenerations bool
 	// generationWriteID is the write with the latest generation that this process drew, or 0.
 	generationWriteID uint64
@@ -101,7 +101,7 @@ func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust
 		t.status, t.offeredToken = DiskUnverified, state.StopToken
 	}
 	if len(t.generations) > 0 {
-		t.enableGenerations()
+		t.usesGenerations = true
 	} else if config.FirstGeneration != 0 {
 		t.generations = []uint64{config.FirstGeneration}
 	}
@@ -110,19 +110,20 @@ func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust
 
 // getReport returns what this member's messages say about its disk.
 func (t *diskTrust) getReport() diskReport {
-	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.generationWriteID == 0 && t.status != DiskVerified
+	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.needsGeneration()
 	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
 	return diskReport{t.incarnation, t.status, flags, t.generations}
 }
 
-// enableGenerations follows any evidence of cluster version 2.
-func (t *diskTrust) enableGenerations() {
-	if !t.usesGenerations {
-		if t.usesGenerations = true; t.status != DiskVerified {
-			t.drawGeneration()
-		}
+// prepareGeneration draws the generation of a start without proof, just before a promotion could name it.
+// Drawing at the start would let reboots without a leader push a named generation out of the list.
+func (t *diskTrust) prepareGeneration() {
+	if t.needsGeneration() {
+		t.drawGeneration()
 	}
 }
+
+func (t *diskTrust) needsGeneration() bool { return t.generationWriteID == 0 && t.status != DiskVerified }
 
 // drawGeneration distinguishes this disk from every earlier copy of it.
 func (t *diskTrust) drawGeneration() {

@@ -275,6 +275,7 @@ func (c *Core) evaluatePoll(isFinal bool) bool {
 // startCampaign votes for this member in the next term. releaseVotes continues after the sync.
 func (c *Core) startCampaign(isHandoff bool) {
 	c.enterTerm(c.term + 1)
+	c.trust.prepareGeneration()
 	c.role, c.vote = RoleCandidate, c.config.ID
 	c.election.isCampaigning, c.election.isHandoff, c.election.isOwnVoteSynced = true, isHandoff, false
 	for _, peer := range c.peers {
@@ -304,11 +305,14 @@ func (c *Core) handleVoteRequest(request *Message) {
 		c.disk.markHardStateChanged()
 		c.resetElectionTimer()
 	}
+	c.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
 	response := c.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation})
 	if c.disk.isHardStateSynced() {
 		c.messages = append(c.messages, response)
 	} else {
+		// The generation is synced with the vote.
+		response.Flags &^= FlagLacksGeneration.selectIf(!c.trust.needsGeneration())
 		c.election.heldVote = &response
 	}
 }

@@ -56,6 +56,7 @@ func (c *Core) followLeader(message *Message) bool {
 	c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
 	c.resetElectionTimer()
 	c.detectLostEntries(message.DurableIndex)
+	c.trust.prepareGeneration()
 	c.observeLeader()
 	c.observeCommitIndex(message.CommitIndex)
 	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)

@@ -190,16 +190,33 @@ func TestLeaderWithOldCommitIndexMakesNoDiskStale(t *testing.T) {
 	}
 }
 
+// Between two series of reboots, an entry that the disk never receives names one of its generations.
 func TestRepeatedRebootsWithoutLeaderKeepDiskUsable(t *testing.T) {
 	c, rebooted := newRunningCluster(t, 3, 1, Config{})
-	for range 3 * maxGenerations {
+	for index := range 4 * maxGenerations {
 		c.cutPower(c.nodes...)
 		c.start(rebooted)
-		c.runFor(10 * time.Millisecond)
+		if c.runFor(10 * time.Millisecond); index == 2*maxGenerations {
+			c.block(func(m *Message) bool { return m.Type == MessageAppend && m.To == rebooted.id })
+			rebooted.core.SetDegraded(true)
+			c.start(c.getOtherNodes(rebooted)...)
+			c.runFor(500 * time.Millisecond)
+			c.heal()
+		}
 	}
 	c.start(c.getOtherNodes(rebooted)...)
 	if c.waitUntilPromoted(c.nodes...); len(rebooted.disk.hardState.Generations) != 1 {
 		c.failf("the list has %d generations, expected 1", len(rebooted.disk.hardState.Generations))
+	}
+}
+
+func TestListOfGenerationsIsBounded(t *testing.T) {
+	_, leader := newRunningCluster(t, 1, 1, Config{})
+	for range 2 * maxGenerations {
+		leader.core.trust.drawGeneration()
+	}
+	if count := len(leader.core.trust.generations); count != maxGenerations || leader.core.getOwnVoteStatus() != DiskVerified {
+		t.Errorf("the list has %d generations, expected %d that include the named one", count, maxGenerations)
 	}
 }
 

@@ -44,7 +44,7 @@ func (c *Core) trackConfiguration(entry *Entry) {
 func (c *Core) updatePeers() {
 	latest, committed := c.members.getLatest(), c.members.getCommitted()
 	if latest.GetVersion() >= version.Cluster2 {
-		c.trust.enableGenerations()
+		c.trust.usesGenerations = true
 	}
 	peers := make([]*peer, 0, len(latest.Members))
 	for _, members := range [][]Member{latest.Members, committed.Members} {

@@ -192,6 +192,7 @@ func (c *Core) acceptOwnDisk(action RecoveryAction) {
 	trust, status := &c.trust, c.trust.status
 	switch {
 	case action != RecoveryAcceptOld && status == DiskUnverified:
+		trust.prepareGeneration()
 		trust.markVerified()
 	case action == RecoveryAcceptOld && !trust.isAccepted && c.hasData() && (trust.usesGenerations || status != DiskVerified):
 		trust.isAccepted = true

@@ -173,6 +173,7 @@ func (t *diskTrust) deleteToken(token Token) bool {
 func (t *diskTrust) verifyByToken(token Token) bool {
 	isOffered := token.Value != 0 && token == t.offeredToken
 	if isOffered {
+		t.prepareGeneration()
 		t.status, t.offeredToken = DiskVerified, Token{}
 		t.disk.markHardStateChanged()
 	}
