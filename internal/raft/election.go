@@ -30,6 +30,8 @@ type electionState struct {
 	// hasDeferred is set once the member has postponed its own poll in favor of
 	// another's. It does so once per leader loss, in case the other cannot win.
 	hasDeferred bool
+	// longerLogTime is when a member with a longer log last polled this one. It need not be in the configuration.
+	longerLogTime time.Duration
 	// reason is what this member announces if it wins.
 	reason LeaderChangeReason
 
@@ -201,6 +203,9 @@ func (c *Core) isAcceptableCandidate(request *Message) bool {
 func (c *Core) handlePreVoteRequest(request *Message) {
 	if c.notifyIfRemoved(request.From) {
 		return
+	}
+	if c.compareLogs(request) > 0 && !request.Flags.has(FlagImporting) {
+		c.election.longerLogTime = c.clock
 	}
 	isHandoff := request.Flags.has(FlagHandoff) && request.Term == c.term
 	if isHandoff {

@@ -218,7 +218,7 @@ func (c *Core) tickAcceptance() {
 // reachable log may win. Until isFinal, a voter that has not answered may still have a longer one.
 // For a while the same applies after unverified disks were accepted, in case one of them is old.
 func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
-	hasOldDisks, isLongest := c.trust.isAccepted, true
+	hasOldDisks, isLongest := c.trust.isAccepted, c.clock-c.election.longerLogTime > declineTimeouts*c.config.ElectionTimeout
 	for _, peer := range c.peers {
 		if answer := &peer.preVote; peer.isVoter {
 			hasOldDisks = hasOldDisks || answer.flags.has(FlagAccepted)

@@ -194,6 +194,24 @@ func TestStatusAsksAgainIfAcceptedMemberRestarts(t *testing.T) {
 	c.expectRecovery(RecoveryAcceptOld, c.nodes...)
 }
 
+// The copy's configuration has no other voter, so its own poll finds no longer log.
+func TestAcceptedOldDiskYieldsToLongerLogOutsideItsConfiguration(t *testing.T) {
+	c, first := newRunningCluster(t, 1, 1, Config{})
+	restore := c.copyDisks()
+	second := c.addMember(false)
+	c.start(second)
+	c.runFor(time.Second)
+	restore(first)
+	c.cutPower(second)
+	c.start(c.nodes...)
+	c.expectNoLeader()
+	c.block(func(m *Message) bool { return m.To == second.id })
+	first.core.AcceptUnverifiedDisks()
+	c.expectNoLeader()
+	c.heal()
+	c.waitUntilPromoted(c.nodes...)
+}
+
 func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	leader.core.leader.resizeDeadline = leader.core.clock + time.Second

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/storage"
 	"steadykv/internal/vfs"
 )
 
@@ -68,6 +69,8 @@ func (p *process) recordSync(writeID uint64) {
 		p.synced.hardState = *write.hardState
 		if p.damage.isLost && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
 			p.count("damaged disk repaired")
+			// It may describe the lost disk, and rightly be ahead of this one.
+			p.otherMarker = storage.MarkerValue{}
 			p.damage.isLost, p.damage.isUndetected, p.damage.isColdCopy = false, false, false
 		}
 		if write.hardState.DiskStatus == raft.DiskStale {

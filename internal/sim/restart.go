@@ -45,9 +45,6 @@ func (h *host) stopCleanly(afterStop func()) bool {
 
 // injectVolumeMove moves the disk between two machines, each of which keeps its marker.
 func (h *host) injectVolumeMove() bool {
-	if h.damage.isColdCopy {
-		return false // The marker of injectColdCopy must not outlast that fault.
-	}
 	h.killProcess()
 	// A backup would be restored together with its marker.
 	h.marker, h.otherMarker, h.backup, h.synced.isMarked = h.otherMarker, h.marker, nil, false
