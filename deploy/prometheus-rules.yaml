@@ -28,8 +28,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Too few members returned from a reboot to elect a leader."
-          runbook: docs/operations.md#power-loss
+          summary: "Too few members have a current disk to elect a leader; steadykv status names the command."
+          runbook: docs/operations.md#no-leader
       - alert: SteadykvMemberDegraded
         expr: steadykv_degraded == 1
         for: 2m

@@ -123,7 +123,9 @@ func (t *diskTrust) prepareGeneration() {
 	}
 }
 
-func (t *diskTrust) needsGeneration() bool { return t.generationWriteID == 0 && t.status != DiskVerified }
+func (t *diskTrust) needsGeneration() bool {
+	return t.generationWriteID == 0 && t.status != DiskVerified
+}
 
 // drawGeneration distinguishes this disk from every earlier copy of it.
 func (t *diskTrust) drawGeneration() {

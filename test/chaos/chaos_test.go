@@ -84,6 +84,9 @@ type target struct {
 	isStopped, isPaused bool
 	fault               harness.Fault
 	hasCopy             bool
+	// isCopyOutdated means that the disk may have drawn a generation since its copy, and
+	// mayBeForeign that it was last rolled back to such a copy.
+	isCopyOutdated, mayBeForeign bool
 	// The rest is about this window. mayBeOld means that the disk can lack writes and look intact.
 	wasRebooted, wasDamaged, mayBeOld bool
 }
@@ -223,7 +226,7 @@ func (r *run) recoverCluster() {
 		})
 	})
 	for _, current := range r.targets {
-		current.wasRebooted, current.wasDamaged, current.mayBeOld = false, false, false
+		current.wasRebooted, current.wasDamaged, current.mayBeOld, current.mayBeForeign = false, false, false, false
 	}
 	r.waitForValueRepair()
 	r.load.WaitForWrites(progressWrites)
@@ -236,6 +239,13 @@ func (r *run) acceptDisksIfRequired() {
 	for _, current := range r.targets {
 		status := r.cluster.ReadStatus(current.Member)
 		if current.mayBeOld && status.DiskStatus != "stale" && status.DiskStatus != "verified" {
+			if current.mayBeForeign && status.Recovery == "accept_unverified" {
+				// A foreign copy does not complete the quorum, and must not be accepted.
+				r.recordStep("wipe the old copy", current.Name)
+				r.stop(current)
+				harness.RequireNoError(r.t, current.Wipe())
+				current.mayBeOld, current.mayBeForeign = false, false
+			}
 			return
 		}
 		if current.wasDamaged && status.DiskStatus == "stale" {

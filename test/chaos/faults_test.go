@@ -122,7 +122,7 @@ func (r *run) injectFault(current *target) {
 		r.stop(current)
 		if r.random.IntN(2) == 0 && !current.wasDamaged && !r.replacement.isJoining(current) {
 			r.cluster.CopyData(current.Member)
-			current.hasCopy = true
+			current.hasCopy, current.isCopyOutdated = true, current.wasRebooted
 		}
 	case choice < 19:
 		r.terminate(current)
@@ -147,12 +147,14 @@ func (r *run) injectFault(current *target) {
 
 // terminate kills the member if its graceful stop takes longer than controlTimeout.
 func (r *run) terminate(current *target) {
+	current.isCopyOutdated = true
 	r.recordStep("terminate", current.Name)
 	_ = current.Terminate(controlTimeout)
 	r.stop(current)
 }
 
 func (r *run) reboot(current *target) {
+	current.isCopyOutdated = true
 	r.stop(current)
 	r.cluster.DeleteMarkers(current.Member)
 	current.wasRebooted = true
@@ -220,7 +222,7 @@ func (r *run) damageDisk(current *target) {
 	case choice == 1 && current == r.damageable[0] && current.hasCopy:
 		r.recordStep("rollback", current.Name)
 		r.cluster.RollBackData(current.Member)
-		current.mayBeOld = true
+		current.mayBeOld, current.mayBeForeign = true, current.isCopyOutdated
 	case choice == 2 && current == r.damageable[0] && !wasDamaged:
 		// Damage to the last write looks like a torn tail, so the disk may be old.
 		maps.DeleteFunc(files, func(_ string, size int64) bool { return size == 0 })
@@ -235,6 +237,7 @@ func (r *run) damageDisk(current *target) {
 		r.recordStep("wipe", current.Name)
 		harness.RequireNoError(r.t, current.Wipe())
 	}
+	current.isCopyOutdated = true
 	if r.random.IntN(2) == 0 {
 		r.recordStep("reboot", current.Name)
 		r.reboot(current)
@@ -265,7 +268,7 @@ func (r *run) injectDuringCatchUp() {
 	r.recordStep("wipe", receiver.Name)
 	r.stop(receiver)
 	harness.RequireNoError(r.t, receiver.Wipe())
-	receiver.wasDamaged = true
+	receiver.wasDamaged, receiver.isCopyOutdated = true, true
 	r.heal(receiver)
 	if wait.Until(r.t.Context(), controlTimeout, "a transfer begins", func() bool { return r.cluster.ReadStatus(receiver.Member).CatchUp != "" }) == nil {
 		r.recordStep("catch-up", receiver.Name)
