@@ -15,19 +15,14 @@ import (
 func (h *Hub) demoteWatchersOf(key []byte, revision int64) (hadWatchers bool) {
 	buckets := h.live.appendMatches(nil, key)
 	for _, id := range buckets {
-		for row := h.buckets.get(id).head; row != 0; {
-			w := h.getWatcher(row)
-			s := h.streams[w.streamIndex]
-			row = w.next
-			s.mutex.Lock()
+		h.visitLiveWatchers(id, func(s *Stream, w *watcher) {
 			if s.isFinished {
 				h.removeLive(w)
 				w.state = stateEnded
 			} else {
 				s.demote(w, revision)
 			}
-			s.mutex.Unlock()
-		}
+		})
 	}
 	return len(buckets) > 0
 }

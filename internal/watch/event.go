@@ -80,10 +80,10 @@ func (b *eventBatch) reset(h *Hub, events []*mvccpb.Event) {
 	clear(b.encoded)
 }
 
-// getEncoded returns the event at eventIndex in the form that w gets.
-func (b *eventBatch) getEncoded(h *Hub, eventIndex int, w *watcher) *sharedEvent {
+// getEncoded returns the event at eventIndex in the form that filter selects.
+func (b *eventBatch) getEncoded(h *Hub, eventIndex int, filter *eventFilter) *sharedEvent {
 	event, slot := b.events[eventIndex], &b.encoded[2*eventIndex]
-	if event.PrevKv != nil && w.includesPrevious(event) {
+	if event.PrevKv != nil && filter.includesPrevious(event) {
 		slot = &b.encoded[2*eventIndex+1]
 	} else if *slot == nil {
 		b.withoutPrevious.Type, b.withoutPrevious.Kv = event.Type, event.Kv

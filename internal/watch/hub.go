@@ -115,6 +115,8 @@ type Hub struct {
 	// streams is nil at freeStreamIndexes.
 	streams           []*Stream
 	freeStreamIndexes fifo[uint32]
+	// retainedRevisions has the first revision of each deferred scan, in order.
+	retainedRevisions []int64
 	// Scratch space of a dispatch step.
 	storage        stepStorage
 	matches        []match
@@ -171,11 +173,14 @@ func (h *Hub) Dispatch() bool {
 		h.advanceRevision(to)
 		return true
 	}
-	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
+	selector := liveSelector{hub: h}
+	query := h.buildQuery(&h.storage, selector.selectKey, from, to)
 	// A compaction that follows a write at once must not cancel a live watcher.
 	query.IncludesCompacted = true
 	events, next, err := h.config.Source.ReadChanges(query)
 	switch {
+	case err == nil && len(selector.deferredBuckets) > 0:
+		h.dispatchLargeRevision(historyPage{events: events, nextRevision: next}, selector.deferredBuckets)
 	case err == nil:
 		h.advanceRevision(h.dispatchPage(historyPage{events: events, nextRevision: next}) - 1)
 	case errors.Is(err, mvcc.ErrHistoryUnavailable), errors.Is(err, rpctypes.ErrGRPCCompacted):
@@ -273,7 +278,7 @@ func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, unpacedPriori
 			priority = unpacedPriority
 		}
 		if !isFull {
-			s.enqueueEvent(w, batch.getEncoded(s.hub, eventIndex, w))
+			s.enqueueEvent(w, batch.getEncoded(s.hub, eventIndex, &w.eventFilter))
 		} else if w.state == stateLive {
 			s.demote(w, batch.events[eventIndex].Kv.ModRevision)
 		}
@@ -287,6 +292,6 @@ func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, unpacedPriori
 // advanceRevision publishes the end of a step. The caller holds mutex.
 func (h *Hub) advanceRevision(revision int64) {
 	h.revision.Store(revision)
-	h.config.Source.RetainHistory(revision + 1)
+	h.retainHistory()
 	h.answerProgressWaiters()
 }

@@ -97,3 +97,15 @@ func (h *Hub) removeLive(w *watcher) {
 		h.live.remove(w.bucket)
 	}
 }
+
+// visitLiveWatchers calls visit, which may remove w, under the lock of s. The caller holds mutex.
+func (h *Hub) visitLiveWatchers(id bucketID, visit func(s *Stream, w *watcher)) {
+	for row := h.buckets.get(id).head; row != 0; {
+		w := h.getWatcher(row)
+		s := h.streams[w.streamIndex]
+		row = w.next
+		s.mutex.Lock()
+		visit(s, w)
+		s.mutex.Unlock()
+	}
+}

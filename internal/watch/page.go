@@ -13,6 +13,9 @@ import (
 	"steadykv/internal/mvcc"
 )
 
+// maxLockedEncodings bounds the events that replay encodes under a stream's lock, for which the dispatcher may wait.
+const maxLockedEncodings = 64
+
 // historyPage is the answer to one read of history.
 type historyPage struct {
 	events       []*mvccpb.Event
@@ -32,10 +35,11 @@ type stepStorage struct {
 var stepStorages = sync.Pool{New: func() any { return new(stepStorage) }}
 
 // readLocal returns a page that is valid until the next use of storage.
-func (h *Hub) readLocal(storage *stepStorage, selection *index, ranges []keyrange.Range, from, to int64) (historyPage, error) {
-	query := h.buildQuery(storage, selection.selectKey, from, to)
+func (c *scan) readLocal(storage *stepStorage, ranges []keyrange.Range, to int64) (historyPage, error) {
+	h, from := c.hub, c.cursor
+	query := h.buildQuery(storage, c.index.selectKey, from, to)
 	var lost lostValues
-	query.Ranges, query.OnLostValue = ranges, lost.add
+	query.Ranges, query.OnLostValue, query.IncludesCompacted = ranges, lost.add, c.retainsHistory
 	events, next, err := h.config.Source.ReadChanges(query)
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		if compactRevision := h.config.Source.CompactRevision(); from < compactRevision {
@@ -52,7 +56,7 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 	// Replay never passes the dispatcher, so Hub.revision is valid as progress.
 	if liveRevision := h.revision.Load(); c.readerCount > 0 && c.cursor <= liveRevision {
 		to := min(liveRevision, endRevision-1)
-		page, err := h.readLocal(storage, &c.index, c.listRanges(), c.cursor, to)
+		page, err := c.readLocal(storage, c.listRanges(), to)
 		if mvcc.IsLocalFailure(err) && h.config.FetchRemote != nil {
 			localErr := err
 			if page, err = c.readRemote(ctx, to); err != nil {
@@ -78,7 +82,7 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 	defer h.mutex.Unlock()
 	to := h.revision.Load()
 	if c.cursor <= to && to-c.cursor < maxLockedLag {
-		if page, err := h.readLocal(storage, &c.index, c.listRanges(), c.cursor, to); err == nil {
+		if page, err := c.readLocal(storage, c.listRanges(), to); err == nil {
 			c.enqueuePage(storage, page)
 		}
 	}
@@ -161,6 +165,9 @@ func (r *reader) enqueueEvents(batch *eventBatch, page *historyPage, eventIndexe
 		r.nextRevision = max(r.nextRevision, page.nextRevision)
 		return true
 	}
+	if len(eventIndexes) > maxLockedEncodings {
+		r.encodeEvents(batch, eventIndexes)
+	}
 	return r.updateWatcher(func(s *Stream, w *watcher) bool {
 		if !s.admitPage(w) {
 			return false
@@ -168,7 +175,7 @@ func (r *reader) enqueueEvents(batch *eventBatch, page *historyPage, eventIndexe
 		eventIndexes, lostValue := page.trimAtLostValue(w, eventIndexes)
 		for _, i := range eventIndexes {
 			if w.accepts(page.events[i]) {
-				s.enqueueEvent(w, batch.getEncoded(s.hub, int(i), w))
+				s.enqueueEvent(w, batch.getEncoded(s.hub, int(i), &w.eventFilter))
 			}
 		}
 		if s.publishQueue(wakeGrouped); lostValue != nil {
@@ -178,4 +185,18 @@ func (r *reader) enqueueEvents(batch *eventBatch, page *historyPage, eventIndexe
 		r.nextRevision, w.nextRevision = page.nextRevision, page.nextRevision
 		return true
 	})
+}
+
+// encodeEvents encodes the reader's events without a lock.
+func (r *reader) encodeEvents(batch *eventBatch, eventIndexes []int32) {
+	var filter eventFilter
+	isLagging := r.updateWatcher(func(_ *Stream, w *watcher) bool {
+		filter = w.eventFilter
+		return true
+	})
+	for _, i := range eventIndexes {
+		if isLagging && filter.accepts(batch.events[i]) {
+			batch.getEncoded(r.stream.hub, int(i), &filter)
+		}
+	}
 }

@@ -131,7 +131,7 @@ func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
 	if len(request.ranges) == 0 {
 		selection.addReader(keyrange.Range{End: []byte(unboundedEnd)}, reader{needsPrevious: request.needsPrevious})
 	}
-	page, err := h.readLocal(storage, &selection.index, request.ranges, request.from, min(request.to, revision))
+	page, err := selection.readLocal(storage, request.ranges, min(request.to, revision))
 	if page.lost != nil {
 		err = mvcc.ErrDamaged
 	}

@@ -31,6 +31,7 @@ const (
 	stepSweep
 	stepRoundRobin
 	stepRetry
+	stepDeferred
 	stepKindCount
 )
 
@@ -61,6 +62,8 @@ func (q *replayQueue) hasStreams() bool {
 	return q.streams.getLength() > 0
 }
 
+func (h *Hub) requestReplay() { wait.Notify(h.replayNeeded) }
+
 // RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.
 // One step runs at a time unless it blocks, so that replay takes about one processor
 // and leaves the others, and the store's lock, to the applier.
@@ -69,7 +72,7 @@ func (h *Hub) RunReplay(ctx context.Context) {
 	semaphore := make(chan struct{}, 1)
 	admitNextWorker := func() {
 		<-semaphore
-		wait.Notify(h.replayNeeded)
+		h.requestReplay()
 	}
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
@@ -137,10 +140,13 @@ func (h *Hub) runScanStep(ctx context.Context, storage *stepStorage, kind stepKi
 	if c == nil {
 		return false, nil
 	}
+	if kind == stepDeferred {
+		return true, c.replayDeferred(ctx, storage)
+	}
 	// A page is read only if some reader can take it.
 	c.trimReaders(func(r *reader) bool { return r.updateWatcher((*Stream).admitPage) })
 	if err = c.readPage(ctx, storage, endRevision, int64(h.config.MaxStepChanges)); err != nil {
-		h.scans.addFailed(c.isolateFailure(err))
+		h.scans.addSeparate(stepRetry, c.isolateFailure(err))
 	} else {
 		h.scans.returnScan(c, kind)
 	}
@@ -154,7 +160,7 @@ func (s *Stream) moveWaiting(batch *scan, maxCount int) (count int) {
 	for ; count < maxCount && s.waiting.getLength() > 0 && s.hasReplayRoom(); count++ {
 		reference := s.waiting.pop()
 		if w := s.resolveLagging(reference); w != nil {
-			batch.addReader(s.hub.buckets.getRange(w.bucket), reader{s, reference, w.nextRevision, w.needsPrevious})
+			batch.addReader(s.hub.buckets.getRange(w.bucket), s.makeReader(w))
 		}
 	}
 	if s.waiting.getLength() == 0 {
@@ -183,7 +189,7 @@ func (s *Stream) scheduleReplay() {
 	if s.waiting.getLength() > 0 && !s.isReplayScheduled && !s.isFinished && s.hasReplayRoom() {
 		s.isReplayScheduled = true
 		s.hub.replays.push(s)
-		wait.Notify(s.hub.replayNeeded)
+		s.hub.requestReplay()
 	}
 }
 
@@ -206,19 +212,23 @@ func (s *Stream) addWaiting(w *watcher) {
 	s.scheduleReplay()
 }
 
-// addLagging passes w, which is in no index, to the replay. The caller holds mutex.
-func (s *Stream) addLagging(w *watcher) {
+func (s *Stream) markLagging(w *watcher) {
 	w.state = stateLagging
 	s.addLaggingCount(1)
-	s.addWaiting(w)
 }
 
-// demote makes the live watcher w lag from revision on. It requires both locks.
-func (s *Stream) demote(w *watcher, revision int64) {
+// beginLag makes the live watcher w lag from revision on. It requires both locks.
+func (s *Stream) beginLag(w *watcher, revision int64) {
 	s.hub.removeLive(w)
 	s.hub.demotionCount.Add(1)
 	w.nextRevision = max(w.nextRevision, revision)
-	s.addLagging(w)
+	s.markLagging(w)
+}
+
+// demote is beginLag for a watcher that then waits for a batch.
+func (s *Stream) demote(w *watcher, revision int64) {
+	s.beginLag(w, revision)
+	s.addWaiting(w)
 }
 
 // demoteAll makes the watchers lag that need a revision in [from, to], which the

@@ -20,6 +20,10 @@ type reader struct {
 	needsPrevious bool
 }
 
+func (s *Stream) makeReader(w *watcher) reader {
+	return reader{s, s.hub.makeReference(w), w.nextRevision, w.needsPrevious}
+}
+
 // group holds the readers of one range.
 type group struct {
 	bucket  bucketID
@@ -38,6 +42,8 @@ type scan struct {
 	readerCount int
 	// cursor is the next revision to read.
 	cursor int64
+	// retainsHistory is true for a deferred scan, which may read below the compact revision.
+	retainsHistory bool
 }
 
 func (h *Hub) newScan(cursor int64) *scan {

@@ -52,7 +52,7 @@ func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplet
 	// On a busy member, the dispatcher advances by several pages during the seeks.
 	for i := 0; i < maxPagesAfterSeek && c.readerCount > 0; i++ {
 		if err := c.readPage(ctx, storage, math.MaxInt64, int64(maxPagesAfterSeek*h.config.MaxStepChanges)); err != nil {
-			h.scans.addFailed(c.isolateFailure(err))
+			h.scans.addSeparate(stepRetry, c.isolateFailure(err))
 			return false, err
 		}
 	}

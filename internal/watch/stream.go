@@ -147,7 +147,8 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		h.insertLive(w, keys)
 	} else {
 		w.bucket = h.buckets.create(keys)
-		s.addLagging(w)
+		s.markLagging(w)
+		s.addWaiting(w)
 	}
 	if w.startRevision > 0 && w.startRevision < compactRevision {
 		s.endCompacted(w, compactRevision)

@@ -24,11 +24,8 @@ type watcherID uint32
 // watcher is one watch. It has no pointers. Stream.mutex guards it, and a live
 // watcher's state, nextRevision and bucket change only under Hub.mutex as well.
 type watcher struct {
-	id            int64
-	startRevision int64 // as requested
-	// nextRevision is a lower bound: earlier events are queued already or are not
-	// part of the watch. Queuing an event does not advance it.
-	nextRevision int64
+	eventFilter
+	id int64
 	// lastSequence is the queue sequence number of the last response with events.
 	lastSequence uint64
 	// lastRevision is the revision of the last queued event, or 0.
@@ -42,9 +39,17 @@ type watcher struct {
 	// nextInSlot links a chain of the watcherSet.
 	nextInSlot watcherID
 
-	state                                        watcherState
-	needsPrevious, allowsFragments, notifiesIdle bool
-	skipsPuts, skipsDeletes, hasEvents           bool
+	state                                    watcherState
+	allowsFragments, notifiesIdle, hasEvents bool
+}
+
+// eventFilter selects the events of a watcher among those of its range.
+type eventFilter struct {
+	startRevision int64 // as requested
+	// nextRevision is a lower bound: earlier events are queued already or are not
+	// part of the watch. Queuing an event does not advance it.
+	nextRevision                           int64
+	needsPrevious, skipsPuts, skipsDeletes bool
 	// startsAtCompaction means that startRevision was the compact revision at creation.
 	startsAtCompaction bool
 }
@@ -80,10 +85,12 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 	row := s.hub.watchers.allocate()
 	w := s.hub.getWatcher(row)
 	*w = watcher{
-		row: row, streamIndex: s.hubIndex, id: id, startRevision: request.StartRevision, nextRevision: request.StartRevision,
-		needsPrevious: request.PrevKv, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify,
-		skipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
-		skipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+		row: row, streamIndex: s.hubIndex, id: id, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify,
+		eventFilter: eventFilter{
+			startRevision: request.StartRevision, nextRevision: request.StartRevision, needsPrevious: request.PrevKv,
+			skipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
+			skipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+		},
 	}
 	return w
 }
@@ -100,15 +107,15 @@ func (s *Stream) releaseWatcher(w *watcher) {
 // includesPrevious reports whether event is sent with its PrevKv. As in etcd, a new
 // watch does not get the compacted value that a PUT replaced, which Kubernetes'
 // storage tests require. A DELETE has no other value, and always includes it.
-func (w *watcher) includesPrevious(event *mvccpb.Event) bool {
-	return w.needsPrevious && (!w.startsAtCompaction || event.Type == mvccpb.Event_DELETE || event.Kv.ModRevision != w.startRevision)
+func (f *eventFilter) includesPrevious(event *mvccpb.Event) bool {
+	return f.needsPrevious && (!f.startsAtCompaction || event.Type == mvccpb.Event_DELETE || event.Kv.ModRevision != f.startRevision)
 }
 
-func (w *watcher) accepts(event *mvccpb.Event) bool {
+func (f *eventFilter) accepts(event *mvccpb.Event) bool {
 	if event.Type == mvccpb.Event_DELETE {
-		return !w.skipsDeletes && event.Kv.ModRevision >= w.nextRevision
+		return !f.skipsDeletes && event.Kv.ModRevision >= f.nextRevision
 	}
-	return !w.skipsPuts && event.Kv.ModRevision >= w.nextRevision
+	return !f.skipsPuts && event.Kv.ModRevision >= f.nextRevision
 }
 
 const (
