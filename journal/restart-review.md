@@ -11,6 +11,7 @@ procedure is done twice, what if a member returns much later, and what if a flag
 | One cold copy was restored twice, and a member missed the second restore. The skipped terms were random, so that member could have the higher term. It won the election, and a member of the serving majority stopped. | No test lost writes twice. | Such an election uses at least the Unix time in microseconds as its term. |
 | With one of three disks hung, a clean reboot of another member needed the operator. The hung member answered the stop's poll, so no token was taken. | Absent members were always killed. | A stalled disk does not count toward the majority that makes a token unnecessary. |
 | With `--election-timeout=5000`, a clean stop took no token: it waited that long for the dead peer, and a stop ends after 5 s. | Only the default timeout was used, and the simulator does not limit a stop. | The poll waits at most 400 ms. |
+| An old copy of a removed member started beside the wiped one of its two voters. Its status named the operator's command, after which it led without the later writes. | It occurred in one of 10,000 random seeds. | An empty disk votes for no member that its configuration lists as removed. |
 | On long lossy links an abandoned lease did not expire, although the cluster served. The leader polled over TCP, which then delivers in bursts, and each silence cancelled the time before it. | Long links were tested without loss, and 20 ms heartbeats hid it. | The leader polls with heartbeats, which are datagrams. |
 
 Time from a grant's response until a client saw the expiry of the 5 s lease. Three members, `--heartbeat-interval=100`,

@@ -195,7 +195,8 @@ func (c *Core) compareLogs(request *Message) int {
 // nothing, and a stale member's vote matters only to hasTwoVoterQuorum.
 func (c *Core) isAcceptableCandidate(request *Message) bool {
 	if c.trust.status == DiskStale && !c.trust.isAccepted {
-		return request.Flags.has(FlagTwoVoters)
+		// An empty disk cannot prove a removal to the candidate, but need not elect it.
+		return request.Flags.has(FlagTwoVoters) && !c.members.getLatest().IsRemoved(request.From)
 	}
 	return c.compareLogs(request) >= 0
 }

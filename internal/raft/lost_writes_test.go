@@ -84,3 +84,24 @@ func TestSecondRestoreOfColdCopySupersedesFirst(t *testing.T) {
 		c.expectStopWithLostWrites(missed)
 	}
 }
+
+// The copy dates from a time when its member and the wiped one were the two voters.
+func TestEmptyDiskDoesNotElectOldCopyOfRemovedMember(t *testing.T) {
+	c, wiped := newRunningCluster(t, 2, 1, Config{})
+	restore, removed := c.copyDisks(), c.getOtherNodes(wiped)[0]
+	current := c.addMember(true)
+	c.start(current)
+	c.waitUntilPromoted(current)
+	c.expectChange(ChangePromote, Member{ID: current.id}, nil)
+	c.expectChange(ChangeRemove, Member{ID: removed.id}, nil)
+	c.commitCommand()
+	wiped.initialConfiguration = wiped.core.members.getLatest()
+	c.cutPower(c.nodes...)
+	c.wipe(wiped)
+	restore(removed)
+	c.runFor(time.Second)
+	c.start(wiped, removed)
+	c.expectNoLeader()
+	removed.core.AcceptUnverifiedDisks()
+	c.expectNoLeader()
+}
