@@ -150,28 +150,3 @@ func TestTableCloneIsIndependentAndRoundTrips(t *testing.T) {
 		t.Fatalf("decoded %d leases with error %v, expected the %d of the clone and its hash", table.Len(), err, len(expected))
 	}
 }
-
-func BenchmarkKeeper(b *testing.B) {
-	leases := make([]Lease, 200_000)
-	for index := range leases {
-		leases[index] = Lease{ID: int64(index + 1), TTL: 30}
-	}
-	var keeper Keeper
-	var now time.Duration
-	for _, operation := range []struct {
-		name string
-		run  func()
-	}{
-		{"Restart", func() { keeper.Restart(now, leases) }},
-		{"StartTerm", func() { keeper.StartTerm(now) }},
-		{"Renew", func() { keeper.Renew(now, int64(now)*7919%200_000+1) }},
-	} {
-		b.Run(operation.name, func(b *testing.B) {
-			keeper.Restart(now, leases)
-			for b.Loop() {
-				now++
-				operation.run()
-			}
-		})
-	}
-}

@@ -17,10 +17,16 @@ type existenceChange struct {
 }
 
 // existenceLog has every create and delete above floor, in order. Elements are
-// never overwritten, so a reader can keep a slice of it while it yields.
+// never overwritten, so a reader can keep a copy of it while it yields.
 type existenceLog struct {
-	changes []existenceChange
-	floor   int64
+	// chunks have equal lengths. Their first length elements are in use.
+	chunks [][]existenceChange
+	length int
+	floor  int64
+}
+
+func (l *existenceLog) getChange(index int) *existenceChange {
+	return &l.chunks[index/len(l.chunks[0])][index%len(l.chunks[0])]
 }
 
 // logExistence records version, a change by the applier, unless it is an update.
@@ -28,11 +34,15 @@ func (s *Store) logExistence(version *versionRecord) {
 	if version.version > 1 {
 		return
 	}
-	log := &s.existenceLog
-	if len(log.changes) >= maxLoggedBatches*s.config.BatchKeys {
-		log.floor, log.changes = log.changes[0].revision, log.changes[1:]
+	log, chunkLength := &s.existenceLog, s.config.BatchKeys
+	if log.length == maxLoggedBatches*chunkLength {
+		*log = existenceLog{log.chunks[1:], log.length - chunkLength, log.getChange(chunkLength - 1).revision}
 	}
-	log.changes = append(log.changes, existenceChange{version.modRevision, version.keyID, int32(2*version.version - 1)})
+	if log.length == len(log.chunks)*chunkLength {
+		log.chunks = append(log.chunks, make([]existenceChange, chunkLength))
+	}
+	*log.getChange(log.length) = existenceChange{version.modRevision, version.keyID, int32(2*version.version - 1)}
+	log.length++
 }
 
 // countLatest counts the keys in a range whose latest version is live.
@@ -51,11 +61,11 @@ func (x *session) countLatest(keys keyrange.Range) int64 {
 func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, err error) {
 	if log := x.existenceLog; !keys.IsSingleKey() && revision >= log.floor {
 		count = x.countLatest(keys)
-		later := log.changes[sort.Search(len(log.changes), func(i int) bool { return log.changes[i].revision > revision }):]
-		if int64(len(later)) <= 2*count+minBatchWork {
-			for i := 0; i < len(later) && err == nil; i++ {
-				if keys.Contains(x.getKey(later[i].keyID)) {
-					count -= int64(later[i].delta)
+		firstLater := sort.Search(log.length, func(i int) bool { return log.getChange(i).revision > revision })
+		if int64(log.length-firstLater) <= 2*count+minBatchWork {
+			for i := firstLater; i < log.length && err == nil; i++ {
+				if change := log.getChange(i); keys.Contains(x.getKey(change.keyID)) {
+					count -= int64(change.delta)
 				}
 				err = x.yieldIfDue()
 			}

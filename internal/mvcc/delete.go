@@ -16,7 +16,7 @@ func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previo
 	if needsPrevious {
 		previousItems = make([]item, 0, count)
 	}
-	t.reserveDeletes(int(count))
+	t.recentValues.Grow(int(count))
 	err = t.yieldIfDue()
 	for remainingCount := count; remainingCount > 0 && err == nil; remainingCount -= deleteGroupKeys {
 		group := buffer[:min(remainingCount, deleteGroupKeys)]
@@ -45,7 +45,7 @@ func (s *Store) DeleteLeaseKeys(leaseID int64) int {
 	if err != nil || len(keyIDs) == 0 {
 		return 0
 	}
-	x.reserveDeletes(len(keyIDs))
+	x.recentValues.Grow(len(keyIDs))
 	for group := range slices.Chunk(keyIDs, deleteGroupKeys) {
 		x.prefetchDeletes(group)
 		for _, keyID := range group {
@@ -83,12 +83,6 @@ func (s *Store) beginRevocation(leaseID int64) (x session, keyIDs []uint32, err 
 		}
 	})
 	return x, keyIDs, err
-}
-
-// reserveDeletes grows the queues that count calls of deleteKey append to, at most once.
-func (s *Store) reserveDeletes(count int) {
-	s.existenceLog.changes = slices.Grow(s.existenceLog.changes, count)
-	s.recentValues.Grow(count)
 }
 
 // deleteKey adds a tombstone to a live key, which the caller detaches from its lease. Only
