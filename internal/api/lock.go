@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,32 +120,51 @@ func (c lockCall) getLeader(request lockMessage) error {
 	return c.send(convertMessage(response.Header), convertMessage(response.Kvs[0]))
 }
 
-// observe reads the leader at each revision that changes a contender, and sends it if it differs.
+// observe sends each leader and each of its proclamations. It watches only the leader's
+// key, so a proclamation costs no read, and other contenders cost nothing.
 func (c lockCall) observe(request lockMessage) error {
 	query := newContenderRange(request.getField("name").Bytes(), pb.RangeRequest_ASCEND)
 	var sentRevision int64
-	sendLeader := func(revision int64) (currentRevision int64, err error) {
-		query.Revision = revision
-		response, err := pb.NewKVClient(c.conn).Range(c.ctx, query)
-		if err == nil && len(response.Kvs) > 0 && response.Kvs[0].ModRevision != sentRevision {
-			sentRevision = response.Kvs[0].ModRevision
-			err = c.send(convertMessage(response.Header), convertMessage(response.Kvs[0]))
+	sendLeader := func(header *pb.ResponseHeader, leader *mvccpb.KeyValue) error {
+		if leader.ModRevision == sentRevision {
+			return nil
 		}
-		return response.GetHeader().GetRevision(), err
+		sentRevision, header.Revision = leader.ModRevision, max(header.Revision, leader.ModRevision)
+		return c.send(convertMessage(header), convertMessage(leader))
 	}
 	for {
-		revision, err := sendLeader(0)
-		if err == nil {
-			err = c.watchKeys(query.Key, query.RangeEnd, revision+1, func(event *mvccpb.Event) (bool, error) {
-				_, err := sendLeader(event.Kv.ModRevision)
-				return false, err
-			})
-		}
-		// After a compaction only the current leader is known.
-		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		var err error
+		if query.Revision, err = c.followLeader(query, sendLeader); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			// After a compaction only the current leader is known.
+			query.Revision = 0
+		} else if err != nil {
 			return err
 		}
 	}
+}
+
+// followLeader passes the key that query selects, and each update of it, to sendLeader. It
+// returns the revision at which that key was deleted or, without one, a contender appeared.
+func (c lockCall) followLeader(query *pb.RangeRequest, sendLeader func(*pb.ResponseHeader, *mvccpb.KeyValue) error) (endRevision int64, err error) {
+	response, err := pb.NewKVClient(c.conn).Range(c.ctx, query)
+	if err != nil {
+		return 0, err
+	}
+	key, end, hasLeader := query.Key, query.RangeEnd, len(response.Kvs) > 0
+	if hasLeader {
+		key, end = response.Kvs[0].Key, nil
+		if err := sendLeader(response.Header, response.Kvs[0]); err != nil {
+			return 0, err
+		}
+	}
+	err = c.watchKeys(key, end, cmp.Or(query.Revision, response.Header.Revision)+1, func(event *mvccpb.Event) (bool, error) {
+		if hasLeader && event.Type == mvccpb.Event_PUT {
+			return false, sendLeader(response.Header, event.Kv)
+		}
+		endRevision = event.Kv.ModRevision
+		return true, nil
+	})
+	return endRevision, err
 }
 
 // acquire creates the caller's key, or updates its value, and waits until no
