@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,11 @@ func List() []Operation {
 		{"reconnect", "connections", "close all, then the same as connect", 100, 40_000, prepareReconnections},
 		{"event-delete", "keys of 500 bytes", "one DeleteRange", eventsPerLease, 1_000_000, prepareEventDelete},
 		{"event-revoke", "keys of 500 bytes", "the revocation of their one lease", eventsPerLease, 1_000_000, prepareEventRevocation},
+		{"observe", "observers and contenders", "one Proclaim, delivered to all", 500, 5000, prepareProclamation},
+		{"resign", "observers and contenders", "one Resign, and the next leader delivered to all", 500, 5000, prepareResignation},
+		{"lock", "waiters", "all call Lock at once, then 100 unlock in turn", 500, 5000, prepareLockWaiters},
+		{"login-rolling", "users", "longest delay of a renewal in a rolling restart", 300, 3000, prepareLoginWave(restartInTurn)},
+		{"login-restart", "users", "the same when all members are killed and started", 300, 3000, prepareLoginWave(restartAll)},
 		// Last, because expiries that outlast the trial would disturb the next ones.
 		{"lease-expiry", "leases", "longest delay from the end of a TTL to the delete event", 1, 40_000, prepareLeaseExpiry},
 		{"event-expiry", "keys of 500 bytes", "the same for leases of 1,000 keys, after a leader change", eventsPerLease, 1_000_000, prepareEventExpiry},
@@ -126,11 +132,16 @@ type trial struct {
 	generator    *load.Generator
 	clients      []*clientv3.Client
 	agentCommand []string
+	target       scenario.Target
+	// suiteContext is not bounded by operationTimeout.
+	suiteContext context.Context
 	size         int
 	// prefix is empty at the start of the trial and deleted at its end.
 	prefix string
 	// finalizers run after the measurement, to check and to clean up.
 	finalizers []func(context.Context) error
+	// background is set by an operation that has a cluster and a background load of its own.
+	background *load.Result
 }
 
 func (t *trial) getClient(index int) *clientv3.Client { return t.clients[index%len(t.clients)] }
@@ -170,9 +181,12 @@ func (s Suite) Run(ctx context.Context, target scenario.Target, onResult func(Re
 		}
 		for _, operation := range s.Operations {
 			for _, size := range slices.Compact([]int{operation.smallSize, max(load.ScaleCount(operation.largeSize, s.Scale), operation.smallSize)}) {
-				t := &trial{generator: generator, clients: clients, agentCommand: s.AgentCommand, size: size, prefix: target.Load.Prefix + "scratch/"}
+				t := &trial{generator: generator, clients: clients, agentCommand: s.AgentCommand, target: target, suiteContext: ctx, size: size, prefix: target.Load.Prefix + "scratch/"}
 				result := Result{Server: target.Label, Operation: operation.Name, Unit: operation.Unit}
-				if err := runTrial(ctx, operation, t, &result); err != nil {
+				if err := runTrial(ctx, operation, t, &result); errors.Is(err, errNeedsLocalCluster) {
+					generator.Logf("%s is skipped: %v", operation.Name, err)
+					continue
+				} else if err != nil {
 					result.Time, result.Error = latency.Failed, err.Error()
 					trialErrors = errors.Join(trialErrors, fmt.Errorf("%s with %d %s: %w", operation.Name, t.size, operation.Unit, err))
 				}
@@ -211,6 +225,7 @@ func runTrial(ctx context.Context, operation Operation, t *trial, result *Result
 		return nil
 	}
 	result.Background, err = t.generator.RunPhase(ctx, phase)
+	result.Background = cmp.Or(t.background, result.Background)
 	return errors.Join(runErr, err)
 }
 
