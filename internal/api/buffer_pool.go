@@ -3,6 +3,8 @@ package api
 import (
 	"math/bits"
 	"sync"
+
+	"steadykv/internal/pool"
 )
 
 // Pooled buffers have a capacity from 1<<minBufferExponent to 1<<maxBufferExponent bytes.
@@ -34,6 +36,7 @@ func (p *bufferPool) Get(length int) *[]byte {
 }
 
 func (p *bufferPool) Put(buffer *[]byte) {
+	pool.Poison(*buffer)
 	if capacity := cap(*buffer); capacity >= 1<<minBufferExponent && capacity <= 1<<maxBufferExponent {
 		p.classes[bits.Len(uint(capacity))-1].Put(buffer)
 	}

@@ -29,10 +29,6 @@ func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyVa
 	return s.convertItemsInto(nil, items, includeValues, nil)
 }
 
-func (s *Store) convertItems(items []item, includeValues bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) ([]*mvccpb.KeyValue, error) {
-	return s.convertItemsInto(nil, items, includeValues, onLostValue)
-}
-
 // convertItemsInto is makeKeyValues in the memory of scratch, with the option ChangeQuery.OnLostValue.
 func (s *Store) convertItemsInto(scratch *Scratch, items []item, includeValues bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) ([]*mvccpb.KeyValue, error) {
 	if len(items) == 0 {
