@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,6 +24,8 @@ type authorizer struct {
 	server    *Server
 	tokens    *auth.Tokens
 	passwords *auth.Passwords
+	// queuedLoginCount counts the calls in verifyPassword.
+	queuedLoginCount atomic.Int64
 }
 
 func newAuthorizer(server *Server) (*authorizer, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -54,27 +53,6 @@ func (s authService) hashPassword(ctx context.Context, password, hashedPassword 
 		return nil, rpctypes.ErrGRPCInvalidAuthMgmt
 	}
 	return hash, nil
-}
-
-func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.server.member.WaitLinearizable(ctx); err != nil {
-		return nil, err
-	}
-	checked := s.loadState()
-	if !checked.IsEnabled() {
-		return nil, rpctypes.ErrGRPCAuthNotEnabled
-	}
-	if err := s.passwords.Verify(ctx, checked.GetUser(request.Name), request.Password); err != nil {
-		return nil, err
-	}
-	if s.tokens.NeedsTokenKey(s.loadState()) {
-		if _, err := s.server.propose(ctx, state.NewTokenKeyCommand(auth.GenerateKey())); err != nil {
-			return nil, err
-		}
-	}
-	// The token has the revision of the checked password, so a concurrent change invalidates it.
-	token, err := s.tokens.Issue(s.loadState(), auth.Identity{Name: request.Name, Revision: checked.Revision()}, time.Now())
-	return &pb.AuthenticateResponse{Header: s.server.newCurrentHeader(), Token: token}, err
 }
 
 func (s authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {

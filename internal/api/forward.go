@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/auth"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 )
@@ -111,7 +112,7 @@ func (f *forwarder) close() {
 func (s *Server) delegateCredentials(ctx context.Context) context.Context {
 	presented, outgoing := s.getCredentials(ctx), metadata.MD{}
 	if presented.Token != "" {
-		outgoing.Set(rpctypes.TokenFieldNameGRPC, presented.Token)
+		outgoing.Set(rpctypes.TokenFieldNameGRPC, auth.RemoveProof(presented.Token))
 	}
 	if presented.CommonName != "" {
 		outgoing.Set(commonNameKey, presented.CommonName)
@@ -129,6 +130,10 @@ func (c *call) forward() error {
 		return err
 	}
 	ctx := c.server.delegateCredentials(c.ctx)
+	if c.method.fullName == pb.Auth_Authenticate_FullMethodName {
+		// The request has the password itself, so the token's login proof reveals nothing more.
+		ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, c.server.getCredentials(c.ctx).Token))
+	}
 	if isClientV3(c.ctx) {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
 	}

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/auth"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/transport"
 	"steadykv/internal/version"
@@ -186,7 +187,7 @@ func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error
 		return err
 	}
 	user := current.GetUser(name)
-	if err := s.authorizer.passwords.Verify(ctx, user, password); err != nil {
+	if err := s.authorizer.passwords.Verify(ctx, user, password, auth.PriorityNew); err != nil {
 		return err
 	}
 	return requirePermission(user.IsRoot())

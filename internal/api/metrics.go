@@ -91,6 +91,8 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 		{"steadykv_client_forwarded_total", "Calls that were proxied to a peer.", prometheus.CounterValue, s.counters.forwarded.Load()},
 		{"steadykv_client_shed_total", "Calls rejected because the in-flight limits were reached.", prometheus.CounterValue, s.counters.shed.Load()},
 		{"steadykv_client_drains_total", "Times that clients were moved away because of packet loss.", prometheus.CounterValue, s.counters.drains.Load()},
+		{"steadykv_auth_bcrypt_comparisons_total", "Logins that ran bcrypt.", prometheus.CounterValue, s.authorizer.passwords.GetComparisonCount()},
+		{"steadykv_auth_queued_logins", "Logins that wait for bcrypt or run it.", prometheus.GaugeValue, uint64(s.authorizer.queuedLoginCount.Load())},
 		{"steadykv_client_connections", "Open gRPC connections.", prometheus.GaugeValue, uint64(s.frontend.CountConnections())},
 		{"steadykv_client_response_bytes", "Responses that are being built or that clients have not read.", prometheus.GaugeValue, uint64(s.responses.small.usedBytes.Load() + s.responses.large.usedBytes.Load())},
 		{"steadykv_client_inflight_requests", "Requests that count against --max-inflight-requests.", prometheus.GaugeValue, uint64(s.inflightRequests.Load())},

@@ -19,11 +19,14 @@ type jwtSigner struct {
 	// privateKey is nil if the member only verifies tokens that are issued elsewhere.
 	privateKey crypto.PrivateKey
 	publicKey  crypto.PublicKey
+	// privateKeyFile is the content of priv-key, and the key of login proofs.
+	privateKeyFile []byte
 }
 
 type jwtClaims struct {
 	Username string `json:"username"`
 	Revision uint64 `json:"revision"`
+	Proof    string `json:"login_proof,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -51,6 +54,7 @@ func newJWTSigner(options string) (*jwtSigner, error) {
 			return nil, fmt.Errorf("option %q: %w", option, err)
 		}
 	}
+	signer.privateKeyFile = privateKeyFile
 	switch signer.method.(type) {
 	case *jwt.SigningMethodHMAC:
 		if len(privateKeyFile) == 0 {
@@ -85,7 +89,7 @@ func loadKeys[Private, Public any](signer *jwtSigner, privateKeyFile, publicKeyF
 		if signer.publicKey == nil {
 			signer.publicKey = signer.privateKey.(crypto.Signer).Public()
 		}
-		if token, err := signer.sign(Identity{}, time.Time{}); err != nil || signer.verify(token, time.Time{}) == nil {
+		if token, err := signer.sign(Identity{}, "", time.Time{}); err != nil || signer.verify(token, time.Time{}) == nil {
 			return errors.New("priv-key does not match pub-key or sign-method")
 		}
 	}
@@ -95,22 +99,23 @@ func loadKeys[Private, Public any](signer *jwtSigner, privateKeyFile, publicKeyF
 	return nil
 }
 
-func (s *jwtSigner) sign(identity Identity, now time.Time) (string, error) {
+func (s *jwtSigner) sign(identity Identity, proof string, now time.Time) (string, error) {
 	if s.privateKey == nil {
 		return "", rpctypes.ErrGRPCNotCapable
 	}
-	claims := jwtClaims{Username: identity.Name, Revision: identity.Revision}
+	claims := jwtClaims{Username: identity.Name, Revision: identity.Revision, Proof: proof}
 	claims.ExpiresAt = jwt.NewNumericDate(now.Add(s.ttl))
 	return jwt.NewWithClaims(s.method, claims).SignedString(s.privateKey)
 }
 
-// verify returns nil unless token is valid at now.
+// verify returns nil unless token is valid at now, or has only expired.
 func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
 	var claims jwtClaims
 	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return s.publicKey, nil },
 		jwt.WithValidMethods([]string{s.method.Alg()}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
-	if err != nil {
+	// The library checks the claims only after the signature.
+	if err != nil && !errors.Is(err, jwt.ErrTokenExpired) {
 		return nil
 	}
-	return &verifiedToken{identity: Identity{Name: claims.Username, Revision: claims.Revision}, expiry: claims.ExpiresAt.Time}
+	return &verifiedToken{identity: Identity{Name: claims.Username, Revision: claims.Revision}, expiry: claims.ExpiresAt.Time, proof: claims.Proof}
 }

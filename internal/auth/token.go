@@ -58,6 +58,8 @@ func GenerateKey() []byte { return []byte(rand.Text()) }
 // on the member that serves the request. It is the URL-safe base64 of:
 //
 //	version byte | user | auth revision uvarint | Unix expiry seconds varint | HMAC-SHA-256 of all that
+//
+// proofSeparator and a login proof may follow that text.
 type Tokens struct {
 	ttl time.Duration
 	jwt *jwtSigner // nil for simple tokens
@@ -67,12 +69,15 @@ type Tokens struct {
 	mutex             sync.Mutex
 	current, previous map[string]*verifiedToken
 	rotationTime      time.Time
+
+	proofs digestTable
 }
 
 type verifiedToken struct {
 	identity Identity
 	expiry   time.Time
 	tokenKey []byte // that signed a simple token
+	proof    string
 }
 
 // NewTokens parses options, the value of --auth-token: "simple", or "jwt" with
@@ -101,17 +106,21 @@ func (t *Tokens) NeedsTokenKey(state *State) bool { return t.jwt == nil && len(s
 // HasFixedExpiry reports whether a token expires even while it is in use.
 func (t *Tokens) HasFixedExpiry() bool { return t.jwt != nil }
 
-// Issue returns a token for identity.
-func (t *Tokens) Issue(state *State, identity Identity, now time.Time) (string, error) {
+// Issue returns a token for identity. proof is "" or a result of ComputeProof.
+func (t *Tokens) Issue(state *State, identity Identity, proof string, now time.Time) (string, error) {
 	if t.jwt != nil {
-		return t.jwt.sign(identity, now)
+		return t.jwt.sign(identity, proof, now)
 	}
 	if t.NeedsTokenKey(state) {
 		return "", rpctypes.ErrGRPCAuthNotEnabled
 	}
 	body := binary.AppendUvarint(wire.AppendString([]byte{simpleTokenVersion}, identity.Name), identity.Revision)
 	body = binary.AppendVarint(body, now.Add(t.ttl).Unix()+1)
-	return base64.RawURLEncoding.EncodeToString(append(body, computeSignature(state.tokenKey, body)...)), nil
+	token := base64.RawURLEncoding.EncodeToString(append(body, computeSignature(state.tokenKey, body)...))
+	if proof != "" {
+		token += proofSeparator + proof
+	}
+	return token, nil
 }
 
 // Verify checks the signature and the expiry of token. The caller then passes
@@ -120,11 +129,9 @@ func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, er
 	if identity, isValid := t.useCached(state, token, now); isValid {
 		return identity, nil
 	}
-	var verified *verifiedToken
-	if t.jwt != nil {
-		verified = t.jwt.verify(token, now)
-	} else {
-		verified = verifySimpleToken(state.tokenKey, token)
+	verified := t.verifySignature(state, token, now)
+	if verified != nil {
+		t.keepProof(state, verified)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -133,6 +140,14 @@ func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, er
 	}
 	t.current[token] = verified
 	return verified.identity, nil
+}
+
+// verifySignature returns nil unless the cluster issued token, which may have expired.
+func (t *Tokens) verifySignature(state *State, token string, now time.Time) *verifiedToken {
+	if t.jwt != nil {
+		return t.jwt.verify(token, now)
+	}
+	return verifySimpleToken(state.tokenKey, token)
 }
 
 func (t *Tokens) useCached(state *State, token string, now time.Time) (Identity, bool) {
@@ -174,7 +189,11 @@ func computeSignature(key, body []byte) []byte {
 
 // verifySimpleToken returns nil unless key signed token.
 func verifySimpleToken(key []byte, token string) *verifiedToken {
-	decoded, err := base64.RawURLEncoding.Strict().DecodeString(token)
+	signed, proof, hasProof := strings.Cut(token, proofSeparator)
+	if hasProof && len(proof) != digestLength {
+		return nil
+	}
+	decoded, err := base64.RawURLEncoding.Strict().DecodeString(signed)
 	bodyLength := len(decoded) - sha256.Size
 	if err != nil || len(key) == 0 || bodyLength < 1 || decoded[0] != simpleTokenVersion ||
 		!hmac.Equal(decoded[bodyLength:], computeSignature(key, decoded[:bodyLength])) {
@@ -183,7 +202,7 @@ func verifySimpleToken(key []byte, token string) *verifiedToken {
 	reader := wire.NewReader(decoded[1:bodyLength])
 	verified := &verifiedToken{
 		identity: Identity{Name: reader.Text(), Revision: reader.Uvarint()},
-		expiry:   time.Unix(reader.Varint(), 0), tokenKey: key,
+		expiry:   time.Unix(reader.Varint(), 0), tokenKey: key, proof: proof,
 	}
 	if reader.Finish() != nil {
 		return nil

@@ -42,7 +42,7 @@ func writeKeyOptions(t *testing.T, key crypto.Signer) (privateOption, publicOpti
 }
 
 func issueToken(tokens *Tokens, state *State) string {
-	return requireValue(tokens.Issue(state, Identity{Name: "agent", Revision: state.Revision()}, startTime))
+	return requireValue(tokens.Issue(state, Identity{Name: "agent", Revision: state.Revision()}, "", startTime))
 }
 
 func isAccepted(tokens *Tokens, state *State, token string, elapsed time.Duration) bool {
@@ -92,7 +92,7 @@ func TestTokensAreValidOnOtherMembersUntilInvalidated(t *testing.T) {
 	if !isAccepted(verifier, state, issueToken(requireValue(NewTokens("jwt,sign-method=RS256"+rsaPrivate, 0)), state), 0) {
 		t.Error("a member with only pub-key rejected a valid token")
 	}
-	if _, err := verifier.Issue(state, Identity{}, startTime); !errors.Is(err, rpctypes.ErrGRPCNotCapable) {
+	if _, err := verifier.Issue(state, Identity{}, "", startTime); !errors.Is(err, rpctypes.ErrGRPCNotCapable) {
 		t.Errorf("Issue with only pub-key: %v", err)
 	}
 	_, otherPublic := writeKeyOptions(t, requireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
@@ -135,13 +135,13 @@ func TestVerifiedPasswordIsNotAcceptedAfterAChange(t *testing.T) {
 	passwords := NewPasswords(bcrypt.MinCost)
 	user := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "first"))}
 	for range 2 {
-		if passwords.Verify(t.Context(), user, "first") != nil || passwords.Verify(t.Context(), user, "second") == nil {
+		if passwords.Verify(t.Context(), user, "first", PriorityNew) != nil || passwords.Verify(t.Context(), user, "second", PriorityNew) == nil {
 			t.Fatal("rejected the right password or accepted a wrong one")
 		}
 	}
 	changed := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "second"))}
 	for _, other := range []*User{changed, {Name: "agent"}, nil} {
-		if err := passwords.Verify(t.Context(), other, "first"); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+		if err := passwords.Verify(t.Context(), other, "first", PriorityNew); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 			t.Errorf("Verify(%+v) = %v", other, err)
 		}
 	}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/auth"
+	"steadykv/internal/state"
+	"steadykv/internal/version"
+)
+
+// maxQueuedLogins bounds the logins that wait for bcrypt. As many again are reserved for established clients.
+const maxQueuedLogins = 20000
+
+func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	if err := s.server.member.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	checked := s.loadState()
+	if !checked.IsEnabled() {
+		return nil, rpctypes.ErrGRPCAuthNotEnabled
+	}
+	user, priority := checked.GetUser(request.Name), auth.PriorityNew
+	if s.tokens.RecognizeUser(checked, s.server.getCredentials(ctx).Token, request.Name, time.Now()) {
+		priority = auth.PriorityEstablished
+	}
+	if !s.tokens.IsProven(checked, user, request.Password) {
+		if err := s.verifyPassword(ctx, user, request.Password, priority); err != nil {
+			return nil, err
+		}
+	}
+	if s.tokens.NeedsTokenKey(s.loadState()) {
+		if _, err := s.server.propose(ctx, state.NewTokenKeyCommand(auth.GenerateKey())); err != nil {
+			return nil, err
+		}
+	}
+	// Only a repeated login of clientv3 gets a proof: it keeps that token in memory, beside the
+	// password. Any other caller may store its token. Release 0.2.0 rejects a token with a proof.
+	current, proof := s.loadState(), ""
+	if priority == auth.PriorityEstablished && isClientV3(ctx) && s.server.member.Machine().ClusterVersion() >= version.Cluster2 {
+		proof = s.tokens.ComputeProof(current, user, request.Password)
+	}
+	// The token has the revision of the checked password, so a concurrent change invalidates it.
+	token, err := s.tokens.Issue(current, auth.Identity{Name: request.Name, Revision: checked.Revision()}, proof, time.Now())
+	return &pb.AuthenticateResponse{Header: s.server.newCurrentHeader(), Token: token}, err
+}
+
+// verifyPassword moves its call from --max-inflight-requests to maxQueuedLogins
+// meanwhile, so that a wave of logins causes no other call to be shed.
+func (s authService) verifyPassword(ctx context.Context, user *auth.User, password string, priority auth.Priority) error {
+	limit := int64(maxQueuedLogins)
+	if priority == auth.PriorityEstablished {
+		limit += maxQueuedLogins
+	}
+	defer s.queuedLoginCount.Add(-1)
+	if s.queuedLoginCount.Add(1) > limit {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	s.server.inflightRequests.Add(-1)
+	defer s.server.inflightRequests.Add(1)
+	return s.passwords.Verify(ctx, user, password, priority)
+}

@@ -1,0 +1,86 @@
+package auth
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+)
+
+// Priority orders the calls that wait for bcrypt.
+type Priority uint8
+
+const (
+	// PriorityEstablished is for a caller that has logged in before, which may have a lease to renew.
+	PriorityEstablished Priority = iota
+	// PriorityNew is for any other caller.
+	PriorityNew
+	priorityCount
+)
+
+// bcryptQueue grants the slots in which bcrypt runs: by priority, and then in order of
+// arrival. A caller whose deadline would pass during the computation comes last. Otherwise
+// a long queue would serve only callers that are about to give up.
+type bcryptQueue struct {
+	mutex         sync.Mutex
+	freeSlotCount int
+	// waiters hold *bcryptWaiter. The callers bound their number.
+	waiters [priorityCount]list.List
+}
+
+type bcryptWaiter struct {
+	// deadline is zero if the caller has none.
+	deadline time.Time
+	granted  chan struct{}
+}
+
+// runInSlot calls compute in a slot, unless ctx ends first.
+func (q *bcryptQueue) runInSlot(ctx context.Context, priority Priority, compute func()) error {
+	waiter := &bcryptWaiter{granted: make(chan struct{})}
+	waiter.deadline, _ = ctx.Deadline()
+	q.mutex.Lock()
+	element := q.waiters[priority].PushBack(waiter)
+	q.grantSlot(0)
+	q.mutex.Unlock()
+	select {
+	case <-waiter.granted:
+	case <-ctx.Done():
+	}
+	startTime, err := time.Now(), ctx.Err()
+	if err == nil {
+		compute()
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	select {
+	case <-waiter.granted:
+		q.freeSlotCount++
+		q.grantSlot(2 * time.Since(startTime))
+	default:
+		q.waiters[priority].Remove(element)
+	}
+	return status.FromContextError(err).Err()
+}
+
+// grantSlot gives a free slot to the first waiter that has minRemaining before its
+// deadline, or else to the last one. It requires mutex.
+func (q *bcryptQueue) grantSlot(minRemaining time.Duration) {
+	if q.freeSlotCount == 0 {
+		return
+	}
+	var selected *list.Element
+	var selectedList *list.List
+	hasTime := false
+	for priority := range q.waiters {
+		for element := q.waiters[priority].Front(); element != nil && !hasTime; element = element.Next() {
+			deadline := element.Value.(*bcryptWaiter).deadline
+			selected, selectedList, hasTime = element, &q.waiters[priority], deadline.IsZero() || time.Until(deadline) >= minRemaining
+		}
+	}
+	if selected != nil {
+		q.freeSlotCount--
+		close(selectedList.Remove(selected).(*bcryptWaiter).granted)
+	}
+}
