@@ -26,11 +26,11 @@ var groupBuffers = sync.Pool{New: func() any { return new([2 * decodeGroupBytes]
 // makeKeyValues converts items, fetching and decompressing their values if
 // includeValues. The caller holds no lock.
 func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
-	return s.convertItemsInto(nil, items, includeValues, nil)
+	return s.makeKeyValuesInto(nil, items, includeValues)
 }
 
-// convertItemsInto is makeKeyValues in the memory of scratch, with the option ChangeQuery.OnLostValue.
-func (s *Store) convertItemsInto(scratch *Scratch, items []item, includeValues bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) ([]*mvccpb.KeyValue, error) {
+// makeKeyValuesInto is makeKeyValues in the memory of scratch.
+func (s *Store) makeKeyValuesInto(scratch *Scratch, items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
 	if len(items) == 0 {
 		return nil, nil
 	}
@@ -52,14 +52,9 @@ func (s *Store) convertItemsInto(scratch *Scratch, items []item, includeValues b
 			err = s.decodeValues(scratch, items, messages)
 		}
 		for i := 0; i < len(items) && err == nil; i++ {
-			if items[i].isDecoded {
-				continue
+			if !items[i].isDecoded {
+				err = s.newValueError(&items[i], ErrDamaged)
 			}
-			valueError := s.newValueError(&items[i], ErrDamaged)
-			if !valueError.IsLost || onLostValue == nil {
-				return nil, valueError
-			}
-			onLostValue(keyValues[i], valueError)
 		}
 	}
 	if err != nil {

@@ -190,7 +190,7 @@ func (s *Store) makeRangeResponse(scratch *Scratch, query *rangeQuery, items []i
 	allocation.header.Revision = revision
 	response.Header, response.Count = &allocation.header, count
 	response.More = query.limit > 0 && int64(len(items)) > query.limit
-	keyValues, err := s.convertItemsInto(scratch, query.dropSurplus(items), query.needsValues(), nil)
+	keyValues, err := s.makeKeyValuesInto(scratch, query.dropSurplus(items), query.needsValues())
 	if err != nil {
 		return nil, err
 	}
@@ -314,6 +314,6 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 	}
 	x.unlock()
 	stream.maxChunkKeys = max(stream.maxChunkKeys, len(items))
-	chunk.Kvs, err = s.convertItemsInto(scratch, items, !query.isKeysOnly, nil)
+	chunk.Kvs, err = s.makeKeyValuesInto(scratch, items, !query.isKeysOnly)
 	return chunk, err
 }

@@ -110,7 +110,7 @@ func (r *Result) takeOperationResponse(scratch *Scratch) (*pb.ResponseOp, error)
 		response, err := r.store.makeRangeResponse(scratch, step.query, step.items, step.count, step.revision)
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
 	}
-	previous, err := r.store.convertItemsInto(scratch, step.items, true, nil)
+	previous, err := r.store.makeKeyValuesInto(scratch, step.items, true)
 	if step.kind == kindDelete {
 		response := &pb.DeleteRangeResponse{Header: &pb.ResponseHeader{Revision: step.revision}, Deleted: step.count, PrevKvs: previous}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
