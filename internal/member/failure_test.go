@@ -44,7 +44,11 @@ func (f *checkpointFailingFS) Open(path string, flags vfs.OpenFlags) (vfs.File, 
 }
 
 // startMembers starts a cluster with one member on each of fileSystems.
-func startMembers(t *testing.T, fileSystems ...vfs.FS) (members []*Member) {
+func startMembers(t *testing.T, fileSystems ...vfs.FS) []*Member {
+	return startConfiguredMembers(t, func(*Config) {}, fileSystems...)
+}
+
+func startConfiguredMembers(t *testing.T, configure func(*Config), fileSystems ...vfs.FS) (members []*Member) {
 	var peers []formation.Peer
 	for i := range fileSystems {
 		port, reservation, err := localcluster.ReservePort()
@@ -55,10 +59,12 @@ func startMembers(t *testing.T, fileSystems ...vfs.FS) (members []*Member) {
 		peers = append(peers, formation.Peer{Name: fmt.Sprint("member", i), PeerURLs: []string{fmt.Sprint("http://127.0.0.1:", port)}})
 	}
 	for i, peer := range peers {
-		members = append(members, startMember(t, Config{
+		config := Config{
 			Name: peer.Name, FS: fileSystems[i], DataDirectory: t.TempDir(), MarkerDirectory: t.TempDir(), SegmentBytes: 64 << 10,
 			ListenPeerURLs: peer.PeerURLs, InitialCluster: peers, Logger: slog.New(slog.DiscardHandler), Registerer: prometheus.NewRegistry(),
-		}))
+		}
+		configure(&config)
+		members = append(members, startMember(t, config))
 	}
 	return members
 }

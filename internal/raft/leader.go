@@ -59,7 +59,7 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) {
 	c.appendToLog(&Entry{Index: c.log.getLastIndex() + 1, Term: c.term, Type: entryType, Data: data})
 }
 
-// Propose appends a command entry. It returns ErrNotLeader, ErrBusy or nil.
+// Propose appends a command entry with a copy of data. It returns ErrNotLeader, ErrBusy or nil.
 func (c *Core) Propose(data []byte) error {
 	if err := c.checkCanAppend(); err != nil {
 		return err

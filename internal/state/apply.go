@@ -62,8 +62,9 @@ type batch struct {
 func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Outcome, err error) {
 	if pool.IsPoisoning() {
 		// The log would release the data too late for most tests to notice an alias.
-		entry = &raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: bytes.Clone(entry.Data), Address: entry.Address}
-		defer pool.Poison(entry.Data)
+		buffer := pool.Clone(entry.Data)
+		defer buffer.Release()
+		entry = &raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: buffer.Data, Address: entry.Address}
 	}
 	if err := m.loadValues(entry); err != nil {
 		return Outcome{}, err

@@ -15,12 +15,13 @@ const (
 	lengthPrefixBytes = 4
 	// maxQueuedMessages bounds the bookkeeping for a queue of very small messages.
 	maxQueuedMessages = 1 << 17
+	// chunkBytes is constant, so that the pool serves the queue however message sizes vary.
+	chunkBytes = 64 << 10
 )
 
 type queuedMessage struct {
-	offset   uint64
-	buffer   *pool.Buffer // the length prefix and the message
-	queuedAt time.Duration
+	start, end uint64
+	queuedAt   time.Duration
 }
 
 // sendQueue holds a copy of the unacknowledged range [start, end) of the stream.
@@ -28,9 +29,10 @@ type sendQueue struct {
 	start, end uint64
 	maxBytes   int
 	messages   pool.Queue[queuedMessage]
-	// acknowledged is empty unless pinCount is positive.
-	acknowledged []*pool.Buffer
-	pinCount     int
+	// chunks holds the stream from chunksStart on.
+	chunks      pool.Queue[*pool.Buffer]
+	chunksStart uint64
+	pinCount    int
 }
 
 func (q *sendQueue) getSize() int { return int(q.end - q.start) }
@@ -42,31 +44,33 @@ func (q *sendQueue) push(now time.Duration, parts [][]byte) bool {
 	if size == 0 || size > MaxMessageBytes || isFull {
 		return false
 	}
-	buffer := pool.Get(lengthPrefixBytes + size)
-	buffer.Data = binary.LittleEndian.AppendUint32(buffer.Data, uint32(size))
+	q.messages.Push(queuedMessage{q.end, q.end + uint64(lengthPrefixBytes+size), now})
+	q.appendBytes(binary.LittleEndian.AppendUint32(make([]byte, 0, lengthPrefixBytes), uint32(size)))
 	for _, part := range parts {
-		buffer.Data = append(buffer.Data, part...)
+		q.appendBytes(part)
 	}
-	q.messages.Push(queuedMessage{q.end, buffer, now})
-	q.end += uint64(len(buffer.Data))
 	return true
 }
 
-// findMessage returns the index of the message that contains offset.
-func (q *sendQueue) findMessage(offset uint64) int {
-	messages := q.messages.Items()
-	return sort.Search(len(messages), func(index int) bool {
-		return messages[index].offset+uint64(len(messages[index].buffer.Data)) > offset
-	})
+func (q *sendQueue) appendBytes(data []byte) {
+	for len(data) > 0 {
+		if q.end == q.chunksStart+uint64(q.chunks.Len())*chunkBytes {
+			q.chunks.Push(pool.Get(chunkBytes))
+		}
+		count := copy(q.sliceChunk(q.end), data)
+		q.end, data = q.end+uint64(count), data[count:]
+	}
+}
+
+// sliceChunk returns the memory from offset to the end of its chunk.
+func (q *sendQueue) sliceChunk(offset uint64) []byte {
+	return q.chunks.Items()[(offset-q.chunksStart)/chunkBytes].Data[offset%chunkBytes : chunkBytes]
 }
 
 // release drops the bytes below offset, which must be in [start, end].
 func (q *sendQueue) release(offset uint64) {
-	count := q.findMessage(offset)
-	for _, message := range q.messages.Items()[:count] {
-		q.acknowledged = append(q.acknowledged, message.buffer)
-	}
-	q.messages.DropFirst(count)
+	messages := q.messages.Items()
+	q.messages.DropFirst(sort.Search(len(messages), func(index int) bool { return messages[index].end > offset }))
 	q.start = offset
 	q.recycleAcknowledged()
 }
@@ -81,25 +85,25 @@ func (q *sendQueue) unpin() {
 }
 
 func (q *sendQueue) recycleAcknowledged() {
-	if q.pinCount == 0 {
-		q.acknowledged = pool.ReleaseAll(q.acknowledged)
+	for ; q.pinCount == 0 && q.chunksStart+chunkBytes <= q.start; q.chunksStart += chunkBytes {
+		q.chunks.Items()[0].Release()
+		q.chunks.DropFirst(1)
 	}
 }
 
 // truncate drops the messages that start at or after offset.
 func (q *sendQueue) truncate(offset uint64) {
 	messages := q.messages.Items()
-	if index := sort.Search(len(messages), func(index int) bool { return messages[index].offset >= offset }); index < len(messages) {
-		q.end = messages[index].offset
+	if index := sort.Search(len(messages), func(index int) bool { return messages[index].start >= offset }); index < len(messages) {
+		q.end = messages[index].start
 		q.messages.Truncate(index)
 	}
 }
 
 // appendRange appends slices for length queued bytes from offset. They are valid until release.
 func (q *sendQueue) appendRange(buffers [][]byte, offset uint64, length int) [][]byte {
-	for index := q.findMessage(offset); length > 0; index++ {
-		message := &q.messages.Items()[index]
-		data := message.buffer.Data[offset-message.offset:]
+	for length > 0 {
+		data := q.sliceChunk(offset)
 		data = data[:min(length, len(data))]
 		buffers = append(buffers, data)
 		offset += uint64(len(data))
