@@ -2,6 +2,7 @@ package raft
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -9,7 +10,7 @@ import (
 	"steadykv/internal/pool"
 )
 
-const entryContent = "entry data"
+func newEntryData(term uint64) []byte { return fmt.Append(nil, "entry of term ", term) }
 
 // newTrimmingFollower returns a core that keeps no entry that it may trim.
 func newTrimmingFollower() *Core {
@@ -21,7 +22,7 @@ func newTrimmingFollower() *Core {
 
 // receiveFirstEntry gives c an entry at index 1, and then overwrites the message's bytes.
 func receiveFirstEntry(c *Core, term, commitIndex uint64) (entry *Entry, writeID uint64) {
-	data := []byte(entryContent)
+	data := newEntryData(term)
 	c.Step(0, Message{Type: MessageAppend, From: 2, To: 1, Term: term, CommitIndex: commitIndex, Entries: []*Entry{{Index: 1, Term: term, Data: data}}})
 	clear(data)
 	output := c.TakeOutput()
@@ -32,7 +33,7 @@ func checkRelease(t *testing.T, c *Core, entry *Entry, appliedIndex uint64, expe
 	t.Helper()
 	c.TakeOutput()
 	c.ReleaseEntries(appliedIndex)
-	expected := []byte(entryContent)
+	expected := newEntryData(entry.Term)
 	if expectsRelease {
 		pool.Poison(expected)
 	}
