@@ -103,7 +103,7 @@ func New(config Config) *Frontend {
 		holdDuration:   defaultHoldDuration,
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
-		handshakeSlots: newHandshakeSlots(config.IsCongested),
+		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, runtime.GOMAXPROCS(0)/2)),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
 		disconnections: disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
 		connections:    make(map[*Connection]struct{}),
@@ -197,7 +197,12 @@ func (f *Frontend) acceptConnections(listener net.Listener, kind PortKind, portT
 	if kind == PortMetrics {
 		budget = f.config.Descriptors.Monitoring
 	}
-	for pacer := newConnectionPacer(f.config.IsCongested); ; pacer.waitForTurn(f.ctx) {
+	for pacer := newConnectionPacer(f.config.IsCongested); ; {
+		// handshakeSlots paces TLS clients. Accepting them at once keeps the kernel's backlog
+		// from overflowing, which would leave them to exponential retransmission timeouts.
+		if portTLS == nil {
+			pacer.waitForTurn(f.ctx)
+		}
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return

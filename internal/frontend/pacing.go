@@ -23,6 +23,8 @@ const (
 	maxHandshakeDelay = 15 * time.Second
 )
 
+var errHandshakeDelay = fmt.Errorf("other handshakes occupied the CPU for %v", maxHandshakeDelay)
+
 // connectionPacer limits the loop of one goroutine to a rate that depends on the CPU's headroom.
 type connectionPacer struct {
 	isCongested func() bool
@@ -47,10 +49,13 @@ func (p *connectionPacer) waitForTurn(ctx context.Context) {
 type handshakeSlots struct {
 	isCongested func() bool
 	held        chan struct{}
+	// firstWaiter is held by the only new handshake that waits for held, so those
+	// that have begun overtake the others.
+	firstWaiter chan struct{}
 }
 
-func newHandshakeSlots(isCongested func() bool) *handshakeSlots {
-	return &handshakeSlots{isCongested: isCongested, held: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+func newHandshakeSlots(isCongested func() bool, slotCount int) *handshakeSlots {
+	return &handshakeSlots{isCongested: isCongested, held: make(chan struct{}, slotCount), firstWaiter: make(chan struct{}, 1)}
 }
 
 // handshake is one connection's use of handshakeSlots.
@@ -58,15 +63,26 @@ type handshake struct {
 	slots *handshakeSlots
 	// acquiredAt is zero unless a slot is held.
 	acquiredAt time.Time
+	hasBegun   bool
 }
 
 func (h *handshake) acquireSlot() error {
+	var timeout <-chan time.Time
+	if !h.hasBegun {
+		timeout = time.After(maxHandshakeDelay)
+		select {
+		case h.slots.firstWaiter <- struct{}{}:
+			defer func() { <-h.slots.firstWaiter }()
+		case <-timeout:
+			return errHandshakeDelay
+		}
+	}
 	select {
 	case h.slots.held <- struct{}{}:
-		h.acquiredAt = time.Now()
+		h.acquiredAt, h.hasBegun = time.Now(), true
 		return nil
-	case <-time.After(maxHandshakeDelay):
-		return fmt.Errorf("other handshakes occupied the CPU for %v", maxHandshakeDelay)
+	case <-timeout:
+		return errHandshakeDelay
 	}
 }
 

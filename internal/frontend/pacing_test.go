@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,7 +34,7 @@ func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
 	const handshakeDuration = 3 * time.Millisecond
 	for _, isCongested := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			slots := &handshakeSlots{isCongested: newFixedCongestion(isCongested), held: make(chan struct{}, 1)}
+			slots := newHandshakeSlots(newFixedCongestion(isCongested), 1)
 			first, second, third := handshake{slots: slots}, handshake{slots: slots}, handshake{slots: slots}
 			_ = first.acquireSlot()
 			time.Sleep(handshakeDuration)
@@ -67,4 +68,29 @@ func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	if limiter.Limit() != connectionsPerSecond {
 		t.Error("the connection was removed without a turn of the pacer")
 	}
+}
+
+func TestBegunHandshakeOvertakesNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := newHandshakeSlots(newFixedCongestion(false), 1)
+		begun := handshake{slots: slots}
+		_ = begun.acquireSlot()
+		var startedCount atomic.Int64
+		for range 100 {
+			go func() {
+				other := handshake{slots: slots}
+				_ = other.acquireSlot()
+				startedCount.Add(1)
+				time.Sleep(time.Millisecond)
+				other.releaseSlot()
+			}()
+		}
+		synctest.Wait()
+		begun.releaseSlot()
+		if err := begun.acquireSlot(); err != nil || startedCount.Load() > 2 {
+			t.Errorf("acquireSlot returned %v after %d new handshakes, expected nil after at most 2", err, startedCount.Load())
+		}
+		begun.releaseSlot()
+		time.Sleep(time.Second)
+	})
 }

@@ -27,8 +27,8 @@ type socket struct {
 
 	// offersHTTP1 is set if the client named HTTP/1.1 in its TLS handshake.
 	offersHTTP1 bool
-	// handshake is set during a TLS handshake. It holds a slot while it computes its
-	// first reply, which is most of its cost, and never while it waits for the client.
+	// handshake is set during a TLS handshake. It holds a slot while it computes,
+	// and never while it waits for the client.
 	handshake *handshake
 }
 
@@ -55,7 +55,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 	}
 	s.handshake.releaseSlot()
 	length, err := s.Conn.Read(destination)
-	if err == nil && s.writtenBytes.Load() == 0 {
+	if err == nil {
 		if err := s.handshake.acquireSlot(); err != nil {
 			return 0, err
 		}
