@@ -73,8 +73,11 @@ func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest)
 		return nil, err
 	}
 	response := &pb.LeaseLeasesResponse{Header: s.newCurrentHeader()}
-	for _, granted := range s.member.Machine().Leases().List() {
-		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: granted.ID})
+	leases := s.member.Machine().Leases().List()
+	statuses := make([]pb.LeaseStatus, len(leases))
+	response.Leases = make([]*pb.LeaseStatus, len(leases))
+	for i, granted := range leases {
+		statuses[i].ID, response.Leases[i] = granted.ID, &statuses[i]
 	}
 	return response, nil
 }

@@ -25,6 +25,7 @@ func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previo
 			t.tree.listLive(keys.Key, group)
 		}
 		t.prefetchDeletes(group)
+		t.prefetchLeaseLists(group)
 		for i := 0; i < len(group) && err == nil; i++ {
 			latest := t.getLatest(group[i])
 			if needsPrevious {
@@ -117,6 +118,46 @@ func (x *index) prefetchDeletes(keyIDs []uint32) (sum uint32) {
 		if version := x.versions.get(value.versionID); version.isResident() {
 			sum += x.keys.get(version.keyID).latestID + uint32(x.values.getBytes(version.resident, 1)[0])
 		}
+	}
+	return sum
+}
+
+// prefetchLeaseLists loads what detachKey accesses for keyIDs.
+//
+//go:noinline
+func (x *index) prefetchLeaseLists(keyIDs []uint32) (sum uint32) {
+	if len(keyIDs) == 1 {
+		return 0
+	}
+	var slots, lastSlots [deleteGroupKeys]*uint32
+	count := 0
+	for _, keyID := range keyIDs {
+		if leaseID := x.getLatest(keyID).lease; leaseID != 0 {
+			attached := x.leases.lists[leaseID].keyIDs
+			slots[count], lastSlots[count] = &attached[x.keys.get(keyID).leaseOffset], &attached[len(attached)-1]
+			count++
+		}
+	}
+	for i := range count {
+		sum += *slots[i] + x.keys.get(*lastSlots[i]).leaseOffset
+	}
+	return sum
+}
+
+// prefetchChangedKeys loads the keys of the next deleteGroupKeys changes of one revision.
+//
+//go:noinline
+func (x *index) prefetchChangedKeys(change changeID) (sum uint32) {
+	keyIDs := make([]uint32, 0, deleteGroupKeys)
+	for version := x.findChange(change); version != nil && len(keyIDs) < deleteGroupKeys; version = x.findChange(change) {
+		keyIDs = append(keyIDs, version.keyID)
+		change.sequence++
+	}
+	for _, keyID := range keyIDs {
+		sum += x.keys.get(keyID).length
+	}
+	for _, keyID := range keyIDs {
+		sum += uint32(x.getKey(keyID)[0])
 	}
 	return sum
 }

@@ -55,6 +55,9 @@ func BenchmarkDeleteMillionKeys(b *testing.B) {
 		{"LeasedPrefix", 1000, nil, deleteRange},
 		{"OneLease", 1, nil, revokeLeases},
 		{"ThousandLeases", 1000, nil, revokeLeases},
+		{"Dispatch", 0, deleteRange, func(store *Store, _ int) {
+			_, _, _ = store.ReadChanges(ChangeQuery{FromRevision: store.Revision(), Select: func(key []byte) (bool, bool) { return key[0] == 0, false }})
+		}},
 		{"Trim", 0, compact, func(store *Store, _ int) { testStore{Store: store}.trim() }},
 	} {
 		b.Run(operation.name, func(b *testing.B) {

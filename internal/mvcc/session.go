@@ -200,6 +200,9 @@ func makeOpenRange(start []byte) keyrange.Range { return keyrange.Range{Key: sta
 // revision's history must be complete.
 func (x *session) scanRevision(revision int64, visit func(*versionRecord)) error {
 	for change := (changeID{revision: revision}); ; change.sequence++ {
+		if change.sequence > 0 && change.sequence%deleteGroupKeys == 0 {
+			x.prefetchChangedKeys(change)
+		}
 		version := x.findChange(change)
 		if version == nil {
 			return nil
