@@ -69,6 +69,7 @@ nearest older version of a lower pseudo-random rank. In a chain of 100,000 versi
 Deleting 100,000 keys of 4 KB held the applier for 103, 122, 155 and 131 ms. In the profile, 42% went to timeline inserts,
 whose hash scattered the changes of one revision, and 25% to one tree descent per key. With consecutive buckets and one
 descent per leaf it took 46, 77, 75 and 69 ms, on the same busy machine. The two changes were not timed apart.
+[Links to the leaves](mass-expiry.md) later replaced the descents.
 
 ## Known limits
 
