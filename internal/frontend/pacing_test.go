@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"net"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -59,7 +60,7 @@ func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, client)
 	limiter := f.disconnections.pacer.limiter
 	limiter.SetLimit(0)
-	if err := client.Conn.Close(); err != nil {
+	if err := client.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 		t.Fatal(err)
 	}
 	if err := wait.Until(t.Context(), 10*time.Second, "the connection is removed", func() bool { return f.CountConnections() == 0 }); err != nil {

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -35,7 +36,7 @@ func useConnection(t *testing.T, client *clientv3.Client, key string, watchCount
 }
 
 func TestIdleConnectionIsNearlyFree(t *testing.T) {
-	const clientCount, maxBytes, maxObjects, maxGoroutines = 400, 16_000, 80, 0.2
+	const clientCount, maxBytes, maxObjects, maxGoroutines = 400, 16_000, 60, 0.2
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1, Authority: testcert.NewAuthority(t), Arguments: []string{"--enable-pprof"}})
 	member := cluster.Members[0]
 	lease, err := cluster.NewClient().Grant(harness.NewContext(t), 3600)
@@ -48,12 +49,18 @@ func TestIdleConnectionIsNearlyFree(t *testing.T) {
 			group.Go(func() error { return useConnection(t, client, fmt.Sprintf("/%s/%d", name, i), 7+i%2, lease.ID) })
 		}
 		harness.RequireNoError(t, group.Wait())
-		// The second collection empties the pools.
+		// The second collection empties the pools. The profile has the statistics from just after it.
+		var profile []byte
 		for range 2 {
-			cluster.GetHTTP(member, "/debug/pprof/heap?gc=1&debug=1")
+			profile = cluster.GetHTTP(member, "/debug/pprof/heap?gc=1&debug=1")
 		}
-		return cluster.ReadMetric(member, "go_memstats_heap_alloc_bytes") + cluster.ReadMetric(member, "go_memstats_stack_inuse_bytes"),
-			cluster.ReadMetric(member, "go_memstats_heap_objects"), cluster.ReadMetric(member, "go_goroutines")
+		readStatistic := func(name string) (value float64) {
+			_, rest, _ := strings.Cut(string(profile), "\n# "+name+" = ")
+			_, err := fmt.Sscan(rest, &value)
+			harness.RequireNoError(t, err)
+			return value
+		}
+		return readStatistic("HeapAlloc") + readStatistic("Stack"), readStatistic("HeapObjects"), cluster.ReadMetric(member, "go_goroutines")
 	}
 	initialBytes, initialObjects, initialGoroutines := addClients("warm-up", clientCount/10)
 	byteCount, objectCount, goroutineCount := addClients("agent", clientCount)
