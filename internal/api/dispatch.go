@@ -31,12 +31,12 @@ const (
 	originPeer
 )
 
-// routing says where a method may be served when the member is not in ModeServe.
-type routing uint8
+// methodRouting says where a method may be served when the member is not in ModeServe.
+type methodRouting uint8
 
 const (
 	// routeAnywhere calls can be forwarded or redirected.
-	routeAnywhere routing = iota
+	routeAnywhere methodRouting = iota
 	// routeWithoutRedirect calls are forwarded, because clients never retry them.
 	routeWithoutRedirect
 	// routeToThisMember calls are about this member, and are served in every mode.
@@ -45,7 +45,7 @@ const (
 	routeBestEffort
 )
 
-var routings = map[string]routing{
+var routings = map[string]methodRouting{
 	pb.KV_RangeStream_FullMethodName:         routeWithoutRedirect,
 	pb.Maintenance_Snapshot_FullMethodName:   routeWithoutRedirect,
 	pb.Maintenance_Status_FullMethodName:     routeToThisMember,
@@ -62,7 +62,7 @@ type method struct {
 	service               any
 	unaryHandler          grpc.MethodHandler
 	stream                grpc.StreamDesc
-	routing               routing
+	routing               methodRouting
 	counters              methodCounters
 }
 
@@ -283,7 +283,7 @@ func (c *call) route() error {
 	case routing != routeAnywhere:
 	case mode == member.ModeRedirect:
 		return member.ErrRedirect
-	case (mode == member.ModeDeflectAll || !c.method.stream.ClientStreams) && c.shouldDeflect():
+	case (mode == member.ModeDeflectAll || !c.method.stream.ClientStreams) && !s.isRedirectSuspended.Load() && c.shouldDeflect():
 		return member.ErrRedirect
 	}
 	err := c.serveLocally()

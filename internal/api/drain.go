@@ -6,6 +6,7 @@ import (
 
 	"steadykv/internal/frontend"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 )
 
 const (
@@ -63,56 +64,63 @@ func (p *drainPolicy) update(now time.Time, input drainInput) {
 	}
 }
 
-// drainer applies a drainPolicy to a Server. Only the supervisor uses it.
-type drainer struct {
-	server *Server
-	policy drainPolicy
-}
-
-// step samples the client links and acts. It reports whether there is anything to observe.
-func (d *drainer) step(now time.Time) (isActive bool) {
-	s, previous := d.server, d.policy
+// stepDrain samples the client links and acts. It reports whether there is anything to observe.
+func (r *clientRouter) stepDrain(now time.Time, budget routing.Budget) (isActive bool) {
+	s, previous := r.server, r.policy
 	evidence, isSampling := s.frontend.CollectLossEvidence(now)
 	if evidence.LossyConnectionCount == 0 && !previous.requestsDrain {
 		return isSampling
 	}
-	hasPeerLoss, isWidespread := summarizePeers(s.member.Status())
-	d.policy.update(now, drainInput{
+	hasPeerLoss := checkPeerLoss(s.member.Status())
+	input := drainInput{
 		isLocalFault: evidence.IsLocalFault(hasPeerLoss),
 		hasPeerLoss:  hasPeerLoss,
-		isPermitted:  s.member.MayDrain() && (hasPeerLoss || !isWidespread),
-	})
-	if d.policy.requestsDrain != previous.requestsDrain {
-		s.member.SetRequestsDrain(d.policy.requestsDrain)
+		isPermitted:  budget.MayDrain || previous.isDrained && budget.MayStayDrained,
+	}
+	r.policy.update(now, input)
+	if r.policy.requestsDrain != previous.requestsDrain {
+		s.member.SetRequestsDrain(r.policy.requestsDrain)
 	}
 	switch {
-	case d.policy.isDrained && !previous.isDrained:
+	case r.policy.isDrained && !previous.isDrained:
 		s.counters.drains.Add(1)
 		s.logger.Warn("draining clients because of packet loss",
 			"lossy_connections", evidence.LossyConnectionCount, "sampled_connections", evidence.ConnectionCount,
 			"lossy_networks", evidence.LossyNetworkCount, "sampled_networks", evidence.NetworkCount,
-			"peer_links_lossy", hasPeerLoss, "minimum_duration", d.policy.duration.String())
-		go closeStalledConnections(s.moveClients(), now)
-	case !d.policy.isDrained && previous.isDrained:
+			"peer_links_lossy", hasPeerLoss, "minimum_duration", r.policy.duration.String())
+		s.frontend.Hold()
+		r.mover.connections = sortCallersFirst(s.frontend.ListConnections(), now)
+	case !r.policy.isDrained && previous.isDrained:
 		s.logger.Info("accepting clients again", "drained_for", now.Sub(previous.changeTime).String())
 		s.frontend.Resume()
+		r.mover.connections = nil
+	}
+	// The evidence is from the connections that remain, so they stay if the loss has ended.
+	if input.isLocalFault && budget.MayDrain {
+		if batch := r.mover.drainConnections(now, budget.MoveRate); len(batch) > 0 {
+			go closeStalledConnections(batch, now)
+		}
 	}
 	return true
 }
 
-// summarizePeers reports whether this member's peer links are lossy, and whether
-// most members request a drain, which means that the clients' networks are at fault.
-func summarizePeers(status member.Status) (hasPeerLoss, isWidespread bool) {
-	requestCount := 0
-	for _, known := range status.Members {
-		if known.ID == status.ID {
-			hasPeerLoss = known.Health.Verdict.HasLoss()
-		}
-		if known.Health.Report.RequestsDrain {
-			requestCount++
+// sortCallersFirst moves the connections with a call in the last second to the front.
+func sortCallersFirst(connections []*frontend.Connection, now time.Time) []*frontend.Connection {
+	callerCount := 0
+	for i, conn := range connections {
+		if conn.HasCallSince(now.Add(-time.Second)) {
+			connections[i], connections[callerCount] = connections[callerCount], conn
+			callerCount++
 		}
 	}
-	return hasPeerLoss, 2*requestCount > len(status.Members)
+	return connections
+}
+
+// checkPeerLoss reports whether this member's peer links are lossy.
+func checkPeerLoss(status member.Status) bool {
+	return slices.ContainsFunc(status.Members, func(known member.MemberStatus) bool {
+		return known.ID == status.ID && known.Health.Verdict.HasLoss()
+	})
 }
 
 // goAwayBudget extends goAwayTimeout while only some connections are stalled,

@@ -84,7 +84,9 @@ type Server struct {
 	responses                       *responseMemory
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
-	streams      streamRegistry
+	// isRedirectSuspended is the inverse of routing.Budget.MayRedirect.
+	isRedirectSuspended atomic.Bool
+	streams             streamRegistry
 	// startup ends when the member first leaves ModeRedirect, or after maxStartupWait.
 	startup    context.Context
 	endStartup context.CancelFunc
@@ -245,8 +247,11 @@ func (s *Server) newHTTP2Config() *http.HTTP2Config {
 func (s *Server) Drain(ctx context.Context) {
 	s.stopSupervisor()
 	s.supervisor.Wait()
-	s.moveClients()
 	s.endStartup()
+	// A drained client reconnects at once. Refusing it saves a handshake that would serve no call.
+	s.frontend.CloseListeners()
+	s.frontend.Hold()
+	(&mover{registry: &s.streams, connections: s.frontend.ListConnections()}).drainAllConnections(ctx)
 	var servers sync.WaitGroup
 	for _, server := range s.httpServers {
 		servers.Go(func() { _ = server.Shutdown(ctx) })

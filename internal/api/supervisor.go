@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"steadykv/internal/frontend"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 )
 
 const (
@@ -21,8 +23,6 @@ const (
 	leaderlessGrace = time.Second
 	// leaderlessStreamTimeout is etcd's three election timeouts.
 	leaderlessStreamTimeout = 3 * time.Second
-	// goAwayLeadTime lets a GOAWAY precede the end of the streams on its connection.
-	goAwayLeadTime = 10 * time.Millisecond
 )
 
 // errStreamMoved makes a client resume its stream, on another member if it has one.
@@ -55,16 +55,29 @@ func (r *streamRegistry) remove(c *call) {
 	delete(r.streams, c)
 }
 
-// end ends with cause the streams that isSelected accepts.
-func (r *streamRegistry) end(cause error, isSelected func(*call) bool) {
+// list returns the streams that isSelected accepts, in random order.
+func (r *streamRegistry) list(isSelected func(*call) bool) []*call {
 	r.mutex.Lock()
-	streams := maps.Clone(r.streams)
+	streams := slices.AppendSeq(make([]*call, 0, len(r.streams)), maps.Keys(r.streams))
 	r.mutex.Unlock()
-	for c, cancel := range streams {
-		if isSelected(c) {
+	return slices.DeleteFunc(streams, func(c *call) bool { return !isSelected(c) })
+}
+
+// endStreams ends with cause those of streams that are still open.
+func (r *streamRegistry) endStreams(cause error, streams []*call) {
+	for _, c := range streams {
+		r.mutex.Lock()
+		cancel := r.streams[c]
+		r.mutex.Unlock()
+		if cancel != nil {
 			cancel(cause)
 		}
 	}
+}
+
+// end ends with cause the streams that isSelected accepts.
+func (r *streamRegistry) end(cause error, isSelected func(*call) bool) {
+	r.endStreams(cause, r.list(isSelected))
 }
 
 // close ends all streams and refuses new ones.
@@ -77,7 +90,7 @@ func (r *streamRegistry) close() {
 
 // supervise reacts to changes of the member's mode, its leader and its client links until ctx ends.
 func (s *Server) supervise(ctx context.Context) {
-	drainer := drainer{server: s}
+	router := clientRouter{server: s, mover: mover{registry: &s.streams}}
 	lastLeaderTime, hasEndedStreams := time.Now(), false
 	mode, modeChanged := s.member.GetMode()
 	timer := time.NewTimer(0)
@@ -91,7 +104,8 @@ func (s *Server) supervise(ctx context.Context) {
 			return
 		case <-modeChanged:
 			mode, modeChanged = s.member.GetMode()
-			s.moveStreams(mode)
+			router.setMode(time.Now(), mode)
+			router.applyBudget(time.Now())
 			continue
 		case <-timer.C:
 		}
@@ -105,7 +119,7 @@ func (s *Server) supervise(ctx context.Context) {
 			hasEndedStreams = true
 			s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return requiresLeader(c.ctx) })
 		}
-		if drainer.step(now) {
+		if router.stepDrain(now, router.applyBudget(now)) || mode != member.ModeServe {
 			timer.Reset(frontend.LossSampleInterval)
 		} else {
 			timer.Reset(idleInterval)
@@ -113,25 +127,45 @@ func (s *Server) supervise(ctx context.Context) {
 	}
 }
 
-// moveStreams ends the streams that the member should not serve in mode.
-func (s *Server) moveStreams(mode member.Mode) {
-	switch now := time.Now(); mode {
-	case member.ModeForward, member.ModeRedirect:
-		s.streams.end(errStreamMoved, func(*call) bool { return true })
-	case member.ModeDeflectAll:
-		s.streams.end(errStreamMoved, func(c *call) bool { return c.canRedirect(now) })
-	}
+// clientRouter applies the member's mode and a drainPolicy to the clients, within the
+// cluster's budget. Only the supervisor uses it.
+type clientRouter struct {
+	server *Server
+	mover  mover
+	policy drainPolicy
+	surges routing.SurgeDetector
+	// redirectTime is when ModeRedirect began, or zero in another mode.
+	redirectTime time.Time
 }
 
-// moveClients sends GOAWAY to all gRPC clients, ends their streams and holds new
-// connections. It returns the connections that drain.
-func (s *Server) moveClients() []*frontend.Connection {
-	s.frontend.Hold()
-	connections := s.frontend.ListConnections()
-	for _, conn := range connections {
-		conn.Drain()
+func (r *clientRouter) setMode(now time.Time, mode member.Mode) {
+	if r.redirectTime = (time.Time{}); mode == member.ModeRedirect {
+		r.redirectTime = now
 	}
-	time.Sleep(goAwayLeadTime)
-	s.streams.end(errStreamMoved, func(c *call) bool { return c.connection != nil })
-	return connections
+	r.mover.selectStreams(now, mode)
+}
+
+// applyBudget computes the budget, applies it to calls and streams, and returns it.
+func (r *clientRouter) applyBudget(now time.Time) routing.Budget {
+	s := r.server
+	requestCount := s.counters.shed.Load()
+	for _, m := range s.methods {
+		requestCount += m.counters.receivedMessages.Load()
+	}
+	load := routing.Load{
+		ConnectionCount: s.frontend.CountConnections(),
+		IsSurging:       r.surges.Update(now, requestCount, s.frontend.CountAddedConnections()),
+		IsCPUCongested:  s.overload.isLimiting(now),
+	}
+	if !r.redirectTime.IsZero() {
+		load.UnavailableDuration = now.Sub(r.redirectTime)
+	}
+	cluster := s.member.DescribeCluster()
+	budget := routing.ComputeBudget(cluster, load)
+	s.isRedirectSuspended.Store(!budget.MayRedirect)
+	if cluster.HasNoState {
+		r.mover.endStreams(len(r.mover.streams))
+	}
+	r.mover.moveStreams(now, budget)
+	return budget
 }

@@ -403,12 +403,24 @@ func (f *Frontend) CountConnections() int {
 	return len(f.connections)
 }
 
-// Close closes the listeners and all gRPC connections, and waits for their handlers.
-func (f *Frontend) Close() {
-	f.cancel()
+// CountAddedConnections returns the number of gRPC connections since New.
+func (f *Frontend) CountAddedConnections() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return uint64(f.addedCount)
+}
+
+// CloseListeners refuses new connections. Accepted ones continue.
+func (f *Frontend) CloseListeners() {
 	for _, listener := range f.listeners {
 		listener.Close()
 	}
+}
+
+// Close closes the listeners and all gRPC connections, and waits for their handlers.
+func (f *Frontend) Close() {
+	f.cancel()
+	f.CloseListeners()
 	f.httpQueue.Close()
 	f.metricsQueue.Close()
 	f.config.GRPCServer.Stop()

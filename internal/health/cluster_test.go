@@ -29,7 +29,6 @@ type fault struct {
 	bufferFill float64
 	// isDiskCurrent means that bufferFill comes from a burst of writes.
 	isDiskCurrent bool
-	requestsDrain bool
 }
 
 type packet struct {
@@ -144,7 +143,7 @@ func (c *cluster) tickMember(m *simulatedMember) {
 	}
 	report := Report{
 		Term: c.term, LeaderID: c.leaderID, IsServing: true, IsPromoted: true,
-		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, RequestsDrain: m.fault.requestsDrain,
+		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill,
 		IsCPUCongested: m.fault.isCPUCongested,
 	}
 	m.monitor.Tick(c.now, report, func(to uint64, probe []byte) {

@@ -183,15 +183,12 @@ func (m *Monitor) computePenalty(p *peer) float64 {
 	return penalty
 }
 
-// MayDrain reports whether the local member may move its clients away. Silent
-// members, and those that request a drain and have a lower ID, count as drained,
-// and the drained members must remain a minority.
-func (m *Monitor) MayDrain(now time.Duration) bool {
-	drainedCount := 1
-	for _, p := range m.peers {
-		if !m.isHeard(now, p) || (p.row.report.RequestsDrain && p.ID < m.config.ID) {
-			drainedCount++
+// HasLinkFaultSince reports whether a network condition was measured at or after startTime.
+func (m *Monitor) HasLinkFaultSince(startTime time.Duration) bool {
+	for code := range m.conditions {
+		if condition := &m.conditions[code]; condition.isActive && condition.exceededAt >= startTime && faultKindByCode[code]&^(faultKindDisk|faultKindCPU) != 0 {
+			return true
 		}
 	}
-	return 2*drainedCount < len(m.peers)+1
+	return false
 }

@@ -155,27 +155,16 @@ func TestFailedHandoffIsRetriedWithBackoff(t *testing.T) {
 	}
 }
 
-func TestOnlyMinorityMayDrain(t *testing.T) {
+func TestLinkFaultEndsBeforeItsVerdict(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
-	expectDraining := func(expected ...uint64) {
-		t.Helper()
-		c.run(time.Second)
-		var actual []uint64
-		for _, m := range c.members {
-			if m.fault.requestsDrain && m.monitor.MayDrain(c.now) {
-				actual = append(actual, m.id)
-			}
-		}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("draining=%v, expected %v", actual, expected)
+	monitor := c.members[1].monitor
+	for _, delay := range []time.Duration{200 * time.Millisecond, 0} {
+		c.setFault(2, fault{sendDelay: delay})
+		c.run(3 * time.Second)
+		if actual := monitor.HasLinkFaultSince(c.now - time.Second); actual != (delay > 0) || !monitor.GetVerdict().HasLinkFault() {
+			t.Errorf("sendDelay=%v: HasLinkFaultSince returned %t, verdict=%v", delay, actual, monitor.GetVerdict())
 		}
 	}
-	for _, m := range c.members {
-		c.setFault(m.id, fault{requestsDrain: true})
-	}
-	expectDraining(1, 2)
-	c.setFault(5, fault{isDead: true})
-	expectDraining(1)
 }
 
 // Delayed links also delay the handoff, so the leader sees its own handoff while it still leads.

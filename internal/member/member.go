@@ -13,6 +13,7 @@ import (
 	"steadykv/internal/formation"
 	"steadykv/internal/processors"
 	"steadykv/internal/replica"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 	"steadykv/internal/transport"
 	"steadykv/internal/watch"
@@ -173,10 +174,12 @@ func (m *Member) SetRequestsDrain(requestsDrain bool) {
 	}
 }
 
-// MayDrain reports whether this member may move its clients to the others.
-func (m *Member) MayDrain() bool {
-	n := m.node.Load()
-	return n != nil && n.replica.MayDrain()
+// DescribeCluster returns the input of routing.ComputeBudget.
+func (m *Member) DescribeCluster() routing.Cluster {
+	if n := m.node.Load(); n != nil {
+		return n.replica.DescribeCluster()
+	}
+	return routing.Cluster{IsCutOff: true, HasNoState: true}
 }
 
 // SetLinkFault replaces the injected fault of the peer links.

@@ -103,13 +103,6 @@ func (r *Replica) VisitPeerReports(visit func(id uint64, report health.Report)) 
 	}
 }
 
-// MayDrain reports whether this member may move its clients to the others.
-func (r *Replica) MayDrain() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.monitor.MayDrain(r.now)
-}
-
 // AcceptUnverifiedDisks lets a majority elect a leader although it cannot verify its disks.
 func (r *Replica) AcceptUnverifiedDisks() {
 	r.mutex.Lock()

@@ -1,0 +1,30 @@
+package replica
+
+import "steadykv/internal/routing"
+
+// DescribeCluster returns the input of routing.ComputeBudget as of the last Step.
+func (r *Replica) DescribeCluster() routing.Cluster {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	s := &r.serving
+	cluster := routing.Cluster{
+		ID: r.id,
+		HasSymptom: s.mode == ModeRedirect || r.runningTime < s.lagModeUntil[ModeDeflectCalls] ||
+			r.links.isCommitPathStalled || r.monitor.HasLinkFaultSince(r.now-recoveryDelay),
+		HasNoState: r.importState.isActive || r.status.IsRemoved,
+	}
+	silentVoterCount := 0
+	for _, member := range r.peers.Members {
+		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok {
+			cluster.Peers = append(cluster.Peers, routing.Peer{
+				ID: peer.ID, IsAbsent: !peer.IsHeard || !peer.Report.IsPromoted, IsServing: peer.Report.IsServing,
+				HasLinkFault: peer.Verdict.HasLinkFault(), RequestsDrain: peer.Report.RequestsDrain,
+			})
+			if !peer.IsHeard && !peer.IsLearner {
+				silentVoterCount++
+			}
+		}
+	}
+	cluster.IsCutOff = s.mode == ModeForward || 2*silentVoterCount >= r.peers.CountVoters()
+	return cluster
+}

@@ -1,0 +1,43 @@
+package routing
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// The time constants of the two averages of the request rate.
+	recentRatePeriod   = 500 * time.Millisecond
+	baselineRatePeriod = 5 * time.Second
+	// A surge exceeds surgeFactor times the baseline by minSurgeRate requests per second.
+	surgeFactor  = 1.3
+	minSurgeRate = 1000
+	// surgeHoldTime covers the backlog and the retransmissions that follow a surge.
+	surgeHoldTime = 5 * time.Second
+	// requestsPerConnection is the cost of a handshake, in packets and CPU time.
+	requestsPerConnection = 5
+)
+
+// SurgeDetector tells load from a fault by their order: a symptom that follows a
+// rise of the request rate is attributed to it. A faulty link lowers that rate.
+type SurgeDetector struct {
+	recentRate, baselineRate float64
+	workCount                uint64
+	updateTime, surgeEndTime time.Time
+}
+
+// Update takes the cumulative numbers of requests and of new connections, and
+// reports whether their rate has recently surged.
+func (d *SurgeDetector) Update(now time.Time, requestCount, connectionCount uint64) bool {
+	if seconds := now.Sub(d.updateTime).Seconds(); seconds > 0 {
+		workCount := requestCount + requestsPerConnection*connectionCount
+		rate := float64(workCount-d.workCount) / seconds
+		d.recentRate = rate + (d.recentRate-rate)*math.Exp(-seconds/recentRatePeriod.Seconds())
+		d.baselineRate = rate + (d.baselineRate-rate)*math.Exp(-seconds/baselineRatePeriod.Seconds())
+		d.workCount, d.updateTime = workCount, now
+	}
+	if d.recentRate > surgeFactor*d.baselineRate+minSurgeRate {
+		d.surgeEndTime = now.Add(surgeHoldTime)
+	}
+	return now.Before(d.surgeEndTime)
+}
