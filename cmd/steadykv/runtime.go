@@ -1,26 +1,35 @@
 package main
 
 import (
-	"context"
 	"os"
+	"runtime"
 
-	"steadykv/internal/processors"
+	"steadykv/internal/admission"
 )
 
-// heapBallastBytes delays garbage collection. Values live outside the Go heap,
-// so without it a small heap is collected many times a second under load.
-const heapBallastBytes = 256 << 20
+const (
+	// The heap may grow between collections by its live size, plus the memory limit
+	// divided by heapHeadroomDivisor, up to maxHeapHeadroomBytes. Values live outside
+	// the Go heap, so it is small, and would be collected often.
+	heapHeadroomDivisor  = 16
+	maxHeapHeadroomBytes = 1 << 30
+	// maxProcessorCount is beyond what the sequential consensus loop and applier can feed.
+	maxProcessorCount = 16
+)
 
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
-// where the environment has a setting. See journal/grpc-cpu.md. The caller
+// where the environment has a setting. See journal/runtime-defaults.md. The caller
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
-func tuneRuntime(ctx context.Context) (heapBallast []byte) {
+func tuneRuntime() (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		heapBallast = make([]byte, heapBallastBytes)
-		go processors.RunCollector(ctx)
+		heapBallast = make([]byte, computeHeapHeadroom(admission.ReadMemoryLimit(os.DirFS("/"))))
 	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		processors.Start(ctx)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessorCount {
+		runtime.GOMAXPROCS(maxProcessorCount)
 	}
 	return heapBallast
+}
+
+func computeHeapHeadroom(memoryLimitBytes uint64) uint64 {
+	return min(memoryLimitBytes/heapHeadroomDivisor, maxHeapHeadroomBytes)
 }

@@ -1,8 +1,8 @@
+// Package processors measures whether goroutines queue for a processor.
 package processors
 
 import (
 	"runtime/metrics"
-	"syscall"
 	"time"
 )
 
@@ -15,15 +15,11 @@ const (
 
 // Sample describes the process between two calls of Meter.TakeSample.
 type Sample struct {
-	// CoreCount is the CPU time divided by the elapsed time.
-	CoreCount   float64
 	IsCongested bool
 }
 
 // counters are cumulative measurements of the process.
 type counters struct {
-	time                     time.Time
-	cpuTime                  time.Duration
 	delayCount, delayedCount uint64
 }
 
@@ -45,16 +41,12 @@ func (m *Meter) TakeSample() Sample {
 	start, end := m.previous, m.readCounters()
 	m.previous = end
 	return Sample{
-		// The kernel accounts CPU time in ticks, which a short sample would magnify.
-		CoreCount:   float64(end.cpuTime-start.cpuTime) / float64(max(end.time.Sub(start.time), samplePeriod)),
 		IsCongested: float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
 	}
 }
 
 func (m *Meter) readCounters() counters {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	result := counters{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	var result counters
 	metrics.Read(m.latencies)
 	histogram := m.latencies[0].Value.Float64Histogram()
 	for i, count := range histogram.Counts {
