@@ -168,8 +168,9 @@ func (c *coordinator) runFleet(ctx context.Context, addResult func(Result) error
 		if err != nil {
 			return fmt.Errorf("window %q: %w", current.name, err)
 		}
-		c.logf("%s: write p99 %s ms, worst second %s ms, %d failed, %d leases lost", current.name,
-			result.Writes.P99, result.WorstSecondP99, result.Writes.FailedCount, result.LostLeases)
+		c.logf("%s: write p99 %s ms, worst second %s ms, %d failed, %d leases lost, %d stream restarts, recovery %s ms; p99 by second: %s", current.name,
+			result.Writes.P99, result.WorstSecondP99, result.Writes.FailedCount, result.LostLeases,
+			result.WatchStreamRestarts+result.KeepAliveStreamRestarts, result.Recovery, scenario.FormatEach(result.WriteSeconds, getP99))
 		if err := addResult(Result{Server: c.target.Label, Window: result}); err != nil {
 			return err
 		}
