@@ -282,6 +282,7 @@ func (c *call) route() error {
 		return c.forward()
 	case routing != routeAnywhere:
 	case mode == member.ModeRedirect:
+		s.delayRedirect(c.ctx)
 		return member.ErrRedirect
 	case (mode == member.ModeDeflectAll || !c.method.stream.ClientStreams) && !s.isRedirectSuspended.Load() && c.shouldDeflect():
 		return member.ErrRedirect
@@ -289,7 +290,7 @@ func (c *call) route() error {
 	err := c.serveLocally()
 	// These methods have sent nothing when they redirect.
 	isRepeatable := c.method.unaryHandler != nil || routing == routeWithoutRedirect
-	if errors.Is(err, member.ErrRedirect) && isRepeatable && c.origin != originPeer && !c.canRedirect(time.Now()) {
+	if errors.Is(err, member.ErrRedirect) && isRepeatable && c.origin != originPeer && (s.isRedirectSuspended.Load() || !c.canRedirect(time.Now())) {
 		err = repeatDiverted(c.ctx, err, s.member.GetMode, c.serveLocally)
 	}
 	if errors.Is(err, errNeedsPeer) {

@@ -13,6 +13,8 @@ const (
 	diversionRetryInterval = 10 * time.Millisecond
 	// maxDiversionRetries outlast the time in which a member without a quorum enters ModeRedirect.
 	maxDiversionRetries = 100
+	// maxRedirectDelay replaces clientv3's backoff of 25 ms while redirects exceed the budget.
+	maxRedirectDelay = 500 * time.Millisecond
 )
 
 // repeatDiverted calls serve again while err, its last result, is a redirect by a
@@ -29,4 +31,14 @@ func repeatDiverted(ctx context.Context, err error, getMode func() (member.Mode,
 		err = serve()
 	}
 	return err
+}
+
+// delayRedirect waits while routing.Budget.MayRedirect is false, because the client's
+// next endpoint may redirect too.
+func (s *Server) delayRedirect(ctx context.Context) {
+	for range maxRedirectDelay / diversionRetryInterval {
+		if mode, _ := s.member.GetMode(); mode != member.ModeRedirect || !s.isRedirectSuspended.Load() || wait.Sleep(ctx, diversionRetryInterval) != nil {
+			return
+		}
+	}
 }

@@ -147,20 +147,19 @@ func (r *clientRouter) setMode(now time.Time, mode member.Mode) {
 
 // applyBudget computes the budget, applies it to calls and streams, and returns it.
 func (r *clientRouter) applyBudget(now time.Time) routing.Budget {
-	s := r.server
+	s, cluster := r.server, r.server.member.DescribeCluster()
 	requestCount := s.counters.shed.Load()
 	for _, m := range s.methods {
 		requestCount += m.counters.receivedMessages.Load()
 	}
 	load := routing.Load{
 		ConnectionCount: s.frontend.CountConnections(),
-		IsSurging:       r.surges.Update(now, requestCount, s.frontend.CountAddedConnections()),
+		IsSurging:       r.surges.Update(now, requestCount, s.frontend.CountAddedConnections(), cluster.HasSymptom),
 		IsCPUCongested:  s.overload.isLimiting(now),
 	}
 	if !r.redirectTime.IsZero() {
 		load.UnavailableDuration = now.Sub(r.redirectTime)
 	}
-	cluster := s.member.DescribeCluster()
 	budget := routing.ComputeBudget(cluster, load)
 	s.isRedirectSuspended.Store(!budget.MayRedirect)
 	if cluster.HasNoState {

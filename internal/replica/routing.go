@@ -11,15 +11,20 @@ func (r *Replica) DescribeCluster() routing.Cluster {
 		ID: r.id,
 		HasSymptom: s.mode == ModeRedirect || r.runningTime < s.lagModeUntil[ModeDeflectCalls] ||
 			r.links.isCommitPathStalled || r.monitor.HasLinkFaultSince(r.now-recoveryDelay),
-		HasNoState: r.importState.isActive || r.status.IsRemoved,
+		IsFurthestBehind: s.lag >= deflectCallsLag,
+		HasNoState:       r.importState.isActive || r.status.IsRemoved,
 	}
 	silentVoterCount := 0
 	for _, member := range r.peers.Members {
 		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok {
+			isAbsent := !peer.IsHeard || !peer.Report.IsPromoted
 			cluster.Peers = append(cluster.Peers, routing.Peer{
-				ID: peer.ID, IsAbsent: !peer.IsHeard || !peer.Report.IsPromoted, IsServing: peer.Report.IsServing,
-				HasLinkFault: peer.Verdict.HasLinkFault(), RequestsDrain: peer.Report.RequestsDrain,
+				ID: peer.ID, IsAbsent: isAbsent, IsServing: peer.Report.IsServing,
+				HasLinkFault: peer.Verdict.HasLinkFault(), RequestsDrain: peer.Report.RequestsDrain, RedirectsCalls: Mode(peer.Report.Mode) != ModeServe,
 			})
+			if !isAbsent && peer.Report.AppliedIndex <= r.applier.absorbed.index {
+				cluster.IsFurthestBehind = false
+			}
 			if !peer.IsHeard && !peer.IsLearner {
 				silentVoterCount++
 			}

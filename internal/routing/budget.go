@@ -22,9 +22,10 @@ type Peer struct {
 	// IsAbsent means silent or catching up. The fields below then do not apply.
 	IsAbsent bool
 	// IsServing is false if the peer sends its streams elsewhere, or stops.
-	IsServing     bool
-	HasLinkFault  bool
-	RequestsDrain bool
+	IsServing      bool
+	RedirectsCalls bool
+	HasLinkFault   bool
+	RequestsDrain  bool
 }
 
 // Cluster is one member's view of itself and its peers.
@@ -34,6 +35,8 @@ type Cluster struct {
 	// HasSymptom means that the member lags or measures a link fault now. Modes
 	// and verdicts outlast their symptoms by seconds.
 	HasSymptom bool
+	// IsFurthestBehind means that it lags, and every present peer has applied more.
+	IsFurthestBehind bool
 	// IsCutOff means that the member receives no entries whatever the load: it hears
 	// no quorum, or its disk is too far behind.
 	IsCutOff bool
@@ -53,7 +56,8 @@ type Load struct {
 
 // Budget is what a member may do if its own policy wants its clients elsewhere.
 type Budget struct {
-	// MayRedirect refers to calls and new streams that the member could answer, but slowly.
+	// MayRedirect refers to calls and new streams. Without it the member answers
+	// them slowly, or if it cannot, delays their redirect.
 	MayRedirect    bool
 	MayMoveStreams bool
 	// MayDrain permits GOAWAY on more connections, and MayStayDrained the holding of new ones.
@@ -67,6 +71,7 @@ type Budget struct {
 func ComputeBudget(cluster Cluster, load Load) Budget {
 	// The counts include this member.
 	presentCount, affectedCount, movingCount, drainedCount := 1, 1, 1, 1
+	isOnlySlowMember := true
 	for _, peer := range cluster.Peers {
 		if peer.IsAbsent || peer.RequestsDrain && peer.ID < cluster.ID {
 			drainedCount++
@@ -82,13 +87,16 @@ func ComputeBudget(cluster Cluster, load Load) Budget {
 		if isMoving || peer.HasLinkFault {
 			affectedCount++
 		}
+		isOnlySlowMember = isOnlySlowMember && affectedCount == 1 && !peer.RedirectsCalls
 	}
 	isShared := 2*affectedCount > presentCount
 	isOverdue := load.UnavailableDuration >= maxUnavailableDuration && movingCount < presentCount
 	mayStayDrained := !isShared && 2*drainedCount < len(cluster.Peers)+1
 	return Budget{
-		// A precaution is for one member only, because a client may have just two endpoints.
-		MayRedirect:    cluster.IsCutOff || !isShared && (cluster.HasSymptom || affectedCount == 1),
+		// A client whose endpoints all redirect repeats each call up to 100 times. A second
+		// member therefore needs a symptom, and a surge leaves no capacity for it.
+		MayRedirect: cluster.IsCutOff || isOnlySlowMember && !isShared ||
+			cluster.HasSymptom && (cluster.IsFurthestBehind || !isShared && !load.IsSurging),
 		MayMoveStreams: cluster.IsCutOff || isOverdue || cluster.HasSymptom && !isShared && !load.IsSurging && !load.IsCPUCongested,
 		// Draining a few connections costs less than waiting for the end of a surge.
 		MayDrain:       mayStayDrained && (!load.IsSurging || load.ConnectionCount <= MoveBurst),

@@ -30,6 +30,9 @@ func TestComputeBudget(t *testing.T) {
 	majority := newCluster(0, lossyPeer, lossyPeer, laggingPeer, healthyPeer, healthyPeer)
 	isolated := newCluster(0, laggingPeer, absentPeer, absentPeer)
 	isolated.IsCutOff = true
+	furthestBehind := majority
+	furthestBehind.IsFurthestBehind = true
+	redirectingPair := newCluster(0, laggingPeer, Peer{IsServing: true, RedirectsCalls: true}, healthyPeer)
 	type permissions struct{ redirect, streams, drain, stayDrained bool }
 	for name, test := range map[string]struct {
 		cluster  Cluster
@@ -43,6 +46,8 @@ func TestComputeBudget(t *testing.T) {
 		"symptom of two has ended":   {Cluster{Peers: pair.Peers}, Load{}, permissions{false, false, true, true}},
 		"surge":                      {single, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, false, false, true}},
 		"surge over few connections": {single, Load{IsSurging: true, ConnectionCount: MoveBurst}, permissions{true, false, true, true}},
+		"surge on two members":       {redirectingPair, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{stayDrained: true}},
+		"slowest of a majority":      {furthestBehind, Load{IsSurging: true}, permissions{redirect: true}},
 		"congested CPU":              {single, Load{IsCPUCongested: true}, permissions{true, false, true, true}},
 		"absent peer shares nothing": {newCluster(0, laggingPeer, absentPeer, healthyPeer), Load{}, permissions{true, true, false, false}},
 		"isolated during a surge":    {isolated, Load{IsSurging: true}, permissions{true, true, false, false}},
@@ -110,19 +115,19 @@ func TestSurgeDetector(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	for i, phase := range []struct {
 		seconds, requestRate, connectionRate uint64
-		expected                             bool
+		hasSymptom, expected                 bool
 	}{
-		{5, 0, 0, false}, {2, 800, 0, false}, // a light load starts
-		{15, 4000, 0, false}, {2, 5000, 0, false}, // a peer's clients arrive
-		{1, 15000, 0, true}, {4, 15000, 0, true}, {2, 5000, 0, true}, {4, 5000, 0, false},
-		{20, 3000, 0, false}, {1, 3000, 4000, true},
-		{20, 30000, 0, false}, // a fault at a lasting peak is still a fault
+		{5, 0, 0, false, false}, {2, 800, 0, false, false}, // a light load starts
+		{15, 4000, 0, false, false}, {2, 5000, 0, true, false}, // a peer's clients arrive
+		{1, 15000, 0, false, true}, {4, 15000, 0, false, true}, {2, 5000, 0, false, true}, {4, 5000, 0, false, false},
+		{20, 3000, 0, false, false}, {1, 3000, 4000, true, true}, {12, 3000, 0, true, true}, {5, 3000, 0, true, false},
+		{20, 30000, 0, false, false}, {1, 30000, 0, true, false}, // a fault at a lasting peak is still a fault
 	} {
 		var isSurging bool
 		for range phase.seconds * stepsPerSecond {
 			now = now.Add(time.Second / stepsPerSecond)
 			requestCount, connectionCount = requestCount+phase.requestRate/stepsPerSecond, connectionCount+phase.connectionRate/stepsPerSecond
-			isSurging = detector.Update(now, requestCount, connectionCount)
+			isSurging = detector.Update(now, requestCount, connectionCount, phase.hasSymptom)
 		}
 		if isSurging != phase.expected {
 			t.Errorf("phase %d: isSurging=%t, expected %t", i, isSurging, phase.expected)

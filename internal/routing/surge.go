@@ -12,8 +12,10 @@ const (
 	// A surge exceeds surgeFactor times the baseline by minSurgeRate requests per second.
 	surgeFactor  = 1.3
 	minSurgeRate = 1000
-	// surgeHoldTime covers the backlog and the retransmissions that follow a surge.
-	surgeHoldTime = 5 * time.Second
+	// surgeHoldTime covers the retransmissions that follow a surge. A symptom that
+	// continues from then is its backlog, until maxBacklogDuration after the surge.
+	surgeHoldTime      = 5 * time.Second
+	maxBacklogDuration = 15 * time.Second
 	// requestsPerConnection is the cost of a handshake, in packets and CPU time.
 	requestsPerConnection = 5
 )
@@ -23,12 +25,13 @@ const (
 type SurgeDetector struct {
 	recentRate, baselineRate float64
 	workCount                uint64
-	updateTime, surgeEndTime time.Time
+	updateTime, surgeTime    time.Time
+	isSurging                bool
 }
 
 // Update takes the cumulative numbers of requests and of new connections, and
 // reports whether their rate has recently surged.
-func (d *SurgeDetector) Update(now time.Time, requestCount, connectionCount uint64) bool {
+func (d *SurgeDetector) Update(now time.Time, requestCount, connectionCount uint64, hasSymptom bool) bool {
 	if seconds := now.Sub(d.updateTime).Seconds(); seconds > 0 {
 		workCount := requestCount + requestsPerConnection*connectionCount
 		rate := float64(workCount-d.workCount) / seconds
@@ -37,7 +40,9 @@ func (d *SurgeDetector) Update(now time.Time, requestCount, connectionCount uint
 		d.workCount, d.updateTime = workCount, now
 	}
 	if d.recentRate > surgeFactor*d.baselineRate+minSurgeRate {
-		d.surgeEndTime = now.Add(surgeHoldTime)
+		d.surgeTime = now
 	}
-	return now.Before(d.surgeEndTime)
+	elapsed := now.Sub(d.surgeTime)
+	d.isSurging = elapsed < surgeHoldTime || d.isSurging && hasSymptom && elapsed < maxBacklogDuration
+	return d.isSurging
 }
