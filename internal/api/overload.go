@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcserver"
@@ -23,6 +24,10 @@ const (
 	minCallLimit = 1024
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = 700 * time.Millisecond
+	// pacedWatchStreamRate, per second, applies while arrivals are paced. clientv3
+	// needs one round trip for each watch of a new stream.
+	pacedWatchStreamRate  = 1000
+	pacedWatchStreamBurst = 32
 )
 
 // overloadGuard sheds calls while the CPU is the bottleneck. The Go scheduler has
@@ -36,11 +41,14 @@ type overloadGuard struct {
 	monitor   *processors.Monitor
 	// limitedUntil is congestionHoldTime after the last sustained congestion, as an offset from startTime.
 	limitedUntil atomic.Int64
-	startTime    time.Time
+	// pacedUntil is the same for the last call of startPacing.
+	pacedUntil         atomic.Int64
+	startTime          time.Time
+	watchStreamLimiter *rate.Limiter
 }
 
 func newOverloadGuard(monitor *processors.Monitor) *overloadGuard {
-	return &overloadGuard{monitor: monitor, startTime: time.Now()}
+	return &overloadGuard{monitor: monitor, startTime: time.Now(), watchStreamLimiter: rate.NewLimiter(pacedWatchStreamRate, pacedWatchStreamBurst)}
 }
 
 // isLimiting reports whether the bound on calls applies.
@@ -52,10 +60,26 @@ func (g *overloadGuard) isLimiting(now time.Time) bool {
 	return int64(offset) < g.limitedUntil.Load()
 }
 
-// checkCongestion reports whether the CPU is congested, or would be without the bound on calls.
+// startPacing slows the arrival of connections and watch streams for congestionHoldTime.
+func (g *overloadGuard) startPacing(now time.Time) {
+	g.pacedUntil.Store(int64(now.Sub(g.startTime) + congestionHoldTime))
+}
+
+func (g *overloadGuard) isPacing(now time.Time) bool {
+	return int64(now.Sub(g.startTime)) < g.pacedUntil.Load()
+}
+
+// admitWatchStream waits for a new watch stream's turn, or until ctx ends.
+func (g *overloadGuard) admitWatchStream(ctx context.Context) {
+	if g.isPacing(time.Now()) {
+		_ = g.watchStreamLimiter.Wait(ctx)
+	}
+}
+
+// checkCongestion reports whether arrivals are paced, or the CPU is congested or would be without the bound on calls.
 func (g *overloadGuard) checkCongestion() bool {
 	now := time.Now()
-	return g.isLimiting(now) || g.monitor.GetCongestion(now).IsCurrent
+	return g.isPacing(now) || g.isLimiting(now) || g.monitor.GetCongestion(now).IsCurrent
 }
 
 // shouldShed reports whether to refuse a call.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -88,4 +89,23 @@ func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
 
 func newFixedGuard(isCongested bool) *overloadGuard {
 	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }))
+}
+
+func TestArrivalsArePacedOnlyOnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := newFixedGuard(false)
+		for _, isPaced := range []bool{false, true, false} {
+			startTime := time.Now()
+			if isPaced {
+				guard.startPacing(startTime)
+			}
+			for range pacedWatchStreamBurst + pacedWatchStreamRate/2 {
+				guard.admitWatchStream(t.Context())
+			}
+			if elapsed := time.Since(startTime); (elapsed > 0) != isPaced || guard.checkCongestion() != isPaced {
+				t.Errorf("isPaced=%t: elapsed=%v, checkCongestion returned %t", isPaced, elapsed, guard.checkCongestion())
+			}
+			time.Sleep(congestionHoldTime)
+		}
+	})
 }

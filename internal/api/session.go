@@ -27,6 +27,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 	if c.method.fullName == pb.Lease_LeaseKeepAlive_FullMethodName {
 		return newKeepAliveSession(s, c), nil
 	}
+	s.overload.admitWatchStream(c.ctx)
 	hub := s.member.Watches()
 	if hub == nil {
 		return nil, member.ErrRedirect

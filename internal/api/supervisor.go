@@ -162,6 +162,9 @@ func (r *clientRouter) applyBudget(now time.Time) routing.Budget {
 	}
 	budget := routing.ComputeBudget(cluster, load)
 	s.isRedirectSuspended.Store(!budget.MayRedirect)
+	if budget.MustPaceArrivals {
+		s.overload.startPacing(now)
+	}
 	if cluster.HasNoState {
 		r.mover.endStreams(len(r.mover.streams))
 	}

@@ -62,6 +62,9 @@ type Budget struct {
 	MayMoveStreams bool
 	// MayDrain permits GOAWAY on more connections, and MayStayDrained the holding of new ones.
 	MayDrain, MayStayDrained bool
+	// MustPaceArrivals means that a surge delays replication, here or on a peer, so
+	// new connections and watch streams must wait their turn.
+	MustPaceArrivals bool
 	// MoveRate is the member's share of ClusterMoveRate.
 	MoveRate float64
 }
@@ -99,8 +102,9 @@ func ComputeBudget(cluster Cluster, load Load) Budget {
 			cluster.HasSymptom && (cluster.IsFurthestBehind || !isShared && !load.IsSurging),
 		MayMoveStreams: cluster.IsCutOff || isOverdue || cluster.HasSymptom && !isShared && !load.IsSurging && !load.IsCPUCongested,
 		// Draining a few connections costs less than waiting for the end of a surge.
-		MayDrain:       mayStayDrained && (!load.IsSurging || load.ConnectionCount <= MoveBurst),
-		MayStayDrained: mayStayDrained,
-		MoveRate:       ClusterMoveRate / float64(movingCount),
+		MayDrain:         mayStayDrained && (!load.IsSurging || load.ConnectionCount <= MoveBurst),
+		MayStayDrained:   mayStayDrained,
+		MustPaceArrivals: load.IsSurging && (cluster.HasSymptom || !isOnlySlowMember),
+		MoveRate:         ClusterMoveRate / float64(movingCount),
 	}
 }

@@ -134,3 +134,15 @@ func TestSurgeDetector(t *testing.T) {
 		}
 	}
 }
+
+func TestArrivalsArePacedWhileASurgeDelaysAnyMember(t *testing.T) {
+	for i, test := range []struct {
+		peer                            Peer
+		hasSymptom, isSurging, expected bool
+	}{{healthyPeer, true, true, true}, {laggingPeer, false, true, true}, {absentPeer, false, true, false}, {laggingPeer, true, false, false}} {
+		cluster := Cluster{Peers: []Peer{healthyPeer, test.peer}, HasSymptom: test.hasSymptom}
+		if actual := ComputeBudget(cluster, Load{IsSurging: test.isSurging}).MustPaceArrivals; actual != test.expected {
+			t.Errorf("case %d: MustPaceArrivals=%t, expected %t", i, actual, test.expected)
+		}
+	}
+}
