@@ -85,7 +85,8 @@ func (g *overloadGuard) checkCongestion() bool {
 // shouldShed reports whether to refuse a call.
 func (g *overloadGuard) shouldShed(now time.Time) bool {
 	count := g.callCount.Load()
-	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0))
+	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0)) &&
+		!g.monitor.GetCongestion(now).HasIdleProcessor
 }
 
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.
@@ -114,7 +115,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 // shed returns the error for a call beyond a limit. A member that sends its calls
 // elsewhere, as after a pause, redirects this one too, because its peers may be idle.
 func (c *call) shed() error {
-	if mode, _ := c.server.member.GetMode(); mode != member.ModeServe && c.canRedirect(time.Now()) {
+	if mode, _ := c.server.member.GetMode(); mode != member.ModeServe && !c.server.isRedirectSuspended.Load() && c.canRedirect(time.Now()) {
 		return member.ErrRedirect
 	}
 	c.server.counters.shed.Add(1)

@@ -109,3 +109,23 @@ func TestArrivalsArePacedOnlyOnRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCallIsShedBesideAnIdleProcessor(t *testing.T) {
+	s, limit := newLimitingServer()
+	s.overload.callCount.Store(int64(limit))
+	s.overload.monitor = processors.NewMonitor(func() processors.Sample { return processors.Sample{HasIdleProcessor: true} })
+	if s.overload.shouldShed(time.Now()) {
+		t.Error("shouldShed returned true with HasIdleProcessor")
+	}
+}
+
+func TestShedCallIsNotRedirectedBeyondTheBudget(t *testing.T) {
+	s, limit := newLimitingServer()
+	s.overload.callCount.Store(int64(limit))
+	s.isRedirectSuspended.Store(true)
+	ctx := context.WithValue(t.Context(), connectionKey{}, new(connection))
+	err := s.admitCall(ctx, pb.KV_Txn_FullMethodName, grpcserver.NewMetadata(rpctypes.MetadataClientAPIVersionKey, "3.7"))
+	if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		t.Errorf("admitCall returned %v, expected %v", err, rpctypes.ErrGRPCRequestTooManyRequests)
+	}
+}

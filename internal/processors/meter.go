@@ -16,6 +16,8 @@ const (
 // Sample describes the process between two calls of Meter.TakeSample.
 type Sample struct {
 	IsCongested bool
+	// HasIdleProcessor refers to the end of the sample.
+	HasIdleProcessor bool
 }
 
 // counters are cumulative measurements of the process.
@@ -25,13 +27,16 @@ type counters struct {
 
 // Meter measures the CPU load of the process. It is not safe for concurrent use.
 type Meter struct {
-	latencies []metrics.Sample
-	previous  counters
+	samples  []metrics.Sample
+	previous counters
 }
 
 // NewMeter returns a Meter whose first sample starts now.
 func NewMeter() *Meter {
-	m := &Meter{latencies: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
+	m := &Meter{samples: []metrics.Sample{
+		{Name: "/sched/latencies:seconds"}, {Name: "/sched/goroutines/running:goroutines"},
+		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"},
+	}}
 	m.previous = m.readCounters()
 	return m
 }
@@ -40,15 +45,17 @@ func NewMeter() *Meter {
 func (m *Meter) TakeSample() Sample {
 	start, end := m.previous, m.readCounters()
 	m.previous = end
+	runningCount, runnableCount, processorCount := m.samples[1].Value.Uint64(), m.samples[2].Value.Uint64(), m.samples[3].Value.Uint64()
 	return Sample{
-		IsCongested: float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
+		HasIdleProcessor: runningCount+runnableCount < processorCount,
+		IsCongested:      float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
 	}
 }
 
 func (m *Meter) readCounters() counters {
 	var result counters
-	metrics.Read(m.latencies)
-	histogram := m.latencies[0].Value.Float64Histogram()
+	metrics.Read(m.samples)
+	histogram := m.samples[0].Value.Float64Histogram()
 	for i, count := range histogram.Counts {
 		result.delayCount += count
 		if histogram.Buckets[i] >= maxSchedulingDelay.Seconds() {

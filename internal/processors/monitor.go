@@ -27,12 +27,14 @@ type Congestion struct {
 	IsCurrent bool
 	// IsSustained starts with 100 ms of congestion within 400 ms, and ends below 40 ms.
 	IsSustained bool
+	// HasIdleProcessor is that of the last sample.
+	HasIdleProcessor bool
 }
 
 // Monitor tracks CPU congestion for admission control and health. Its callers take
 // the samples, so it has no goroutine. It is safe for concurrent use.
 type Monitor struct {
-	isCurrent, isSustained atomic.Bool
+	isCurrent, isSustained, hasIdleProcessor atomic.Bool
 
 	mutex      sync.Mutex
 	takeSample func() Sample
@@ -53,11 +55,13 @@ func (m *Monitor) GetCongestion(now time.Time) Congestion {
 		}
 		m.mutex.Unlock()
 	}
-	return Congestion{IsCurrent: m.isCurrent.Load(), IsSustained: m.isSustained.Load()}
+	return Congestion{IsCurrent: m.isCurrent.Load(), IsSustained: m.isSustained.Load(), HasIdleProcessor: m.hasIdleProcessor.Load()}
 }
 
 func (m *Monitor) addSample(periodCount int) {
-	isCongested := m.takeSample().IsCongested
+	sample := m.takeSample()
+	isCongested := sample.IsCongested
+	m.hasIdleProcessor.Store(sample.HasIdleProcessor)
 	if m.history <<= min(periodCount, historyPeriods); isCongested {
 		m.history |= 1<<min(periodCount, maxPeriodsPerSample) - 1
 	}
