@@ -117,7 +117,7 @@ func TestMaxRateConfirmsTheRateCap(t *testing.T) {
 
 func TestOperationsSucceed(t *testing.T) {
 	t.Parallel()
-	for _, names := range []string{"list,range-stream,count,event-delete,event-revoke", "get,range-delete,watch-create", "watch-replay,watch-fan-out,reconnect", "lease-grant,lease-renew,lease-revoke", "observe,resign,lock,login-restart"} {
+	for _, names := range []string{"list,range-stream,count,event-delete,event-revoke", "get,range-delete,watch-create", "watch-replay,watch-fan-out,reconnect", "resume-wide,resume-narrow,transaction", "lease-grant,lease-renew,lease-revoke", "observe,resign,lock,login-restart"} {
 		t.Run(names, func(t *testing.T) {
 			t.Parallel()
 			results, _ := runBench[struct{ Operation, Error string }](t, "operations --members=1 --operations="+names, "--server="+harness.BuildSteadykv(t)+" --bcrypt-cost=4")
