@@ -11,17 +11,13 @@ calls with timeouts. That grows every buffer, so 0.2.0 takes more here than the 
 
 | Variant | Bytes, with stacks | Objects | Goroutines |
 |---|---|---|---|
-| 0.2.0 | 106,900 | 278 | 5 |
-| This design (`b1973cf`) | 11,100 | 71, of which 23 were watches | 0.05 |
-
-These variants each undo one part. Watches had become rows by then, which removed about 20 objects.
-
-| Variant | Bytes | Objects |
-|---|---|---|
-| A cloned `tls.Config` for each connection | 11,900 | 52 |
-| Of crypto/tls's private fields, only the record buffer is released | 15,300 | 70 |
-| No private field is touched | 47,500 | 66 |
-| No poller: a goroutine with its own buffers, which is the path outside Linux | 83,100 | 62 |
+| 0.2.0 | 107,700 | 260 | 5 |
+| This design (`b1973cf`) | 11,300 | 64 | 0.06 |
+| Also watches as rows (chosen) | 11,000 | 38 | 0.05 |
+| Chosen, but a cloned `tls.Config` for each connection | 11,900 | 42 | 0.06 |
+| Chosen, but of crypto/tls's private fields only the record buffer is released | 15,400 | 68 | 0.05 |
+| Chosen, but no private field is touched | 51,300 | 69 | 0.05 |
+| Chosen, but a goroutine with its own buffers reads, as outside Linux | 83,900 | 50 | 1.06 |
 
 ## Reading without a goroutine
 
@@ -38,7 +34,7 @@ crypto/tls. With a blocking write, `TestKeyUpdateBehindABlockedWrite` hangs.
 
 | Option | Result |
 |---|---|
-| Only crypto/tls's public API | 47,500 bytes. Feeding it whole records would not help: the client chooses their size, and the buffer never shrinks |
+| Only crypto/tls's public API | 51,300 bytes. Feeding it whole records would not help: the client chooses their size, and the buffer never shrinks |
 | A record layer of our own, with secrets from `KeyLogWriter` | Not built. It would make nonces, key updates and every TLS 1.2 suite our responsibility, and an error there is a security hole |
 | Lend crypto/tls its input buffer, and clear four other private fields (chosen) | Reflection checks each name and type. After a change in Go, a field is left alone and a test fails |
 
