@@ -76,6 +76,11 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 		return nil, err
 	}
 	defer reserved.release()
+	releaseSlot, err := s.responses.searchSlots.acquire(ctx, store.CountSearchedKeys(request))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseSlot()
 	response, err := store.RangeInto(getScratch(ctx), request)
 	if err != nil {
 		return nil, convertReadError(err)
@@ -225,6 +230,11 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		return nil, err
 	}
 	defer reserved.release()
+	releaseSlot, err := s.responses.searchSlots.acquire(ctx, countSearchedKeys(store, request))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseSlot()
 	response, err := store.ReadTxnInto(getScratch(ctx), request)
 	if err != nil {
 		return nil, convertReadError(err)

@@ -26,7 +26,8 @@ type responseMemory struct {
 	// Small responses have a separate budget, so that pages do not wait for whole lists.
 	small, large *byteBudget
 	// buildSlots bounds the processors that build reserved responses.
-	buildSlots chan struct{}
+	buildSlots  chan struct{}
+	searchSlots searchSlots
 	// onStall is called before a connection is closed.
 	onStall       func(conn *connection, unsentBytes int64)
 	progressBatch progressBatch
@@ -35,7 +36,7 @@ type responseMemory struct {
 func newResponseMemory(limitBytes int64, onStall func(*connection, int64)) *responseMemory {
 	return &responseMemory{
 		small: newByteBudget(limitBytes / smallBudgetDivisor), large: newByteBudget(limitBytes),
-		buildSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), onStall: onStall,
+		buildSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2)), searchSlots: newSearchSlots(), onStall: onStall,
 	}
 }
 
