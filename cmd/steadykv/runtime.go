@@ -1,10 +1,11 @@
 package main
 
 import (
+	"context"
 	"os"
-	"runtime"
 
 	"steadykv/internal/admission"
+	"steadykv/internal/processors"
 )
 
 const (
@@ -13,19 +14,17 @@ const (
 	// the Go heap, so it is small, and would be collected often.
 	heapHeadroomDivisor  = 16
 	maxHeapHeadroomBytes = 1 << 30
-	// maxProcessorCount is beyond what the sequential consensus loop and applier can feed.
-	maxProcessorCount = 16
 )
 
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
 // where the environment has a setting. See journal/runtime-defaults.md. The caller
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
-func tuneRuntime() (heapBallast []byte) {
+func tuneRuntime(ctx context.Context) (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		heapBallast = make([]byte, computeHeapHeadroom(admission.ReadMemoryLimit(os.DirFS("/"))))
 	}
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessorCount {
-		runtime.GOMAXPROCS(maxProcessorCount)
+	if os.Getenv("GOMAXPROCS") == "" {
+		processors.Start(ctx)
 	}
 	return heapBallast
 }

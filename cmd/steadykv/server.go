@@ -20,7 +20,7 @@ func runServer(ctx context.Context, settings *config.Config) error {
 		return err
 	}
 	defer flushLog()
-	defer runtime.KeepAlive(tuneRuntime())
+	defer runtime.KeepAlive(tuneRuntime(ctx))
 	logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
 		"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
 	for _, notice := range settings.Notices {

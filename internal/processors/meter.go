@@ -1,8 +1,8 @@
-// Package processors measures whether goroutines queue for a processor.
 package processors
 
 import (
 	"runtime/metrics"
+	"syscall"
 	"time"
 )
 
@@ -15,6 +15,8 @@ const (
 
 // Sample describes the process between two calls of Meter.TakeSample.
 type Sample struct {
+	// CoreCount is the CPU time divided by the elapsed time.
+	CoreCount   float64
 	IsCongested bool
 	// HasIdleProcessor refers to the end of the sample.
 	HasIdleProcessor bool
@@ -22,6 +24,8 @@ type Sample struct {
 
 // counters are cumulative measurements of the process.
 type counters struct {
+	time                     time.Time
+	cpuTime                  time.Duration
 	delayCount, delayedCount uint64
 }
 
@@ -47,13 +51,17 @@ func (m *Meter) TakeSample() Sample {
 	m.previous = end
 	runningCount, runnableCount, processorCount := m.samples[1].Value.Uint64(), m.samples[2].Value.Uint64(), m.samples[3].Value.Uint64()
 	return Sample{
+		// The kernel accounts CPU time in ticks, which a short sample would magnify.
+		CoreCount:        float64(end.cpuTime-start.cpuTime) / float64(max(end.time.Sub(start.time), samplePeriod)),
 		HasIdleProcessor: runningCount+runnableCount < processorCount,
 		IsCongested:      float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
 	}
 }
 
 func (m *Meter) readCounters() counters {
-	var result counters
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	result := counters{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
 	metrics.Read(m.samples)
 	histogram := m.samples[0].Value.Float64Histogram()
 	for i, count := range histogram.Counts {

@@ -1,0 +1,75 @@
+// Package processors adapts GOMAXPROCS to the load.
+//
+// While a processor is idle, the Go scheduler wakes a thread for nearly every
+// goroutine that becomes runnable. At moderate load those wake-ups cost as much
+// as the work, so the process keeps few idle processors. Once goroutines queue, it gets
+// all of them, before any call is shed. See journal/runtime-defaults.md.
+package processors
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+)
+
+const (
+	samplePeriod = 50 * time.Millisecond
+	// minCount leaves two processors for requests beside one long computation.
+	minCount = 3
+	// initialCount applies for the first window, in which the server sizes its semaphores.
+	initialCount = 8
+	// maxCount is beyond what the sequential consensus loop and applier can feed.
+	maxCount = 16
+	// The count is the smallest at which none of the last windowLength samples
+	// exceeds maxUtilization.
+	windowLength   = 20
+	maxUtilization = 0.7
+)
+
+// policy selects the processor count from recent samples.
+type policy struct {
+	count, limit int
+	// demands holds the count that each sample of the window calls for.
+	demands     [windowLength]int
+	sampleCount int
+}
+
+func (p *policy) selectCount(s Sample) int {
+	demand := int(math.Ceil(s.CoreCount / maxUtilization))
+	// Congestion covers bursts, and a machine that withholds CPU time so that utilization looks low.
+	if s.IsCongested {
+		demand = p.limit
+	}
+	p.demands[p.sampleCount%windowLength] = demand
+	p.sampleCount++
+	p.count = min(max(slices.Max(p.demands[:]), minCount), maxCount, p.limit)
+	return p.count
+}
+
+// Start adjusts GOMAXPROCS, up to its current value, until ctx ends.
+func Start(ctx context.Context) {
+	limit := runtime.GOMAXPROCS(0)
+	if limit <= minCount {
+		return
+	}
+	p := &policy{count: min(limit, initialCount), limit: limit}
+	p.demands[windowLength-1] = p.count
+	runtime.GOMAXPROCS(p.count)
+	go p.run(ctx)
+}
+
+func (p *policy) run(ctx context.Context) {
+	ticker := time.NewTicker(samplePeriod)
+	defer ticker.Stop()
+	for meter := NewMeter(); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		// A change stops the world for some tens of microseconds.
+		runtime.GOMAXPROCS(p.selectCount(meter.TakeSample()))
+	}
+}

@@ -1,0 +1,31 @@
+package processors
+
+import "testing"
+
+func TestSelectCount(t *testing.T) {
+	p := policy{count: initialCount, limit: 12}
+	for i, step := range []struct {
+		sample                     Sample
+		repeatCount, expectedCount int
+	}{
+		{Sample{CoreCount: 0.1}, 1, minCount},
+		{Sample{CoreCount: 3}, 1, 5},
+		{Sample{CoreCount: 0.1}, windowLength - 1, 5},
+		{Sample{CoreCount: 0.1}, 1, minCount},
+		{Sample{CoreCount: 0.1, IsCongested: true}, 1, 12},
+	} {
+		for range step.repeatCount {
+			p.selectCount(step.sample)
+		}
+		if p.count != step.expectedCount {
+			t.Fatalf("step %d selected %d processors, expected %d", i, p.count, step.expectedCount)
+		}
+	}
+}
+
+func TestSelectCountStaysBelowMaximum(t *testing.T) {
+	p := policy{count: initialCount, limit: 128}
+	if count := p.selectCount(Sample{CoreCount: 100}); count != maxCount {
+		t.Fatalf("selected %d processors, expected %d", count, maxCount)
+	}
+}
