@@ -148,13 +148,13 @@ func (r *clientRouter) setMode(now time.Time, mode member.Mode) {
 // applyBudget computes the budget, applies it to calls and streams, and returns it.
 func (r *clientRouter) applyBudget(now time.Time) routing.Budget {
 	s, cluster := r.server, r.server.member.DescribeCluster()
-	requestCount := s.counters.shed.Load()
+	arrivals := routing.Arrivals{RequestCount: s.counters.shed.Load(), RedirectCount: s.counters.redirected.Load(), ConnectionCount: s.frontend.CountAddedConnections()}
 	for _, m := range s.methods {
-		requestCount += m.counters.receivedMessages.Load()
+		arrivals.RequestCount += m.counters.receivedMessages.Load()
 	}
 	load := routing.Load{
 		ConnectionCount: s.frontend.CountConnections(),
-		IsSurging:       r.surges.Update(now, requestCount, s.frontend.CountAddedConnections(), cluster.HasSymptom),
+		IsSurging:       r.surges.Update(now, arrivals, cluster.HasSymptom),
 		IsCPUCongested:  s.overload.isLimiting(now),
 	}
 	if !r.redirectTime.IsZero() {

@@ -1,6 +1,9 @@
 package replica
 
-import "steadykv/internal/routing"
+import (
+	"steadykv/internal/health"
+	"steadykv/internal/routing"
+)
 
 // DescribeCluster returns the input of routing.ComputeBudget as of the last Step.
 func (r *Replica) DescribeCluster() routing.Cluster {
@@ -30,6 +33,6 @@ func (r *Replica) DescribeCluster() routing.Cluster {
 			}
 		}
 	}
-	cluster.IsCutOff = s.mode == ModeForward || 2*silentVoterCount >= r.peers.CountVoters()
+	cluster.IsCutOff = s.mode == ModeForward || 2*silentVoterCount >= r.peers.CountVoters() || r.monitor.GetVerdict().Has(health.CodeSendBlocked)
 	return cluster
 }

@@ -38,7 +38,7 @@ type Cluster struct {
 	// IsFurthestBehind means that it lags, and every present peer has applied more.
 	IsFurthestBehind bool
 	// IsCutOff means that the member receives no entries whatever the load: it hears
-	// no quorum, or its disk is too far behind.
+	// no quorum, no quorum hears it, or its disk is too far behind.
 	IsCutOff bool
 	// HasNoState means that the member replaces its state or was removed.
 	HasNoState bool
@@ -94,15 +94,16 @@ func ComputeBudget(cluster Cluster, load Load) Budget {
 	}
 	isShared := 2*affectedCount > presentCount
 	isOverdue := load.UnavailableDuration >= maxUnavailableDuration && movingCount < presentCount
+	// Moving a few clients costs less than waiting for the end of a surge.
+	isDeferred := load.IsSurging && load.ConnectionCount > MoveBurst
 	mayStayDrained := !isShared && 2*drainedCount < len(cluster.Peers)+1
 	return Budget{
 		// A client whose endpoints all redirect repeats each call up to 100 times. A second
 		// member therefore needs a symptom, and a surge leaves no capacity for it.
 		MayRedirect: cluster.IsCutOff || isOnlySlowMember && !isShared ||
 			cluster.HasSymptom && (cluster.IsFurthestBehind || !isShared && !load.IsSurging),
-		MayMoveStreams: cluster.IsCutOff || isOverdue || cluster.HasSymptom && !isShared && !load.IsSurging && !load.IsCPUCongested,
-		// Draining a few connections costs less than waiting for the end of a surge.
-		MayDrain:         mayStayDrained && (!load.IsSurging || load.ConnectionCount <= MoveBurst),
+		MayMoveStreams:   cluster.IsCutOff || isOverdue || cluster.HasSymptom && !isShared && !isDeferred && !load.IsCPUCongested,
+		MayDrain:         mayStayDrained && !isDeferred,
 		MayStayDrained:   mayStayDrained,
 		MustPaceArrivals: load.IsSurging && (cluster.HasSymptom || !isOnlySlowMember),
 		MoveRate:         ClusterMoveRate / float64(movingCount),

@@ -45,12 +45,12 @@ func TestComputeBudget(t *testing.T) {
 		"symptom has ended":          {Cluster{Peers: single.Peers}, Load{}, permissions{true, false, true, true}},
 		"symptom of two has ended":   {Cluster{Peers: pair.Peers}, Load{}, permissions{false, false, true, true}},
 		"surge":                      {single, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, false, false, true}},
-		"surge over few connections": {single, Load{IsSurging: true, ConnectionCount: MoveBurst}, permissions{true, false, true, true}},
+		"surge over few connections": {single, Load{IsSurging: true, ConnectionCount: MoveBurst}, permissions{true, true, true, true}},
 		"surge on two members":       {redirectingPair, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{stayDrained: true}},
 		"slowest of a majority":      {furthestBehind, Load{IsSurging: true}, permissions{redirect: true}},
 		"congested CPU":              {single, Load{IsCPUCongested: true}, permissions{true, false, true, true}},
 		"absent peer shares nothing": {newCluster(0, laggingPeer, absentPeer, healthyPeer), Load{}, permissions{true, true, false, false}},
-		"isolated during a surge":    {isolated, Load{IsSurging: true}, permissions{true, true, false, false}},
+		"isolated during a surge":    {isolated, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, true, false, false}},
 		"unavailable for long":       {majority, Load{IsSurging: true, UnavailableDuration: maxUnavailableDuration}, permissions{streams: true}},
 		"all are unavailable":        {newCluster(0, laggingPeer, laggingPeer, laggingPeer), Load{UnavailableDuration: time.Hour}, permissions{}},
 	} {
@@ -127,7 +127,7 @@ func TestSurgeDetector(t *testing.T) {
 		for range phase.seconds * stepsPerSecond {
 			now = now.Add(time.Second / stepsPerSecond)
 			requestCount, connectionCount = requestCount+phase.requestRate/stepsPerSecond, connectionCount+phase.connectionRate/stepsPerSecond
-			isSurging = detector.Update(now, requestCount, connectionCount, phase.hasSymptom)
+			isSurging = detector.Update(now, Arrivals{RequestCount: requestCount, ConnectionCount: connectionCount}, phase.hasSymptom)
 		}
 		if isSurging != phase.expected {
 			t.Errorf("phase %d: isSurging=%t, expected %t", i, isSurging, phase.expected)
@@ -144,5 +144,12 @@ func TestArrivalsArePacedWhileASurgeDelaysAnyMember(t *testing.T) {
 		if actual := ComputeBudget(cluster, Load{IsSurging: test.isSurging}).MustPaceArrivals; actual != test.expected {
 			t.Errorf("case %d: MustPaceArrivals=%t, expected %t", i, actual, test.expected)
 		}
+	}
+}
+
+func TestRedirectedRequestsAreNoSurge(t *testing.T) {
+	detector := SurgeDetector{recentRate: 10_000, baselineRate: 10_000, updateTime: time.Unix(1e9, 0)}
+	if detector.Update(time.Unix(1e9+1, 0), Arrivals{RequestCount: 20_000, RedirectCount: 20_000}, true) {
+		t.Error("Update returned true for twice the requests, all of them redirected")
 	}
 }

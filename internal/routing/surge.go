@@ -20,24 +20,30 @@ const (
 	requestsPerConnection = 5
 )
 
+// Arrivals has cumulative counts of what clients have sent.
+type Arrivals struct{ RequestCount, RedirectCount, ConnectionCount uint64 }
+
+// getWork discounts redirects, which can double the requests that a faulty member gets.
+func (a Arrivals) getWork() float64 {
+	return float64(a.RequestCount+requestsPerConnection*a.ConnectionCount) - float64(a.RedirectCount)/2
+}
+
 // SurgeDetector tells load from a fault by their order: a symptom that follows a
 // rise of the request rate is attributed to it. A faulty link lowers that rate.
 type SurgeDetector struct {
 	recentRate, baselineRate float64
-	workCount                uint64
+	work                     float64
 	updateTime, surgeTime    time.Time
 	isSurging                bool
 }
 
-// Update takes the cumulative numbers of requests and of new connections, and
-// reports whether their rate has recently surged.
-func (d *SurgeDetector) Update(now time.Time, requestCount, connectionCount uint64, hasSymptom bool) bool {
+// Update reports whether the rate of arrivals has recently surged.
+func (d *SurgeDetector) Update(now time.Time, arrivals Arrivals, hasSymptom bool) bool {
 	if seconds := now.Sub(d.updateTime).Seconds(); seconds > 0 {
-		workCount := requestCount + requestsPerConnection*connectionCount
-		rate := float64(workCount-d.workCount) / seconds
+		rate := (arrivals.getWork() - d.work) / seconds
 		d.recentRate = rate + (d.recentRate-rate)*math.Exp(-seconds/recentRatePeriod.Seconds())
 		d.baselineRate = rate + (d.baselineRate-rate)*math.Exp(-seconds/baselineRatePeriod.Seconds())
-		d.workCount, d.updateTime = workCount, now
+		d.work, d.updateTime = arrivals.getWork(), now
 	}
 	if d.recentRate > surgeFactor*d.baselineRate+minSurgeRate {
 		d.surgeTime = now
