@@ -44,19 +44,21 @@ type Configuration struct {
 	IsResizing bool
 	// Version is the cluster version, or 0 for version 1. Read it with GetVersion.
 	Version version.Cluster
-	// RecoveryEntry is the first entry of the latest leader that was elected with old disks. A member
-	// that committed another entry at its index has writes that were lost. It needs cluster version 2.
-	RecoveryEntry EntryID
+	// RecoveryEntry is the latest one, or zero. It needs cluster version 2.
+	RecoveryEntry RecoveryEntry
 }
 
-// EntryID identifies a log entry. The zero value identifies none.
-type EntryID struct{ Index, Term uint64 }
+// RecoveryEntry is the first entry of a leader that was elected with old disks. A member has writes that were
+// lost if it committed another entry at Index, or an earlier one with a term above PreviousTerm, that of Index-1.
+type RecoveryEntry struct{ Index, Term, PreviousTerm uint64 }
 
-func appendEntryID(destination []byte, id EntryID) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(destination, id.Index), id.Term)
+func appendRecoveryEntry(destination []byte, entry RecoveryEntry) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(destination, entry.Index), entry.Term), entry.PreviousTerm)
 }
 
-func readEntryID(reader *wire.Reader) EntryID { return EntryID{reader.Uvarint(), reader.Uvarint()} }
+func readRecoveryEntry(reader *wire.Reader) RecoveryEntry {
+	return RecoveryEntry{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
+}
 
 // GetVersion returns the cluster version. The configuration may be nil.
 func (c *Configuration) GetVersion() version.Cluster {
@@ -141,7 +143,7 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 	}
 	destination = wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
 	if configuration.Version >= version.Cluster2 {
-		destination = appendEntryID(destination, configuration.RecoveryEntry)
+		destination = appendRecoveryEntry(destination, configuration.RecoveryEntry)
 	}
 	return destination
 }
@@ -178,7 +180,7 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	configuration.RemovedIDs = readIDs(reader)
 	configuration.IsResizing = reader.Bool()
 	if configuration.Version >= version.Cluster2 {
-		configuration.RecoveryEntry = readEntryID(reader)
+		configuration.RecoveryEntry = readRecoveryEntry(reader)
 	}
 	return configuration
 }

@@ -30,8 +30,10 @@ type electionState struct {
 	// hasDeferred is set once the member has postponed its own poll in favor of
 	// another's. It does so once per leader loss, in case the other cannot win.
 	hasDeferred bool
-	// longerLogTime is when a member with a longer log last polled this one. It need not be in the configuration.
-	longerLogTime time.Duration
+	// longerLog is the latest report of a log that was longer than this member's.
+	longerLog observedLog
+	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
+	commandTime time.Duration
 	// reason is what this member announces if it wins.
 	reason LeaderChangeReason
 
@@ -205,9 +207,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	if c.notifyIfRemoved(request.From) {
 		return
 	}
-	if c.compareLogs(request) > 0 && !request.Flags.has(FlagImporting) {
-		c.election.longerLogTime = c.clock
-	}
+	c.observeLog(request)
 	isHandoff := request.Flags.has(FlagHandoff) && request.Term == c.term
 	if isHandoff {
 		c.assistSuccessor(request)
@@ -255,6 +255,7 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 		c.election.deadline = min(c.election.deadline, c.clock+c.config.HeartbeatInterval+c.drawDuration(c.config.ElectionTimeout/2))
 		return
 	}
+	c.observeLog(response)
 	c.forwardAcceptance(response.From, response.Incarnation)
 	peer.preVote = newVoteRecord(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale

@@ -21,7 +21,7 @@ type Extension struct {
 	Recovery                                  RecoveryAction
 	Token, NamedGeneration, ForeignGeneration uint64
 	// RecoveryEntry is that of the leader's configuration, in an append with FlagLogStart.
-	RecoveryEntry EntryID
+	RecoveryEntry RecoveryEntry
 }
 
 func (e *Extension) getSizeBound() int {
@@ -40,7 +40,7 @@ func appendExtension(destination []byte, extension *Extension) []byte {
 	destination = appendIDs(wire.AppendString(destination, extension.Release), extension.Generations)
 	destination = binary.AppendUvarint(append(destination, byte(extension.Recovery)), extension.Token)
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, extension.NamedGeneration), extension.ForeignGeneration)
-	destination = appendEntryID(destination, extension.RecoveryEntry)
+	destination = appendRecoveryEntry(destination, extension.RecoveryEntry)
 	binary.LittleEndian.PutUint32(destination[start-4:], uint32(len(destination)-start))
 	return destination
 }
@@ -51,7 +51,7 @@ func readExtension(message *wire.Reader) Extension {
 		MinVersion: version.Cluster(reader.Byte()), MaxVersion: version.Cluster(reader.Byte()),
 		Release: reader.Text(), Generations: readIDs(reader), Recovery: RecoveryAction(reader.Byte()),
 		Token: reader.Uvarint(), NamedGeneration: reader.Uvarint(), ForeignGeneration: reader.Uvarint(),
-		RecoveryEntry: readEntryID(reader),
+		RecoveryEntry: readRecoveryEntry(reader),
 	}
 	if reader.Err() != nil || len(extension.Generations) > maxGenerations || extension.Recovery >= recoveryActionCount {
 		message.Fail("invalid extension")

@@ -143,6 +143,9 @@ func (c *Core) rejectAppend(message *Message) {
 	c.detectConflict(message.Index, message.LogTerm)
 	if entry := message.Extension.RecoveryEntry; entry.Index != 0 {
 		c.detectConflict(entry.Index, entry.Term)
+		if c.commitIndex < entry.Index && c.log.getTerm(c.commitIndex) > entry.PreviousTerm {
+			c.detectConflict(c.commitIndex, entry.PreviousTerm)
+		}
 	}
 	// After a conflict, an import would overwrite the only copy of the lost writes.
 	if message.Flags.has(FlagLogStart) && message.Index > c.commitIndex && follower.conflictIndex == 0 {

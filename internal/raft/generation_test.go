@@ -242,3 +242,22 @@ func TestHardStateKeepsFormat1BeforeRise(t *testing.T) {
 	c.start(leader, replacement)
 	c.waitUntilPromoted(c.nodes...)
 }
+
+// Such a leader's latest configuration may be overwritten, and its committed one outdated.
+func TestLeaderMakesNoDiskStaleBeforeCommitInItsTerm(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	old, _ := c.promoteReplacement(leader)
+	c.runWithLoad(50*time.Millisecond, 0)
+	c.crash(c.nodes...)
+	c.assignAddress(old)
+	c.block(func(m *Message) bool { return m.Type == MessageAppend })
+	c.start(c.getOtherNodes(old)...)
+	c.runUntil("the replaced machine follows a leader", time.Second, func() bool {
+		return c.getLeader() != nil && old.core.term == c.getLeader().core.term && old.core.leaderID != 0
+	})
+	if c.runFor(time.Second); old.core.Status().DiskStatus == DiskStale {
+		c.failf("a leader without a commit made a disk stale")
+	}
+	c.heal()
+	c.runUntil("the disk is stale", 5*time.Second, func() bool { return old.core.Status().DiskStatus == DiskStale })
+}

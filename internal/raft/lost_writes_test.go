@@ -105,3 +105,20 @@ func TestEmptyDiskDoesNotElectOldCopyOfRemovedMember(t *testing.T) {
 	removed.core.AcceptUnverifiedDisks()
 	c.expectNoLeader()
 }
+
+// The copy of a deposed leader has more uncommitted entries than the returning member has entries at all.
+func TestMemberWithLostWritesStopsIfItsLogEndsBeforeRecoveryEntry(t *testing.T) {
+	c, deposed := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 4000})
+	c.isolate(deposed)
+	c.runWithLoad(50*time.Millisecond, 0)
+	restore, commitCount := c.copyDisks(), len(c.committed)
+	c.crash(deposed)
+	c.commitCommand()
+	c.heal()
+	current := c.getOtherNodes(deposed, c.getLeader())[0]
+	c.runFor(50 * time.Millisecond)
+	current.isPaused = true
+	c.acceptColdCopy(restore, commitCount, c.getOtherNodes(c.replaceMachine(current))...)
+	c.runWithLoad(300*time.Millisecond, 100)
+	c.expectStopWithLostWrites(current)
+}

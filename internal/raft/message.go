@@ -41,7 +41,7 @@ const (
 	MessageMembershipQuery
 	// MessageRemoved says that the receiver's removal is committed.
 	MessageRemoved
-	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery.
+	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery. Round is its age in nanoseconds.
 	MessageAcceptDisk
 	// MessageForeignDisk tells the disk whose newest generation is Extension.ForeignGeneration
 	// to become stale and to continue Extension.NamedGeneration. Release 0.2.0 lacks it and the later types.

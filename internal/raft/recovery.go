@@ -159,7 +159,7 @@ func (c *Core) hasReplacementQuorum() bool {
 // only if Status.Recovery is RecoveryAcceptUnverified or RecoveryAcceptOld.
 func (c *Core) AcceptUnverifiedDisks() {
 	if action := c.getRecoveryAction(); action.isAcceptance() {
-		c.acceptOwnDisk(action)
+		c.acceptOwnDisk(action, 0)
 		if c.leaderID == 0 || c.role == RoleLeader {
 			c.acceptance.forwardedAction = action
 		}
@@ -169,19 +169,21 @@ func (c *Core) AcceptUnverifiedDisks() {
 func (c *Core) forwardAcceptance(id, incarnation uint64) {
 	// Release 0.2.0 gets no extension, and accepts only an unverified disk.
 	if action := c.acceptance.forwardedAction; action != RecoveryNone {
-		c.send(Message{Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Extension: Extension{Recovery: action}})
+		commandAge := c.clock - c.election.commandTime
+		c.send(Message{Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Round: uint64(commandAge), Extension: Extension{Recovery: action}})
 	}
 }
 
 func (c *Core) handleAcceptDisk(message *Message) {
 	if c.leaderID == 0 || c.leaderID == message.From {
-		c.acceptOwnDisk(message.Extension.Recovery)
+		c.acceptOwnDisk(message.Extension.Recovery, time.Duration(min(message.Round, uint64(c.clock))))
 	}
 }
 
 // acceptOwnDisk trusts an unverified disk for good. An old disk counts only until its
 // promotion, and its new generation makes every other disk of this member foreign.
-func (c *Core) acceptOwnDisk(action RecoveryAction) {
+func (c *Core) acceptOwnDisk(action RecoveryAction, commandAge time.Duration) {
+	c.election.commandTime = max(c.election.commandTime, c.clock-commandAge)
 	if c.clock >= c.acceptance.deadline {
 		c.acceptance.compareDeadline = c.clock + compareTimeouts*c.config.ElectionTimeout
 	}
@@ -213,12 +215,33 @@ func (c *Core) tickAcceptance() {
 	}
 }
 
+// observedLog is the end of another member's log, and when that member reported it.
+type observedLog struct {
+	lastIndex, lastTerm uint64
+	reportTime          time.Duration
+}
+
+// observeLog takes a poll or its answer. The sender need not be in this member's configuration.
+func (c *Core) observeLog(message *Message) {
+	if c.compareLogs(message) > 0 && !message.Flags.has(FlagImporting) {
+		c.election.longerLog = observedLog{message.Index, message.LogTerm, c.clock}
+	}
+}
+
+// knowsLongerLog reports whether a member with a longer log was running at the operator's latest command, or
+// since. Its silence proves nothing: it sends no message while it syncs its vote, however slow its disk is.
+func (c *Core) knowsLongerLog() bool {
+	other := c.election.longerLog
+	return c.election.commandTime-other.reportTime <= declineTimeouts*c.config.ElectionTimeout &&
+		c.compareLogs(&Message{Index: other.lastIndex, LogTerm: other.lastTerm}) > 0
+}
+
 // inspectPollForOldDisks reports whether the open poll counts a disk that the operator
 // accepted as old. A majority then need not have every committed entry, so only the longest
 // reachable log may win. Until isFinal, a voter that has not answered may still have a longer one.
 // For a while the same applies after unverified disks were accepted, in case one of them is old.
 func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
-	hasOldDisks, isLongest := c.trust.isAccepted, c.clock-c.election.longerLogTime > declineTimeouts*c.config.ElectionTimeout
+	hasOldDisks, isLongest := c.trust.isAccepted, !c.knowsLongerLog()
 	for _, peer := range c.peers {
 		if answer := &peer.preVote; peer.isVoter {
 			hasOldDisks = hasOldDisks || answer.flags.has(FlagAccepted)
@@ -239,6 +262,6 @@ func (c *Core) skipTerms() {
 func (c *Core) recordRecovery(first *Configuration) {
 	hasOldDisks := c.trust.isAccepted || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.vote.flags.has(FlagAccepted) })
 	if hasOldDisks && first.GetVersion() >= version.Cluster2 {
-		first.RecoveryEntry = EntryID{c.leader.firstIndex, c.term}
+		first.RecoveryEntry = RecoveryEntry{c.leader.firstIndex, c.term, c.log.getLastTerm()}
 	}
 }

@@ -240,3 +240,48 @@ func TestCommandHasNoEffectUnlessStatusNamesIt(t *testing.T) {
 		}
 	}
 }
+
+// While it syncs its own vote, the member with the longest log neither polls nor answers.
+func TestAcceptedOldDisksWaitForLongestLogOnSlowDisk(t *testing.T) {
+	for _, oldVoterCount := range []int{1, 2} {
+		c, _ := newRunningCluster(t, oldVoterCount, 1, Config{})
+		restore, current := c.copyDisks(), c.addMember(false)
+		c.start(current)
+		c.runFor(time.Second)
+		restore(c.getOtherNodes(current)...)
+		c.cutPower(current)
+		c.start(c.nodes...)
+		c.expectNoLeader()
+		current.syncLatency = 2 * time.Second
+		for _, node := range c.nodes {
+			node.core.AcceptUnverifiedDisks()
+		}
+		c.runFor(5 * time.Second)
+		current.syncLatency = time.Millisecond
+		c.waitUntilPromoted(c.nodes...)
+	}
+}
+
+// The operator has given up only the writes that no member had at the time of the command.
+func TestLossOfLongestLogAfterCommandNeedsAnotherCommand(t *testing.T) {
+	for commandIndex := range 2 {
+		c, current := newRunningCluster(t, 3, 1, Config{})
+		old, restoreShorter := c.getOtherNodes(current), c.copyDisks()
+		c.commitCommand()
+		c.runFor(50 * time.Millisecond)
+		restoreLonger, commitCount := c.copyDisks(), len(c.committed)
+		c.runWithLoad(50*time.Millisecond, 0)
+		c.crash(current)
+		restoreShorter(old[0])
+		restoreLonger(old[1])
+		c.start(c.nodes...)
+		c.expectNoLeader()
+		old[commandIndex].core.AcceptUnverifiedDisks()
+		c.crash(current)
+		c.expectNoLeader()
+		c.expectRecovery(RecoveryAcceptOld, old...)
+		c.forgetCommitsAfter(commitCount)
+		old[commandIndex].core.AcceptUnverifiedDisks()
+		c.waitUntilPromoted(old...)
+	}
+}
