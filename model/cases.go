@@ -49,6 +49,7 @@ const (
 
 	acceptNoStaleDisk
 	acceptedMajorityElects
+	recoveryEntryWithoutPreviousTerm
 
 	copiesOfTwoMembers
 	replacedBesideIncomplete
@@ -95,6 +96,7 @@ var largeCases = []checkCase{
 	{"large: 3 voters, 2 tokens", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 2}},
 	{"large: 3 voters, unsynced state", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasUnsyncedState: true, hasImports: true}},
 	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld}},
+	{"large: 3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
 	{"large: 3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 2, checksLiveness: true}},
 	{"large: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: intactDiskFaults, stops: 1, checksLiveness: true}},
 	{"large: 2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
@@ -127,6 +129,7 @@ var weakenedCases = []checkCase{
 	{"the marker stays valid beside a token", findingLostWrite, parameters{weakened: markerBesideToken, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
 	{"a start leaves the token on the disk", findingLostWrite, parameters{weakened: tokenStaysOnDisk, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultCopy, stops: 1, firstSteps: []string{
 		"m0.0 stops cleanly with its token at m1.0, and starts unverified",
+		"m0.0 follows L0 and draws a generation",
 		"m0.1 is a copy of disk 0, for use at any later time",
 	}}},
 	{"the holder keeps a redeemed token", findingLostWrite, parameters{weakened: reusableToken, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
@@ -141,6 +144,7 @@ var weakenedCases = []checkCase{
 		"m2.0 stops cleanly with its token at m1.0, and it and a copy start unverified",
 		"m1.1 is a copy of disk 0 that is behind its marker",
 		"m2.0 redeems its token at m1.0 and is verified",
+		"m1.1 follows L0 and draws a generation",
 		"L0 appends the promotion of m1, generation 1",
 		"m0.0 acknowledges entry 1 of L0",
 		"m2.0 acknowledges entry 1 of L0, which commits",
@@ -172,6 +176,11 @@ var weakenedCases = []checkCase{
 
 	{"the operator accepts no stale disk", findingBlocked, parameters{weakened: acceptNoStaleDisk, voters: 3, elections: 1, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksLiveness: true}},
 	{"a majority of the accepted disks elects without the others", findingLostWrite, parameters{weakened: acceptedMajorityElects, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
+	{"RecoveryEntry lacks the previous term", findingUndetectedLoss, parameters{weakened: recoveryEntryWithoutPreviousTerm, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: []string{
+		"m1.1 is a copy of disk 0 that is behind its marker",
+		"L0 appends a write as its entry 1",
+		"m0.0 acknowledges entry 1 of L0",
+	}}},
 }
 
 // exceededCases show that each assumption is necessary.

@@ -1,6 +1,7 @@
 package main
 
-// restartProcess drops the memory of d, a disk in m.next.
+// restartProcess drops the memory of d, a disk in m.next. The code then draws another generation unless
+// the disk is verified. Process crashes are unbounded, so the model leaves that to faultReboot.
 func (m *model) restartProcess(d *disk) {
 	m.next.endOwnCampaign(d)
 	d.record, d.isAccepted = d.durable, false
@@ -9,12 +10,19 @@ func (m *model) restartProcess(d *disk) {
 	}
 }
 
-// startWithoutMarker starts disk d of b, both in m.next, with the marker's verdict status.
-func (m *model) startWithoutMarker(b *member, d *disk, status diskStatus) {
+// startWithoutMarker starts d, a disk in m.next, with the marker's verdict status.
+func (m *model) startWithoutMarker(d *disk, status diskStatus) {
 	m.restartProcess(d)
-	d.status = max(d.status, status)
+	d.status, d.hasDrawn = max(d.status, status), false
 	d.sync()
-	if m.weakened != generationPerDirectory {
+}
+
+// prepareGeneration precedes each vote and each contact with a leader of disk d of b, both in m.next.
+func (m *model) prepareGeneration(b *member, d *disk) {
+	if !d.needsGeneration() {
+		return
+	}
+	if d.hasDrawn = true; m.weakened != generationPerDirectory {
 		d.generations = b.drawGeneration(d.generations)
 	}
 	if m.weakened != reportBeforeSync {
@@ -65,7 +73,7 @@ func (m *model) visitFaults() {
 		m.next.faultCount++
 		for i := range s.memberCount {
 			for k := range s.members[i].diskCount {
-				m.startWithoutMarker(&m.next.members[i], &m.next.members[i].disks[k], statusUnverified)
+				m.startWithoutMarker(&m.next.members[i].disks[k], statusUnverified)
 			}
 		}
 		m.emitStep("all machines lose power and start again")
@@ -80,7 +88,7 @@ func (m *model) visitFaults() {
 		// An empty disk continues whichever generation it is told of.
 		for named := range s.members[i].generationCount {
 			b, _ := m.editDisk(i, 0)
-			m.addDisk(b, record{status: statusStale, generations: b.drawGeneration(1 << named)})
+			m.addDisk(b, record{status: statusStale, generations: b.drawGeneration(1 << named)}).hasDrawn = true
 			m.emitStep("m#.# is an empty disk with the generations # and #", i, b.diskCount-1, named, b.generationCount-1)
 		}
 	}
@@ -88,21 +96,21 @@ func (m *model) visitFaults() {
 
 func (m *model) visitDiskFaults(i, k uint8) {
 	if m.canInjectFault(faultReboot) {
-		b, d := m.editDisk(i, k)
+		_, d := m.editDisk(i, k)
 		m.next.faultCount++
-		m.startWithoutMarker(b, d, statusUnverified)
+		m.startWithoutMarker(d, statusUnverified)
 		m.emitStep("m#.# reboots uncleanly, or moves to another host", i, k)
 	}
 	if m.canCopyDisk(i) {
 		b, original := m.editDisk(i, k)
 		if copied := m.addCopy(b, original); m.weakened != passedMarkerVerifies {
-			m.startWithoutMarker(b, copied, statusUnverified)
+			m.startWithoutMarker(copied, statusUnverified)
 		}
 		m.emitStep("m#.# is a copy of disk #, for use at any later time", i, b.diskCount-1, k)
 	}
 	if m.canInjectFault(faultDetectedCopy) && m.current.members[i].diskCount < maxDisks {
 		b, original := m.editDisk(i, k)
-		m.startWithoutMarker(b, m.addDisk(b, original.durable), statusStale)
+		m.startWithoutMarker(m.addDisk(b, original.durable), statusStale)
 		m.emitStep("m#.# is a copy of disk # that is behind its marker", i, b.diskCount-1, k)
 	}
 }

@@ -45,6 +45,7 @@ func (m *model) countVote(s *state, candidateEntry uint8, b *member, d *disk) di
 func (m *model) castVote(b *member, d *disk, c uint8) {
 	candidate := &m.next.campaigns[c]
 	m.next.enterTerm(d, candidate.term)
+	m.prepareGeneration(b, d)
 	m.syncBeforeAnswer(b, d, voteBeforeSync)
 	b.votes[c] = m.countVote(&m.next, candidate.baseEntry, b, d)
 	candidate.usesAcceptance = candidate.usesAcceptance || d.isAccepted
@@ -63,10 +64,16 @@ func (m *model) visitResponses(i, k, c uint8) {
 			return
 		}
 	}
-	if s.hasWon(c) {
+	switch {
+	case s.hasWon(c) && d.needsGeneration():
+		nextMember, follower := m.editDisk(i, k)
+		m.next.enterTerm(follower, sender.term)
+		m.prepareGeneration(nextMember, follower)
+		m.emitStep("m#.# follows L# and draws a generation", i, k, c)
+	case s.hasWon(c):
 		m.visitAcknowledgements(i, k, c)
 		m.visitDemotion(i, k, c)
-	} else if sender.term > d.term && !sender.hasEnded && s.entryCount < m.entries && m.countVote(s, sender.baseEntry, b, d) != statusNone {
+	case sender.term > d.term && !sender.hasEnded && s.entryCount < m.entries && m.countVote(s, sender.baseEntry, b, d) != statusNone:
 		// A vote that cannot count would only disable steps.
 		nextMember, voter := m.editDisk(i, k)
 		m.castVote(nextMember, voter, c)
@@ -124,7 +131,7 @@ func (m *model) visitDemotion(i, k, c uint8) {
 	m.next.endOwnCampaign(demoted)
 	demoted.generations, demoted.offeredToken, demoted.isAccepted = nextMember.drawGeneration(1<<named), 0, false
 	if m.weakened != demotionKeepsStatus {
-		demoted.status = statusStale
+		demoted.status, demoted.hasDrawn = statusStale, true
 	}
 	demoted.sync()
 	m.emitStep("m#.# is foreign to L# and continues generation #", i, k, c, named)
@@ -134,7 +141,8 @@ func (m *model) visitDemotion(i, k, c uint8) {
 func (m *model) visitVerification(i, k uint8) {
 	s := m.current
 	b, d := &s.members[i], &s.members[i].disks[k]
-	if d.status == statusVerified && !d.isAccepted {
+	// A promotion also names the process, so it verifies only the one that drew its generation.
+	if d.status == statusVerified && !d.isAccepted || d.needsGeneration() {
 		return
 	}
 	newest := d.generations.getNewest()
@@ -143,7 +151,7 @@ func (m *model) visitVerification(i, k uint8) {
 			continue
 		}
 		_, verified := m.editDisk(i, k)
-		verified.status, verified.offeredToken, verified.isAccepted = statusVerified, 0, false
+		verified.status, verified.offeredToken, verified.isAccepted, verified.hasDrawn = statusVerified, 0, false, false
 		if m.weakened != commitIndexVerifies {
 			verified.generations = 1 << newest
 		}

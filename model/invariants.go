@@ -6,10 +6,11 @@ import "math/bits"
 type finding string
 
 const (
-	findingNone       finding = "no violation"
-	findingTwoLeaders finding = "a term has two leaders"
-	findingLostWrite  finding = "committed logs diverge"
-	findingBlocked    finding = "members that must recover can elect no leader"
+	findingNone           finding = "no violation"
+	findingTwoLeaders     finding = "a term has two leaders"
+	findingLostWrite      finding = "committed logs diverge"
+	findingBlocked        finding = "members that must recover can elect no leader"
+	findingUndetectedLoss finding = "a member with writes that the operator gave up would import over them"
 	// findingRecovered is the goal of parameters.checksRecovery.
 	findingRecovered finding = "every member is promoted again"
 )
@@ -30,6 +31,8 @@ func (m *model) checkState(s *state) finding {
 	switch {
 	case m.checksLiveness && m.hasBlockedSubset(s):
 		return findingBlocked
+	case m.operator == acceptOld && m.hasUndetectedLoss(s):
+		return findingUndetectedLoss
 	case m.checksRecovery && s.faultCount == m.faults && s.isEveryDiskVerified():
 		return findingRecovered
 	default:

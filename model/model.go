@@ -31,7 +31,7 @@ const (
 
 // parameters bounds a search and selects its steps.
 type parameters struct {
-	// learners start caught up.
+	// learners start caught up. They include added voters that do not count yet, and can become voters with any disk.
 	voters, learners uint8
 	// elections counts the candidacies after the initial leader's.
 	elections uint8
@@ -102,9 +102,11 @@ func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 	}
 	for i := range s.memberCount {
 		for k := range s.members[i].diskCount {
-			m.visitCandidacies(i, k)
-			for c := s.firstLiveCampaign; c < s.campaignCount; c++ {
-				m.visitResponses(i, k, c)
+			if b := &s.members[i]; b.canAnswer(&b.disks[k]) {
+				m.visitCandidacies(i, k)
+				for c := s.firstLiveCampaign; c < s.campaignCount; c++ {
+					m.visitResponses(i, k, c)
+				}
 			}
 			m.visitVerification(i, k)
 			m.visitTokenSteps(i, k)

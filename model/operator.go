@@ -40,7 +40,8 @@ func (m *model) acceptDisks(reachedDisks *[maxMembers]uint8) {
 		}
 		memberMask |= 1 << i
 		if d := &b.disks[reachedDisks[i]]; m.operator == acceptUnverified && d.status == statusUnverified {
-			d.status, d.offeredToken, d.heldTokens = statusVerified, 0, 0
+			m.prepareGeneration(b, d)
+			d.status, d.offeredToken, d.heldTokens, d.hasDrawn = statusVerified, 0, 0, false
 			m.startWrite(d)
 		}
 	}
@@ -60,6 +61,7 @@ func (m *model) acceptOldDisk(b *member, k uint8) {
 		d := &b.disks[0]
 		*d, b.diskCount = disks[k], 1
 		d.generations, d.isAccepted = b.drawGeneration(d.generations), d.status != statusStale || m.weakened != acceptNoStaleDisk
+		d.hasDrawn = true
 		d.sync()
 	}
 }
@@ -76,6 +78,7 @@ func (s *state) forgetLostCommits() {
 	}
 	for c := range s.campaignCount {
 		for leader := &s.campaigns[c]; leader.commitLength > 0 && !isStored(s.getEntry(c, leader.commitLength)); {
+			leader.forgottenLength = max(leader.forgottenLength, leader.commitLength)
 			leader.commitLength--
 		}
 	}
@@ -92,4 +95,23 @@ func (m *model) promoteAcceptedDisks(c uint8) {
 			}
 		}
 	}
+}
+
+// hasUndetectedLoss reports whether a member that returns with a forgotten commit would pass the
+// comparison with RecoveryEntry, the first entry of a committed leader that accepted disks elected.
+func (m *model) hasUndetectedLoss(s *state) bool {
+	for _, recovery := range s.campaigns[s.firstLiveCampaign:s.campaignCount] {
+		// Only the latest RecoveryEntry is kept, so nothing is promised after a second one.
+		previous := recovery.baseEntry
+		if !recovery.usesAcceptance || recovery.commitLength == 0 || previous/entryStride >= s.firstLiveCampaign {
+			continue
+		}
+		for c, lost := range s.campaigns[:s.firstLiveCampaign] {
+			hasLaterTerm := lost.term > s.campaigns[previous/entryStride].term && m.weakened != recoveryEntryWithoutPreviousTerm
+			if lost.forgottenLength > 0 && !hasLaterTerm && s.getIndex(s.getEntry(uint8(c), lost.forgottenLength)) <= s.getIndex(previous) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -51,7 +51,11 @@ type disk struct {
 	hasAnswered, isReplaced bool
 	// isAccepted is the effect of the operator's command.
 	isAccepted bool
+	// hasDrawn is set once the process has drawn a generation, until its disk is verified.
+	hasDrawn bool
 }
+
+func (d *disk) needsGeneration() bool { return d.status != statusVerified && !d.hasDrawn }
 
 type acknowledgement struct {
 	length      uint8
@@ -92,9 +96,16 @@ func (b *member) drawGeneration(list generationList) generationList {
 	return list
 }
 
+// canAnswer reports whether the bounds leave room for the generation that disk d of b must draw first.
+func (b *member) canAnswer(d *disk) bool {
+	return !d.needsGeneration() || b.generationCount < maxGenerations
+}
+
 // campaign has the log baseEntry, followed by length entries of its own.
 type campaign struct {
 	term, baseEntry, length, commitLength uint8
+	// forgottenLength, unless it is 0, is commitLength before the operator gave up some of its entries.
+	forgottenLength uint8
 	// hasEnded stops appends and commits. Its messages still arrive.
 	hasEnded bool
 	// usesAcceptance means that a vote counted only because of the operator's command.
@@ -138,6 +149,13 @@ func (s *state) containsEntry(lastEntry, entry uint8) bool {
 		lastEntry = s.campaigns[lastEntry/entryStride].baseEntry
 	}
 	return lastEntry/entryStride == entry/entryStride && lastEntry >= entry
+}
+
+func (s *state) getIndex(entry uint8) (index uint8) {
+	for ; entry != 0; entry = s.getPreviousEntry(entry) {
+		index++
+	}
+	return index
 }
 
 // getLogRank orders logs as the election restriction does.

@@ -36,21 +36,22 @@ func (m *model) visitCleanStops(i, k, j, l uint8) {
 		d.sync()
 		return b, d
 	}
-	startDisk := func(b *member, d *disk) {
-		m.startWithoutMarker(b, d, statusUnverified)
+	startDisk := func(d *disk) {
+		m.startWithoutMarker(d, statusUnverified)
 		d.offeredToken = token
 	}
-	startDisk(stopDisk())
+	_, stopped := stopDisk()
+	startDisk(stopped)
 	m.emitStep("m#.# stops cleanly with its token at m#.#, and starts unverified", i, k, j, l)
 	if !m.canCopyDisk(i) {
 		return
 	}
 	b, d := stopDisk()
-	startDisk(b, m.addCopy(b, d))
+	startDisk(m.addCopy(b, d))
 	if m.weakened == markerBesideToken {
 		m.emitStep("m#.# stops cleanly with its token at m#.#, is copied, and its marker verifies it", i, k, j, l)
 	}
-	startDisk(b, d)
+	startDisk(d)
 	m.emitStep("m#.# stops cleanly with its token at m#.#, and it and a copy start unverified", i, k, j, l)
 }
 
@@ -63,7 +64,7 @@ func (m *model) redeemToken(i, k, j, l uint8) {
 	if m.weakened != redeemBeforeSync {
 		holder.sync()
 	}
-	d.status, d.offeredToken = statusVerified, 0
+	d.status, d.offeredToken, d.hasDrawn = statusVerified, 0, false
 	m.startWrite(d)
 	m.emitStep("m#.# redeems its token at m#.# and is verified", i, k, j, l)
 }
