@@ -45,12 +45,14 @@ const (
 // Write writes a backup of the current state of machine, with its retained
 // history, to destination. Writes and compactions continue meanwhile, but the
 // history that the backup needs is not freed until Write returns. History that
-// machine has not backfilled is marked as compacted.
-func Write(destination io.Writer, machine *state.Machine) error {
+// machine has not backfilled, or that needs an unavailable value, is marked as compacted.
+func Write(destination io.Writer, machine *state.Machine) (err error) {
 	capture, view := machine.OpenView()
 	defer view.Close()
 	capture.Auth = capture.Auth.WithoutTokenKey()
-	capture.CompactRevision = view.GetHistoryStart()
+	if capture.CompactRevision, err = view.FindReadableHistoryStart(); err != nil {
+		return err
+	}
 	capture.Revision = max(capture.Revision, capture.CompactRevision)
 
 	digest := sha256.New()
@@ -64,7 +66,7 @@ func Write(destination io.Writer, machine *state.Machine) error {
 	if _, err := body.Write(make([]byte, (alignment-body.byteCount%alignment)%alignment)); err != nil {
 		return err
 	}
-	_, err := destination.Write(digest.Sum(nil))
+	_, err = destination.Write(digest.Sum(nil))
 	return err
 }
 

@@ -337,3 +337,29 @@ func FuzzValueFetch(f *testing.F) {
 		}
 	})
 }
+
+// appendOwnChecksum gives all its results the same digest, as does any common prefix for those of one length.
+func appendOwnChecksum(value string) string {
+	return string(littleEndian.AppendUint32([]byte(value), crc32.Checksum([]byte(value), castagnoli)))
+}
+
+func TestCompareOfValueEvictedAfterPrepareTxnReadsTheDisk(t *testing.T) {
+	store := newTestStore(t, Config{})
+	value, colliding := "header"+appendOwnChecksum("first"), "header"+appendOwnChecksum("other")
+	store.mustApply(t, makePut("a", value))
+	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, colliding))
+	requireNoError(t, store.PrepareTxn(encoded, true))
+	store.getResidentValue(store.getLatest(store.findKey([]byte("a"))))[storedHeaderBytes] ^= 1
+	store.requireValue(t, "a", value)
+	if store.applyCompare(t, encoded, true) {
+		t.Error("the value equals a different operand with the same digest")
+	}
+}
+
+func TestDigestDoesNotDecideCompareOfValuesThatEndInTheirChecksum(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.mustApply(t, makePut("a", appendOwnChecksum("first")))
+	store = store.restart(t).damageValue("first")
+	store.SetPeers(NoPeers{})
+	requireValueError(t, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, appendOwnChecksum("second"))), true), "a", true)
+}

@@ -16,6 +16,9 @@ import (
 // maxLoggedValueBytes bounds index.loggedValues.
 const maxLoggedValueBytes = 64 << 20
 
+// checksumResidue is the digest of every value that ends in its own CRC32C, so it identifies none.
+const checksumResidue = 0x48674bc7
+
 // HasUnloadedValues reports whether a current value may be missing from memory. If
 // not, PrepareTxn and CheckTxn have no effect. It does not lock.
 func (s *Store) HasUnloadedValues() bool { return s.isLoading.Load() || s.damagedCount.Load() > 0 }
@@ -25,9 +28,7 @@ func (s *Store) HasUnloadedValues() bool { return s.isLoading.Load() || s.damage
 // after other transactions. It ignores a malformed encoding.
 func (s *Store) PrepareTxn(encoded []byte, comparesDigests bool) error {
 	return s.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		_, isDecided := s.compareWithoutValue(&it.record, compare, comparesDigests)
+		_, isDecided := s.compareUnreadableItem(it, compare, comparesDigests)
 		return isDecided && it.record.condition == conditionLost
 	})
 }
@@ -122,10 +123,17 @@ func (x *index) compareWithoutValue(record *versionRecord, compare *comparison, 
 		return compare.accepts(bytes.Compare(value, compare.value)), isLogged
 	}
 	if crc32.Checksum(compare.value, castagnoli) == record.digest {
-		return compare.accepts(0), true
+		return compare.accepts(0), record.digest != checksumResidue
 	}
 	// A stored value is not empty, so it follows an empty operand.
 	return compare.accepts(1), len(compare.value) == 0 || compare.accepts(1) == compare.accepts(-1)
+}
+
+// compareUnreadableItem is compareWithoutValue for a caller that holds no lock.
+func (s *Store) compareUnreadableItem(it *item, compare *comparison, comparesDigests bool) (holds, isDecided bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.compareWithoutValue(&it.record, compare, comparesDigests)
 }
 
 // keepLoggedValue adds a put's value, which fails its checksum, to loggedValues.

@@ -218,7 +218,7 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, err error
 			return true
 		}
 		isDecided := false
-		if t.mode == modeApply && version.isMissing() {
+		if t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
 			holds, isDecided = t.compareWithoutValue(version, compare, t.options.ComparesDigests)
 		}
 		if !isDecided {
@@ -231,15 +231,26 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, err error
 	}
 	lockErr := t.runUnlocked(func() {
 		for i := 0; i < len(items) && holds && err == nil; i++ {
-			var value []byte
-			if err = t.fetchValues(items[i : i+1]); err == nil {
-				value, err = items[i].decodeValue(&byteBuffer{})
-			}
-			holds = compare.accepts(bytes.Compare(value, compare.value))
+			holds, err = t.compareValue(items[i:i+1], compare)
 			items[i].stored = nil
 		}
 	})
 	return holds, cmp.Or(lockErr, err)
+}
+
+// compareValue evaluates compare for the only element of items. The caller holds no lock.
+func (t *transaction) compareValue(items []item, compare *comparison) (holds bool, err error) {
+	if err = t.fetchValues(items); err == nil {
+		value, err := items[0].decodeValue(&byteBuffer{})
+		return compare.accepts(bytes.Compare(value, compare.value)), err
+	}
+	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
+	if t.mode == modeApply && errors.Is(err, ErrDamaged) {
+		if holds, isDecided := t.compareUnreadableItem(&items[0], compare, t.options.ComparesDigests); isDecided {
+			return holds, nil
+		}
+	}
+	return false, err
 }
 
 // checkStep returns the request error that step would cause.

@@ -27,3 +27,42 @@ func (s *Store) evictWrongValue(change changeID) {
 		}
 	}
 }
+
+// ValueScanner reads each retained value that is only on the disk, so that Stats counts the damaged ones.
+type ValueScanner struct {
+	nextID uint32
+	isDone bool
+}
+
+// Step reads one batch of the values of s. After an error it may be called again.
+func (v *ValueScanner) Step(s *Store) (isDone bool, err error) {
+	if v.isDone {
+		return true, nil
+	}
+	x, err := s.beginSession(modeInspect)
+	defer x.end()
+	if err != nil {
+		return false, err
+	}
+	var items []item
+	size, next := 0, *v
+	next.isDone = x.scanTable(&next.nextID, func(_ uint32, version *versionRecord) bool {
+		if size >= s.config.StepBytes {
+			return false
+		}
+		if version.needsLoad() {
+			items, size = append(items, item{record: *version}), size+int(version.length)
+		}
+		return true
+	})
+	x.end()
+	scratch, buffer := s.getStepBuffer()
+	defer scratch.Release()
+	damaged, err := s.readLocalValues(items, &buffer)
+	if err != nil {
+		return false, ignoreTrimmedVersion(err)
+	}
+	s.recordConditions(damaged)
+	*v = next
+	return v.isDone, nil
+}

@@ -147,6 +147,40 @@ func (v *View) GetHistoryStart() int64 {
 	return v.transfer.cutoverRevision + 1
 }
 
+// FindReadableHistoryStart is GetHistoryStart, raised past each superseded value that
+// is known to be damaged and that no peer supplies. It may block on the peers.
+func (v *View) FindReadableHistoryStart() (int64, error) {
+	var cursor scanCursor
+	start := v.GetHistoryStart()
+	for isDone := v.store.damagedCount.Load() == 0; !isDone; {
+		var items []item
+		x, err := v.beginSession(modeRead)
+		if size := 0; err == nil {
+			isDone, err = x.scanVersions(&cursor, v.revision, start, func(_ []byte, version *versionRecord) bool {
+				if version.isMissing() {
+					items, size = append(items, x.copyItem(version, false)), size+int(version.length)
+				}
+				return size < x.config.StepBytes
+			})
+		}
+		if x.end(); err == nil {
+			err = v.store.fetchAvailableValues(items, &byteBuffer{})
+		}
+		if err != nil {
+			return 0, err
+		}
+		for i := range items {
+			if !items[i].needsFetch() {
+				continue
+			}
+			if supersededAt := v.store.newValueError(&items[i], ErrDamaged).SupersededAt; supersededAt != 0 && supersededAt <= v.revision {
+				start = max(start, supersededAt+1)
+			}
+		}
+	}
+	return start, nil
+}
+
 // ScanVersionsFrom is ScanVersions for the versions that are retained at
 // compactRevision, which must be at least the view's.
 func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error) error {

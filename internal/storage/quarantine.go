@@ -14,6 +14,9 @@ import (
 // maxQuarantineCount bounds the directories that did not open and await one repair.
 const maxQuarantineCount = 8
 
+// maxScanSteps bounds the reads of one DiscardQuarantinesIfRepaired, in units of mvcc.Config.StepBytes.
+const maxScanSteps = 64
+
 // Quarantine is a subdirectory with the files of a data directory that did not open.
 type Quarantine struct{ Path, Reason string }
 
@@ -43,13 +46,16 @@ func (s *Storage) GetQuarantineReason() string {
 
 // DiscardQuarantinesIfRepaired deletes the quarantines once the member with status is
 // promoted and has its history and all values on disk again. Until then they may hold the last copy of one.
+// Calls must not overlap.
 func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
 	quarantines := s.ListQuarantines()
 	if len(quarantines) == 0 || !status.IsPromoted || status.DiskStatus != raft.DiskVerified ||
 		!s.machine.Store().HasCompleteHistory() || !s.IsTransferDurable() {
 		return nil
 	}
-	// The condition of a placeholder is not stored, so a restart finds it again only by loading.
+	if isDone, err := s.scanValues(); !isDone {
+		return err
+	}
 	if damagedCount, _ := s.CountDamagedValues(); damagedCount > 0 || s.machine.Store().HasUnloadedValues() {
 		return nil
 	}
@@ -62,6 +68,15 @@ func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
 	defer s.mutex.Unlock()
 	s.quarantines = nil
 	return nil
+}
+
+// scanValues continues the one read of all values that precedes the deletion of quarantines.
+// The condition of a placeholder is not stored, so after a restart only a read finds it.
+func (s *Storage) scanValues() (isDone bool, err error) {
+	for stepCount := 0; stepCount < maxScanSteps && !isDone && err == nil; stepCount++ {
+		isDone, err = s.valueScanner.Step(s.machine.Store())
+	}
+	return isDone, err
 }
 
 // readReason returns the text in the file name, or "" if the file is missing.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/vfs"
@@ -67,6 +68,9 @@ type Storage struct {
 	checkpointCount        atomic.Int64
 	checkpointWrittenBytes atomic.Int64
 	relocatedBytes         atomic.Int64
+
+	// valueScanner belongs to DiscardQuarantinesIfRepaired.
+	valueScanner mvcc.ValueScanner
 }
 
 // Machine returns the recovered state machine. Close closes it.

@@ -136,11 +136,18 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 }
 
 func TestQuarantineIsKeptWhileAnImportedValueIsMissing(t *testing.T) {
+	t.Run("current value", func(t *testing.T) { checkQuarantineWithMissingValue(t, false) })
+	t.Run("earlier value after a restart", func(t *testing.T) { checkQuarantineWithMissingValue(t, true) })
+}
+
+func checkQuarantineWithMissingValue(t *testing.T, isSuperseded bool) {
 	const value = "value that only the quarantine has"
 	c := &catchUp{fixture: newFixture(t, 1), source: newFixture(t, 1)}
 	for _, f := range []*fixture{c.fixture, c.source} {
 		f.mustOpen()
-		f.commitPutIf("a", value)
+		if f.commitPutIf("a", value); isSuperseded {
+			f.commitPutIf("a", "current value")
+		}
 		f.requireNoError(f.storage.writeCheckpointNow())
 	}
 	c.source.requireNoError(c.source.storage.Close())
@@ -164,7 +171,14 @@ func TestQuarantineIsKeptWhileAnImportedValueIsMissing(t *testing.T) {
 		}
 		stream.Close()
 	}
-	expectQuarantines(1)
+	if expectQuarantines(1); isSuperseded {
+		c.requireNoError(errors.Join(c.storage.writeCheckpointNow(), c.open()))
+		for store := c.storage.Machine().Store(); store.Stats().IsLoadingValues; {
+			_, err := store.LoadValuesStep()
+			c.requireNoError(err)
+		}
+		expectQuarantines(1)
+	}
 
 	intact := newFixture(t, 1)
 	intact.mustOpen()

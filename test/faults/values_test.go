@@ -337,6 +337,8 @@ func (c *valueCluster) requireLostValue(lost storedVersion) {
 	for _, member := range c.Members {
 		c.requireValue(c.NewClient(member), replaced)
 		c.waitForStatusError(member, fmt.Sprintf("`etcdctl compaction %d`", replaced.revision+1))
+		_, err := downloadBackup(c.ctx, c.NewClient(member))
+		harness.RequireNoError(c.t, err)
 	}
 	_, err := client.Compact(c.ctx, replaced.revision+1)
 	harness.RequireNoError(c.t, err)
