@@ -72,7 +72,7 @@ func (s *simulation) checkMajorityLiveness() {
 	for range 2 {
 		start := s.now
 		s.runUntil("majority liveness", progressTimeout, func() string {
-			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() || isMinorityObsolete() || s.waitsForLostValue() {
+			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() || isMinorityObsolete() || s.waitsForLostValue(isFaulty) {
 				return ""
 			}
 			return "no write or no read has succeeded"

@@ -118,9 +118,8 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		}
 		comparesAllLogs := p.status.Configuration.CountVoters() == 2
 		switch action := p.status.Recovery; {
-		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld):
+		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
 			isRefused = true
-			s.wipeForeignCopy()
 		case action == raft.RecoveryAcceptUnverified:
 			s.count("operator accepted disks")
 			p.replica.AcceptUnverifiedDisks()
@@ -132,9 +131,12 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 	return isRefused
 }
 
-// wipeForeignCopy lets the operator accept the other disks. A foreign copy, unlike
-// any other, does not complete the quorum after a power loss.
-func (s *simulation) wipeForeignCopy() {
+// isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a
+// foreign copy. Unlike any other copy, that does not complete the quorum after a power loss.
+func (s *simulation) isBlockedOnlyByForeignCopy() bool {
+	if !s.faults.isStopped || s.faults.isPermanent || slices.Contains(s.listMembers(), nil) {
+		return false
+	}
 	for _, h := range s.hosts {
 		generations := h.synced.hardState.Generations
 		isForeign := func(configuration *raft.Configuration) bool {
@@ -142,10 +144,10 @@ func (s *simulation) wipeForeignCopy() {
 			return member != nil && member.Generation != 0 && !slices.Contains(generations, member.Generation)
 		}
 		if h.damage.isUndetected && h.process != nil && len(generations) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {
-			h.killProcess()
-			h.installMachine(&replacedMachine{disk: vfs.NewMemory()}, damage{isLost: true})
+			return true
 		}
 	}
+	return false
 }
 
 // checkStopToken checks that no marker verifies a disk that has a token.

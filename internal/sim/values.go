@@ -76,9 +76,12 @@ func (h *host) listUnreplayedSegments() (files []segmentFile) {
 	return files
 }
 
-// injectSegmentLoss shortens or deletes a segment.
+// injectSegmentLoss shortens or deletes a segment whose values another member has.
 func (h *host) injectSegmentLoss() bool {
-	if h.process == nil || h.damage.isPresent() || !h.canLoseData(false) {
+	hasOtherCopy := func(p *process) bool {
+		return p != nil && p.host != h && !p.damage.isPresent() && p.machine.Store().HasCompleteHistory() && p.storage.IsTransferDurable()
+	}
+	if h.process == nil || h.damage.isPresent() || !h.canLoseData(false) || !slices.ContainsFunc(h.listMembers(), hasOtherCopy) {
 		return false
 	}
 	files := h.listUnreplayedSegments()
@@ -189,9 +192,11 @@ func (p *process) checkValueIsLost(unreadable *mvcc.ValueError) {
 	p.count("read of a lost value")
 }
 
-// waitsForLostValue reports whether an applier needs every member to confirm that a value is lost.
-func (s *simulation) waitsForLostValue() bool {
-	return slices.ContainsFunc(s.listMembers(), func(p *process) bool { return p != nil && s.isLostValueError(p.replica.GetApplyError()) })
+// waitsForLostValue reports whether the applier of a healthy member needs a faulty one to confirm that a value is lost.
+func (s *simulation) waitsForLostValue(isFaulty map[uint64]bool) bool {
+	return len(isFaulty) > 0 && slices.ContainsFunc(s.listMembers(), func(p *process) bool {
+		return p != nil && !isFaulty[p.id] && s.isLostValueError(p.replica.GetApplyError())
+	})
 }
 
 // checkValueDamage requires that only injected damage is taken for damage.

@@ -125,3 +125,21 @@ func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
 		t.Errorf("%d members imported, expected 2", counters["import instead of a value"])
 	}
 }
+
+// A member is promoted before its backfill ends. Of two members, the other then has the only copy of the history.
+func TestSegmentLossDuringBackfillLeavesOneCopy(t *testing.T) {
+	for _, founderCount := range []int{2, 3} {
+		runScripted(t, founderCount, func(s *simulation) {
+			wiped := s.hosts[1]
+			if !wiped.injectWipe() {
+				s.fail("scenario", "member %d cannot be wiped", wiped.id)
+			}
+			s.waitUntil("the wiped member is promoted", func() bool { return !wiped.damage.isLost })
+			s.count("fault: " + segmentLossFault)
+			isInjected := s.hosts[0].injectSegmentLoss()
+			if s.runFor(5 * time.Second); isInjected != (founderCount == 3) {
+				s.fail("scenario", "isInjected=%t with %d members", isInjected, founderCount)
+			}
+		})
+	}
+}

@@ -55,6 +55,23 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// Few seeds reach this state, in which every member runs and the operator is still needed.
+func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
+	r := newRun(t, 3)
+	copied := r.targets[0]
+	r.reboot(copied)
+	r.cluster.CopyData(copied.Member)
+	r.recoverCluster()
+	r.cluster.Kill()
+	r.cluster.RollBackData(copied.Member)
+	copied.wasDamaged, copied.mayBeOld, copied.mayBeForeign = true, true, true
+	r.losePower()
+	if r.recoverCluster(); r.totals["accept-unverified-disks"] == 0 {
+		t.Error("the cluster recovered without the operator")
+	}
+	r.load.Finish(r.listMembers()...)
+}
+
 // run is one cluster under faults.
 type run struct {
 	t          *testing.T
@@ -235,25 +252,25 @@ func (r *run) recoverCluster() {
 // acceptDisksIfRequired acts as the operator after reboots that leave only a bare
 // majority with data. In every other case the cluster must recover by itself.
 func (r *run) acceptDisksIfRequired() {
-	staleCount, needsOperator := 0, false
+	uncountedCount, requestCount, requiredRequestCount := 0, 0, 1
 	for _, current := range r.targets {
 		status := r.cluster.ReadStatus(current.Member)
 		if current.mayBeOld && status.DiskStatus != "stale" && status.DiskStatus != "verified" {
-			if current.mayBeForeign && status.Recovery == "accept_unverified" {
-				// A foreign copy does not complete the quorum, and must not be accepted.
-				r.recordStep("wipe the old copy", current.Name)
-				r.stop(current)
-				harness.RequireNoError(r.t, current.Wipe())
-				current.mayBeOld, current.mayBeForeign = false, false
+			if !current.mayBeForeign || status.DiskStatus == "" {
+				return
 			}
-			return
+			// A foreign copy does not complete the quorum. The command is safe if a majority runs without it.
+			uncountedCount, requiredRequestCount = uncountedCount+1, r.voterCount/2+1
+			continue
 		}
 		if current.wasDamaged && status.DiskStatus == "stale" {
-			staleCount++
+			uncountedCount++
 		}
-		needsOperator = needsOperator || status.Recovery == "accept_unverified"
+		if status.Recovery == "accept_unverified" {
+			requestCount++
+		}
 	}
-	if needsOperator && staleCount >= r.voterCount/2 {
+	if requestCount >= requiredRequestCount && uncountedCount >= r.voterCount/2 {
 		r.recordStep("accept-unverified-disks")
 		for _, current := range r.targets {
 			r.sendRequest(current, http.MethodPost, api.AcceptUnverifiedDisksPath, nil)

@@ -128,6 +128,7 @@ func TestStatusNamesCommandThatRecoversCluster(t *testing.T) {
 		{"all restored from one cold copy", []int{1, 2, 3, 5}, restoreAllFromColdCopy},
 		{"stale majority beside the only current disk", []int{3, 5}, rollBackAllButOne},
 		{"bare majority with an old copy and no marker", []int{2, 3}, rollBackAndRebootOneOfBareMajority},
+		{"power loss of all, one with a copy from before its last reboot", []int{3}, losePowerWithForeignCopy},
 		{"bare majority with a replaced machine", []int{3, 5}, returnReplacedMachineToBareMajority},
 	})
 }
@@ -270,13 +271,26 @@ func rollBackAllButOne(t *testing.T, cluster *harness.Cluster) []*harness.Member
 	return cluster.Members
 }
 
-// rollBackAndRebootOneOfBareMajority leaves a disk that only its peers know to be foreign.
-func rollBackAndRebootOneOfBareMajority(t *testing.T, cluster *harness.Cluster) []*harness.Member {
-	member := cluster.Members[0]
+func copyDataBeforeReboot(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
 	member.Kill()
 	cluster.CopyData(member)
 	startAfterReboot(t, cluster, member)
 	waitForVerifiedDisks(cluster, member)
+}
+
+func losePowerWithForeignCopy(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+	copyDataBeforeReboot(t, cluster, cluster.Members[0])
+	killMinority(t, cluster)
+	cluster.Kill()
+	cluster.RollBackData(cluster.Members[0])
+	startAfterReboot(t, cluster, cluster.Members...)
+	return cluster.Members
+}
+
+// rollBackAndRebootOneOfBareMajority leaves a disk that only its peers know to be foreign.
+func rollBackAndRebootOneOfBareMajority(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+	member := cluster.Members[0]
+	copyDataBeforeReboot(t, cluster, member)
 	majority, _ := killMinority(t, cluster)
 	cluster.Kill()
 	cluster.RollBackData(member)
