@@ -39,8 +39,7 @@ The marker kept 0.2.0's layout and got the term and commit index after it, so ne
 | A member can tell which kind of acceptance it needs | A comparison with the model: a copy cannot see that it is foreign | It takes the verdict of a peer with a longer log |
 | Status may count disks that are already accepted | The simulator: after one of two restarted, status named nothing for 10 s | Status ignores the acceptance |
 
-Of 25 weakened rules that were planted in the core, its tests first noticed 18. Six more got tests. The last one lets a
-leader judge a disk before a commit in its term; the check of the latest configuration covers the cases that we found.
+Of 25 weakened rules that were planted in the core, its tests first noticed 18. The other seven got tests.
 
 ## Cost
 

@@ -32,4 +32,4 @@ entry. It was not built, because it also stops each member that merely lags.
 
 - Only the latest election with old disks is recorded, and only in cluster version 2. Otherwise the hash at the end of the import finds the difference, too late for an export.
 - If every quorum answers only in bursts more than 25 ms apart, the lease clock stands still. That looks exactly like repeated pauses, which must not count.
-- Two running machines of one member take its sessions from each other, and can be promoted in turn. The history under load was correct, but status shows only `receive_loss`.
+- Two running machines of one member take its sessions from each other, and can be promoted in turn. The history under load was correct, and status [now names the member](recovery-review.md).

@@ -36,5 +36,4 @@ because their digests now describe all that a read can return.
 ### Still open
 
 - Keys and the index have no checksum in memory. A bit that inverts there is served, and reaches the next checkpoint.
-- A restart forgets the placeholders in the history until they are read, so it can release a quarantine that has such a value.
 - Without any part of its checkpoint, a directory whose first segments were reused cannot be exported.

@@ -31,7 +31,7 @@ older copy or was replaced. If status names this command, it lets the running me
 compare their logs and elect a leader. Otherwise it changes nothing.
 
 Start every member that you can, and list them in --endpoints. If a data directory was
-replaced by an older one, acknowledged writes that no running member has are lost.`,
+replaced by an older one, acknowledged writes that no running voter has are lost.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			flags.user = cmp.Or(flags.user, os.Getenv("ETCDCTL_USER"))

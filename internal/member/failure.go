@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/storage"
@@ -57,6 +58,8 @@ func (m *Member) addRemedy(err error) error {
 	switch {
 	case errors.Is(err, version.ErrUnsupported):
 		return fmt.Errorf("%w; the data in %q is unchanged; start a later release on it", err, directory)
+	case errors.Is(err, mvcc.ErrImportMismatch):
+		return fmt.Errorf("%w; the import has overwritten a part of the data; %s; otherwise %s", err, describeReplacement(directory), describeExport(directory))
 	case errors.Is(err, storage.ErrBrokenInvariant):
 		return fmt.Errorf("%w; the data is unchanged; %s; otherwise %s", err, describeReplacement(directory), describeExport(directory))
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,7 +19,9 @@ import (
 
 	"steadykv/internal/formation"
 	"steadykv/internal/localcluster"
+	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
+	"steadykv/internal/storage"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
 )
@@ -124,5 +127,12 @@ func TestFailedMaintenanceSyncEndsAcknowledgements(t *testing.T) {
 	}
 	if err := failing.Err(); !errors.Is(err, syscall.EIO) {
 		t.Errorf("error = %v, expected %v", err, syscall.EIO)
+	}
+}
+
+func TestImportMismatchSaysThatDataWasOverwritten(t *testing.T) {
+	text := new(Member).addRemedy(storage.ClassifyError(mvcc.ErrImportMismatch)).Error()
+	if strings.Contains(text, "unchanged") || !strings.Contains(text, "overwritten") {
+		t.Errorf("error = %q, expected it to report overwritten data", text)
 	}
 }

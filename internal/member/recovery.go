@@ -36,10 +36,10 @@ func describeRecovery(status raft.Status) (descriptions []string) {
 		return append(descriptions, "no quorum: too few members answer with a working disk; start or repair the others, or, "+restoreAdvice)
 	case raft.RecoveryAcceptUnverified:
 		return append(descriptions, "no quorum: too few members can verify their disks after a reboot; start more members, "+
-			"or run `steadykv member accept-unverified-disks` if no disk was restored from a copy")
+			"or run `steadykv member accept-unverified-disks`, which can lose writes only if a disk was restored from a copy")
 	case raft.RecoveryAcceptOld:
 		return append(descriptions, "no quorum: too many disks are older copies or have been replaced; start any other members, "+
-			"or run `steadykv member accept-unverified-disks`, which loses the writes that no running member has")
+			"or run `steadykv member accept-unverified-disks`, which loses the writes that no running voter has")
 	case raft.RecoveryRestore:
 		return append(descriptions, "no quorum: too few running members have data; start the members that have, or, "+restoreAdvice)
 	default:

@@ -118,6 +118,10 @@ func (m *Member) Status() Status {
 	}
 	for _, member := range core.Configuration.Members {
 		status.Members = append(status.Members, n.describeMember(member, &current))
+		if n.transport.HasDuplicate(member.ID) {
+			status.Errors = append(status.Errors, fmt.Sprintf("two machines run member %q, or it restarts continuously; "+
+				"stop the replaced one of the addresses in this member's log", member.Name))
+		}
 	}
 	return status
 }

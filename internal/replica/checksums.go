@@ -16,7 +16,7 @@ import (
 func (r *Replica) isBatchDamaged(from uint64, data []byte) bool {
 	err := state.VerifyBatch(data)
 	if err != nil {
-		r.logger.Warn("dropped a damaged batch", "sender", FormatID(from), "error", err)
+		r.logger.Warn("dropped a damaged or unsupported batch", "sender", FormatID(from), "error", err)
 	}
 	return err != nil
 }

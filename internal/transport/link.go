@@ -39,6 +39,8 @@ type link struct {
 	urls      atomic.Pointer[[]string] // nil if the peer is not in SetPeers
 	urlIndex  atomic.Uint32            // advances when a URL fails
 
+	replacements replacementSeries
+
 	// deliveryMutex serializes the Handler's calls for this peer.
 	deliveryMutex sync.Mutex
 
@@ -207,6 +209,7 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 	s.attachConnection(c, isDialer)
 	if previous := l.session.Swap(s); previous != nil {
 		previous.cancel(nil)
+		l.replacements.recordReplacement(time.Now())
 	}
 	l.logger.Info("established a session with a peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil, "checksums", s.hasChecksums)
 	l.handler.HandleReset(l.peer)

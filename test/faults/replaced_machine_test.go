@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -128,4 +129,16 @@ func TestReplacedMachineThatKeepsRunningCannotSplitCluster(t *testing.T) {
 			requireKey(t, cluster, "second", members...)
 		})
 	}
+}
+
+func TestStatusNamesMemberThatRunsOnTwoMachines(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 3)
+	replacement, peer := cluster.Members[0], cluster.Members[1]
+	replacement.Kill()
+	oldMachine := detachMachine(t, cluster, replacement)
+	cluster.StartMembers(replacement)
+	startWithoutWaiting(t, oldMachine)
+	cluster.WaitForStatus(peer, "names the duplicate", func(status harness.Status) bool {
+		return strings.Contains(strings.Join(status.Errors, "\n"), fmt.Sprintf("two machines run member %q", replacement.Name))
+	})
 }

@@ -1,0 +1,29 @@
+# Review of the operator's command and of lost values
+
+Three random failures had stopped reproducing after unrelated commits. Each was run again at its own commit, or rebuilt from its log.
+
+| Failure | Cause | Pinned by |
+|---|---|---|
+| Core seed 9114140 lost a running member's writes | The product: an accepted disk whose configuration had one voter elected itself. The first fix made it wait for 4 election timeouts after a poll with a longer log. | `TestAcceptedOldDisksWaitForLongestLogOnSlowDisk` |
+| Simulator seed 6588 lost values | The fault: it deleted a segment of one of two members while the other was still in its backfill, so it destroyed the only copy. | `TestSegmentLossDuringBackfillLeavesOneCopy` |
+| Three members did not recover from a power loss with a foreign copy | The command worked, but status named it only "if no disk was restored from a copy". The tests' operators had been changed to wipe the copy, which status never advises. They now run the command. | `TestOperatorRecoversPowerLossBesideForeignCopy` |
+
+## Faults found
+
+| Fault | Why the tests missed it | Fix |
+|---|---|---|
+| A member sends nothing while it syncs its own vote. With a 2 s sync, accepted old disks took it for absent and elected a leader without its writes. | The operator acted only after every disk was fast again. | No timeout is long enough. A longer log that was reported at the command or later blocks the election until the next command. |
+| A member with writes that the operator gave up imported over them, if the new leader's log had more uncommitted entries than those writes. | Every copy was of an idle cluster. | `RecoveryEntry` also has the term of the entry before it. The model checks that. |
+| A read could evict a wrong resident value just before a compare. That member then used the digest although its disk had the value, and could differ from the others. | No test used two values with one digest. | The digest is used only after the disk and the peers have failed. |
+| All values that end in their own CRC32C compared as equal to a lost one. | The same | That digest decides nothing. |
+| A restart released a quarantine that had the last copy of a superseded value. | The test had only a current value. | The member reads all its values once before it deletes a quarantine. |
+| A lost value failed every backup until a compaction, even after its key was replaced. | The test compacted first. | The backup marks that history as compacted. |
+
+## Left as it is
+
+- A lost value and a different operand can still share a digest: by chance once in 2^32, and always if both end in a CRC32C after one
+  header. To decide nothing would stop a cluster for good whenever its replay has a successful compare of a lost value. A longer digest costs memory for every version.
+- A backup still fails for a lost current value. Without the key it would look complete, and restore a state that never existed.
+- A follower drops a batch of an unknown version. No checksum can show that the version byte is intact, and to exit would let one leader stop all followers.
+- Two machines of one member were first detected by the incarnations in consensus messages. In one of three runs, one machine lost each
+  session before it had sent any. The transport now counts replaced sessions.
