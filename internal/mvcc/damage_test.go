@@ -363,3 +363,32 @@ func TestDigestDoesNotDecideCompareOfValuesThatEndInTheirChecksum(t *testing.T) 
 	store.SetPeers(NoPeers{})
 	requireValueError(t, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, appendOwnChecksum("second"))), true), "a", true)
 }
+
+func TestReadableHistoryStartsAfterUnavailableValue(t *testing.T) {
+	store := newRestartedStore(t).damageValue("value-a")
+	store.loadValues(t)
+	store.mustApply(t, makePut("a", "new"))
+	store.mustApply(t, makePut("b", "new"))
+	view := store.OpenView()
+	defer view.Close()
+	for expected, peers := range map[int64]Peers{view.Revision(): NoPeers{}, view.CompactRevision(): testPeers{newRestartedStore(t).Store}} {
+		store.SetPeers(peers)
+		start, err := view.FindReadableHistoryStart()
+		if err != nil || start != expected {
+			t.Fatalf("start = %d with error %v, expected %d", start, err, expected)
+		}
+		requireNoError(t, view.ScanVersionsFrom(start, func(Version) error { return nil }))
+	}
+}
+
+// A failed fetch by another goroutine must not interrupt an entry that PrepareTxn has admitted.
+func TestCompareOfLostValueIsDecidedAfterPeerBecomesUnreachable(t *testing.T) {
+	store := newRestartedStore(t).damageValue("value-a")
+	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "value-a"))
+	store.SetPeers(NoPeers{})
+	requireNoError(t, store.PrepareTxn(encoded, true))
+	store.SetPeers(testPeers{nil})
+	if store.repair(t); !store.applyCompare(t, encoded, true) {
+		t.Error("the compare fails")
+	}
+}
