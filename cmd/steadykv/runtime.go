@@ -3,17 +3,19 @@ package main
 import (
 	"context"
 	"os"
+	"runtime/debug"
 
 	"steadykv/internal/admission"
 	"steadykv/internal/processors"
 )
 
 const (
-	// The heap may grow between collections by its live size, plus the memory limit
-	// divided by heapHeadroomDivisor, up to maxHeapHeadroomBytes. Values live outside
-	// the Go heap, so it is small, and would be collected often.
+	// Between collections the heap grows by heapGrowthPercent of its live size, plus the
+	// memory limit divided by heapHeadroomDivisor, up to maxHeapHeadroomBytes. A small
+	// heap is thus collected rarely, and the buffers of a burst are not doubled.
+	heapGrowthPercent    = 33
 	heapHeadroomDivisor  = 16
-	maxHeapHeadroomBytes = 1 << 30
+	maxHeapHeadroomBytes = 512 << 20
 )
 
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
@@ -21,7 +23,8 @@ const (
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
 func tuneRuntime(ctx context.Context) (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		heapBallast = make([]byte, computeHeapHeadroom(admission.ReadMemoryLimit(os.DirFS("/"))))
+		heapBallast = make([]byte, computeHeapHeadroom(admission.ReadMemoryLimit(os.DirFS("/")))*100/heapGrowthPercent)
+		debug.SetGCPercent(heapGrowthPercent)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		processors.Start(ctx)
