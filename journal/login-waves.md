@@ -1,0 +1,37 @@
+# Waves of logins
+
+**Problem.** clientv3 logs in for each new stream. After a restart the member's cache of verified passwords was empty, so keepalive
+streams waited for bcrypt and leases expired. At about 60 ms each, 19,000 logins are 19 minutes of CPU, so no order of the queue
+can solve it. No test combined a password for each agent with a restart.
+
+| Option | Verdict |
+|---|---|
+| Store the cache | A cheap verifier on disk. Rejected. |
+| Accept a valid token in place of the password | The login would not prove the password. Rejected. |
+| Ask a peer, or copy its cache | Needs peer TLS, and is lost in a full restart. Not built. |
+| The client carries the verifier | Chosen. |
+
+clientv3 sends its previous token with `Authenticate`. That token now has an HMAC of the user's name, bcrypt hash and password, under a
+key derived from the one that signs tokens. A member computes it again from the presented password. Forging a proof needs the key with
+which any token can be forged.
+
+**The cost.** A token with a proof and the signing key together are a cheap verifier. So only a repeated login of clientv3 gets one:
+that client holds the password in the same memory. A first login, as a script makes it before it stores the token, gets none, and a new
+client therefore pays bcrypt twice. A member removes the proof from a simple token that it forwards, because peer links carry that key.
+The exception is a forwarded login, which contains the password.
+
+**Results.** `steadykv-bench operations --operations login-rolling,login-restart`: five members with `GOMAXPROCS=6`, 300 users and leases
+of 10 s. The three servers ran at the same time, on 10 cores each. The delay is that of the latest renewal; clientv3 itself adds up to 500 ms.
+
+| | Rolling: delay, ms | Lost leases | Bystander p99, ms | All killed: delay, ms | Lost leases |
+|---|---|---|---|---|---|
+| 0.2.0 | 2208, 2548, 2614 | 0 | 13 | 7667 | 53 |
+| With proofs | 668, 675, 676 | 0 | 12 | 1233 | 0 |
+| etcd | 1643, 1820, 1486 | 0 | 406 | 7663 | 255 |
+
+This rolling restart waits 2 s after each member, and did not reproduce the reported loss of 146 leases; the full restart shows the
+loss. With 3,000 users, in one run on a busy machine, the rolling restart had a delay of 1,048 ms, no lost lease and a bystander p99 of 97 ms.
+19,000 passwords were not measured.
+
+**The queue.** For logins without a proof, concurrent ones with the same password share a computation, clients with an earlier token go
+first, a caller that would time out goes last, and waiting logins do not count against `--max-inflight-requests`. Their gains were not measured separately.
