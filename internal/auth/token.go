@@ -126,7 +126,12 @@ func (t *Tokens) Issue(state *State, identity Identity, proof string, now time.T
 // Verify checks the signature and the expiry of token. The caller then passes
 // the result to State.FindUser. The error is ErrGRPCInvalidAuthToken.
 func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, error) {
-	if identity, isValid := t.useCached(state, token, now); isValid {
+	// The proof of a simple token is not signed, so all variants share one entry and one expiry.
+	cacheKey := token
+	if signed, proof, _ := strings.Cut(token, proofSeparator); t.jwt == nil && len(proof) == digestLength {
+		cacheKey = signed
+	}
+	if identity, isValid := t.useCached(state, cacheKey, now); isValid {
 		return identity, nil
 	}
 	verified := t.verifySignature(state, token, now)
@@ -138,8 +143,13 @@ func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, er
 	if verified == nil || !t.use(state, verified, now) {
 		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	t.current[token] = verified
+	t.cacheToken(cacheKey, verified)
 	return verified.identity, nil
+}
+
+// cacheToken retains no part of token, which aliases all metadata of its call. It requires mutex.
+func (t *Tokens) cacheToken(token string, verified *verifiedToken) {
+	t.current[strings.Clone(token)], verified.proof = verified, ""
 }
 
 // verifySignature returns nil unless the cluster issued token, which may have expired.
@@ -164,7 +174,7 @@ func (t *Tokens) useCached(state *State, token string, now time.Time) (Identity,
 		return Identity{}, false
 	}
 	if !isCurrent {
-		t.current[token] = verified
+		t.cacheToken(token, verified)
 	}
 	return verified.identity, true
 }
