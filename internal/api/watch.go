@@ -148,10 +148,10 @@ func (w *watchSession) signalSent() {
 // sendResponse sends the next response, and reports whether there was one.
 func (w *watchSession) sendResponse() (bool, error) {
 	buffer := w.takeResponse()
-	if buffer == nil {
+	// Skipping discarded responses shrinks the backlog too.
+	if w.signalSent(); buffer == nil {
 		return false, nil
 	}
-	w.signalSent()
 	w.response.data = buffer.Data
 	err := w.call.SendMsg(&w.response)
 	// After an error, net/http may still read the buffer.
