@@ -77,3 +77,6 @@ The members refused none, and no lease or leader was lost. That one run is taint
 
 `8419772` against `b1973cf`, alternately, at 15,000 writes/s over 50,000 keys for 6 s: write p99 was 12.3, 11.0 and 25.9 ms before, and
 10.9, 15.5 and 15.7 ms after, both with 0.46 ms of CPU per write.
+
+In one overload of each, with `GOMAXPROCS=1`, 300 clients and 60,000 writes/s offered, the members served 31,600 a second before and 27,700 after.
+Both sustained 22,100, and neither had a timeout or a leader change. Whether the difference is noise or comes from the removed time slices is not known.
