@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/api"
+	"steadykv/internal/member"
 	"steadykv/internal/routing"
 	"steadykv/internal/transport"
 )
@@ -69,5 +71,26 @@ func TestClientsMoveAtABoundedRate(t *testing.T) {
 				return count == streamCount
 			})
 		})
+	}
+}
+
+func TestFaultOfMostMembersMovesNoClient(t *testing.T) {
+	t.Parallel()
+	leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
+	slow := followers[0]
+	endedCount := slow.openWatchStreams(1, 1)
+	hangDiskUntilForwarding(followers[1], newClient(leader))
+	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 100 * time.Millisecond}})
+	slow.waitForMode(member.ModeDeflectAll)
+	ctx := metadata.AppendToOutgoingContext(newContext(t), rpctypes.MetadataClientAPIVersionKey, "3.7")
+	client, attemptCount := pb.NewKVClient(slow.dial()), 0
+	waitUntil(t, "the slow member answers", func() bool {
+		// A repeated request would look like that of a client with one endpoint.
+		attemptCount++
+		_, err := client.Range(ctx, &pb.RangeRequest{Key: []byte(strconv.Itoa(attemptCount))})
+		return err == nil
+	})
+	if endedCount.Load() != 0 {
+		t.Error("the slow member ended its stream")
 	}
 }
