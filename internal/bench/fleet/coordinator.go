@@ -265,7 +265,10 @@ func (c *coordinator) observeWindow(ctx context.Context, index int, result *Wind
 	var observers errgroup.Group
 	observers.Go(func() error { return c.writeUpdates(ctx, windowContext, result.StartTime) })
 	observers.Go(func() error { result.Members = c.members.measureUsage(windowContext); return nil })
-	observers.Go(func() error { result.Echo = measureEcho(windowContext, c.EchoAddresses); return nil })
+	observers.Go(func() error {
+		result.Echo, result.EchoSeconds = measureEcho(windowContext, c.EchoAddresses)
+		return nil
+	})
 	if c.ProfileDirectory != "" {
 		observers.Go(func() error {
 			pathPrefix := filepath.Join(c.ProfileDirectory, fmt.Sprintf("%s-%d-%s", c.target.Label, index, c.windows[index].scenario.Name))

@@ -41,24 +41,25 @@ func StartEchoServer(ctx context.Context, address string) (string, error) {
 
 // measureEcho returns the round-trip times to all addresses until ctx ends: the
 // latency that the network and the machines' schedulers impose on any server.
-func measureEcho(ctx context.Context, addresses []string) latency.Summary {
-	var roundTrips latency.Histogram
+func measureEcho(ctx context.Context, addresses []string) (total latency.Summary, seconds []latency.Summary) {
+	var roundTrips latency.Series
+	windowStart := time.Now()
 	var group sync.WaitGroup
 	for _, address := range addresses {
 		group.Go(func() {
 			for ; ctx.Err() == nil; _ = wait.Sleep(ctx, echoInterval) {
-				if err := sendEchoes(ctx, address, &roundTrips); err != nil {
-					roundTrips.Record(0, err)
+				if err := sendEchoes(ctx, address, windowStart, &roundTrips); err != nil {
+					roundTrips.Record(time.Since(windowStart), 0, err)
 				}
 			}
 		})
 	}
 	group.Wait()
-	return latency.Summarize(&roundTrips)
+	return roundTrips.Summarize()
 }
 
 // sendEchoes is open loop: it does not wait for a response before the next request.
-func sendEchoes(ctx context.Context, address string, roundTrips *latency.Histogram) error {
+func sendEchoes(ctx context.Context, address string, windowStart time.Time, roundTrips *latency.Series) error {
 	connection, err := net.DialTimeout("tcp", address, echoTimeout)
 	if err != nil {
 		return err
@@ -82,7 +83,7 @@ func sendEchoes(ctx context.Context, address string, roundTrips *latency.Histogr
 		if _, err := io.ReadFull(connection, response[:]); err != nil {
 			return err
 		}
-		roundTrips.Record(time.Since(scheduledAt), nil)
+		roundTrips.Record(scheduledAt.Sub(windowStart), time.Since(scheduledAt), nil)
 		if ctx.Err() != nil {
 			return nil
 		}

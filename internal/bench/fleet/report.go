@@ -51,6 +51,7 @@ func (r *WindowResult) printFigures(output io.Writer) {
 	}
 	p.PrintLatency("lease renewals", r.Renewals)
 	p.PrintLatency("TCP echo", r.Echo)
+	p.PrintLine("p99 by second", "%s", scenario.FormatEach(r.EchoSeconds, getP99))
 	p.PrintLine("streams", "%d watch and %d keepalive stream restarts; %d watches resynchronized", r.WatchStreamRestarts, r.KeepAliveStreamRestarts, r.WatchResyncs)
 	for i, m := range r.Members {
 		p.PrintLine(fmt.Sprintf("member %d", i), "%.2f cores; RSS %s; allocates %s/s; %d collections; %d goroutines",

@@ -75,6 +75,7 @@ type WindowResult struct {
 	// Taints names the reasons why the latencies may not be the server's.
 	Taints       []string          `json:"taints,omitempty"`
 	WriteSeconds []latency.Summary `json:"write_seconds"`
+	EchoSeconds  []latency.Summary `json:"tcp_echo_seconds"`
 }
 
 // GeneratorUsage holds sums over the workers, and the CPU shares of their worst machine.
