@@ -9,3 +9,5 @@ The review covered pooled buffers, the pollers and TLS records, sessions, watch 
 | A watch stream stops reading requests behind 4,096 responses without events. If a revocation had discarded that many, their removal woke nobody, so later requests waited for the stream's next response. | None combined a backlog with a revocation. | `TestWatchRequestsContinueAfterBacklogOfDiscardedResponses` |
 
 `TestInterruptedClientsGetOnlyTheirOwnData` runs two users with disjoint permissions on real processes with TLS. Their calls time out, and their connections stall, fragment and reset, while leaders are killed or isolated and disks hang. It checks each value and the order of events. With `-faults 24` it passed on 12,321 puts and 372,493 events. A build that writes into released watch responses fails it in 3 s.
+
+Mutations showed that three limits on login proofs had no test: only clientv3 gets one, only from cluster version 2, and a delegated token has none. `TestOnlyClientV3GetsALoginProofFromClusterVersion2` and `TestDelegatedTokenHasNoLoginProof` now fail without them.
