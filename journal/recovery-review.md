@@ -27,3 +27,9 @@ Three random failures had stopped reproducing after unrelated commits. Each was 
 - A follower drops a batch of an unknown version. No checksum can show that the version byte is intact, and to exit would let one leader stop all followers.
 - Two machines of one member were first detected by the incarnations in consensus messages. In one of three runs, one machine lost each
   session before it had sent any. The transport now counts replaced sessions.
+
+## The model
+
+It now draws a generation at the first vote or contact with a leader, as the code does. No exhaustive search found a violation. Three voters with
+any two faults grew from 33 to 86 million states. A new draw after each process crash made the case with unsynced state exceed 200 s instead of 1 s,
+so a reboot stands for that.
