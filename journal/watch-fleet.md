@@ -34,6 +34,8 @@ In `steadykv-bench fleet --shape 40000x2 --keys 300000`, one run each, a member'
 Wrong guess: encoding once would save CPU. It saved none, because 97% of a sender's time is the write to its socket. It is what lets the store's buffer
 be reused at once. Its reference count also charges a shared event once to the limit of 1 GiB, not once for each stream.
 
+Over few connections (`steadykv-bench run`, one run of 10 s each), write p99 was 11.0 ms before and 13.1 after, and CPU per write 0.41 and 0.45 ms. One pair cannot tell a regression from noise.
+
 ## Shared replay
 
 | Option | Result |
@@ -54,12 +56,16 @@ Cells are ms until all streams have their event, and then the other clients' wri
 | After | 82, 71, 48; 104 | 151, 122, 71; 69 |
 | etcd, `GOMAXPROCS=6 GOGC=400` | 117, 163, 144; 121 | 829, 784, 925; 176 |
 
-Narrow watches gained nothing here. A read that blocks on the disk now delays its whole batch, where it delayed one stream.
+The streams share a process with the other clients, whose schedule lag was half of their p99 in a separate check. Two later trials of the first column,
+with the other fleet changes, took 30 and 23 ms with a p99 of 18. Narrow watches gained nothing here. A read that blocks on the disk now delays its whole batch, where it delayed one stream.
 
 ## Pacing
 
 An event with over 256 watchers wakes 16 streams a millisecond, or as many as finish in 400 ms. Any other response takes its stream out of that queue, with everything ahead of it.
 In the fleet runs above, the last agent had the common key after 270 ms before and 401 ms after, and the p99 of narrow watches was 38 and 29 ms.
+
+For its own gain, the key changed every 2 s, in one run each. Write p99 was 20 to 25 ms in the seconds with an unpaced fan-out, and 11 to 12 between them. Paced, the first four
+had 14 to 16 ms against 13 to 14, and the last four 16 to 55. That run had 8% steal time, and the worse overall p99: 25 against 20 ms. The slowest narrow event took 162 ms unpaced, and 98 paced.
 
 ## A revision of a million changes
 
