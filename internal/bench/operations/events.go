@@ -89,14 +89,16 @@ func prepareEventExpiry(ctx context.Context, t *trial) (timedFunction, error) {
 		return nil, err
 	}
 	lockDeadline := time.Now().Add(expiryTTL)
-	return func(ctx context.Context) (time.Duration, error) {
-		err := markers.receiveEvents(ctx, revision, mvccpb.Event_DELETE, func(i int, _ *mvccpb.Event) error {
+	return func(ctx context.Context) (delay time.Duration, err error) {
+		err = markers.receiveEvents(ctx, revision, mvccpb.Event_DELETE, func(i int, _ *mvccpb.Event) error {
 			if i == lockIndex {
 				t.generator.Logf("the lock beside %d events expired %s after its TTL", t.size, time.Since(lockDeadline).Round(time.Millisecond))
+			} else {
+				delay = time.Since(deadline)
 			}
 			return leases.recordExpiry(i)
 		})
-		return time.Since(deadline), err
+		return delay, err
 	}, wait.Sleep(ctx, time.Until(deadline)-expiryLeadTime)
 }
 
