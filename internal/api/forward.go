@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/keepalive"
@@ -68,6 +69,10 @@ func (s *Server) getCredentials(ctx context.Context) credentials {
 // forwarder holds one gRPC connection to each peer that was a forwarding target.
 type forwarder struct {
 	member *member.Member
+	// recallLimiter paces the ends of forwarded streams once the member serves again.
+	// Without recallMutex, concurrent callers would move its clock back and exceed its rate.
+	recallLimiter *rate.Limiter
+	recallMutex   sync.Mutex
 
 	mutex sync.Mutex
 	peers map[uint64]*grpc.ClientConn
@@ -229,6 +234,10 @@ func (c *call) waitForRecall(ctx context.Context) bool {
 			return false
 		}
 	}
+	f := &c.server.forwarder
+	f.recallMutex.Lock()
+	defer f.recallMutex.Unlock()
+	_ = f.recallLimiter.Wait(c.ctx)
 	return true
 }
 

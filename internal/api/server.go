@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	_ "google.golang.org/grpc/encoding/gzip" // clients may compress their calls
 	grpchealth "google.golang.org/grpc/health"
@@ -33,6 +34,7 @@ import (
 	"steadykv/internal/frontend"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 	"steadykv/internal/vfs"
 )
 
@@ -148,6 +150,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 		s.methodsByName[m.fullName] = m
 	}
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
+	s.forwarder.recallLimiter = rate.NewLimiter(routing.ClusterMoveRate, routing.MoveBurst)
 	descriptors, err := admission.ReadDescriptors()
 	if err != nil {
 		return nil, err

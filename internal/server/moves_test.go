@@ -48,14 +48,19 @@ func TestClientsMoveAtABoundedRate(t *testing.T) {
 	const streamCount = 8 * routing.MoveBurst
 	for name, test := range map[string]struct {
 		connectionCount int
+		isForwarding    bool
 		startFault      func(*testMember)
 	}{
-		"slow links": {1, func(m *testMember) { m.setFaults(api.Faults{Link: transport.LinkFault{Delay: 200 * time.Millisecond}}) }},
-		"stop":       {streamCount, func(m *testMember) { assertError(m.t, "result of Run", m.stop(), nil) }},
+		"slow links":        {1, false, func(m *testMember) { m.setFaults(api.Faults{Link: transport.LinkFault{Delay: 200 * time.Millisecond}}) }},
+		"end of forwarding": {1, true, func(m *testMember) { m.setFaults(api.Faults{}) }},
+		"stop":              {streamCount, false, func(m *testMember) { assertError(m.t, "result of Run", m.stop(), nil) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, followers := findLeader(startCluster(t, 3, "--election-timeout=2000"))
+			leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
+			if test.isForwarding {
+				hangDiskUntilForwarding(followers[0], newClient(leader))
+			}
 			endedCount := followers[0].openWatchStreams(test.connectionCount, streamCount/test.connectionCount)
 			startTime, isStarted := time.Now(), make(chan struct{})
 			go func() {
