@@ -138,12 +138,18 @@ func (s *simulation) isBlockedOnlyByForeignCopy() bool {
 		return false
 	}
 	for _, h := range s.hosts {
+		if !h.damage.isUndetected || h.process == nil {
+			continue
+		}
 		generations := h.synced.hardState.Generations
+		if len(generations) == 0 {
+			generations = []uint64{readNonce(h.process.storage)}
+		}
 		isForeign := func(configuration *raft.Configuration) bool {
 			member := configuration.FindMember(h.id)
 			return member != nil && member.Generation != 0 && !slices.Contains(generations, member.Generation)
 		}
-		if h.damage.isUndetected && h.process != nil && len(generations) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {
+		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {
 			return true
 		}
 	}

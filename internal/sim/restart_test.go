@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 func TestBareMajorityRecoversFromCleanRebootsWithoutOperator(t *testing.T) {
@@ -28,4 +30,31 @@ func TestVolumesReturnToOutdatedMarkers(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.injectOnEach(1, (*host).injectVolumeMove)
 	})
+}
+
+// After the second power loss no member knows that cluster version 2 is committed, so the
+// copy never stores its list. Its only generation is the nonce of its data directory.
+func TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration(t *testing.T) {
+	result := runScenario(1, Options{}, func(s *simulation) {
+		s.parameters.founderCount, s.parameters.holdProbability = 3, 0
+		s.foundCluster()
+		copied := s.hosts[0]
+		backup := copied.disk.Clone()
+		s.waitUntil("the entry that raises the cluster version is durable", func() bool {
+			status := copied.process.status
+			return status.Configuration.GetVersion() == version.Cluster2 && copied.synced.lastIndex == status.LastIndex
+		})
+		s.injectOnEach(1, (*host).injectPowerLoss)
+		s.waitUntil("the rebooted member is promoted", func() bool { return copied.process != nil && copied.process.status.IsPromoted })
+		copied.replaceDisk(backup, damage{isLost: true, isUndetected: true})
+		s.injectOnEach(1, (*host).injectPowerLoss)
+		s.startWorkload()
+		s.checkConvergence()
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+	if result.Counters["operator accepted disks"] == 0 {
+		t.Errorf("the operator accepted no disk: %v", result.Counters)
+	}
 }
