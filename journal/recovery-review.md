@@ -19,6 +19,19 @@ Three random failures had stopped reproducing after unrelated commits. Each was 
 | A restart released a quarantine that had the last copy of a superseded value. | The test had only a current value. | The member reads all its values once before it deletes a quarantine. |
 | A lost value failed every backup until a compaction, even after its key was replaced. | The test compacted first. | The backup marks that history as compacted. |
 
+## Liveness failures in 3 of 16,000 simulator seeds
+
+The seeds reproduce at commit 727cfd4. None violated a safety property.
+
+| Seed | Cause | Result |
+|---|---|---|
+| 1799421609876 | The product. The leader sent `MessageForeignDisk` to an accepted disk, which ignores it only until its promotion. One arrived 188 ms after that and made the verified disk stale, and the leader had failed. The earlier test of a delayed message had no accepted disk. | The leader sends none to an accepted disk. An older message names another generation, because acceptance draws one. `TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted` |
+| 1799421610803 | The simulator's operator. After a power loss beside a foreign copy, status named the correct command. The copy was from cluster version 1 and stored no generation, so the operator did not classify it as foreign, and refused. | As in the core, an empty list stands for the directory's nonce. `TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration` |
+| 1799421609337 | The product. Accepted old disks elected a member whose sequenced channels were stalled. Each of its terms added an entry that no peer received, so only its log could win. Each term also extended the acceptance, which kept the two intact members from electing one of themselves. | Not fixed, and a limit in `docs/consensus.md`. With that member stopped, the seed elected a leader after 10.4 s. `TestOperatorRecoversAfterStoppingLongestLogThatCannotReplicate` |
+
+A poll does not show whether the extra entries of a longer log were acknowledged, so a timeout for the third case could lose writes. A fix needs
+the poll to report the log without the entries that its sender appended and never replicated, and the model must check that rule first.
+
 ## Left as it is
 
 - A lost value and a different operand can still share a digest: by chance once in 2^32, and always if both end in a CRC32C after one

@@ -14,10 +14,11 @@ func (c *Core) detectLostEntries(acknowledgedIndex uint64) {
 
 // notifyIfForeign tells a peer whose disk is empty or was replaced to become stale. Until the
 // leader has committed in its term, its committed configuration may be older than the peer's.
+// An accepted disk is promoted with its current list, so a delayed message would undo that promotion.
 func (c *Core) notifyIfForeign(peer *peer) {
 	committed := peer.committedMember
 	if committed == nil || !peer.isForeign(committed.Generation) || !peer.isForeign(peer.namedGeneration) ||
-		c.commitIndex < c.leader.firstIndex || !c.isActive(peer) || len(peer.generations) == 0 {
+		c.commitIndex < c.leader.firstIndex || !c.isActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
 		return
 	}
 	c.send(Message{

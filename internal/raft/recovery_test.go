@@ -285,3 +285,62 @@ func TestLossOfLongestLogAfterCommandNeedsAnotherCommand(t *testing.T) {
 		c.waitUntilPromoted(old...)
 	}
 }
+
+// The promotion of an accepted disk names a generation that the leader regarded as foreign until then.
+func TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	restore, others := c.copyDisks(), c.getOtherNodes(leader)
+	copied, absent := others[0], others[1]
+	c.cutPower(copied)
+	c.start(copied)
+	c.waitUntilPromoted(copied)
+	c.crash(absent)
+	restore(copied)
+	c.runUntil("the leader steps down", time.Second, func() bool { return c.getLeader() == nil })
+	c.start(copied)
+	c.runFor(2 * time.Second)
+	c.expectRecovery(RecoveryAcceptOld, copied)
+	copied.core.AcceptUnverifiedDisks()
+	c.isolate(copied)
+	c.start(absent)
+	c.commitCommand()
+	c.route = func(m *Message) time.Duration {
+		return map[MessageType]time.Duration{MessageAppend: 50 * time.Millisecond, MessageForeignDisk: time.Second}[m.Type]
+	}
+	c.waitUntilPromoted(copied)
+	for end := c.now + 2*time.Second; c.now < end; c.step() {
+		if status := copied.core.Status().DiskStatus; status != DiskVerified {
+			c.failf("member %d has disk status %q, expected %q", copied.id, status, DiskVerified)
+		}
+	}
+	c.crash(c.getLeader())
+	c.commitCommand()
+}
+
+// Each term adds an uncommitted entry to the leader's log, so no other log may win while that member runs.
+func TestOperatorRecoversAfterStoppingLongestLogThatCannotReplicate(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{})
+	restore, commitCount := c.copyDisks(), len(c.committed)
+	c.commitCommand()
+	c.runFor(50 * time.Millisecond)
+	restore(c.nodes...)
+	c.forgetCommitsAfter(commitCount)
+	c.start(c.nodes...)
+	c.expectNoLeader()
+	c.block(func(m *Message) bool { return m.Type == MessageAppend })
+	c.nodes[0].core.AcceptUnverifiedDisks()
+	c.runUntil("a leader is elected", 2*time.Second, func() bool { return c.getLeader() != nil })
+	stalled := c.getLeader()
+	c.block(func(m *Message) bool { return m.From == stalled.id && len(m.Entries) > 0 })
+	c.runFor(15 * time.Second)
+	if len(c.committed) != commitCount {
+		c.failf("%d entries are committed, expected %d", len(c.committed), commitCount)
+	}
+	c.crash(stalled)
+	c.expectNoLeader()
+	others := c.getOtherNodes(stalled)
+	c.expectRecovery(RecoveryAcceptOld, others...)
+	others[0].core.AcceptUnverifiedDisks()
+	c.waitUntilPromoted(others...)
+	c.commitCommand()
+}
