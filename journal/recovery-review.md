@@ -27,10 +27,22 @@ The seeds reproduce at commit 727cfd4. None violated a safety property.
 |---|---|---|
 | 1799421609876 | The product. The leader sent `MessageForeignDisk` to an accepted disk, which ignores it only until its promotion. One arrived 188 ms after that and made the verified disk stale, and the leader had failed. The earlier test of a delayed message had no accepted disk. | The leader sends none to an accepted disk. An older message names another generation, because acceptance draws one. `TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted` |
 | 1799421610803 | The simulator's operator. After a power loss beside a foreign copy, status named the correct command. The copy was from cluster version 1 and stored no generation, so the operator did not classify it as foreign, and refused. | As in the core, an empty list stands for the directory's nonce. `TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration` |
-| 1799421609337 | The product. Accepted old disks elected a member whose sequenced channels were stalled. Each of its terms added an entry that no peer received, so only its log could win. Each term also extended the acceptance, which kept the two intact members from electing one of themselves. | Not fixed, and a limit in `docs/consensus.md`. With that member stopped, the seed elected a leader after 10.4 s. `TestOperatorRecoversAfterStoppingLongestLogThatCannotReplicate` |
+| 1799421609337 | The product. Accepted old disks elected a member whose sequenced channels were stalled. Each of its terms added an entry that no peer received, so only its log could win. Each term also extended the acceptance, which kept the two intact members from electing one of themselves. | A poll says where the entries of those terms start, as described below. `TestOldDisksReplaceLeaderThatCannotReplicate` |
 
-A poll does not show whether the extra entries of a longer log were acknowledged, so a timeout for the third case could lose writes. A fix needs
-the poll to report the log without the entries that its sender appended and never replicated, and the model must check that rule first.
+The earlier scripted tests of old disks had no leader with stalled channels. The options for the third case were:
+
+| Option | Result |
+|---|---|
+| Ignore a leader that has failed, or use a timeout | It can have the only copy of a write. The model has the counterexample for ignoring it. |
+| Stop extending the acceptance | Rejected untested: it takes 10 s, and if the others need the acceptance, the next command elects the same member. |
+| Ignore trailing entries without a command in any log | Rejected untested: after a restart a member cannot tell whether it committed them. |
+| Chosen: a process reports the start of the uncommitted entries that it appended as a leader of old disks | It appends no request until one of them commits. A candidate that has the preceding entry therefore has all its writes. Votes still compare whole logs. |
+
+The model lets that report arrive at any later time, and found no violation in 1.8 million states with two elections. The first tests passed
+without the check of the preceding entry, because the members remembered the longer log from before the election. `TestUncommittedRecoveryDoesNotHideEarlierWrite` restarts them.
+
+If the stalled member alone has earlier entries, no other may win. That includes the entries that it appended before its own restart. Its status then
+reports `stop_member`: `TestStalledLeaderWithOnlyCopyOfWriteNeedsOperator`.
 
 ## Left as it is
 

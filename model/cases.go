@@ -49,6 +49,7 @@ const (
 
 	acceptNoStaleDisk
 	acceptedMajorityElects
+	formerLeaderIsIgnored
 	recoveryEntryWithoutPreviousTerm
 
 	copiesOfTwoMembers
@@ -69,6 +70,7 @@ var quickCases = []checkCase{
 	{"3 voters, imports", findingNone, parameters{voters: 3, elections: 1, entries: 4, faults: 1, kinds: allFaults, hasImports: true}},
 	{"3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 1, hasImports: true, checksLiveness: true}},
 	{"3 voters, operator with intact disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, operator: acceptUnverified}},
+	{"3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
 	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksLiveness: true}},
 	{"5 voters", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
 	{"2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults}},
@@ -96,7 +98,6 @@ var largeCases = []checkCase{
 	{"large: 3 voters, 2 tokens", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 2}},
 	{"large: 3 voters, unsynced state", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasUnsyncedState: true, hasImports: true}},
 	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld}},
-	{"large: 3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
 	{"large: 3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 2, checksLiveness: true}},
 	{"large: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: intactDiskFaults, stops: 1, checksLiveness: true}},
 	{"large: 2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
@@ -176,11 +177,20 @@ var weakenedCases = []checkCase{
 
 	{"the operator accepts no stale disk", findingBlocked, parameters{weakened: acceptNoStaleDisk, voters: 3, elections: 1, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksLiveness: true}},
 	{"a majority of the accepted disks elects without the others", findingLostWrite, parameters{weakened: acceptedMajorityElects, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
+	{"accepted disks ignore the whole log of their former leader", findingLostWrite, parameters{weakened: formerLeaderIsIgnored, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: commitAfterCopy}},
 	{"RecoveryEntry lacks the previous term", findingUndetectedLoss, parameters{weakened: recoveryEntryWithoutPreviousTerm, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: []string{
 		"m1.1 is a copy of disk 0 that is behind its marker",
 		"L0 appends a write as its entry 1",
 		"m0.0 acknowledges entry 1 of L0",
 	}}},
+}
+
+// commitAfterCopy leaves an old disk that lacks a committed write.
+var commitAfterCopy = []string{
+	"m1.1 is a copy of disk 0 that is behind its marker",
+	"L0 appends a write as its entry 1",
+	"m0.0 acknowledges entry 1 of L0",
+	"m1.0 acknowledges entry 1 of L0, which commits",
 }
 
 // exceededCases show that each assumption is necessary.

@@ -94,11 +94,24 @@ func (m *model) hasElectionQuorum(c uint8) bool {
 	for i := range s.memberCount {
 		b := &s.members[i]
 		statuses[i] = b.votes[c]
-		if s.campaigns[c].usesAcceptance && b.isReachable && b.votes[c] == statusNone && m.weakened != acceptedMajorityElects {
+		if s.campaigns[c].usesAcceptance && b.isReachable && b.votes[c] == statusNone && !m.hasAllWritesOf(c, b) && m.weakened != acceptedMajorityElects {
 			return false
 		}
 	}
 	return m.hasQuorum(s, c, s.campaigns[c].baseEntry, &statuses)
+}
+
+// hasAllWritesOf reports whether old disks have elected b, and campaign c has the log with which b won. Until
+// its first commit, b reports that its later entries hold no write. That report can arrive at any later time.
+func (m *model) hasAllWritesOf(c uint8, b *member) bool {
+	s := m.current
+	for own := range s.campaignCount {
+		if b.candidacies&(1<<own) != 0 && s.hasWon(own) && s.campaigns[own].usesAcceptance &&
+			(s.containsEntry(s.campaigns[c].baseEntry, s.campaigns[own].baseEntry) || m.weakened == formerLeaderIsIgnored) {
+			return true
+		}
+	}
+	return false
 }
 
 // advanceCommit commits in m.next as early as possible, which enables the most steps.

@@ -83,6 +83,8 @@ type member struct {
 	isCopied, hasReplacedDiskAnswered bool
 	// isReachable means that the operator's command has reached a disk.
 	isReachable bool
+	// candidacies is a bit mask of the campaigns that the member started after the operator accepted old disks.
+	candidacies uint8
 	memberships [maxEntries]membership
 	// votes holds the statuses as the candidates count them.
 	votes            [maxCampaigns]diskStatus

@@ -42,6 +42,9 @@ func describeRecovery(status raft.Status) (descriptions []string) {
 			"or run `steadykv member accept-unverified-disks`, which loses the writes that no running voter has")
 	case raft.RecoveryRestore:
 		return append(descriptions, "no quorum: too few running members have data; start the members that have, or, "+restoreAdvice)
+	case raft.RecoveryStopMember:
+		return append(descriptions, "no quorum: this member has the longest log, but its entries do not reach the others; repair its peer connections, "+
+			"or stop it and run `steadykv status` again, which loses the writes that only this member has")
 	default:
 		return descriptions
 	}

@@ -49,7 +49,7 @@ type Status struct {
 	// Alarms has the type of each active alarm of the cluster.
 	Alarms []string `json:"alarms,omitempty"`
 	// Recovery says what would restore a quorum: "start_members", "accept_unverified",
-	// "accept_old" or "restore". Errors then names the command.
+	// "accept_old", "restore" or "stop_member". Errors then names the command.
 	Recovery string `json:"recovery,omitempty"`
 	// Errors lists what needs an operator's attention.
 	Errors []string `json:"errors,omitempty"`

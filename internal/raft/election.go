@@ -31,7 +31,8 @@ type electionState struct {
 	// another's. It does so once per leader loss, in case the other cannot win.
 	hasDeferred bool
 	// longerLog is the latest report of a log that was longer than this member's.
-	longerLog observedLog
+	longerLog      observedLog
+	recoverySuffix recoverySuffix
 	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
 	commandTime time.Duration
 	// reason is what this member announces if it wins.
@@ -59,9 +60,9 @@ type voteRecord struct {
 	diskReport
 	isAnswered bool
 	isGranted  bool
-	// The remaining fields are set only for a poll. hasData is Core.hasData.
-	hasData, hasLongerLog bool
-	recoveryAction        RecoveryAction
+	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the Core methods.
+	hasData, hasLongerLog, blocksOldDisks bool
+	recoveryAction                        RecoveryAction
 }
 
 func newVoteRecord(response *Message) voteRecord {
@@ -170,7 +171,7 @@ func (c *Core) sendVoteRequests() {
 		election.nextRequestTime = c.clock + c.config.HeartbeatInterval/4
 	}
 	request := Message{
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID, Extension: Extension{RecoveryEntry: c.getUncommittedRecovery()},
 		Flags: FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2) | FlagCannotCampaign.selectIf(!c.canCampaign()),
 	}
 	for _, peer := range c.peers {
@@ -225,7 +226,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	}
 	c.send(Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Extension: Extension{Recovery: c.recoveryAction},
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.getUncommittedRecovery()},
 		Flags: FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	})
 }
@@ -258,6 +259,7 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	c.observeLog(response)
 	c.forwardAcceptance(response.From, response.Incarnation)
 	peer.preVote = newVoteRecord(response)
+	peer.preVote.blocksOldDisks = c.blocksOldDisks(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
 	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.compareLogs(response) > 0, response.Extension.Recovery
 	c.evaluatePoll(false)

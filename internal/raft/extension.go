@@ -20,7 +20,8 @@ type Extension struct {
 	// Recovery is the sender's in a pre-vote response. MessageType describes the other uses of these fields.
 	Recovery                                  RecoveryAction
 	Token, NamedGeneration, ForeignGeneration uint64
-	// RecoveryEntry is that of the leader's configuration, in an append with FlagLogStart.
+	// RecoveryEntry is that of the leader's configuration, in an append with FlagLogStart. In a poll
+	// or its answer, unless zero, it starts a suffix of the sender's log that holds no write.
 	RecoveryEntry RecoveryEntry
 }
 

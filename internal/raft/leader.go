@@ -44,8 +44,9 @@ func (c *Core) becomeLeader() {
 
 	// Winning promotes the winner and its voters. The first entry of a new
 	// cluster gives the state machine the initial configuration.
-	if promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale }); promoted != nil {
-		c.recordRecovery(promoted)
+	promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale })
+	c.recordRecovery(promoted)
+	if promoted != nil {
 		c.appendConfiguration(promoted)
 	} else if c.members.getLatest() == c.config.InitialConfiguration {
 		c.appendConfiguration(c.members.getLatest())
@@ -72,7 +73,8 @@ func (c *Core) checkCanAppend() error {
 	switch {
 	case c.role != RoleLeader:
 		return ErrNotLeader
-	case c.leader.handoff.isActive(), c.log.getBytesAfter(min(c.disk.durableIndex, c.commitIndex)) >= c.config.MaxUnsyncedBytes:
+	case c.leader.handoff.isActive(), c.getUncommittedRecovery().Index != 0,
+		c.log.getBytesAfter(min(c.disk.durableIndex, c.commitIndex)) >= c.config.MaxUnsyncedBytes:
 		return ErrBusy
 	default:
 		return nil

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,12 +37,15 @@ const (
 	RecoveryAcceptOld
 	// RecoveryRestore means that a majority answers, but too few of its disks have data.
 	RecoveryRestore
+	// RecoveryStopMember means that old disks elect this member for its longer log, but that its
+	// entries reach no quorum. Stopping it loses the writes that no other member has.
+	RecoveryStopMember
 	recoveryActionCount
 )
 
 // String returns a stable code for status. It is empty for RecoveryNone.
 func (a RecoveryAction) String() string {
-	return [...]string{"", "start_members", "accept_unverified", "accept_old", "restore"}[a]
+	return [...]string{"", "start_members", "accept_unverified", "accept_old", "restore", "stop_member"}[a]
 }
 
 // NeedsOperator reports whether a majority answers, and still is no quorum.
@@ -63,6 +67,9 @@ type acceptance struct {
 func (c *Core) getRecoveryAction() RecoveryAction {
 	if !c.recoveryAction.NeedsOperator() && c.isUnverifiedInStall() {
 		return RecoveryAcceptUnverified
+	}
+	if c.recoveryAction == RecoveryNone && c.isStallingRecovery() {
+		return RecoveryStopMember
 	}
 	return c.recoveryAction
 }
@@ -221,9 +228,17 @@ type observedLog struct {
 	reportTime          time.Duration
 }
 
+// blocksOldDisks reports whether the log in message, a poll or its answer, forbids this member to win
+// with old disks. A longer one does, unless this member has every entry of it that can hold a write.
+func (c *Core) blocksOldDisks(message *Message) bool {
+	entry := message.Extension.RecoveryEntry
+	hasAllWrites := entry.Index != 0 && c.log.contains(entry.Index-1, entry.PreviousTerm)
+	return c.compareLogs(message) > 0 && !message.Flags.has(FlagImporting) && !hasAllWrites
+}
+
 // observeLog takes a poll or its answer. The sender need not be in this member's configuration.
 func (c *Core) observeLog(message *Message) {
-	if c.compareLogs(message) > 0 && !message.Flags.has(FlagImporting) {
+	if c.blocksOldDisks(message) {
 		c.election.longerLog = observedLog{message.Index, message.LogTerm, c.clock}
 	}
 }
@@ -245,7 +260,7 @@ func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
 	for _, peer := range c.peers {
 		if answer := &peer.preVote; peer.isVoter {
 			hasOldDisks = hasOldDisks || answer.flags.has(FlagAccepted)
-			isLongest = isLongest && (answer.isAnswered || isFinal) && (!answer.hasLongerLog || answer.flags.has(FlagImporting))
+			isLongest = isLongest && (answer.isAnswered || isFinal) && !answer.blocksOldDisks
 		}
 	}
 	return hasOldDisks, isLongest || !hasOldDisks && c.clock >= c.acceptance.compareDeadline
@@ -258,10 +273,31 @@ func (c *Core) skipTerms() {
 	c.term = max(c.term+minSkippedTerms+c.config.Random.Uint64N(minSkippedTerms), clockTerm)
 }
 
-// recordRecovery sets the RecoveryEntry of first, a new leader's first entry, if old disks elected it.
-func (c *Core) recordRecovery(first *Configuration) {
-	hasOldDisks := c.trust.isAccepted || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.vote.flags.has(FlagAccepted) })
-	if hasOldDisks && first.GetVersion() >= version.Cluster2 {
-		first.RecoveryEntry = RecoveryEntry{c.leader.firstIndex, c.term, c.log.getLastTerm()}
+// recoverySuffix describes the entries that this process appended in consecutive terms
+// that it won with old disks. None holds a client's request until the first one commits.
+type recoverySuffix struct {
+	firstEntry RecoveryEntry
+	lastTerm   uint64
+}
+
+// getUncommittedRecovery returns the first entry of recoverySuffix if the log
+// ends with that suffix and none of it is committed. Otherwise it returns zero.
+func (c *Core) getUncommittedRecovery() RecoveryEntry {
+	if suffix := &c.election.recoverySuffix; c.commitIndex < suffix.firstEntry.Index && c.log.getLastTerm() == suffix.lastTerm {
+		return suffix.firstEntry
+	}
+	return RecoveryEntry{}
+}
+
+// recordRecovery precedes a new leader's first entry, which is promotion unless that is nil.
+// If old disks elected the leader, it extends recoverySuffix and sets promotion.RecoveryEntry.
+func (c *Core) recordRecovery(promotion *Configuration) {
+	if !c.trust.isAccepted && !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.vote.flags.has(FlagAccepted) }) {
+		return
+	}
+	entry := RecoveryEntry{c.leader.firstIndex, c.term, c.log.getLastTerm()}
+	c.election.recoverySuffix = recoverySuffix{cmp.Or(c.getUncommittedRecovery(), entry), c.term}
+	if promotion != nil && promotion.GetVersion() >= version.Cluster2 {
+		promotion.RecoveryEntry = entry
 	}
 }

@@ -316,31 +316,3 @@ func TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted(t *testing.T) {
 	c.crash(c.getLeader())
 	c.commitCommand()
 }
-
-// Each term adds an uncommitted entry to the leader's log, so no other log may win while that member runs.
-func TestOperatorRecoversAfterStoppingLongestLogThatCannotReplicate(t *testing.T) {
-	c, _ := newRunningCluster(t, 3, 1, Config{})
-	restore, commitCount := c.copyDisks(), len(c.committed)
-	c.commitCommand()
-	c.runFor(50 * time.Millisecond)
-	restore(c.nodes...)
-	c.forgetCommitsAfter(commitCount)
-	c.start(c.nodes...)
-	c.expectNoLeader()
-	c.block(func(m *Message) bool { return m.Type == MessageAppend })
-	c.nodes[0].core.AcceptUnverifiedDisks()
-	c.runUntil("a leader is elected", 2*time.Second, func() bool { return c.getLeader() != nil })
-	stalled := c.getLeader()
-	c.block(func(m *Message) bool { return m.From == stalled.id && len(m.Entries) > 0 })
-	c.runFor(15 * time.Second)
-	if len(c.committed) != commitCount {
-		c.failf("%d entries are committed, expected %d", len(c.committed), commitCount)
-	}
-	c.crash(stalled)
-	c.expectNoLeader()
-	others := c.getOtherNodes(stalled)
-	c.expectRecovery(RecoveryAcceptOld, others...)
-	others[0].core.AcceptUnverifiedDisks()
-	c.waitUntilPromoted(others...)
-	c.commitCommand()
-}

@@ -36,3 +36,19 @@ func (c *Core) isUnverifiedInStall() bool {
 	hasRecentLeader := c.role == RoleLeader || c.clock-c.election.leaderContactTime < blockedCommitTimeouts*c.config.ElectionTimeout
 	return c.stall.leaderCount >= stalledLeaderCount && hasRecentLeader && c.members.isVoter && c.getOwnQuorumStatus() == DiskUnverified
 }
+
+// isStallingRecovery reports whether old disks have elected this member, and a majority does not receive its
+// entries. It is then either re-elected after each demotion, or remains leader because the others are no quorum.
+func (c *Core) isStallingRecovery() bool {
+	if c.getUncommittedRecovery().Index == 0 {
+		return false
+	}
+	waitingCount := 0
+	for _, peer := range c.peers {
+		if c.role == RoleLeader && peer.isVoter && c.isActive(peer) && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
+			c.clock-peer.waitStartTime > blockedCommitTimeouts*c.config.ElectionTimeout {
+			waitingCount++
+		}
+	}
+	return waitingCount > c.members.voterCount/2 || c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedAsLeader
+}

@@ -1,0 +1,123 @@
+package raft
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// electStalledLeader runs the operator's command on commandTargets, and drops every entry that the first leader sends.
+func (c *testCluster) electStalledLeader(commandTargets ...*testNode) *testNode {
+	c.expectNoLeader()
+	c.block(func(m *Message) bool { return m.Type == MessageAppend })
+	for _, target := range commandTargets {
+		target.core.AcceptUnverifiedDisks()
+	}
+	c.runUntil("a leader is elected", 2*time.Second, func() bool { return c.getLeader() != nil })
+	stalled := c.getLeader()
+	c.block(func(m *Message) bool { return m.From == stalled.id && len(m.Entries) > 0 })
+	return stalled
+}
+
+func newClusterWithOldDisks(t *testing.T, voterCount int) *testCluster {
+	c, _ := newRunningCluster(t, voterCount, 1, Config{})
+	c.runFor(50 * time.Millisecond)
+	restore, commitCount := c.copyDisks(), len(c.committed)
+	c.commitCommand()
+	c.runFor(50 * time.Millisecond)
+	restore(c.nodes...)
+	c.forgetCommitsAfter(commitCount)
+	c.start(c.nodes...)
+	return c
+}
+
+// newClusterWithOneCurrentDisk leaves commitCount committed entries on all disks, and one more on holder's.
+func newClusterWithOneCurrentDisk(t *testing.T) (c *testCluster, holder *testNode, commitCount int) {
+	c, holder = newRunningCluster(t, 3, 1, Config{})
+	others := c.getOtherNodes(holder)
+	c.runFor(50 * time.Millisecond)
+	restore, commitCount := c.copyDisks(), len(c.committed)
+	c.commitCommand()
+	c.runFor(50 * time.Millisecond)
+	c.crash(holder)
+	restore(others...)
+	c.start(c.nodes...)
+	return c, holder, commitCount
+}
+
+func TestOldDisksReplaceLeaderThatCannotReplicate(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c := newClusterWithOldDisks(t, voterCount)
+		stalled := c.electStalledLeader(c.nodes...)
+		c.waitUntilPromoted(c.getOtherNodes(stalled)...)
+		c.commitCommand()
+		c.expectRecovery(RecoveryNone, c.nodes...)
+		c.block(func(*Message) bool { return false })
+		c.waitUntilPromoted(stalled)
+	}
+}
+
+func TestLeaderOfOldDisksAppendsNoRequestBeforeFirstCommit(t *testing.T) {
+	c := newClusterWithOldDisks(t, 3)
+	stalled := c.electStalledLeader(c.nodes...)
+	if err := stalled.core.Propose([]byte("command")); !errors.Is(err, ErrBusy) {
+		c.failf("Propose returned %v, expected %v", err, ErrBusy)
+	}
+	if err := stalled.core.ProposeChange(Change{Type: ChangeAdd, Member: Member{ID: 9, IsLearner: true}}); !errors.Is(err, ErrBusy) {
+		c.failf("ProposeChange returned %v, expected %v", err, ErrBusy)
+	}
+}
+
+func TestStalledLeaderWithOnlyCopyOfWriteNeedsOperator(t *testing.T) {
+	// With one target, the election precedes the acceptance of the third disk, so the followers are no quorum.
+	t.Run("remains leader", func(t *testing.T) { checkStalledLeaderWithOnlyCopy(t, 1) })
+	t.Run("is re-elected", func(t *testing.T) { checkStalledLeaderWithOnlyCopy(t, 3) })
+}
+
+func checkStalledLeaderWithOnlyCopy(t *testing.T, commandTargetCount int) {
+	c, holder, commitCount := newClusterWithOneCurrentDisk(t)
+	others := c.getOtherNodes(holder)
+	if stalled := c.electStalledLeader(c.nodes[:commandTargetCount]...); stalled != holder {
+		c.failf("member %d leads, expected member %d", stalled.id, holder.id)
+	}
+	c.runFor(15 * time.Second)
+	// The interval covers terms of holder and the elections between them.
+	for range 40 {
+		c.runFor(100 * time.Millisecond)
+		if action := holder.core.Status().Recovery; action != RecoveryStopMember || !action.NeedsOperator() {
+			c.failf("member %d reports recovery action %q, expected %q", holder.id, action, RecoveryStopMember)
+		}
+	}
+	if isReelected := holder.core.stall.hasFailedAsLeader; isReelected != (commandTargetCount == 3) {
+		c.failf("isReelected is %t with commandTargetCount=%d", isReelected, commandTargetCount)
+	}
+	if len(c.committed) != commitCount+1 {
+		c.failf("%d entries are committed, expected %d", len(c.committed), commitCount+1)
+	}
+	c.crash(holder)
+	c.forgetCommitsAfter(commitCount)
+	c.expectNoLeader()
+	c.expectRecovery(RecoveryAcceptOld, others...)
+	others[0].core.AcceptUnverifiedDisks()
+	c.waitUntilPromoted(others...)
+	c.commitCommand()
+}
+
+// After their restart, the others see the holder's log only with its uncommitted suffix.
+func TestUncommittedRecoveryDoesNotHideEarlierWrite(t *testing.T) {
+	c, holder, _ := newClusterWithOneCurrentDisk(t)
+	c.electStalledLeader(c.nodes...)
+	others := c.getOtherNodes(holder)
+	c.crash(others...)
+	c.runFor(time.Second)
+	c.start(others...)
+	c.expectNoLeader()
+	c.block(func(m *Message) bool { return m.From == holder.id && m.Type == MessagePreVoteRequest })
+	for _, other := range others {
+		other.core.AcceptUnverifiedDisks()
+	}
+	c.expectNoLeader()
+	c.block(func(*Message) bool { return false })
+	c.waitUntilPromoted(c.nodes...)
+	c.commitCommand()
+}
