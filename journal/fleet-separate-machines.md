@@ -41,6 +41,48 @@ steadykv-bench fleet --authority ca --endpoints $ENDPOINTS --echo-addresses $ECH
 The tables have every run. Latencies are in ms, and "fail" is a p99 with over 1% of the writes failed. Steal is the window's mean from `/proc/stat`, in percent,
 for each member and for the worst generator. A slow second has a write p99 of 100 ms or more.
 
+## Steady windows
+
+| Shape | Window, run | Write p50 | Write p99 | Worst second | Failed writes | Leader changes | Stream restarts | Echo p99 | Members' steal | Generator steal | Schedule lag p99 | Slow seconds | Watch p99 | Common key max |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 19000x5 | healthy 1 | 22 | 508 | 1,786 | 0 | 2 | 28,171 | 20 | 5 15 29 10 11 | 24 | 2.1 | 11 | 705 | 410 |
+| 19000x5 | healthy 2 | 19 | 114 | 418 | 0 | 1 | 6,947 | 23 | 1 25 2 30 22 | 38 | 4.5 | 6 | 162 | 401 |
+| 19000x5 | healthy 3 | 18 | 71 | 598 | 0 | 0 | 2,324 | 18 | 6 8 18 31 11 | 15 | 2.4 | 11 | 63 | 401 |
+| 19000x5 | disk-stall 1 | 15 | 48 | 96 | 0 | 1 | 0 | 12 | 1 7 7 9 23 | 15 | 1.6 | 0 | 46 | 381 |
+| 19000x5 | disk-stall 2 | 17 | 84 | fail | 818 | 1 | 11,540 | 21 | 2 15 4 30 15 | 33 | 3.2 | 6 | 557 | 381 |
+| 19000x5 | disk-stall 3 | 16 | 76 | 430 | 0 | 1 | 0 | 14 | 1 13 11 20 14 | 9 | 1.3 | 5 | 74 | 389 |
+| 19000x5 | loss 1 | 17 | 58 | 252 | 0 | 1 | 0 | 9.7 | 1 7 3 8 6 | 26 | 2.9 | 4 | 71 | 381 |
+| 19000x5 | loss 2 | 25 | 197 | 762 | 0 | 2 | 8,757 | 17 | 1 9 10 27 21 | 21 | 2.3 | 11 | 467 | 549 |
+| 19000x5 | loss 3 | 26 | 65 | 154 | 0 | 1 | 251 | 16 | 11 14 14 19 17 | 15 | 1.7 | 4 | 139 | 434 |
+| 19000x5 | capped disk 1 | 18 | 199 | 614 | 0 | 1 | 9,253 | 26 | 2 11 24 6 6 | 21 | 2.1 | 21 | 154 | 381 |
+| 19000x5 | capped disk 2 | 17 | 63 | 118 | 0 | 1 | 27,106 | 18 | 4 4 9 27 11 | 9 | 1.3 | 3 | 65 | 410 |
+| 40000x2 | healthy 1 | 14 | 41 | 87 | 0 | 0 | 0 | 10.0 | 5 3 11 13 9 | 9 | 1.4 | 0 | 42 | 418 |
+| 40000x2 | healthy 2 | 19 | 71 | 205 | 0 | 0 | 10,575 | 22 | 10 7 8 22 12 | 13 | 1.6 | 8 | 217 | 438 |
+| 40000x2 | healthy 3 | 19 | 1,114 | fail | 2,361 | 1 | 51,162 | 37 | 3 8 11 28 6 | 25 | 2.0 | 15 | 1,212 | 426 |
+| 40000x2 | disk-stall 1 | 19 | 256 | 844 | 0 | 2 | 18,380 | 13 | 9 3 10 13 16 | 13 | 1.5 | 8 | 463 | 672 |
+| 40000x2 | disk-stall 2 | 18 | 45 | 120 | 0 | 1 | 0 | 12 | 6 5 5 24 17 | 25 | 2.1 | 2 | 45 | 426 |
+| 40000x2 | disk-stall 3 | 20 | 85 | 1,098 | 0 | 1 | 0 | 30 | 4 4 4 47 9 | 12 | 1.5 | 12 | 65 | 426 |
+| 40000x2 | loss 1 | 19 | 59 | 215 | 0 | 1 | 3,994 | 12 | 11 5 7 7 7 | 7 | 1.3 | 6 | 78 | 426 |
+| 40000x2 | loss 2 | 22 | 64 | 193 | 0 | 1 | 0 | 12 | 3 2 7 14 11 | 20 | 2.1 | 5 | 85 | 430 |
+| 40000x2 | loss 3 | 22 | 80 | 549 | 0 | 1 | 12,118 | 15 | 13 10 3 22 7 | 11 | 1.4 | 10 | 299 | 770 |
+| 40000x2 | capped disk 1 | 17 | 74 | 680 | 0 | 1 | 73,409 | 10.0 | 4 6 4 16 8 | 9 | 1.3 | 3 | 100 | 975 |
+
+Each of the five misses without a capped disk has a leadership handoff for `send_backlog` that no injected fault explains. In the three that were examined, the leader had 30-55% steal, and
+stayed for two to seven slow seconds. The failed writes are refusals (`too many requests`). Over the 1,080 seconds of that series:
+
+| Steal of the worst member | Seconds | Median write p99 | Slow seconds |
+|---|---|---|---|
+| Under 15% | 150 | 32 | 4% |
+| 15-30% | 432 | 39 | 5% |
+| 30-45% | 339 | 50 | 14% |
+| 45% or more | 159 | 76 | 29% |
+
+Steal therefore goes with most slow seconds, but not with all.
+
+A leader with a capped disk handed off after 0.5 s of a pending sync, forwarded its clients' requests from about 14 s, and needed a state import from about 37 s. After the cap was removed, it had its complete
+history in 12-99 s. The benchmark waits for that, so the first series missed its start times and ended after two runs of `19000x5` and one of `40000x2`. Its remaining caps fell outside any
+window. The missing runs were measured on new clusters with `--run-interval 170s`.
+
 ## Triggers
 
 Recovery lasts from the trigger's end until the first three consecutive seconds that are not slow. Slow seconds after that are counted separately. The
