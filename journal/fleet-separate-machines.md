@@ -8,6 +8,14 @@ failed 17-33% of the writes, lost 3,490 leases and did not recover. (An earlier 
 - Write p99 is under 100 ms (goal 40): healthy, with a stalling leader, with 30% loss on the leader's peer links, and with its disk capped.
 - No trigger loses a renewed lease, and p99 is back under 100 ms within 5 s of the trigger's end.
 
+## Result
+
+Neither target is met in every run. In the 60 windows, no lease was lost and no answer was wrong.
+
+- **Steady:** 18 of 24 windows have a write p99 under 100 ms (41-90), and six do not (114-1,114). None reaches 40 ms. Two windows failed 818 and 2,361 writes.
+- **Triggers:** 32 of 36 runs recover within 5 s. Three kills of the leader take 5.3 s, and one overload takes 6 s. Most runs have slow seconds later.
+- With two endpoints for each agent, latency rose to seconds twice during the triggers, for 12 and 25 s.
+
 ## Hardware
 
 Each shape had its own five members and five generators, and the two shapes ran at the same time. All are virtual machines on shared hosts: 8 AMD EPYC
@@ -56,6 +64,7 @@ for each member and for the worst generator. A slow second has a write p99 of 10
 | 19000x5 | loss 3 | 26 | 65 | 154 | 0 | 1 | 251 | 16 | 11 14 14 19 17 | 15 | 1.7 | 4 | 139 | 434 |
 | 19000x5 | capped disk 1 | 18 | 199 | 614 | 0 | 1 | 9,253 | 26 | 2 11 24 6 6 | 21 | 2.1 | 21 | 154 | 381 |
 | 19000x5 | capped disk 2 | 17 | 63 | 118 | 0 | 1 | 27,106 | 18 | 4 4 9 27 11 | 9 | 1.3 | 3 | 65 | 410 |
+| 19000x5 | capped disk 3 | 20 | 57 | 96 | 0 | 1 | 15,816 | 16 | 4 4 18 21 3 | 35 | 4.2 | 0 | 53 | 360 |
 | 40000x2 | healthy 1 | 14 | 41 | 87 | 0 | 0 | 0 | 10.0 | 5 3 11 13 9 | 9 | 1.4 | 0 | 42 | 418 |
 | 40000x2 | healthy 2 | 19 | 71 | 205 | 0 | 0 | 10,575 | 22 | 10 7 8 22 12 | 13 | 1.6 | 8 | 217 | 438 |
 | 40000x2 | healthy 3 | 19 | 1,114 | fail | 2,361 | 1 | 51,162 | 37 | 3 8 11 28 6 | 25 | 2.0 | 15 | 1,212 | 426 |
@@ -66,6 +75,8 @@ for each member and for the worst generator. A slow second has a write p99 of 10
 | 40000x2 | loss 2 | 22 | 64 | 193 | 0 | 1 | 0 | 12 | 3 2 7 14 11 | 20 | 2.1 | 5 | 85 | 430 |
 | 40000x2 | loss 3 | 22 | 80 | 549 | 0 | 1 | 12,118 | 15 | 13 10 3 22 7 | 11 | 1.4 | 10 | 299 | 770 |
 | 40000x2 | capped disk 1 | 17 | 74 | 680 | 0 | 1 | 73,409 | 10.0 | 4 6 4 16 8 | 9 | 1.3 | 3 | 100 | 975 |
+| 40000x2 | capped disk 2 | 21 | 90 | 227 | 0 | 1 | 23,894 | 14 | 1 5 5 8 27 | 11 | 1.4 | 13 | 83 | 446 |
+| 40000x2 | capped disk 3 | 21 | 77 | 244 | 0 | 1 | 28,361 | 16 | 9 12 9 9 13 | 15 | 1.8 | 6 | 76 | 442 |
 
 Each of the five misses without a capped disk has a leadership handoff for `send_backlog` that no injected fault explains. In the three that were examined, the leader had 30-55% steal, and
 stayed for two to seven slow seconds. The failed writes are refusals (`too many requests`). Over the 1,080 seconds of that series:
@@ -79,9 +90,9 @@ stayed for two to seven slow seconds. The failed writes are refusals (`too many 
 
 Steal therefore goes with most slow seconds, but not with all.
 
-A leader with a capped disk handed off after 0.5 s of a pending sync, forwarded its clients' requests from about 14 s, and needed a state import from about 37 s. After the cap was removed, it had its complete
-history in 12-99 s. The benchmark waits for that, so the first series missed its start times and ended after two runs of `19000x5` and one of `40000x2`. Its remaining caps fell outside any
-window. The missing runs were measured on new clusters with `--run-interval 170s`.
+A leader with a capped disk handed off after 0.5 s of a pending sync, forwarded its clients' requests from 12-14 s, and needed a state import from about 37 s. After the cap was removed, it had its complete
+history in 22-99 s under load. The benchmark waits for that, so the first series missed its start times and ended after two runs of `19000x5` and one of `40000x2`. Its remaining caps fell outside any
+window. It verified no keys at its end, and neither did the last `40000x2` cluster, which was stopped early. The missing runs were measured on new clusters with `--run-interval 170s`.
 
 ## Triggers
 
