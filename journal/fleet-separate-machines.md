@@ -22,7 +22,7 @@ Each shape had its own five members and five generators, and the two shapes ran 
 virtual CPUs, 32 GiB, Linux 7.3, 20,000 descriptors for each process, and a disk that syncs in under 1 ms before the baseline delay. The network is a
 user-space tunnel with an MTU of 60,000, which uses the machines' own CPUs and drops packets when its queue is full.
 
-CPU steal reaches 20-60% on one to three members at a time, and moves between them. No machine was selected or replaced during these series.
+CPU steal reaches 20-60% on one to three members at a time, and moves between them. Machines were selected only for the additional runs.
 **The benchmark marks every window as tainted**, because a generator's steal exceeded 2%.
 
 ## Method
@@ -94,6 +94,17 @@ A leader with a capped disk handed off after 0.5 s of a pending sync, forwarded 
 history in 22-99 s under load. The benchmark waits for that, so the first series missed its start times and ended after two runs of `19000x5` and one of `40000x2`. Its remaining caps fell outside any
 window. It verified no keys at its end, and neither did the last `40000x2` cluster, which was stopped early. The missing runs were measured on new clusters with `--run-interval 170s`.
 
+### Additional runs on selected machines
+
+Three more healthy windows of `40000x2` ran alone, on the ten of the twenty machines that had had the least steal. They replace no run above, and lost no lease.
+The selection did not reduce the steal: the machine with the least, 3%, now had 32-44%.
+
+| Run | Write p50 | Write p99 | Worst second | Failed writes | Leader changes | Stream restarts | Echo p99 | Members' steal | Generator steal | Schedule lag p99 | Slow seconds |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 15 | 49 | 108 | 0 | 0 | 0 | 18 | 35 3 15 6 6 | 6 | 1.3 | 2 |
+| 2 | 20 | 74 | 221 | 0 | 0 | 0 | 25 | 32 4 40 18 6 | 17 | 1.8 | 7 |
+| 3 | 19 | 71 | 623 | 0 | 0 | 38,035 | 22 | 44 2 23 11 2 | 9 | 1.8 | 9 |
+
 ## Triggers
 
 Recovery lasts from the trigger's end until the first three consecutive seconds that are not slow. Slow seconds after that are counted separately. The
@@ -140,7 +151,7 @@ benchmark's own `Recovery` is stricter: it ends at the window's last slow second
 
 - **Connect.** Writes fail during the trigger, mostly by their 5 s deadline. The generators are 1-3 s late then, and the members log that new connections
   wait for a descriptor, because the old and the new ones exceed the limit together. The two causes were not separated.
-- **Overload.** Nearly all failures are refusals (`too many requests`). In the runs whose logs were read, the leader's tunnel dropped packets and the leader handed off for `send_backlog`.
+- **Overload.** Nearly all failures are refusals (`too many requests`). In the three runs whose logs were read, the leader handed off for `send_backlog`, and its successor's tunnel dropped packets.
   The only run without a leader change failed no write.
 - **Kill.** The failures are connection errors, and 53-152 timeouts. In three runs 729, 4,590 and 28,138 watches were canceled as compacted; compaction runs every minute here.
   In `40000x2` run 2 the victim had almost no streams, so that run is a weaker trigger.
@@ -160,5 +171,5 @@ retry between their two endpoints, and that this load keeps the members lagging.
 ## Wrong guesses
 
 - **A probe can select good machines.** Eight busy loops had 0-4% steal on every machine, and 0% on the one that then had the most in its cluster.
-- **Idle polling removes the steal's effect.** Steal is high only on CPUs that sleep and wake, so `guest_halt_poll_ns` was raised from 0 to 20 ms. Steal became an even 7%, but the echo's p99 in quiet seconds
+- **Idle polling removes the steal's effect.** Steal was low while the CPUs never slept, so `guest_halt_poll_ns` was raised from 0 to 20 ms. Steal became an even 7%, but the echo's p99 in quiet seconds
   rose from about 9 to 18 ms, and write p50 from 15 and 18 to 19 and 28 ms. It was reverted. It affected rolling restart 2 of both shapes, and some CPUs for the first 56 s of run 3.
