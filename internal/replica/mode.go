@@ -5,31 +5,20 @@ import (
 	"time"
 
 	"steadykv/internal/health"
+	"steadykv/internal/routing"
 )
 
-// Mode says what a member does with client requests. The values are part of
-// the probe format.
-type Mode uint8
+// Mode says what a member does with client requests.
+type Mode = routing.Mode
 
+// The modes are described in package routing.
 const (
-	// ModeServe answers every request locally.
-	ModeServe Mode = iota
-	// ModeDeflectCalls can answer, but slowly, so calls of clients that have
-	// another endpoint are redirected. Streams stay.
-	ModeDeflectCalls
-	// ModeDeflectAll also ends the streams of those clients.
-	ModeDeflectAll
-	// ModeForward proxies requests to a peer, because the local disk has fallen
-	// too far behind while the links are healthy.
-	ModeForward
-	// ModeRedirect cannot answer: the member is cut off or catching up.
-	ModeRedirect
+	ModeServe        = routing.ModeServe
+	ModeDeflectCalls = routing.ModeRedirectCalls
+	ModeDeflectAll   = routing.ModeRedirectAll
+	ModeForward      = routing.ModeForward
+	ModeRedirect     = routing.ModeUnavailable
 )
-
-// String returns a stable name for logs and status.
-func (m Mode) String() string {
-	return [...]string{"serve", "deflect_calls", "deflect_all", "forward", "redirect"}[min(m, ModeRedirect)]
-}
 
 const (
 	// The lag, relative to most peers, from which each mode applies.
@@ -81,6 +70,8 @@ type serving struct {
 	lagSamples      []lagSample
 	lag             time.Duration
 	peerIndexes     []uint64
+	surges          routing.SurgeDetector
+	availableAt     time.Duration
 }
 
 // GetMode returns the current mode and a channel that is closed when it changes.
@@ -95,6 +86,7 @@ func (r *Replica) updateMode() {
 		r.serving.lossModeUntil = r.runningTime + lossyRecoveryDelay
 	}
 	r.setMode(r.chooseMode())
+	r.updateDecision()
 }
 
 func (r *Replica) setMode(mode Mode, reason string) {

@@ -21,6 +21,7 @@ import (
 	"steadykv/internal/health"
 	"steadykv/internal/lease"
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 	"steadykv/internal/wait"
 )
@@ -133,6 +134,7 @@ type Replica struct {
 type published struct {
 	term, leader atomic.Uint64
 	mode         atomic.Pointer[modeState]
+	decision     atomic.Pointer[publishedDecision]
 }
 
 // New returns a Replica that continues from restored.
@@ -157,6 +159,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.mode.Store(&modeState{mode: ModeRedirect, changed: make(chan struct{})})
+	r.published.decision.Store(&publishedDecision{changed: make(chan struct{})})
 	r.refreshStatus()
 	r.updateMode()
 	return r
@@ -308,6 +311,7 @@ func (r *Replica) Stop(err error) {
 	r.inbox.close()
 	r.drainRequests()
 	r.setMode(ModeRedirect, "stopped")
+	r.publishDecision(routing.Decision{Mode: routing.ModeUnavailable, Cause: "stopped", MayRedirect: true, HasNoState: true})
 	r.redirectQueries()
 	r.proposals.failUnsent(func(*batch) bool { return true }, ErrRedirect)
 	r.proposals.failSent(func(*batch) bool { return true }, err)

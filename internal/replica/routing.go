@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"steadykv/internal/health"
 	"steadykv/internal/routing"
 )
@@ -9,6 +11,10 @@ import (
 func (r *Replica) DescribeCluster() routing.Cluster {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.describeCluster()
+}
+
+func (r *Replica) describeCluster() routing.Cluster {
 	s := &r.serving
 	cluster := routing.Cluster{
 		ID: r.id,
@@ -35,4 +41,37 @@ func (r *Replica) DescribeCluster() routing.Cluster {
 	}
 	cluster.IsCutOff = s.mode == ModeForward || 2*silentVoterCount >= r.peers.CountVoters() || r.monitor.GetVerdict().Has(health.CodeSendBlocked)
 	return cluster
+}
+
+type publishedDecision struct {
+	decision routing.Decision
+	changed  chan struct{}
+}
+
+// GetDecision returns the current decision and a channel that is closed when it changes.
+func (r *Replica) GetDecision() (routing.Decision, <-chan struct{}) {
+	current := r.published.decision.Load()
+	return current.decision, current.changed
+}
+
+func (r *Replica) updateDecision() {
+	s, cluster, clients := &r.serving, r.describeCluster(), r.environment.Clients
+	if s.mode != ModeRedirect {
+		s.availableAt = r.now
+	}
+	budget := routing.ComputeBudget(cluster, routing.Load{
+		ConnectionCount: clients.ConnectionCount, IsCPUCongested: r.environment.IsCPUCongested, UnavailableDuration: r.now - s.availableAt,
+		IsSurging: s.surges.Update(time.Unix(0, int64(r.now)), clients.Arrivals, cluster.HasSymptom),
+	})
+	decision := routing.Decision{Mode: s.mode, Cause: s.reason, MayRedirect: budget.MayRedirect, HasNoState: cluster.HasNoState, MustPaceArrivals: budget.MustPaceArrivals}
+	if budget.MayMoveStreams {
+		decision.MoveRate = budget.MoveRate
+	}
+	r.publishDecision(decision)
+}
+
+func (r *Replica) publishDecision(decision routing.Decision) {
+	if r.published.decision.Load().decision != decision {
+		close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"steadykv/internal/health"
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 )
 
 // Environment is what the member knows outside the Replica and shares with its peers.
@@ -19,6 +20,7 @@ type Environment struct {
 	// IsStopping keeps leadership and forwarded requests away from this member.
 	IsStopping bool
 	CatchUp    health.CatchUp
+	Clients    routing.Clients
 }
 
 // Counters count events since the start of the process.

@@ -1,0 +1,35 @@
+package member
+
+import (
+	"steadykv/internal/health"
+	"steadykv/internal/replica"
+	"steadykv/internal/routing"
+)
+
+// GetDecision returns what to do with clients, and a channel that is closed when
+// that may have changed. It takes no lock and does not allocate.
+func (m *Member) GetDecision() (routing.Decision, <-chan struct{}) {
+	if n := m.node.Load(); n != nil {
+		return n.replica.GetDecision()
+	}
+	return routing.Decision{Mode: routing.ModeUnavailable, Cause: "starting", MayRedirect: true, HasNoState: true}, m.started
+}
+
+// ReportClients gives the routing policy the latest measurements, which apply until the next call.
+func (m *Member) ReportClients(clients routing.Clients) {
+	if n := m.node.Load(); n != nil {
+		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.Clients = clients })
+	}
+}
+
+// ListServingPeers returns the peers that are heard, answer calls themselves and are not drained.
+func (m *Member) ListServingPeers() (ids []uint64) {
+	if n := m.node.Load(); n != nil {
+		n.replica.VisitPeerReports(func(id uint64, report health.Report) {
+			if report.IsServing && !report.RequestsDrain {
+				ids = append(ids, id)
+			}
+		})
+	}
+	return ids
+}
