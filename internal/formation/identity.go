@@ -50,9 +50,7 @@ func appendUint64s(destination []byte, values ...uint64) []byte {
 // DecodeIdentity decodes the output of AppendIdentity.
 func DecodeIdentity(data []byte) (Identity, error) {
 	reader := wire.NewReader(data)
-	if version := reader.Byte(); version != formatVersion {
-		reader.Fail(fmt.Sprintf("format version %d, expected %d", version, formatVersion))
-	}
+	reader.Version("format", formatVersion)
 	identity := Identity{
 		Name: reader.Text(), ID: reader.Uint64(), Nonce: reader.Uint64(), StateDigest: reader.Uint64(), ClusterID: reader.Uint64(),
 	}

@@ -56,11 +56,11 @@ func appendChecksum(message []byte) []byte {
 func openMessage(message []byte) *wire.Reader {
 	end := max(len(message)-checksumBytes, 0)
 	reader := wire.NewReader(message[:end])
-	if version := reader.Byte(); version != protocolVersion {
-		reader.Fail(fmt.Sprintf("protocol version %d, expected %d", version, protocolVersion))
-	} else if crc32.Checksum(message[:end], castagnoli) != binary.LittleEndian.Uint32(message[end:]) {
+	// A damaged version byte must not pass for a later release's.
+	if end > 0 && crc32.Checksum(message[:end], castagnoli) != binary.LittleEndian.Uint32(message[end:]) {
 		reader.Fail("checksum mismatch")
 	}
+	reader.Version("protocol", protocolVersion)
 	return reader
 }
 
