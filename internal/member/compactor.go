@@ -73,7 +73,7 @@ func (c *compactor) chooseRevision(now time.Duration, revision, compactRevision 
 	if c.retainedRevisions > 0 && now-c.compactedAt >= revisionCompactionInterval {
 		c.compactedAt, target = now, revision-c.retainedRevisions
 	}
-	if float64(stats.GetQuotaUsage()) > quotaCompactionShare*float64(c.quotaBytes) && stats.TrimmedRevision >= compactRevision {
+	if float64(stats.GetQuotaUsage().RetainedBytes) > quotaCompactionShare*float64(c.quotaBytes) && stats.TrimmedRevision >= compactRevision {
 		oldestQuarterEnd := compactRevision + (revision-compactRevision)/4
 		target = max(target, min(oldestQuarterEnd, c.quota.getExpiredRevision(now)))
 	}

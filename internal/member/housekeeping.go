@@ -58,10 +58,10 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		}
 		compactRevision := store.CompactRevision()
 		if target := compactor.chooseRevision(now, revision, compactRevision, stats); target > max(compactRevision, 0) {
-			n.logger.Info("compacting history", "revision", target, "retained_bytes", stats.GetQuotaUsage())
+			n.logger.Info("compacting history", "revision", target, "retained_bytes", stats.GetQuotaUsage().RetainedBytes)
 			n.proposeInternal(ctx, state.NewCompactCommand(target))
-		} else if stats.GetQuotaUsage() > n.config.QuotaBytes && stats.TrimmedRevision >= compactRevision && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
-			n.logger.Error("the store exceeds its quota; raising NOSPACE", "retained_bytes", stats.GetQuotaUsage(), "quota_bytes", n.config.QuotaBytes)
+		} else if stats.GetQuotaUsage().RetainedBytes > n.config.QuotaBytes && stats.TrimmedRevision >= compactRevision && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
+			n.logger.Error("the store exceeds its quota; raising NOSPACE", "retained_bytes", stats.GetQuotaUsage().RetainedBytes, "quota_bytes", n.config.QuotaBytes)
 			n.proposeInternal(ctx, state.NewAlarmCommand(state.Alarm{MemberID: n.identity.ID, Type: pb.AlarmType_NOSPACE}, true))
 		}
 		if now-hashCheckedAt >= hashCheckInterval && revision != hashedRevision && len(status.Configuration.Members) > 1 {

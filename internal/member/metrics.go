@@ -94,7 +94,7 @@ func listMetrics() []metric {
 		newGauge("steadykv_needs_operator", "1 if a majority answers, but is no quorum without a command that status names.", func(s *sample) float64 { return convertBool(s.replica.Raft.Recovery.NeedsOperator()) }),
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),
 		newGauge("steadykv_sync_pending_seconds", "Age of the log write in flight.", func(s *sample) float64 { return s.node.storage.GetActivity().InFlightAge.Seconds() }),
-		newGauge("steadykv_retained_bytes", "Keys and history that count against the quota.", func(s *sample) float64 { return float64(s.store.GetQuotaUsage()) }),
+		newGauge("steadykv_retained_bytes", "Keys and history that count against the quota.", func(s *sample) float64 { return float64(s.store.GetQuotaUsage().RetainedBytes) }),
 		newGauge("steadykv_resident_value_bytes", "Memory that holds values.", func(s *sample) float64 { return float64(s.store.ResidentBytes) }),
 		newCounter("steadykv_disk_written_bytes_total", "Bytes written to the data directory.", func(s *sample) float64 { return float64(s.disk.WrittenBytes) }),
 		newCounter("steadykv_checkpoints_total", "Checkpoints written.", func(s *sample) float64 { return float64(s.disk.CheckpointCount) }),

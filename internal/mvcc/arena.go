@@ -39,6 +39,8 @@ type slab struct {
 	freeHead uint32
 	// partialIndex is the index in arena.partial[class] while a slot is free.
 	partialIndex uint32
+	// isEvacuating keeps the slab out of arena.partial, until its last block is freed.
+	isEvacuating bool
 }
 
 func (s *slab) isFull() bool { return s.freeHead == 0 && s.unusedOffset+s.slotBytes > slabBytes }
@@ -56,6 +58,25 @@ type arena struct {
 	heapBytes int
 	// slabCount counts the slabs that are divided into slots.
 	slabCount int
+	// usedSlotBytes sums the allocated slots, and singleBytes the blocks that have their own slab.
+	usedSlotBytes, singleBytes int64
+}
+
+// getUsedBytes returns the size of the allocated blocks.
+func (a *arena) getUsedBytes() int64 { return a.usedSlotBytes + a.singleBytes }
+
+// getFreeBytes returns the mapped memory that holds no block.
+func (a *arena) getFreeBytes() int64 {
+	return int64(a.slabCount+len(a.spare))*slabBytes - a.usedSlotBytes
+}
+
+// getBlockBytes returns the memory that a block of size bytes takes.
+func getBlockBytes(size uint32) int64 {
+	if size == 0 || size > maxSlotBytes {
+		return int64(size)
+	}
+	_, slotBytes := getSizeClass(int(size))
+	return int64(slotBytes)
 }
 
 // getSizeClass rounds size up to a multiple of 16 bytes or of 1/16 of its
@@ -137,6 +158,7 @@ func (a *arena) allocate(size int) block {
 		s.unusedOffset += s.slotBytes
 	}
 	s.usedSlots++
+	a.usedSlotBytes += int64(slotBytes)
 	if s.isFull() {
 		a.removePartial(s)
 	}
@@ -149,13 +171,17 @@ func (a *arena) free(b block) {
 		if s.isFull() {
 			a.addPartial(b.slab)
 		}
+		a.usedSlotBytes -= int64(s.slotBytes)
 		littleEndian.PutUint32(s.data[b.offset:], s.freeHead)
 		s.freeHead = b.offset + 1
 		if s.usedSlots--; s.usedSlots > 0 {
 			return
 		}
-		a.slabCount--
-		a.removePartial(s)
+		if a.slabCount--; !s.isEvacuating {
+			a.removePartial(s)
+		}
+	} else {
+		a.singleBytes -= int64(len(s.data))
 	}
 	switch {
 	case s.isMapped && s.slotBytes != 0 && len(a.spare) < maxSpareSlabs:
@@ -170,6 +196,9 @@ func (a *arena) free(b block) {
 }
 
 func (a *arena) addSlab(s slab) uint32 {
+	if s.slotBytes == 0 {
+		a.singleBytes += int64(len(s.data))
+	}
 	if len(a.freeSlabs) > 0 {
 		index := pop(&a.freeSlabs)
 		a.slabs[index] = s

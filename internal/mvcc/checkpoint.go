@@ -127,6 +127,7 @@ type CheckpointWriter struct {
 // the store's read lock) for every value that the checkpoint refers to. It may
 // run during an import, provided no transfer record is applied until it is done.
 func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
+	v.store.retention.setRevocable(v, false)
 	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
 }
 

@@ -69,7 +69,7 @@ func (e *ValueError) describeRemedy() string {
 // IsLocalFailure reports whether err is particular to this member's copy of the data.
 func IsLocalFailure(err error) bool {
 	_, isValueError := errors.AsType[*ValueError](err)
-	return isValueError || errors.Is(err, ErrHistoryUnavailable)
+	return isValueError || errors.Is(err, ErrHistoryUnavailable) || errors.Is(err, ErrViewRevoked)
 }
 
 // setCondition changes the condition of version and the counts that depend on it.

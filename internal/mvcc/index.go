@@ -95,8 +95,12 @@ type recentValue struct {
 
 // index is the store's data. Store.mutex guards all of it.
 type index struct {
-	// memory holds keys and tables, and values the resident values.
-	memory, values arena
+	// memory holds the tables. DefragmentStep moves the blocks of keyBytes and values.
+	memory, keyBytes, values       arena
+	limit                          *memoryLimit // Store.memoryLimit
+	keyEvacuation, valueEvacuation evacuation
+	// nextEvictedID is the version at which EvictExcessValues continues.
+	nextEvictedID uint32
 
 	keys     table[keyRecord]
 	versions table[versionRecord]
@@ -128,10 +132,10 @@ type index struct {
 	liveHash uint64
 }
 
-func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, leases *leaseIndex) {
+func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, leases *leaseIndex, limit *memoryLimit) {
 	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, damagedCounter: damagedCounter, loggedValues: map[uint64][]byte{}}
 	leases.reset()
-	x.leases = leases
+	x.leases, x.limit = leases, limit
 	x.tree.keys, x.tree.getKey, x.tree.prefetch = &x.keys, x.getKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)
@@ -146,7 +150,7 @@ func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, l
 // getKey returns arena memory, valid while the lock is held.
 func (x *index) getKey(keyID uint32) []byte {
 	key := x.keys.get(keyID)
-	return x.memory.getBytes(key.bytes, key.length)
+	return x.keyBytes.getBytes(key.bytes, key.length)
 }
 
 // prefetchKeys loads the bytes and latest versions of keys into the cache. The
@@ -168,7 +172,7 @@ func (x *index) findKey(key []byte) uint32 {
 	hash := uint32(maphash.Bytes(x.keySeed, key))
 	for id := x.keyIndex.getFirst(hash); id != 0; {
 		record := x.keys.get(id)
-		if record.hash == hash && bytes.Equal(x.memory.getBytes(record.bytes, record.length), key) {
+		if record.hash == hash && bytes.Equal(x.keyBytes.getBytes(record.bytes, record.length), key) {
 			return id
 		}
 		id = record.hashNext
@@ -224,7 +228,7 @@ func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
 func (x *index) addKey(key []byte, record *versionRecord, isLargest bool) *versionRecord {
 	keyID := x.keys.allocate(&x.memory)
 	head := x.keys.get(keyID)
-	*head = keyRecord{bytes: x.memory.store(key), length: uint32(len(key)), hash: uint32(maphash.Bytes(x.keySeed, key))}
+	*head = keyRecord{bytes: x.keyBytes.store(key), length: uint32(len(key)), hash: uint32(maphash.Bytes(x.keySeed, key))}
 	x.keyIndex.insert(&x.memory, keyID)
 	record.keyID, record.previousID = keyID, 0
 	id, version := x.addVersion(record)
@@ -289,8 +293,8 @@ func (x *index) removeKey(keyID uint32) {
 	x.freeVersion(head.latestID)
 	x.tree.remove(keyID)
 	x.keyIndex.remove(keyID)
-	x.memory.free(head.bytes)
-	x.keys.free(keyID)
+	x.keyBytes.free(head.bytes)
+	x.keys.free(&x.memory, keyID)
 }
 
 func (x *index) freeVersion(id uint32) {
@@ -302,7 +306,7 @@ func (x *index) freeVersion(id uint32) {
 	x.stats.Versions--
 	x.stats.RetainedBytes -= x.getVersionBytes(version)
 	x.timeline.remove(id)
-	x.versions.free(id)
+	x.versions.free(&x.memory, id)
 }
 
 // addLive accounts for a new latest version and returns its live count, 0 or 1.
@@ -310,8 +314,7 @@ func (x *index) addLive(version *versionRecord) int32 {
 	if version.isTombstone() {
 		return 0
 	}
-	x.stats.Keys++
-	x.stats.CurrentBytes += x.getVersionBytes(version)
+	x.countLive(version, 1)
 	x.liveHash += version.computeHash(x.getKey(version.keyID))
 	return 1
 }
@@ -321,10 +324,17 @@ func (x *index) removeLive(version *versionRecord) int32 {
 	if version.isTombstone() {
 		return 0
 	}
-	x.stats.Keys--
-	x.stats.CurrentBytes -= x.getVersionBytes(version)
+	x.countLive(version, -1)
 	x.liveHash -= version.computeHash(x.getKey(version.keyID))
 	return 1
+}
+
+// countLive adds version to the sizes of the live keys if sign is 1, and removes it if sign is -1.
+func (x *index) countLive(version *versionRecord, sign int64) {
+	x.stats.Keys += sign
+	x.stats.CurrentBytes += sign * x.getVersionBytes(version)
+	x.stats.CurrentIndexBytes += sign * (x.getKeyIndexBytes(version.keyID) + versionIndexBytes)
+	x.stats.CurrentValueBytes += sign * max(getBlockBytes(version.length), versionIndexBytes)
 }
 
 // getResidentValue returns the stored value in arena memory, or nil.
@@ -339,6 +349,9 @@ func (x *index) setResidentValue(version *versionRecord, stored []byte) {
 	if len(stored) > 0 {
 		version.resident = x.values.store(stored)
 		x.stats.ResidentBytes += int64(version.length)
+		if x.getExcessBytes() > 0 {
+			x.limit.isExceeded.Store(true)
+		}
 	}
 }
 
@@ -359,12 +372,17 @@ func (x *index) queueEviction(versionID, length uint32) {
 	}
 	cost := max(length, minRecentValueCost)
 	x.recentValues.Push(recentValue{versionID, cost})
-	for x.recentBytes += int64(cost); x.recentBytes > x.maxRecentBytes; x.recentValues.DropFirst(1) {
-		oldest := x.recentValues.Items()[0]
-		x.recentBytes -= int64(oldest.cost)
-		// The ID may have been trimmed and reused since it was queued.
-		if version := x.versions.get(oldest.versionID); version.keyID != 0 && x.keys.get(version.keyID).latestID != oldest.versionID {
-			x.evictValue(version)
-		}
+	for x.recentBytes += int64(cost); x.recentBytes > x.maxRecentBytes; {
+		x.evictOldestRecentValue()
+	}
+}
+
+func (x *index) evictOldestRecentValue() {
+	oldest := x.recentValues.Items()[0]
+	x.recentValues.DropFirst(1)
+	x.recentBytes -= int64(oldest.cost)
+	// The ID may have been trimmed and reused since it was queued.
+	if version := x.versions.get(oldest.versionID); version.keyID != 0 && x.keys.get(version.keyID).latestID != oldest.versionID {
+		x.evictValue(version)
 	}
 }

@@ -36,8 +36,20 @@ type trimmer struct {
 	isRequested bool
 	floor       int64
 	nextID      uint32
-	// boundaryBytes becomes Stats.BoundaryBytes at the end of the pass.
-	boundaryBytes int64
+	// boundaryBytes and boundaryIndexBytes go to Stats at the end of the pass.
+	boundaryBytes, boundaryIndexBytes int64
+}
+
+// countBoundary adds what the next compaction frees of version, which is at the floor.
+func (t *trimmer) countBoundary(x *index, version *versionRecord) {
+	if previous := x.getPrevious(version); previous != nil {
+		t.boundaryBytes += x.getVersionBytes(previous)
+		t.boundaryIndexBytes += versionIndexBytes
+	}
+	if version.isTombstone() && x.getLatest(version.keyID) == version {
+		t.boundaryBytes += x.getVersionBytes(version)
+		t.boundaryIndexBytes += versionIndexBytes + x.getKeyIndexBytes(version.keyID)
+	}
 }
 
 // TrimStep frees one batch of compacted history and reports whether it did work.
@@ -57,8 +69,8 @@ func (s *Store) TrimStep() bool {
 		*pass = trimmer{isActive: true, floor: s.retention.claimFloor(s.CompactRevision())}
 	}
 	isDone := x.scanTable(&pass.nextID, func(id uint32, version *versionRecord) bool {
-		if version.modRevision == pass.floor && version.previousID != 0 {
-			pass.boundaryBytes += x.getVersionBytes(x.versions.get(version.previousID))
+		if version.modRevision == pass.floor {
+			pass.countBoundary(&s.index, version)
 		}
 		if version.modRevision >= pass.floor {
 			return true
@@ -77,7 +89,7 @@ func (s *Store) TrimStep() bool {
 		return true
 	})
 	if isDone {
-		pass.isActive, s.stats.BoundaryBytes = false, pass.boundaryBytes
+		pass.isActive, s.stats.BoundaryBytes, s.stats.BoundaryIndexBytes = false, pass.boundaryBytes, pass.boundaryIndexBytes
 		s.stats.TrimmedRevision = max(s.stats.TrimmedRevision, pass.floor)
 	}
 	return true
@@ -106,17 +118,22 @@ type pendingValue struct {
 // setLoader requires the write lock.
 func (s *Store) setLoader(loader *valueLoader) {
 	s.loader = loader
-	s.isLoading.Store(loader != nil)
+	s.isLoading.Store(loader != nil || s.needsReload)
 }
 
-// LoadValuesStep makes one batch of current values resident after a restart and
-// reports whether it did work. It leaves unavailable values to a Relocator.
+// LoadValuesStep makes one batch of current values resident, after a restart or once
+// evicted ones fit again, and reports whether it did work. It leaves unavailable values to a Relocator.
 func (s *Store) LoadValuesStep() (bool, error) {
 	x, err := s.beginSession(modeInspect)
 	defer x.end()
 	loader := s.loader
-	if err != nil || loader == nil {
+	if err != nil || loader == nil && !s.canReload() {
 		return false, err
+	}
+	if loader == nil {
+		x.end()
+		s.beginReload()
+		return true, nil
 	}
 	if !loader.isListed {
 		// The latest version of a free key is the zero record.
@@ -143,8 +160,12 @@ func (s *Store) LoadValuesStep() (bool, error) {
 	x.end()
 	scratch, buffer := s.getStepBuffer()
 	defer scratch.Release()
-	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, nil, s.installValue, func() {
-		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 {
+	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, nil, s.installValueIfFits, func() {
+		for s.getExcessBytes() > 0 && s.recentValues.Len() > 0 {
+			s.evictOldestRecentValue()
+		}
+		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 || s.getExcessBytes() > 0 {
+			s.needsReload = s.needsReload || s.getExcessBytes() > 0
 			s.setLoader(nil)
 		}
 	}))

@@ -25,7 +25,8 @@ func (s *Store) HasUnloadedValues() bool { return s.isLoading.Load() || s.damage
 
 // PrepareTxn loads the values that encoded may compare in any branch. Once it has
 // succeeded, ApplyTxn with the same comparesDigests reads nothing for encoded, even
-// after other transactions. It ignores a malformed encoding.
+// after other transactions, unless the values far exceed Config.MemoryBytes.
+// It ignores a malformed encoding.
 func (s *Store) PrepareTxn(encoded []byte, comparesDigests bool) error {
 	return s.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
 		_, isDecided := s.compareUnreadableItem(it, compare, comparesDigests)
@@ -67,7 +68,7 @@ func (s *Store) loadComparedValues(encoded []byte, isOptional func(*item, *compa
 		items, err := s.listUnloadedValues(&compares[i])
 		for len(items) > 0 && err == nil {
 			batch := items[:s.countStepItems(items)]
-			items, err = items[len(batch):], s.updateVersions(batch, &byteBuffer{}, nil, s.installValue, func() {})
+			items, err = items[len(batch):], s.updateVersions(batch, &byteBuffer{}, nil, s.installValueIfFits, func() {})
 			for j := 0; j < len(batch) && err == nil; j++ {
 				if it := &batch[j]; it.needsFetch() && (isOptional == nil || !isOptional(it, &compares[i])) {
 					err = s.newValueError(it, ErrDamaged)

@@ -1,9 +1,15 @@
 package mvcc
 
 import (
+	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
+
+// ErrViewRevoked reports a read of a closed view.
+var ErrViewRevoked = errors.New("mvcc: the store reached its quota and freed the compacted history that this read needs")
 
 // retention decides how much compacted history may be discarded. Every revision
 // in it is a compact revision: it stands for the versions retained at it.
@@ -14,6 +20,8 @@ type retention struct {
 	mutex sync.Mutex
 	// pins counts the readers of each revision.
 	pins map[int64]int
+	// revocableViews are the open views that RevokeViews may close.
+	revocableViews map[*View]struct{}
 	// discarded is the revision below which history may be incomplete.
 	discarded int64
 }
@@ -36,6 +44,34 @@ func (r *retention) removePin(revision int64) {
 	if r.pins[revision]--; r.pins[revision] == 0 {
 		delete(r.pins, revision)
 	}
+}
+
+func (r *retention) setRevocable(view *View, isRevocable bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.revocableViews == nil {
+		r.revocableViews = make(map[*View]struct{})
+	}
+	if isRevocable {
+		r.revocableViews[view] = struct{}{}
+	} else {
+		delete(r.revocableViews, view)
+	}
+}
+
+// RevokeViews closes the views that keep compacted history from being freed, except a
+// checkpoint's, and returns their number. Their reads then fail with ErrViewRevoked.
+func (s *Store) RevokeViews() (revokedCount int) {
+	s.retention.mutex.Lock()
+	views := slices.Collect(maps.Keys(s.retention.revocableViews))
+	s.retention.mutex.Unlock()
+	for _, view := range views {
+		if view.compactRevision < s.CompactRevision() {
+			view.Close()
+			revokedCount++
+		}
+	}
+	return revokedCount
 }
 
 func (r *retention) getDiscarded() int64 {

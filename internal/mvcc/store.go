@@ -5,7 +5,7 @@
 // hash or through a counted B+ tree, and a timeline that finds a version by
 // revision. Values are written once, as part of a log record, and a version
 // holds the address of its value. Current values and recently superseded ones
-// are also resident in an arena. A value whose stored copy is damaged is read from
+// are also resident in an arena, as far as they fit. A value whose stored copy is damaged is read from
 // a peer's store, until a Relocator has rewritten it.
 //
 // At compact revision C the store retains every version at or above C and, per
@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -62,6 +63,9 @@ type Config struct {
 	OnDamage func(address uint64, cause error)
 	// RecentHistoryBytes bounds the superseded values that stay resident.
 	RecentHistoryBytes int64
+	// MemoryBytes bounds the index and the resident values together. Values beyond it are read
+	// on demand, but the index is always in memory. The default is no limit.
+	MemoryBytes int64
 	// BatchKeys bounds the keys visited per lock acquisition.
 	BatchKeys int
 	// StepBytes bounds the bytes of one maintenance step or stream chunk.
@@ -79,20 +83,23 @@ type Stats struct {
 	AppliedBytes int64
 	// TrimmedRevision is the compact revision of the last complete trim.
 	TrimmedRevision int64
-	// BoundaryBytes is the part of RetainedBytes that only the prev_kv of the
-	// events at TrimmedRevision needs.
-	BoundaryBytes   int64
-	IsLoadingValues bool
+	// IndexBytes is the memory that all keys and versions need, and CurrentIndexBytes that of the live ones.
+	IndexBytes, CurrentIndexBytes int64
+	// CurrentValueBytes is the memory that the live keys' values need. Each counts as at
+	// least a tombstone, so that a delete needs no more than it frees.
+	CurrentValueBytes int64
+	// UsedMemoryBytes is the memory of the index and the resident values. FreeMemoryBytes is mapped but unused.
+	UsedMemoryBytes, FreeMemoryBytes int64
+	// BoundaryBytes and BoundaryIndexBytes are the parts of RetainedBytes and IndexBytes
+	// that only the events at TrimmedRevision need.
+	BoundaryBytes, BoundaryIndexBytes int64
+	IsLoadingValues                   bool
 	// DamagedValues counts the versions whose stored value is known to be damaged,
 	// and UnavailableValues those among them that no peer supplied at the last fetch.
 	DamagedValues, UnavailableValues int64
 	// RepairedValues counts the damaged values that a Relocator has rewritten.
 	RepairedValues int64
 }
-
-// GetQuotaUsage returns the bytes that count against the quota. It excludes
-// BoundaryBytes, which a compaction at the current revision cannot free.
-func (s Stats) GetQuotaUsage() int64 { return max(s.RetainedBytes-s.BoundaryBytes, s.CurrentBytes) }
 
 // Store is safe for concurrent use. ApplyTxn, DeleteLeaseKeys and Compact must
 // be called from one goroutine at a time, and so must the maintenance steps.
@@ -105,8 +112,9 @@ type Store struct {
 	// isApplyWaiting makes scans release mutex early. Without it the applier
 	// would wait for one whole batch per write.
 	isApplyWaiting atomic.Bool
-	// isLoading is true while loader is not nil.
-	isLoading atomic.Bool
+	// isLoading is true while loader is not nil or needsReload.
+	isLoading   atomic.Bool
+	memoryLimit memoryLimit
 	// damagedCount is Stats.DamagedValues. It changes under mutex and is read without it.
 	damagedCount atomic.Int64
 	peers        atomic.Pointer[Peers]
@@ -127,6 +135,8 @@ type Store struct {
 	transfer transferState
 	trimmer  trimmer
 	loader   *valueLoader // nil unless values are being loaded
+	// needsReload is true if a current value is not resident for lack of memory.
+	needsReload bool
 
 	// plan is the applier's reusable buffer.
 	plan []operation
@@ -147,10 +157,10 @@ func New(config Config) *Store {
 	config.BatchKeys = cmp.Or(config.BatchKeys, defaultBatchKeys)
 	config.StepBytes = cmp.Or(config.StepBytes, defaultStepBytes)
 	if config.Values == nil {
-		config.RecentHistoryBytes = -1
+		config.RecentHistoryBytes, config.MemoryBytes = -1, 0
 	}
-	s := &Store{config: config}
-	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex)
+	s := &Store{config: config, memoryLimit: memoryLimit{maxBytes: cmp.Or(config.MemoryBytes, math.MaxInt64)}}
+	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
 	s.revision.Store(1)
@@ -162,10 +172,11 @@ func New(config Config) *Store {
 func (s *Store) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isClosed = true
+	s.isClosed, s.needsReload = true, false
 	s.memory.release()
+	s.keyBytes.release()
 	s.values.release()
-	s.initialize(s.maxRecentBytes, &s.damagedCount, &s.leaseIndex)
+	s.initialize(s.maxRecentBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
 	s.setLoader(nil)
 }
 
@@ -181,6 +192,9 @@ func (s *Store) Stats() Stats {
 	defer s.mutex.RUnlock()
 	stats := s.stats
 	stats.IsLoadingValues, stats.DamagedValues = s.loader != nil, s.damagedCount.Load()
+	stats.IndexBytes = stats.Versions*versionIndexBytes + int64(s.keyIndex.count)*keyIndexBytes + s.keyBytes.getUsedBytes()
+	stats.UsedMemoryBytes = s.getAllocatedIndexBytes() + s.values.getUsedBytes()
+	stats.FreeMemoryBytes = s.memory.getFreeBytes() + s.keyBytes.getFreeBytes() + s.values.getFreeBytes()
 	return stats
 }
 

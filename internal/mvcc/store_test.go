@@ -208,15 +208,15 @@ func TestQuotaUsageExcludesValuesDeletedAtCompactRevision(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	store.mustApply(t, makePut("a", string(value)))
 	store.mustApply(t, makeDelete("a", ""))
-	if usage := store.Stats().GetQuotaUsage(); usage < 4096 {
+	if usage := store.Stats().GetQuotaUsage().RetainedBytes; usage < 4096 {
 		t.Fatalf("usage = %d before the compaction, expected the deleted value to count", usage)
 	}
 	for _, key := range []string{"b", "c"} {
 		requireNoError(t, store.Compact(store.Revision()))
 		store.trim()
 		store.mustApply(t, makePut(key, "value"))
-		if stats := store.Stats(); stats.GetQuotaUsage() > 200 || key == "c" && stats.BoundaryBytes != 0 {
-			t.Errorf("after the put of %q: usage = %d, stats = %+v", key, stats.GetQuotaUsage(), stats)
+		if stats := store.Stats(); stats.GetQuotaUsage().RetainedBytes > 200 || key == "c" && stats.BoundaryBytes != 0 {
+			t.Errorf("after the put of %q: usage = %d, stats = %+v", key, stats.GetQuotaUsage().RetainedBytes, stats)
 		}
 	}
 }

@@ -10,9 +10,14 @@ const pageRecords = 256
 // table is an array of records in arena pages. T must not contain pointers.
 // Records never move, so a *T stays valid until its ID is freed.
 type table[T any] struct {
-	pages   []*[pageRecords]T
-	length  uint32
-	freeIDs []uint32
+	// pages has zeroPage in place of each page whose records are all free.
+	pages    []*[pageRecords]T
+	zeroPage *[pageRecords]T
+	// blocks and usedCounts have the memory and the number of allocated records of each page.
+	blocks     []block
+	usedCounts []uint16
+	length     uint32
+	freeIDs    []uint32
 }
 
 func (t *table[T]) get(id uint32) *T { return &t.pages[id/pageRecords][id%pageRecords] }
@@ -20,19 +25,30 @@ func (t *table[T]) get(id uint32) *T { return &t.pages[id/pageRecords][id%pageRe
 // grow appends a zero record and returns its index.
 func (t *table[T]) grow(memory *arena) uint32 {
 	if t.length%pageRecords == 0 {
-		size := unsafe.Sizeof([pageRecords]T{})
-		page := memory.getBytes(memory.allocate(int(size)), uint32(size))
-		clear(page)
-		t.pages = append(t.pages, (*[pageRecords]T)(unsafe.Pointer(unsafe.SliceData(page))))
+		t.pages, t.blocks, t.usedCounts = append(t.pages, nil), append(t.blocks, block{}), append(t.usedCounts, 0)
+		t.allocatePage(memory, t.length/pageRecords)
 	}
+	t.usedCounts[t.length/pageRecords]++
 	t.length++
 	return t.length - 1
+}
+
+func (t *table[T]) allocatePage(memory *arena, pageIndex uint32) {
+	size := unsafe.Sizeof([pageRecords]T{})
+	t.blocks[pageIndex] = memory.allocate(int(size))
+	page := memory.getBytes(t.blocks[pageIndex], uint32(size))
+	clear(page)
+	t.pages[pageIndex] = (*[pageRecords]T)(unsafe.Pointer(unsafe.SliceData(page)))
 }
 
 // allocate returns the ID of a zero record. It never returns ID 0.
 func (t *table[T]) allocate(memory *arena) uint32 {
 	if len(t.freeIDs) > 0 {
-		return pop(&t.freeIDs)
+		id := pop(&t.freeIDs)
+		if t.usedCounts[id/pageRecords]++; t.usedCounts[id/pageRecords] == 1 {
+			t.allocatePage(memory, id/pageRecords)
+		}
+		return id
 	}
 	if t.length == 0 {
 		t.grow(memory)
@@ -40,10 +56,19 @@ func (t *table[T]) allocate(memory *arena) uint32 {
 	return t.grow(memory)
 }
 
-func (t *table[T]) free(id uint32) {
+func (t *table[T]) free(memory *arena, id uint32) {
 	var zero T
 	*t.get(id) = zero
 	t.freeIDs = append(t.freeIDs, id)
+	pageIndex := id / pageRecords
+	if t.usedCounts[pageIndex]--; t.usedCounts[pageIndex] > 0 {
+		return
+	}
+	if t.zeroPage == nil {
+		t.zeroPage = new([pageRecords]T)
+	}
+	memory.free(t.blocks[pageIndex])
+	t.pages[pageIndex] = t.zeroPage
 }
 
 // hashIndex is a chained hash table of record IDs whose links are fields of the

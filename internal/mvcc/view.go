@@ -27,6 +27,7 @@ func (s *Store) OpenView() *View {
 	defer s.mutex.RUnlock()
 	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), hash: s.publishedHash, epoch: s.epoch, transfer: s.transfer}
 	s.retention.addPin(view.compactRevision)
+	s.retention.setRevocable(view, true)
 	return view
 }
 
@@ -43,6 +44,7 @@ func (v *View) Hash() uint64 { return v.hash }
 func (v *View) Close() {
 	if !v.isClosed.Swap(true) {
 		v.store.retention.removePin(v.compactRevision)
+		v.store.retention.setRevocable(v, false)
 	}
 }
 
@@ -50,11 +52,13 @@ func (v *View) Close() {
 func (v *View) beginSession(mode sessionMode) (session, error) {
 	x, _ := v.store.beginSession(mode)
 	x.baseRevision, x.baseCompactRevision, x.baseEpoch = v.revision, v.compactRevision, v.epoch
-	if mode == modeRead && (v.transfer.isImporting || v.isClosed.Load()) {
+	if mode == modeRead && v.transfer.isImporting {
 		return x, ErrImporting
 	}
-	// The view may be closed during the session.
-	x.pin()
+	// The view may be closed at any moment, so the session's own pin precedes the check.
+	if x.pin(); v.isClosed.Load() {
+		return x, ErrViewRevoked
+	}
 	return x, x.checkStore()
 }
 
@@ -211,6 +215,9 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 			return cmp.Or(bytes.Compare(a.key, b.key), a.record.getChangeID().compare(b.record.getChangeID()))
 		})
 		if err := v.store.visitItems(items[:completeCount], visit); err != nil {
+			if v.isClosed.Load() {
+				return ErrViewRevoked
+			}
 			return err
 		}
 		items = slices.Delete(items, 0, completeCount)

@@ -78,6 +78,7 @@ func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 func (m *Machine) importKeys(source transferState, chunk []byte, address uint64) error {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
+	m.store.EvictExcessValues()
 	err := m.store.ImportChunk(chunk, address)
 	if err == nil && source.index > m.transfer.index {
 		m.transfer = source

@@ -15,8 +15,9 @@ var ErrValueNeeded = errors.New("the entry compares a value that is not readable
 // comparesDigests is false while members of release 0.2.0 may apply the same entry.
 func (m *Machine) comparesDigests() bool { return m.ClusterVersion() >= version.Cluster2 }
 
-// loadValues makes resident the values that entry may compare.
+// loadValues makes resident the values that entry may compare, and first evicts those beyond the memory limit.
 func (m *Machine) loadValues(entry *raft.Entry) error {
+	m.store.EvictExcessValues()
 	if !m.store.HasUnloadedValues() {
 		return nil
 	}

@@ -71,7 +71,7 @@ type maintenanceState struct {
 
 // Maintain does one bounded step of background work and reports whether there
 // was any: sizing the pool of free files, checkpointing, trimming compacted
-// history, loading values after a restart, repairing or cleaning. An error for which
+// history, defragmenting memory, loading values, repairing or cleaning. An error for which
 // vfs.IsTransient is true leaves the step to the next call. Any other is final.
 func (s *Storage) Maintain() (didWork bool, err error) {
 	s.maintenanceMutex.Lock()
@@ -112,7 +112,7 @@ func (s *Storage) stepMaintenance() (bool, error) {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
 	store := s.machine.Store()
-	if store.TrimStep() {
+	if store.TrimStep() || store.DefragmentStep() {
 		return true, nil
 	}
 	if cause := s.getReclaimCause(); cause != causeNone {

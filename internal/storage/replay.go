@@ -120,6 +120,7 @@ func (r *replay) applyThrough(index uint64) error {
 		if _, err := r.machine.Apply(entry, 0); err != nil {
 			return fmt.Errorf("apply index %d: %w", next, err)
 		}
+		r.machine.Store().TrimIfOverLimit()
 		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {
 			r.appliedBytes -= getEntryBytes(r.entries.Items()[0].Entry)
 			r.entries.discardThrough(r.entries.Items()[0].Index)
