@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,11 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
 )
-
-// maxStartupWait is how long after its start a member holds calls that it cannot serve yet.
-const maxStartupWait = 10 * time.Second
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
 // and whose request another member may be able to serve.
@@ -41,7 +38,7 @@ const (
 	routeWithoutRedirect
 	// routeToThisMember calls are about this member, and are served in every mode.
 	routeToThisMember
-	// routeBestEffort calls are forwarded in ModeForward. In other modes their handler decides.
+	// routeBestEffort calls are served in ModeUnavailable too, if their handler can.
 	routeBestEffort
 )
 
@@ -133,6 +130,8 @@ type call struct {
 	request encodedMessage
 	// session is set for a watch or keepalive stream that this member serves itself.
 	session grpcserver.Session
+	// isLocalWatch is set until moveStream takes a watch from this member's hub, and mustRelay if it uses a relay for that.
+	isLocalWatch, mustRelay atomic.Bool
 	// startTime is the result of methodCounters.start.
 	startTime time.Time
 }
@@ -257,80 +256,10 @@ func (c *call) serveRequest() error {
 	return c.route()
 }
 
-// route serves, forwards or redirects the call according to the member's mode.
-func (c *call) route() error {
-	s, routing := c.server, c.method.routing
-	if s.isLeaderless.Load() && s.member.GetView().Leader == 0 && requiresLeader(c.ctx) {
-		// `no leader` closes a client's watches, so a client first tries its other endpoints.
-		if c.shouldDeflect() {
-			return member.ErrRedirect
-		}
-		return rpctypes.ErrGRPCNoLeader
-	}
-	mode, _ := s.member.GetMode()
-	if mode == member.ModeRedirect && routing == routeAnywhere && c.origin != originPeer && !isClientV3(c.ctx) {
-		// Only clientv3 retries a redirect. Other clients expect etcd, which answers once it has started.
-		select {
-		case <-s.startup.Done():
-		case <-c.ctx.Done():
-		}
-		mode, _ = s.member.GetMode()
-	}
-	switch {
-	case mode == member.ModeServe || routing == routeToThisMember:
-	case mode == member.ModeForward || mode == member.ModeRedirect && routing == routeWithoutRedirect:
-		return c.forward()
-	case routing != routeAnywhere:
-	case mode == member.ModeRedirect:
-		s.delayRedirect(c.ctx)
-		return member.ErrRedirect
-	case (mode == member.ModeDeflectAll || !c.method.stream.ClientStreams) && !s.isRedirectSuspended.Load() && c.shouldDeflect():
-		return member.ErrRedirect
-	}
-	err := c.serveLocally()
-	// These methods have sent nothing when they redirect.
-	isRepeatable := c.method.unaryHandler != nil || routing == routeWithoutRedirect
-	if errors.Is(err, member.ErrRedirect) && isRepeatable && c.origin != originPeer && (s.isRedirectSuspended.Load() || !c.canRedirect(time.Now())) {
-		err = repeatDiverted(c.ctx, err, s.member.GetMode, c.serveLocally)
-	}
-	if errors.Is(err, errNeedsPeer) {
-		return explainForwardError(c.forward(), err)
-	}
-	return err
-}
-
-func (c *call) serveLocally() (err error) {
-	m := c.method
-	if m.stream.ClientStreams {
-		c.session, err = c.openSession()
-		return err
-	}
-	if m.unaryHandler == nil {
-		return m.stream.Handler(m.service, c)
-	}
-	return c.serveUnary()
-}
-
-// canRedirect reports whether the caller is clientv3, which repeats a call
-// elsewhere after the redirect error, and may have another endpoint.
-func (c *call) canRedirect(now time.Time) bool {
-	return c.connection != nil && c.method.routing == routeAnywhere && !c.connection.retries.isSoleEndpoint(now) && isClientV3(c.ctx)
-}
-
 // isClientV3 reports whether the caller in ctx is etcd's Go client, which alone sends its API version.
 func isClientV3(ctx context.Context) bool {
 	_, hasVersion := grpcserver.GetMetadata(ctx).Lookup(rpctypes.MetadataClientAPIVersionKey)
 	return hasVersion
-}
-
-// shouldDeflect reports whether to redirect a call that this member could answer, but not well.
-func (c *call) shouldDeflect() bool {
-	var request []byte
-	if !c.method.stream.ClientStreams {
-		request = c.request.buffer.ReadOnlyData()
-	}
-	now := time.Now()
-	return c.canRedirect(now) && c.connection.retries.shouldDeflect(now, c.method.fullName, request)
 }
 
 func requiresLeader(ctx context.Context) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,13 +21,14 @@ import (
 	"steadykv/internal/auth"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 )
 
 const (
 	// commonNameKey carries the name in the caller's verified certificate. It
 	// is read only on the gateway's pipe and on the forward listener.
 	commonNameKey = "steadykv-common-name-bin"
-	// endsOnCloseKey marks a forwarded watch stream of clientv3. When the forwarding
+	// endsOnCloseKey marks a watch stream that a member forwards or relays. When the forwarding
 	// member closes its half, the peer sends the progress from which to resume, and ends it.
 	endsOnCloseKey = "steadykv-ends-on-close"
 	// forwardTimeout bounds a forwarded unary call whose peer stops answering.
@@ -78,12 +80,12 @@ type forwarder struct {
 	peers map[uint64]*grpc.ClientConn
 }
 
-// getPeer returns a connection to the best peer that serves clients itself. Peers
+// getPeer returns the best peer that serves clients itself, and a connection to it. Peers
 // with complete history rank first.
-func (f *forwarder) getPeer() (*grpc.ClientConn, error) {
+func (f *forwarder) getPeer() (uint64, *grpc.ClientConn, error) {
 	id := f.member.SelectForwardTarget(false)
 	if id == 0 {
-		return nil, member.ErrRedirect
+		return 0, nil, member.ErrRedirect
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -97,11 +99,11 @@ func (f *forwarder) getPeer() (*grpc.ClientConn, error) {
 			}),
 		)
 		if err != nil {
-			return nil, err
+			return 0, nil, err
 		}
 		f.peers[id] = peer
 	}
-	return f.peers[id], nil
+	return id, f.peers[id], nil
 }
 
 func (f *forwarder) close() {
@@ -125,15 +127,33 @@ func (s *Server) delegateCredentials(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, outgoing)
 }
 
-// forward proxies the call to a peer without decoding it. A call is forwarded at most once.
+// isForwarded reports whether the caller is a member, which finds another route after a refusal.
+func (c *call) isForwarded() bool {
+	return c.origin == originPeer || c.origin == originGateway && grpcserver.GetMetadata(c.ctx).Get(endsOnCloseKey) != ""
+}
+
+// forward lets a peer serve the call, or sets c.session. A call is forwarded at most once.
 func (c *call) forward() error {
-	if c.origin == originPeer {
+	if c.isForwarded() {
 		return member.ErrRedirect
 	}
-	peer, err := c.server.forwarder.getPeer()
-	if err != nil {
-		return err
+	peerID, peer, err := c.server.forwarder.getPeer()
+	switch {
+	case err != nil:
+	case c.method.fullName == pb.Lease_LeaseKeepAlive_FullMethodName:
+		c.session = newKeepAliveSession(c)
+	case c.isWatch() && !c.isResumedByCaller():
+		c.session = newRelayedWatch(c, nil)
+	default:
+		return c.forwardEncoded(peerID, peer)
 	}
+	return err
+}
+
+// forwardEncoded proxies the call to peer without decoding it. Its only bidirectional
+// calls are watches of clientv3, which get progress before they end, so that idle
+// watches resume at a recent revision.
+func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	ctx := c.server.delegateCredentials(c.ctx)
 	if c.method.fullName == pb.Auth_Authenticate_FullMethodName {
 		// The request has the password itself, so the token's login proof reveals nothing more.
@@ -142,7 +162,7 @@ func (c *call) forward() error {
 	if isClientV3(c.ctx) {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
 	}
-	if c.needsFinalProgress() {
+	if c.isWatch() {
 		ctx = metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), endsOnCloseKey, "true")
 	}
 	var cancel context.CancelFunc
@@ -165,10 +185,8 @@ func (c *call) forward() error {
 		shared := &sharedStream{ClientStream: upstream}
 		go c.forwardRequests(shared, cancel)
 		go func() {
-			if isRecalled.Store(c.waitForRecall(ctx)); !isRecalled.Load() || !c.needsFinalProgress() {
-				cancel()
-				return
-			}
+			c.waitForRecall(ctx, peerID)
+			isRecalled.Store(true)
 			time.AfterFunc(forwardProgressTimeout, cancel)
 			_ = shared.CloseSend()
 		}()
@@ -176,12 +194,14 @@ func (c *call) forward() error {
 		// RecvMsg reports a failure of SendMsg with its status.
 		_ = upstream.SendMsg(&c.request)
 	}
-	for {
+	for hasSent := false; ; hasSent = true {
 		var response encodedMessage
 		if err := upstream.RecvMsg(&response); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil && isRecalled.Load() {
 			return errStreamMoved
+		} else if isUpstreamLoss(err) && !hasSent && c.isRange() {
+			return member.ErrRedirect
 		} else if err != nil {
 			return err
 		}
@@ -216,38 +236,39 @@ func (s *sharedStream) CloseSend() error {
 	return s.ClientStream.CloseSend()
 }
 
-// needsFinalProgress reports whether the call is a watch stream of clientv3, which
-// gets progress before it ends, so that idle watches resume at a recent revision.
-func (c *call) needsFinalProgress() bool {
-	return c.method.fullName == pb.Watch_Watch_FullMethodName && isClientV3(c.ctx)
+func (c *call) isRange() bool {
+	return c.method.fullName == pb.KV_Range_FullMethodName || c.method.fullName == pb.KV_RangeStream_FullMethodName
 }
 
-// waitForRecall returns true once the call ends or the member serves again, or false
-// when ctx ends. A stream that stayed forwarded would depend on two members for good.
-func (c *call) waitForRecall(ctx context.Context) bool {
-	for mode, changed := c.server.member.GetMode(); mode != member.ModeServe; mode, changed = c.server.member.GetMode() {
+// waitForRecall returns once the member serves again, the peer with peerID does not, or the
+// call or ctx ends. A stream that stayed forwarded would depend on two members for good.
+func (c *call) waitForRecall(ctx context.Context, peerID uint64) {
+	for {
+		state := c.server.routes.state.Load()
+		if decision, _ := c.server.member.GetDecision(); decision.Mode == routing.ModeServe {
+			break
+		}
 		select {
-		case <-changed:
+		case <-state.changed:
 		case <-c.ctx.Done():
-			return true
+			return
 		case <-ctx.Done():
-			return false
+			return
+		}
+		if state = c.server.routes.state.Load(); state.mode != routing.ModeServe && state.forwardTarget != peerID && !slices.Contains(state.servingPeers, peerID) {
+			return
 		}
 	}
 	f := &c.server.forwarder
 	f.recallMutex.Lock()
 	defer f.recallMutex.Unlock()
 	_ = f.recallLimiter.Wait(c.ctx)
-	return true
 }
 
 func (c *call) forwardRequests(upstream grpc.ClientStream, cancel context.CancelFunc) {
 	for {
 		var request encodedMessage
 		if err := c.receiveEncoded(&request); errors.Is(err, io.EOF) {
-			if !c.needsFinalProgress() {
-				_ = upstream.CloseSend()
-			}
 			return
 		} else if err != nil {
 			cancel()

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -88,8 +89,7 @@ type renewal struct{ id, ttl int64 }
 // keepAliveSession pipelines the renewals of a stream, so that one quorum round serves
 // many. It passes answers from the consensus loop, which must not block, to the client.
 type keepAliveSession struct {
-	server *Server
-	call   sessionCall
+	call   *call
 	access streamAccess
 	// sent is the storage of answers that SendResponses used last.
 	sent []renewal
@@ -99,12 +99,15 @@ type keepAliveSession struct {
 	// pendingCount is the number of renewals whose response is not sent. hasRoom is signaled when it falls.
 	pendingCount int
 	hasRoom      sync.Cond
+	// deferredIDs are pending renewals that await routeDeferred, which runs while isRouting.
+	deferredIDs []int64
+	isRouting   bool
 	// hasEOF means that the client sends no more.
 	hasEOF, isFinished bool
 }
 
-func newKeepAliveSession(server *Server, call sessionCall) *keepAliveSession {
-	k := &keepAliveSession{server: server, call: call, access: streamAccess{authorizer: server.authorizer, ctx: call.Context()}}
+func newKeepAliveSession(c *call) *keepAliveSession {
+	k := &keepAliveSession{call: c, access: streamAccess{authorizer: c.server.authorizer, ctx: c.ctx}}
 	k.hasRoom.L = &k.mutex
 	return k
 }
@@ -118,12 +121,21 @@ func (k *keepAliveSession) HandleRequest(data []byte) error {
 	if !k.reserveRenewal() {
 		return context.Canceled
 	}
-	// Nothing may wait between the check and the renewal.
-	id := request.ID
-	if err := k.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(id) }); err != nil {
-		return err
+	return k.renewLease(request.ID)
+}
+
+func (k *keepAliveSession) renewLease(id int64) error {
+	local := k.call.server.member
+	if decision, _ := local.GetDecision(); !canServeLocally(decision.Mode) {
+		k.recordAnswer(renewal{id: id}, member.ErrRedirect)
+		return nil
 	}
-	k.server.member.RenewLease(id, func(answer member.LeaseAnswer, err error) { k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err) })
+	// Nothing may wait between the check and the renewal.
+	if err := k.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(id) }); err != nil {
+		k.recordAnswer(renewal{id: id}, err)
+		return k.call.GetCause()
+	}
+	local.RenewLease(id, func(answer member.LeaseAnswer, err error) { k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err) })
 	return nil
 }
 
@@ -139,6 +151,10 @@ func (k *keepAliveSession) reserveRenewal() bool {
 }
 
 func (k *keepAliveSession) recordAnswer(answer renewal, err error) {
+	if errors.Is(err, member.ErrRedirect) && !k.call.isForwarded() {
+		k.deferRenewal(answer.id)
+		return
+	}
 	if err != nil {
 		k.call.Interrupt(err)
 		return
@@ -172,7 +188,7 @@ func (k *keepAliveSession) SendResponses() (bool, error) {
 }
 
 func (k *keepAliveSession) sendAnswers(answers []renewal) error {
-	response := &pb.LeaseKeepAliveResponse{Header: k.server.newCurrentHeader()}
+	response := &pb.LeaseKeepAliveResponse{Header: k.call.server.newCurrentHeader()}
 	for _, answer := range answers {
 		response.ID, response.TTL = answer.id, answer.ttl
 		if err := k.call.SendMsg(response); err != nil {

@@ -19,22 +19,18 @@ const (
 
 // mover moves streams and connections to other members within a routing.Budget.
 type mover struct {
-	registry *streamRegistry
-	pacer    routing.Pacer
+	registry   *streamRegistry
+	pacer      routing.Pacer
+	moveStream func(*call, time.Time) bool
 	// streams and connections wait for their move.
 	streams     []*call
 	connections []*frontend.Connection
 }
 
 // selectStreams replaces m.streams with those that the member should not serve in mode.
-func (m *mover) selectStreams(now time.Time, mode member.Mode) {
-	switch mode {
-	case member.ModeForward, member.ModeRedirect:
+func (m *mover) selectStreams(mode member.Mode) {
+	if m.streams = nil; mode >= member.ModeDeflectAll {
 		m.streams = m.registry.list(func(*call) bool { return true })
-	case member.ModeDeflectAll:
-		m.streams = m.registry.list(func(c *call) bool { return c.canRedirect(now) })
-	default:
-		m.streams = nil
 	}
 }
 
@@ -46,7 +42,9 @@ func (m *mover) moveStreams(now time.Time, budget routing.Budget) {
 }
 
 func (m *mover) endStreams(count int) {
-	m.registry.endStreams(errStreamMoved, takeFirst(&m.streams, count))
+	for _, c := range takeFirst(&m.streams, count) {
+		m.moveStream(c, time.Now())
+	}
 }
 
 // drainConnections sends GOAWAY on as many of m.connections as rate permits, ends

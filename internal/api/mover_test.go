@@ -11,7 +11,11 @@ import (
 func TestMoverEndsStreamsOnlyWithinItsBudgetAndMode(t *testing.T) {
 	m, now, endedCount := mover{registry: new(streamRegistry)}, time.Now(), 0
 	for range 10 * routing.MoveBurst {
-		m.registry.add(new(call), func(error) { endedCount++ })
+		m.registry.add(new(call), nil)
+	}
+	m.moveStream = func(*call, time.Time) bool {
+		endedCount++
+		return true
 	}
 	step := func(mayMove bool, expectedCount int) {
 		t.Helper()
@@ -20,11 +24,11 @@ func TestMoverEndsStreamsOnlyWithinItsBudgetAndMode(t *testing.T) {
 			t.Errorf("endedCount=%d, expected %d", endedCount, expectedCount)
 		}
 	}
-	m.selectStreams(now, member.ModeRedirect)
+	m.selectStreams(member.ModeRedirect)
 	step(false, 0)
 	step(true, routing.MoveBurst)
 	step(true, 100)
 	step(false, 0)
-	m.selectStreams(now, member.ModeDeflectCalls)
+	m.selectStreams(member.ModeDeflectCalls)
 	step(true, 0)
 }

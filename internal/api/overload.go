@@ -14,6 +14,7 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/processors"
+	"steadykv/internal/routing"
 )
 
 const (
@@ -115,7 +116,12 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 // shed returns the error for a call beyond a limit. A member that sends its calls
 // elsewhere, as after a pause, redirects this one too, because its peers may be idle.
 func (c *call) shed() error {
-	if mode, _ := c.server.member.GetMode(); mode != member.ModeServe && !c.server.isRedirectSuspended.Load() && c.canRedirect(time.Now()) {
+	decision, _ := c.server.member.GetDecision()
+	return c.refuseExcess(decision)
+}
+
+func (c *call) refuseExcess(decision routing.Decision) error {
+	if decision.Mode != routing.ModeServe && decision.MayRedirect && c.canRedirect(time.Now()) {
 		return member.ErrRedirect
 	}
 	c.server.counters.shed.Add(1)

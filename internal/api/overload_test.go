@@ -14,6 +14,7 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/processors"
+	"steadykv/internal/routing"
 )
 
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
@@ -120,12 +121,10 @@ func TestNoCallIsShedBesideAnIdleProcessor(t *testing.T) {
 }
 
 func TestShedCallIsNotRedirectedBeyondTheBudget(t *testing.T) {
-	s, limit := newLimitingServer()
-	s.overload.callCount.Store(int64(limit))
-	s.isRedirectSuspended.Store(true)
-	ctx := context.WithValue(t.Context(), connectionKey{}, new(connection))
-	err := s.admitCall(ctx, pb.KV_Txn_FullMethodName, grpcserver.NewMetadata(rpctypes.MetadataClientAPIVersionKey, "3.7"))
+	ctx := grpcserver.WithMetadata(t.Context(), grpcserver.NewMetadata(rpctypes.MetadataClientAPIVersionKey, "3.7"))
+	refused := call{server: new(Server), method: new(method), ctx: ctx, connection: new(connection)}
+	err := refused.refuseExcess(routing.Decision{Mode: routing.ModeUnavailable})
 	if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		t.Errorf("admitCall returned %v, expected %v", err, rpctypes.ErrGRPCRequestTooManyRequests)
+		t.Errorf("refuseExcess returned %v, expected %v", err, rpctypes.ErrGRPCRequestTooManyRequests)
 	}
 }

@@ -1,44 +1,11 @@
 package api
 
 import (
-	"encoding/binary"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"steadykv/internal/frontend"
 )
-
-// TestRetryTrackerDetectsOnlyASoleEndpoint simulates one minute of a client whose
-// requests are half unique and half identical, and are retried after 25 ms.
-func TestRetryTrackerDetectsOnlyASoleEndpoint(t *testing.T) {
-	const retryMillis, durationMillis = 25, 60000
-	for _, endpointCount := range []int{1, 3, 5} {
-		for _, periodMillis := range []int{1, 5} {
-			random := rand.New(rand.NewPCG(uint64(periodMillis), uint64(endpointCount)))
-			var tracker retryTracker
-			arrivals := make(map[int][]uint64)
-			firstServedMillis := durationMillis
-			for millis := range durationMillis {
-				if millis%periodMillis == 0 {
-					arrivals[millis] = append(arrivals[millis], random.Uint64()*random.Uint64N(2))
-				}
-				for _, id := range arrivals[millis] {
-					switch {
-					case random.IntN(endpointCount) != 0:
-					case tracker.shouldDeflect(time.UnixMilli(int64(millis)), "Range", binary.AppendUvarint(nil, id)):
-						arrivals[millis+retryMillis] = append(arrivals[millis+retryMillis], id)
-					default:
-						firstServedMillis = min(firstServedMillis, millis)
-					}
-				}
-			}
-			if endpointCount == 1 && firstServedMillis > 100 || endpointCount > 1 && firstServedMillis < durationMillis {
-				t.Errorf("%d endpoints, a request every %d ms: one was served after %d ms", endpointCount, periodMillis, firstServedMillis)
-			}
-		}
-	}
-}
 
 func TestDrainPolicy(t *testing.T) {
 	var policy drainPolicy

@@ -12,12 +12,14 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
+	"steadykv/internal/wait"
 )
 
 // probeTimeout bounds the linearizable read of a probe.
 const probeTimeout = 3 * time.Second
 
-// probeCheck is one named check of /livez or /readyz. The names are etcd's, except "history".
+// probeCheck is one named check of /livez or /readyz. The names are etcd's, except "not_drained" and "history".
 type probeCheck struct {
 	name string
 	run  func(context.Context) error
@@ -28,8 +30,11 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 	// This check comes last, because an empty member has complete history until its import starts.
 	hasHistory := probeCheck{"history", func(context.Context) error { return s.member.CheckHistory() }}
 	for name, checks := range map[string][]probeCheck{
-		"livez":  {isAlive},
-		"readyz": {{"data_corruption", s.checkCorruption}, isAlive, {"linearizable_read", s.checkServing}, {"non_learner", s.checkVoter}, hasHistory},
+		"livez": {isAlive},
+		"readyz": {
+			{"data_corruption", s.checkCorruption}, isAlive, {"linearizable_read", s.checkServing}, {"non_learner", s.checkVoter},
+			{"not_drained", s.checkDrain}, hasHistory,
+		},
 	} {
 		mux.Handle("GET /"+name, newProbeHandler(checks))
 		for _, check := range checks {
@@ -83,17 +88,35 @@ func (s *Server) checkCorruption(context.Context) error {
 
 // checkServing passes if clients of this member get answers, from it or through it.
 func (s *Server) checkServing(ctx context.Context) error {
-	switch mode, _ := s.member.GetMode(); mode {
-	case member.ModeForward:
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for {
+		// A member refuses reads while its links stall for some milliseconds.
+		if err := s.checkRead(ctx); !errors.Is(err, member.ErrRedirect) || wait.Sleep(ctx, minRepeatDelay) != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) checkRead(ctx context.Context) error {
+	switch decision, _ := s.member.GetDecision(); decision.Mode {
+	case routing.ModeForward:
 		return nil
-	case member.ModeRedirect:
+	case routing.ModeUnavailable:
 		current := s.member.Status()
 		return errors.New(strings.TrimRight("member is "+current.Phase+", not serving: "+current.ModeReason+" "+current.CatchUp, ": "))
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	read := func() error { return s.member.WaitLinearizable(ctx) }
-	return repeatDiverted(ctx, read(), s.member.GetMode, read)
+	return s.member.WaitLinearizable(ctx)
+}
+
+func (s *Server) checkDrain(context.Context) error {
+	if s.routes.stopping.Err() != nil {
+		return errors.New("member is shutting down")
+	}
+	if decision, _ := s.member.GetDecision(); decision.IsDrained {
+		return errors.New("member is drained: " + decision.Cause)
+	}
+	return nil
 }
 
 func (s *Server) checkVoter(context.Context) error {

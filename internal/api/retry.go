@@ -1,6 +1,8 @@
 package api
 
 import (
+	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -8,86 +10,135 @@ import (
 )
 
 const (
-	// evaluatedAttempt is the arrival of one request at which its connection is
-	// evaluated. clientv3 gives up after 100 attempts.
-	evaluatedAttempt = 5
-	// minRetryInterval is below the 25 ms that clientv3 waits before it returns to its only endpoint.
+	// A connection is evaluated when a request has returned evaluatedReturnCount times, or
+	// minReturnCount times that took longer than an answer. clientv3 gives up after 100 attempts.
+	evaluatedReturnCount = 4
+	minReturnCount       = 2
+	// minRetryInterval is below the 25 ms that clientv3 waits after it has tried a majority of its endpoints.
 	minRetryInterval = 15 * time.Millisecond
 	// maxRetryInterval is above the 0.5 s after which it reopens a keepalive stream.
 	maxRetryInterval = time.Second
 	// maxTrackedRequests bounds the sample of a retryTracker.
-	maxTrackedRequests = 64
-	// sampleDecay is the weight that a sample keeps at each later evaluation.
-	sampleDecay = 0.8
+	maxTrackedRequests = 256
 	// soleEndpointDuration is how long a connection is served after it was classified as its client's only one.
 	soleEndpointDuration = time.Minute
+	// infiniteServeCost is the cost of an answer that the member cannot give.
+	infiniteServeCost time.Duration = math.MaxInt64
 )
 
-// retryTracker detects a client that has no other endpoint. All redirected
-// requests of such a client return on the same connection; with n endpoints one
-// in n does. One request that keeps returning proves nothing, because separate
-// reads of a popular key have the same bytes.
+// retryTracker detects a client that has no other endpoint that serves. All redirected
+// requests of such a client return on the same connection; otherwise at most half do.
 type retryTracker struct {
-	mutex    sync.Mutex
-	requests map[uint64]trackedRequest
-	// updateTime is when requests last changed.
-	updateTime time.Time
-	// evaluatedCount and returnedCount are decaying sums over the recent samples, each of which may be small.
-	evaluatedCount, returnedCount float64
-	soleUntil                     time.Time
+	mutex sync.Mutex
+	// requests were redirected within maxRetryInterval before sweepTime, or later.
+	requests  map[uint64]trackedRequest
+	sweepTime time.Time
+	soleUntil time.Time
 }
 
+// attempt is one arrival of a request.
+type attempt struct {
+	time time.Time
+	// timeout is what remains until the caller's deadline, or 0 without one.
+	timeout time.Duration
+}
+
+// canFollow reports whether a can be a retry of previous after clientv3's backoff. A retry
+// keeps its deadline, so its timeout is shorter. A new call with the same bytes has a whole timeout.
+func (a attempt) canFollow(previous attempt) bool {
+	decrease := previous.timeout - a.timeout
+	return a.time.Sub(previous.time) >= minRetryInterval &&
+		(a.timeout == 0 && previous.timeout == 0 || decrease >= minRetryInterval && decrease <= maxRetryInterval)
+}
+
+// trackedRequest describes the calls with one request.
 type trackedRequest struct {
-	attempts            int
-	firstTime, lastTime time.Time
+	// The first call has returned returnCount times, most recently as last.
+	returnCount int
+	firstTime   time.Time
+	last        attempt
+	// callCount arrivals had about maxTimeout, and retryCount a shorter timeout.
+	callCount, retryCount int
+	maxTimeout            time.Duration
 }
 
-// shouldDeflect records one arrival of request at methodName and reports whether to redirect it.
-func (t *retryTracker) shouldDeflect(now time.Time, methodName string, request []byte) bool {
-	key := xxhash.Sum64String(methodName) ^ xxhash.Sum64(request)
+// recordAttempt reports whether arrived is a return of the first call.
+func (r *trackedRequest) recordAttempt(arrived attempt) bool {
+	if r.maxTimeout = max(r.maxTimeout, arrived.timeout); r.maxTimeout-arrived.timeout >= minRetryInterval {
+		r.retryCount++
+	} else if arrived.timeout != 0 {
+		r.callCount++
+	}
+	if !arrived.canFollow(r.last) {
+		return false
+	}
+	r.returnCount, r.last = r.returnCount+1, arrived
+	return true
+}
+
+func hashRequest(methodName string, request []byte) uint64 {
+	return xxhash.Sum64String(methodName) ^ xxhash.Sum64(request)
+}
+
+// shouldRedirect records an arrival of the request with key. It returns false if the
+// client has no alternative, or the redirects of this request have taken serveCost.
+func (t *retryTracker) shouldRedirect(key uint64, arrived attempt, serveCost time.Duration) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now := arrived.time
 	if now.Before(t.soleUntil) {
 		return false
 	}
-	if now.Sub(t.updateTime) > maxRetryInterval {
-		t.requests, t.evaluatedCount, t.returnedCount = make(map[uint64]trackedRequest), 0, 0
-	}
+	t.removeExpired(now)
 	tracked, isTracked := t.requests[key]
-	if !isTracked && len(t.requests) == maxTrackedRequests || now.Sub(tracked.lastTime) < minRetryInterval {
+	if !isTracked {
+		if len(t.requests) < maxTrackedRequests {
+			t.requests[key] = trackedRequest{firstTime: now, last: arrived, callCount: 1, maxTimeout: arrived.timeout}
+		}
 		return true
 	}
-	if !isTracked {
-		tracked.firstTime = now
+	hasReturned := tracked.recordAttempt(arrived)
+	if t.requests[key] = tracked; !hasReturned {
+		return true
 	}
-	tracked.attempts++
-	tracked.lastTime, t.updateTime = now, now
-	t.requests[key] = tracked
-	if tracked.attempts < evaluatedAttempt {
+	elapsed := now.Sub(tracked.firstTime)
+	if elapsed < serveCost && tracked.returnCount < evaluatedReturnCount {
 		return true
 	}
 	// Requests from the first half of this one's attempts have had time to return.
-	isSole := t.haveMostReturned(now.Add(-now.Sub(tracked.firstTime) / 2))
-	if isSole {
-		t.soleUntil = now.Add(soleEndpointDuration)
+	if tracked.returnCount >= minReturnCount && t.haveMostReturned(now.Add(-elapsed/2)) {
+		t.soleUntil, t.requests = now.Add(soleEndpointDuration), nil
+		return false
 	}
-	clear(t.requests)
-	return !isSole
+	if tracked.returnCount >= evaluatedReturnCount {
+		delete(t.requests, key)
+	}
+	return elapsed < serveCost
+}
+
+func (t *retryTracker) removeExpired(now time.Time) {
+	if t.requests == nil {
+		t.requests = make(map[uint64]trackedRequest)
+	}
+	if now.Sub(t.sweepTime) >= minRetryInterval {
+		t.sweepTime = now
+		maps.DeleteFunc(t.requests, func(_ uint64, tracked trackedRequest) bool { return now.Sub(tracked.last.time) > maxRetryInterval })
+	}
 }
 
 // haveMostReturned reports whether nine in ten requests that first arrived before cutoff arrived again.
 func (t *retryTracker) haveMostReturned(cutoff time.Time) bool {
-	t.evaluatedCount, t.returnedCount = sampleDecay*t.evaluatedCount, sampleDecay*t.returnedCount
+	evaluatedCount, returnedCount := 0, 0
 	for _, tracked := range t.requests {
 		if tracked.firstTime.Before(cutoff) {
-			t.evaluatedCount++
-			t.returnedCount += float64(min(tracked.attempts-1, 1))
+			evaluatedCount += tracked.callCount
+			returnedCount += min(max(tracked.returnCount, tracked.retryCount), tracked.callCount)
 		}
 	}
-	return t.returnedCount >= 0.9*t.evaluatedCount
+	return 10*returnedCount >= 9*evaluatedCount
 }
 
-// isSoleEndpoint reports whether the client evidently has no other endpoint.
+// isSoleEndpoint reports whether the client evidently has no other endpoint that serves.
 func (t *retryTracker) isSoleEndpoint(now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -26,7 +26,6 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	_ "google.golang.org/grpc/encoding/gzip" // clients may compress their calls
-	grpchealth "google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"steadykv/internal/admission"
@@ -86,12 +85,8 @@ type Server struct {
 	responses                       *responseMemory
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
-	// isRedirectSuspended is the inverse of routing.Budget.MayRedirect.
-	isRedirectSuspended atomic.Bool
-	streams             streamRegistry
-	// startup ends when the member first leaves ModeRedirect, or after maxStartupWait.
-	startup    context.Context
-	endStartup context.CancelFunc
+	routes       *routeMonitor
+	streams      streamRegistry
 
 	frontend *frontend.Frontend
 	// clientServer serves the gRPC connections of frontend.
@@ -134,7 +129,7 @@ func (s *Server) newServices() (_ services, err error) {
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
-	s.startup, s.endStartup = context.WithTimeout(context.Background(), maxStartupWait)
+	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
 	s.responses = newResponseMemory(settings.MaxInflightResponseBytes, s.reportStalledReader)
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
@@ -174,6 +169,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopSupervisor = cancel
+	s.routes.start()
 	s.supervisor.Go(func() { s.supervise(ctx) })
 
 	clientPort := frontend.PortShared
@@ -205,7 +201,7 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	for _, description := range s.describeServices(from) {
 		server.RegisterService(description, nil)
 	}
-	grpc_health_v1.RegisterHealthServer(server, grpchealth.NewServer())
+	grpc_health_v1.RegisterHealthServer(server, s.routes.health)
 	return server
 }
 
@@ -250,7 +246,7 @@ func (s *Server) newHTTP2Config() *http.HTTP2Config {
 func (s *Server) Drain(ctx context.Context) {
 	s.stopSupervisor()
 	s.supervisor.Wait()
-	s.endStartup()
+	s.routes.beginStop()
 	// A drained client reconnects at once. Refusing it saves a handshake that would serve no call.
 	s.frontend.CloseListeners()
 	s.frontend.Hold()
@@ -288,6 +284,7 @@ func (s *Server) Close() {
 	s.gateway.close()
 	s.peerServer.Stop()
 	s.forwarder.close()
+	s.routes.close()
 }
 
 // newHeader returns a response header with revision.

@@ -2,16 +2,19 @@ package api
 
 import (
 	"context"
+	"errors"
+	"time"
 	"unicode/utf8"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
+	"steadykv/internal/wait"
 )
 
-// sessionCall is what a watch or keepalive session needs of its grpcserver.Call.
+// sessionCall is what a watch session needs of its grpcserver.Call.
 type sessionCall interface {
 	Context() context.Context
 	SendMsg(message any) error
@@ -24,15 +27,46 @@ type sessionCall interface {
 // openSession returns the session of a watch or keepalive stream.
 func (c *call) openSession() (grpcserver.Session, error) {
 	s := c.server
-	if c.method.fullName == pb.Lease_LeaseKeepAlive_FullMethodName {
-		return newKeepAliveSession(s, c), nil
+	if !c.isWatch() {
+		return newKeepAliveSession(c), nil
 	}
 	s.overload.admitWatchStream(c.ctx)
+	// moveStream sees the flag, or this function sees the mode.
+	c.isLocalWatch.Store(true)
 	hub := s.member.Watches()
-	if hub == nil {
+	if decision, _ := s.member.GetDecision(); hub == nil || !canServeLocally(decision.Mode) {
+		c.isLocalWatch.Store(false)
 		return nil, member.ErrRedirect
 	}
-	return s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}}), nil
+	local := s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}})
+	if c.isResumedByCaller() {
+		return local, nil
+	}
+	return newRelayedWatch(c, local), nil
+}
+
+// isResumedByCaller reports whether the caller of a stream opens another after errStreamMoved.
+func (c *call) isResumedByCaller() bool { return isClientV3(c.ctx) || c.isForwarded() }
+
+// moveStream ends or relays an open stream if another member would serve it better, and
+// reports whether it did. A stream that has nowhere to go stays, as it does on etcd.
+func (c *call) moveStream(now time.Time) bool {
+	decision, _ := c.server.member.GetDecision()
+	// A watch cannot outlast the state that it was created on.
+	needsPeer := decision.HasNoState || !canServeLocally(decision.Mode) && c.server.member.SelectForwardTarget(false) != 0
+	switch {
+	case decision.Mode < routing.ModeRedirectAll:
+		return false
+	case c.isBetterServedElsewhere(decision) && c.canRedirect(now), c.isForwarded() && !canServeLocally(decision.Mode):
+	case !needsPeer || !c.isLocalWatch.Swap(false):
+		return false
+	case !c.isResumedByCaller():
+		c.mustRelay.Store(true)
+		c.Wake()
+		return true
+	}
+	c.Interrupt(errStreamMoved)
+	return true
 }
 
 // serveLongLived serves a watch or keepalive stream, or sets c.session. It is never
@@ -43,9 +77,14 @@ func (c *call) serveLongLived() error {
 	}
 	// Registering before the mode is read leaves no gap in which a change is missed.
 	if !c.server.streams.add(c, c.Interrupt) || c.connection != nil && c.connection.IsDraining() {
-		return member.ErrRedirect
+		return errStreamMoved
 	}
-	return c.route()
+	err := c.route()
+	if errors.Is(err, errStreamMoved) {
+		// clientv3 has almost no backoff for watches and single renewals.
+		_ = wait.Sleep(c.ctx, minRetryInterval)
+	}
+	return err
 }
 
 // finishLongLived is finish for a call of serveLongLived.

@@ -90,15 +90,12 @@ func (r *streamRegistry) close() {
 
 // supervise reacts to changes of the member's mode, its leader and its client links until ctx ends.
 func (s *Server) supervise(ctx context.Context) {
-	router := clientRouter{server: s, mover: mover{registry: &s.streams}}
+	router := clientRouter{server: s, mover: mover{registry: &s.streams, moveStream: (*call).moveStream}}
 	lastLeaderTime, hasEndedStreams := time.Now(), false
 	mode, modeChanged := s.member.GetMode()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		if mode != member.ModeRedirect {
-			s.endStartup()
-		}
 		select {
 		case <-ctx.Done():
 			return
@@ -142,7 +139,7 @@ func (r *clientRouter) setMode(now time.Time, mode member.Mode) {
 	if r.redirectTime = (time.Time{}); mode == member.ModeRedirect {
 		r.redirectTime = now
 	}
-	r.mover.selectStreams(now, mode)
+	r.mover.selectStreams(mode)
 }
 
 // applyBudget computes the budget, applies it to calls and streams, and returns it.
@@ -161,11 +158,11 @@ func (r *clientRouter) applyBudget(now time.Time) routing.Budget {
 		load.UnavailableDuration = now.Sub(r.redirectTime)
 	}
 	budget := routing.ComputeBudget(cluster, load)
-	s.isRedirectSuspended.Store(!budget.MayRedirect)
 	if budget.MustPaceArrivals {
 		s.overload.startPacing(now)
 	}
 	if cluster.HasNoState {
+		r.mover.selectStreams(member.ModeRedirect)
 		r.mover.endStreams(len(r.mover.streams))
 	}
 	r.mover.moveStreams(now, budget)

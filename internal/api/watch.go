@@ -104,13 +104,18 @@ func (w *watchSession) sendQueued() error {
 	// progress that they did not request: Node's etcd3 throws an uncaught exception.
 	if isClientV3(w.call.Context()) {
 		w.stream.Finish()
-		for {
-			if didSend, err := w.sendResponse(); err != nil || !didSend {
-				break
-			}
-		}
+		_ = w.sendRemaining()
 	}
 	return w.call.GetCause()
+}
+
+// sendRemaining sends the responses of a stream that queues no more.
+func (w *watchSession) sendRemaining() error {
+	for {
+		if didSend, err := w.sendResponse(); err != nil || !didSend {
+			return err
+		}
+	}
 }
 
 func (w *watchSession) close() {

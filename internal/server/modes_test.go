@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -61,7 +60,7 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	isolated.setFaults(blockPeer(0))
 	isolated.waitForMode(member.ModeRedirect)
 	kv := pb.NewKVClient(isolated.dial())
-	assertError(t, "serializable read", getError(kv.Range(ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})), member.ErrRedirect)
+	assertError(t, "serializable read", getError(kv.Range(markAsClientV3(ctx), &pb.RangeRequest{Key: []byte("a"), Serializable: true})), member.ErrRedirect)
 	before := isolated.getCounter("steadykv_client_redirected_total")
 	const putCount = 30
 	for range putCount {
@@ -150,26 +149,19 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 	t.Error("the watch ended during the recovery")
 }
 
-// Node's etcd3 throws an uncaught exception for a progress response that it did not request.
-func TestOnlyClientV3GetsProgressBeforeItsWatchEnds(t *testing.T) {
+func TestClientV3GetsProgressBeforeItsWatchEnds(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 3, smallBufferFlag)
 	leader, followers := findLeader(members)
 	hung := followers[0]
-	var servingIDs []uint64
+	var servingID uint64
 	assertWatchEnd := func(cause string, endWatches func()) {
-		streams := map[bool]pb.Watch_WatchClient{}
-		servingIDs = nil
-		for isClientV3, conn := range map[bool]*grpc.ClientConn{true: newClient(hung).ActiveConnection(), false: hung.dial()} {
-			stream := requireValue(pb.NewWatchClient(conn).Watch(newContext(t)))
-			assertError(t, "send", stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}), nil)
-			streams[isClientV3], servingIDs = stream, append(servingIDs, requireValue(stream.Recv()).Header.MemberId)
-		}
+		stream := requireValue(pb.NewWatchClient(newClient(hung).ActiveConnection()).Watch(newContext(t)))
+		servingID = createWatch(t, stream, &pb.WatchCreateRequest{Key: []byte("a")}).Header.MemberId
 		endWatches()
-		for isClientV3, stream := range streams {
-			if response, err := stream.Recv(); isClientV3 && err != nil || !isClientV3 && status.Code(err) != codes.Unavailable {
-				t.Errorf("%s: with isClientV3=%t the watch returned %v, %v", cause, isClientV3, response, err)
-			}
+		assertError(t, "progress at the "+cause, getError(stream.Recv()), nil)
+		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s: the watch returned %v, expected Unavailable", cause, err)
 		}
 	}
 	assertWatchEnd("change of mode", func() { hangDiskUntilForwarding(hung, newClient(leader)) })
@@ -177,14 +169,14 @@ func TestOnlyClientV3GetsProgressBeforeItsWatchEnds(t *testing.T) {
 	hangDiskUntilForwarding(hung, newClient(leader))
 	assertWatchEnd("stop of the serving peer", func() {
 		for _, peer := range []*testMember{leader, followers[1]} {
-			if slices.Contains(servingIDs, peer.getStatus().ID) {
+			if peer.getStatus().ID == servingID {
 				assertError(t, "result of Run", peer.stop(), nil)
 			}
 		}
 	})
 }
 
-func TestSlowMemberDeflectsOnlyClientsWithAlternatives(t *testing.T) {
+func TestSlowMemberRedirectsOnlyClientsWithAlternatives(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 3, "--election-timeout=2000")
 	_, followers := findLeader(members)

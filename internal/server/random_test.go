@@ -110,9 +110,12 @@ func TestRandomRequestsDoNotStopAMember(t *testing.T) {
 	waitUntil(t, "the member is forming", func() bool { return m.getStatus().Phase == "forming" })
 	conn := m.dial()
 	for _, method := range listMethods() {
-		if err := sendRandomRequest(ctx, conn, random, method); status.Code(err) == codes.Internal {
+		// Most calls wait until their deadline.
+		callCtx, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+		if err := sendRandomRequest(callCtx, conn, random, method); status.Code(err) == codes.Internal {
 			t.Errorf("%s on a forming member: %v", method.Name(), err)
 		}
+		cancel()
 	}
 	startMembers(members[1:])
 	m.waitReady()

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// retryScenario is 20 s of one clientv3, as a member that redirects sees them.
+type retryScenario struct {
+	endpointCount, periodMillis int
+	// roundTripMillis is that between the client and this member.
+	roundTripMillis int
+	// repeatedShare of the calls have the same request.
+	repeatedShare float64
+	hasDeadline   bool
+	serveCost     time.Duration
+}
+
+type retryOutcome struct {
+	arrivalCount, servedCount int
+	// maxDelayMillis is the longest time from a call's start to its last arrival.
+	maxDelayMillis int
+	isSole         bool
+}
+
+func (s retryScenario) simulate() (outcome retryOutcome) {
+	type simulatedCall struct {
+		key                       uint64
+		startMillis, attemptCount int
+	}
+	const backoffMillis, timeoutMillis, durationMillis = 25, 5000, 20000
+	random, arrivals := rand.New(rand.NewPCG(1, 2)), make(map[int][]simulatedCall)
+	var tracker retryTracker
+	for millis := range durationMillis {
+		if started := (simulatedCall{key: random.Uint64(), startMillis: millis}); millis%s.periodMillis == 0 {
+			if random.Float64() < s.repeatedShare {
+				started.key = 0
+			}
+			arrivals[millis] = append(arrivals[millis], started)
+		}
+		for _, c := range arrivals[millis] {
+			if random.IntN(s.endpointCount) != 0 {
+				continue
+			}
+			outcome.arrivalCount, outcome.maxDelayMillis = outcome.arrivalCount+1, max(outcome.maxDelayMillis, millis-c.startMillis)
+			arrived := attempt{time: time.UnixMilli(int64(millis))}
+			if s.hasDeadline {
+				arrived.timeout = time.Duration(timeoutMillis+c.startMillis-millis) * time.Millisecond
+			}
+			if !tracker.shouldRedirect(c.key, arrived, s.serveCost) {
+				outcome.servedCount++
+				continue
+			}
+			retryMillis := millis + 1 + s.roundTripMillis
+			if c.attemptCount++; c.attemptCount%(s.endpointCount/2+1) == 0 {
+				retryMillis += backoffMillis
+			}
+			arrivals[retryMillis] = append(arrivals[retryMillis], c)
+		}
+	}
+	outcome.isSole = tracker.isSoleEndpoint(time.UnixMilli(durationMillis))
+	return outcome
+}
+
+func TestRetryTrackerDetectsOnlyASoleEndpoint(t *testing.T) {
+	for _, s := range []retryScenario{{repeatedShare: 0.5}, {repeatedShare: 0.5, hasDeadline: true}, {repeatedShare: 1, hasDeadline: true}} {
+		for _, s.endpointCount = range []int{1, 2, 3, 5} {
+			for _, s.periodMillis = range []int{1, 5} {
+				s.serveCost = infiniteServeCost
+				if outcome := s.simulate(); s.endpointCount == 1 && outcome.maxDelayMillis > 130 || s.endpointCount > 1 && outcome.servedCount > 0 {
+					t.Errorf("%+v: %+v", s, outcome)
+				}
+			}
+		}
+	}
+}
+
+func TestRedirectsCostNoMoreThanAnAnswer(t *testing.T) {
+	for _, endpointCount := range []int{1, 2, 5} {
+		t.Run(fmt.Sprint(endpointCount), func(t *testing.T) {
+			s := retryScenario{endpointCount: endpointCount, periodMillis: 5, roundTripMillis: 70, hasDeadline: true, serveCost: 70 * time.Millisecond}
+			if outcome := s.simulate(); outcome.maxDelayMillis > 2*s.roundTripMillis || outcome.isSole && endpointCount > 1 {
+				t.Errorf("%+v, expected at most one redirect of each call", outcome)
+			}
+		})
+	}
+}

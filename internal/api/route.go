@@ -1,0 +1,184 @@
+package api
+
+import (
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/member"
+	"steadykv/internal/routing"
+)
+
+const (
+	// maxWaitingCalls bounds the calls and streams that wait for a route.
+	maxWaitingCalls = 1 << 17
+	// defaultWaitTimeout ends the wait of a call without a deadline. etcd's timeout is 7 s.
+	defaultWaitTimeout = 10 * time.Second
+	// maxRedirectDelay is how long a call of clientv3 waits before it is redirected in any
+	// case, because another endpoint may have recovered. Its 100 attempts then last 50 s.
+	maxRedirectDelay = 500 * time.Millisecond
+	// The delay before a call is repeated on a route that has refused it doubles between these.
+	minRepeatDelay = 10 * time.Millisecond
+	maxRepeatDelay = 160 * time.Millisecond
+	// minServeCost is the least that an answer outside ModeServe is assumed to take.
+	minServeCost = 40 * time.Millisecond
+)
+
+// route redirects, serves or forwards the call, and waits while it can do none of these.
+// A handler or peer that returns member.ErrRedirect has changed and sent nothing.
+func (c *call) route() error {
+	s, wait := c.server, routeWait{}
+	for {
+		state := s.routes.state.Load()
+		if s.isLeaderless.Load() && s.member.GetView().Leader == 0 && requiresLeader(c.ctx) {
+			// `no leader` closes a client's watches, so a client first tries its other endpoints.
+			if c.shouldRedirect(infiniteServeCost) {
+				return c.getRedirectError()
+			}
+			return rpctypes.ErrGRPCNoLeader
+		}
+		decision, _ := s.member.GetDecision()
+		if c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision.Mode, state)) {
+			return c.getRedirectError()
+		}
+		err := c.answer(decision.Mode)
+		if !errors.Is(err, member.ErrRedirect) || c.isForwarded() {
+			return err
+		}
+		if decision, _ = s.member.GetDecision(); decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
+			return c.getRedirectError()
+		}
+		if err := wait.waitForChange(c, state); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *call) isBetterServedElsewhere(decision routing.Decision) bool {
+	if decision.Mode == routing.ModeServe || decision.Mode == routing.ModeForward || c.method.routing != routeAnywhere {
+		return false
+	}
+	return decision.MayRedirect && (decision.Mode != routing.ModeRedirectCalls || !c.method.stream.ClientStreams)
+}
+
+// estimateServeCost returns the delay of an answer in mode. A watch would pay it for every event.
+func (c *call) estimateServeCost(mode routing.Mode, state *routeState) time.Duration {
+	if c.isWatch() || !canServeLocally(mode) && (state.mode != mode || state.isBlocked()) {
+		return infiniteServeCost
+	}
+	return max(time.Duration(c.server.routes.serveDuration.Load()), minServeCost)
+}
+
+// answer serves or forwards the call.
+func (c *call) answer(mode routing.Mode) (err error) {
+	if mode != routing.ModeServe && c.method.countsAsLoad() {
+		defer func(startTime time.Time) {
+			if err == nil {
+				c.server.routes.serveDuration.Store(int64(time.Since(startTime)))
+			}
+		}(time.Now())
+	}
+	isLocal := c.method.routing == routeToThisMember || c.method.routing == routeBestEffort && mode == routing.ModeUnavailable
+	if !isLocal && !canServeLocally(mode) {
+		return c.forward()
+	}
+	switch err = c.serveLocally(); {
+	case errors.Is(err, errNeedsPeer):
+		return explainForwardError(c.forward(), err)
+	case errors.Is(err, member.ErrRedirect) && c.method.routing == routeBestEffort:
+		return c.forward()
+	}
+	return err
+}
+
+func (c *call) serveLocally() (err error) {
+	m := c.method
+	if m.stream.ClientStreams {
+		c.session, err = c.openSession()
+		return err
+	}
+	if m.unaryHandler == nil {
+		return m.stream.Handler(m.service, c)
+	}
+	return c.serveUnary()
+}
+
+func (c *call) isWatch() bool { return c.method.fullName == pb.Watch_Watch_FullMethodName }
+
+// isRetriedByClient reports whether the caller is clientv3, and repeats the call after getRedirectError.
+func (c *call) isRetriedByClient() bool {
+	return c.connection != nil && (c.method.routing == routeAnywhere || c.method.routing == routeBestEffort) && isClientV3(c.ctx)
+}
+
+// canRedirect reports whether the caller repeats a redirected call, and may have another endpoint.
+func (c *call) canRedirect(now time.Time) bool {
+	return c.isRetriedByClient() && !c.connection.retries.isSoleEndpoint(now)
+}
+
+// shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
+func (c *call) shouldRedirect(serveCost time.Duration) bool {
+	if !c.isRetriedByClient() {
+		return false
+	}
+	arrived := attempt{time: time.Now()}
+	var request []byte
+	if !c.method.stream.ClientStreams {
+		request = c.request.buffer.ReadOnlyData()
+	}
+	if deadline, hasDeadline := c.ctx.Deadline(); hasDeadline {
+		arrived.timeout = deadline.Sub(arrived.time)
+	} else if !c.method.stream.ClientStreams {
+		// Without a timeout, one request that arrives again need not be a retry.
+		serveCost = infiniteServeCost
+	}
+	return c.connection.retries.shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
+}
+
+// getRedirectError returns the error after which clientv3 tries its next endpoint.
+func (c *call) getRedirectError() error {
+	if c.method.stream.ClientStreams || c.method.stream.ServerStreams {
+		return errStreamMoved
+	}
+	return member.ErrRedirect
+}
+
+// routeWait is the state of a call that waits for a route. The zero value has not waited yet.
+type routeWait struct {
+	startTime   time.Time
+	repeatDelay time.Duration
+}
+
+// waitForChange returns nil when c, which found no route after state was loaded, should try again.
+func (w *routeWait) waitForChange(c *call, state *routeState) error {
+	routes := c.server.routes
+	defer routes.waitingCount.Add(-1)
+	if routes.waitingCount.Add(1) > maxWaitingCalls || state.isStopping && state.isBlocked() {
+		return c.getRedirectError()
+	}
+	if w.startTime.IsZero() {
+		w.startTime = time.Now()
+	}
+	var repeatTimeout, finalTimeout <-chan time.Time
+	if !state.isBlocked() {
+		w.repeatDelay = min(max(2*w.repeatDelay, minRepeatDelay), maxRepeatDelay)
+		repeatTimeout = time.After(w.repeatDelay)
+	}
+	finalErr := rpctypes.ErrGRPCTimeout
+	switch _, hasDeadline := c.ctx.Deadline(); {
+	case c.method.stream.ClientStreams:
+	case c.isRetriedByClient():
+		finalTimeout, finalErr = time.After(maxRedirectDelay-time.Since(w.startTime)), member.ErrRedirect
+	case !hasDeadline:
+		finalTimeout = time.After(defaultWaitTimeout - time.Since(w.startTime))
+	}
+	select {
+	case <-state.changed:
+	case <-repeatTimeout:
+	case <-finalTimeout:
+		return finalErr
+	case <-c.ctx.Done():
+	}
+	return c.ctx.Err()
+}
