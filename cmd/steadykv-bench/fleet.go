@@ -80,6 +80,7 @@ and reads. All windows of a server run on one connected fleet.
 	flags.StringSliceVar(&b.EchoAddresses, "echo-addresses", nil, "HOST:PORT of a TCP echo server beside each running member")
 	flags.Int64Var(&o.startUnixSeconds, "start-at", 0, "Unix time at which the first window starts, to align it with an external fault")
 	flags.DurationVar(&b.WindowInterval, "run-interval", 0, "with --start-at, the time between the starts of consecutive windows")
+	o.registerCompact(flags)
 	o.register(flags)
 	for name, usage := range map[string]string{"agents": "number of agents, in place of that of --shape", "watches": "narrow watches of all agents (default 7.5 for each)"} {
 		flags.Lookup(name).Usage, flags.Lookup(name).DefValue = usage, "0"
@@ -161,7 +162,15 @@ func (o *fleetOptions) runFleet(command *cobra.Command, targets []scenario.Targe
 		}
 	}
 	o.runCount = 1 // The windows contain the repetitions.
-	return measureAndReport(o.options, command, targets, b.Plan.FormatResults, b.Run)
+	return measureAndReport(o.options, command, targets, o.formatResults, b.Run)
+}
+
+func (o *fleetOptions) formatResults(results []fleet.Result) string {
+	text := o.benchmark.Plan.FormatResults(results)
+	if o.isCompact {
+		text += "\n" + fleet.FormatRows(results)
+	}
+	return text
 }
 
 func newFleetWorkerCommand() *cobra.Command {

@@ -56,7 +56,7 @@ func main() {
 var errReportedByChild = errors.New("the process in the private network namespace failed")
 
 func runInPrivateNetwork(ctx context.Context) error {
-	err := testbed.RunInPrivateNetwork(ctx)
+	err := testbed.RunInPrivateNetwork(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit && exitError.Exited() {
 		return errReportedByChild
 	}

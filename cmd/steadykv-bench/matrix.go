@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/scenario"
 )
 
@@ -68,7 +68,7 @@ faults need steadykv members that were started with --unsafe-fault-injection.`
 func (o *matrixOptions) newCommand(name, summary, example string) *cobra.Command {
 	return &cobra.Command{
 		Use: name, Short: summary, Example: example, Args: cobra.NoArgs,
-		Long: summary + ".\n\nFaults:\n" + scenario.DescribeScenarios(scenario.ListScenarios()),
+		Long: summary + ".\n\nFaults:\n" + scenario.DescribeScenarios(scenario.ListScenarios()) + "\n" + scenario.DescribeSelection(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := o.resolveMatrix(command); err != nil {
 				return err
@@ -81,19 +81,20 @@ func (o *matrixOptions) newCommand(name, summary, example string) *cobra.Command
 func (o *matrixOptions) registerMatrix(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.faultNames, "faults", o.faultNames, `faults to inject, one per measurement, or "all"`)
-	flags.StringSliceVar(&o.roleNames, "roles", o.roleNames, "roles of the victim: leader, follower")
-	flags.DurationVar(&o.matrix.Cooldown, "cooldown", 5*time.Second, "unmeasured load after the recovery from a fault")
+	flags.StringSliceVar(&o.roleNames, "roles", o.roleNames, "roles of the victim: leader, follower, leader+follower, follower+follower")
+	flags.DurationVar(&o.matrix.Cooldown, "cooldown", 5*time.Second, "unmeasured load after the recovery from a fault, at whose end the spread of the watch streams is read")
 	if flags.Lookup("server") != nil {
 		flags.BoolVar(&o.matrix.UseFreshClusters, "fresh-clusters", o.matrix.UseFreshClusters,
 			"start and preload a cluster for each measurement, alternating the servers, instead of one per server")
 	}
+	o.registerCompact(flags)
 	o.register(flags)
 }
 
 func (o *matrixOptions) resolveMatrix(command *cobra.Command) error {
 	m := &o.matrix
 	var err error
-	if m.Scenarios, err = scenario.FindScenarios(o.faultNames); err != nil {
+	if m.Scenarios, err = scenario.SelectScenarios(scenario.ListScenarios(), o.faultNames); err != nil {
 		return err
 	}
 	if o.faultCommand != "" {
@@ -103,9 +104,9 @@ func (o *matrixOptions) resolveMatrix(command *cobra.Command) error {
 		m.Scenarios = append(m.Scenarios, scenario.NewCommandScenario(o.faultCommand, o.recoveryCommand))
 	}
 	for _, name := range o.roleNames {
-		role := scenario.Role(name)
-		if role != scenario.RoleLeader && role != scenario.RoleFollower {
-			return fmt.Errorf("--roles contains %q, expected leader or follower", name)
+		role, err := scenario.ParseRole(name)
+		if err != nil {
+			return fmt.Errorf("--roles: %w", err)
 		}
 		m.Roles = append(m.Roles, role)
 	}
@@ -116,7 +117,6 @@ func (o *matrixOptions) resolveMatrix(command *cobra.Command) error {
 	if len(o.workload.Endpoints) > 0 {
 		m.Markers = command.OutOrStdout()
 	}
-	o.testbed.UseFaults = slices.ContainsFunc(m.Scenarios, scenario.Scenario.UsesInjector)
 	return nil
 }
 
@@ -125,10 +125,12 @@ func (o *matrixOptions) runMatrix(command *cobra.Command, targets []scenario.Tar
 	report.plot = scenario.PlotRuns
 	o.matrix.Targets = targets
 	o.matrix.OnRun = func(runs []scenario.Run) error {
-		if result := runs[len(runs)-1].Result; result != nil {
-			command.PrintErrf("%s: write p99 %s ms, worst second %s ms, %d failed, commit gap %s ms, %d leader changes, errors %v\n", result.Name,
-				result.Writes.P99, result.WorstSecondP99, result.Writes.FailedCount, result.LongestCommitGap, len(result.LeaderChanges), result.Errors)
+		run := runs[len(runs)-1]
+		if result := run.Result; result != nil {
+			command.PrintErrf("%s: commit gap %s ms; %s; errors %v; p99 by second: %s\n", result.Name, result.LongestCommitGap, run.Reaction, result.Errors,
+				scenario.FormatEach(result.WriteSeconds, func(second latency.Summary) latency.Milliseconds { return second.P99 }))
 		}
+		command.PrintErrf("%s\n%s\n", scenario.RowHeading, scenario.RowPrefix+scenario.FormatRow(run))
 		report.Results = runs
 		return report.save()
 	}
@@ -142,6 +144,9 @@ func (o *matrixOptions) runMatrix(command *cobra.Command, targets []scenario.Tar
 	}
 	if len(runs) > 1 || text.Len() == 0 || runs[0].Fault != scenario.HealthyScenario {
 		text.WriteString(scenario.FormatRunTable(runs))
+	}
+	if o.isCompact {
+		text.WriteString("\n" + scenario.FormatRows(runs))
 	}
 	return errors.Join(err, report.print(command, text.String()))
 }

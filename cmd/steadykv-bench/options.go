@@ -42,6 +42,7 @@ type options struct {
 
 	jsonPath        string
 	outputDirectory string
+	isCompact       bool
 }
 
 func newOptions() *options {
@@ -70,6 +71,10 @@ func (o *options) registerExternalCluster(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tlsInfo.KeyFile, "key", "", "client key")
 	flags.IntVar(&o.shardCount, "shard-count", 1, "number of generator processes that divide the load")
 	flags.IntVar(&o.shardIndex, "shard-index", 0, "this process's part of the load, from 0")
+}
+
+func (o *options) registerCompact(flags *pflag.FlagSet) {
+	flags.BoolVar(&o.isCompact, "compact", false, "end the output with one short line per measurement")
 }
 
 // register adds the flags for the workload, the timing and the output.

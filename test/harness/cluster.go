@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -38,7 +40,7 @@ var crashPattern = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal er
 // Member is one server process.
 type Member = localcluster.Member
 
-// Fault is the disk and link fault of a steadykv member. The zero value is healthy.
+// Fault is the fault of a member. The zero value is healthy.
 type Fault = testbed.Fault
 
 // Options describes a cluster. The zero value is one steadykv member without TLS.
@@ -52,6 +54,9 @@ type Options struct {
 	Authority *testcert.Certificate
 	// ConfigureMember may change a member before its first start.
 	ConfigureMember func(*Member)
+	// UseNamespaces and UseBlockDevices are described in testbed.MachineConfig. They need
+	// RunInPrivateNetwork and exclude Authority.
+	UseNamespaces, UseBlockDevices bool
 }
 
 // Cluster is a set of processes that ends with the test. Its methods fail the
@@ -62,6 +67,8 @@ type Cluster struct {
 	ClientTLS *tls.Config
 
 	t                 testing.TB
+	machines          *testbed.Machines
+	isEtcd            bool
 	authority         *testcert.Certificate
 	clientCertificate *testcert.Certificate
 }
@@ -78,7 +85,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 // panic or data race in a member's log fails it, and a failed test prints the logs.
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, authority: options.Authority}
+	c := &Cluster{t: t, authority: options.Authority, isEtcd: options.UseEtcd}
 	config := localcluster.Config{MemberCount: max(options.MemberCount, 1), Directory: t.TempDir()}
 	if options.UseEtcd {
 		config.Binary = BuildEtcd(t)
@@ -105,10 +112,13 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	var err error
 	c.Cluster, err = localcluster.New(config)
 	RequireNoError(t, err)
+	c.machines, err = testbed.NewMachines(c.Members, testbed.MachineConfig{UseNamespaces: options.UseNamespaces, UseBlockDevices: options.UseBlockDevices})
 	t.Cleanup(func() {
 		c.Close()
 		c.reportLogs()
+		RequireNoError(t, c.machines.Close())
 	})
+	RequireNoError(t, err)
 	return c
 }
 
@@ -237,11 +247,20 @@ func (c *Cluster) WaitForLeader(members ...*Member) (leader *Member) {
 	return leader
 }
 
-// SetFault replaces the fault of a running steadykv member.
+// SetFault replaces the fault of a running member. It skips the test if the machine
+// cannot limit a process. etcd takes only the faults that are injected from outside.
 func (c *Cluster) SetFault(member *Member, fault Fault) {
 	c.t.Helper()
-	injector := testbed.HTTPInjector{Client: load.NewHTTPClient(c.ClientTLS), Endpoints: c.Endpoints()}
-	RequireNoError(c.t, injector.SetFault(c.t.Context(), member.Index, fault, nil))
+	if _, err := c.machines.GetMechanism(member, Fault{Process: fault.Process}); errors.Is(err, errors.ErrUnsupported) {
+		c.t.Skip(err)
+	}
+	RequireNoError(c.t, c.machines.SetFault(member, fault, nil, func(internal Fault) error {
+		if c.isEtcd && reflect.ValueOf(internal).IsZero() {
+			return nil
+		}
+		injector := testbed.HTTPInjector{Client: load.NewHTTPClient(c.ClientTLS), Endpoints: c.Endpoints()}
+		return injector.SetFault(c.t.Context(), member.Index, internal, nil)
+	}))
 }
 
 // GetHTTP returns the body of a successful GET of path on a member's client port.

@@ -107,7 +107,9 @@ func (c *coordinator) configureTarget() (err error) {
 	if cluster.Authority, err = ReadAuthority(c.AuthorityDirectory); err != nil {
 		return err
 	}
-	cluster.UseFaults = cluster.UseFaults || slices.ContainsFunc(c.windows, func(w window) bool { return w.scenario.UsesInjector() })
+	for _, current := range c.windows {
+		current.scenario.ConfigureTestbed(cluster)
+	}
 	if c.MeasureIdleMemory || c.ProfileDirectory != "" {
 		cluster.Server.Arguments = append(slices.Clip(cluster.Server.Arguments), "--enable-pprof")
 	}
@@ -168,9 +170,8 @@ func (c *coordinator) runFleet(ctx context.Context, addResult func(Result) error
 		if err != nil {
 			return fmt.Errorf("window %q: %w", current.name, err)
 		}
-		c.logf("%s: write p99 %s ms, worst second %s ms, %d failed, %d leases lost, %d stream restarts, recovery %s ms; p99 by second: %s", current.name,
-			result.Writes.P99, result.WorstSecondP99, result.Writes.FailedCount, result.LostLeases,
-			result.WatchStreamRestarts+result.KeepAliveStreamRestarts, result.Recovery, scenario.FormatEach(result.WriteSeconds, getP99))
+		c.logf("%s: recovery %s ms; p99 by second: %s\n%s\n%s", current.name, result.Recovery, scenario.FormatEach(result.WriteSeconds, getP99),
+			scenario.RowHeading, scenario.RowPrefix+scenario.FormatRow(result.buildRun(c.target.Label)))
 		if err := addResult(Result{Server: c.target.Label, Window: result}); err != nil {
 			return err
 		}
@@ -219,11 +220,25 @@ func (c *coordinator) scheduleWindow(ctx context.Context, index int, warmup time
 	return startTime, wait.Sleep(ctx, startTime.Sub(earliest))
 }
 
+// prepareWindow resets the routing a second time, to discard the reactions to the return of the streams.
+func (c *coordinator) prepareWindow(ctx context.Context, current window) (err error) {
+	if current.needsReset {
+		err = c.session.ResetRouting(ctx)
+	}
+	if err == nil {
+		err = c.runLoggedStep(ctx, "prepare window")
+	}
+	if err == nil && current.needsReset {
+		err = c.session.ResetRouting(ctx)
+	}
+	return err
+}
+
 func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowResult, err error) {
-	if err := c.runLoggedStep(ctx, "prepare window"); err != nil {
+	current := c.windows[index]
+	if err := c.prepareWindow(ctx, current); err != nil {
 		return nil, err
 	}
-	current := c.windows[index]
 	phase := c.session.NewPhase(current.name, c.Plan.Timing)
 	if phase.StartTime, err = c.scheduleWindow(ctx, index, phase.Warmup); err != nil {
 		return nil, err
@@ -253,6 +268,7 @@ func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowR
 		return nil, err
 	}
 	result.Mechanism, result.Victims, result.LeaderChanges = run.Mechanism, run.Victims, run.Result.LeaderChanges
+	result.Reaction, result.RepeatedWrites, result.RecoveryLeaderChanges = run.Reaction, run.RepeatedWrites, run.Result.RecoveryLeaderChanges
 	result.addReports(reports)
 	_, err = c.workers.runStep(ctx, release{})
 	return result, err

@@ -5,26 +5,24 @@ import (
 	"os"
 	"runtime/metrics"
 
+	"steadykv/internal/bench/load"
 	"steadykv/internal/localcluster"
 )
 
 // hostCounters holds cumulative figures of this process and its machine. Those
 // from /proc are 0 without Linux.
 type hostCounters struct {
-	collectionCount, allocatedBytes   uint64
-	process                           localcluster.Usage
-	totalTicks, idleTicks, stealTicks float64
+	collectionCount, allocatedBytes uint64
+	process                         localcluster.Usage
+	cpuTimes                        load.CPUTimes
 }
 
 func readHostCounters() hostCounters {
 	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(samples)
-	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal float64
-	stat, _ := os.ReadFile("/proc/stat")
-	_, _ = fmt.Sscanf(string(stat), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
 	return hostCounters{
 		collectionCount: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64(), process: localcluster.ReadProcessUsage(os.Getpid()),
-		totalTicks: user + nice + system + idle + ioWait + interrupt + softInterrupt + steal, idleTicks: idle + ioWait, stealTicks: steal,
+		cpuTimes: load.ReadCPUTimes(),
 	}
 }
 
@@ -37,14 +35,14 @@ type hostUsage struct {
 }
 
 func (c hostCounters) getUsageSince(start hostCounters) hostUsage {
-	ticks := c.totalTicks - start.totalTicks
+	busyShare, stealShare := c.cpuTimes.GetSharesSince(start.cpuTimes)
 	return hostUsage{
 		CollectionCount: c.collectionCount - start.collectionCount,
 		AllocatedBytes:  c.allocatedBytes - start.allocatedBytes,
 		CPUSeconds:      (c.process.CPU - start.process.CPU).Seconds(),
 		ResidentBytes:   c.process.ResidentBytes,
-		BusyShare:       (ticks - (c.idleTicks - start.idleTicks)) / max(ticks, 1),
-		StealShare:      (c.stealTicks - start.stealTicks) / max(ticks, 1),
+		BusyShare:       busyShare,
+		StealShare:      stealShare,
 	}
 }
 

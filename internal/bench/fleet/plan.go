@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"steadykv/internal/bench/load"
@@ -45,7 +44,7 @@ type Plan struct {
 	UpdateInterval   time.Duration
 	CommonValueBytes int
 
-	// Windows holds one NAME or NAME:ROLE for each measurement.
+	// Windows holds the selections for scenario.SelectScenarios.
 	Windows []string
 	scenario.Timing
 	// ExternalDuration is the length of the trigger in an external window.
@@ -64,7 +63,8 @@ type window struct {
 	scenario scenario.Scenario
 	role     scenario.Role
 	// isTrigger means that the scenario ends by itself, and Plan.Duration starts then.
-	isTrigger bool
+	isTrigger  bool
+	needsReset bool
 }
 
 func listTriggers(externalDuration time.Duration) []scenario.Scenario {
@@ -77,29 +77,22 @@ func listTriggers(externalDuration time.Duration) []scenario.Scenario {
 // DescribeWindows returns one line per kind of window.
 func DescribeWindows() string {
 	return "Faults, which last for the whole window:\n" + scenario.DescribeScenarios(scenario.ListScenarios()) +
-		"\nTriggers, after whose end the window lasts for --duration:\n" + scenario.DescribeScenarios(listTriggers(0))
+		"\nTriggers, after whose end the window lasts for --duration:\n" + scenario.DescribeScenarios(listTriggers(0)) + "\n" + scenario.DescribeSelection()
 }
 
 func (p *Plan) parseWindows() ([]window, error) {
-	faults := scenario.ListScenarios()
-	catalog := slices.Concat(faults, listTriggers(p.ExternalDuration))
+	triggers := listTriggers(p.ExternalDuration)
+	scenarios, err := scenario.SelectScenarios(slices.Concat(scenario.ListScenarios(), triggers), p.Windows)
 	var windows []window
-	for _, text := range p.Windows {
-		name, role, hasRole := strings.Cut(text, ":")
-		index := slices.IndexFunc(catalog, func(s scenario.Scenario) bool { return s.Name == name })
-		if index < 0 {
-			return nil, fmt.Errorf("unknown window %q\n%s", name, DescribeWindows())
-		}
-		w := window{name: text, scenario: catalog[index], role: scenario.RoleLeader, isTrigger: index >= len(faults)}
-		if hasRole {
-			w.role = scenario.Role(role)
-		}
-		if w.role != scenario.RoleLeader && w.role != scenario.RoleFollower {
-			return nil, fmt.Errorf("window %q has role %q, expected leader or follower", name, role)
+	for i, selected := range scenarios {
+		w := window{name: selected.Name, scenario: selected, role: scenario.RoleLeader, needsReset: scenario.NeedsReset(scenarios[:i+1])}
+		w.isTrigger = slices.ContainsFunc(triggers, func(trigger scenario.Scenario) bool { return trigger.Name == selected.Name })
+		if selected.Role != "" {
+			w.name, w.role = w.name+":"+string(selected.Role), selected.Role
 		}
 		windows = append(windows, w)
 	}
-	return windows, nil
+	return windows, err
 }
 
 // Validate reports the parameters that are out of range.

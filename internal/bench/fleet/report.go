@@ -34,6 +34,26 @@ func (p *Plan) FormatResults(results []Result) string {
 	return text.String()
 }
 
+// FormatRows returns one short line per window.
+func FormatRows(results []Result) string {
+	var runs []scenario.Run
+	for _, result := range results {
+		if result.Window != nil {
+			runs = append(runs, result.Window.buildRun(result.Server))
+		}
+	}
+	return scenario.FormatRows(runs)
+}
+
+// buildRun returns the figures that scenario.FormatRow prints.
+func (r *WindowResult) buildRun(server string) scenario.Run {
+	return scenario.Run{Server: server, Fault: r.Name, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, Result: &load.Result{
+		Writes: r.Writes, Reads: r.Reads, Lists: r.Lists, WorstSecondP99: r.WorstSecondP99, LostLeases: r.LostLeases, WrongAnswers: r.WrongAnswers,
+		HungWatchStreams: r.HungWatchStreams, WatchStreamRestarts: r.WatchStreamRestarts, KeepAliveStreamRestarts: r.KeepAliveStreamRestarts,
+		LeaderChanges: r.LeaderChanges, RecoveryLeaderChanges: r.RecoveryLeaderChanges, StealShare: r.Generator.StealShare,
+	}}
+}
+
 func (m ConnectionMemory) String() string {
 	return fmt.Sprintf("%d bytes (heap %d, stacks %d)", m.HeapBytes+m.StackBytes, m.HeapBytes, m.StackBytes)
 }
@@ -53,6 +73,7 @@ func (r *WindowResult) printFigures(output io.Writer) {
 	p.PrintLatency("TCP echo", r.Echo)
 	p.PrintLine("p99 by second", "%s", scenario.FormatEach(r.EchoSeconds, getP99))
 	p.PrintLine("streams", "%d watch and %d keepalive stream restarts; %d watches resynchronized", r.WatchStreamRestarts, r.KeepAliveStreamRestarts, r.WatchResyncs)
+	p.PrintLine("reaction", "%s", r.Reaction)
 	for i, m := range r.Members {
 		p.PrintLine(fmt.Sprintf("member %d", i), "%.2f cores; RSS %s; allocates %s/s; %d collections; %d goroutines",
 			m.Cores, load.FormatBytes(m.MaxResidentBytes), load.FormatBytes(m.AllocatedBytesPerSecond), m.CollectionCount, m.MaxGoroutineCount)

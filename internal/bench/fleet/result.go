@@ -37,7 +37,7 @@ type IdleMemory struct {
 	Freed ConnectionMemory `json:"freed"`
 }
 
-// WindowResult holds the figures of all workers. Fields are described in load.Result.
+// WindowResult holds the figures of all workers. Fields are described in load.Result and scenario.Run.
 type WindowResult struct {
 	Name      string    `json:"name"`
 	Mechanism string    `json:"mechanism"`
@@ -64,6 +64,10 @@ type WindowResult struct {
 
 	LostLeases              int64               `json:"lost_leases"`
 	LeaderChanges           []load.LeaderChange `json:"leader_changes"`
+	RecoveryLeaderChanges   int                 `json:"recovery_leader_changes"`
+	Reaction                scenario.Reaction   `json:"reaction"`
+	RepeatedWrites          *latency.Summary    `json:"repeated_writes,omitempty"`
+	HungWatchStreams        int64               `json:"hung_watch_streams"`
 	WatchStreamRestarts     int64               `json:"watch_stream_restarts"`
 	KeepAliveStreamRestarts int64               `json:"keepalive_stream_restarts"`
 	WatchResyncs            int64               `json:"watch_resyncs"`
@@ -100,6 +104,7 @@ func (r *WindowResult) addReports(reports []*workerReport) {
 		writes, reads, lists, scheduleLags = append(writes, h.Writes), append(reads, h.Reads), append(lists, h.Lists), append(scheduleLags, h.ScheduleLag)
 		deliveries, renewals = append(deliveries, h.WatchDelivery), append(renewals, h.Renewals)
 		common, shared = append(common, report.Broadcasts[0]), append(shared, report.Broadcasts[1:]...)
+		r.HungWatchStreams += counts.HungWatchStreams
 		r.LostLeases += counts.LostLeases
 		r.WatchStreamRestarts += counts.WatchStreamRestarts
 		r.KeepAliveStreamRestarts += counts.KeepAliveStreamRestarts

@@ -81,7 +81,7 @@ func (w *worker) runSteps(ctx context.Context, progress io.Writer) error {
 	}
 	for _, current := range windows {
 		steps = append(steps,
-			func(release) error { return w.prepareWindow(ctx) },
+			func(release) error { return w.prepareWindow(ctx, current) },
 			func(start release) error { return w.runWindow(ctx, current, start.Time.Add(-w.clockOffset)) })
 	}
 	steps = append(steps,
@@ -142,9 +142,14 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 	})
 }
 
-func (w *worker) prepareWindow(ctx context.Context) error {
+func (w *worker) prepareWindow(ctx context.Context, current window) error {
 	config := w.generator.GetConfig()
 	defer prepareHeap(int64((config.WriteRate + config.ReadRate) * (w.Plan.Warmup + w.Plan.Duration).Seconds() * allocatedBytesPerRequest))
+	if current.needsReset {
+		if err := w.generator.RestoreStreams(ctx); err != nil {
+			return err
+		}
+	}
 	return w.generator.ReplaceLostLeases(ctx)
 }
 

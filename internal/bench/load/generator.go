@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/payload"
@@ -33,7 +34,9 @@ type Generator struct {
 	watchStreams  []*watchStream
 	leaseRenewers []*leaseRenewer
 	// fleet is empty unless StartAgents was called.
-	fleet []*agent
+	fleet              []*agent
+	placements         []*streamPlacement
+	isRestoringStreams atomic.Bool
 
 	backgroundContext context.Context
 	cancelBackground  context.CancelFunc
@@ -45,7 +48,9 @@ type Generator struct {
 	measurement  atomic.Pointer[measurement]
 	// compactedRevision caches the value of compactionKey.
 	compactedRevision atomic.Int64
-	counters          struct {
+	// overdueRevision was acknowledged at least Config.RequestTimeout ago.
+	overdueRevision atomic.Int64
+	counters        struct {
 		createdWatches, watchEvents, watchStreamRestarts, keepAliveStreamRestarts, watchResyncs, lostLeases atomic.Int64
 	}
 	wrongAnswers  errorLog
@@ -121,6 +126,7 @@ func (g *Generator) prepare(ctx context.Context) error {
 	if err := g.startWatches(ctx, clients); err != nil {
 		return err
 	}
+	g.startBackground(g.trackOverdueRevision)
 	if g.config.CompactionInterval > 0 {
 		g.startBackground(g.compactPeriodically)
 	}
@@ -131,7 +137,7 @@ func (g *Generator) prepare(ctx context.Context) error {
 // instead of taking the first connection that is ready.
 func (g *Generator) addClients(count int, endpoints []string) ([]*clientv3.Client, error) {
 	for range count {
-		client, err := NewClient(endpoints, g.config.TLS)
+		client, err := NewClient(endpoints, g.config.TLS, grpc.WithChainStreamInterceptor(g.newPlacementObserver(g.addPlacement())))
 		if err != nil {
 			return nil, err
 		}

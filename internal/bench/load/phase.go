@@ -52,7 +52,7 @@ type measurement struct {
 	scheduleLag             latency.Series
 	watchDelivery, renewals latency.Histogram
 
-	commitCount, lastCommitOffset, longestCommitGap atomic.Int64
+	commitCount, lastCommitOffset, longestCommitGap, hungStreamCount atomic.Int64
 }
 
 // getMeasurement returns the measurement whose interval contains instant, or nil.
@@ -81,6 +81,7 @@ type checkpoint struct {
 	time                                                       time.Time
 	usages                                                     []MemberUsage
 	generatorCPU                                               time.Duration
+	cpuTimes                                                   CPUTimes
 	term                                                       uint64
 	leaderChanges                                              []LeaderChange
 	watchEvents, watchStreamRestarts, watchResyncs, lostLeases int64
@@ -90,6 +91,7 @@ type checkpoint struct {
 func (g *Generator) takeCheckpoint() checkpoint {
 	c := checkpoint{
 		time:                    time.Now(),
+		cpuTimes:                ReadCPUTimes(),
 		generatorCPU:            localcluster.ReadProcessUsage(os.Getpid()).CPU,
 		watchEvents:             g.counters.watchEvents.Load(),
 		watchStreamRestarts:     g.counters.watchStreamRestarts.Load(),

@@ -30,7 +30,9 @@ type Result struct {
 	WatchDelivery latency.Summary `json:"watch_delivery"`
 	Renewals      latency.Summary `json:"renewals"`
 
-	// The next four counts include the recovery after the measurement.
+	// The next five counts include the recovery after the measurement. HungWatchStreams counts
+	// the streams that delivered an event over Config.RequestTimeout after its commit.
+	HungWatchStreams        int64 `json:"hung_watch_streams"`
 	WatchStreamRestarts     int64 `json:"watch_stream_restarts"`
 	KeepAliveStreamRestarts int64 `json:"keepalive_stream_restarts"`
 	// WatchResyncs counts watches that were canceled as compacted.
@@ -59,12 +61,19 @@ type Result struct {
 	Compressibility      payload.Compressibility `json:"compressibility"`
 
 	GeneratorCores float64 `json:"generator_cores"`
+	// StealShare is the fraction of this machine's CPU time that its hypervisor withheld.
+	StealShare float64 `json:"machine_steal_share"`
 	// ScheduleLag is the generator's own share of each latency.
 	ScheduleLag latency.Summary `json:"schedule_lag"`
 
 	// WriteSeconds groups the writes by the second in which they were scheduled.
 	WriteSeconds []latency.Summary `json:"write_seconds"`
 	Resources    []ResourceSample  `json:"resources"`
+}
+
+// CountFailedCalls returns the number of failed writes, reads and lists.
+func (r *Result) CountFailedCalls() int64 {
+	return r.Writes.FailedCount + r.Reads.FailedCount + r.Lists.FailedCount
 }
 
 // ResourceSample describes the progress interval that ends at Second.
@@ -99,6 +108,7 @@ func (r *Result) addLatencies(m *measurement) {
 		r.WorstSecondP99 = max(r.WorstSecondP99, second.P99)
 	}
 	r.LongestCommitGap = latency.FromDuration(time.Duration(m.longestCommitGap.Load()))
+	r.HungWatchStreams = m.hungStreamCount.Load()
 	r.Reads, _ = m.requests[requestRead].Summarize()
 	r.Lists, _ = m.requests[requestList].Summarize()
 	r.ScheduleLag, _ = m.scheduleLag.Summarize()
@@ -130,6 +140,7 @@ func (r *Result) addCounters(start, end, verified checkpoint, meanValueBytes int
 	r.LeaderChanges, r.TermChanges = end.leaderChanges[len(start.leaderChanges):], end.term-start.term
 	r.RecoveryLeaderChanges = len(verified.leaderChanges) - len(end.leaderChanges)
 
+	_, r.StealShare = end.cpuTimes.GetSharesSince(start.cpuTimes)
 	total := newResourceSample(start, end)
 	r.ServerCores, r.GeneratorCores, r.DirectoryBytes = total.ServerCores, total.GeneratorCores, total.MaxDirectoryBytes
 	var writtenBytes int64

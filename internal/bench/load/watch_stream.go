@@ -35,6 +35,8 @@ type watchStream struct {
 	// baseRevision is the latest revision that the initial state of the checkers
 	// reflects. A lagging member may replay it to a watch that starts "now".
 	baseRevision int64
+	// hungMeasurement is the latest one that has counted this stream as hung.
+	hungMeasurement *measurement
 }
 
 type streamWatch struct {
@@ -260,6 +262,7 @@ func (s *watchStream) handleEvents(watch *streamWatch, response *pb.WatchRespons
 		if scheduledAt := time.Unix(0, scheduledUnixNanos); scheduledUnixNanos != 0 {
 			if current := g.getMeasurement(scheduledAt); current != nil {
 				current.watchDelivery.Record(receivedAt.Sub(scheduledAt), nil)
+				s.countIfHung(current, event.Kv.GetModRevision())
 			}
 		}
 	}

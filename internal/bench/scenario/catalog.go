@@ -2,28 +2,27 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
 	"steadykv/internal/bench/testbed"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
-	"steadykv/internal/wait"
 )
 
 const (
-	slowSyncDelay  = 300 * time.Millisecond
-	severeLoss     = 0.3
-	freezeDuration = 5 * time.Second
+	slowSyncDelay = 300 * time.Millisecond
+	severeLoss    = 0.3
 	// rejoinInterval is the time that a rejoining member spends on each side.
 	rejoinInterval = 2 * time.Second
+
+	scenarioLineFormat = "  %-18s%s\n"
 )
 
 // allPeers is the member ID that stands for every peer in a transport.LinkFault.
@@ -35,6 +34,8 @@ type Scenario struct {
 	Description string
 	// IsClusterWide means that there is no single victim, and so no role.
 	IsClusterWide bool
+	// Role is set if the selection of the scenario names one.
+	Role Role
 
 	// fault is set on the victims for the whole measurement, after adjust has
 	// filled in what depends on the cluster.
@@ -48,6 +49,9 @@ type Scenario struct {
 	needsTestbed bool
 	// cleanUp, if set, runs when the fault ends.
 	cleanUp func(context.Context, *injection) error
+	// withSeverity and sweep are set if the scenario takes a severity.
+	withSeverity func(string) (Scenario, error)
+	sweep        []string
 }
 
 // injection is one use of a Scenario.
@@ -56,6 +60,8 @@ type injection struct {
 	victims []int
 	leader  int
 	fault   testbed.Fault
+	// repeatedWrites is the result of repeatRequest.
+	repeatedWrites *latency.Summary
 }
 
 func newDiskScenario(name, description string, fault vfs.DiskFault) Scenario {
@@ -71,60 +77,37 @@ const HealthyScenario = "none"
 
 // ListScenarios returns all built-in scenarios.
 func ListScenarios() []Scenario {
-	bothWaysLoss := transport.LinkFault{LossIn: severeLoss, LossOut: severeLoss}
 	isolation := transport.LinkFault{BlockedIn: allPeers, BlockedOut: allPeers}
-	return []Scenario{
+	return append([]Scenario{
 		{Name: HealthyScenario, Description: "no fault", IsClusterWide: true, mechanism: "-"},
 		newDiskScenario("fsync-tail", "2% of syncs take 300 ms longer", vfs.DiskFault{TailProbability: 0.02, TailDelay: slowSyncDelay}),
-		newDiskScenario("fsync-slow", "every sync takes 300 ms longer", vfs.DiskFault{SyncDelay: slowSyncDelay}),
 		newDiskScenario("disk-stall", "the disk stalls for 1 s of every 3 s", vfs.DiskFault{StallDuration: time.Second, StallPeriod: 3 * time.Second}),
 		newDiskScenario("disk-hang", "the disk stops completely", vfs.DiskFault{Hang: true}),
-		newLinkScenario("loss", "30% loss each way on the peer link", bothWaysLoss),
 		newLinkScenario("loss-in", "30% inbound loss on the peer link", transport.LinkFault{LossIn: severeLoss}),
 		newLinkScenario("loss-out", "30% outbound loss on the peer link", transport.LinkFault{LossOut: severeLoss}),
 		newLinkScenario("loss-5", "5% loss each way on the peer link", transport.LinkFault{LossIn: 0.05, LossOut: 0.05}),
 		newLinkScenario("loss-burst", "30% loss each way on the peer link, in bursts of 10 packets",
 			transport.LinkFault{LossIn: severeLoss, LossOut: severeLoss, BurstLength: 10}),
-		{Name: "loss-client", Description: "30% loss each way on the peer link and the client link", fault: testbed.Fault{Link: bothWaysLoss, ClientLoss: severeLoss}},
-		newLinkScenario("delay", "200 ms outbound delay on the peer link", transport.LinkFault{Delay: 200 * time.Millisecond}),
 		{Name: "bandwidth", Description: "the peer link carries half of the compressed write traffic", adjust: limitBandwidth},
 		{Name: "kill", Description: "SIGKILL", mechanism: "signal", needsTestbed: true, run: killVictim},
-		{Name: "freeze", Description: "SIGSTOP for 5 s", mechanism: "signal", needsTestbed: true, run: freezeVictim},
 		newLinkScenario("isolate", "the peer link drops everything", isolation),
 		newLinkScenario("partition-in", "the peer link drops everything inbound", transport.LinkFault{BlockedIn: allPeers}),
 		newLinkScenario("partition-out", "the peer link drops everything outbound", transport.LinkFault{BlockedOut: allPeers}),
 		{Name: "partition-link", Description: "the link between the leader and one follower is cut", adjust: cutLeaderLink},
-		{Name: "rejoin", Description: "isolated for 2 s of every 4 s", fault: testbed.Fault{Link: isolation}, run: toggleFault},
+		{Name: "rejoin", Description: "isolated for 2 s of every 4 s", fault: testbed.Fault{Link: isolation}, run: dutyCycle{rejoinInterval, 2 * rejoinInterval}.toggleFault},
 		{Name: "all-disks-slow", Description: "every sync of every member takes 100 ms longer", IsClusterWide: true,
 			fault: testbed.Fault{Disk: vfs.DiskFault{SyncDelay: 100 * time.Millisecond}}},
 		{Name: "all-links-loss", Description: "1% loss on every peer link", IsClusterWide: true,
 			fault: testbed.Fault{Link: transport.LinkFault{LossOut: 0.01}}},
 		{Name: "cpu-saturation", Description: "two busy processes per CPU", IsClusterWide: true, mechanism: "busy loops", needsTestbed: true, run: saturateCPUs},
-	}
-}
-
-// FindScenarios returns the scenarios with the given names, or all for "all".
-func FindScenarios(names []string) ([]Scenario, error) {
-	catalog := ListScenarios()
-	if slices.Contains(names, "all") {
-		return catalog, nil
-	}
-	var scenarios []Scenario
-	for _, name := range names {
-		index := slices.IndexFunc(catalog, func(s Scenario) bool { return s.Name == name })
-		if index < 0 {
-			return nil, fmt.Errorf("unknown fault %q; the faults are:\n%s", name, DescribeScenarios(catalog))
-		}
-		scenarios = append(scenarios, catalog[index])
-	}
-	return scenarios, nil
+	}, listGradedScenarios()...)
 }
 
 // DescribeScenarios returns one line per scenario.
 func DescribeScenarios(scenarios []Scenario) string {
 	var text strings.Builder
 	for _, s := range scenarios {
-		fmt.Fprintf(&text, "  %-16s%s\n", s.Name, s.Description)
+		fmt.Fprintf(&text, scenarioLineFormat, s.Name, s.Description)
 	}
 	return text.String()
 }
@@ -150,11 +133,10 @@ func NewCommandScenario(start, stop string) Scenario {
 func (s Scenario) newInjection(ctx context.Context, session *Session, role Role) (*injection, error) {
 	i := &injection{Session: session, victims: session.getAllMembers(), fault: s.fault}
 	if !s.IsClusterWide {
-		victim, leader, err := session.selectVictim(ctx, role)
-		if err != nil {
+		var err error
+		if i.victims, i.leader, err = session.selectVictims(ctx, role); err != nil {
 			return nil, err
 		}
-		i.victims, i.leader = []int{victim}, leader
 	}
 	if s.adjust != nil {
 		s.adjust(i, &i.fault.Link)
@@ -164,7 +146,7 @@ func (s Scenario) newInjection(ctx context.Context, session *Session, role Role)
 
 func (s Scenario) getMechanism(i *injection) (string, error) {
 	if s.needsTestbed && i.testbed == nil {
-		return "", fmt.Errorf("the fault needs members that the benchmark started: %w", errors.ErrUnsupported)
+		return "", testbed.ErrNeedsTestbed
 	}
 	if s.mechanism != "" {
 		return s.mechanism, nil
@@ -172,14 +154,23 @@ func (s Scenario) getMechanism(i *injection) (string, error) {
 	return i.injector.GetMechanism(i.fault)
 }
 
-// UsesInjector reports whether the scenario needs testbed.Config.UseFaults.
-func (s Scenario) UsesInjector() bool { return s.mechanism == "" }
+// usesInjector reports whether the scenario sets a testbed.Fault.
+func (s Scenario) usesInjector() bool { return s.mechanism == "" }
+
+// NeedsBlockDevice reports whether the scenario needs testbed.MachineConfig.UseBlockDevices.
+func (s Scenario) NeedsBlockDevice() bool { return s.fault.Process.NeedsBlockDevice() }
+
+// ConfigureTestbed enables in config what the scenario needs.
+func (s Scenario) ConfigureTestbed(config *testbed.Config) {
+	config.UseFaults = config.UseFaults || s.Name != HealthyScenario // ResetRouting needs it after any fault.
+	config.UseBlockDevices = config.UseBlockDevices || config.UseNamespaces && s.NeedsBlockDevice()
+}
 
 func (s Scenario) inject(ctx context.Context, i *injection) error {
 	if s.run != nil {
 		return s.run(ctx, i)
 	}
-	if s.UsesInjector() {
+	if s.usesInjector() {
 		return i.setFaults(ctx, i.victims, i.fault)
 	}
 	return nil
@@ -190,7 +181,7 @@ func (s Scenario) restore(ctx context.Context, i *injection) error {
 	if s.cleanUp != nil {
 		return s.cleanUp(ctx, i)
 	}
-	if err := i.restoreMembers(ctx, i.victims, s.UsesInjector()); err != nil {
+	if err := i.restoreMembers(ctx, i.victims, s.usesInjector()); err != nil {
 		return err
 	}
 	if s.Name == HealthyScenario {
@@ -216,26 +207,6 @@ func cutLeaderLink(i *injection, link *transport.LinkFault) {
 func killVictim(_ context.Context, i *injection) error {
 	i.testbed.Kill(i.victims[0])
 	return nil
-}
-
-func freezeVictim(ctx context.Context, i *injection) error {
-	member := i.testbed.Cluster.Members[i.victims[0]]
-	if err := member.Pause(); err != nil {
-		return err
-	}
-	_ = wait.Sleep(ctx, freezeDuration) // A shorter measurement resumes the member earlier.
-	return member.Resume()
-}
-
-func toggleFault(ctx context.Context, i *injection) error {
-	for current, next := i.fault, (testbed.Fault{}); ; current, next = next, current {
-		if err := i.setFaults(context.WithoutCancel(ctx), i.victims, current); err != nil {
-			return err
-		}
-		if wait.Sleep(ctx, rejoinInterval) != nil {
-			return nil
-		}
-	}
 }
 
 // saturateCPUs uses shells that exit by themselves if the benchmark dies.

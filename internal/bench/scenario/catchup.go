@@ -158,7 +158,7 @@ func (r *catchUpRun) runPhases(ctx context.Context) (err error) {
 	if r.result.Clients, err = r.Generator.RunPhase(ctx, catchUp); err != nil {
 		return err
 	}
-	if err := errors.Join(r.waitUntilCaughtUp(ctx), r.compareHashes(ctx)); err != nil {
+	if err := errors.Join(r.waitUntilReady(ctx), r.compareHashes(ctx)); err != nil {
 		return err
 	}
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
 )
 
@@ -41,6 +43,8 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 
 	faultContext, cancelFault := context.WithCancel(ctx)
 	var injectors errgroup.Group
+	var observer sync.WaitGroup
+	initialMetrics := s.readMetrics(ctx)
 	isInjected := false
 	endFault := func(ctx context.Context) error {
 		cancelFault()
@@ -49,6 +53,7 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		}
 		isInjected = false
 		fmt.Fprintln(f.Markers, "MARK")
+		observer.Wait()
 		return errors.Join(injectors.Wait(), scenario.restore(ctx, active))
 	}
 	phase.OnEnd = endFault
@@ -59,6 +64,9 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		}
 		if !scenario.IsClusterWide {
 			run.Victims = active.victims
+			observer.Go(func() {
+				run.Reaction.DrainDelay = s.measureDrainDelay(faultContext, run.Victims[0], initialMetrics[run.Victims[0]])
+			})
 			fmt.Fprintln(f.Markers, "VICTIM", active.victims[0], s.getEndpoints()[active.victims[0]])
 		}
 		fmt.Fprintln(f.Markers, "READY")
@@ -75,7 +83,15 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 	defer cancel()
 	_ = endFault(cleanupContext) // Does nothing unless err is set.
-	return run, err
+	if err != nil {
+		return run, err
+	}
+	run.RepeatedWrites = active.repeatedWrites
+	run.Reaction.addMetrics(initialMetrics, s.readMetrics(ctx), run.Victims)
+	if changes := run.Result.LeaderChanges; len(changes) > 0 {
+		run.Reaction.HandoffDelay = latency.FromDuration(changes[0].Time.Sub(run.Result.StartTime))
+	}
+	return run, nil
 }
 
 // CheckSupport returns the reason why the session cannot inject scenario, or nil.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
 	"steadykv/internal/wait"
 )
@@ -46,6 +47,9 @@ type Run struct {
 	Result    *load.Result `json:"result,omitempty"`
 	Error     string       `json:"error,omitempty"`
 	IsSkipped bool         `json:"skipped,omitempty"`
+	Reaction  Reaction     `json:"reaction"`
+	// RepeatedWrites is set by the scenario repeated-request.
+	RepeatedWrites *latency.Summary `json:"repeated_writes,omitempty"`
 }
 
 type matrixCell struct {
@@ -60,6 +64,8 @@ func (m *Matrix) listCells() []matrixCell {
 			roles := m.Roles
 			if scenario.IsClusterWide {
 				roles = []Role{""}
+			} else if scenario.Role != "" {
+				roles = []Role{scenario.Role}
 			}
 			for _, role := range roles {
 				cells = append(cells, matrixCell{scenario, role})
@@ -81,6 +87,9 @@ func (m *Matrix) Run(ctx context.Context) ([]Run, error) {
 	}
 	for ; len(cells) > 0; cells = cells[batchSize:] {
 		for _, target := range m.Targets {
+			for _, scenario := range m.Scenarios {
+				scenario.ConfigureTestbed(&target.Testbed)
+			}
 			for remaining := cells[:batchSize]; len(remaining) > 0; {
 				earlierCount := len(runs)
 				sessionErr := RunSession(ctx, target, func(ctx context.Context, session *Session) error {
@@ -100,7 +109,16 @@ func (m *Matrix) Run(ctx context.Context) ([]Run, error) {
 }
 
 func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixCell, runs *[]Run) error {
+	var scenarios []Scenario
 	for _, cell := range cells {
+		if scenarios = append(scenarios, cell.scenario); NeedsReset(scenarios) {
+			// The second reset discards the reactions to the return of the streams.
+			for _, reset := range []func(context.Context) error{session.ResetRouting, session.Generator.RestoreStreams, session.ResetRouting} {
+				if err := reset(ctx); err != nil {
+					return err
+				}
+			}
+		}
 		if !m.StartTime.IsZero() {
 			delay := time.Until(m.StartTime.Add(time.Duration(len(*runs)) * m.RunInterval))
 			session.Generator.Logf("the agreed start of the next run is in %s", delay.Round(time.Millisecond))

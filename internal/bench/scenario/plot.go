@@ -41,7 +41,7 @@ func PlotRuns(runs []Run) map[string]string {
 		}
 		if first := faultRuns[0]; len(results) > 0 {
 			title := fmt.Sprintf("Write p99 of each second at %.0f writes/s; fault: %s %s", results[0].OfferedWriteRate, first.Fault, first.Role)
-			documents[formatFault(first.Fault, first.Role)+".svg"] = drawPlot(title, labels, results)
+			documents[strings.ReplaceAll(formatFault(first.Fault, first.Role), "/", "-of-")+".svg"] = drawPlot(title, labels, results)
 		}
 	}
 	return documents

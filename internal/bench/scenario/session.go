@@ -7,14 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv/internal/bench/load"
 	"steadykv/internal/bench/testbed"
-	"steadykv/internal/localcluster"
 	"steadykv/internal/wait"
 )
 
@@ -174,14 +174,19 @@ func (s *Session) restoreMembers(ctx context.Context, memberIndexes []int, hasFa
 	return s.setFaults(ctx, memberIndexes, testbed.Fault{})
 }
 
-// Role selects the victim of a fault.
-type Role string
-
-// The roles of a victim.
-const (
-	RoleLeader   Role = "leader"
-	RoleFollower Role = "follower"
-)
+// selectVictims is selectVictim for a role that may name a second victim, which is a follower.
+func (s *Session) selectVictims(ctx context.Context, role Role) (victims []int, leader int, err error) {
+	firstRole, _, hasSecond := strings.Cut(string(role), "+")
+	first, leader, err := s.selectVictim(ctx, Role(firstRole))
+	if err != nil || !hasSecond {
+		return []int{first}, leader, err
+	}
+	second := slices.IndexFunc(s.getAllMembers(), func(index int) bool { return index != first && index != leader })
+	if second < 0 {
+		return nil, 0, fmt.Errorf("role %s needs more than %d members", role, len(s.getEndpoints()))
+	}
+	return []int{first, second}, leader, nil
+}
 
 // selectVictim returns a member with the given role, and the leader.
 func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader int, err error) {
@@ -199,11 +204,11 @@ func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader i
 
 // assignSingleEndpointRole moves the leadership until member 0 has role.
 func (s *Session) assignSingleEndpointRole(ctx context.Context, role Role) error {
-	victim, leader, err := s.selectVictim(ctx, role)
-	if err != nil || victim == 0 {
+	victims, leader, err := s.selectVictims(ctx, role)
+	if err != nil || victims[0] == 0 {
 		return err
 	}
-	if role == RoleLeader {
+	if victims[0] == leader {
 		return s.moveLeader(ctx, leader, 0)
 	}
 	return s.moveLeader(ctx, leader, 1)
@@ -240,26 +245,4 @@ func (s *Session) callMember(index int, call func(*clientv3.Client) error) error
 	}
 	defer client.Close()
 	return call(client)
-}
-
-func (s *Session) probeReadiness(ctx context.Context, endpoint string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	_, err := localcluster.SendRequest(ctx, load.NewHTTPClient(s.target.Load.TLS), http.MethodGet, endpoint+"/readyz", nil)
-	return err
-}
-
-// waitUntilCaughtUp waits until every member passes /readyz, which includes a
-// linearizable read, so that the next phase starts on a healthy cluster.
-func (s *Session) waitUntilCaughtUp(ctx context.Context) error {
-	for _, endpoint := range s.getEndpoints() {
-		var probeErr error
-		if err := wait.Until(ctx, recoveryTimeout, endpoint+" is ready", func() bool {
-			probeErr = s.probeReadiness(ctx, endpoint)
-			return probeErr == nil
-		}); err != nil {
-			return errors.Join(err, probeErr)
-		}
-	}
-	return nil
 }

@@ -85,7 +85,8 @@ func collectResults(runs []Run) []*load.Result {
 // FormatRunTable summarizes the runs of a Matrix.
 func FormatRunTable(runs []Run) string {
 	table := NewTable("Fault", "Victim", "Server", "Mechanism", "Write p99, each run", "Write p50", "Worst second p99", "Failed writes",
-		"Commit gap", "Leader changes, each run", "Changes in recovery", "Read p99", "Watch p99", "Stream restarts", "Resyncs", "Lost leases", "Wrong answers", "CPU per write")
+		"Commit gap", "Leader changes, each run", "Changes in recovery", "Read p99", "Watch p99", "Stream restarts", "Resyncs", "Lost leases", "Wrong answers", "CPU per write",
+		"Failed calls", "Hung streams", "CPU steal", "Handoff", "Drain", "Drains of healthy members", "Stream spread")
 	var notes strings.Builder
 	for _, faultRuns := range groupByFault(runs) {
 		for _, serverRuns := range groupByServer(faultRuns) {
@@ -93,6 +94,7 @@ func FormatRunTable(runs []Run) string {
 			cells := []any{first.Fault, first.Role, first.Server, first.Mechanism, FormatEach(serverRuns, formatWriteP99)}
 			if results := collectResults(serverRuns); len(results) > 0 {
 				cells = append(cells, formatResultCells(results)...)
+				cells = append(cells, formatReactionCells(serverRuns)...)
 			}
 			table.AddRow(cells...)
 			if index := slices.IndexFunc(serverRuns, func(run Run) bool { return run.Error != "" }); index >= 0 {
@@ -130,5 +132,17 @@ func formatResultCells(results []*load.Result) []any {
 		GetWorst(results, func(r result) int64 { return r.LostLeases }),
 		GetWorst(results, func(r result) int64 { return r.WrongAnswers }),
 		GetWorst(results, func(r result) latency.Milliseconds { return r.CPUPerWrite }),
+		GetWorst(results, result.CountFailedCalls),
+		GetWorst(results, func(r result) int64 { return r.HungWatchStreams }),
+		fmt.Sprintf("%.0f%%", 100*GetWorst(results, func(r result) float64 { return r.StealShare })),
+	}
+}
+
+func formatReactionCells(runs []Run) []any {
+	return []any{
+		FormatEach(runs, func(run Run) string { return formatDelay(run.Reaction.HandoffDelay) }),
+		FormatEach(runs, func(run Run) string { return formatDelay(run.Reaction.DrainDelay) }),
+		GetWorst(runs, func(run Run) int64 { return run.Reaction.HealthyDrains }),
+		FormatEach(runs, func(run Run) string { return run.Reaction.formatSpread() }),
 	}
 }

@@ -22,7 +22,7 @@ func ListTriggers() []Scenario {
 			IsClusterWide: true, mechanism: "signal", needsTestbed: true, run: restartEachMember},
 		{Name: "leader-change", Description: "MoveLeader to the next member", mechanism: "request", run: moveLeaderToNextMember},
 		{Name: "loss-spike", Description: "20% loss on every peer link and client link for 2 s", IsClusterWide: true, run: injectLossSpike,
-			fault: testbed.Fault{Link: transport.LinkFault{LossOut: lossSpikeProbability}, ClientLoss: lossSpikeProbability}},
+			fault: testbed.Fault{Link: transport.LinkFault{LossOut: lossSpikeProbability}, Network: testbed.NetworkFault{ClientLoss: lossSpikeProbability}}},
 	}
 }
 
@@ -40,7 +40,7 @@ func restartEachMember(ctx context.Context, i *injection) error {
 		if err := i.restoreMembers(ctx, []int{victim}, false); err != nil {
 			return err
 		}
-		if err := i.waitUntilCaughtUp(ctx); err != nil {
+		if err := i.waitUntilReady(ctx); err != nil {
 			return err
 		}
 	}

@@ -25,11 +25,43 @@ const injectionTimeout = 10 * time.Second
 
 // Fault is the complete fault state of one member. The zero value is healthy.
 type Fault struct {
-	Disk vfs.DiskFault       `json:"disk"`
-	Link transport.LinkFault `json:"link"`
-	// ClientLoss is the packet loss probability, each way, on the client link.
-	ClientLoss float64 `json:"-"`
+	Disk    vfs.DiskFault       `json:"disk"`
+	Link    transport.LinkFault `json:"link"`
+	Network NetworkFault        `json:"-"`
+	Process ProcessFault        `json:"-"`
 }
+
+// NetworkFault holds the link faults that need network namespaces.
+type NetworkFault struct {
+	// PeerDelayIn is the counterpart of Fault.Link.Delay for incoming packets.
+	PeerDelayIn time.Duration
+	// ClientDelayIn and ClientDelayOut are added to the packets from and to clients.
+	ClientDelayIn, ClientDelayOut time.Duration
+	// ClientLoss is the packet loss probability, each way, on the client link.
+	ClientLoss float64
+	// ClientBytesPerSecond caps the client link, each way.
+	ClientBytesPerSecond int64
+}
+
+// ProcessFault holds the faults that the kernel imposes on a running process.
+type ProcessFault struct {
+	// The process is stopped for the first PauseDuration of every PausePeriod. With no period there is one pause.
+	PauseDuration, PausePeriod time.Duration
+	// CPUQuota is a cgroup's limit, in CPUs.
+	CPUQuota float64
+	// DiskIOPS is a cgroup's limit on the reads per second, and likewise on the writes.
+	DiskIOPS int
+	// PageOutPeriod is the time between evictions of the executable's pages.
+	PageOutPeriod time.Duration
+}
+
+// NeedsBlockDevice reports whether the fault needs MachineConfig.UseBlockDevices.
+func (f ProcessFault) NeedsBlockDevice() bool { return f.DiskIOPS > 0 || f.PageOutPeriod > 0 }
+
+var errNeedsNamespaces = fmt.Errorf("the network fault needs network namespaces: %w", errors.ErrUnsupported)
+
+// ErrNeedsTestbed reports a fault that cannot be injected into a running cluster.
+var ErrNeedsTestbed = fmt.Errorf("the fault needs members that the benchmark started: %w", errors.ErrUnsupported)
 
 func (f Fault) hasLinkFault() bool { return !reflect.ValueOf(f.Link).IsZero() }
 
@@ -62,8 +94,10 @@ type HTTPInjector struct {
 // GetMechanism implements Injector.
 func (h HTTPInjector) GetMechanism(fault Fault) (string, error) {
 	switch {
-	case fault.ClientLoss > 0:
-		return "", fmt.Errorf("loss on client links needs network namespaces: %w", errors.ErrUnsupported)
+	case fault.Network != NetworkFault{}:
+		return "", errNeedsNamespaces
+	case fault.Process != ProcessFault{}:
+		return "", ErrNeedsTestbed
 	case fault.hasLinkFault():
 		return "in-process shaping", nil
 	}

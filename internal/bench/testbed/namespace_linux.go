@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -39,9 +40,9 @@ func CheckNamespaceSupport() error {
 	return namespace.Close()
 }
 
-// RunInPrivateNetwork runs this program again, with the same arguments, in a new
-// network namespace, so that the machine's own network is never changed.
-func RunInPrivateNetwork(ctx context.Context) error {
+// RunInPrivateNetwork runs this program again, with arguments, in new network and
+// mount namespaces, so that the machine's own network and mounts are never changed.
+func RunInPrivateNetwork(ctx context.Context, arguments []string, output, errorOutput io.Writer) error {
 	outer, err := os.Readlink(namespacePath)
 	if err != nil {
 		return err
@@ -50,10 +51,10 @@ func RunInPrivateNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "sh", append([]string{"-ec", `ip link set dev lo up; exec "$0" "$@"`, self}, os.Args[1:]...)...)
+	command := exec.CommandContext(ctx, "sh", append([]string{"-ec", `ip link set dev lo up; exec "$0" "$@"`, self}, arguments...)...)
 	command.Env = append(os.Environ(), outerNamespaceVariable+"="+outer)
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGTERM}
+	command.Stdout, command.Stderr = output, errorOutput
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGTERM}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	runtime.LockOSThread() // Pdeathsig refers to this thread.
 	defer runtime.UnlockOSThread()

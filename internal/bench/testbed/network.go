@@ -9,12 +9,10 @@ import (
 	"strconv"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"steadykv/internal/localcluster"
 )
 
-// link is one of the two networks. Each has a bridge in the benchmark's own
+// link is one of the three networks. Each has a bridge in the benchmark's own
 // namespace, with one veth pair per member. The member's end is named after the link.
 type link struct {
 	name   string
@@ -24,15 +22,11 @@ type link struct {
 var (
 	peerLink   = link{"peer", "10.212.1"}
 	clientLink = link{"client", "10.212.2"}
+	// monitoringLink has no faults.
+	monitoringLink = link{"monitor", "10.212.3"}
 )
 
-const (
-	maxNamespaceMembers = 250
-	// defaultGSOSegments is the kernel's default gso_max_segs.
-	defaultGSOSegments = 65535
-	// lossResolution is the modulus of the random number that decides a drop.
-	lossResolution = 10_000
-)
+const maxNamespaceMembers = 250
 
 func (l link) getAddress(memberIndex int) string {
 	return fmt.Sprintf("%s.%d", l.subnet, memberIndex+1)
@@ -43,25 +37,35 @@ func formatPortName(l link, memberIndex int) string { return fmt.Sprintf("%s%d",
 // network holds one namespace per member. The namespaces have no name, so the
 // kernel deletes them when the benchmark exits, however it exits.
 type network struct {
-	namespaces []*os.File
+	hosts []*host
+}
+
+// host is the network namespace of one member.
+type host struct {
+	namespace    *os.File
+	peer, client linkEnds
+}
+
+func formatMonitoringURL(memberIndex int) string {
+	return "http://" + monitoringLink.getAddress(memberIndex) + ":2381"
 }
 
 // runScript runs a shell script that stops at the first error, in the namespace
 // selected by commandPrefix.
-func runScript(commandPrefix []string, script string) error {
-	commandLine := append(slices.Clone(commandPrefix), "sh", "-ec", script)
+func runScript(commandPrefix []string, script string, arguments ...string) error {
+	commandLine := slices.Concat(commandPrefix, []string{"sh", "-ec", script, "sh"}, arguments)
 	if output, err := exec.Command(commandLine[0], commandLine[1:]...).CombinedOutput(); err != nil {
 		return fmt.Errorf("run %q: %w: %s", script, err, output)
 	}
 	return nil
 }
 
-func (n *network) getNamespacePath(memberIndex int) string {
-	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.namespaces[memberIndex].Fd())
-}
-
-func (n *network) getCommandPrefix(memberIndex int) []string {
-	return []string{"nsenter", "--net=" + n.getNamespacePath(memberIndex), "--"}
+// buildCommandPrefix returns nil for an empty namespacePath.
+func buildCommandPrefix(namespacePath string) []string {
+	if namespacePath == "" {
+		return nil
+	}
+	return []string{"nsenter", "--net=" + namespacePath, "--"}
 }
 
 // createNetwork moves members to namespaces of their own. After an error the
@@ -79,7 +83,9 @@ func createNetwork(members []*localcluster.Member) (*network, error) {
 		echo 1 > /proc/sys/net/ipv4/tcp_tw_reuse
 		ip link add name br-peer up type bridge
 		ip link add name br-client address 02:00:00:00:00:01 up type bridge
-		ip address add %s.254/24 dev br-client`, clientLink.subnet)); err != nil {
+		ip link add name br-monitor address 02:00:00:00:00:02 up type bridge
+		ip address add %s.254/24 dev br-client
+		ip address add %s.254/24 dev br-monitor`, clientLink.subnet, monitoringLink.subnet)); err != nil {
 		return nil, err
 	}
 	n := &network{}
@@ -88,24 +94,39 @@ func createNetwork(members []*localcluster.Member) (*network, error) {
 		if err != nil {
 			return n, fmt.Errorf("create network namespace: %w", err)
 		}
-		n.namespaces = append(n.namespaces, namespace)
-		for _, l := range []link{peerLink, clientLink} {
-			if err := n.attachMember(l, i); err != nil {
+		path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd())
+		n.hosts = append(n.hosts, &host{namespace, newLinkEnds(peerLink, i, path), newLinkEnds(clientLink, i, path)})
+		for _, l := range []link{peerLink, clientLink, monitoringLink} {
+			if err := attachMember(l, i, path); err != nil {
 				return n, err
 			}
 		}
-		member.CommandPrefix = n.getCommandPrefix(i)
-		member.ClientURL, member.PeerURL = "http://"+clientLink.getAddress(i)+":2379", "http://"+peerLink.getAddress(i)+":2380"
+		member.CommandPrefix = append(buildCommandPrefix(path), member.CommandPrefix...)
+		member.ClientURL, member.PeerURL = replaceHost(member.ClientURL, clientLink.getAddress(i)+":2379"), replaceHost(member.PeerURL, peerLink.getAddress(i)+":2380")
+		member.Arguments = append(member.Arguments, "--listen-metrics-urls="+formatMonitoringURL(i))
+	}
+	for _, member := range members {
+		member.InitialCluster = localcluster.FormatInitialCluster(members)
 	}
 	return n, nil
 }
 
-func (n *network) attachMember(l link, memberIndex int) error {
+func replaceHost(url, address string) string {
+	scheme, _, _ := strings.Cut(url, "://")
+	return scheme + "://" + address
+}
+
+func newLinkEnds(l link, memberIndex int, namespacePath string) linkEnds {
+	port := formatPortName(l, memberIndex)
+	return linkEnds{device{name: l.name, namespacePath: namespacePath, relayName: port + "out"}, device{name: port, relayName: port + "in"}}
+}
+
+func attachMember(l link, memberIndex int, namespacePath string) error {
 	if err := runScript(nil, fmt.Sprintf("ip link add name %s up master br-%s type veth peer name %[2]s netns %s",
-		formatPortName(l, memberIndex), l.name, n.getNamespacePath(memberIndex))); err != nil {
+		formatPortName(l, memberIndex), l.name, namespacePath)); err != nil {
 		return err
 	}
-	return runScript(n.getCommandPrefix(memberIndex), fmt.Sprintf(
+	return runScript(buildCommandPrefix(namespacePath), fmt.Sprintf(
 		"ip link set dev lo up; ip address add %s/24 dev %s; ip link set dev %[2]s up", l.getAddress(memberIndex), l.name))
 }
 
@@ -114,67 +135,16 @@ func (n *network) attachMember(l link, memberIndex int) error {
 func (n *network) close() error {
 	err := runScript(nil, `nft flush ruleset
 		for port in $(ip -brief link show type veth | cut -d@ -f1); do ip link delete dev $port; done
-		ip link delete dev br-peer; ip link delete dev br-client`)
-	for _, namespace := range n.namespaces {
-		err = errors.Join(err, namespace.Close())
+		ip link delete dev br-peer; ip link delete dev br-client; ip link delete dev br-monitor`)
+	for _, host := range n.hosts {
+		for _, device := range []device{host.peer.member, host.peer.port, host.client.member, host.client.port} {
+			if device.relay != nil {
+				err = errors.Join(err, device.relay.close())
+			}
+		}
+		err = errors.Join(err, host.namespace.Close())
 	}
 	return err
-}
-
-// setFault shapes both ends of the member's veth pairs. A packet is dropped at
-// the ingress of the receiving end, so its sender gets no local error.
-func (n *network) setFault(memberIndex int, fault Fault, memberIDs []uint64) error {
-	peers := fault.Link
-	inbound := buildDropRules("saddr", peers.LossIn, peers.BurstLength, peers.BlockedIn, memberIDs)
-	outbound := buildDropRules("daddr", peers.LossOut, peers.BurstLength, peers.BlockedOut, memberIDs)
-	client := buildDropRules("", fault.ClientLoss, 0, nil, nil)
-	hasPeerLoss, hasClientLoss := peers.LossIn+peers.LossOut > 0, fault.ClientLoss > 0
-	// Each nft call waits for the kernel, so a short fault needs them to run concurrently.
-	var group errgroup.Group
-	shapeDevice := func(commandPrefix []string, device, dropRules string, hasLoss bool, bytesPerSecond int64) {
-		group.Go(func() error {
-			return runScript(commandPrefix, buildDeviceScript(device, dropRules, hasLoss, bytesPerSecond))
-		})
-	}
-	shapeDevice(n.getCommandPrefix(memberIndex), peerLink.name, inbound, hasPeerLoss, peers.BytesPerSecond)
-	shapeDevice(n.getCommandPrefix(memberIndex), clientLink.name, client, hasClientLoss, 0)
-	shapeDevice(nil, formatPortName(peerLink, memberIndex), outbound, hasPeerLoss, peers.BytesPerSecond)
-	shapeDevice(nil, formatPortName(clientLink, memberIndex), client, hasClientLoss, 0)
-	return group.Wait()
-}
-
-// buildDropRules returns nftables rules for IP packets. ARP is never dropped.
-func buildDropRules(addressField string, loss, burstLength float64, blockedIDs, memberIDs []uint64) (rules string) {
-	for _, id := range blockedIDs {
-		if id == 0 {
-			return "meta protocol ip drop;"
-		}
-		rules += fmt.Sprintf("ip %s %s drop;", addressField, peerLink.getAddress(slices.Index(memberIDs, id)))
-	}
-	if loss > 0 && burstLength > 1 {
-		rules += fmt.Sprintf("meta protocol ip numgen inc mod %.0f < %.0f drop;", burstLength/loss, burstLength)
-	} else if loss > 0 {
-		rules += fmt.Sprintf("meta protocol ip numgen random mod %d < %.0f drop;", lossResolution, loss*lossResolution)
-	}
-	return rules
-}
-
-// buildDeviceScript replaces the ingress rules and the egress rate limit of
-// device. With hasLoss it also segments outgoing data, so that the other end
-// drops single packets and not 64 KiB aggregates.
-func buildDeviceScript(device, dropRules string, hasLoss bool, bytesPerSecond int64) string {
-	segmentCount, queue := defaultGSOSegments, "noqueue"
-	if hasLoss {
-		segmentCount = 1
-	}
-	if bytesPerSecond > 0 {
-		queue = fmt.Sprintf("tbf rate %dbps burst 256kb latency 50ms", bytesPerSecond) // For tc, "bps" is bytes per second.
-	}
-	ruleset := fmt.Sprintf("add table netdev t_%s; delete table netdev t_%[1]s;", device)
-	if dropRules != "" {
-		ruleset += fmt.Sprintf("table netdev t_%s { chain loss { type filter hook ingress device %[1]q priority 0; %s }; }", device, dropRules)
-	}
-	return fmt.Sprintf("ip link set dev %s gso_max_segs %d; nft '%s'; tc qdisc replace dev %[1]s root %[4]s\n", device, segmentCount, ruleset, queue)
 }
 
 // readPeerTraffic reads the bridge ports, which receive what their members send.

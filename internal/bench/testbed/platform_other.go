@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"steadykv/internal/vfs"
@@ -20,12 +21,15 @@ func IsInPrivateNetwork() bool { return false }
 func CheckNamespaceSupport() error { return errNeedsLinux }
 
 // RunInPrivateNetwork always fails without Linux.
-func RunInPrivateNetwork(context.Context) error { return errNeedsLinux }
+func RunInPrivateNetwork(context.Context, []string, io.Writer, io.Writer) error { return errNeedsLinux }
 
 // ExecWithSyncFilter always fails without Linux.
 func ExecWithSyncFilter(string, []string) error { return errNeedsLinux }
 
-func createNamespace() (*os.File, error) { return nil, errNeedsLinux }
+func createNamespace() (*os.File, error)       { return nil, errNeedsLinux }
+func createTAPDevice(string) (*os.File, error) { return nil, errNeedsLinux }
+func getDeviceNumber(string) (string, error)   { return "", errNeedsLinux }
+func reclaimFilePages(int, string) error       { return errNeedsLinux }
 
 type syncDelayer struct{ commandPrefix []string }
 

@@ -5,9 +5,11 @@
 //	disk                built-in delay layer         seccomp delay of sync calls
 //	loss, partition     nftables, or else built-in   nftables
 //	bandwidth           tbf, or else built-in        tbf
-//	link delay          built-in                     unsupported
+//	link delay          relay, or else built-in      relay on a TAP device
+//	pauses              SIGSTOP                      SIGSTOP
+//	CPU and IOPS limits cgroup                       cgroup
 //
-// nftables and tbf need network namespaces, and so root.
+// nftables, tbf and the relay need network namespaces. Those and cgroups need root.
 package testbed
 
 import (
@@ -24,7 +26,6 @@ import (
 
 	"steadykv/internal/localca"
 	"steadykv/internal/localcluster"
-	"steadykv/internal/transport"
 )
 
 const (
@@ -49,9 +50,7 @@ type Config struct {
 	DataRoot string
 	// LogDirectory, if set, retains the members' logs.
 	LogDirectory string
-	// UseNamespaces gives each member a network namespace. The process must have
-	// been started by RunInPrivateNetwork.
-	UseNamespaces bool
+	MachineConfig
 	// UseFaults prepares the members for SetFault.
 	UseFaults bool
 	// HasBaselineFsync adds the healthy fsync latency to every SetFault.
@@ -69,7 +68,7 @@ type Testbed struct {
 
 	config      Config
 	directories []string
-	network     *network       // nil without namespaces
+	machines    *Machines
 	syncDelays  []*syncDelayer // empty for steadykv
 	builtIn     HTTPInjector
 
@@ -114,10 +113,8 @@ func (t *Testbed) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if t.config.UseNamespaces {
-		if t.network, err = createNetwork(t.Cluster.Members); err != nil {
-			return err
-		}
+	if t.machines, err = NewMachines(t.Cluster.Members, t.config.MachineConfig); err != nil {
+		return err
 	}
 	if err := t.configureMembers(); err != nil {
 		return err
@@ -209,8 +206,8 @@ func (t *Testbed) Close() error {
 		delayer.close()
 	}
 	var err error
-	if t.network != nil {
-		err = t.network.close()
+	if t.machines != nil {
+		err = t.machines.Close()
 	}
 	for _, directory := range t.directories {
 		err = errors.Join(err, os.RemoveAll(directory))
@@ -218,25 +215,23 @@ func (t *Testbed) Close() error {
 	return err
 }
 
-// usesKernelShaping is false for a link delay, which would need netem.
-func (t *Testbed) usesKernelShaping(fault Fault) bool {
-	return t.network != nil && fault.Link.Delay == 0
+// GetMonitoringURLs returns Machines.GetMonitoringURL of each member.
+func (t *Testbed) GetMonitoringURLs() (urls []string) {
+	for _, member := range t.Cluster.Members {
+		urls = append(urls, t.machines.GetMonitoringURL(member))
+	}
+	return urls
 }
 
 // GetMechanism implements Injector.
 func (t *Testbed) GetMechanism(fault Fault) (string, error) {
-	isNetworkFault := fault.hasLinkFault() || fault.ClientLoss > 0
-	switch {
-	case t.usesKernelShaping(fault) && fault.Link.BytesPerSecond > 0:
-		return "tbf", nil
-	case t.usesKernelShaping(fault) && isNetworkFault:
-		return "nftables", nil
+	switch mechanism, err := t.machines.GetMechanism(t.Cluster.Members[0], fault); {
+	case mechanism != "" || err != nil:
+		return mechanism, err
 	case t.config.Server.IsSteadykv:
 		return t.builtIn.GetMechanism(fault)
-	case fault.Link.Delay > 0:
-		return "", fmt.Errorf("link delay is built into steadykv only: %w", errors.ErrUnsupported)
-	case isNetworkFault:
-		return "", fmt.Errorf("network faults need network namespaces: %w", errors.ErrUnsupported)
+	case fault.hasLinkFault():
+		return "", errNeedsNamespaces
 	}
 	return "seccomp", nil
 }
@@ -247,20 +242,15 @@ func (t *Testbed) SetFault(ctx context.Context, memberIndex int, fault Fault, me
 	if _, err := t.GetMechanism(fault); err != nil {
 		return err
 	}
-	if t.usesKernelShaping(fault) {
-		if err := t.network.setFault(memberIndex, fault, memberIDs); err != nil {
-			return err
+	member := t.Cluster.Members[memberIndex]
+	return t.machines.SetFault(member, fault, memberIDs, func(internal Fault) error {
+		if !t.config.Server.IsSteadykv {
+			t.syncDelays[memberIndex].setFault(internal.withBaseline(t.config.HasBaselineFsync).Disk)
+		} else if member.IsRunning() {
+			return t.builtIn.SetFault(ctx, memberIndex, internal, memberIDs)
 		}
-		fault.Link = transport.LinkFault{}
-	}
-	if !t.config.Server.IsSteadykv {
-		t.syncDelays[memberIndex].setFault(fault.withBaseline(t.config.HasBaselineFsync).Disk)
 		return nil
-	}
-	if !t.Cluster.Members[memberIndex].IsRunning() {
-		return nil
-	}
-	return t.builtIn.SetFault(ctx, memberIndex, fault, memberIDs)
+	})
 }
 
 // Kill sends SIGKILL to a member and waits for its exit.
@@ -315,7 +305,7 @@ type LinkTraffic struct {
 // namespaces.
 func (t *Testbed) GetPeerTraffic() []LinkTraffic {
 	traffic := make([]LinkTraffic, len(t.Cluster.Members))
-	if t.network != nil {
+	if t.config.UseNamespaces {
 		readPeerTraffic(traffic)
 	}
 	return traffic

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"steadykv/internal/localcluster"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -111,22 +112,29 @@ func TestMechanismSelection(t *testing.T) {
 	disk, loss := Fault{Disk: vfs.DiskFault{Hang: true}}, Fault{Link: transport.LinkFault{LossIn: 0.3}}
 	delay, bandwidth := Fault{Link: transport.LinkFault{Delay: time.Second}}, Fault{Link: transport.LinkFault{BytesPerSecond: 1}}
 	for _, c := range []struct {
-		isSteadykv bool
-		network    *network
-		fault      Fault
-		expected   string
+		isSteadykv    bool
+		useNamespaces bool
+		fault         Fault
+		expected      string
 	}{
-		{true, nil, disk, "delay layer"},
-		{false, &network{}, disk, "seccomp"},
-		{true, nil, loss, "in-process shaping"},
-		{true, &network{}, loss, "nftables"},
-		{false, &network{}, bandwidth, "tbf"},
-		{true, &network{}, delay, "in-process shaping"},
-		{false, &network{}, delay, ""},
-		{false, nil, loss, ""},
-		{true, nil, Fault{ClientLoss: 0.3}, ""},
+		{true, false, disk, "delay layer"},
+		{false, true, disk, "seccomp"},
+		{true, false, loss, "in-process shaping"},
+		{true, true, loss, "nftables"},
+		{false, true, bandwidth, "tbf"},
+		{true, false, delay, "in-process shaping"},
+		{true, true, delay, "packet relay"},
+		{false, true, delay, "packet relay"},
+		{false, false, delay, ""},
+		{false, false, loss, ""},
+		{true, false, Fault{Network: NetworkFault{ClientLoss: 0.3}}, ""},
+		{false, false, Fault{Process: ProcessFault{PauseDuration: time.Second}}, "signal"},
+		{true, true, Fault{Process: ProcessFault{DiskIOPS: 20}}, ""},
 	} {
-		testbed := Testbed{config: Config{Server: Server{IsSteadykv: c.isSteadykv}}, network: c.network}
+		testbed := Testbed{
+			Cluster: &localcluster.Cluster{Members: []*localcluster.Member{{}}}, config: Config{Server: Server{IsSteadykv: c.isSteadykv}},
+			machines: &Machines{config: MachineConfig{UseNamespaces: c.useNamespaces}},
+		}
 		if mechanism, err := testbed.GetMechanism(c.fault); mechanism != c.expected || errors.Is(err, errors.ErrUnsupported) != (c.expected == "") {
 			t.Errorf("mechanism=%q, err=%v for %+v", mechanism, err, c)
 		}

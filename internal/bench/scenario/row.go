@@ -1,0 +1,48 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+)
+
+// RowHeading names the fields of FormatRow.
+const RowHeading = "fault p99 worst-second failed lost-leases hung/moved-streams leader-changes+recovery handoff drain victim/healthy-drains spread steal"
+
+// RowPrefix starts a row among the progress lines.
+const RowPrefix = "ROW "
+
+// FormatRow returns the main figures of a run in about 70 characters. Times are in ms.
+func FormatRow(run Run) string {
+	name := run.Fault
+	if run.Role != "" {
+		name += ":" + string(run.Role)
+	}
+	name = strings.NewReplacer(":"+string(RoleLeader), ":L", string(RoleFollower), "F").Replace(name)
+	r, reaction := run.Result, run.Reaction
+	if r == nil {
+		message, _, _ := strings.Cut(run.Error, "\n")
+		return fmt.Sprintf("%s %s: %.100s", name, formatWriteP99(run), message)
+	}
+	row := fmt.Sprintf("%s %s %s %d %d %d/%d %d+%d %s %s %d/%d %s %.0f%%", name, r.Writes.P99, r.WorstSecondP99, r.CountFailedCalls(), r.LostLeases,
+		r.HungWatchStreams, r.WatchStreamRestarts+r.KeepAliveStreamRestarts, len(r.LeaderChanges), r.RecoveryLeaderChanges,
+		formatDelay(reaction.HandoffDelay), formatDelay(reaction.DrainDelay), reaction.VictimDrains, reaction.HealthyDrains, reaction.formatSpread(), 100*r.StealShare)
+	if repeated := run.RepeatedWrites; repeated != nil {
+		row += fmt.Sprintf(" repeated-p99=%s", repeated.P99)
+	}
+	if r.WrongAnswers > 0 {
+		row += fmt.Sprintf(" WRONG=%d", r.WrongAnswers)
+	}
+	return row
+}
+
+// FormatRows returns one FormatRow for each run, grouped by server.
+func FormatRows(runs []Run) string {
+	lines := []string{RowHeading}
+	for _, serverRuns := range groupByServer(runs) {
+		lines = append(lines, serverRuns[0].Server+":")
+		for _, run := range serverRuns {
+			lines = append(lines, FormatRow(run))
+		}
+	}
+	return strings.Join(lines, "\n") + "\n"
+}
