@@ -17,16 +17,10 @@ const (
 )
 
 const (
-	// roundTripPeriod is half the span over which the minimum round trip is kept.
-	roundTripPeriod = 100 * time.Millisecond
 	// diskPeriod is half the span over which the longest and the slow syncs are kept.
 	diskPeriod = 5 * time.Second
 	// syncMeanWeight is the inverse weight of a sample in the mean sync duration.
 	syncMeanWeight = 16
-	// cpuWaitPeriod is the time constant of the scheduling delay average, and
-	// maxCPUSample limits the weight of one pause in it.
-	cpuWaitPeriod = time.Second
-	maxCPUSample  = 250 * time.Millisecond
 )
 
 // lossCount is the number of probes lost out of those expected.
@@ -82,26 +76,21 @@ func (w *sequenceWindow) countLoss() (loss [windowCount]lossCount) {
 	return loss
 }
 
-// windowedMinimum is the smallest sample of the last one to two roundTripPeriods.
-// A minimum ignores the samples that scheduling delay inflated.
-type windowedMinimum struct {
-	hasSample         bool
-	periodStart       time.Duration
-	current, previous time.Duration
+// roundTripMeter keeps the last two samples of a link, and the lowest of all.
+type roundTripMeter struct {
+	hasSample               bool
+	current, previous, base time.Duration
 }
 
-func (w *windowedMinimum) add(now, sample time.Duration) {
-	switch {
-	case !w.hasSample:
-		*w = windowedMinimum{true, now, sample, sample}
-	case now-w.periodStart >= roundTripPeriod:
-		*w = windowedMinimum{true, now, sample, w.current}
-	default:
-		w.current = min(w.current, sample)
+func (r *roundTripMeter) add(sample time.Duration) {
+	if !r.hasSample {
+		r.current, r.base = sample, sample
 	}
+	*r = roundTripMeter{true, sample, r.current, min(r.base, sample)}
 }
 
-func (w *windowedMinimum) get() time.Duration { return min(w.current, w.previous) }
+// get ignores a single sample that scheduling delay inflated.
+func (r *roundTripMeter) get() time.Duration { return min(r.current, r.previous) }
 
 // Disk holds the measurements of a member's log disk.
 type Disk struct {
@@ -167,11 +156,4 @@ func (d *diskMeter) measure(now time.Duration) Disk {
 	}
 	disk.PeakSync = max(d.peaks[0], d.peaks[1], disk.PendingAge)
 	return disk
-}
-
-// updateCPUWait returns the moving average of the share of time by which ticks
-// were late, after a tick that came elapsed after the previous one.
-func updateCPUWait(average float64, elapsed, interval time.Duration) float64 {
-	sample := float64(max(elapsed-interval, 0)) / float64(elapsed)
-	return average + (sample-average)*float64(min(elapsed, maxCPUSample))/float64(cpuWaitPeriod)
 }

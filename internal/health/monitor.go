@@ -1,5 +1,5 @@
-// Package health detects gray failures of a member's disk, links and CPU, and
-// decides when a leader hands off.
+// Package health measures the members' disks and links, and detects disk faults,
+// packet loss and partitions. Package routing decides what follows from them.
 //
 // Members exchange probes that carry their own measurements, so each one holds
 // the matrix of the whole cluster. A member derives its own verdict from that
@@ -20,7 +20,6 @@ import (
 const (
 	DefaultProbeInterval = 10 * time.Millisecond
 	DefaultHealthyWindow = 10 * time.Second
-	DefaultHoldDown      = 10 * time.Second
 )
 
 // Config configures a Monitor. A zero duration selects its default.
@@ -31,8 +30,6 @@ type Config struct {
 	ProbeInterval time.Duration
 	// HealthyWindow is how long a condition must be absent before it clears.
 	HealthyWindow time.Duration
-	// HoldDown is the minimum time from a first handoff to the next one.
-	HoldDown time.Duration
 }
 
 // Member is one entry of the cluster's configuration.
@@ -61,7 +58,16 @@ type Report struct {
 	IsDiskFull         bool    `json:"is_disk_full"`
 	CatchUp            CatchUp `json:"catch_up"`
 	// IsCPUCongested means that goroutines have recently queued for a processor.
-	IsCPUCongested bool `json:"is_cpu_congested"`
+	IsCPUCongested bool         `json:"is_cpu_congested"`
+	Clients        ClientCounts `json:"clients"`
+}
+
+// ClientCounts counts a member's clients.
+type ClientCounts struct {
+	// IsKnown must be false while a peer may run release 0.2.0, which rejects a probe with the counts.
+	IsKnown         bool `json:"is_known"`
+	ConnectionCount int  `json:"connection_count"`
+	StreamCount     int  `json:"stream_count"`
 }
 
 // CatchUp is the progress of a state transfer.
@@ -82,7 +88,8 @@ type peer struct {
 	// member was added. sentAt is the peer's timestamp in that probe.
 	heardAt, sentAt   time.Duration
 	received          sequenceWindow
-	roundTrip         windowedMinimum
+	roundTrip         roundTripMeter
+	quorumRoundTrip   time.Duration
 	unacknowledgedAge time.Duration
 	row               row
 	// backgroundLoss is the part of background.loss on this peer's links.
@@ -99,17 +106,16 @@ type Monitor struct {
 	isLearner  bool
 	voterCount int
 
-	row        row
-	sequence   uint64
-	probedAt   time.Duration
-	termStart  time.Duration
-	disk       diskMeter
-	conditions [codeCount]conditionState
-	policy     policyState
-	// saturatedUntil ends the period in which slow links are attributed to the load.
-	saturatedUntil time.Duration
-	// catchUpUntil is catchUpPeriod after the last return of a silent peer.
-	catchUpUntil time.Duration
+	row         row
+	sequence    uint64
+	probedAt    time.Duration
+	disk        diskMeter
+	conditions  [codeCount]conditionState
+	lastHandoff HandoffRecord
+	// currentVerdict has the conditions that the last probe measured.
+	currentVerdict Verdict
+	// slowSince is the last time at which the Slowness had no code.
+	slowSince time.Duration
 
 	buffer  []byte
 	decoded probe
@@ -119,7 +125,6 @@ type Monitor struct {
 func New(config Config, now time.Duration) *Monitor {
 	config.ProbeInterval = cmp.Or(config.ProbeInterval, DefaultProbeInterval)
 	config.HealthyWindow = cmp.Or(config.HealthyWindow, DefaultHealthyWindow)
-	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
 	return &Monitor{config: config, voterCount: 1, probedAt: now}
 }
 
@@ -182,14 +187,11 @@ func (m *Monitor) ObserveLink(peerID uint64, unacknowledgedAge time.Duration) {
 	}
 }
 
-// Tick must be called at least once per ProbeInterval; a later call counts as
-// scheduling delay. When a probe is due, Tick updates the verdict and calls send
+// Tick must be called at least once per ProbeInterval.
+// When a probe is due, Tick updates the verdict and calls send
 // for each peer. The probe is at most MaxProbeBytes long and is valid only
 // during that call.
-func (m *Monitor) Tick(now time.Duration, report Report, send func(to uint64, probe []byte)) {
-	if report.Term != m.row.report.Term {
-		m.termStart = now
-	}
+func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send func(to uint64, probe []byte)) {
 	m.row.report = report
 	elapsed := now - m.probedAt
 	// The tolerance keeps a caller's jittery timer from skipping every other probe.
@@ -198,23 +200,23 @@ func (m *Monitor) Tick(now time.Duration, report Report, send func(to uint64, pr
 	}
 	m.disk.excludeDelay(now, m.probedAt+m.config.ProbeInterval)
 	m.probedAt = now
-	m.row.cpuWait = updateCPUWait(m.row.cpuWait, elapsed, m.config.ProbeInterval)
+	m.row.slowShare = slowness.Share
 	m.row.disk = m.disk.measure(now)
 	m.row.links = m.row.links[:0]
 	for _, p := range m.peers[:min(len(m.peers), maxProbeLinks)] {
 		m.row.links = append(m.row.links, m.measureLink(now, p))
 	}
-	m.updateVerdict(now)
+	m.updateVerdict(now, slowness)
 
 	m.sequence++
 	m.buffer = appendProbeBody(m.buffer[:0], &probe{
 		incarnation: m.config.Incarnation, sequence: m.sequence, sentAt: now,
-		handoff: m.policy.last.shift(now), row: m.row,
+		handoff: m.lastHandoff.shift(now), row: m.row,
 	})
 	bodyLength := len(m.buffer)
 	for _, p := range m.peers {
 		m.updateRelay(now, p)
-		m.buffer = appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt)
+		m.buffer = appendClientCounts(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), report.Clients)
 		send(p.ID, m.buffer)
 	}
 }
@@ -256,23 +258,23 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 	if err := decodeProbe(data, decoded); err != nil {
 		return fmt.Errorf("probe from member %x: %w", from, err)
 	}
-	if p.hasProbe && !m.isHeard(now, p) {
-		m.catchUpUntil = now + catchUpPeriod
+	if p.incarnation != decoded.incarnation {
+		p.roundTrip = roundTripMeter{}
 	}
 	// An outage is reported as silence while it lasts, and not as loss afterwards.
 	if !m.isHeard(now, p) || p.incarnation != decoded.incarnation {
-		p.received, p.roundTrip = sequenceWindow{}, windowedMinimum{}
+		p.received = sequenceWindow{}
 	}
 	if !p.received.add(decoded.sequence) {
 		return nil
 	}
 	p.hasProbe, p.incarnation, p.heardAt, p.sentAt = true, decoded.incarnation, now, decoded.sentAt
 	if decoded.echoIncarnation == m.config.Incarnation {
-		p.roundTrip.add(now, max(now-decoded.echoTime, 0))
+		p.roundTrip.add(max(now-decoded.echoTime, 0))
 	}
 	p.row, decoded.row = decoded.row, p.row
-	if decoded.handoff.term > m.policy.last.term {
-		m.policy.last = decoded.handoff.shift(now)
+	if decoded.handoff.Term > m.lastHandoff.Term {
+		m.lastHandoff = decoded.handoff.shift(now)
 	}
 	return nil
 }

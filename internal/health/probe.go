@@ -19,7 +19,7 @@ import (
 //	          complete history, requests drain, disk full, CPU congested)
 //	catch-up  byte phase, uv transferred bytes, uv remaining bytes, uv bytes/s
 //	disk      time pending age, time peak, time mean
-//	cpu       share
+//	slowness  share (in release 0.2.0, of timer lateness only)
 //	verdict   byte code, uv conditions, time duration, u64 value, u64 threshold
 //	          (both IEEE 754)
 //	links     uv count, then for each: u64 peer, boolean silent, (uv lost,
@@ -27,6 +27,8 @@ import (
 //	          time unacknowledged age
 //	echo      u64 receiver's incarnation, v receiver's last send time plus the
 //	          time since it arrived, in nanoseconds
+//	clients   from cluster version 2: uv connections, uv watch streams, then
+//	          any later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round.
 const probeVersion = 1
@@ -54,11 +56,11 @@ type link struct {
 
 // row is one member's part of the matrix.
 type row struct {
-	report  Report
-	disk    Disk
-	cpuWait float64
-	verdict Verdict
-	links   []link
+	report    Report
+	disk      Disk
+	slowShare float64
+	verdict   Verdict
+	links     []link
 }
 
 // findLink returns the link to peerID, or nil if the row has none.
@@ -74,7 +76,7 @@ func (r *row) findLink(peerID uint64) *link {
 type probe struct {
 	incarnation, sequence uint64
 	sentAt                time.Duration
-	handoff               handoffRecord
+	handoff               HandoffRecord
 	row                   row
 	echoIncarnation       uint64
 	echoTime              time.Duration
@@ -113,13 +115,13 @@ func appendProbeBody(data []byte, p *probe) []byte {
 	data = binary.LittleEndian.AppendUint64(append(data, probeVersion), p.incarnation)
 	data = binary.AppendUvarint(data, p.sequence)
 	data = binary.AppendVarint(data, int64(p.sentAt))
-	data = append(binary.AppendUvarint(data, p.handoff.term), p.handoff.repeatCount, byte(p.handoff.faultKinds))
-	data = appendDuration(data, p.handoff.time)
+	data = append(binary.AppendUvarint(data, p.handoff.Term), p.handoff.RepeatCount, p.handoff.FaultKinds)
+	data = appendDuration(data, p.handoff.Time)
 	data = appendReport(data, &p.row.report)
 	data = appendDuration(data, p.row.disk.PendingAge)
 	data = appendDuration(data, p.row.disk.PeakSync)
 	data = appendDuration(data, p.row.disk.MeanSync)
-	data = appendShare(data, p.row.cpuWait)
+	data = appendShare(data, p.row.slowShare)
 
 	verdict := &p.row.verdict
 	data = binary.AppendUvarint(append(data, byte(verdict.Code)), uint64(verdict.conditions))
@@ -141,6 +143,13 @@ func appendProbeBody(data []byte, p *probe) []byte {
 
 func appendProbeEcho(data []byte, incarnation uint64, echoTime time.Duration) []byte {
 	return binary.AppendVarint(binary.LittleEndian.AppendUint64(data, incarnation), int64(echoTime))
+}
+
+func appendClientCounts(data []byte, counts ClientCounts) []byte {
+	if !counts.IsKnown {
+		return data
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(counts.ConnectionCount)), uint64(counts.StreamCount))
 }
 
 func appendReport(data []byte, report *Report) []byte {
@@ -176,10 +185,10 @@ func decodeProbe(data []byte, p *probe) error {
 		reader.Fail("unsupported probe version")
 	}
 	p.incarnation, p.sequence, p.sentAt = reader.Uint64(), reader.Uvarint(), time.Duration(reader.Varint())
-	p.handoff = handoffRecord{reader.Uvarint(), reader.Byte(), faultKinds(reader.Byte()), readDuration(reader)}
+	p.handoff = HandoffRecord{reader.Uvarint(), reader.Byte(), reader.Byte(), readDuration(reader)}
 	p.row.report = readReport(reader)
 	p.row.disk = Disk{readDuration(reader), readDuration(reader), readDuration(reader)}
-	p.row.cpuWait = readShare(reader)
+	p.row.slowShare = readShare(reader)
 	p.row.verdict = Verdict{
 		Code:       Code(readBounded(reader, uint64(codeCount-1))),
 		conditions: uint32(readBounded(reader, 1<<codeCount-1)),
@@ -200,5 +209,8 @@ func decodeProbe(data []byte, p *probe) error {
 		p.row.links = append(p.row.links, l)
 	}
 	p.echoIncarnation, p.echoTime = reader.Uint64(), time.Duration(reader.Varint())
-	return reader.Finish()
+	if reader.Remaining() > 0 {
+		p.row.report.Clients = ClientCounts{true, int(readBounded(reader, math.MaxInt32)), int(readBounded(reader, math.MaxInt32))}
+	}
+	return reader.Err()
 }

@@ -12,8 +12,10 @@ type MemberStatus struct {
 	Report  Report        `json:"report"`
 	Verdict Verdict       `json:"verdict"`
 	Disk    Disk          `json:"disk"`
-	// CPUWait is the recent share of time by which the member's ticks were late.
-	CPUWait float64 `json:"cpu_wait"`
+	// SlowShare is the recent share of time in which the member delayed requests.
+	SlowShare float64 `json:"slow_share"`
+	// QuorumRoundTrip is a peer's round trip to its nearest quorum.
+	QuorumRoundTrip time.Duration `json:"-"`
 	// Links is filled only by ListMembers.
 	Links []LinkStatus `json:"links"`
 }
@@ -29,12 +31,12 @@ type LinkStatus struct {
 }
 
 func (r *row) getStatus(member Member) MemberStatus {
-	return MemberStatus{Member: member, IsHeard: true, Report: r.report, Verdict: r.verdict, Disk: r.disk, CPUWait: r.cpuWait}
+	return MemberStatus{Member: member, IsHeard: true, Report: r.report, Verdict: r.verdict, Disk: r.disk, SlowShare: r.slowShare}
 }
 
 func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
 	status := p.row.getStatus(p.Member)
-	status.Silence = now - p.heardAt
+	status.Silence, status.QuorumRoundTrip = now-p.heardAt, p.quorumRoundTrip
 	if !m.isHeard(now, p) {
 		silence, timeout := status.Silence, m.getSilenceTimeout()
 		status.IsHeard = false
@@ -53,6 +55,18 @@ func (m *Monitor) GetPeer(now time.Duration, id uint64) (MemberStatus, bool) {
 	return m.getPeerStatus(now, p), true
 }
 
+// GetSelf returns the status of the local member as of the last Tick, without its links.
+func (m *Monitor) GetSelf() MemberStatus { return m.row.getStatus(Member{m.config.ID, m.isLearner}) }
+
+// ListPeers returns the result of GetPeer for each peer. It overwrites buffer.
+func (m *Monitor) ListPeers(now time.Duration, buffer []MemberStatus) []MemberStatus {
+	peers := buffer[:0]
+	for _, p := range m.peers {
+		peers = append(peers, m.getPeerStatus(now, p))
+	}
+	return peers
+}
+
 // ListMembers returns a copy of the matrix: the local member, then its peers.
 func (m *Monitor) ListMembers(now time.Duration) []MemberStatus {
 	members := make([]MemberStatus, 0, len(m.peers)+1)
@@ -62,7 +76,7 @@ func (m *Monitor) ListMembers(now time.Duration) []MemberStatus {
 		}
 		members = append(members, status)
 	}
-	appendMember(m.row.getStatus(Member{m.config.ID, m.isLearner}), m.row.links)
+	appendMember(m.GetSelf(), m.row.links)
 	for _, p := range m.peers {
 		appendMember(m.getPeerStatus(now, p), p.row.links)
 	}

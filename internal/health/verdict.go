@@ -6,7 +6,8 @@ import (
 )
 
 // Code names a condition. Its number is part of the probe format and its name is
-// part of logs and status, so neither may change. A lower code takes precedence.
+// part of logs and status, so neither may change. A lower code takes precedence,
+// except that those of a Slowness come last.
 type Code uint8
 
 // The conditions; docs/health.md lists their thresholds.
@@ -19,14 +20,14 @@ const (
 	CodeDiskHung            // a sync has run for several seconds
 	CodeDiskStalled         // a sync has run far longer than the peers' syncs
 	CodeDiskSlow            // syncs are repeatedly slow
-	CodeCPUStarved          // the member's ticks are late
+	CodeCPUStarved          // slow time, mostly from late timers
 	CodeSendLoss            // packets from the member are lost
 	CodeReceiveLoss         // packets to the member are lost
-	CodeLinkDelay           // the round trip to most peers is long
-	CodeSendBacklog         // messages from the member stay unacknowledged
-	CodeReceiveBacklog      // messages to the member stay unacknowledged
+	CodeLinkDelay           // slow time, mostly from long round trips
+	CodeSendBacklog         // slow time, mostly from unacknowledged messages
+	CodeReceiveBacklog      // only from release 0.2.0
 	CodeBufferFilling       // only as a handoff reason: unsynced entries accumulate
-	CodeSendDelay           // the member's probes are overdue at most peers, whose own arrive
+	CodeSendDelay           // only from release 0.2.0
 	codeCount
 )
 
@@ -43,9 +44,6 @@ const (
 // member acts on old probes until it has read the new ones.
 const confirmationProbes = 10
 
-// sendDelayProbes can be lower, because that rule uses only new probes.
-const sendDelayProbes = 4
-
 var codeDetails = [codeCount]struct {
 	name, quantity string
 	unit           unit
@@ -60,14 +58,14 @@ var codeDetails = [codeCount]struct {
 	CodeDiskHung:       {"disk_hung", "pending", unitSeconds, 1},
 	CodeDiskStalled:    {"disk_stalled", "pending", unitSeconds, 1},
 	CodeDiskSlow:       {"disk_slow", "peak_sync", unitSeconds, 1},
-	CodeCPUStarved:     {"cpu_starved", "cpu_wait", unitShare, confirmationProbes},
+	CodeCPUStarved:     {"cpu_starved", "slow_time", unitSeconds, 1},
 	CodeSendLoss:       {"send_loss", "loss", unitShare, 1},
 	CodeReceiveLoss:    {"receive_loss", "loss", unitShare, 1},
-	CodeLinkDelay:      {"link_delay", "round_trip", unitSeconds, confirmationProbes},
-	CodeSendBacklog:    {"send_backlog", "unacknowledged", unitSeconds, confirmationProbes},
-	CodeReceiveBacklog: {"receive_backlog", "unacknowledged", unitSeconds, confirmationProbes},
+	CodeLinkDelay:      {"link_delay", "slow_time", unitSeconds, 1},
+	CodeSendBacklog:    {"send_backlog", "slow_time", unitSeconds, 1},
+	CodeReceiveBacklog: {"receive_backlog", "unacknowledged", unitSeconds, 1},
 	CodeBufferFilling:  {"buffer_filling", "fill", unitShare, 1},
-	CodeSendDelay:      {"send_delay", "overdue", unitSeconds, sendDelayProbes},
+	CodeSendDelay:      {"send_delay", "overdue", unitSeconds, 1},
 }
 
 // String returns the stable name of c.
@@ -98,6 +96,32 @@ type Verdict struct {
 	Threshold float64 `json:"threshold"`
 
 	conditions uint32 // bit c is set if the condition with Code c is active
+}
+
+// Slowness is what package routing concludes from a member's slow time.
+type Slowness struct {
+	// Code is CodeHealthy unless Time exceeds Threshold.
+	Code            Code
+	Time, Threshold time.Duration
+	// Share is MemberStatus.SlowShare.
+	Share float64
+}
+
+// AddSlowness returns v with the condition of slowness.
+func (v Verdict) AddSlowness(slowness Slowness) Verdict {
+	return v.addCondition(slowness.Code, 0, compareDurations(slowness.Time, slowness.Threshold))
+}
+
+// addCondition makes code the one that is shown if v is healthy.
+func (v Verdict) addCondition(code Code, duration time.Duration, last measurement) Verdict {
+	if code == CodeHealthy {
+		return v
+	}
+	if v.IsHealthy() {
+		v = Verdict{code, duration, last.value, last.threshold, 0}
+	}
+	v.conditions |= 1 << code
+	return v
 }
 
 // IsHealthy reports whether no condition is active.
@@ -178,29 +202,33 @@ func (c *conditionState) update(now time.Duration, current measurement, required
 	}
 }
 
-func (m *Monitor) updateVerdict(now time.Duration) {
+func (m *Monitor) updateVerdict(now time.Duration, slowness Slowness) {
 	measurements := m.evaluateRules(now)
-	verdict := Verdict{}
-	for code := codeCount - 1; code > CodeHealthy; code-- {
+	var verdict, current Verdict
+	for code := CodeHealthy + 1; code < codeCount; code++ {
 		healthyWindow := m.config.HealthyWindow
 		if code == CodeIsolated || code == CodeSendBlocked {
 			// These also hold while the peers are down or starting, which says
 			// nothing about this member's future.
 			healthyWindow = m.getSilenceTimeout()
 		}
-		requiredCount := codeDetails[code].requiredCount
-		if code == CodeLinkDelay {
-			// If every link is slow, the peers' reports of that are delayed as well.
-			requiredCount += int(measurements[code].value / m.config.ProbeInterval.Seconds())
-		}
 		condition := &m.conditions[code]
-		condition.update(now, measurements[code], requiredCount, healthyWindow)
+		condition.update(now, measurements[code], codeDetails[code].requiredCount, healthyWindow)
 		if condition.isActive {
-			verdict = Verdict{code, now - condition.startedAt, condition.last.value, condition.last.threshold, verdict.conditions | 1<<code}
+			verdict = verdict.addCondition(code, now-condition.startedAt, condition.last)
+			if condition.exceededAt == now {
+				current = current.addCondition(code, now-condition.startedAt, condition.last)
+			}
 		}
 	}
-	m.row.verdict = verdict
+	if slowness.Code == CodeHealthy {
+		m.slowSince = now
+	}
+	m.row.verdict, m.currentVerdict = verdict.addCondition(slowness.Code, now-m.slowSince, compareDurations(slowness.Time, slowness.Threshold)), current
 }
 
 // GetVerdict returns the verdict on the local member as of the last Tick.
 func (m *Monitor) GetVerdict() Verdict { return m.row.verdict }
+
+// GetCurrentVerdict is GetVerdict without the Slowness, and without conditions that only wait for their healthy window.
+func (m *Monitor) GetCurrentVerdict() Verdict { return m.currentVerdict }

@@ -124,6 +124,7 @@ func (n *node) closeStorage() error {
 func (n *node) runConsensus(ctx context.Context) error {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
+	tickerStart := n.getTime()
 	batchTimer := time.NewTimer(0)
 	defer batchTimer.Stop()
 	var timerDeadline time.Duration
@@ -134,18 +135,23 @@ func (n *node) runConsensus(ctx context.Context) error {
 			timerDeadline = deadline
 			batchTimer.Reset(deadline - n.getTime())
 		}
+		waitStart, isTick := n.getTime(), false
 		select {
 		case <-batchTimer.C:
 			timerDeadline = 0
 		case <-n.replica.StepNeeded():
 		case <-ticker.C:
-			if ctx.Err() != nil {
+			if isTick = true; ctx.Err() != nil {
 				return nil
 			}
-			// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
-			if n.isCPUCongested.Load() {
-				n.transport.ReceivePending()
-			}
+		}
+		// A tick that became due during Step is late because of the load, and does not count.
+		if lateness := n.getTime() - waitStart - replica.TickInterval + (waitStart-tickerStart)%replica.TickInterval; lateness > 0 {
+			n.replica.ReportLateness(lateness)
+		}
+		// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
+		if isTick && n.isCPUCongested.Load() {
+			n.transport.ReceivePending()
 		}
 	}
 }

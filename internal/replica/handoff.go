@@ -1,29 +1,16 @@
 package replica
 
-import (
-	"steadykv/internal/health"
-)
-
-// updateHealth exchanges probes and hands off leadership when the verdict says so.
+// updateHealth exchanges probes, and hands off leadership if the policy has decided so.
 func (r *Replica) updateHealth() {
-	r.monitor.Tick(r.now, health.Report{
-		Term: r.status.Term, LeaderID: r.status.Leader, Revision: r.config.Machine.Store().Revision(),
-		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex, BufferFill: r.getBufferFill(),
-		Mode: uint8(r.serving.mode), IsServing: r.serving.mode <= ModeDeflectCalls && !r.environment.IsStopping,
-		IsPromoted: r.status.IsPromoted, HasCompleteHistory: r.environment.HasCompleteHistory,
-		RequestsDrain: r.environment.RequestsDrain, IsDiskFull: r.environment.IsDiskFull, CatchUp: r.environment.CatchUp,
-		IsCPUCongested: r.environment.IsCPUCongested,
-	}, r.sendProbe)
+	r.monitor.Tick(r.now, r.buildReport(), r.serving.output.Slowness, r.sendProbe)
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
 	if r.environment.IsStopping {
 		r.core.AnnounceStop()
 	}
 	leader, _ := r.monitor.GetPeer(r.now, r.status.Leader)
 	r.core.SetLeaderCongested(leader.Report.IsCPUCongested || r.isLeader() && r.environment.IsCPUCongested)
-	if !r.isLeader() || r.status.IsHandingOff {
-		return
-	}
-	if handoff, ok := r.monitor.DecideHandoff(r.now, r.status.IsDiskBehindQuorum); ok {
+	if handoff := r.serving.output.Handoff; len(handoff.Successors) > 0 {
+		r.monitor.SetLastHandoff(handoff.Record)
 		r.startHandoff(handoff.Successors, handoff.Reason.String())
 	}
 }
@@ -35,7 +22,7 @@ func (r *Replica) HandOff(successor uint64, reason string) bool {
 	defer r.mutex.Unlock()
 	successors := []uint64{successor}
 	if successor == 0 {
-		successors = r.monitor.RankSuccessors(r.now)
+		successors = r.monitor.RankSuccessors(r.now, nil)
 	}
 	r.inbox.wake.notify()
 	return r.isLeader() && len(successors) > 0 && (r.status.IsHandingOff || r.startHandoff(successors, reason))

@@ -20,7 +20,7 @@ const maxBackfillLag = 100 * time.Millisecond
 func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.serving.mode != ModeServe || r.serving.lag > maxBackfillLag
+	return r.serving.mode != ModeServe || r.serving.signals.Lag > maxBackfillLag
 }
 
 // listHistoryHolders returns the members that report complete history, this one included.

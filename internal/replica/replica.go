@@ -71,6 +71,8 @@ type Config struct {
 	Raft raft.Config
 	// Health.ID and Health.Incarnation are taken from Raft.
 	Health health.Config
+	// Routing.ElectionTimeout is taken from Raft.
+	Routing routing.Config
 	// Name and ClientURLs are published in the configuration.
 	Name           string
 	ClientURLs     []string
@@ -144,6 +146,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	config.Raft.ElectionTimeout = cmp.Or(config.Raft.ElectionTimeout, defaultElectionTimeout)
 	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
 	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
+	config.Routing.ElectionTimeout = config.Raft.ElectionTimeout
 	r := &Replica{
 		config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
 		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
@@ -152,16 +155,16 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.applier.progress = appliedProgress{index: restored.Applied.Index, term: restored.Applied.Term}
 	r.applier.absorbed = r.applier.progress
 	r.proposals.nextSequence, r.proposals.inbox = 1, &r.inbox
-	r.serving.mode = ModeRedirect
+	r.serving.mode, r.serving.policy = ModeRedirect, routing.NewPolicy(config.Routing, now)
 	// A reply to a query of an earlier incarnation must match no query of this one.
 	r.queries.nextID = config.Raft.Random.Uint64()
 	r.leaseClock = newLeaseClock()
 	r.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.mode.Store(&modeState{mode: ModeRedirect, changed: make(chan struct{})})
-	r.published.decision.Store(&publishedDecision{changed: make(chan struct{})})
+	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
 	r.refreshStatus()
-	r.updateMode()
+	r.updateRouting()
 	return r
 }
 
@@ -196,7 +199,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	r.refreshStatus()
 	if isTick {
 		r.updateLinks()
-		r.updateMode()
+		r.updateRouting()
 		r.proposals.decayRecentBytes()
 		r.expireRequests()
 		r.publishIdentity()
@@ -231,9 +234,7 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	if gap > r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
 		r.keeper.Extend(r.leaseClock.Now())
 	}
-	if gap >= deflectAllLag {
-		r.serving.lagModeUntil[ModeDeflectCalls] = max(r.serving.lagModeUntil[ModeDeflectCalls], r.runningTime+pauseRecoveryDelay)
-	}
+	r.serving.pause = max(r.serving.pause, gap-TickInterval)
 	return gap
 }
 
@@ -300,6 +301,9 @@ func (r *Replica) executeOutput() {
 	if r.isLeader() {
 		r.leadership.unappliedLeases.addEntries(output.Committed)
 	}
+	for _, entry := range output.Committed {
+		r.serving.signals.CommittedBytes += uint64(len(entry.Data))
+	}
 	r.applier.enqueue(output.Committed)
 }
 
@@ -310,7 +314,6 @@ func (r *Replica) Stop(err error) {
 	r.stopError = err
 	r.inbox.close()
 	r.drainRequests()
-	r.setMode(ModeRedirect, "stopped")
 	r.publishDecision(routing.Decision{Mode: routing.ModeUnavailable, Cause: "stopped", MayRedirect: true, HasNoState: true})
 	r.redirectQueries()
 	r.proposals.failUnsent(func(*batch) bool { return true }, ErrRedirect)

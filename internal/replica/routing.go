@@ -1,46 +1,28 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"steadykv/internal/health"
 	"steadykv/internal/routing"
+	"steadykv/internal/version"
 )
 
-// DescribeCluster returns the input of routing.ComputeBudget as of the last Step.
-func (r *Replica) DescribeCluster() routing.Cluster {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.describeCluster()
-}
-
-func (r *Replica) describeCluster() routing.Cluster {
-	s := &r.serving
-	cluster := routing.Cluster{
-		ID: r.id,
-		HasSymptom: s.mode == ModeRedirect || r.runningTime < s.lagModeUntil[ModeDeflectCalls] ||
-			r.links.isCommitPathStalled || r.monitor.HasLinkFaultSince(r.now-recoveryDelay),
-		IsFurthestBehind: s.lag >= deflectCallsLag,
-		HasNoState:       r.importState.isActive || r.status.IsRemoved,
-	}
-	silentVoterCount := 0
-	for _, member := range r.peers.Members {
-		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok {
-			isAbsent := !peer.IsHeard || !peer.Report.IsPromoted
-			cluster.Peers = append(cluster.Peers, routing.Peer{
-				ID: peer.ID, IsAbsent: isAbsent, IsServing: peer.Report.IsServing,
-				HasLinkFault: peer.Verdict.HasLinkFault(), RequestsDrain: peer.Report.RequestsDrain, RedirectsCalls: Mode(peer.Report.Mode) != ModeServe,
-			})
-			if !isAbsent && peer.Report.AppliedIndex <= r.applier.absorbed.index {
-				cluster.IsFurthestBehind = false
-			}
-			if !peer.IsHeard && !peer.IsLearner {
-				silentVoterCount++
-			}
-		}
-	}
-	cluster.IsCutOff = s.mode == ModeForward || 2*silentVoterCount >= r.peers.CountVoters() || r.monitor.GetVerdict().Has(health.CodeSendBlocked)
-	return cluster
+// serving holds the routing policy, its input and its last output.
+type serving struct {
+	policy  *routing.Policy
+	signals routing.Signals
+	output  routing.Output
+	// mode and reason are those of the published decision.
+	mode     routing.Mode
+	reason   string
+	lagMeter lagMeter
+	// leaderContactAt and quorumProbedAt are running times.
+	leaderContactAt, quorumProbedAt time.Duration
+	// pause and lateness become those of the next routing.Signals.
+	pause    time.Duration
+	lateness atomic.Int64
 }
 
 type publishedDecision struct {
@@ -54,24 +36,87 @@ func (r *Replica) GetDecision() (routing.Decision, <-chan struct{}) {
 	return current.decision, current.changed
 }
 
-func (r *Replica) updateDecision() {
-	s, cluster, clients := &r.serving, r.describeCluster(), r.environment.Clients
-	if s.mode != ModeRedirect {
-		s.availableAt = r.now
+// ReportLateness reports that the caller of Step was woken lateness after its timer was due.
+func (r *Replica) ReportLateness(lateness time.Duration) { r.serving.lateness.Add(int64(lateness)) }
+
+// DescribeCluster returns the input of routing.ComputeBudget as of the last Step.
+func (r *Replica) DescribeCluster() routing.Cluster {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.serving.policy.DescribeCluster(&r.serving.signals)
+}
+
+func (r *Replica) updateRouting() {
+	r.collectSignals()
+	r.serving.output = r.serving.policy.Update(&r.serving.signals)
+	r.publishDecision(r.serving.output.Decision)
+}
+
+func (r *Replica) collectSignals() {
+	s := &r.serving.signals
+	s.Now, s.Pause, s.Lateness, r.serving.pause = r.now, r.serving.pause, time.Duration(r.serving.lateness.Swap(0)), 0
+	s.Delays, s.CurrentVerdict, s.LastHandoff = r.monitor.MeasureDelays(r.now), r.monitor.GetCurrentVerdict(), r.monitor.GetLastHandoff()
+	s.Self, s.Peers, s.Clients = r.monitor.GetSelf(), r.monitor.ListPeers(r.now, s.Peers), r.environment.Clients
+	s.Self.Report = r.buildReport()
+
+	quorum, heardCount := r.peers.CountVoters()/2+1, 0
+	if r.peers.IsVoter(r.id) {
+		heardCount++
 	}
-	budget := routing.ComputeBudget(cluster, routing.Load{
-		ConnectionCount: clients.ConnectionCount, IsCPUCongested: r.environment.IsCPUCongested, UnavailableDuration: r.now - s.availableAt,
-		IsSurging: s.surges.Update(time.Unix(0, int64(r.now)), clients.Arrivals, cluster.HasSymptom),
-	})
-	decision := routing.Decision{Mode: s.mode, Cause: s.reason, MayRedirect: budget.MayRedirect, HasNoState: cluster.HasNoState, MustPaceArrivals: budget.MustPaceArrivals}
-	if budget.MayMoveStreams {
-		decision.MoveRate = budget.MoveRate
+	recentCount := heardCount
+	for i := range s.Peers {
+		if peer := &s.Peers[i]; peer.IsHeard && !peer.IsLearner {
+			if heardCount++; peer.Silence-s.Pause < 2*TickInterval {
+				recentCount++
+			}
+		}
 	}
-	r.publishDecision(decision)
+	if recentCount >= quorum {
+		r.serving.quorumProbedAt = r.runningTime
+	}
+	s.HasQuorum, s.QuorumSilence, s.LeaderSilence = heardCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
+	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
+	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
+		s.LeaderUnacknowledgedAge = r.getUnacknowledgedAge(r.status.Leader)
+	}
+	s.IsCommitPathStalled, s.IsImporting = r.links.isCommitPathStalled, r.importState.isActive
+	s.IsRemoved, s.IsDiskBehindQuorum = r.status.IsRemoved, r.status.IsDiskBehindQuorum
+	if s.Successors = s.Successors[:0]; r.isLeader() && !r.status.IsHandingOff {
+		s.Successors = r.monitor.RankSuccessors(r.now, s.Successors)
+	}
+}
+
+func (r *Replica) buildReport() health.Report {
+	environment := &r.environment
+	return health.Report{
+		Term: r.status.Term, LeaderID: r.status.Leader, Revision: r.config.Machine.Store().Revision(),
+		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex,
+		BufferFill: min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1),
+		Mode:       uint8(r.serving.mode), IsServing: r.serving.mode <= routing.ModeRedirectCalls && !environment.IsStopping,
+		IsPromoted: r.status.IsPromoted, HasCompleteHistory: environment.HasCompleteHistory,
+		RequestsDrain: environment.RequestsDrain || r.serving.output.RequestsDrain,
+		IsDiskFull:    environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
+		Clients: health.ClientCounts{
+			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
+			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
+		},
+	}
 }
 
 func (r *Replica) publishDecision(decision routing.Decision) {
-	if r.published.decision.Load().decision != decision {
-		close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
+	s, previous := &r.serving, r.published.decision.Load().decision
+	if decision == previous {
+		return
 	}
+	s.mode, s.reason = decision.Mode, decision.Cause
+	if decision.Mode != previous.Mode || decision.IsDrained != previous.IsDrained {
+		r.logger.Info("serving mode changed", "mode", decision.Mode.String(), "drained", decision.IsDrained, "reason", decision.Cause,
+			"lag", s.signals.Lag, "slow_time", s.output.Slowness.Time)
+		close(r.published.mode.Swap(&modeState{decision.Mode, make(chan struct{})}).changed)
+	}
+	close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
+}
+
+func (r *Replica) isQuorumSilent() bool {
+	return r.serving.signals.QuorumSilence > routing.MaxQuorumSilence
 }

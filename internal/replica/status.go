@@ -76,7 +76,7 @@ func (r *Replica) GetStatus() Status {
 	defer r.mutex.Unlock()
 	status := Status{
 		Raft: r.status, AppliedIndex: r.applier.absorbed.index, Mode: r.serving.mode, ModeReason: r.serving.reason,
-		Lag: r.serving.lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
+		Lag: r.serving.signals.Lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
 		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters, Versions: r.core.ListMemberVersions(),
 	}
 	status.ExpiredLeases = r.applier.expiredLeaseCount.Load()

@@ -1,8 +1,3 @@
-// Package routing decides how many clients a member may move to its peers.
-//
-// A move costs a handshake, or the recreation and replay of a stream's watches, on
-// another member. Unbounded moves cause the lag and loss that trigger more moves.
-// The package has no clock, goroutine or I/O. See journal/move-budget.md.
 package routing
 
 import "time"
@@ -69,7 +64,8 @@ type Budget struct {
 	MoveRate float64
 }
 
-// ComputeBudget returns the budget of the member cluster.ID. All members compute
+// ComputeBudget returns the budget of the member cluster.ID. A move costs another member a handshake
+// or a replay, so unbounded moves cause the lag and loss that trigger more. All members compute
 // theirs from the same probes, so they need no agreement.
 func ComputeBudget(cluster Cluster, load Load) Budget {
 	// The counts include this member.
@@ -103,7 +99,7 @@ func ComputeBudget(cluster Cluster, load Load) Budget {
 		MayRedirect: cluster.IsCutOff || isOnlySlowMember && !isShared ||
 			cluster.HasSymptom && (cluster.IsFurthestBehind || !isShared && !load.IsSurging),
 		MayMoveStreams:   cluster.IsCutOff || isOverdue || cluster.HasSymptom && !isShared && !isDeferred && !load.IsCPUCongested,
-		MayDrain:         mayStayDrained && !isDeferred,
+		MayDrain:         mayStayDrained && (!isDeferred || isOnlySlowMember),
 		MayStayDrained:   mayStayDrained,
 		MustPaceArrivals: load.IsSurging && (cluster.HasSymptom || !isOnlySlowMember),
 		MoveRate:         ClusterMoveRate / float64(movingCount),

@@ -1,5 +1,7 @@
 package routing
 
+import "time"
+
 // Mode says what a member does with client calls. The values are part of the probe format.
 type Mode uint8
 
@@ -35,7 +37,9 @@ type Clients struct {
 	// SlowShare, from 0 to 1, is the share of them that retransmit or stall.
 	SampledCount int
 	SlowShare    float64
-	Arrivals     Arrivals
+	// RoundTrip is their median round trip.
+	RoundTrip time.Duration
+	Arrivals  Arrivals
 }
 
 // Decision is what a member does with its clients. The cluster's budget is already applied.

@@ -12,6 +12,8 @@ const (
 	// A surge exceeds surgeFactor times the baseline by minSurgeRate requests per second.
 	surgeFactor  = 1.3
 	minSurgeRate = 1000
+	// minSurgeByteRate is minSurgeRate writes of 4 KiB.
+	minSurgeByteRate = minSurgeRate << 12
 	// surgeHoldTime covers the retransmissions that follow a surge. A symptom that
 	// continues from then is its backlog, until maxBacklogDuration after the surge.
 	surgeHoldTime      = 5 * time.Second
@@ -51,4 +53,22 @@ func (d *SurgeDetector) Update(now time.Time, arrivals Arrivals, hasSymptom bool
 	elapsed := now.Sub(d.surgeTime)
 	d.isSurging = elapsed < surgeHoldTime || d.isSurging && hasSymptom && elapsed < maxBacklogDuration
 	return d.isSurging
+}
+
+// throughput tells a link that load saturates from one that has become slow: only the
+// first carries more than it did without a queue.
+type throughput struct {
+	committedBytes uint64
+	// The rates are in bytes per second.
+	recentRate, unqueuedRate float64
+}
+
+// update reports whether the rate of committed bytes is a surge over the rate without a queue.
+func (t *throughput) update(elapsed time.Duration, committedBytes uint64, hasQueue bool) bool {
+	rate := float64(committedBytes-t.committedBytes) / elapsed.Seconds()
+	t.committedBytes, t.recentRate = committedBytes, rate+(t.recentRate-rate)*getDecay(elapsed, recentRatePeriod)
+	if !hasQueue {
+		t.unqueuedRate = rate + (t.unqueuedRate-rate)*getDecay(elapsed, recentRatePeriod)
+	}
+	return t.recentRate > t.unqueuedRate+minSurgeByteRate
 }

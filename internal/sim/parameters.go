@@ -6,6 +6,7 @@ import (
 	"steadykv/internal/health"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
 	"steadykv/internal/watch"
@@ -17,6 +18,7 @@ type parameters struct {
 	founderCount                  int
 	raft                          raft.Config
 	health                        health.Config
+	routing                       routing.Config
 	storage                       storage.Config
 	watch                         watch.Config
 	requestTimeout, maxBatchDelay time.Duration
@@ -51,7 +53,8 @@ func (s *simulation) drawParameters() parameters {
 			MaxInflightBytes: choose(s, 2, 8, 1024) * kibibyte,
 			MaxAppendBytes:   choose(s, 1, 512, 64*kibibyte),
 		},
-		health: health.Config{HealthyWindow: choose[time.Duration](s, 300, 2000) * time.Millisecond, HoldDown: choose(s, 200*time.Millisecond, 0)},
+		health:  health.Config{HealthyWindow: choose[time.Duration](s, 300, 2000) * time.Millisecond},
+		routing: routing.Config{HoldDown: choose(s, 200*time.Millisecond, 0)},
 		storage: storage.Config{
 			Directory: "/data", SegmentBytes: segmentBytes, MinReplayBytes: int64(choose(s, 1, 2, 6) * segmentBytes),
 			StepBytes: choose(s, 256, 4*kibibyte), RestoredLogBytes: choose(s, 1, 2*kibibyte, 1024*kibibyte),

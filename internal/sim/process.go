@@ -90,7 +90,8 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		raftConfig.MaxVersion = version.Cluster1
 	}
 	p.replica = replica.New(replica.Config{
-		Raft: raftConfig, Health: h.parameters.health, MaxBatchDelay: h.parameters.maxBatchDelay, MaxExpiryCost: h.parameters.maxExpiryCost,
+		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing,
+		MaxBatchDelay: h.parameters.maxBatchDelay, MaxExpiryCost: h.parameters.maxExpiryCost,
 		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()

@@ -6,6 +6,7 @@ import (
 
 	"steadykv/internal/health"
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 )
 
 // Random seeds reach the rare pairs of a fault and an activity only in long runs.
@@ -64,7 +65,7 @@ func TestOneSlowMemberDelaysNoWrite(t *testing.T) {
 			t.Run(name+"/"+role, func(t *testing.T) {
 				t.Parallel()
 				useDefaults := func(p *parameters) {
-					p.raft, p.health, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, 0, 0
+					p.raft, p.health, p.routing, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, routing.Config{}, 0, 0
 				}
 				runConfigured(t, 5, useDefaults, func(s *simulation) {
 					faulty, start, term := s.findLeader().host, s.now, s.findLeader().status.Term

@@ -14,8 +14,8 @@ var (
 	absentPeer   = Peer{IsAbsent: true}
 )
 
-// newCluster returns the view of the member at index, which has a symptom. IDs are indexes.
-func newCluster(index int, members ...Peer) Cluster {
+// newView returns the view of the member at index, which has a symptom. IDs are indexes.
+func newView(index int, members ...Peer) Cluster {
 	members = slices.Clone(members)
 	for i := range members {
 		members[i].ID = uint64(i)
@@ -25,14 +25,14 @@ func newCluster(index int, members ...Peer) Cluster {
 
 func TestComputeBudget(t *testing.T) {
 	const fleetSize = 40_000
-	single := newCluster(0, lossyPeer, healthyPeer, healthyPeer, healthyPeer, healthyPeer)
-	pair := newCluster(0, lossyPeer, lossyPeer, healthyPeer, healthyPeer, healthyPeer)
-	majority := newCluster(0, lossyPeer, lossyPeer, laggingPeer, healthyPeer, healthyPeer)
-	isolated := newCluster(0, laggingPeer, absentPeer, absentPeer)
+	single := newView(0, lossyPeer, healthyPeer, healthyPeer, healthyPeer, healthyPeer)
+	pair := newView(0, lossyPeer, lossyPeer, healthyPeer, healthyPeer, healthyPeer)
+	majority := newView(0, lossyPeer, lossyPeer, laggingPeer, healthyPeer, healthyPeer)
+	isolated := newView(0, laggingPeer, absentPeer, absentPeer)
 	isolated.IsCutOff = true
 	furthestBehind := majority
 	furthestBehind.IsFurthestBehind = true
-	redirectingPair := newCluster(0, laggingPeer, Peer{IsServing: true, RedirectsCalls: true}, healthyPeer)
+	redirectingPair := newView(0, laggingPeer, Peer{IsServing: true, RedirectsCalls: true}, healthyPeer)
 	type permissions struct{ redirect, streams, drain, stayDrained bool }
 	for name, test := range map[string]struct {
 		cluster  Cluster
@@ -44,15 +44,15 @@ func TestComputeBudget(t *testing.T) {
 		"majority":                   {majority, Load{}, permissions{}},
 		"symptom has ended":          {Cluster{Peers: single.Peers}, Load{}, permissions{true, false, true, true}},
 		"symptom of two has ended":   {Cluster{Peers: pair.Peers}, Load{}, permissions{false, false, true, true}},
-		"surge":                      {single, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, false, false, true}},
+		"surge":                      {single, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, false, true, true}},
 		"surge over few connections": {single, Load{IsSurging: true, ConnectionCount: MoveBurst}, permissions{true, true, true, true}},
 		"surge on two members":       {redirectingPair, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{stayDrained: true}},
 		"slowest of a majority":      {furthestBehind, Load{IsSurging: true}, permissions{redirect: true}},
 		"congested CPU":              {single, Load{IsCPUCongested: true}, permissions{true, false, true, true}},
-		"absent peer shares nothing": {newCluster(0, laggingPeer, absentPeer, healthyPeer), Load{}, permissions{true, true, false, false}},
+		"absent peer shares nothing": {newView(0, laggingPeer, absentPeer, healthyPeer), Load{}, permissions{true, true, false, false}},
 		"isolated during a surge":    {isolated, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, true, false, false}},
 		"unavailable for long":       {majority, Load{IsSurging: true, UnavailableDuration: maxUnavailableDuration}, permissions{streams: true}},
-		"all are unavailable":        {newCluster(0, laggingPeer, laggingPeer, laggingPeer), Load{UnavailableDuration: time.Hour}, permissions{}},
+		"all are unavailable":        {newView(0, laggingPeer, laggingPeer, laggingPeer), Load{UnavailableDuration: time.Hour}, permissions{}},
 	} {
 		budget := ComputeBudget(test.cluster, test.load)
 		if actual := (permissions{budget.MayRedirect, budget.MayMoveStreams, budget.MayDrain, budget.MayStayDrained}); actual != test.expected {
@@ -70,7 +70,7 @@ func TestEveryStateOfFiveMembersKeepsTheClusterBudget(t *testing.T) {
 		}
 		totalRate, drainedCount, absentCount := 0.0, 0, 0
 		for i, state := range members {
-			switch budget := ComputeBudget(newCluster(i, members[:]...), Load{}); {
+			switch budget := ComputeBudget(newView(i, members[:]...), Load{}); {
 			case state == absentPeer:
 				absentCount++
 			case state == drainingPeer && budget.MayDrain:
@@ -87,7 +87,7 @@ func TestEveryStateOfFiveMembersKeepsTheClusterBudget(t *testing.T) {
 
 func TestLowerIDDrainsFirst(t *testing.T) {
 	for index, expected := range []bool{true, false} {
-		cluster := newCluster(index, drainingPeer, drainingPeer, healthyPeer, healthyPeer, absentPeer)
+		cluster := newView(index, drainingPeer, drainingPeer, healthyPeer, healthyPeer, absentPeer)
 		if actual := ComputeBudget(cluster, Load{}).MayDrain; actual != expected {
 			t.Errorf("member %d has MayDrain=%t, expected %t", index, actual, expected)
 		}

@@ -1,11 +1,14 @@
-package health
+package routing
 
 import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/health"
 )
 
 // The simulation advances in steps of one millisecond.
@@ -29,6 +32,10 @@ type fault struct {
 	bufferFill float64
 	// isDiskCurrent means that bufferFill comes from a burst of writes.
 	isDiskCurrent bool
+	// The process is stopped for the first stopDuration of each stopPeriod.
+	stopDuration, stopPeriod       time.Duration
+	receiveDelay, clientDelay, lag time.Duration
+	slowClientShare                float64
 }
 
 type packet struct {
@@ -37,8 +44,14 @@ type packet struct {
 }
 
 type simulatedMember struct {
-	id                        uint64
-	monitor                   *Monitor
+	id      uint64
+	monitor *health.Monitor
+	policy  *Policy
+	signals Signals
+	output  Output
+	// drainTimes has the start of each drain. hasMoved is set once a decision has permitted a move.
+	drainTimes                []time.Duration
+	hasMoved                  bool
 	fault                     fault
 	faultStart                time.Duration
 	tickAt, resumeAt, syncEnd time.Duration
@@ -47,32 +60,38 @@ type simulatedMember struct {
 	readAt                    time.Duration
 	// alarmAt is the time of the first verdict that was not healthy.
 	alarmAt time.Duration
-	alarm   Verdict
+	alarm   health.Verdict
 }
 
-// cluster runs monitors under seeded faults. Member 1 leads at first, and a
+// cluster runs monitors and policies under seeded faults. Member 1 leads at first, and a
 // handoff takes effect at once.
 type cluster struct {
 	t              testing.TB
 	random         *rand.Rand
 	now            time.Duration
 	members        []*simulatedMember // member i has the ID i+1
-	configuration  []Member
+	voterCount     int
+	configuration  []health.Member
 	term, leaderID uint64
 	handoffs       []Handoff
 	handoffTimes   []time.Duration
 	ignoresHandoff bool
+	// byteRate is the number of bytes committed per second.
+	byteRate, committedBytes uint64
 }
 
-// newCluster returns a cluster that has run healthily for three seconds.
-func newCluster(t testing.TB, seed uint64, voterCount, learnerCount int) *cluster {
-	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), term: 1, leaderID: 1}
+// newCluster returns a cluster that has run for three seconds, in which its first members had initialFaults.
+func newCluster(t testing.TB, seed uint64, voterCount, learnerCount int, initialFaults ...fault) *cluster {
+	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), voterCount: voterCount, term: 1, leaderID: 1, byteRate: 20e6}
 	for i := range voterCount + learnerCount {
-		c.configuration = append(c.configuration, Member{ID: uint64(i + 1), IsLearner: i >= voterCount})
+		c.configuration = append(c.configuration, health.Member{ID: uint64(i + 1), IsLearner: i >= voterCount})
 	}
 	for _, member := range c.configuration {
 		c.members = append(c.members, &simulatedMember{id: member.ID, inbox: map[time.Duration][]packet{}})
 		c.restartMember(member.ID)
+	}
+	for i, initial := range initialFaults {
+		c.setFault(uint64(i+1), initial)
 	}
 	c.run(3 * time.Second)
 	return c
@@ -80,7 +99,8 @@ func newCluster(t testing.TB, seed uint64, voterCount, learnerCount int) *cluste
 
 func (c *cluster) restartMember(id uint64) {
 	m := c.members[id-1]
-	m.monitor, m.fault = New(Config{ID: id, Incarnation: c.random.Uint64()}, c.now), fault{}
+	m.monitor, m.fault = health.New(health.Config{ID: id, Incarnation: c.random.Uint64()}, c.now), fault{}
+	m.policy, m.output = NewPolicy(Config{ElectionTimeout: 200 * time.Millisecond}, c.now), Output{}
 	m.monitor.SetMembers(c.now, c.configuration)
 	m.tickAt = c.now + time.Duration(c.random.IntN(10))*step
 }
@@ -91,7 +111,11 @@ func (c *cluster) setFault(id uint64, f fault) {
 
 func (c *cluster) run(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += step {
+		c.committedBytes += c.byteRate / uint64(time.Second/step)
 		for _, m := range c.members {
+			if m.fault.stopPeriod > 0 && (c.now-m.faultStart)%m.fault.stopPeriod < m.fault.stopDuration {
+				continue
+			}
 			if !m.fault.isDead && c.now >= m.resumeAt {
 				c.runMember(m)
 			}
@@ -131,7 +155,7 @@ func drawHealthySync(random *rand.Rand) time.Duration {
 func (c *cluster) tickMember(m *simulatedMember) {
 	for _, other := range c.members {
 		age := time.Duration(c.random.IntN(2000)) * time.Microsecond
-		age += min(m.fault.sendDelay+other.fault.sendDelay, c.now-max(m.faultStart, other.faultStart))
+		age += min(m.fault.sendDelay+m.fault.receiveDelay+other.fault.sendDelay+other.fault.receiveDelay, c.now-max(m.faultStart, other.faultStart))
 		age += min(m.fault.queueDelay, c.now-m.faultStart)
 		if m.fault.sendLimit {
 			age += (c.now - m.faultStart) / 2
@@ -141,32 +165,55 @@ func (c *cluster) tickMember(m *simulatedMember) {
 		}
 		m.monitor.ObserveLink(other.id, age)
 	}
-	report := Report{
-		Term: c.term, LeaderID: c.leaderID, IsServing: true, IsPromoted: true,
-		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill,
-		IsCPUCongested: m.fault.isCPUCongested,
-	}
-	m.monitor.Tick(c.now, report, func(to uint64, probe []byte) {
+	c.updatePolicy(m)
+	m.monitor.Tick(c.now, m.signals.Self.Report, m.output.Slowness, func(to uint64, probe []byte) {
 		if receiver := c.members[to-1]; !c.isLost(m, receiver) {
-			arrival := c.now + step + m.fault.sendDelay
+			arrival := c.now + step + m.fault.sendDelay + receiver.fault.receiveDelay
 			receiver.inbox[arrival] = append(receiver.inbox[arrival], packet{m.id, bytes.Clone(probe)})
 		}
 	})
 	if verdict := m.monitor.GetVerdict(); !verdict.IsHealthy() && m.alarm.IsHealthy() {
 		m.alarm, m.alarmAt = verdict, c.now
 	}
-	if m.id == c.leaderID {
-		if handoff, ok := m.monitor.DecideHandoff(c.now, !m.fault.isDiskCurrent); ok {
-			c.handoffs, c.handoffTimes = append(c.handoffs, handoff), append(c.handoffTimes, c.now)
-			if !c.ignoresHandoff {
-				c.term, c.leaderID = c.term+1, handoff.Successors[0]
-			}
+	if handoff := m.output.Handoff; len(handoff.Successors) > 0 {
+		m.monitor.SetLastHandoff(handoff.Record)
+		handoff.Successors = slices.Clone(handoff.Successors)
+		c.handoffs, c.handoffTimes = append(c.handoffs, handoff), append(c.handoffTimes, c.now)
+		if !c.ignoresHandoff {
+			c.term, c.leaderID = c.term+1, handoff.Successors[0]
 		}
 	}
-	m.tickAt = c.now + DefaultProbeInterval
 	if m.fault.getPause != nil {
 		m.resumeAt = c.now + m.fault.getPause(c.random)
 	}
+}
+
+func (c *cluster) updatePolicy(m *simulatedMember) {
+	s, previous := &m.signals, m.output.Decision
+	s.Now, s.Pause, s.Lateness = c.now, max(c.now-m.tickAt, 0), max(c.now-m.tickAt, 0)
+	s.Delays, s.CurrentVerdict, s.LastHandoff = m.monitor.MeasureDelays(c.now), m.monitor.GetCurrentVerdict(), m.monitor.GetLastHandoff()
+	s.Self, s.Peers = m.monitor.GetSelf(), m.monitor.ListPeers(c.now, s.Peers)
+	s.Clients.ConnectionCount, s.Clients.SampledCount, s.Clients.SlowShare, s.Clients.RoundTrip = 1000, 64, m.fault.slowClientShare, m.fault.clientDelay
+	s.Self.Report = health.Report{
+		Term: c.term, LeaderID: c.leaderID, Mode: uint8(previous.Mode), IsServing: previous.Mode <= ModeRedirectCalls, IsPromoted: true,
+		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, IsCPUCongested: m.fault.isCPUCongested, RequestsDrain: m.output.RequestsDrain,
+		Clients: health.ClientCounts{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount},
+	}
+	isQuorum := func(maxSilence time.Duration) bool {
+		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Silence-s.Pause < maxSilence && !peer.IsLearner })+2 > c.voterCount
+	}
+	if s.QuorumSilence += health.DefaultProbeInterval; isQuorum(2 * health.DefaultProbeInterval) {
+		s.QuorumSilence = 0
+	}
+	s.HasQuorum, s.Lag, s.CommittedBytes, s.IsDiskBehindQuorum = isQuorum(time.Hour), m.fault.lag, c.committedBytes, !m.fault.isDiskCurrent
+	if s.Successors = s.Successors[:0]; m.id == c.leaderID {
+		s.Successors = m.monitor.RankSuccessors(c.now, s.Successors)
+	}
+	m.output, m.tickAt = m.policy.Update(s), c.now+health.DefaultProbeInterval
+	if m.output.Decision.IsDrained && !previous.IsDrained {
+		m.drainTimes = append(m.drainTimes, c.now)
+	}
+	m.hasMoved = m.hasMoved || m.output.Decision.MoveRate+m.output.Decision.RebalanceRate > 0
 }
 
 func (c *cluster) isLost(sender, receiver *simulatedMember) bool {

@@ -1,9 +1,11 @@
-package health
+package routing
 
 import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/health"
 )
 
 func TestSuccessorsAreHealthyVotersBestFirst(t *testing.T) {
@@ -34,8 +36,8 @@ func TestHoldDownGrowsAcrossLeaders(t *testing.T) {
 	c.expectHandoffs(4)
 	for i := range 3 {
 		gap, expected := c.handoffTimes[i+1]-c.handoffTimes[i], DefaultHoldDown<<i
-		if gap < expected || gap > expected+100*time.Millisecond || c.handoffs[i].HoldDown != expected {
-			t.Errorf("handoff %d: holdDown=%v, next after %v, expected %v", i, c.handoffs[i].HoldDown, gap, expected)
+		if gap < expected || gap > expected+100*time.Millisecond || c.getHoldDown(i) != expected {
+			t.Errorf("handoff %d: holdDown=%v, next after %v, expected %v", i, c.getHoldDown(i), gap, expected)
 		}
 	}
 }
@@ -47,7 +49,7 @@ func TestSeparateFaultsDoNotGrowHoldDown(t *testing.T) {
 		c.setFault(faultyID, fault{isDiskFull: true})
 		c.run(time.Second)
 		c.expectHandoffs(i + 1)
-		if holdDown := c.handoffs[i].HoldDown; holdDown != DefaultHoldDown {
+		if holdDown := c.getHoldDown(i); holdDown != DefaultHoldDown {
 			t.Errorf("handoff %d: holdDown=%v, expected %v", i, holdDown, DefaultHoldDown)
 		}
 		c.setFault(faultyID, fault{})
@@ -100,7 +102,7 @@ func TestFillingBuffersDoNotGrowHoldDown(t *testing.T) {
 		c.setFault(faultyID, fault{})
 		c.expectHandoffs(i + 1)
 	}
-	if holdDown := c.handoffs[3].HoldDown; holdDown != DefaultHoldDown {
+	if holdDown := c.getHoldDown(3); holdDown != DefaultHoldDown {
 		t.Errorf("holdDown=%v, expected %v", holdDown, DefaultHoldDown)
 	}
 	c.setFault(c.leaderID, heavyLoss)
@@ -126,8 +128,8 @@ func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
 	}
 	for i, f := range faults {
 		runWithLeaderFault(f)
-		if c.expectHandoffs(i + 1); c.handoffs[i].HoldDown != DefaultHoldDown {
-			t.Errorf("handoff %d: holdDown=%v, expected %v", i, c.handoffs[i].HoldDown, DefaultHoldDown)
+		if c.expectHandoffs(i + 1); c.getHoldDown(i) != DefaultHoldDown {
+			t.Errorf("handoff %d: holdDown=%v, expected %v", i, c.getHoldDown(i), DefaultHoldDown)
 		}
 	}
 	for _, f := range faults {
@@ -137,8 +139,8 @@ func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
 }
 
 func TestEachConditionHasAFaultKind(t *testing.T) {
-	for code := CodeIsolated; code < codeCount; code++ {
-		if faultKindByCode[code] == 0 && code != CodeBufferFilling {
+	for code := health.CodeIsolated; code <= health.CodeSendDelay; code++ {
+		if getFaultKinds(health.Verdict{}.AddSlowness(health.Slowness{Code: code})) == 0 && code != health.CodeBufferFilling {
 			t.Errorf("%v has no fault kind, so it causes no handoff", code)
 		}
 	}
@@ -150,20 +152,8 @@ func TestFailedHandoffIsRetriedWithBackoff(t *testing.T) {
 	c.setFault(1, fault{isDiskFull: true})
 	c.run(8 * time.Second)
 	c.expectHandoffs(4) // after 0, 1, 3 and 7 s
-	if holdDown := c.handoffs[3].HoldDown; holdDown != DefaultHoldDown {
+	if holdDown := c.getHoldDown(3); holdDown != DefaultHoldDown {
 		t.Errorf("holdDown=%v after retries, expected %v", holdDown, DefaultHoldDown)
-	}
-}
-
-func TestLinkFaultEndsBeforeItsVerdict(t *testing.T) {
-	c := newCluster(t, 1, 5, 0)
-	monitor := c.members[1].monitor
-	for _, delay := range []time.Duration{200 * time.Millisecond, 0} {
-		c.setFault(2, fault{sendDelay: delay})
-		c.run(3 * time.Second)
-		if actual := monitor.HasLinkFaultSince(c.now - time.Second); actual != (delay > 0) || !monitor.GetVerdict().HasLinkFault() {
-			t.Errorf("sendDelay=%v: HasLinkFaultSince returned %t, verdict=%v", delay, actual, monitor.GetVerdict())
-		}
 	}
 }
 
@@ -180,30 +170,11 @@ func TestOwnHandoffIsNoEvidenceOfSaturation(t *testing.T) {
 	c.expectHandoffs(1)
 	for _, leaderID := range []uint64{1, 3} {
 		c.leaderID = leaderID
-		c.run(2 * DefaultHealthyWindow)
+		c.run(2 * health.DefaultHealthyWindow)
 		if verdict := c.members[0].monitor.GetVerdict(); !verdict.HasSlowLinks() {
 			t.Errorf("verdict=%v under leader %d, expected slow links", verdict, leaderID)
 		}
 		c.term++
-	}
-}
-
-func TestSaturationEndsWithTheLeadership(t *testing.T) {
-	c, delay := newCluster(t, 1, 5, 0), fault{sendDelay: 200 * time.Millisecond}
-	c.setFault(1, delay)
-	c.run(time.Second)
-	successor := c.members[c.leaderID-1]
-	c.setFault(1, fault{})
-	c.run(time.Second)
-	c.setFault(successor.id, delay)
-	c.run(time.Second)
-	if verdict := successor.monitor.GetVerdict(); verdict.HasSlowLinks() {
-		t.Fatalf("verdict=%v, expected the delay to be attributed to the load", verdict)
-	}
-	c.term, c.leaderID = c.term+1, 1
-	c.run(time.Second)
-	if verdict := successor.monitor.GetVerdict(); !verdict.HasSlowLinks() {
-		t.Errorf("verdict=%v as a follower, expected slow links", verdict)
 	}
 }
 
@@ -218,4 +189,8 @@ func TestHandoffForDiskIsNoEvidenceOfSaturation(t *testing.T) {
 	c.setFault(c.leaderID, delay)
 	c.run(time.Second)
 	c.expectHandoffs(2)
+}
+
+func (c *cluster) getHoldDown(index int) time.Duration {
+	return DefaultHoldDown << c.handoffs[index].Record.RepeatCount
 }

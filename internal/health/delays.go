@@ -1,0 +1,58 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// Delays describes a member's links to the nearest quorum. A field is 0 with fewer than
+// two links, because one link cannot tell which of its ends is at fault.
+type Delays struct {
+	// RoundTrip is as the peers report it, so that it is as old as BestRoundTrip.
+	RoundTrip time.Duration
+	// BaseRoundTrip is the lowest one ever measured: the member's distance.
+	BaseRoundTrip time.Duration
+	// BestRoundTrip is the lowest MemberStatus.QuorumRoundTrip of another voter.
+	BestRoundTrip time.Duration
+	// UnacknowledgedAge concerns the messages from the member or to it, whichever are older.
+	UnacknowledgedAge time.Duration
+}
+
+// getQuorumDelay returns the lower median of delays, which it sorts.
+func getQuorumDelay(delays []time.Duration) time.Duration {
+	if len(delays) < 2 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+// MeasureDelays returns the local member's Delays, and updates each peer's QuorumRoundTrip.
+func (m *Monitor) MeasureDelays(now time.Duration) (delays Delays) {
+	var buffers [4][maxProbeLinks]time.Duration
+	roundTrips, bases, ages := buffers[0][:0], buffers[1][:0], buffers[2][:0]
+	for _, p := range m.peers {
+		if !m.isWitness(now, p) {
+			continue
+		}
+		peerRoundTrips := buffers[3][:0]
+		for _, l := range p.row.links {
+			if l.isSilent {
+				continue
+			}
+			if l.peerID == m.config.ID {
+				roundTrips, bases = append(roundTrips, l.roundTrip), append(bases, p.roundTrip.base)
+				ages = append(ages, max(p.unacknowledgedAge, l.unacknowledgedAge))
+			} else if other := m.findPeer(l.peerID); other == nil || other.IsLearner {
+				continue
+			}
+			peerRoundTrips = append(peerRoundTrips, l.roundTrip)
+		}
+		p.quorumRoundTrip = getQuorumDelay(peerRoundTrips)
+		if len(peerRoundTrips) >= 2 && (delays.BestRoundTrip == 0 || p.quorumRoundTrip < delays.BestRoundTrip) {
+			delays.BestRoundTrip = p.quorumRoundTrip
+		}
+	}
+	delays.RoundTrip, delays.BaseRoundTrip, delays.UnacknowledgedAge = getQuorumDelay(roundTrips), getQuorumDelay(bases), getQuorumDelay(ages)
+	return delays
+}

@@ -1,0 +1,275 @@
+// Package routing is the one policy that decides whether a member serves, redirects,
+// forwards or drains its clients, and whether it hands off its leadership.
+//
+// A Policy is a deterministic function of the Signals that it was given. It has no
+// clock, goroutine or I/O, and does not allocate. See docs/health.md.
+package routing
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"steadykv/internal/health"
+)
+
+const (
+	// The lag from which each mode applies.
+	redirectCallsLag = 40 * time.Millisecond
+	redirectAllLag   = 500 * time.Millisecond
+	unavailableLag   = 2 * time.Second
+	// redirectAllDelay is the lasting link delay from which streams move too.
+	redirectAllDelay = 100 * time.Millisecond
+	// MaxQuorumSilence is the silence from which a member with a stalled commit path redirects calls.
+	MaxQuorumSilence = 60 * time.Millisecond
+	// recoveryDelay is how long a mode outlasts its symptom.
+	recoveryDelay = 500 * time.Millisecond
+	// leaderlessTimeouts is the number of election timeouts for which a member serves without a leader.
+	leaderlessTimeouts = 5
+	// forwardBufferFill leaves room in the buffer of unsynced entries for the requests in flight.
+	forwardBufferFill = 0.75
+	// A drain lasts for drainHoldDowns times Config.HoldDown, doubled for up to maxDrainDoublings recent drains.
+	drainHoldDowns    = 3
+	maxDrainDoublings = 3
+	// While a recovered member has less than balancedShare of the mean number of streams, the others
+	// end each of theirs once per turnoverPeriod. rebalanceTimeout covers gRPC's longest reconnect backoff.
+	balancedShare    = 0.9
+	turnoverPeriod   = 40 * time.Second
+	rebalanceTimeout = 3 * time.Minute
+)
+
+// CauseLoss is the Decision.Cause of a member that redirects calls only because it will probably lag again.
+const CauseLoss = "slow because of packet loss"
+
+// Config configures a Policy.
+type Config struct {
+	ElectionTimeout time.Duration
+	// HoldDown is the minimum time from a first handoff to the next one, and the time without
+	// a symptom that shows a recovery. Zero selects DefaultHoldDown.
+	HoldDown time.Duration
+}
+
+// DefaultHoldDown is the default of Config.HoldDown.
+const DefaultHoldDown = 10 * time.Second
+
+// Output is the result of one tick.
+type Output struct {
+	Decision Decision
+	// Handoff has no successors unless the leader must hand off now.
+	Handoff Handoff
+	// Slowness and RequestsDrain go into the next probe.
+	Slowness      health.Slowness
+	RequestsDrain bool
+}
+
+// Policy is one member's routing state. All times are those of Signals.Now.
+type Policy struct {
+	config Config
+	slow   slowTime
+	surges SurgeDetector
+	mode   Mode
+
+	updatedAt, quorumAt, availableAt time.Duration
+	// Each of these ends a period that a symptom, or the leadership, started.
+	lagUntil, linkUntil                            [ModeUnavailable + 1]time.Duration
+	lossUntil, pauseUntil, faultUntil, leaderUntil time.Duration
+
+	requestsDrain, isDrained bool
+	// drainChangedAt is when requestsDrain or isDrained last changed.
+	drainChangedAt, drainDuration, readmittedAt time.Duration
+
+	handoffRetryCount int
+	servingPeerCount  int
+	rebalanceUntil    time.Duration
+	peers             []Peer
+}
+
+// NewPolicy returns the Policy of a member that starts at now.
+func NewPolicy(config Config, now time.Duration) *Policy {
+	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
+	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now}
+}
+
+// Update must be called once per probe interval.
+func (p *Policy) Update(s *Signals) Output {
+	elapsed := max(s.Now-p.updatedAt-s.Pause, time.Millisecond)
+	if p.updatedAt = s.Now; s.isLeader() || p.leaderUntil > s.Now-s.Pause && s.Pause >= slowDelay {
+		p.leaderUntil = s.Now + recoveryDelay
+	}
+	p.slow.update(s, elapsed, s.Now < p.leaderUntil)
+	p.updateSymptoms(s)
+	var cause string
+	if p.mode, cause = p.selectMode(s); p.mode != ModeUnavailable {
+		p.availableAt = s.Now
+	}
+	cluster := p.describeCluster(s)
+	// The requests that arrived during a pause are no surge.
+	if s.Now >= p.pauseUntil {
+		p.surges.Update(time.Unix(0, int64(s.Now)), s.Clients.Arrivals, cluster.HasSymptom)
+	}
+	budget := ComputeBudget(cluster, Load{s.Clients.ConnectionCount, p.surges.isSurging, s.Self.Report.IsCPUCongested, s.Now - p.availableAt})
+	p.updateDrain(s, budget)
+
+	decision := Decision{
+		Mode: p.mode, Cause: cause, MayRedirect: budget.MayRedirect, IsDrained: p.isDrained, HasNoState: cluster.HasNoState,
+		MustPaceArrivals: budget.MustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s),
+	}
+	if p.mode >= ModeRedirectAll && budget.MayMoveStreams || p.isDrained && budget.MayDrain && p.slow.isSlow() {
+		decision.MoveRate = budget.MoveRate
+	}
+	slowness := health.Slowness{Share: float64(p.slow.total) / float64(slowTimePeriod), Time: p.slow.total, Threshold: p.slow.threshold}
+	if p.slow.isSlow() {
+		slowness.Code = p.slow.getCode()
+	}
+	return Output{decision, p.decideHandoff(s, slowness), slowness, p.requestsDrain}
+}
+
+// updateSymptoms extends the period of each symptom that s shows.
+func (p *Policy) updateSymptoms(s *Signals) {
+	if s.HasQuorum {
+		p.quorumAt = s.Now
+	}
+	for mode, threshold := range [...]time.Duration{ModeRedirectCalls: redirectCallsLag, ModeRedirectAll: redirectAllLag, ModeUnavailable: unavailableLag} {
+		// Once a mode applies, it stays until the member is nearly current.
+		if threshold != 0 && (s.Lag >= threshold || s.Lag >= redirectCallsLag && s.Now-s.Pause < p.lagUntil[mode]) {
+			p.lagUntil[mode] = s.Now + recoveryDelay
+		}
+	}
+	if p.slow.isSlow() && p.slow.linkDelay+p.slow.backlog >= slowDelay {
+		p.linkUntil[ModeRedirectCalls] = s.Now + recoveryDelay
+	}
+	if p.slow.isSlow() && p.slow.linkDelay >= redirectAllDelay {
+		p.linkUntil[ModeRedirectAll] = s.Now + recoveryDelay
+	}
+	// The backlog of calls arrives before the probes that reveal the lag.
+	if s.Pause >= redirectAllLag {
+		p.pauseUntil = s.Now + recoveryDelay
+	}
+	// A member with lossy links will lag again, and each episode delays the calls that it has accepted.
+	if s.Self.Verdict.HasLoss() && (s.Lag >= redirectCallsLag || s.Self.Report.LeaderID != 0 && s.IsCommitPathStalled) {
+		p.lossUntil = s.Now + DefaultHoldDown
+	}
+	if p.slow.isSlow() || s.CurrentVerdict.HasLinkFault() || p.mode >= ModeRedirectAll {
+		p.faultUntil = s.Now + p.config.HoldDown
+	}
+}
+
+func (p *Policy) selectMode(s *Signals) (Mode, string) {
+	electionTimeout, fill := p.config.ElectionTimeout, s.Self.Report.BufferFill
+	lagMode := ModeUnavailable
+	for lagMode > ModeServe && s.Now >= p.lagUntil[lagMode] {
+		lagMode--
+	}
+	isCatchingUp := s.IsImporting || !s.Self.Report.IsPromoted
+	// A full buffer of unsynced entries stops replication to the member.
+	isDiskBehind := fill > forwardBufferFill || p.mode == ModeForward && (isCatchingUp || lagMode != ModeServe || fill > forwardBufferFill/2)
+	switch {
+	case s.IsRemoved:
+		return ModeUnavailable, "removed from the cluster"
+	case s.Now-p.quorumAt > electionTimeout && s.LeaderSilence > electionTimeout:
+		return ModeUnavailable, "no contact with a quorum"
+	case s.LeaderSilence > leaderlessTimeouts*electionTimeout:
+		return ModeUnavailable, "no leader"
+	case s.LeaderUnacknowledgedAge > leaderlessTimeouts*electionTimeout && s.LeaderSilence < electionTimeout && s.Now >= p.pauseUntil:
+		return ModeUnavailable, "the leader does not receive this member's messages"
+	case isDiskBehind && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsServing }) > 0:
+		return ModeForward, "the local disk is too far behind"
+	case isCatchingUp:
+		return ModeUnavailable, "catching up"
+	case lagMode < ModeRedirectAll && (s.Self.Verdict.Has(health.CodeSendBlocked) || s.Now < p.linkUntil[ModeRedirectAll]):
+		return ModeRedirectAll, "slow peer links"
+	case lagMode != ModeServe || s.Now < p.pauseUntil:
+		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
+	case s.Now < p.linkUntil[ModeRedirectCalls]:
+		return ModeRedirectCalls, "slow peer links"
+	case s.IsCommitPathStalled && s.QuorumSilence > MaxQuorumSilence:
+		return ModeRedirectCalls, "no recent probes from a quorum"
+	case s.Now < p.lossUntil && s.Self.Verdict.HasLoss():
+		return ModeRedirectCalls, CauseLoss
+	case p.isDrained:
+		return ModeRedirectCalls, "drained"
+	}
+	return ModeServe, ""
+}
+
+// describeCluster returns the input of ComputeBudget, which is valid until the next call.
+func (p *Policy) describeCluster(s *Signals) Cluster {
+	cluster := Cluster{
+		ID: s.Self.ID, IsFurthestBehind: s.Lag >= redirectCallsLag, HasNoState: s.IsImporting || s.IsRemoved,
+		HasSymptom: p.mode == ModeUnavailable || s.Now < max(p.lagUntil[ModeRedirectCalls], p.pauseUntil) || s.IsCommitPathStalled ||
+			s.CurrentVerdict.HasLinkFault() || p.slow.isSlow() && s.Now < p.slow.symptomUntil,
+		IsCutOff: p.mode == ModeForward || !s.HasQuorum || s.Self.Verdict.Has(health.CodeSendBlocked),
+	}
+	p.peers = p.peers[:0]
+	for i := range s.Peers {
+		peer, report := &s.Peers[i], &s.Peers[i].Report
+		isAbsent := !peer.IsHeard || !report.IsPromoted
+		p.peers = append(p.peers, Peer{peer.ID, isAbsent, report.IsServing, Mode(report.Mode) != ModeServe, peer.Verdict.HasLinkFault(), report.RequestsDrain})
+		cluster.IsFurthestBehind = cluster.IsFurthestBehind && (isAbsent || report.AppliedIndex > s.Self.Report.AppliedIndex)
+	}
+	cluster.Peers = p.peers
+	return cluster
+}
+
+// updateDrain drains a slow member whose redirects would be slow too. It readmits clients
+// after a hold-down, once no symptom that it can measure without them remains.
+func (p *Policy) updateDrain(s *Signals, budget Budget) {
+	needsDrain := p.slow.isSlow() && p.slow.clientTime >= drainClientTime
+	switch elapsed := s.Now - p.drainChangedAt; {
+	case p.isDrained:
+		if !budget.MayStayDrained || elapsed >= p.drainDuration && s.Now >= p.faultUntil {
+			p.requestsDrain, p.isDrained, p.drainChangedAt, p.readmittedAt = false, false, s.Now, s.Now
+		}
+	case p.requestsDrain != needsDrain:
+		p.requestsDrain, p.drainChangedAt = needsDrain, s.Now
+	case needsDrain && budget.MayDrain && elapsed >= confirmationTime:
+		minimum := drainHoldDowns * p.config.HoldDown
+		maximum := minimum << maxDrainDoublings
+		if s.Now-p.readmittedAt > p.drainDuration {
+			p.drainDuration = 0
+		}
+		if p.slow.getCode() != health.CodeCPUStarved { // A link that is too slow looks healthy without clients.
+			minimum *= 2
+		}
+		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)
+	}
+}
+
+// computeRebalanceRate returns Decision.RebalanceRate. A client resumes a stream on any of
+// its members, so nearly every stream must move once before a recovered member has its share.
+func (p *Policy) computeRebalanceRate(s *Signals) float64 {
+	ownCount := s.Clients.WatchStreamCount
+	totalCount, lowestCount, isReachable := ownCount, ownCount, false
+	isQuiet := p.mode == ModeServe && !p.requestsDrain && !s.Self.Report.IsCPUCongested
+	servingCount := s.countPeers(func(peer *health.MemberStatus) bool {
+		report := &peer.Report
+		if !report.IsServing || report.RequestsDrain || !report.Clients.IsKnown {
+			return false
+		}
+		isQuiet = isQuiet && Mode(report.Mode) == ModeServe && !report.IsCPUCongested
+		if totalCount += report.Clients.StreamCount; report.Clients.StreamCount < lowestCount {
+			lowestCount = report.Clients.StreamCount
+			isReachable = peer.Verdict.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount
+		}
+		return true
+	})
+	if servingCount > p.servingPeerCount {
+		p.rebalanceUntil = s.Now + rebalanceTimeout
+	}
+	p.servingPeerCount = servingCount
+	mean := float64(totalCount) / float64(servingCount+1)
+	if float64(lowestCount) >= math.Floor(balancedShare*mean) {
+		p.rebalanceUntil = s.Now
+	}
+	if s.Now >= p.rebalanceUntil || !isQuiet || !isReachable || float64(ownCount) <= mean {
+		return 0
+	}
+	return min(math.Ceil(float64(s.Clients.MovableStreamCount)/turnoverPeriod.Seconds()), ClusterMoveRate/float64(2*servingCount))
+}
+
+// DescribeCluster returns the input of ComputeBudget.
+func (p *Policy) DescribeCluster(s *Signals) Cluster {
+	cluster := p.describeCluster(s)
+	p.peers = nil
+	return cluster
+}

@@ -1,0 +1,166 @@
+package routing
+
+import (
+	"math"
+	"time"
+
+	"steadykv/internal/health"
+)
+
+// journal/routing-policy.md has the measurements behind these thresholds.
+const (
+	// slowDelay is the added latency from which moving a call costs less than serving it.
+	slowDelay = 25 * time.Millisecond
+	// Smaller delays count only towards a handoff, and those below these tolerances not at all.
+	latenessTolerance  = 2 * time.Millisecond
+	roundTripTolerance = 10 * time.Millisecond
+	backlogTolerance   = 100 * time.Millisecond
+	// congestionFactor multiplies the tolerances of links while their ends queue for a processor.
+	congestionFactor = 10
+	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
+	catchUpPeriod = 5 * time.Second
+	// A member is slow above minSlowTime plus peerFactor times the slow time that a majority has.
+	minSlowTime = 200 * time.Millisecond
+	peerFactor  = 3
+	// slowTimePeriod and clientTimePeriod are the time constants of the two sums.
+	slowTimePeriod   = 3 * time.Second
+	clientTimePeriod = 10 * time.Second
+	// drainClientTime is 5% of clientTimePeriod, which delays 1% of the calls to five members.
+	drainClientTime = 500 * time.Millisecond
+	// minSlowShare is the share of slow connections that some clients' own links cannot explain.
+	minSlowShare = 0.25
+	// confirmationTime lets the peers' probes show whether they have the same symptom.
+	confirmationTime = 30 * time.Millisecond
+)
+
+// slowTime sums the time in which the member delays requests.
+type slowTime struct {
+	// total counts every delay, and clientTime those of at least slowDelay that a redirect would have too.
+	total, clientTime time.Duration
+	// threshold is the total above which the member is slow, once confirmedTime has reached confirmationTime.
+	threshold, confirmedTime time.Duration
+	// sums divides total by cause: lateness, round trip, backlog and client connections.
+	sums [len(slowCodes)]time.Duration
+	// linkDelay is the current round trip beyond the member's distance, and backlog the current queue on its links.
+	linkDelay, backlog time.Duration
+	// symptomUntil is recoveryDelay after the last addition to total.
+	symptomUntil time.Duration
+	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
+	catchUpUntil              time.Duration
+	heardCount, maxHeardCount int
+	throughput                throughput
+	// isLoad means that the links carry more than they did before they became slow.
+	isLoad bool
+}
+
+// slowCodes labels slowTime.sums. Slow client connections are no reason to decline leadership.
+var slowCodes = [...]health.Code{health.CodeCPUStarved, health.CodeLinkDelay, health.CodeSendBacklog, health.CodeHealthy}
+
+func (t *slowTime) isSlow() bool { return t.confirmedTime >= confirmationTime }
+
+// getCode returns the cause with the largest part of total.
+func (t *slowTime) getCode() health.Code {
+	largest := 0
+	for i, sum := range t.sums {
+		if sum > t.sums[largest] {
+			largest = i
+		}
+	}
+	return slowCodes[largest]
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+// getDecay returns the weight that an average with the time constant period keeps after elapsed.
+func getDecay(elapsed, period time.Duration) float64 {
+	return math.Exp(-float64(elapsed) / float64(period))
+}
+
+// getExcess returns how far delay is above one and a half times expected, or 0 if that is below tolerance.
+func getExcess(delay, expected, tolerance time.Duration) time.Duration {
+	if excess := delay - expected*3/2; excess >= tolerance {
+		return excess
+	}
+	return 0
+}
+
+// update adds the tick that lasted for elapsed, without pauses.
+func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
+	delays, factor := &s.Delays, time.Duration(1)
+	heardCount := s.countPeers(func(*health.MemberStatus) bool { return true })
+	if heardCount > t.heardCount && heardCount <= t.maxHeardCount {
+		t.catchUpUntil = s.Now + catchUpPeriod
+	}
+	t.heardCount, t.maxHeardCount = heardCount, max(heardCount, t.maxHeardCount)
+	servesCatchUp := s.isLeader() && s.Now < t.catchUpUntil
+	if servesCatchUp || s.Self.Report.IsCPUCongested || 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsCPUCongested }) >= heardCount {
+		factor = congestionFactor
+	}
+	t.linkDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*roundTripTolerance)
+	t.backlog = getExcess(delays.UnacknowledgedAge, peerFactor*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
+	commitDelay := t.linkDelay
+	if s.isLeader() { // Its distance delays every member's calls.
+		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)
+	}
+	slowShare := s.Clients.SlowShare
+	if slowShare < minSlowShare || slowShare*float64(s.Clients.SampledCount) < 1.5 && !s.Self.Verdict.HasLoss() {
+		slowShare = 0
+	}
+	hasQueue := delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
+	// A fault that precedes a rise of the load remains a fault.
+	t.isLoad = t.throughput.update(elapsed, s.CommittedBytes, hasQueue) && !t.isSlow()
+	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
+	isInformed := s.QuorumSilence == 0
+	if t.isLoad {
+		t.linkDelay, t.backlog, commitDelay, slowShare = 0, 0, 0, 0
+	} else if !isInformed || servesCatchUp {
+		t.backlog = 0
+	}
+
+	weigh := func(delay time.Duration) time.Duration { return elapsed * min(delay, redirectAllDelay) / slowDelay }
+	var pause time.Duration
+	if s.Pause >= slowDelay {
+		pause = s.Pause
+	}
+	additions := [...]time.Duration{max(pause, s.Lateness-latenessTolerance), weigh(commitDelay), weigh(t.backlog / 2), scaleDuration(elapsed, slowShare)}
+	decay, addition := getDecay(elapsed, slowTimePeriod), time.Duration(0)
+	for i := range additions {
+		t.sums[i], addition = scaleDuration(t.sums[i], decay)+additions[i], max(addition, additions[i])
+	}
+	if t.total = min(scaleDuration(t.total, decay)+addition, slowTimePeriod); addition > 0 {
+		t.symptomUntil = s.Now + recoveryDelay
+	}
+
+	addition = max(pause, scaleDuration(elapsed, slowShare))
+	if t.linkDelay+t.backlog > 0 && s.Clients.RoundTrip >= slowDelay {
+		addition = max(addition, elapsed)
+	}
+	if hasLed { // The fault has already delayed the calls to every member.
+		addition *= 2
+	}
+	t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime)
+
+	if t.threshold = minSlowTime + peerFactor*getSharedSlowTime(s); t.total <= t.threshold {
+		t.confirmedTime = 0
+	} else if isInformed {
+		t.confirmedTime += min(elapsed, health.DefaultProbeInterval)
+	}
+}
+
+// getSharedSlowTime returns the highest slow time that enough voters have to be a majority with this member.
+func getSharedSlowTime(s *Signals) time.Duration {
+	voterCount := s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner })
+	if voterCount == 0 {
+		return slowTimePeriod
+	}
+	share := 0.0
+	for i := range s.Peers {
+		candidate := s.Peers[i].SlowShare
+		if 2*s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner && peer.SlowShare >= candidate }) >= voterCount {
+			share = max(share, candidate)
+		}
+	}
+	return scaleDuration(slowTimePeriod, share)
+}
