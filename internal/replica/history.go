@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 )
 
@@ -20,7 +21,7 @@ const maxBackfillLag = 100 * time.Millisecond
 func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.serving.mode != ModeServe || r.serving.signals.Lag > maxBackfillLag
+	return r.serving.mode != ModeServe && r.serving.reason != routing.CauseDrained || r.serving.signals.Lag > maxBackfillLag
 }
 
 // listHistoryHolders returns the members that report complete history, this one included.

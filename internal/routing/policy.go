@@ -38,8 +38,11 @@ const (
 	rebalanceTimeout = 3 * time.Minute
 )
 
-// CauseLoss is the Decision.Cause of a member that redirects calls only because it will probably lag again.
-const CauseLoss = "slow because of packet loss"
+// With these values of Decision.Cause a member redirects calls, although it is not slow at the moment.
+const (
+	CauseLoss    = "slow because of packet loss"
+	CauseDrained = "drained"
+)
 
 // Config configures a Policy.
 type Config struct {
@@ -187,7 +190,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	case s.Now < p.lossUntil && s.Self.Verdict.HasLoss():
 		return ModeRedirectCalls, CauseLoss
 	case p.isDrained:
-		return ModeRedirectCalls, "drained"
+		return ModeRedirectCalls, CauseDrained
 	}
 	return ModeServe, ""
 }

@@ -45,6 +45,8 @@ type slowTime struct {
 	linkDelay, backlog time.Duration
 	// symptomUntil is recoveryDelay after the last addition to total.
 	symptomUntil time.Duration
+	// resumedAt is the end of the last pause.
+	resumedAt time.Duration
 	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
 	catchUpUntil              time.Duration
 	heardCount, maxHeardCount int
@@ -113,17 +115,18 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	t.isLoad = t.throughput.update(elapsed, s.CommittedBytes, hasQueue) && !t.isSlow()
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
 	isInformed := s.QuorumSilence == 0
-	if t.isLoad {
+	var pause time.Duration
+	if s.Pause >= slowDelay {
+		pause, t.resumedAt = s.Pause, s.Now
+	}
+	// The peers measured a pause as a delay of the links.
+	if t.isLoad || s.Now-t.resumedAt < confirmationTime {
 		t.linkDelay, t.backlog, commitDelay, slowShare = 0, 0, 0, 0
 	} else if !isInformed || servesCatchUp {
 		t.backlog = 0
 	}
 
 	weigh := func(delay time.Duration) time.Duration { return elapsed * min(delay, redirectAllDelay) / slowDelay }
-	var pause time.Duration
-	if s.Pause >= slowDelay {
-		pause = s.Pause
-	}
 	additions := [...]time.Duration{max(pause, s.Lateness-latenessTolerance), weigh(commitDelay), weigh(t.backlog / 2), scaleDuration(elapsed, slowShare)}
 	decay, addition := getDecay(elapsed, slowTimePeriod), time.Duration(0)
 	for i := range additions {
@@ -134,7 +137,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	}
 
 	addition = max(pause, scaleDuration(elapsed, slowShare))
-	if t.linkDelay+t.backlog > 0 && s.Clients.RoundTrip >= slowDelay {
+	if t.linkDelay+t.backlog > 0 && s.Clients.RoundTrip >= slowDelay/2 { // A call crosses both kinds of link.
 		addition = max(addition, elapsed)
 	}
 	if hasLed { // The fault has already delayed the calls to every member.
