@@ -35,7 +35,7 @@ func TestByteBudgetGrantsInOrder(t *testing.T) {
 func TestSharesLeaveQuarterOfMemory(t *testing.T) {
 	for totalBytes := int64(256 << 20); totalBytes <= 1<<40; totalBytes *= 2 {
 		limits := DivideMemory(totalBytes)
-		sum := limits.StoreBytes + limits.LogBytes + limits.RequestBytes + limits.ResponseBytes + limits.WatchBytes + limits.ConnectionBytes
+		sum := limits.StoreBytes + limits.LogBytes + limits.RequestBytes + limits.ResponseBytes + limits.WatchBytes + limits.WatcherBytes + limits.ConnectionBytes
 		if sum != totalBytes/4*3 || limits.StoreBytes < totalBytes/4 {
 			t.Errorf("DivideMemory(%d) = %+v, expected shares of three quarters, and at least one quarter for the store", totalBytes, limits)
 		}

@@ -19,6 +19,8 @@ type Limits struct {
 	ResponseBytes int64
 	// WatchBytes is for the pages and events that watch streams have not sent.
 	WatchBytes int64
+	// WatcherBytes is for the watches themselves.
+	WatcherBytes int64
 	// ConnectionBytes is for client connections and their open streams.
 	ConnectionBytes int64
 }
@@ -36,8 +38,9 @@ func DivideMemory(totalBytes int64) Limits {
 		RequestBytes:    min(totalBytes/32, 256<<20),
 		ResponseBytes:   min(totalBytes/8, 1<<30),
 		WatchBytes:      min(totalBytes/16, 1<<30),
+		WatcherBytes:    totalBytes / 32,
 		ConnectionBytes: min(totalBytes/8, 4<<30),
 	}
-	limits.StoreBytes = totalBytes - totalBytes/4 - limits.LogBytes - limits.RequestBytes - limits.ResponseBytes - limits.WatchBytes - limits.ConnectionBytes
+	limits.StoreBytes = totalBytes - totalBytes/4 - limits.LogBytes - limits.RequestBytes - limits.ResponseBytes - limits.WatchBytes - limits.WatcherBytes - limits.ConnectionBytes
 	return limits
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 	"unicode/utf8"
 
@@ -18,10 +19,18 @@ import (
 type sessionCall interface {
 	Context() context.Context
 	SendMsg(message any) error
+	SendFrom(body io.Reader, byteCount int) error
 	Flush()
 	Wake()
 	Interrupt(cause error)
 	GetCause() error
+}
+
+// SendFrom adds the dispatcher's accounting to Call.SendFrom.
+func (c *call) SendFrom(body io.Reader, byteCount int) error {
+	c.method.counters.sentMessages.Add(1)
+	c.server.counters.sentBytes.Add(uint64(byteCount))
+	return c.Call.SendFrom(body, byteCount)
 }
 
 // openSession returns the session of a watch or keepalive stream.

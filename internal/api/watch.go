@@ -1,6 +1,9 @@
 package api
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -8,10 +11,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
-	"steadykv/internal/pool"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
 )
@@ -152,31 +156,44 @@ func (w *watchSession) signalSent() {
 
 // sendResponse sends the next response, and reports whether there was one.
 func (w *watchSession) sendResponse() (bool, error) {
-	buffer := w.takeResponse()
+	message, err := w.takeResponse()
 	// Skipping discarded responses shrinks the backlog too.
-	if w.signalSent(); buffer == nil {
-		return false, nil
+	if w.signalSent(); err != nil {
+		return false, newUnreadableError(err)
 	}
-	w.response.data = buffer.Data
-	err := w.call.SendMsg(&w.response)
+	switch {
+	case message.Head == nil:
+		return false, nil
+	case message.Rest == nil:
+		w.response.data = message.Head.Data
+		err = w.call.SendMsg(&w.response)
+	default:
+		err = w.call.SendFrom(io.MultiReader(bytes.NewReader(message.Head.Data), message.Rest), len(message.Head.Data)+message.Rest.Len())
+		if errors.Is(err, watch.ErrUnreadable) {
+			err = newUnreadableError(err)
+		}
+	}
 	// After an error, net/http may still read the buffer.
 	if w.response.data = nil; err == nil {
-		buffer.Release()
+		message.Head.Release()
 	}
 	return true, err
 }
 
+// newUnreadableError ends a stream whose queued events cannot be read. Its client resumes before them.
+func newUnreadableError(cause error) error { return status.Error(codes.Unavailable, cause.Error()) }
+
 // takeResponse dequeues the next response, after it has canceled the watches that
 // lost their permission. No change after a revocation reaches the client.
-func (w *watchSession) takeResponse() *pool.Buffer {
+func (w *watchSession) takeResponse() (watch.Message, error) {
 	for {
 		hasChanged := false
-		buffer := w.stream.NextEncoded(w.service.fillHeader, func() bool {
+		message, err := w.stream.NextMessage(w.service.fillHeader, func() bool {
 			hasChanged = w.authorizer.hasAuthChanged()
 			return hasChanged
 		})
 		if !hasChanged {
-			return buffer
+			return message, err
 		}
 		w.authMutex.Lock()
 		w.stream.Revoke(w.authorizer.recheckWatch)

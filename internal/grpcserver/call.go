@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
@@ -21,8 +20,8 @@ type callTransport interface {
 	waitForMessage() (receivedMessage, error)
 	// pollMessage may return neither a message nor an error, and then calls Call.wakeReceiver later.
 	pollMessage() (received receivedMessage, isReady bool, err error)
-	// sendMessage frees body.
-	sendMessage(prefix [messagePrefixBytes]byte, body mem.BufferSlice) error
+	// sendMessage frees message.tail.
+	sendMessage(message outgoingMessage) error
 	flush()
 	// handleDeadline makes the blocked methods return.
 	handleDeadline()

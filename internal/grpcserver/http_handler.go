@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 )
 
@@ -124,7 +123,8 @@ func (s *httpStream) handleTransportError(err error) error {
 	return status.Error(codes.Canceled, err.Error())
 }
 
-func (s *httpStream) sendMessage(prefix [messagePrefixBytes]byte, body mem.BufferSlice) error {
+func (s *httpStream) sendMessage(message outgoingMessage) error {
+	body := message.tail
 	s.sendMutex.Lock()
 	defer s.sendMutex.Unlock()
 	if s.isFinished {
@@ -135,7 +135,7 @@ func (s *httpStream) sendMessage(prefix [messagePrefixBytes]byte, body mem.Buffe
 		s.hasSentHeaders = true
 		s.setFields("", appendResponseHeaders(nil, "200", s.call.compressor))
 	}
-	_, err := s.writer.Write(prefix[:])
+	_, err := s.writer.Write(message.prefix[message.prefixOffset:])
 	for i := 0; i < len(body) && err == nil; i++ {
 		_, err = s.writer.Write(body[i].ReadOnlyData())
 	}

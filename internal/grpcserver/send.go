@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math"
 	"slices"
 
@@ -13,7 +14,12 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/pool"
 )
+
+// messagePartBytes is the memory of SendFrom.
+const messagePartBytes = maxFrameBytes
 
 // outgoingMessage is the part of a message that is not in the output yet.
 type outgoingMessage struct {
@@ -23,6 +29,19 @@ type outgoingMessage struct {
 	head         []byte
 	tail         mem.BufferSlice
 	byteCount    int
+	// isContinued means that tail is not the end of the message.
+	isContinued bool
+}
+
+func (m *outgoingMessage) setPrefix(isCompressed bool, bodyBytes int) error {
+	if bodyBytes > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
+	}
+	if isCompressed {
+		m.prefix[0] = 1
+	}
+	binary.BigEndian.PutUint32(m.prefix[1:], uint32(bodyBytes))
+	return nil
 }
 
 // moveTo adds the next byteCount bytes to o.
@@ -55,17 +74,33 @@ func (c *Call) SendMsg(message any) error {
 // Send sends and frees body, a result of Compress. It returns once all of it is in
 // the connection's output or beyond.
 func (c *Call) Send(body mem.BufferSlice) error {
-	var prefix [messagePrefixBytes]byte
-	if c.compressor != nil {
-		prefix[0] = 1
-	}
-	bodyBytes := body.Len()
-	if bodyBytes > math.MaxInt32 {
+	message := outgoingMessage{tail: body}
+	if err := message.setPrefix(c.compressor != nil, body.Len()); err != nil {
 		body.Free()
-		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", bodyBytes, math.MaxInt32)
+		return err
 	}
-	binary.BigEndian.PutUint32(prefix[1:], uint32(bodyBytes))
-	return c.transport.sendMessage(prefix, body)
+	return c.transport.sendMessage(message)
+}
+
+// SendFrom sends the first byteCount bytes of body as one uncompressed message, of which it
+// holds one part at a time. An error after the first part resets the stream when the call ends.
+func (c *Call) SendFrom(body io.Reader, byteCount int) error {
+	var message outgoingMessage
+	err := message.setPrefix(false, byteCount)
+	buffer, part := pool.Get(messagePartBytes), new(mem.SliceBuffer)
+	for message.tail = (mem.BufferSlice{part}); err == nil && byteCount > 0; message.prefixOffset = messagePrefixBytes {
+		*part = buffer.Data[:min(byteCount, messagePartBytes-messagePrefixBytes+message.prefixOffset)]
+		byteCount -= len(*part)
+		if _, err = io.ReadFull(body, *part); err == nil {
+			message.isContinued = byteCount > 0
+			err = c.transport.sendMessage(message)
+		}
+	}
+	// After an error, net/http may still read the buffer.
+	if err == nil {
+		buffer.Release()
+	}
+	return err
 }
 
 // Flush writes the messages of a Session, which share a write until then. It can block.
@@ -98,13 +133,13 @@ func compress(compressor encoding.Compressor, data mem.BufferSlice) (mem.BufferS
 	return mem.BufferSlice{mem.SliceBuffer(compressed.Bytes())}, err
 }
 
-func (s *stream) sendMessage(prefix [messagePrefixBytes]byte, body mem.BufferSlice) error {
-	defer body.Free()
-	message := outgoingMessage{prefix: prefix, tail: body, byteCount: messagePrefixBytes + body.Len()}
+func (s *stream) sendMessage(message outgoingMessage) error {
+	defer message.tail.Free()
+	message.byteCount = messagePrefixBytes - message.prefixOffset + message.tail.Len()
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.isInsideMessage {
+	if s.isInsideMessage && message.prefixOffset == 0 {
 		return status.Error(codes.Internal, "the previous message of this stream is incomplete")
 	}
 	for message.byteCount > 0 {
@@ -120,7 +155,7 @@ func (s *stream) sendMessage(prefix [messagePrefixBytes]byte, body mem.BufferSli
 			s.sendWindowOffset, c.sendWindow = s.sendWindowOffset-frameBytes, c.sendWindow-frameBytes
 			c.output.startFrame(http2.FrameData, 0, s.id, frameBytes)
 			message.moveTo(&c.output, frameBytes)
-			s.isInsideMessage = message.byteCount > 0
+			s.isInsideMessage = message.byteCount > 0 || message.isContinued
 			c.countResponseBytes(frameBytes)
 		}
 		// The end of a single response shares a write with its trailers.
@@ -178,6 +213,8 @@ func (s *stream) sendStatus(result error) {
 	defer c.mutex.Unlock()
 	switch {
 	case s.isRemoved:
+	case s.isInsideMessage && status.Code(result) == codes.Unavailable:
+		c.resetStream(s.id, http2.ErrCodeInternal) // clientv3 reopens a watch stream after this code.
 	case s.isInsideMessage:
 		// The deadline has passed, which clients report as such only for this code.
 		c.resetStream(s.id, http2.ErrCodeCancel)

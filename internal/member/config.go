@@ -52,6 +52,8 @@ type Config struct {
 	SegmentBytes int
 	// MaxWatchFragmentBytes is the size at which a watch response may be fragmented.
 	MaxWatchFragmentBytes int
+	// MaxWatchQueueBytes and MaxWatcherBytes are MaxTotalBytes and MaxWatcherBytes of watch.Config.
+	MaxWatchQueueBytes, MaxWatcherBytes int
 	// AutoCompactionPeriod or AutoCompactionRevisions, if not zero, is the history to retain.
 	AutoCompactionPeriod    time.Duration
 	AutoCompactionRevisions int64

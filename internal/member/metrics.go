@@ -70,6 +70,8 @@ func listMetrics() []metric {
 		newGauge("etcd_debugging_mvcc_watch_stream_total", "Open watch streams.", func(s *sample) float64 { return float64(s.watches.Streams) }),
 		newGauge("etcd_debugging_mvcc_watcher_total", "Open watches.", func(s *sample) float64 { return float64(s.watches.Watchers) }),
 		newGauge("etcd_debugging_mvcc_slow_watcher_total", "Watches that are served from history.", func(s *sample) float64 { return float64(s.watches.LaggingWatchers) }),
+		newGauge("steadykv_watch_queued_bytes", "Memory of the responses that watch streams have not sent.", func(s *sample) float64 { return float64(s.watches.QueuedBytes) }),
+		newCounter("steadykv_watch_unloads_total", "Times that a slow watch stream had to read its queued events from the store again.", func(s *sample) float64 { return float64(s.watches.Unloads) }),
 		newCounter("etcd_debugging_mvcc_events_total", "Events queued for watches.", func(s *sample) float64 { return float64(s.watches.Events) }),
 		newCounter("etcd_debugging_server_lease_expired_total", "Leases that expired.", func(s *sample) float64 { return float64(s.replica.ExpiredLeases) }),
 		newGauge("steadykv_cluster_version", "Cluster version that this member has applied.", func(s *sample) float64 { return float64(s.node.machine.ClusterVersion()) }),

@@ -74,6 +74,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.machine.Store().SetPeers(n.newValuePeers())
 	n.hub = watch.NewHub(watch.Config{
 		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
+		MaxTotalBytes: m.config.MaxWatchQueueBytes, MaxWatcherBytes: m.config.MaxWatcherBytes,
 	})
 	return n
 }

@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,6 +23,9 @@ const (
 	windowDivisor = 4
 )
 
+// ErrLargeRevision means that the first revision of a ChangeQuery exceeds its limits for one revision.
+var ErrLargeRevision = errors.New("the revision has too many events for one read")
+
 // ChangeQuery selects events for ReadChanges. The limits are checked between
 // revisions; zero selects a default.
 type ChangeQuery struct {
@@ -28,6 +33,11 @@ type ChangeQuery struct {
 	ToRevision   int64 // inclusive; 0 means the current revision
 	MaxChanges   int   // scanned changes
 	MaxBytes     int   // keys and values of returned events
+	// The result ends before a revision whose events exceed MaxRevisionEvents or MaxRevisionBytes, unless that is zero.
+	MaxRevisionEvents, MaxRevisionBytes int
+	// Sequence, unless nil, makes the limits apply between changes. It is the position of the
+	// first change in FromRevision, and is set to that of the next one in nextRevision.
+	Sequence *uint32
 	// Select runs under the store's read lock, once per change in order, and
 	// must not retain key or call the store. Nil selects all, without PrevKv.
 	Select func(key []byte) (isSelected, needsPrevious bool)
@@ -53,10 +63,14 @@ type ChangeQuery struct {
 // FromRevision is below the compact revision.
 func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error) {
 	reader := changeReader{
-		ChangeBuffer: query.Buffer, selectKey: query.Select,
+		ChangeBuffer: query.Buffer, selectKey: query.Select, splitsRevisions: query.Sequence != nil,
+		maxRevisionEvents: cmp.Or(query.MaxRevisionEvents, math.MaxInt), maxRevisionBytes: cmp.Or(query.MaxRevisionBytes, math.MaxInt),
 		nextRevision:     max(query.FromRevision, 1),
 		remainingChanges: cmp.Or(query.MaxChanges, defaultMaxChanges),
 		remainingBytes:   cmp.Or(query.MaxBytes, defaultMaxChangeBytes),
+	}
+	if reader.splitsRevisions {
+		reader.nextSequence = *query.Sequence
 	}
 	if reader.ChangeBuffer == nil {
 		reader.ChangeBuffer = &ChangeBuffer{}
@@ -76,6 +90,11 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 	if reader.usedBytes = reader.buffer.totalBytes; err != nil {
 		return nil, query.FromRevision, err
 	}
+	if reader.splitsRevisions {
+		*query.Sequence = reader.nextSequence
+	} else if reader.isNextLarge && reader.nextRevision == query.FromRevision {
+		return nil, query.FromRevision, ErrLargeRevision
+	}
 	return events, reader.nextRevision, nil
 }
 
@@ -83,9 +102,19 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 type changeReader struct {
 	session
 	*ChangeBuffer
-	selectKey                        func(key []byte) (isSelected, needsPrevious bool)
-	nextRevision, lastRevision       int64
-	remainingChanges, remainingBytes int
+	selectKey                           func(key []byte) (isSelected, needsPrevious bool)
+	nextRevision, lastRevision          int64
+	remainingChanges, remainingBytes    int
+	nextSequence                        uint32
+	splitsRevisions, isNextLarge        bool
+	maxRevisionEvents, maxRevisionBytes int
+	// start is the state before the first change of the current revision.
+	start revisionStart
+}
+
+type revisionStart struct {
+	revision                              int64
+	itemCount, eventCount, remainingBytes int
 }
 
 func (r *changeReader) collect(query *ChangeQuery) error {
@@ -102,18 +131,22 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 	if !isComplete {
 		return ErrHistoryUnavailable
 	}
-	newestVersions, isListed, err := r.listNewestVersions(query.Ranges, cmp.Or(query.MaxRangeKeys, min(r.lastRevision-r.nextRevision, maxListedKeys)))
+	maxKeys := cmp.Or(query.MaxRangeKeys, min(r.lastRevision-r.nextRevision, maxListedKeys))
+	if r.splitsRevisions && r.findChange(changeID{r.nextRevision, maxListedKeys}) != nil {
+		maxKeys = maxListedKeys
+	}
+	newestVersions, isListed, err := r.listNewestVersions(query.Ranges, maxKeys)
 	switch {
 	case isListed:
 		return r.collectListed(newestVersions)
 	case err != nil || query.MaxRangeKeys > 0:
 		return err
 	}
-	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision++ {
-		r.remainingChanges--
-		if err := r.scanRevision(r.nextRevision, r.addChange); err != nil {
+	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision, r.nextSequence = r.nextRevision+1, 0 {
+		if isComplete, err := r.scanChanges(changeID{r.nextRevision, r.nextSequence}, r.visitChange); !isComplete {
 			return err
 		}
+		r.remainingChanges--
 	}
 	return nil
 }
@@ -172,18 +205,36 @@ func (r *changeReader) collectListed(newestVersions []*versionRecord) error {
 	if err != nil {
 		return err
 	}
-	for i, change := range changes {
-		if i > 0 && change.revision != changes[i-1].revision && r.remainingBytes <= 0 {
-			r.nextRevision = change.revision
+	firstIndex, _ := slices.BinarySearchFunc(changes, changeID{r.nextRevision, r.nextSequence}, changeID.compare)
+	for _, change := range changes[firstIndex:] {
+		if !r.visitChange(r.findChange(change)) {
 			return nil
 		}
-		r.addChange(r.findChange(change))
 		if err := r.yieldIfDue(); err != nil {
 			return err
 		}
 	}
-	r.nextRevision = r.lastRevision + 1
+	r.nextRevision, r.nextSequence = r.lastRevision+1, 0
 	return nil
+}
+
+// visitChange adds the next change. At a limit, it sets the position of the next query instead, and returns false.
+func (r *changeReader) visitChange(version *versionRecord) bool {
+	isNewRevision := version.modRevision != r.start.revision
+	if r.splitsRevisions && r.remainingChanges <= 0 || (r.splitsRevisions || isNewRevision) && r.remainingBytes <= 0 {
+		r.nextRevision, r.nextSequence = version.modRevision, version.sequence
+		return false
+	}
+	if isNewRevision {
+		r.start = revisionStart{version.modRevision, len(r.items), len(r.hasPrevious), r.remainingBytes}
+	}
+	r.addChange(version)
+	r.isNextLarge = !r.splitsRevisions && (len(r.hasPrevious)-r.start.eventCount > r.maxRevisionEvents || r.start.remainingBytes-r.remainingBytes > r.maxRevisionBytes)
+	if r.isNextLarge {
+		r.items, r.hasPrevious = slices.Delete(r.items, r.start.itemCount, len(r.items)), r.hasPrevious[:r.start.eventCount]
+		r.nextRevision = version.modRevision
+	}
+	return !r.isNextLarge
 }
 
 func (r *changeReader) addChange(version *versionRecord) {

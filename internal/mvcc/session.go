@@ -199,17 +199,25 @@ func makeOpenRange(start []byte) keyrange.Range { return keyrange.Range{Key: sta
 // scanRevision calls visit for the changes of revision, in order. The
 // revision's history must be complete.
 func (x *session) scanRevision(revision int64, visit func(*versionRecord)) error {
-	for change := (changeID{revision: revision}); ; change.sequence++ {
+	_, err := x.scanChanges(changeID{revision: revision}, func(version *versionRecord) bool {
+		visit(version)
+		return true
+	})
+	return err
+}
+
+// scanChanges is scanRevision from the change first on, until visit returns false.
+func (x *session) scanChanges(first changeID, visit func(*versionRecord) bool) (isComplete bool, err error) {
+	for change := first; ; change.sequence++ {
 		if change.sequence > 0 && change.sequence%deleteGroupKeys == 0 {
 			x.prefetchChangedKeys(change)
 		}
 		version := x.findChange(change)
-		if version == nil {
-			return nil
+		if version == nil || !visit(version) {
+			return version == nil, nil
 		}
-		visit(version)
 		if err := x.yieldIfDue(); err != nil {
-			return err
+			return false, err
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/api"
 	"steadykv/internal/config"
 	"steadykv/internal/formation"
@@ -75,6 +76,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 }
 
 func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config {
+	limits := admission.ReadLimits()
 	memberConfig := member.Config{
 		Name:                    settings.Name,
 		FS:                      vfs.OS{},
@@ -92,6 +94,8 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		MaxLogBytes:             settings.MaxLogBytes,
 		SegmentBytes:            settings.SegmentBytes,
 		MaxWatchFragmentBytes:   settings.MaxRequestBytes,
+		MaxWatchQueueBytes:      int(limits.WatchBytes),
+		MaxWatcherBytes:         int(limits.WatcherBytes),
 		AutoCompactionPeriod:    settings.AutoCompactionPeriod,
 		AutoCompactionRevisions: settings.AutoCompactionRevisions,
 		Logger:                  logger,

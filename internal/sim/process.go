@@ -98,6 +98,9 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	p.machine.Store().SetPeers(valuePeers{p})
 	watchConfig := h.parameters.watch
 	watchConfig.Source, watchConfig.FetchRemote = p.getWatchSource(), p.fetchHistory
+	if p.id%2 == 0 {
+		watchConfig.MaxTotalBytes = watchConfig.MaxStreamBytes // Unless that is the default, queues are unloaded often.
+	}
 	p.hub = watch.NewHub(watchConfig)
 	p.initializeCatchUp()
 	p.startTasks()

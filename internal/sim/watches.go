@@ -81,11 +81,13 @@ func (c *watchClient) poll() {
 	} else if c.drawBool(0.2) {
 		choose(c.simulation, c.stream.RequestProgress, c.stream.NotifyIdle)()
 	}
-	for response := (&pb.WatchResponse{}); c.stream.Next(response); {
+	response := &pb.WatchResponse{}
+	hasResponse, err := c.stream.Next(response)
+	for ; hasResponse; hasResponse, err = c.stream.Next(response) {
 		c.receive(response)
 	}
 	c.server.dispatcher.wake()
-	if isEnding {
+	if isEnding || err != nil {
 		c.stream.Close()
 		c.server = nil
 		if c.drawBool(0.3) {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -60,11 +61,13 @@ func measureHeap() (stats runtime.MemStats) {
 
 func drainStream(stream *Stream) {
 	for {
-		buffer := stream.NextEncoded(func(*pb.ResponseHeader) {}, func() bool { return false })
-		if buffer == nil {
+		message, _ := stream.NextMessage(func(*pb.ResponseHeader) {}, func() bool { return false })
+		if message.Head == nil {
 			return
 		}
-		buffer.Release()
+		if message.Head.Release(); message.Rest != nil {
+			_, _ = io.Copy(io.Discard, message.Rest)
+		}
 	}
 }
 

@@ -37,6 +37,14 @@ func (l *lostValues) add(keyValue *mvccpb.KeyValue, cause *mvcc.ValueError) {
 	(*l)[keyValue] = cause
 }
 
+// findCause returns the error of a lost value that filter needs for event, or nil.
+func (l *lostValues) findCause(event *mvccpb.Event, filter *eventFilter) *mvcc.ValueError {
+	if cause := (*l)[event.Kv]; cause != nil || !filter.includesPrevious(event) {
+		return cause
+	}
+	return (*l)[event.PrevKv]
+}
+
 // trimAtLostValue returns the events before the first revision for which w needs a lost
 // value, and that value's error, if any.
 func (p *historyPage) trimAtLostValue(w *watcher, eventIndexes []int32) ([]int32, *mvcc.ValueError) {
@@ -49,11 +57,7 @@ func (p *historyPage) trimAtLostValue(w *watcher, eventIndexes []int32) ([]int32
 		if event.Kv.ModRevision != p.events[eventIndexes[revisionStart]].Kv.ModRevision {
 			revisionStart = i
 		}
-		cause := p.lost[event.Kv]
-		if cause == nil && w.includesPrevious(event) {
-			cause = p.lost[event.PrevKv]
-		}
-		if cause != nil && w.accepts(event) {
+		if cause := p.lost.findCause(event, &w.eventFilter); cause != nil && w.accepts(event) {
 			return eventIndexes[:revisionStart], cause
 		}
 	}

@@ -7,6 +7,9 @@
 // in batches. It reads the history of each narrow range through the key index, reads
 // the rest in scans that the watchers share, and makes them live again.
 //
+// Queues hold events only while memory allows. The sender of a slow client, or of a large
+// revision, reads them from the store in pieces.
+//
 // Dispatch and Replay are bounded, deterministic steps. Only RunReplay and the pacing
 // of idle consumers use goroutines and time. The lock order is Hub.requestMutex,
 // Hub.mutex, Stream.mutex, and then any other.
@@ -29,6 +32,7 @@ import (
 const (
 	DefaultMaxStreamBytes   = 16 << 20
 	DefaultMaxTotalBytes    = 1 << 30
+	DefaultMaxWatcherBytes  = 1 << 30
 	DefaultMaxResponseBytes = 256 << 10
 	DefaultMaxFragmentBytes = 2 << 20
 	DefaultMaxStepChanges   = 2048
@@ -40,6 +44,8 @@ const (
 	// maxStepMatches ends a step early, at the next revision, when events match
 	// many watchers each.
 	maxStepMatches = 1 << 16
+	// streamShareDivisor limits one stream to this fraction of Config.MaxTotalBytes.
+	streamShareDivisor = 16
 	// maxLockedWatchers bounds the watchers that are added to or removed from the
 	// live index in one critical section.
 	maxLockedWatchers = 2048
@@ -66,6 +72,8 @@ type Config struct {
 	// and for all streams. The total counts a shared event once. A stream can exceed
 	// its share by one step.
 	MaxStreamBytes, MaxTotalBytes int
+	// MaxWatcherBytes bounds the watches themselves. Further ones are rejected.
+	MaxWatcherBytes int
 	// MaxResponseBytes is the size at which a response takes no further revision.
 	MaxResponseBytes int
 	// MaxFragmentBytes is the size at which the response of a watch that allows
@@ -84,6 +92,8 @@ type Stats struct {
 	// Events counts the events queued for a watcher, and Demotions the times that
 	// a live watcher began to lag.
 	Events, Demotions int64
+	// Unloads counts the times that a stream lost its queued events for lack of memory.
+	Unloads int64
 }
 
 // match pairs a watcher with an event of the current step.
@@ -115,8 +125,8 @@ type Hub struct {
 	// streams is nil at freeStreamIndexes.
 	streams           []*Stream
 	freeStreamIndexes fifo[uint32]
-	// retainedRevisions has the first revision of each deferred scan, in order.
-	retainedRevisions []int64
+	// retainedRevisions is in ascending order.
+	retainedRevisions []*retainedRevision
 	// Scratch space of a dispatch step.
 	storage        stepStorage
 	matches        []match
@@ -125,26 +135,32 @@ type Hub struct {
 	progressWaiters progressWaiters
 	wakes           wakeQueue
 
-	replays      replayQueue
-	scans        scanSet
-	nextStepKind atomic.Uint32
-	replayNeeded chan struct{}
+	replays             replayQueue
+	scans               scanSet
+	nextStepKind        atomic.Uint32
+	replayNeeded        chan struct{}
+	hasReleasedRevision atomic.Bool
+
+	unloader unloader
+	pieces   pieceCache
 
 	streamCount, watcherCount, laggingCount atomic.Int64
 	queuedBytes, eventCount, demotionCount  atomic.Int64
+	watcherBytes, unloadCount               atomic.Int64
 }
 
 // NewHub returns a Hub that dispatches the changes after Source's current revision.
 func NewHub(config Config) *Hub {
-	config.MaxStreamBytes = cmp.Or(config.MaxStreamBytes, DefaultMaxStreamBytes)
 	config.MaxTotalBytes = cmp.Or(config.MaxTotalBytes, DefaultMaxTotalBytes)
+	config.MaxStreamBytes = min(cmp.Or(config.MaxStreamBytes, DefaultMaxStreamBytes), config.MaxTotalBytes/streamShareDivisor)
+	config.MaxWatcherBytes = cmp.Or(config.MaxWatcherBytes, DefaultMaxWatcherBytes)
 	config.MaxResponseBytes = cmp.Or(config.MaxResponseBytes, DefaultMaxResponseBytes)
 	config.MaxFragmentBytes = cmp.Or(config.MaxFragmentBytes, DefaultMaxFragmentBytes)
 	config.MaxStepChanges = cmp.Or(config.MaxStepChanges, DefaultMaxStepChanges)
 	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
 	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
 	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
-	h.live.buckets = &h.buckets
+	h.live.buckets, h.pieces.reads = &h.buckets, newStepSemaphore(func() {})
 	h.advanceRevision(config.Source.Revision())
 	return h
 }
@@ -154,7 +170,7 @@ func (h *Hub) Stats() Stats {
 	return Stats{
 		Streams: h.streamCount.Load(), Watchers: h.watcherCount.Load(), LaggingWatchers: h.laggingCount.Load(),
 		QueuedBytes: h.queuedBytes.Load(),
-		Events:      h.eventCount.Load(), Demotions: h.demotionCount.Load(),
+		Events:      h.eventCount.Load(), Demotions: h.demotionCount.Load(), Unloads: h.unloadCount.Load(),
 	}
 }
 
@@ -163,6 +179,7 @@ func (h *Hub) Stats() Stats {
 // and after the end of an import, even if there is no watch: the store trims no
 // history that has not been dispatched.
 func (h *Hub) Dispatch() bool {
+	h.limitQueues()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	from, to := h.revision.Load()+1, h.config.Source.Revision()
@@ -173,16 +190,18 @@ func (h *Hub) Dispatch() bool {
 		h.advanceRevision(to)
 		return true
 	}
-	selector := liveSelector{hub: h}
-	query := h.buildQuery(&h.storage, selector.selectKey, from, to)
+	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
 	// A compaction that follows a write at once must not cancel a live watcher.
 	query.IncludesCompacted = true
-	events, next, err := h.config.Source.ReadChanges(query)
+	page, err := h.readChanges(query)
+	if err == nil {
+		if h.dispatchPage(&page); page.isNextLarge {
+			from = page.nextRevision
+			err = h.dispatchLargeRevision(from)
+		}
+	}
 	switch {
-	case err == nil && len(selector.deferredBuckets) > 0:
-		h.dispatchLargeRevision(historyPage{events: events, nextRevision: next}, selector.deferredBuckets)
 	case err == nil:
-		h.advanceRevision(h.dispatchPage(historyPage{events: events, nextRevision: next}) - 1)
 	case errors.Is(err, mvcc.ErrHistoryUnavailable), errors.Is(err, rpctypes.ErrGRPCCompacted):
 		// The store has jumped. Replay finds the history elsewhere, or cancels.
 		for _, s := range h.streams {
@@ -202,30 +221,42 @@ func (h *Hub) buildQuery(storage *stepStorage, selectKey func([]byte) (isSelecte
 	return mvcc.ChangeQuery{
 		FromRevision: from, ToRevision: to, Select: selectKey, Buffer: &storage.changes,
 		MaxChanges: h.config.MaxStepChanges, MaxBytes: h.config.MaxStepBytes,
+		MaxRevisionEvents: largeRevisionFactor * h.config.MaxStepChanges, MaxRevisionBytes: largeRevisionFactor * h.config.MaxStepBytes,
 	}
 }
 
-// dispatchPage queues the events of page, and returns the first revision that it did
-// not handle. It groups the matches by stream first, so that each stream is locked and
-// woken once and sees whole revisions.
-func (h *Hub) dispatchPage(page historyPage) int64 {
+// dispatchStep describes the matches in Hub.matches.
+type dispatchStep struct {
+	// revision is the last one of the step. Matches of later events are ignored.
+	revision int64
+	// large is nil if the matches refer to the events of the hub's batch.
+	large *retainedRevision
+}
+
+// dispatchPage queues the events of page, which it may shorten.
+func (h *Hub) dispatchPage(page *historyPage) {
 	h.matches = append(h.matches[:0], match{}) // index 0 ends a list
+	h.storage.batch.reset(h, page.events)
 	page.matchEvents(func(eventIndex int32) int { return h.matchEvent(page.events[eventIndex], eventIndex) })
+	h.enqueueStep(dispatchStep{revision: page.nextRevision - 1})
+	h.storage.batch.reset(h, nil)
+	h.advanceRevision(page.nextRevision - 1)
+}
+
+// enqueueStep queues the matches by stream, so that each is locked and woken once and sees whole revisions.
+func (h *Hub) enqueueStep(step dispatchStep) {
 	priority := wakeImmediate
 	if len(h.matchedStreams) > maxWokenSenders {
 		priority = wakeGrouped
 	}
-	h.storage.batch.reset(h, page.events)
 	for _, s := range h.matchedStreams {
-		s.enqueueMatches(&h.storage.batch, page.nextRevision-1, priority)
+		s.enqueueMatches(step, priority)
 	}
-	h.storage.batch.reset(h, nil)
 	clear(h.matchedStreams)
 	h.matchedStreams = h.matchedStreams[:0]
 	if cap(h.matches) > 4*maxStepMatches {
 		h.matches = nil
 	}
-	return page.nextRevision
 }
 
 // matchEvent adds a match for each live watcher of event, and returns their number.
@@ -259,28 +290,35 @@ func (h *Hub) addMatch(w *watcher, eventIndex int32) {
 	s.lastMatch = matchIndex
 }
 
-// enqueueMatches queues the stream's matches of the step that ends at revision.
+// enqueueMatches queues the stream's matches of step.
 // If the queue is full, the matched watchers begin to lag instead. unpacedPriority
 // applies unless all matches are fan-outs. The caller holds Hub.mutex.
-func (s *Stream) enqueueMatches(batch *eventBatch, revision int64, unpacedPriority wakePriority) {
-	matches, first := s.hub.matches, s.firstMatch
+func (s *Stream) enqueueMatches(step dispatchStep, unpacedPriority wakePriority) {
+	matches, batch, first := s.hub.matches, &s.hub.storage.batch, s.firstMatch
 	s.firstMatch = 0
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isFinished {
 		return
 	}
-	s.dispatchedRevision = revision
-	isFull, priority := s.queue.bytes > s.getQueueLimit(), wakePaced
+	s.dispatchedRevision = step.revision
+	isFull, priority := !s.hasRoom(1), wakePaced
 	for i := first; i != 0; i = matches[i].next {
-		w, eventIndex := s.hub.getWatcher(matches[i].watcher), int(matches[i].eventIndex)
+		w, eventIndex, revision := s.hub.getWatcher(matches[i].watcher), int(matches[i].eventIndex), step.revision
+		if step.large == nil {
+			revision = batch.events[eventIndex].Kv.ModRevision
+		}
 		if !matches[i].isFanOut {
 			priority = unpacedPriority
 		}
-		if !isFull {
+		switch {
+		case revision > step.revision, w.state != stateLive:
+		case isFull:
+			s.demote(w, revision)
+		case step.large != nil:
+			s.enqueueUnloaded(w, revision, step.large)
+		default:
 			s.enqueueEvent(w, batch.getEncoded(s.hub, eventIndex, &w.eventFilter))
-		} else if w.state == stateLive {
-			s.demote(w, batch.events[eventIndex].Kv.ModRevision)
 		}
 	}
 	if !s.hasReplayRoom() {

@@ -1,102 +1,135 @@
 package watch
 
 import (
-	"context"
-	"math"
+	"errors"
 	"slices"
+	"sync/atomic"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
+	"steadykv/internal/mvcc"
 )
 
-// A revision is read as a whole, which takes seconds for a million events. The dispatcher
-// therefore defers the watchers that match much of one to a scan of their own. That
-// scan retains history as the dispatcher does, so a compaction does not cancel them.
+// A revision is large if its events, or their matches, exceed largeRevisionFactor times
+// the limits of a step. A step reads only its keys, and queues an unloaded response for
+// each matched watcher. The stream's sender reads those events in pieces.
 
 const (
-	// deferralFactor times Config.MaxStepChanges is the number of events that a range
-	// may add to a full step.
-	deferralFactor = 2
-	// maxDeferredPages bounds the pages after which deferred watchers lag like any other.
-	maxDeferredPages = 256
+	largeRevisionFactor = 4
+	// maxRetentionAge bounds the calls of releaseIdle for which a slow client retains history.
+	maxRetentionAge = 2
 )
 
-// liveSelector selects the changes of a dispatch step.
-type liveSelector struct {
-	hub           *Hub
-	selectedCount int
-	// excessCounts has the matches after the first MaxStepChanges changes, which are
-	// all in the last revision of the step.
-	excessCounts    map[bucketID]int
-	deferredBuckets []bucketID
+// retainedRevision keeps a compaction that follows a large revision at once from canceling live watchers.
+type retainedRevision struct {
+	revision      int64
+	responseCount atomic.Int64
+	// age is guarded by Hub.mutex.
+	age int
 }
 
-func (l *liveSelector) selectKey(key []byte) (isSelected, needsPrevious bool) {
-	h := l.hub
-	if l.selectedCount < h.config.MaxStepChanges {
-		if isSelected, needsPrevious = h.live.selectKey(key); isSelected {
-			l.selectedCount++
-		}
-		return isSelected, needsPrevious
+// readChanges returns the page of query.
+func (h *Hub) readChanges(query mvcc.ChangeQuery) (historyPage, error) {
+	events, next, err := h.config.Source.ReadChanges(query)
+	if errors.Is(err, mvcc.ErrLargeRevision) {
+		return historyPage{nextRevision: query.FromRevision, isNextLarge: true}, nil
 	}
-	if l.excessCounts == nil {
-		l.excessCounts = map[bucketID]int{}
-	}
-	maxCount := deferralFactor * h.config.MaxStepChanges
-	h.storage.buckets = h.live.appendMatches(h.storage.buckets[:0], key)
-	for _, id := range h.storage.buckets {
-		count := l.excessCounts[id]
-		if l.excessCounts[id]++; count < maxCount {
-			isSelected, needsPrevious = true, needsPrevious || h.buckets.get(id).previousCount > 0
-		} else if count == maxCount {
-			l.deferredBuckets = append(l.deferredBuckets, id)
-		}
-	}
-	return isSelected, needsPrevious
+	return historyPage{events: events, nextRevision: next}, err
 }
 
-// dispatchLargeRevision completes a step whose last revision lacks events of deferredBuckets.
-func (h *Hub) dispatchLargeRevision(page historyPage, deferredBuckets []bucketID) {
-	revision := page.nextRevision - 1
-	start := slices.IndexFunc(page.events, func(event *mvccpb.Event) bool { return event.Kv.ModRevision == revision })
-	if next := h.dispatchPage(historyPage{events: page.events[:start], nextRevision: revision}); next < revision {
-		h.advanceRevision(next - 1)
-		return
-	}
-	c := h.newScan(revision)
-	c.retainsHistory = true
-	for _, id := range deferredBuckets {
-		h.visitLiveWatchers(id, func(s *Stream, w *watcher) {
-			if !s.isFinished && w.nextRevision <= revision {
-				s.beginLag(w, revision)
-				c.addReader(h.buckets.getRange(id), s.makeReader(w))
+// matchRevision returns the buckets of watched that contain a key that revision changes.
+func (h *Hub) matchRevision(storage *stepStorage, watched *index, revision int64) (buckets []bucketID, err error) {
+	isMatched := map[bucketID]bool{}
+	query := h.buildQuery(storage, func(key []byte) (isSelected, needsPrevious bool) {
+		storage.buckets = watched.appendMatches(storage.buckets[:0], key)
+		for _, id := range storage.buckets {
+			if !isMatched[id] {
+				isMatched[id], buckets = true, append(buckets, id)
 			}
+		}
+		return false, false
+	}, revision, revision)
+	query.IncludesCompacted = true
+	_, err = h.readChanges(query)
+	return buckets, err
+}
+
+// dispatchLargeRevision dispatches revision, which follows Hub.revision. The caller holds mutex.
+func (h *Hub) dispatchLargeRevision(revision int64) error {
+	buckets, err := h.matchRevision(&h.storage, &h.live, revision)
+	if err != nil {
+		return err
+	}
+	h.matches = append(h.matches[:0], match{})
+	for _, id := range buckets {
+		for row := h.buckets.get(id).head; row != 0; row = h.getWatcher(row).next {
+			if w := h.getWatcher(row); w.nextRevision <= revision {
+				h.addMatch(w, 0)
+			}
+		}
+	}
+	retained := &retainedRevision{revision: revision}
+	h.retainedRevisions = append(h.retainedRevisions, retained)
+	h.enqueueStep(dispatchStep{revision: revision, large: retained})
+	h.advanceRevision(revision)
+	return nil
+}
+
+// enqueueLargeRevision queues the revision at the cursor for the readers, and advances the cursor.
+func (c *scan) enqueueLargeRevision(storage *stepStorage) error {
+	revision := c.cursor
+	buckets, err := c.hub.matchRevision(storage, &c.index, revision)
+	if err != nil {
+		return err
+	}
+	for _, id := range buckets {
+		c.filterGroup(c.groups[c.hub.buckets.get(id).groupIndex], 0, func(r *reader) bool {
+			return r.nextRevision > revision || r.updateWatcher(func(s *Stream, w *watcher) bool {
+				if !s.admitPage(w) {
+					return false
+				}
+				s.enqueueUnloaded(w, revision, nil)
+				s.publishQueue(wakeGrouped)
+				r.nextRevision, w.nextRevision = revision+1, revision+1
+				return true
+			})
 		})
 	}
-	h.retainedRevisions = append(h.retainedRevisions, revision)
-	h.advanceRevision(h.dispatchPage(historyPage{events: page.events[start:], nextRevision: page.nextRevision}) - 1)
-	// A scan that began earlier would read the revision under mutex, as its last page.
-	h.scans.addSeparate(stepDeferred, c)
-	h.requestReplay()
+	c.cursor = revision + 1
+	return nil
 }
 
-// replayDeferred makes the readers of c live, or else returns them to their streams.
-func (c *scan) replayDeferred(ctx context.Context, storage *stepStorage) (err error) {
-	h, revision := c.hub, c.cursor
-	for i := 0; i < maxDeferredPages && c.readerCount > 0 && err == nil; i++ {
-		err = c.readPage(ctx, storage, math.MaxInt64, int64(h.config.MaxStepChanges))
+// enqueueUnloaded queues the events of w at revision without reading them. The caller holds mutex.
+func (s *Stream) enqueueUnloaded(w *watcher, revision int64, retained *retainedRevision) {
+	if retained != nil {
+		retained.responseCount.Add(1)
 	}
-	c.filterReaders(func(_ *group, r *reader) bool { return r.returnToStream() })
+	w.lastSequence = s.queue.push(queuedResponse{watchID: w.id, watcher: w, firstRevision: revision, revision: revision, retained: retained})
+	w.hasEvents, w.lastRevision = true, revision
+}
+
+func (h *Hub) releaseRetained(retained *retainedRevision) {
+	if retained != nil && retained.responseCount.Add(-1) == 0 {
+		h.hasReleasedRevision.Store(true)
+		h.requestReplay()
+	}
+}
+
+// ageRetainedRevisions adds addedAge to each retained revision, and drops those that are too old or sent.
+func (h *Hub) ageRetainedRevisions(addedAge int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.retainedRevisions = slices.DeleteFunc(h.retainedRevisions, func(retained int64) bool { return retained == revision })
+	for _, retained := range h.retainedRevisions {
+		retained.age += addedAge
+	}
 	h.retainHistory()
-	return err
 }
 
 // retainHistory keeps the store from trimming what has not been dispatched. The caller holds mutex.
 func (h *Hub) retainHistory() {
+	h.retainedRevisions = slices.DeleteFunc(h.retainedRevisions, func(retained *retainedRevision) bool {
+		return retained.age >= maxRetentionAge || retained.responseCount.Load() == 0
+	})
 	if len(h.retainedRevisions) > 0 {
-		h.config.Source.RetainHistory(h.retainedRevisions[0])
+		h.config.Source.RetainHistory(h.retainedRevisions[0].revision)
 	} else {
 		h.config.Source.RetainHistory(h.revision.Load() + 1)
 	}

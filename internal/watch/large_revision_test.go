@@ -2,34 +2,80 @@ package watch
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-func TestLargeRevisionDelaysOnlyItsWideWatchesAndSurvivesCompaction(t *testing.T) {
-	source, wide := newTestStream(Config{MaxStepChanges: 2})
-	hub, keys := wide.hub, strings.Split("abcdefghijkl", "")
-	wide.Create(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("z")})
-	hub.NewStream(nil).Create(newRequest("l", 0))
-	source.write(testValue, "a")
-	source.write(nil, keys...)
+// writeLargeRevision returns a stream whose one watch has a large revision queued, at revision 2.
+func writeLargeRevision(t *testing.T) (*fakeSource, *Stream) {
+	source, stream := newTestStream(Config{MaxStepChanges: 2})
+	stream.Create(newWideRequest(0))
+	receiveAll(t, stream)
+	source.write(nil, strings.Split("abcdefghijkl", "")...)
 	source.write(testValue, "l")
-	source.write(testValue, "z")
-	for hub.Dispatch() {
+	if runSteps(t, stream.hub); stream.hub.Stats().Events != 1 {
+		t.Errorf("stats=%+v, expected no queued event of the large revision", stream.hub.Stats())
 	}
-	if stats := hub.Stats(); stats.Events != 3 {
-		t.Errorf("the dispatcher queued %d events, expected 1 for the wide watch and 2 for the narrow one", stats.Events)
+	return source, stream
+}
+
+func TestLargeRevisionSurvivesCompaction(t *testing.T) {
+	source, stream := writeLargeRevision(t)
+	source.compact(source.Revision())
+	if count := countEvents(receiveAll(t, stream)); count != 13 || source.retainedRevision != source.Revision()+1 {
+		t.Errorf("eventCount=%d retainedRevision=%d, expected 13 events and no retained revision", count, source.retainedRevision)
+	}
+}
+
+func TestStuckStreamRetainsALargeRevisionForABoundedTime(t *testing.T) {
+	source, stream := writeLargeRevision(t)
+	stream.Cancel(0)
+	for range maxRetentionAge {
+		stream.hub.releaseIdle()
 	}
 	source.compact(source.Revision())
-	if count := countEvents(receiveAll(t, wide)); count != len(keys)+2 || hub.Stats().Watchers != 2 || source.retainedRevision != source.Revision()+1 {
-		t.Errorf("eventCount=%d retainedRevision=%d stats=%+v, expected %d events", count, source.retainedRevision, hub.Stats(), len(keys)+2)
+	expectResponses(t, stream, "0@0 canceled() compacted=3", "0@3 canceled()")
+}
+
+func TestStreamsShareThePiecesOfALargeRevision(t *testing.T) {
+	source, first := writeLargeRevision(t)
+	second := first.hub.NewStream(nil)
+	second.Create(newWideRequest(2))
+	receiveAll(t, first)
+	readCount := source.readCount
+	if count := countEvents(receiveAll(t, second)); count != 13 || source.readCount != readCount {
+		t.Errorf("the second stream got %d events with %d reads, expected 13 with none", count, source.readCount-readCount)
+	}
+}
+
+func TestRevisionWithManyMatchesIsLarge(t *testing.T) {
+	const watchCount, keyCount = 600, 500
+	source, stream := newTestStream(Config{})
+	var keys []string
+	for i := range keyCount {
+		keys = append(keys, strconv.Itoa(i))
+	}
+	for _, startRevision := range []int64{0, 2} { // for the dispatcher, and for a replay
+		for range watchCount {
+			stream.Create(newWideRequest(startRevision))
+		}
+		if startRevision == 0 {
+			source.write(nil, "before")
+			source.write(nil, keys...)
+			source.write(nil, "after")
+		}
+		if runSteps(t, stream.hub); stream.queue.eventCount != 2*watchCount {
+			t.Errorf("startRevision=%d: the queue refers to %d events, expected %d", startRevision, stream.queue.eventCount, 2*watchCount)
+		}
+		if count := countEvents(receiveAll(t, stream)); count != watchCount*(keyCount+2) {
+			t.Errorf("startRevision=%d: eventCount=%d, expected %d", startRevision, count, watchCount*(keyCount+2))
+		}
 	}
 }
 
 func TestLargeRevisionsMatchLinearScan(t *testing.T) {
-	deferredCount := 0
+	largeCount := 0
 	for seed := range uint64(60) {
 		random, source := rand.New(rand.NewPCG(seed, 0)), newFakeSource()
 		hub := NewHub(Config{Source: source, MaxStepChanges: 1 + random.IntN(3), MaxStreamBytes: 2000 << random.IntN(8)})
@@ -43,7 +89,7 @@ func TestLargeRevisionsMatchLinearScan(t *testing.T) {
 				source.compact(source.Revision() - random.Int64N(30))
 			case 2, 3, 4:
 				hub.Dispatch()
-				deferredCount += len(hub.retainedRevisions)
+				largeCount += len(hub.retainedRevisions)
 			case 5, 6:
 				if _, err := hub.Replay(t.Context()); err != nil {
 					t.Fatal(err)
@@ -61,7 +107,7 @@ func TestLargeRevisionsMatchLinearScan(t *testing.T) {
 			t.Fatalf("seed=%d", seed)
 		}
 	}
-	if deferredCount < 100 {
-		t.Errorf("only %d deferrals were checked", deferredCount)
+	if largeCount < 100 {
+		t.Errorf("only %d large revisions were checked", largeCount)
 	}
 }

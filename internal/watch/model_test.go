@@ -125,7 +125,11 @@ func (c *modelClient) sendRandom(random *rand.Rand) {
 
 // receive checks one response and reports whether there was one.
 func (c *modelClient) receive(t *testing.T) bool {
-	if !c.stream.Next(&c.response) {
+	hasResponse, err := c.stream.Next(&c.response)
+	if err != nil {
+		c.reopen(t, err)
+	}
+	if !hasResponse {
 		return false
 	}
 	if err := c.checkResponse(&c.response); err != nil {
@@ -133,6 +137,19 @@ func (c *modelClient) receive(t *testing.T) bool {
 		return false
 	}
 	return true
+}
+
+// reopen replaces a stream that has failed, which requires that the store lacks its first response.
+func (c *modelClient) reopen(t *testing.T, cause error) {
+	c.stream.mutex.Lock()
+	revision := c.stream.queue.getResponses()[0].firstRevision
+	c.stream.mutex.Unlock()
+	isTrimmedInside := c.stream.reader.position.offset > 0 && revision < c.source.CompactRevision()
+	if !isTrimmedInside && revision >= c.source.firstAvailable {
+		t.Errorf("the stream failed at the available revision %d: %v", revision, cause)
+	}
+	c.stream.Close()
+	c.stream, c.creating, c.watches = c.stream.hub.NewStream(nil), nil, map[int64]*modelWatch{}
 }
 
 func (c *modelClient) checkResponse(response *pb.WatchResponse) error {
@@ -209,7 +226,7 @@ func (c *modelClient) checkComplete(t *testing.T) {
 
 func checkEmpty(t *testing.T, hub *Hub) {
 	t.Helper()
-	if stats := hub.Stats(); stats.Streams+stats.Watchers != 0 || stats.LaggingWatchers != 0 || stats.QueuedBytes != 0 || !hub.live.isEmpty() {
+	if stats := hub.Stats(); stats.Streams+stats.Watchers != 0 || stats.LaggingWatchers != 0 || stats.QueuedBytes != 0 || hub.watcherBytes.Load() != 0 || !hub.live.isEmpty() {
 		t.Errorf("hub is not empty after every stream was closed: %+v", stats)
 	}
 	runSteps(t, hub) // A scan drops its ended readers at its next step.
@@ -226,7 +243,7 @@ func countRows[ID ~uint32, Row any](rows *table[ID, Row]) int {
 
 func newSmallHub(random *rand.Rand, source *fakeSource, fetch func(context.Context, []byte) ([]byte, error)) *Hub {
 	return NewHub(Config{
-		Source: source, FetchRemote: fetch, MaxStreamBytes: 500 << random.IntN(8), MaxTotalBytes: 20_000 << random.IntN(8),
+		Source: source, FetchRemote: fetch, MaxStreamBytes: 500 << random.IntN(8), MaxTotalBytes: 5000 << random.IntN(10),
 		MaxResponseBytes: 300 << random.IntN(5), MaxFragmentBytes: 400, MaxStepChanges: 1 + random.IntN(20), MaxStepBytes: 100 << random.IntN(5),
 	})
 }
@@ -281,6 +298,7 @@ func runModel(t *testing.T, seed uint64, counts map[string]int) {
 		client.stream.Close()
 	}
 	counts["seeks"] += source.seekCount
+	counts["unloads"] += int(hub.Stats().Unloads)
 	counts["demotions"] += int(hub.Stats().Demotions)
 	checkEmpty(t, hub)
 }
@@ -293,7 +311,7 @@ func TestRandomOperationsMatchLinearScan(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-	for _, name := range []string{"events", "progress", "compacted", "fragment", "remote", "seeks", "demotions"} {
+	for _, name := range []string{"events", "progress", "compacted", "fragment", "remote", "seeks", "demotions", "unloads"} {
 		if counts[name] < 100 {
 			t.Errorf("only %d cases of %q were checked", counts[name], name)
 		}

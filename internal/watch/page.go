@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -20,6 +21,8 @@ const maxLockedEncodings = 64
 type historyPage struct {
 	events       []*mvccpb.Event
 	nextRevision int64
+	// isNextLarge means that the page ends because nextRevision is a large revision.
+	isNextLarge bool
 	// compactRevision is nonzero if the read began below it and returned nothing.
 	compactRevision int64
 	lost            lostValues
@@ -39,14 +42,15 @@ func (c *scan) readLocal(storage *stepStorage, ranges []keyrange.Range, to int64
 	h, from := c.hub, c.cursor
 	query := h.buildQuery(storage, c.index.selectKey, from, to)
 	var lost lostValues
-	query.Ranges, query.OnLostValue, query.IncludesCompacted = ranges, lost.add, c.retainsHistory
-	events, next, err := h.config.Source.ReadChanges(query)
+	query.Ranges, query.OnLostValue = ranges, lost.add
+	page, err := h.readChanges(query)
 	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		if compactRevision := h.config.Source.CompactRevision(); from < compactRevision {
 			return historyPage{compactRevision: compactRevision}, nil
 		}
 	}
-	return historyPage{events: events, nextRevision: next, lost: lost}, err
+	page.lost = lost
+	return page, err
 }
 
 // readPage queues one page that ends before endRevision. If the page is the last, and the
@@ -63,10 +67,15 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 				err = fmt.Errorf("%w; %w", localErr, err)
 			}
 		}
+		if err == nil {
+			if c.enqueuePage(storage, &page); page.isNextLarge {
+				err = c.enqueueLargeRevision(storage)
+			}
+		}
 		if err != nil {
 			return fmt.Errorf("replay revisions %d to %d: %w", c.cursor, to, err)
 		}
-		if c.enqueuePage(storage, page); c.cursor <= liveRevision {
+		if c.cursor <= liveRevision {
 			return nil
 		}
 	}
@@ -83,7 +92,7 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 	to := h.revision.Load()
 	if c.cursor <= to && to-c.cursor < maxLockedLag {
 		if page, err := c.readLocal(storage, c.listRanges(), to); err == nil {
-			c.enqueuePage(storage, page)
+			c.enqueuePage(storage, &page)
 		}
 	}
 	if c.cursor > to {
@@ -105,7 +114,7 @@ func (c *scan) promoteReaders() {
 }
 
 // enqueuePage queues page for the readers and advances the cursor.
-func (c *scan) enqueuePage(storage *stepStorage, page historyPage) {
+func (c *scan) enqueuePage(storage *stepStorage, page *historyPage) {
 	if page.compactRevision != 0 {
 		c.filterReaders(func(_ *group, r *reader) bool {
 			return r.nextRevision >= page.compactRevision || r.updateWatcher(func(s *Stream, w *watcher) bool {
@@ -129,20 +138,25 @@ func (c *scan) enqueuePage(storage *stepStorage, page historyPage) {
 	})
 	storage.batch.reset(c.hub, page.events)
 	for _, g := range matchedGroups {
-		c.filterGroup(g, 0, func(r *reader) bool { return r.enqueueEvents(&storage.batch, &page, g.eventIndexes) })
+		c.filterGroup(g, 0, func(r *reader) bool { return r.enqueueEvents(&storage.batch, page, g.eventIndexes) })
 		g.eventIndexes = g.eventIndexes[:0]
 	}
 	storage.batch.reset(c.hub, nil)
 	c.cursor = page.nextRevision
 }
 
-// matchEvents calls match for each event, and ends the page at the first revision
-// at which the sum of the results exceeds maxStepMatches.
+// matchEvents calls match for each event, and ends the page after the revision at which the
+// sum of the results exceeds maxStepMatches. If one revision alone has far more, the page
+// ends before it, although match has seen some of its events.
 func (p *historyPage) matchEvents(match func(eventIndex int32) (matchCount int)) {
-	matchCount := 0
+	matchCount, revisionStart := 0, 0
 	for i, event := range p.events {
-		if matchCount > maxStepMatches && event.Kv.ModRevision != p.events[i-1].Kv.ModRevision {
-			p.events, p.nextRevision = p.events[:i], event.Kv.ModRevision
+		if event.Kv.ModRevision != p.events[revisionStart].Kv.ModRevision {
+			revisionStart = i
+		}
+		isLarge := i > revisionStart && matchCount > largeRevisionFactor*maxStepMatches
+		if isLarge || i == revisionStart && matchCount > maxStepMatches {
+			p.events, p.nextRevision, p.isNextLarge = p.events[:revisionStart], event.Kv.ModRevision, isLarge
 			return
 		}
 		matchCount += match(int32(i))
@@ -152,7 +166,7 @@ func (p *historyPage) matchEvents(match func(eventIndex int32) (matchCount int))
 // admitPage reports whether the queue has room for a page. If not, w must leave its
 // scan, so that the other readers do not wait for its client. The caller holds mutex.
 func (s *Stream) admitPage(w *watcher) bool {
-	hasRoom := s.queue.bytes <= s.getQueueLimit()/replayStopDivisor
+	hasRoom := s.hasRoom(replayStopDivisor)
 	if !hasRoom {
 		s.addWaiting(w)
 	}
@@ -161,6 +175,8 @@ func (s *Stream) admitPage(w *watcher) bool {
 
 // enqueueEvents queues the reader's events of page, and reports whether r stays in its scan.
 func (r *reader) enqueueEvents(batch *eventBatch, page *historyPage, eventIndexes []int32) bool {
+	eventCount, _ := slices.BinarySearch(eventIndexes, int32(len(page.events)))
+	eventIndexes = eventIndexes[:eventCount]
 	if r.nextRevision >= page.nextRevision || len(eventIndexes) == 0 {
 		r.nextRevision = max(r.nextRevision, page.nextRevision)
 		return true

@@ -125,7 +125,7 @@ func (s *Stream) getLiveRevision() int64 { return max(s.hub.revision.Load(), s.d
 func (s *Stream) NotifyIdle() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue.bytes > s.getQueueLimit() {
+	if !s.hasRoom(1) {
 		return
 	}
 	revision := s.getLiveRevision()

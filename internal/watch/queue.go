@@ -1,14 +1,6 @@
 package watch
 
-import (
-	"fmt"
-	"sync"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
-
-	"steadykv/internal/pool"
-)
+import "sync"
 
 const (
 	// These estimate the memory of an event apart from its encoding, of a response
@@ -18,12 +10,10 @@ const (
 	eventReferenceBytes   = 16
 	// maxEnvelopeBytes bounds the encoded size of a response without its events.
 	maxEnvelopeBytes = 64
-	// totalShareDivisor limits one stream to this fraction of the unused part of
-	// Config.MaxTotalBytes, so that stuck streams leave room for the others.
-	totalShareDivisor = 16
-	// maxControlResponses is the number of queued responses without events at
-	// which the stream is backlogged.
-	maxControlResponses = 4096
+	// A stream is backlogged once its responses without events exceed its share of
+	// the fraction 1/controlShareDivisor of Config.MaxTotalBytes, within these bounds.
+	minControlResponses, maxControlResponses = 16, 4096
+	controlShareDivisor                      = 8
 	// maxPooledCapacity bounds the elements of a recycled queue or event list.
 	maxPooledCapacity = 256
 )
@@ -54,7 +44,7 @@ var eventLists = sync.Pool{New: func() any {
 
 type queuedResponse struct {
 	kind responseKind
-	// isPartial is true after the first fragment. The client needs the last one
+	// isPartial is true once an EventReader reads the response. The client needs its end
 	// before it can read the response of another watch.
 	isPartial bool
 	// ownsWatcher is true in the last response of a canceled watch.
@@ -62,11 +52,15 @@ type queuedResponse struct {
 	watchID     int64
 	// revision is that of the header, or the compact revision for kindCompacted.
 	revision int64
-	bytes    int
-	reason   string
+	// firstRevision is that of the first event.
+	firstRevision int64
+	bytes         int
+	reason        string
 	// watcher is set in the responses that follow the creation of one watch.
 	watcher *watcher
-	list    *eventList // for kindEvents
+	// list is nil if the events are unloaded, or kind is not kindEvents.
+	list     *eventList
+	retained *retainedRevision
 }
 
 func (r *queuedResponse) getEvents() []*sharedEvent {
@@ -92,6 +86,10 @@ func (r *queuedResponse) releaseEvents(h *Hub) {
 type queueStorage struct {
 	fifo[queuedResponse]
 	inline [1]queuedResponse
+	// startEventCount is Hub.eventCount when the queue stopped being empty.
+	startEventCount int64
+	// isUnloaded means that the queue takes no more events until it is empty.
+	isUnloaded bool
 }
 
 var queueStorages = sync.Pool{New: func() any {
@@ -126,6 +124,7 @@ func (q *responseQueue) getResponses() []queuedResponse {
 func (q *responseQueue) push(response queuedResponse) uint64 {
 	if q.storage == nil {
 		q.storage = queueStorages.Get().(*queueStorage)
+		q.storage.isUnloaded = false
 	}
 	response.bytes = responseOverheadBytes
 	q.storage.push(response)
@@ -147,6 +146,7 @@ func (q *responseQueue) countResponse(response *queuedResponse, sign int) {
 func (s *Stream) replaceResponse(response *queuedResponse, replacement queuedResponse) {
 	s.queue.countResponse(response, -1)
 	response.releaseEvents(s.hub)
+	s.hub.releaseRetained(response.retained)
 	replacement.bytes, replacement.watcher, replacement.ownsWatcher = responseOverheadBytes, response.watcher, response.ownsWatcher
 	*response = replacement
 	s.queue.countResponse(response, 1)
@@ -158,6 +158,7 @@ func (s *Stream) popResponse() queuedResponse {
 	response := storage.pop()
 	q.countResponse(&response, -1)
 	q.headSequence++
+	s.hub.releaseRetained(response.retained)
 	if storage.getLength() == 0 {
 		if q.storage = nil; cap(storage.elements) <= maxPooledCapacity {
 			queueStorages.Put(storage)
@@ -170,32 +171,10 @@ func (s *Stream) popResponse() queuedResponse {
 	return response
 }
 
-// popFragment is popResponse, but leaves the events that exceed one fragment in the queue.
-func (s *Stream) popFragment() (response queuedResponse, isFragment bool) {
-	q, maxBytes := &s.queue, s.hub.config.MaxFragmentBytes
-	head := &q.getResponses()[0]
-	// head.bytes exceeds the encoded size, so a smaller response needs no measuring.
-	if head.kind != kindEvents || head.bytes < maxBytes || !head.watcher.allowsFragments {
-		return s.popResponse(), false
-	}
-	events, size := head.list.events, maxEnvelopeBytes
-	for i, e := range events {
-		if size += len(e.buffer.Data); size >= maxBytes && i > 0 {
-			response = queuedResponse{watchID: head.watchID, revision: head.revision, list: &eventList{events: events[:i:i]}}
-			head.list.events, head.isPartial = events[i:], true
-			q.eventCount -= i
-			q.openSequence = max(q.openSequence, q.headSequence+1)
-			return response, true
-		}
-	}
-	return s.popResponse(), false
-}
-
-// getQueueLimit returns the queue size above which the stream takes no more
-// events. An empty queue is never above it. The caller holds mutex.
-func (s *Stream) getQueueLimit() int {
-	unused := s.hub.config.MaxTotalBytes - int(s.hub.queuedBytes.Load())
-	return min(s.hub.config.MaxStreamBytes, max(unused, 0)/totalShareDivisor)
+// hasRoom reports whether the queue is within the fraction 1/divisor of its limit, as
+// an empty one always is. The caller holds mutex.
+func (s *Stream) hasRoom(divisor int) bool {
+	return s.queue.storage == nil || !s.queue.storage.isUnloaded && s.queue.bytes <= s.hub.config.MaxStreamBytes/divisor
 }
 
 // enqueueEvent adds event to the last queued response of w, or to a new one. The
@@ -206,8 +185,8 @@ func (s *Stream) enqueueEvent(w *watcher, event *sharedEvent) {
 	if w.lastSequence >= max(q.headSequence, q.openSequence) {
 		last = &q.getResponses()[w.lastSequence-q.headSequence]
 	}
-	if last == nil || last.revision != event.revision && last.bytes+bytes > s.hub.config.MaxResponseBytes {
-		w.lastSequence = q.push(queuedResponse{watchID: w.id, watcher: w, list: eventLists.Get().(*eventList)})
+	if last == nil || last.list == nil || last.revision != event.revision && last.bytes+bytes > s.hub.config.MaxResponseBytes {
+		w.lastSequence = q.push(queuedResponse{watchID: w.id, watcher: w, firstRevision: event.revision, list: eventLists.Get().(*eventList)})
 		last = &q.getResponses()[w.lastSequence-q.headSequence]
 	}
 	event.referenceCount.Add(1)
@@ -238,6 +217,9 @@ func (s *Stream) publishQueue(priority wakePriority) {
 	if ownBytes == q.publishedBytes {
 		return
 	}
+	if q.publishedBytes == 0 {
+		q.storage.startEventCount = s.hub.eventCount.Load()
+	}
 	if ownBytes > q.publishedBytes {
 		s.requestWake(priority, q.publishedBytes == 0)
 	}
@@ -249,45 +231,10 @@ func (s *Stream) publishQueue(priority wakePriority) {
 }
 
 // IsBacklogged reports whether so many responses without events are queued that
-// the caller should pass no more requests until NextEncoded has taken some.
+// the caller should pass no more requests until NextMessage has taken some.
 func (s *Stream) IsBacklogged() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.queue.controlCount >= maxControlResponses
-}
-
-// NextEncoded removes the oldest queued response, and returns it as an encoded
-// WatchResponse, which the caller releases. fillHeader gets a header with only Revision set.
-//
-// It returns nil if there is no response, or if isBlocked returns true. isBlocked
-// runs under the stream's lock, so it sees every change before a queued event.
-func (s *Stream) NextEncoded(fillHeader func(*pb.ResponseHeader), isBlocked func() bool) *pool.Buffer {
-	response, isFragment := queuedResponse{kind: kindDiscarded}, false
-	s.mutex.Lock()
-	if !isBlocked() {
-		for response.kind == kindDiscarded && s.queue.storage != nil {
-			response, isFragment = s.popFragment()
-		}
-		s.publishQueue(wakeImmediate)
-		s.scheduleReplay()
-	}
-	s.mutex.Unlock()
-	if response.kind == kindDiscarded {
-		return nil
-	}
-	defer response.releaseEvents(s.hub)
-	return response.encode(isFragment, fillHeader)
-}
-
-// Next is NextEncoded for a consumer in this process. It reports whether it has set response.
-func (s *Stream) Next(response *pb.WatchResponse) bool {
-	buffer := s.NextEncoded(func(*pb.ResponseHeader) {}, func() bool { return false })
-	if buffer == nil {
-		return false
-	}
-	defer buffer.Release()
-	if err := proto.Unmarshal(buffer.Data, response); err != nil {
-		panic(fmt.Sprintf("watch: NextEncoded returned an invalid WatchResponse: %v", err))
-	}
-	return true
+	share := s.hub.config.MaxTotalBytes / controlShareDivisor / responseOverheadBytes / max(int(s.hub.streamCount.Load()), 1)
+	return s.queue.controlCount >= min(max(share, minControlResponses), maxControlResponses)
 }

@@ -134,6 +134,8 @@ func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
 	page, err := selection.readLocal(storage, request.ranges, min(request.to, revision))
 	if page.lost != nil {
 		err = mvcc.ErrDamaged
+	} else if page.isNextLarge {
+		err = mvcc.ErrLargeRevision // The peer sends it after its backfill.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("history request from revision %d: %w", request.from, err)

@@ -21,6 +21,8 @@ const (
 	blockedStepTimeout = 50 * time.Millisecond
 	// replayRetryDelay is the pause of a RunReplay worker that has only failed reads to repeat.
 	replayRetryDelay = 20 * time.Millisecond
+	// releaseInterval is the period of releaseIdle.
+	releaseInterval = 10 * time.Second
 )
 
 // stepKind selects the work of a replay step. The kinds take turns.
@@ -31,7 +33,6 @@ const (
 	stepSweep
 	stepRoundRobin
 	stepRetry
-	stepDeferred
 	stepKindCount
 )
 
@@ -64,25 +65,50 @@ func (q *replayQueue) hasStreams() bool {
 
 func (h *Hub) requestReplay() { wait.Notify(h.replayNeeded) }
 
+// stepSemaphore runs one step at a time unless it blocks, so that the steps take about
+// one processor and leave the others, and the store's lock, to the applier.
+type stepSemaphore struct {
+	slot      chan struct{}
+	onBlocked func()
+}
+
+func newStepSemaphore(onBlocked func()) stepSemaphore {
+	return stepSemaphore{make(chan struct{}, 1), onBlocked}
+}
+
+func (s stepSemaphore) run(step func()) {
+	s.slot <- struct{}{}
+	timer := time.AfterFunc(blockedStepTimeout, func() {
+		<-s.slot
+		s.onBlocked()
+	})
+	if step(); timer.Stop() {
+		<-s.slot
+	}
+}
+
+// releaseIdle ages the cached pieces and the history that is retained for slow clients.
+func (h *Hub) releaseIdle() {
+	h.ageRetainedRevisions(1)
+	h.pieces.mutex.Lock()
+	defer h.pieces.mutex.Unlock()
+	h.pieces.rotate()
+}
+
 // RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.
-// One step runs at a time unless it blocks, so that replay takes about one processor
-// and leaves the others, and the store's lock, to the applier.
 func (h *Hub) RunReplay(ctx context.Context) {
 	var workers sync.WaitGroup
-	semaphore := make(chan struct{}, 1)
-	admitNextWorker := func() {
-		<-semaphore
-		h.requestReplay()
-	}
+	workers.Go(func() {
+		for wait.Sleep(ctx, releaseInterval) == nil {
+			h.releaseIdle()
+		}
+	})
+	steps := newStepSemaphore(h.requestReplay)
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
 			for ctx.Err() == nil {
-				semaphore <- struct{}{}
-				timer := time.AfterFunc(blockedStepTimeout, admitNextWorker)
-				didWork, err := h.Replay(ctx)
-				if timer.Stop() {
-					<-semaphore
-				}
+				didWork, err := false, error(nil)
+				steps.run(func() { didWork, err = h.Replay(ctx) })
 				if err != nil && !h.replays.hasStreams() && !h.scans.hasScans() {
 					time.Sleep(replayRetryDelay)
 				} else if !didWork {
@@ -100,6 +126,9 @@ func (h *Hub) RunReplay(ctx context.Context) {
 // Replay takes one bounded step for lagging watchers, and reports whether there was one.
 // It may block on the disk or on FetchRemote. A later step repeats a read that failed.
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
+	if h.unloadQueues(); h.hasReleasedRevision.Swap(false) {
+		h.ageRetainedRevisions(0)
+	}
 	storage := stepStorages.Get().(*stepStorage)
 	defer stepStorages.Put(storage)
 	firstKind := stepKind(h.nextStepKind.Load())
@@ -140,13 +169,10 @@ func (h *Hub) runScanStep(ctx context.Context, storage *stepStorage, kind stepKi
 	if c == nil {
 		return false, nil
 	}
-	if kind == stepDeferred {
-		return true, c.replayDeferred(ctx, storage)
-	}
 	// A page is read only if some reader can take it.
 	c.trimReaders(func(r *reader) bool { return r.updateWatcher((*Stream).admitPage) })
 	if err = c.readPage(ctx, storage, endRevision, int64(h.config.MaxStepChanges)); err != nil {
-		h.scans.addSeparate(stepRetry, c.isolateFailure(err))
+		h.scans.addRetry(c.isolateFailure(err))
 	} else {
 		h.scans.returnScan(c, kind)
 	}
@@ -182,7 +208,7 @@ func (s *Stream) resolveLagging(reference watcherReference) *watcher {
 	return nil
 }
 
-func (s *Stream) hasReplayRoom() bool { return s.queue.bytes <= s.getQueueLimit()/replayStartDivisor }
+func (s *Stream) hasReplayRoom() bool { return s.hasRoom(replayStartDivisor) }
 
 // scheduleReplay requests a step if the queue has room. The caller holds mutex.
 func (s *Stream) scheduleReplay() {

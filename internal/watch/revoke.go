@@ -9,7 +9,7 @@ import (
 // Revoke cancels each watch for whose range check returns an error, with that
 // error's text as the reason, and discards its queued events. That includes the
 // events of a watch that has already ended. check runs unlocked. Revoke must not
-// be concurrent with NextEncoded.
+// be concurrent with NextMessage.
 func (s *Stream) Revoke(check func(keyrange.Range) error) {
 	watchers, ranges := s.listRecipients()
 	reasons := map[watcherReference]string{}
@@ -65,7 +65,7 @@ func (s *Stream) discardEvents(reasons map[watcherReference]string) {
 			s.replaceResponse(response, queuedResponse{kind: kindDiscarded})
 		case isRevoked && response.kind == kindEvents && !response.isPartial:
 			isCanceled[w] = true
-			s.replaceResponse(response, queuedResponse{kind: kindCanceled, watchID: w.id, revision: response.getEvents()[0].revision - 1, reason: reason})
+			s.replaceResponse(response, queuedResponse{kind: kindCanceled, watchID: w.id, revision: response.firstRevision - 1, reason: reason})
 		}
 	}
 	s.publishQueue(wakeImmediate)

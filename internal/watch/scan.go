@@ -42,8 +42,6 @@ type scan struct {
 	readerCount int
 	// cursor is the next revision to read.
 	cursor int64
-	// retainsHistory is true for a deferred scan, which may read below the compact revision.
-	retainsHistory bool
 }
 
 func (h *Hub) newScan(cursor int64) *scan {

@@ -19,8 +19,8 @@ type scanSet struct {
 	mutex sync.Mutex
 	// scans is ordered by cursor, without duplicates.
 	scans []*scan
-	// separate has the scans that take no other readers: those of stepRetry and stepDeferred.
-	separate [stepKindCount]fifo[*scan]
+	// retries has the scans whose last read failed. They take no other readers.
+	retries fifo[*scan]
 	// minCursors selects the next scan of the sweep and of round robin.
 	minCursors [stepKindCount]int64
 }
@@ -42,10 +42,10 @@ func (t *scanSet) addReader(h *Hub, keys keyrange.Range, r reader) {
 	t.scans[index].addReader(keys, r)
 }
 
-func (t *scanSet) addSeparate(kind stepKind, c *scan) {
+func (t *scanSet) addRetry(c *scan) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.separate[kind].push(c)
+	t.retries.push(c)
 }
 
 // takeScan removes the scan for a step of kind, or returns nil. endRevision is the cursor
@@ -54,9 +54,9 @@ func (t *scanSet) takeScan(kind stepKind) (c *scan, endRevision int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
-	case t.separate[kind].getLength() > 0:
-		return t.separate[kind].pop(), math.MaxInt64
-	case kind == stepRetry || kind == stepDeferred || len(t.scans) == 0:
+	case kind == stepRetry && t.retries.getLength() > 0:
+		return t.retries.pop(), math.MaxInt64
+	case kind == stepRetry || len(t.scans) == 0:
 		return nil, 0
 	}
 	index, _ := t.search(t.minCursors[kind])

@@ -52,7 +52,7 @@ func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplet
 	// On a busy member, the dispatcher advances by several pages during the seeks.
 	for i := 0; i < maxPagesAfterSeek && c.readerCount > 0; i++ {
 		if err := c.readPage(ctx, storage, math.MaxInt64, int64(maxPagesAfterSeek*h.config.MaxStepChanges)); err != nil {
-			h.scans.addSeparate(stepRetry, c.isolateFailure(err))
+			h.scans.addRetry(c.isolateFailure(err))
 			return false, err
 		}
 	}
@@ -90,7 +90,7 @@ func selectWithoutPrevious([]byte) (isSelected, needsPrevious bool) { return tru
 
 // seekFrom queues one page for the readers of g that continue within it. If g has too
 // many keys or the read fails, the readers go to the scanSet: a scan handles compacted
-// and missing history, and reports errors.
+// and missing history and large revisions, and reports errors.
 func (k *seekStep) seekFrom(g *group, from int64) {
 	if k.isExhausted() {
 		return
@@ -102,8 +102,14 @@ func (k *seekStep) seekFrom(g *group, from int64) {
 	}
 	keyShare := min(maxSeekOverhead*(to-from), maxStepSeekKeys) * int64(len(g.readers)) / int64(k.batchSize)
 	query.Ranges, query.MaxRangeKeys = []keyrange.Range{k.getRange(g)}, max(min(to-from, keyShare), 1)
-	events, nextRevision, err := h.config.Source.ReadChanges(query)
-	if err != nil || nextRevision == from {
+	page, err := h.readChanges(query)
+	k.eventCount += len(page.events)
+	defer func() { g.eventIndexes = g.eventIndexes[:0] }()
+	page.matchEvents(func(eventIndex int32) int {
+		g.eventIndexes = append(g.eventIndexes, eventIndex)
+		return len(g.readers)
+	})
+	if err != nil || page.nextRevision == from {
 		k.filterGroup(g, 0, func(r *reader) bool {
 			if k.needsSeek(*r) {
 				h.scans.addReader(h, k.getRange(g), *r)
@@ -112,12 +118,6 @@ func (k *seekStep) seekFrom(g *group, from int64) {
 		})
 		return
 	}
-	page := historyPage{events: events, nextRevision: nextRevision}
-	page.matchEvents(func(eventIndex int32) int {
-		g.eventIndexes = append(g.eventIndexes, eventIndex)
-		return len(g.readers)
-	})
-	k.eventCount += len(events)
 	k.storage.batch.reset(h, page.events)
 	k.filterGroup(g, 0, func(r *reader) bool {
 		if r.nextRevision < from || r.nextRevision >= page.nextRevision {
@@ -130,5 +130,4 @@ func (k *seekStep) seekFrom(g *group, from int64) {
 		return isKept
 	})
 	k.storage.batch.reset(h, nil)
-	g.eventIndexes = g.eventIndexes[:0]
 }

@@ -105,7 +105,15 @@ func (f *fakeSource) ReadChanges(query mvcc.ChangeQuery) (events []*mvccpb.Event
 	}
 	changeCount, byteCount := 0, 0
 	for next = query.FromRevision; next <= query.ToRevision && changeCount < query.MaxChanges && byteCount < query.MaxBytes; next++ {
-		for _, event := range f.revisions[next] {
+		startCount, startBytes := len(events), byteCount
+		for sequence, event := range f.revisions[next] {
+			if query.Sequence != nil && next == query.FromRevision && uint32(sequence) < *query.Sequence {
+				continue
+			}
+			if query.Sequence != nil && (changeCount >= query.MaxChanges || byteCount >= query.MaxBytes) {
+				*query.Sequence = uint32(sequence)
+				return events, next, nil
+			}
 			isSkipped := len(query.Ranges) > 0 && !isInRanges(event.Kv.Key)
 			if !isSkipped || query.MaxRangeKeys == 0 {
 				changeCount++
@@ -120,6 +128,15 @@ func (f *fakeSource) ReadChanges(query mvcc.ChangeQuery) (events []*mvccpb.Event
 				events, byteCount = append(events, event), byteCount+len(event.Kv.Value)
 			}
 		}
+		if query.Sequence == nil && (len(events)-startCount > query.MaxRevisionEvents || byteCount-startBytes > query.MaxRevisionBytes) {
+			if next == query.FromRevision {
+				err = mvcc.ErrLargeRevision
+			}
+			return events[:startCount], next, err
+		}
+	}
+	if query.Sequence != nil {
+		*query.Sequence = 0
 	}
 	return events, next, nil
 }
@@ -155,6 +172,15 @@ func runSteps(t testing.TB, hub *Hub) {
 	}
 }
 
+func receiveNext(t testing.TB, stream *Stream, response *pb.WatchResponse) bool {
+	t.Helper()
+	hasResponse, err := stream.Next(response)
+	if err != nil {
+		t.Error(err)
+	}
+	return hasResponse
+}
+
 // receiveAll runs the hub and takes responses until none remains.
 func receiveAll(t testing.TB, stream *Stream) []*pb.WatchResponse {
 	t.Helper()
@@ -162,7 +188,7 @@ func receiveAll(t testing.TB, stream *Stream) []*pb.WatchResponse {
 	for {
 		runSteps(t, stream.hub)
 		response := &pb.WatchResponse{}
-		if !stream.Next(response) {
+		if !receiveNext(t, stream, response) {
 			return responses
 		}
 		responses = append(responses, response)

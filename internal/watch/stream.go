@@ -21,8 +21,10 @@ const (
 	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 )
 
+const reasonTooManyWatches = "etcdserver: too many requests: watches fill their share of this member's memory"
+
 // Stream is the set of watches of one gRPC stream, and its queue of responses.
-// Its methods are safe for concurrent use, and none waits for the client.
+// Its methods are safe for concurrent use unless they say otherwise, and none waits for the client.
 type Stream struct {
 	hub      *Hub
 	consumer Consumer
@@ -34,6 +36,8 @@ type Stream struct {
 	firstMatch, lastMatch int32
 
 	wake wakeState
+	// reader belongs to the consumer. It is set while the first response is partial.
+	reader *EventReader
 
 	mutex sync.Mutex
 	// watchers keeps a compacted watcher until the client cancels it, as etcd does.
@@ -109,6 +113,10 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		return
 	}
 	h := s.hub
+	if h.watcherBytes.Load()+getWatcherBytes(keys) > int64(h.config.MaxWatcherBytes) {
+		s.Reject(reasonTooManyWatches)
+		return
+	}
 	// A watch that resumes does not enter the live index yet.
 	if request.StartRevision > 0 && request.StartRevision <= h.revision.Load() {
 		s.mutex.Lock()
@@ -134,6 +142,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 	w := s.allocateWatcher(id, request)
 	s.watchers.add(h, w)
 	s.activeCount++
+	h.watcherBytes.Add(getWatcherBytes(keys))
 	h.watcherCount.Add(1)
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision})
 	s.progress.observeCreation(w, revision)

@@ -23,7 +23,7 @@ const (
 // Consumer sends the responses of a Stream.
 type Consumer interface {
 	// Wake reports that the queue has stopped being empty, after which the consumer calls
-	// NextEncoded until it returns nil. It runs under the hub's locks and must not block.
+	// NextMessage until there is none. It runs under the hub's locks and must not block.
 	Wake()
 }
 

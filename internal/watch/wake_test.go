@@ -53,7 +53,7 @@ func TestFanOutReachesWaitingSendersBesideBlockedOnes(t *testing.T) {
 			go func() {
 				stream.SetSenderIdle(true)
 				<-stream.consumer.(channelConsumer)
-				if stream.SetSenderIdle(false); stream.Next(&pb.WatchResponse{}) {
+				if stream.SetSenderIdle(false); receiveNext(t, stream, &pb.WatchResponse{}) {
 					deliveredCount.Add(1)
 				}
 			}()
@@ -80,7 +80,7 @@ func startSender(t *testing.T, stream *Stream, count *atomic.Int64) {
 			case <-t.Context().Done():
 				return
 			}
-			for stream.SetSenderIdle(false); stream.Next(&pb.WatchResponse{}); {
+			for stream.SetSenderIdle(false); receiveNext(t, stream, &pb.WatchResponse{}); {
 				count.Add(1)
 			}
 		}

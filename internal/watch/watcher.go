@@ -8,7 +8,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"steadykv/internal/keyrange"
 )
+
+// watcherOverheadBytes estimates a watcher's rows and index entries, and one queued response.
+const watcherOverheadBytes = 128 + responseOverheadBytes
+
+func getWatcherBytes(keys keyrange.Range) int64 {
+	return int64(watcherOverheadBytes + len(keys.Key) + len(keys.End))
+}
 
 type watcherState uint8
 
@@ -98,6 +107,7 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 // releaseWatcher frees the row of w, which is in no index, set or queue. The caller holds mutex.
 func (s *Stream) releaseWatcher(w *watcher) {
 	h, row := s.hub, w.row
+	h.watcherBytes.Add(-getWatcherBytes(h.buckets.getRange(w.bucket)))
 	h.buckets.release(w.bucket)
 	h.watchers.get(row).generation.Add(1)
 	*w = watcher{row: poisonID, streamIndex: poisonID, bucket: poisonID, previous: poisonID, next: poisonID, nextInSlot: poisonID}

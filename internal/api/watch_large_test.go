@@ -1,0 +1,66 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/watch"
+)
+
+func TestLargeDeleteReachesWatchesWithoutBeingQueued(t *testing.T) {
+	const keyCount, maxTotalBytes = 5000, 1 << 20
+	f := newWatchFixture(t, watch.Config{MaxTotalBytes: maxTotalBytes})
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "key/%04d", index) }
+	formatValue := func(index int) []byte { return fmt.Appendf(nil, "%2000d", index) }
+	for i := range keyCount {
+		f.write(string(formatKey(i)), formatValue(i))
+	}
+	revision := f.store.Revision() + 1
+	var checks []func()
+	addWatches := func() {
+		for i, bounds := range [][2]int{{0, keyCount}, {0, keyCount}, {100, 900}, {4999, 5000}} {
+			allowsFragments := i == 1
+			stream, err := pb.NewWatchClient(f.connection).Watch(f.ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+			f.check(err)
+			f.check(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+				Key: formatKey(bounds[0]), RangeEnd: formatKey(bounds[1]), StartRevision: revision, PrevKv: true, Fragment: allowsFragments,
+			}}}))
+			_, err = stream.Recv()
+			f.check(err)
+			checks = append(checks, func() {
+				var events []*mvccpb.Event
+				for isFragment := true; isFragment; {
+					response, err := stream.Recv()
+					f.check(err)
+					events, isFragment = append(events, response.Events...), response.Fragment && allowsFragments
+				}
+				if len(events) != bounds[1]-bounds[0] {
+					t.Fatalf("watch %d has %d events, expected those of the keys %v", i, len(events), bounds)
+				}
+				for j, event := range events {
+					if !bytes.Equal(event.Kv.Key, formatKey(bounds[0]+j)) || !bytes.Equal(event.PrevKv.GetValue(), formatValue(bounds[0]+j)) {
+						t.Fatalf("event %d of watch %d is %v", j, i, event)
+					}
+				}
+			})
+		}
+	}
+	addWatches() // live
+	_, err := f.store.ApplyTxn(mvcc.AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0")}), 0, mvcc.ApplyOptions{})
+	f.check(err)
+	f.dispatch()
+	addWatches() // resumed
+	if stats := f.hub.Stats(); stats.QueuedBytes > maxTotalBytes || stats.Events != 0 {
+		t.Errorf("stats=%+v, expected no queued event and at most %d bytes", stats, maxTotalBytes)
+	}
+	for _, check := range checks {
+		check()
+	}
+}
