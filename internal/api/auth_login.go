@@ -48,8 +48,8 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	return &pb.AuthenticateResponse{Header: s.server.newCurrentHeader(), Token: token}, err
 }
 
-// verifyPassword moves its call from --max-inflight-requests to maxQueuedLogins
-// meanwhile, so that a wave of logins causes no other call to be shed.
+// verifyPassword moves its call from --max-inflight-requests to maxQueuedLogins,
+// so that a wave of logins causes no other call to be shed.
 func (s authService) verifyPassword(ctx context.Context, user *auth.User, password string, priority auth.Priority) error {
 	limit := int64(maxQueuedLogins)
 	if priority == auth.PriorityEstablished {
@@ -59,7 +59,6 @@ func (s authService) verifyPassword(ctx context.Context, user *auth.User, passwo
 	if s.queuedLoginCount.Add(1) > limit {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	s.server.inflightRequests.Add(-1)
-	defer s.server.inflightRequests.Add(1)
+	getCallMemory(ctx).setWorking(false)
 	return s.passwords.Verify(ctx, user, password, priority)
 }

@@ -12,6 +12,7 @@ import (
 // callMemory is the recycled memory of a unary call's request and response. Nothing
 // may retain a part of either after the response has been sent.
 type callMemory struct {
+	callAdmission
 	encodedRequest []byte
 	txn            simpleTxn
 	scratch        mvcc.Scratch
@@ -21,18 +22,15 @@ type callMemory struct {
 
 var callMemories = sync.Pool{New: func() any {
 	memory := new(callMemory)
-	memory.decode = memory.decodeRequest
+	memory.decode, memory.scratch.Governor = memory.decodeRequest, memory
 	return memory
 }}
 
-// scratchKey is the context key of a unary call's *mvcc.Scratch.
-type scratchKey struct{}
+// callMemoryKey is the context key of a call's *callMemory.
+type callMemoryKey struct{}
 
-// getScratch returns nil unless ctx is that of a unary call.
-func getScratch(ctx context.Context) *mvcc.Scratch {
-	scratch, _ := ctx.Value(scratchKey{}).(*mvcc.Scratch)
-	return scratch
-}
+// getCallMemory requires the context of a call with one request.
+func getCallMemory(ctx context.Context) *callMemory { return ctx.Value(callMemoryKey{}).(*callMemory) }
 
 // decodeRequest lets the common requests alias encodedRequest.
 func (m *callMemory) decodeRequest(message any) error {
@@ -52,16 +50,19 @@ func (m *callMemory) decodeRequest(message any) error {
 // serveUnary leaves its memory to the garbage collector after an error, because the
 // error, or a write of net/http that failed, may still refer to it.
 func (c *call) serveUnary() error {
-	memory := callMemories.Get().(*callMemory)
+	memory := getCallMemory(c.ctx)
 	memory.encodedRequest = c.request.buffer.ReadOnlyData()
-	response, err := c.method.unaryHandler(c.method.service, context.WithValue(c.ctx, scratchKey{}, &memory.scratch), memory.decode, nil)
+	response, err := c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
 	if err == nil {
 		err = c.sendResponse(response, memory.scratch.GetByteCount())
 	}
 	if err == nil {
 		memory.scratch.Release()
-		memory.encodedRequest, memory.txn = nil, simpleTxn{}
-		callMemories.Put(memory)
+	} else {
+		// The call may now wait for a peer or a leader.
+		memory.scratch = mvcc.Scratch{Governor: memory}
+		memory.processor.Release()
 	}
+	memory.encodedRequest, memory.txn = nil, simpleTxn{}
 	return err
 }

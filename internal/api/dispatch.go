@@ -61,6 +61,8 @@ type method struct {
 	stream                grpc.StreamDesc
 	routing               methodRouting
 	counters              methodCounters
+	// mayWait is set for a method that can wait for other clients.
+	mayWait bool
 }
 
 func listMethods(all services) []*method {
@@ -195,9 +197,6 @@ func (c *call) finish(err error) error {
 		code, err = c.convertError(err)
 	}
 	c.method.counters.finish(c.startTime, code)
-	if c.origin == originClient && c.method.countsAsLoad() {
-		c.server.overload.callCount.Add(-1)
-	}
 	return err
 }
 
@@ -220,40 +219,6 @@ func (c *call) convertError(err error) (codes.Code, error) {
 	default:
 		return code, converted.Err()
 	}
-}
-
-// serveRequest serves a method with one request, within the in-flight limits.
-func (c *call) serveRequest() error {
-	s := c.server
-	requestCount := s.inflightRequests.Add(1)
-	defer s.inflightRequests.Add(-1)
-	isLimited := c.method.routing != routeToThisMember
-	if isLimited && requestCount > int64(s.config.MaxInflightRequests) {
-		return c.shed()
-	}
-	if err := c.receiveEncoded(&c.request); err != nil {
-		return err
-	}
-	defer c.request.buffer.Free()
-	size := c.request.buffer.Len()
-	if size > s.config.MaxRequestBytes {
-		if c.method.serviceName != pb.KV_ServiceDesc.ServiceName {
-			return rpctypes.ErrGRPCRequestTooLarge
-		}
-		c.ctx = context.WithValue(c.ctx, oversizedKey{}, true)
-	}
-	totalBytes := s.inflightBytes.Add(int64(size))
-	defer s.inflightBytes.Add(-int64(size))
-	if isLimited && totalBytes > s.config.MaxInflightBytes {
-		return c.shed()
-	}
-	if c.connection != nil {
-		c.connection.RecordCall(time.Now())
-		if err := s.responses.waitForReader(c.ctx, c.connection); err != nil {
-			return err
-		}
-	}
-	return c.route()
 }
 
 // isClientV3 reports whether the caller in ctx is etcd's Go client, which alone sends its API version.

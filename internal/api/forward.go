@@ -154,6 +154,9 @@ func (c *call) forward() error {
 // calls are watches of clientv3, which get progress before they end, so that idle
 // watches resume at a recent revision.
 func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
+	if err := c.reserveForwardedResponse(); err != nil {
+		return err
+	}
 	ctx := c.server.delegateCredentials(c.ctx)
 	if c.method.fullName == pb.Auth_Authenticate_FullMethodName {
 		// The request has the password itself, so the token's login proof reveals nothing more.

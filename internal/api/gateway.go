@@ -1,21 +1,28 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/grpcserver"
 )
 
@@ -23,6 +30,8 @@ import (
 const (
 	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 4 << 20
+	// pipeWindowBytes bounds what the gateway holds for a client that does not read.
+	pipeWindowBytes = 64 << 10
 )
 
 // gateway translates the JSON API under /v3/ into gRPC calls over an in-process pipe.
@@ -30,6 +39,9 @@ type gateway struct {
 	mux    *runtime.ServeMux
 	client *grpc.ClientConn
 	server *grpcserver.Server
+	// requests maps the ID of each open gatewayRequest to it.
+	requests     sync.Map
+	requestCount atomic.Uint64
 }
 
 // newGateway takes over server, which must trust the credentials in its metadata.
@@ -38,7 +50,7 @@ func newGateway(server *grpcserver.Server, schema lockSchema) (*gateway, error) 
 		clientEnd, serverEnd := net.Pipe()
 		server.AddConnection(context.Background(), serverEnd)
 		return clientEnd, nil
-	})
+	}, grpc.WithStaticStreamWindowSize(pipeWindowBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +65,7 @@ func newGateway(server *grpcserver.Server, schema lockSchema) (*gateway, error) 
 			return key, key == rpctypes.MetadataRequireLeaderKey || key == rpctypes.TokenFieldNameGRPC
 		}),
 		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			return metadata.Pairs(commonNameKey, getHTTPConnection(request).GetCommonName())
+			return metadata.Pairs(commonNameKey, getHTTPConnection(request).GetCommonName(), gatewayRequestKey, request.Header.Get(gatewayRequestKey))
 		}),
 	)}
 	for _, m := range lockMethods {
@@ -74,24 +86,60 @@ func newGateway(server *grpcserver.Server, schema lockSchema) (*gateway, error) 
 
 // newInternalClient returns a gRPC client whose connections come from dial.
 func newInternalClient(dial func(context.Context, string) (net.Conn, error), options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///steadykv", append(options,
+	return grpc.NewClient("passthrough:///steadykv", append([]grpc.DialOption{
 		grpc.WithContextDialer(dial),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	)...)
+	}, options...)...)
 }
 
-// ServeHTTP also accepts the prefixes /v3alpha/ and /v3beta/ of older clients.
-func (g *gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+// serveGateway also accepts the prefixes /v3alpha/ and /v3beta/ of older clients.
+func (s *Server) serveGateway(writer http.ResponseWriter, request *http.Request) {
 	_, rest, _ := strings.Cut(request.URL.Path[1:], "/")
-	request.URL.Path, request.URL.RawPath = "/v3/"+rest, ""
-	if rest == "watch" || rest == "lease/keepalive" {
+	g, class := s.gateway, admission.CallWorking
+	counted := &gatewayRequest{
+		ResponseWriter: writer, ctx: request.Context(), responses: s.clients.Responses, account: &getHTTPConnection(request).account,
+		body: request.Body, maxBodyBytes: s.getMaxBodyBytes(), mayWait: request.ProtoMajor == 1,
+	}
+	if request.ContentLength >= 0 {
+		counted.maxBodyBytes = int(min(request.ContentLength, int64(counted.maxBodyBytes)))
+	}
+	isStream := rest == "watch" || rest == "lease/keepalive"
+	if isStream {
 		// These calls read further requests after they have begun to respond.
 		_ = http.NewResponseController(writer).EnableFullDuplex()
+		counted.maxBodyBytes = 0
 	}
-	g.mux.ServeHTTP(writer, request)
+	if isStream || strings.HasPrefix(rest, "lock/") || strings.HasPrefix(rest, "election/") {
+		class = admission.CallWaiting
+	}
+	g.registerRequest(counted)
+	defer g.finishRequest(counted)
+	request.URL.Path, request.URL.RawPath, request.Body = "/v3/"+rest, "", counted
+	request.Header.Set(gatewayRequestKey, counted.id)
+	err := counted.memory.Open(counted.account, class, grpcserver.HTTPCallBytes)
+	if err == nil && !isStream {
+		// The generated handlers would report a refusal as a malformed request.
+		var body []byte
+		body, err = io.ReadAll(counted)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	if err == nil {
+		g.mux.ServeHTTP(counted, request)
+		return
+	}
+	if _, isStatus := status.FromError(err); !isStatus {
+		err = status.Error(codes.InvalidArgument, err.Error())
+	}
+	_, marshaler := runtime.MarshalerForRequest(g.mux, request)
+	runtime.HTTPError(request.Context(), g.mux, marshaler, writer, request, err)
+}
+
+// getMaxBodyBytes returns the limit of an HTTP request's body.
+func (s *Server) getMaxBodyBytes() int {
+	return jsonExpansionFactor * (s.config.MaxRequestBytes + messageOverheadBytes)
 }
 
 func (g *gateway) close() {

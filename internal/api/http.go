@@ -72,9 +72,7 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
 	if s.config.EnableGateway {
 		for _, prefix := range []string{"/v3/", "/v3beta/", "/v3alpha/"} {
-			mux.HandleFunc(prefix, func(writer http.ResponseWriter, request *http.Request) {
-				s.gateway.ServeHTTP(countedWriter{writer, s.responses, getHTTPConnection(request)}, request)
-			})
+			mux.HandleFunc(prefix, s.serveGateway)
 		}
 	}
 	if options.FaultyDisk != nil {
@@ -88,8 +86,7 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	maxBodyBytes := jsonExpansionFactor * int64(s.config.MaxRequestBytes+messageOverheadBytes)
-	return s.restrictAccess(http.MaxBytesHandler(mux, maxBodyBytes))
+	return s.restrictAccess(http.MaxBytesHandler(mux, int64(s.getMaxBodyBytes())))
 }
 
 // routeCalls serves the gRPC calls of an HTTP/2 connection, and passes other requests to next.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/pool"
@@ -71,17 +72,14 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 	if err != nil {
 		return nil, err
 	}
-	reserved, err := s.responses.reserveRead(ctx, store.MeasureRange(request))
-	if err != nil {
+	memory, copyCount := getCallMemory(ctx), int64(sharedCopyCount)
+	if len(request.RangeEnd) == 0 || request.Limit > 0 && request.Limit < minSharingKeys {
+		copyCount = encodedCopyCount
+	}
+	if err := memory.prepareResponse(store.MeasureRange(&memory.scratch, request), copyCount); err != nil {
 		return nil, err
 	}
-	defer reserved.release()
-	releaseSlot, err := s.responses.searchSlots.acquire(ctx, store.CountSearchedKeys(request))
-	if err != nil {
-		return nil, err
-	}
-	defer releaseSlot()
-	response, err := store.RangeInto(getScratch(ctx), request)
+	response, err := store.RangeInto(&memory.scratch, request)
 	if err != nil {
 		return nil, convertReadError(err)
 	}
@@ -93,10 +91,12 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	if err := mvcc.ValidateRangeStream(request); err != nil {
 		return err
 	}
+	memory := getCallMemory(stream.Context())
+	defer memory.processor.Release()
 	if mvcc.IsSingleChunk(request) {
 		// That chunk can have any size, so it needs the reservation of a Range.
 		response, err := s.Range(stream.Context(), request)
-		if err != nil {
+		if memory.processor.Release(); err != nil {
 			return err
 		}
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: response})
@@ -105,8 +105,11 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
+	if err := memory.reserveStream(rangeStreamBytes); err != nil {
+		return err
+	}
 	hasSent := false
-	err = streamRangeAhead(store, request, func(chunk *pb.RangeResponse) error {
+	err = streamRangeAhead(memory, store, request, func(chunk *pb.RangeResponse) error {
 		if chunk.Header != nil {
 			s.fillHeader(chunk.Header)
 		}
@@ -116,23 +119,30 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	return convertStreamError(err, hasSent)
 }
 
+// rangeStreamBytes is the memory of two chunks of a RangeStream.
+const rangeStreamBytes = 6 << 20
+
 // streamRangeAhead is store.RangeStream, but reads the next chunk while send writes one.
-func streamRangeAhead(store *mvcc.Store, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
+func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	var sender errgroup.Group
 	// A chunk is read only after the one before the previous one has been sent.
-	current, previous := new(mvcc.Scratch), new(mvcc.Scratch)
+	current, previous := &mvcc.Scratch{Governor: memory}, &mvcc.Scratch{Governor: memory}
 	swapScratch := func() *mvcc.Scratch {
 		current, previous = previous, current
 		current.Release()
 		return current
 	}
 	readErr := store.RangeStreamInto(swapScratch, request, func(chunk *pb.RangeResponse) error {
-		err := sender.Wait()
-		if err == nil {
-			sender.Go(func() error { return send(chunk) })
+		memory.processor.Release()
+		if err := sender.Wait(); err != nil {
+			return err
 		}
-		return err
+		if sender.Go(func() error { return send(chunk) }); chunk.Header != nil {
+			return nil
+		}
+		return memory.waitForProcessor()
 	})
+	memory.processor.Release()
 	err := cmp.Or(sender.Wait(), readErr)
 	if err == nil {
 		current.Release()
@@ -141,25 +151,52 @@ func streamRangeAhead(store *mvcc.Store, request *pb.RangeRequest, send func(*pb
 	return err
 }
 
-// reserveWrite reserves the memory for a write's response before the write is proposed.
-func (s kvService) reserveWrite(ctx context.Context, measure func(*mvcc.Store) int64) (reservation, error) {
-	machine := s.member.Machine()
+// measureWrite returns the result of measure for this member's store.
+func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *mvcc.Scratch) mvcc.Cost) (mvcc.Cost, error) {
+	machine, memory := s.member.Machine(), getCallMemory(ctx)
 	if machine == nil {
-		return reservation{}, member.ErrRedirect
+		return mvcc.Cost{}, member.ErrRedirect
 	}
-	return s.responses.reserve(ctx, measure(machine.Store()))
+	cost := measure(machine.Store(), &memory.scratch)
+	if memory.processor.Release(); cost.ApplierBytes > mvcc.MaxApplierBytes {
+		return cost, mvcc.ErrTxnTooExpensive
+	}
+	return cost, nil
+}
+
+// proposeReserved proposes command once there is memory for its response and time for it on the applier.
+func (s kvService) proposeReserved(ctx context.Context, memory *callMemory, command state.Command, cost mvcc.Cost) (state.Result, error) {
+	if err := memory.reserveResponse(cost, encodedCopyCount); err != nil {
+		return state.Result{}, err
+	}
+	if cost.ApplierBytes > 0 {
+		reserved, err := memory.reserve(s.clients.Applier, cost.ApplierBytes)
+		if err != nil {
+			return state.Result{}, err
+		}
+		defer admission.ReleaseAfterRest(reserved)
+	}
+	if cost.ApplierBytes+cost.MemoryBytes+memory.decoded.GetByteCount() > admission.MaxSmallBytes {
+		// Cancellation does not withdraw a proposal, so it must not release what the proposal uses.
+		ctx = context.WithoutCancel(ctx)
+	}
+	return s.propose(ctx, command)
 }
 
 // write commits a transaction. No error after the commit may look retryable.
-func (s kvService) write(ctx context.Context, command state.Command) (*pb.TxnResponse, error) {
+func (s kvService) write(ctx context.Context, command state.Command, cost mvcc.Cost) (*pb.TxnResponse, error) {
 	if err := s.checkValues(ctx, command); err != nil {
 		return nil, err
 	}
-	result, err := s.propose(ctx, command)
+	memory := getCallMemory(ctx)
+	result, err := s.proposeReserved(ctx, memory, command, cost)
 	if err != nil {
 		return nil, err
 	}
-	response, err := result.Txn.ResponseInto(getScratch(ctx))
+	if err := memory.prepareResponse(mvcc.Cost{MemoryBytes: result.Txn.MeasureResponse()}, encodedCopyCount); err != nil {
+		return nil, cmp.Or(ctx.Err(), status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is too large: %v", err))
+	}
+	response, err := result.Txn.ResponseInto(&memory.scratch)
 	if mvcc.IsLocalFailure(err) {
 		return nil, status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is unreadable: %v", err)
 	}
@@ -175,7 +212,7 @@ func (s kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResp
 		return nil, err
 	}
 	buffer := pool.Get(state.KindBytes + mvcc.EstimatePutBytes(request))
-	txn, err := s.write(ctx, state.AppendPutCommand(buffer.Data, request))
+	txn, err := s.write(ctx, state.AppendPutCommand(buffer.Data, request), mvcc.Cost{})
 	releaseCommand(buffer, err)
 	if err != nil {
 		return nil, err
@@ -189,12 +226,11 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 	if err := mvcc.ValidateDeleteRange(request); err != nil {
 		return nil, err
 	}
-	reserved, err := s.reserveWrite(ctx, func(store *mvcc.Store) int64 { return measureDelete(store, request) })
+	cost, err := s.measureWrite(ctx, func(store *mvcc.Store, scratch *mvcc.Scratch) mvcc.Cost { return store.MeasureDelete(scratch, request) })
 	if err != nil {
 		return nil, err
 	}
-	defer reserved.release()
-	txn, err := s.write(ctx, state.NewDeleteRangeCommand(request))
+	txn, err := s.write(ctx, state.NewDeleteRangeCommand(request), cost)
 	if err != nil {
 		return nil, err
 	}
@@ -211,13 +247,12 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		if readsHistory(request) && !s.member.Machine().Store().HasCompleteHistory() {
 			return nil, errNeedsPeer
 		}
-		reserved, err := s.reserveWrite(ctx, func(store *mvcc.Store) int64 { return measureTxn(store, request, false) })
+		cost, err := s.measureWrite(ctx, func(store *mvcc.Store, scratch *mvcc.Scratch) mvcc.Cost { return store.MeasureTxn(scratch, request) })
 		if err != nil {
 			return nil, err
 		}
-		defer reserved.release()
 		buffer := pool.Get(state.KindBytes + mvcc.EstimateTxnBytes(request))
-		response, err := s.write(ctx, state.AppendTxnCommand(buffer.Data, request))
+		response, err := s.write(ctx, state.AppendTxnCommand(buffer.Data, request), cost)
 		releaseCommand(buffer, err)
 		return response, err
 	}
@@ -225,17 +260,11 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 	if err != nil {
 		return nil, err
 	}
-	reserved, err := s.responses.reserveRead(ctx, mvcc.RangeSize{MemoryBytes: measureTxn(store, request, true)})
-	if err != nil {
+	memory := getCallMemory(ctx)
+	if err := memory.prepareResponse(store.MeasureTxn(&memory.scratch, request), encodedCopyCount); err != nil {
 		return nil, err
 	}
-	defer reserved.release()
-	releaseSlot, err := s.responses.searchSlots.acquire(ctx, countSearchedKeys(store, request))
-	if err != nil {
-		return nil, err
-	}
-	defer releaseSlot()
-	response, err := store.ReadTxnInto(getScratch(ctx), request)
+	response, err := store.ReadTxnInto(&memory.scratch, request)
 	if err != nil {
 		return nil, convertReadError(err)
 	}

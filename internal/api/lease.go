@@ -14,12 +14,15 @@ import (
 
 	"steadykv/internal/lease"
 	"steadykv/internal/member"
+	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
 )
 
 const (
 	// defaultMinTTL is etcd's minimum TTL in seconds at its default election timeout.
 	defaultMinTTL = 2
+	// listedLeaseBytes is the memory of one lease in LeaseLeases.
+	listedLeaseBytes = 128
 	// maxPendingRenewals bounds the unanswered renewals of one stream. Beyond it the stream is not read.
 	maxPendingRenewals = 16384
 )
@@ -63,7 +66,11 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 	if answer.TTL > 0 {
 		response.TTL, response.GrantedTTL = int64(answer.Remaining/time.Second), answer.TTL
 		if request.Keys {
-			response.Keys = s.member.Machine().Store().GetLeaseKeys(request.ID)
+			store := s.member.Machine().Store()
+			if err := getCallMemory(ctx).prepareResponse(store.MeasureLeaseKeys(request.ID), encodedCopyCount); err != nil {
+				return nil, err
+			}
+			response.Keys = store.GetLeaseKeys(request.ID)
 		}
 	}
 	return response, nil
@@ -71,6 +78,10 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 
 func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
 	if err := s.member.WaitLinearizable(ctx); err != nil {
+		return nil, err
+	}
+	cost := mvcc.Cost{MemoryBytes: listedLeaseBytes * int64(s.member.Machine().Leases().Len())}
+	if err := getCallMemory(ctx).prepareResponse(cost, sharedCopyCount); err != nil {
 		return nil, err
 	}
 	response := &pb.LeaseLeasesResponse{Header: s.newCurrentHeader()}

@@ -134,7 +134,7 @@ func (s *Server) listLockMethods() (methods []*method) {
 			}, request)
 		}
 		methods = append(methods, &method{
-			serviceName: m.serviceName, fullName: m.getFullName(), routing: routeToThisMember,
+			serviceName: m.serviceName, fullName: m.getFullName(), routing: routeToThisMember, mayWait: true,
 			stream: grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream},
 		})
 	}

@@ -113,12 +113,12 @@ func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResp
 }
 
 // HashKV is never forwarded, because its purpose is to compare members.
-func (s maintenanceService) HashKV(_ context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
 	machine := s.member.Machine()
 	if machine == nil {
 		return nil, member.ErrRedirect
 	}
-	hash, err := machine.Store().HashKV(request.Revision)
+	hash, err := machine.Store().HashKVInto(&getCallMemory(ctx).scratch, request.Revision)
 	if mvcc.IsLocalFailure(err) {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

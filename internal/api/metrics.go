@@ -89,12 +89,14 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 		{"etcd_network_client_grpc_sent_bytes_total", "Bytes sent to gRPC clients.", prometheus.CounterValue, s.counters.sentBytes.Load()},
 		{"steadykv_client_redirected_total", "Calls that were told to use another member.", prometheus.CounterValue, s.counters.redirected.Load()},
 		{"steadykv_client_forwarded_total", "Calls that were proxied to a peer.", prometheus.CounterValue, s.counters.forwarded.Load()},
-		{"steadykv_client_shed_total", "Calls rejected because the in-flight limits were reached.", prometheus.CounterValue, s.counters.shed.Load()},
+		{"steadykv_client_shed_total", "Calls rejected because the in-flight limits were reached.", prometheus.CounterValue, s.counters.shed.Load() + s.clients.GetRefusedCount()},
 		{"steadykv_client_drains_total", "Times that clients were moved away because of packet loss.", prometheus.CounterValue, s.counters.drains.Load()},
 		{"steadykv_auth_bcrypt_comparisons_total", "Logins that ran bcrypt.", prometheus.CounterValue, s.authorizer.passwords.GetComparisonCount()},
 		{"steadykv_auth_queued_logins", "Logins that wait for bcrypt or run it.", prometheus.GaugeValue, uint64(s.authorizer.queuedLoginCount.Load())},
 		{"steadykv_client_connections", "Open gRPC connections.", prometheus.GaugeValue, uint64(s.frontend.CountConnections())},
-		{"steadykv_client_response_bytes", "Responses that are being built or that clients have not read.", prometheus.GaugeValue, uint64(s.responses.small.usedBytes.Load() + s.responses.large.usedBytes.Load())},
+		{"steadykv_client_response_bytes", "Responses that are being built or that clients have not read.", prometheus.GaugeValue, uint64(s.clients.Responses.GetUsedBytes())},
+		{"steadykv_client_request_bytes", "Memory reserved for large requests.", prometheus.GaugeValue, uint64(s.clients.Bodies.GetUsedBytes() + s.clients.Decoded.GetUsedBytes())},
+		{"steadykv_client_connection_bytes", "Memory charged for connections and their open calls.", prometheus.GaugeValue, uint64(s.clients.GetConnectionBytes())},
 		{"steadykv_client_inflight_requests", "Requests that count against --max-inflight-requests.", prometheus.GaugeValue, uint64(s.inflightRequests.Load())},
 	} {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.valueType, float64(metric.value))

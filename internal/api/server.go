@@ -12,11 +12,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,9 +49,9 @@ const (
 	// dispatcher and get etcd's error instead of gRPC's.
 	messageOverheadBytes = 512 << 10
 	maxHeaderListBytes   = 64 << 10
-	// httpStreamWindowBytes is a quarter of net/http's connection window, so that
+	// httpStreamWindowBytes is a small part of net/http's connection window, so that
 	// one stream that is not read does not block the others.
-	httpStreamWindowBytes = 256 << 10
+	httpStreamWindowBytes = 64 << 10
 )
 
 // Options has what a Server needs besides its flags.
@@ -82,7 +82,9 @@ type Server struct {
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        *overloadGuard
-	responses                       *responseMemory
+	clients                         *admission.Clients
+	// internalAccount pays for the calls of peers, and for those that Lock and Election calls make.
+	internalAccount admission.Account
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
 	isLeaderless atomic.Bool
 	routes       *routeMonitor
@@ -131,7 +133,6 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{config: settings, member: options.Member, logger: options.Logger}
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
-	s.responses = newResponseMemory(settings.MaxInflightResponseBytes, s.reportStalledReader)
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
@@ -150,10 +151,14 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	limits := admission.ReadLimits()
+	limits.RequestBytes, limits.ResponseBytes = settings.MaxInflightBytes, settings.MaxInflightResponseBytes
+	s.clients = admission.NewClients(limits, &descriptors, runtime.GOMAXPROCS(0))
+	s.internalAccount.Initialize(s.clients, nil)
 	s.clientServer = s.newGRPCServer(originClient)
 	s.frontend = frontend.New(frontend.Config{
 		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
-		GRPCServer: s.clientServer, NewContext: newConnectionContext,
+		GRPCServer: s.clientServer, NewContext: s.newConnectionContext,
 	})
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
@@ -194,6 +199,7 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	}
 	if from == originClient {
 		settings.Admit, settings.MaxConcurrentStreams = s.admitCall, uint32(s.config.MaxConcurrentStreams)
+		settings.GetAccount = s.getCallAccount
 		settings.MinPingInterval = s.config.KeepaliveMinTime
 		settings.KeepaliveInterval, settings.KeepaliveTimeout = s.config.KeepaliveInterval, s.config.KeepaliveTimeout
 	}
@@ -203,11 +209,6 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	}
 	grpc_health_v1.RegisterHealthServer(server, s.routes.health)
 	return server
-}
-
-func (s *Server) reportStalledReader(conn *connection, unsentBytes int64) {
-	s.frontend.LogWarning("closing the connection of a client that does not read its responses", conn.RemoteAddr(),
-		fmt.Errorf("%d bytes are unsent, and --max-inflight-response-bytes=%d is exhausted", unsentBytes, s.config.MaxInflightResponseBytes))
 }
 
 func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
@@ -223,7 +224,7 @@ func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
 		MaxHeaderBytes:    maxHeaderListBytes,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, httpConnectionKey{}, &connection{Connection: conn.(*frontend.Connection)})
+			return context.WithValue(ctx, httpConnectionKey{}, s.newConnection(conn.(*frontend.Connection)))
 		},
 	}
 	s.httpServers = append(s.httpServers, server)

@@ -9,11 +9,14 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/backup"
 )
 
 const (
 	snapshotChunkBytes = 256 << 10
+	// snapshotMemoryBytes is the memory of one backup: its compressor, one step of values, and its chunks.
+	snapshotMemoryBytes = 20 << 20
 	// snapshotStallTimeout ends a backup whose client stopped reading, because
 	// the member frees no compacted history while a backup runs.
 	snapshotStallTimeout = time.Minute
@@ -28,10 +31,18 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if s.member.CheckHistory() != nil {
 		return errNeedsPeer
 	}
-	sender := &snapshotSender{stream: stream, stallTimer: time.NewTimer(snapshotStallTimeout), header: s.newCurrentHeader()}
+	memory := getCallMemory(stream.Context())
+	memory.response.Release() // of an attempt to forward the call
+	reserved, err := s.clients.Responses.ReserveForStream(stream.Context(), memory.account, snapshotMemoryBytes)
+	if err != nil {
+		return err
+	}
+	sender := &snapshotSender{stream: stream, account: memory.account, stallTimer: time.NewTimer(snapshotStallTimeout), header: s.newCurrentHeader()}
 	done := make(chan error, 1)
 	// Only the return of the handler interrupts a blocked Send.
 	go func() {
+		defer reserved.Release()
+		defer sender.processor.Release()
 		buffer := bufio.NewWriterSize(sender, snapshotChunkBytes)
 		err := backup.Write(buffer, s.member.Machine())
 		if err == nil {
@@ -49,6 +60,8 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 
 type snapshotSender struct {
 	stream     pb.Maintenance_SnapshotServer
+	account    *admission.Account
+	processor  admission.Processor
 	stallTimer *time.Timer
 	header     *pb.ResponseHeader
 	hasSent    bool
@@ -60,9 +73,10 @@ func (s *snapshotSender) Write(chunk []byte) (int, error) {
 		return 0, context.Cause(s.stream.Context())
 	}
 	s.hasSent = true
+	s.processor.Release()
 	if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: etcdClusterVersion}); err != nil {
 		return 0, err
 	}
 	s.stallTimer.Reset(snapshotStallTimeout)
-	return len(chunk), nil
+	return len(chunk), s.processor.Acquire(s.stream.Context(), s.account)
 }

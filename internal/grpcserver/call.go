@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/admission"
 )
 
 // messagePrefixBytes is the size of the compression flag and the length that precede a message.
@@ -40,6 +42,10 @@ type Call struct {
 	// timer is nil without a deadline.
 	timer   *deadlineTimer
 	session atomic.Pointer[sessionState]
+	// memory is counted until the handler has returned, even if the client has reset the stream.
+	memory admission.Call
+	// decompressedBytes is charged for the last message, besides input.takenBytes.
+	decompressedBytes int
 }
 
 func (c *Call) initialize(values context.Context, headers *requestHeaders, transport callTransport) {
@@ -62,6 +68,7 @@ func (c *Call) run() {
 
 func (c *Call) finish(result error) {
 	c.transport.sendStatus(result)
+	c.memory.Close()
 	if c.timer != nil {
 		c.timer.release()
 	}

@@ -15,8 +15,8 @@ const (
 	maxFrameBytes      = 16384
 	headerTableBytes   = 4096
 
-	// streamWindowBytes bounds the complete messages that wait for a handler.
-	streamWindowBytes     = 1 << 20
+	// streamWindowBytes bounds what a stream receives without a reservation.
+	streamWindowBytes     = 64 << 10
 	connectionWindowBytes = 4 << 20
 	maxHeaderListBytes    = 64 << 10
 	prefaceTimeout        = 30 * time.Second

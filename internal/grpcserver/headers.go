@@ -19,6 +19,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/admission"
 )
 
 const (
@@ -145,10 +147,10 @@ func parseTimeout(text string) (time.Duration, bool) {
 var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection serves only gRPC; use HTTP/1.1")
 
 // admitCall follows the last field, and returns the status error that refuses the call.
-// It sets h.metadata, to previous if that is equal.
-func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata) error {
+// It sets h.metadata, to previous if that is equal. It opens memory, with transportBytes, unless it fails.
+func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memory *admission.Call, transportBytes int) error {
 	if h.metadata = previous; previous.encoded != string(h.encodedMetadata) {
-		h.metadata = Metadata{string(h.encodedMetadata)}
+		h.metadata, transportBytes = Metadata{string(h.encodedMetadata)}, transportBytes+len(h.encodedMetadata)
 	}
 	switch {
 	case h.listBytes > maxHeaderListBytes:
@@ -159,8 +161,19 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata) error
 		return h.err
 	case h.method == nil:
 		return status.Errorf(codes.Unimplemented, "unknown method %s", h.unknownPath)
-	case h.server.config.Admit != nil:
-		return h.server.config.Admit(ctx, h.method.fullName, h.metadata)
+	}
+	config := &h.server.config
+	if config.GetAccount != nil {
+		account, class := config.GetAccount(ctx, h.method.fullName)
+		if err := memory.Open(account, class, transportBytes); err != nil {
+			return err
+		}
+	}
+	if config.Admit != nil {
+		if err := config.Admit(ctx, h.method.fullName, h.metadata); err != nil {
+			memory.Close()
+			return err
+		}
 	}
 	return nil
 }
@@ -192,12 +205,12 @@ func (c *Connection) handleHeaders(f frame) error {
 }
 
 func (c *Connection) openStream(f frame, headers *requestHeaders) {
-	err := headers.admitCall(c.ctx, c.parser.metadata)
+	s := &stream{connection: c, id: f.streamID, isRequestComplete: f.endsStream()}
+	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
 	if c.parser.metadata = headers.metadata; err != nil {
 		c.refuseCall(f, err)
 		return
 	}
-	s := &stream{connection: c, id: f.streamID, isRequestComplete: f.endsStream()}
 	s.changed.L = &c.mutex
 	s.call.initialize(c.ctx, headers, s)
 	c.streams[s.id] = s

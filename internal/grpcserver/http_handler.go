@@ -18,6 +18,9 @@ import (
 // bodyReadBytes bounds the part of a request body that is read ahead of its handler.
 const bodyReadBytes = 4 << 10
 
+// HTTPCallBytes is the memory that net/http needs for a call: goroutines, headers and a stream window of 64 KiB.
+const HTTPCallBytes = 32<<10 + streamWindowBytes
+
 // IsCall reports whether request is a gRPC call.
 func IsCall(request *http.Request) bool {
 	return request.ProtoMajor == 2 && isGRPCContentType(request.Header.Get("Content-Type"))
@@ -57,7 +60,7 @@ func (s *Server) admitHTTPCall(stream *httpStream, request *http.Request) error 
 			headers.addField([]byte(strings.ToLower(name)), []byte(value))
 		}
 	}
-	err := headers.admitCall(request.Context(), Metadata{})
+	err := headers.admitCall(request.Context(), Metadata{}, &stream.call.memory, HTTPCallBytes)
 	stream.call.initialize(context.WithoutCancel(request.Context()), headers, stream)
 	return err
 }
@@ -92,11 +95,18 @@ type httpStream struct {
 
 func (s *httpStream) waitForMessage() (receivedMessage, error) {
 	for {
-		if received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.call.method); isReady || err != nil {
+		if received, isReady, err := s.input.takeMessage(s.isRequestComplete, &s.call); isReady || err != nil {
 			return received, err
 		}
+		if s.input.needsReservation() {
+			// Waiting streams would fill net/http's connection window, and block those that have their memory.
+			if err := s.call.memory.ReserveBody(&s.call.ctx, s.input.getReservationBytes(&s.call.server.config), false); err != nil {
+				return receivedMessage{}, err
+			}
+			s.input.isUnreserved = false
+		}
 		length, err := s.body.Read(s.readBuffer[:])
-		s.input.addData(s.readBuffer[:length], &s.call.server.config)
+		s.input.addData(s.readBuffer[:length], &s.call)
 		if s.isRequestComplete = errors.Is(err, io.EOF); err != nil && !s.isRequestComplete {
 			return receivedMessage{}, s.handleTransportError(err)
 		}

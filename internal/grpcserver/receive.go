@@ -11,25 +11,40 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// maxInitialMessageBytes bounds the memory that a prefix claims before its message has arrived.
-const maxInitialMessageBytes = 32 << 10
+const (
+	// A message above streamWindowBytes is large. Its stream gets no window for it until all
+	// of its memory is reserved, so half-received messages never wait for each other. A sender
+	// that has not sent minBytesBeforeReservation of it takes no part in that queue.
+	minBytesBeforeReservation = streamWindowBytes / 2
+	// queuedMessageBytes is the memory of a message besides its data.
+	queuedMessageBytes = 96
+)
 
 type receivedMessage struct {
 	buffer       mem.Buffer
 	isCompressed bool
 }
 
+// getMessageCharge returns what a message costs its connection's fair share.
+func getMessageCharge(messageBytes int) int {
+	return queuedMessageBytes + min(messageBytes, streamWindowBytes)
+}
+
 // input assembles the messages of a stream from DATA frames.
 type input struct {
-	prefix       [messagePrefixBytes]byte
+	prefix [messagePrefixBytes]byte
+	// isUnreserved is set while partial is the start of a large message without a reservation.
+	isUnreserved bool
 	prefixLength int
 	// partial holds the start of the message that a complete prefix announces.
 	partial  *[]byte
 	messages []receivedMessage
 	// inline stores messages while there is only one.
 	inline [1]receivedMessage
-	// unacknowledgedBytes were received since the stream's last WINDOW_UPDATE.
+	// unacknowledgedBytes is streamWindowBytes less the window that the client has left.
 	unacknowledgedBytes int
+	// takenBytes is charged for the last message that was taken, until the next attempt to take one.
+	takenBytes int
 	// err follows messages. Later data is discarded.
 	err error
 }
@@ -44,64 +59,89 @@ func (s *stream) receiveData(f frame) {
 		s.connection.resetStream(s.id, http2.ErrCodeFlowControl)
 		return
 	}
-	in.addData(f.payload, &s.call.server.config)
+	in.addData(f.payload, &s.call)
 	s.isRequestComplete = f.endsStream()
 	s.acknowledgeData()
-	if len(in.messages) > 0 || in.err != nil || s.isRequestComplete {
+	if len(in.messages) > 0 || in.err != nil || s.isRequestComplete || in.needsReservation() {
 		s.changed.Broadcast()
 		s.call.wakeReceiver()
 	}
 }
 
-func (in *input) addData(data []byte, config *Config) {
+func (in *input) addData(data []byte, call *Call) {
 	for len(data) > 0 && in.err == nil {
-		data, in.err = in.consume(data, config)
+		data, in.err = in.consume(data, call)
 	}
 }
 
 // takeMessage removes the first message. Without one and without an error, more data must arrive.
-func (in *input) takeMessage(isRequestComplete bool, called *method) (first receivedMessage, isReady bool, err error) {
+func (in *input) takeMessage(isRequestComplete bool, call *Call) (first receivedMessage, isReady bool, err error) {
+	if in.takenBytes > 0 {
+		call.memory.ReleaseRequest(in.takenBytes + call.decompressedBytes)
+		in.takenBytes, call.decompressedBytes = 0, 0
+	}
 	switch {
 	case len(in.messages) > 0:
 		first, in.messages[0], in.messages = in.messages[0], receivedMessage{}, in.messages[1:]
 		if len(in.messages) == 0 {
 			in.messages = nil
 		}
+		in.takenBytes = getMessageCharge(first.buffer.Len())
 		return first, true, nil
 	case in.err != nil || !isRequestComplete:
 		return first, false, in.err
-	case in.prefixLength > 0 || !called.hasClientStream:
+	case in.prefixLength > 0 || !call.method.hasClientStream:
 		return first, false, status.Error(codes.Internal, "the request ended before its message was complete")
 	default:
 		return first, false, io.EOF
 	}
 }
 
+func (in *input) getMessageBytes() int { return int(binary.BigEndian.Uint32(in.prefix[1:])) }
+
+func (in *input) needsReservation() bool {
+	return in.isUnreserved && len(*in.partial) >= minBytesBeforeReservation
+}
+
+// getReservationBytes returns the memory of the partial message, and of its decompressed form.
+func (in *input) getReservationBytes(config *Config) int {
+	if in.prefix[0] != 0 {
+		return in.getMessageBytes() + config.MaxMessageBytes
+	}
+	return in.getMessageBytes()
+}
+
 // consume takes the bytes of one message from data, and returns the rest.
-func (in *input) consume(data []byte, config *Config) ([]byte, error) {
+func (in *input) consume(data []byte, call *Call) ([]byte, error) {
+	config := &call.server.config
 	copied := copy(in.prefix[in.prefixLength:], data)
 	if in.prefixLength, data = in.prefixLength+copied, data[copied:]; in.prefixLength < messagePrefixBytes {
 		return nil, nil
 	}
-	messageBytes := int(binary.BigEndian.Uint32(in.prefix[1:]))
+	messageBytes := in.getMessageBytes()
 	if messageBytes > config.MaxMessageBytes {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", messageBytes, config.MaxMessageBytes)
 	}
 	if in.partial == nil {
+		if err := call.memory.Charge(getMessageCharge(messageBytes)); err != nil {
+			return nil, err
+		}
 		if len(data) >= messageBytes && mem.IsBelowBufferPoolingThreshold(messageBytes) {
 			in.addMessage(mem.SliceBuffer(append(make([]byte, 0, messageBytes), data[:messageBytes]...)))
 			return data[messageBytes:], nil
 		}
-		in.partial = newMessageBuffer(config.Buffers, messageBytes)
+		in.partial, in.isUnreserved = newMessageBuffer(config.Buffers, messageBytes), messageBytes > streamWindowBytes
 	}
 	count := min(len(data), messageBytes-len(*in.partial))
 	if len(*in.partial)+count > cap(*in.partial) {
-		larger := config.Buffers.Get(min(messageBytes, 4*cap(*in.partial)))
+		larger := config.Buffers.Get(messageBytes)
 		*larger = append((*larger)[:0], *in.partial...)
 		config.Buffers.Put(in.partial)
 		in.partial = larger
 	}
+	call.memory.CountReceived(count)
 	if *in.partial = append(*in.partial, data[:count]...); len(*in.partial) == messageBytes {
+		call.memory.FinishBody()
 		in.addMessage(mem.NewBuffer(in.partial, config.Buffers))
 	}
 	return data[count:], nil
@@ -114,7 +154,7 @@ func (in *input) addMessage(buffer mem.Buffer) {
 	if in.messages = append(in.messages, receivedMessage{buffer, in.prefix[0] != 0}); len(in.messages) > 1 {
 		clear(in.inline[:])
 	}
-	in.partial, in.prefixLength = nil, 0
+	in.partial, in.prefixLength, in.isUnreserved = nil, 0, false
 }
 
 // newMessageBuffer returns an empty buffer for the start of a message. A small one
@@ -123,27 +163,50 @@ func newMessageBuffer(pool mem.BufferPool, messageBytes int) *[]byte {
 	if mem.IsBelowBufferPoolingThreshold(messageBytes) {
 		return new(make([]byte, 0, messageBytes))
 	}
-	buffer := pool.Get(min(messageBytes, maxInitialMessageBytes))
+	buffer := pool.Get(min(messageBytes, streamWindowBytes))
 	*buffer = (*buffer)[:0]
 	return buffer
 }
 
-// acknowledgeData reopens the window unless a complete message waits for the handler.
+// acknowledgeData reopens the window, except for the start of an unreserved message,
+// unless a complete message waits for the handler.
 func (s *stream) acknowledgeData() {
-	if in := &s.input; len(in.messages) == 0 && in.unacknowledgedBytes >= streamWindowBytes/4 && !s.isRequestComplete && !s.isRemoved {
-		s.connection.output.addWindowUpdate(s.id, in.unacknowledgedBytes)
-		in.unacknowledgedBytes = 0
+	in := &s.input
+	byteCount := in.unacknowledgedBytes
+	if in.isUnreserved {
+		byteCount -= len(*in.partial)
+	}
+	if len(in.messages) == 0 && byteCount >= streamWindowBytes/4 {
+		s.extendWindow(byteCount)
+	}
+}
+
+func (s *stream) extendWindow(byteCount int) {
+	if !s.isRequestComplete && !s.isRemoved {
+		s.connection.output.addWindowUpdate(s.id, byteCount)
+		s.input.unacknowledgedBytes -= byteCount
 		s.connection.startFlush()
 	}
 }
 
+// takeMessage waits only for the memory of a large message, and releases the mutex meanwhile.
 func (s *stream) takeMessage() (receivedMessage, bool, error) {
-	if s.isRemoved {
-		return receivedMessage{}, false, s.call.getEndError()
+	for in := &s.input; !s.isRemoved; {
+		received, isReady, err := in.takeMessage(s.isRequestComplete, &s.call)
+		if s.acknowledgeData(); isReady || err != nil || !in.needsReservation() {
+			return received, isReady, err
+		}
+		byteCount := in.getReservationBytes(&s.call.server.config)
+		s.connection.mutex.Unlock()
+		err = s.call.memory.ReserveBody(&s.call.ctx, byteCount, true)
+		s.connection.mutex.Lock()
+		if err != nil {
+			return received, false, err
+		}
+		in.isUnreserved = false
+		s.extendWindow(in.getMessageBytes())
 	}
-	received, isReady, err := s.input.takeMessage(s.isRequestComplete, s.call.method)
-	s.acknowledgeData()
-	return received, isReady, err
+	return receivedMessage{}, false, s.call.getEndError()
 }
 
 func (s *stream) pollMessage() (receivedMessage, bool, error) {
@@ -166,6 +229,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 }
 
 // Receive waits for the next message, and does not decode it. The caller frees it.
+// Its memory is counted until the next Receive or the end of the call.
 func (c *Call) Receive() (mem.Buffer, error) {
 	received, err := c.transport.waitForMessage()
 	if err != nil {
@@ -200,7 +264,15 @@ func (c *Call) decompress(received receivedMessage) (mem.Buffer, error) {
 	maxBytes := c.server.config.MaxMessageBytes
 	reader, err := c.compressor.Decompress(bytes.NewReader(received.buffer.ReadOnlyData()))
 	if err == nil {
-		data, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))
+		data, err = io.ReadAll(io.LimitReader(reader, streamWindowBytes+1))
+	}
+	if err == nil && received.buffer.Len() <= streamWindowBytes {
+		if err := c.reserveDecompressed(len(data)); err != nil {
+			return nil, err
+		}
+	}
+	if err == nil && len(data) > streamWindowBytes {
+		data, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(data), reader), int64(maxBytes)+1))
 	}
 	if err != nil {
 		return nil, status.Errorf(codes.Internal, "decompress the message: %v", err)
@@ -210,3 +282,19 @@ func (c *Call) decompress(received receivedMessage) (mem.Buffer, error) {
 	}
 	return mem.SliceBuffer(data), nil
 }
+
+// reserveDecompressed counts the decompressed form of a small message, of which byteCount bytes are known.
+func (c *Call) reserveDecompressed(byteCount int) error {
+	if byteCount > streamWindowBytes {
+		defer c.memory.FinishBody()
+		return c.memory.ReserveBody(&c.ctx, c.server.config.MaxMessageBytes, true)
+	}
+	err := c.memory.Charge(byteCount)
+	if err == nil {
+		c.decompressedBytes = byteCount
+	}
+	return err
+}
+
+// IsCompressed reports whether Compress copies a response.
+func (c *Call) IsCompressed() bool { return c.compressor != nil }

@@ -11,9 +11,9 @@ import (
 func TestSmallMessagesHoldOnlyTheirOwnBytes(t *testing.T) {
 	const messageCount, messageBytes = 100, 3
 	var in input
-	config := &Config{Buffers: mem.DefaultBufferPool(), MaxMessageBytes: testMaxMessageBytes}
+	call := &Call{server: New(Config{Buffers: mem.DefaultBufferPool(), MaxMessageBytes: testMaxMessageBytes})}
 	for data := bytes.Repeat(encodeMessage(messageBytes), messageCount); len(data) > 0; {
-		if data, in.err = in.consume(data, config); in.err != nil {
+		if data, in.err = in.consume(data, call); in.err != nil {
 			t.Fatal(in.err)
 		}
 	}

@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
+
+	"steadykv/internal/admission"
 )
 
 // Config holds the parameters of New.
@@ -35,6 +37,8 @@ type Config struct {
 	// registered method, with the connection's context and the call's metadata.
 	// It must not block. An error refuses the call without starting a goroutine.
 	Admit func(ctx context.Context, fullMethodName string, metadata Metadata) error
+	// GetAccount, if not nil, runs before Admit, and returns the account that pays for a call and its requests.
+	GetAccount func(ctx context.Context, fullMethodName string) (*admission.Account, admission.CallClass)
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
 	// A client that sent nothing for KeepaliveInterval must answer a ping within

@@ -142,10 +142,14 @@ type comparison struct {
 func appendCompare(destination []byte, compare *pb.Compare) []byte {
 	destination = appendKeys(destination, compare.Key, compare.RangeEnd)
 	destination = appendVarints(destination, int64(compare.Target), int64(compare.Result))
-	var number int64
-	switch compare.Target {
-	case pb.Compare_VALUE:
+	if compare.Target == pb.Compare_VALUE {
 		return wire.AppendBytes(destination, compare.GetValue())
+	}
+	return binary.AppendVarint(destination, getCompareNumber(compare))
+}
+
+func getCompareNumber(compare *pb.Compare) (number int64) {
+	switch compare.Target {
 	case pb.Compare_VERSION:
 		number = compare.GetVersion()
 	case pb.Compare_CREATE:
@@ -155,7 +159,7 @@ func appendCompare(destination []byte, compare *pb.Compare) []byte {
 	case pb.Compare_LEASE:
 		number = compare.GetLease()
 	}
-	return binary.AppendVarint(destination, number)
+	return number
 }
 
 func readComparison(reader *wire.Reader) comparison {

@@ -12,21 +12,6 @@ func (q *rangeQuery) selectsExtremum() bool {
 	return q.limit == 1 && q.sortTarget != pb.RangeRequest_KEY && !q.isSortedByValue() && q.getScanLimit() == math.MaxInt64
 }
 
-// CountSearchedKeys returns about how many keys request visits to find those that its limit
-// admits. It is 0 unless request has a limit and an order that needs all keys of the range.
-func (s *Store) CountSearchedKeys(request *pb.RangeRequest) int64 {
-	query := makeRangeQuery(request)
-	if query.limit <= 0 || query.isCountOnly || query.keys.IsSingleKey() || query.getScanLimit() != math.MaxInt64 {
-		return 0
-	}
-	x, err := s.beginSession(modeRead)
-	defer x.end()
-	if err != nil {
-		return 0
-	}
-	return x.countLatest(query.keys)
-}
-
 // getSortNumber returns the field of version that a numeric sort target names.
 func (q *rangeQuery) getSortNumber(version *versionRecord) int64 {
 	switch q.sortTarget {

@@ -16,7 +16,7 @@ import (
 const (
 	// maxSortSurplus bounds the items beyond the limit that a sorted read holds.
 	maxSortSurplus = 1 << 16
-	// maxPreallocatedItems bounds what a limit alone makes a read allocate.
+	// maxPreallocatedItems bounds what a read allocates without counting the keys at its revision.
 	maxPreallocatedItems = 1 << 14
 )
 
@@ -68,6 +68,14 @@ func (q *rangeQuery) getScanLimit() int64 {
 		return math.MaxInt64
 	}
 	return q.limit + 1
+}
+
+// getMaxItemCount returns the most items that collectRange holds at once.
+func (q *rangeQuery) getMaxItemCount() int64 {
+	if q.isSorted() && !q.isSortedByValue() && q.limit > 0 && q.limit < math.MaxInt32 {
+		return min(q.getScanLimit(), 2*(q.limit+1+maxSortSurplus))
+	}
+	return q.getScanLimit()
 }
 
 // sortByOrder uses the same unstable algorithm as etcd, so ties come out the same.
@@ -130,6 +138,9 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 		if items, count, isTied, err := x.collectExtremum(query, revision); err != nil || !isTied {
 			return items, count, err
 		}
+		if err := x.reserveSort(query, revision); err != nil {
+			return nil, 0, err
+		}
 	}
 	scanLimit := query.getScanLimit()
 	sortsItems := query.isSorted() && !query.isSortedByValue()
@@ -137,7 +148,9 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 	if query.keys.IsSingleKey() {
 		items = itemArrays.allocate(x.buffer.scratch, 1)[:0]
 	} else if !query.hasFilters() {
-		items = itemArrays.allocate(x.buffer.scratch, int(min(scanLimit, x.countLatest(query.keys), maxPreallocatedItems)))[:0]
+		if items, err = x.allocateItems(query, revision); err != nil {
+			return nil, 0, err
+		}
 	}
 	for keys, matchCount := query.keys, int64(0); ; {
 		hasSurplus := false
@@ -167,6 +180,19 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 			return items, count, err
 		}
 	}
+}
+
+// allocateItems returns room for the items of a query without filters. Growing a large
+// slice would hold the lock, and delay every goroutine at the start of a collection.
+func (x *session) allocateItems(query *rangeQuery, revision int64) (items []item, err error) {
+	count := min(query.getMaxItemCount(), x.countLatest(query.keys))
+	if count <= maxPreallocatedItems {
+		return itemArrays.allocate(x.buffer.scratch, int(count))[:0], nil
+	}
+	if count, err = x.countKeys(query.keys, revision); err == nil {
+		err = x.runUnlocked(func() { items = make([]item, 0, min(query.getMaxItemCount(), count)) })
+	}
+	return items, err
 }
 
 // dropSurplus returns the items of collectRange whose values the response needs.
@@ -216,12 +242,11 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 
 // RangeInto is Range with the response in the memory of scratch.
 func (s *Store) RangeInto(scratch *Scratch, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	x, err := s.beginSession(modeRead)
+	x, err := s.beginRead(scratch)
 	defer x.end()
 	if err != nil {
 		return nil, err
 	}
-	x.buffer.scratch = scratch
 	query := makeRangeQuery(request)
 	items, count, err := x.collectRange(&query, x.baseRevision)
 	if err != nil {
@@ -270,7 +295,7 @@ type rangeStream struct {
 }
 
 func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.RangeResponse, error) {
-	x, err := s.beginSession(modeRead)
+	x, err := s.beginRead(scratch)
 	defer x.end()
 	if err != nil {
 		return nil, err
@@ -280,7 +305,6 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 	if query.revision, err = x.resolveRevision(query.revision, x.baseRevision); err != nil {
 		return nil, err
 	}
-	x.buffer.scratch = scratch
 	items := itemArrays.allocate(scratch, stream.maxChunkKeys)[:0]
 	chunkBytes, hasMore := 0, false
 	isAtLimit := func() bool { return query.limit > 0 && stream.sentCount == query.limit }

@@ -29,6 +29,8 @@ type Result struct {
 	hasChanges bool
 	steps      []stepResult
 	err        error
+	// copies is nil unless the Result is large.
+	copies *resultCopies
 	// inlineSteps saves an allocation for a txn with one operation.
 	inlineSteps [2]stepResult
 }
@@ -49,6 +51,9 @@ func (r *Result) Response() (*pb.TxnResponse, error) { return r.ResponseInto(nil
 
 // ResponseInto is Response in the memory of scratch.
 func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
+	if r.copies != nil {
+		r.copies.release()
+	}
 	var response *pb.TxnResponse
 	err := r.err
 	if err == nil {

@@ -22,6 +22,8 @@ const (
 // Scratch supplies the memory of responses from pools. They are valid until Release.
 // The zero value is ready, and a nil *Scratch supplies garbage-collected memory.
 type Scratch struct {
+	// Governor, unless nil, admits the reads that use this Scratch.
+	Governor Governor
 	// mutex orders the decoders of one response.
 	mutex       sync.Mutex
 	allocations []interface{ Release() }

@@ -144,8 +144,10 @@ func (x *session) addWork() (isBatchComplete bool) {
 	return x.work >= x.config.BatchKeys || x.work >= minWork && x.isApplyWaiting.Load()
 }
 
-// yield lets other goroutines take the lock.
-func (x *session) yield() error { return x.runUnlocked(func() {}) }
+// yield lets other goroutines take the lock, and the Governor delay or end the session.
+func (x *session) yield() error {
+	return x.askGovernor(func(g Governor) error { return g.PaceScan(x.work) })
+}
 
 // yieldIfDue counts one unit of work and yields if the batch is complete.
 func (x *session) yieldIfDue() error {
@@ -282,11 +284,11 @@ func (x *session) copyItem(version *versionRecord, includeValue bool) item {
 // copyResponseItem is copyItem for makeKeyValues, to which it leaves the values
 // of a large response. A reader must end the session after that call.
 func (x *session) copyResponseItem(version *versionRecord, includeValue bool) item {
-	maxCopyBytes := maxReadCopyBytes
+	canCopy := x.buffer.totalBytes <= maxReadCopyBytes
 	if x.mode == modeApply {
-		maxCopyBytes = maxApplyCopyBytes
+		canCopy = x.canCopyIntoResult(version)
 	}
-	if !includeValue || !version.isResident() || x.buffer.totalBytes <= maxCopyBytes {
+	if !includeValue || !version.isResident() || canCopy {
 		return x.copyItem(version, includeValue)
 	}
 	if x.mode != modeApply {

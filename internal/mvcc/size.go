@@ -1,65 +1,213 @@
 package mvcc
 
 import (
-	"math"
+	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/keyrange"
 )
 
-// responseItemBytes is about the memory of one key in a response, without its key and value.
-const responseItemBytes = 256
+const (
+	// responseItemBytes is about the memory of one key in a response, without its key and value.
+	responseItemBytes = 384
+	// sortItemBytes is the same for a key that is only sorted.
+	sortItemBytes = int64(unsafe.Sizeof(item{}))
+	// The work of copying, of also sorting, and of comparing the value of a key, besides that of visiting it.
+	copyWork, sortWork, valueCompareWork = 2, 4, 8
+	// MaxApplierBytes is the Cost.ApplierBytes above which a transaction must not be proposed.
+	// It admits one compare of a million keys.
+	MaxApplierBytes = 1 << 20 * bytesPerWork
+)
 
-// RangeSize is the size of the response to a RangeRequest.
-type RangeSize struct {
-	// MemoryBytes estimates the memory that Range needs. A value that is not
+// Cost is what a request needs, in the store's current state.
+type Cost struct {
+	// MemoryBytes estimates the memory of the sort and the response. A value that is not
 	// resident counts with its stored size.
 	MemoryBytes int64
 	// MinEncodedBytes is a lower bound of the encoded response.
 	MinEncodedBytes int64
+	// ApplierBytes is the work of the compares and ranges of a write, in bytes that take as long to copy.
+	ApplierBytes int64
 }
 
-// MeasureRange returns the size of the response to request without copying
-// anything. The size is zero for a request that fails.
-func (s *Store) MeasureRange(request *pb.RangeRequest) (size RangeSize) {
-	if request.CountOnly {
-		return size
+// MeasureRange returns the cost of request without copying anything. It is zero for a request that fails.
+func (s *Store) MeasureRange(scratch *Scratch, request *pb.RangeRequest) Cost {
+	m := meter{store: s, scratch: scratch}
+	return m.measureRange(request)
+}
+
+// MeasureTxn returns the memory of the larger branch of request, and the applier's work
+// for both. For a write it leaves out a branch with one operation on one key, which keeps
+// ordinary writes from taking the lock. Result.MeasureResponse covers that one.
+func (s *Store) MeasureTxn(scratch *Scratch, request *pb.TxnRequest) Cost {
+	m := meter{store: s, scratch: scratch, isWrite: !IsReadOnly(request)}
+	memoryBytes := m.measureTxn(request, !m.isWrite)
+	return Cost{MemoryBytes: memoryBytes, ApplierBytes: m.work * bytesPerWork}
+}
+
+// MeasureDelete returns the cost of the previous values that request asks for.
+func (s *Store) MeasureDelete(scratch *Scratch, request *pb.DeleteRangeRequest) Cost {
+	if !request.GetPrevKv() {
+		return Cost{}
 	}
-	x, err := s.beginSession(modeRead)
+	return s.MeasureRange(scratch, &pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd})
+}
+
+// meter measures one request.
+type meter struct {
+	store   *Store
+	scratch *Scratch
+	isWrite bool
+	work    int64
+}
+
+func (m *meter) isExcessive() bool { return m.isWrite && m.work*bytesPerWork > MaxApplierBytes }
+
+func (m *meter) measureTxn(request *pb.TxnRequest, includesSingleKeys bool) (maxBytes int64) {
+	for i := 0; i < len(request.Compare) && m.isWrite && !m.isExcessive(); i++ {
+		m.measureCompare(request.Compare[i])
+	}
+	for _, branch := range getBranches(request) {
+		var branchBytes int64
+		countsSingleKeys := includesSingleKeys || len(branch) > 1
+		for i := 0; i < len(branch) && !m.isExcessive(); i++ {
+			switch variant := branch[i].GetRequest().(type) {
+			case *pb.RequestOp_RequestRange:
+				if countsSingleKeys || len(variant.RequestRange.GetRangeEnd()) > 0 {
+					branchBytes += m.measureRange(variant.RequestRange).MemoryBytes
+				}
+			case *pb.RequestOp_RequestDeleteRange:
+				if countsSingleKeys || len(variant.RequestDeleteRange.GetRangeEnd()) > 0 {
+					branchBytes += m.store.MeasureDelete(m.scratch, variant.RequestDeleteRange).MemoryBytes
+				}
+			case *pb.RequestOp_RequestPut:
+				if countsSingleKeys && variant.RequestPut.GetPrevKv() {
+					branchBytes += m.measureRange(&pb.RangeRequest{Key: variant.RequestPut.Key}).MemoryBytes
+				}
+			case *pb.RequestOp_RequestTxn:
+				branchBytes += m.measureTxn(variant.RequestTxn, true)
+			}
+		}
+		maxBytes = max(maxBytes, branchBytes)
+	}
+	return maxBytes
+}
+
+// measureCompare counts the keys up to the first that fails a compare of numbers, and all keys for one of values.
+func (m *meter) measureCompare(request *pb.Compare) {
+	comparesValues := request.Target == pb.Compare_VALUE
+	if len(request.RangeEnd) == 0 && !comparesValues {
+		return
+	}
+	x, err := m.store.beginRead(m.scratch)
 	defer x.end()
 	if err != nil {
-		return size
+		return
+	}
+	compare := comparison{result: request.Result, target: request.Target, number: getCompareNumber(request)}
+	_ = x.scanKeys(keyrange.Range{Key: request.Key, End: request.RangeEnd}, func(keyID uint32, _ []byte) bool {
+		m.work++
+		version := x.findLiveVersion(keyID, x.baseRevision)
+		if version != nil && comparesValues {
+			m.work += valueCompareWork + x.estimateValueBytes(version)/bytesPerWork
+		}
+		return !m.isExcessive() && (version == nil || comparesValues || compare.acceptsVersion(version))
+	})
+}
+
+func (x *session) estimateValueBytes(version *versionRecord) int64 {
+	measured := item{record: *version, stored: x.getResidentValue(version)}
+	return int64(measured.estimateValueBytes())
+}
+
+func (m *meter) measureRange(request *pb.RangeRequest) Cost {
+	if request.CountOnly && !m.isWrite {
+		return Cost{}
+	}
+	x, err := m.store.beginRead(m.scratch)
+	defer x.end()
+	if err != nil {
+		return Cost{}
 	}
 	query := makeRangeQuery(request)
 	revision, err := x.resolveRevision(query.revision, x.baseRevision)
 	if err != nil {
-		return size
+		return Cost{}
 	}
-	isTruncatedAfterSort := query.isSorted() && query.limit > 0
+	// A read reserves the sort that a tie needs once it has found the tie. The applier cannot wait.
+	needsSort := query.isSorted() && !query.selectsExtremum()
+	if m.isWrite && (query.revision > 0 || query.selectsExtremum()) {
+		m.work += x.countLatest(query.keys)
+	}
+	if query.isCountOnly {
+		return Cost{}
+	}
+	if m.isWrite && query.selectsExtremum() {
+		_, _, needsSort, _ = x.collectExtremum(&query, revision)
+	}
+	cost, _ := x.measureQuery(&query, revision, needsSort)
+	m.work += cost.ApplierBytes / bytesPerWork
+	return cost
+}
+
+func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool) (cost Cost, err error) {
 	scanLimit := query.getScanLimit()
-	// Any key is as good an estimate for an extremum as the mean, which would need a scan.
-	if !query.isSorted() && scanLimit != math.MaxInt64 || query.selectsExtremum() {
+	// Any key is as good an estimate for an extremum as the largest, which would need a scan.
+	if !needsSort && query.limit > 0 {
 		scanLimit = query.limit
 	}
-	var count, keyBytes, valueBytes int64
+	var work, count, keyBytes, valueBytes, maxItemBytes int64
 	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
+		work++
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
-			count, keyBytes = count+1, keyBytes+int64(len(key))
+			var length int64
 			if query.needsValues() {
-				measured := item{record: *version, stored: x.getResidentValue(version)}
-				valueBytes += int64(measured.estimateValueBytes())
+				length = x.estimateValueBytes(version)
 			}
+			count, keyBytes, valueBytes = count+1, keyBytes+int64(len(key)), valueBytes+length
+			maxItemBytes = max(maxItemBytes, length+responseItemBytes)
 		}
 		return count < scanLimit
 	})
-	if err != nil || count == 0 {
-		return size
+	if err != nil {
+		return cost, err
 	}
+	if work += count * copyWork; needsSort {
+		work += count * sortWork
+	}
+	isTruncatedAfterSort := query.isSorted() && query.limit > 0
 	if !isTruncatedAfterSort && !query.isKeysOnly {
-		size.MinEncodedBytes = keyBytes + valueBytes - count*storedHeaderBytes
+		cost.MinEncodedBytes = keyBytes + valueBytes - count*storedHeaderBytes
 	}
-	size.MemoryBytes = keyBytes + valueBytes + count*responseItemBytes
+	cost.MemoryBytes, cost.ApplierBytes = keyBytes+valueBytes+count*responseItemBytes, work*bytesPerWork
 	if isTruncatedAfterSort && !query.isSortedByValue() && query.limit < count {
-		size.MemoryBytes = size.MemoryBytes / count * query.limit
+		cost.MemoryBytes = min(cost.MemoryBytes, keyBytes+min(count, query.getMaxItemCount())*sortItemBytes+query.limit*maxItemBytes)
 	}
-	return size
+	return cost, nil
+}
+
+// MeasureResponse returns the Cost.MemoryBytes of Response, which must not have been called.
+func (r *Result) MeasureResponse() (memoryBytes int64) {
+	for i := range r.steps {
+		step := &r.steps[i]
+		for j := range step.items {
+			if memoryBytes += int64(len(step.items[j].key) + responseItemBytes); step.query == nil || step.query.needsValues() {
+				memoryBytes += int64(step.items[j].estimateValueBytes())
+			}
+		}
+	}
+	return memoryBytes
+}
+
+// MeasureLeaseKeys returns the cost of GetLeaseKeys. It takes the mean length of a key from a sample.
+func (s *Store) MeasureLeaseKeys(leaseID int64) (cost Cost) {
+	x, _ := s.beginSession(modeInspect) // a closed store has no leases
+	defer x.end()
+	keyIDs := x.leases.lists[leaseID].keyIDs
+	stride := len(keyIDs)/x.config.BatchKeys + 1
+	for i := 0; i < len(keyIDs); i += stride {
+		cost.MemoryBytes += int64(stride * (len(x.getKey(keyIDs[i])) + int(unsafe.Sizeof([]byte{}))))
+	}
+	return cost
 }

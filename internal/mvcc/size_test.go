@@ -31,8 +31,12 @@ func TestMeasureRangeBracketsTheResponse(t *testing.T) {
 		for _, keyValue := range response.Kvs {
 			encodedBytes += int64(proto.Size(keyValue))
 		}
-		size := store.MeasureRange(options)
-		if size.MinEncodedBytes > encodedBytes || size.MemoryBytes < encodedBytes || size.MemoryBytes > encodedBytes+int64(len(response.Kvs))*responseItemBytes {
+		size := store.MeasureRange(nil, options)
+		var sortBytes int64
+		if options.SortTarget != pb.RangeRequest_KEY {
+			sortBytes = keyCount * (sortItemBytes + int64(len("key/99")))
+		}
+		if size.MinEncodedBytes > encodedBytes || size.MemoryBytes < encodedBytes || size.MemoryBytes > sortBytes+encodedBytes+int64(len(response.Kvs))*responseItemBytes {
 			t.Errorf("request {%v} has the size %+v, but %d keys of %d bytes in total", options, size, len(response.Kvs), encodedBytes)
 		}
 	}

@@ -29,6 +29,8 @@ type ApplyOptions struct {
 	KeepsLock bool
 	// ComparesDigests decides a compare of a lost value by its digest.
 	ComparesDigests bool
+	// MaxComparedKeys, unless 0, fails a transaction once its successful compares have covered more keys.
+	MaxComparedKeys int
 }
 
 // ApplyTxn executes encoded, whose first byte is at address. The Result is nil
@@ -72,8 +74,7 @@ func (s *Store) ReadTxnInto(scratch *Scratch, request *pb.TxnRequest) (*pb.TxnRe
 		return nil, errors.New("mvcc: ReadTxn was given an operation other than Range")
 	}
 	encoded := AppendTxn(scratch.AllocateBytes(EstimateTxnBytes(request))[:0], request)
-	x, err := s.beginSession(modeRead)
-	x.buffer.scratch = scratch
+	x, err := s.beginRead(scratch)
 	t := transaction{session: x, options: ApplyOptions{NeedsResponse: true}}
 	defer t.end()
 	if err != nil {
@@ -95,6 +96,8 @@ type transaction struct {
 	// steps are the operations of the taken branches, in prefix order.
 	steps  []operation
 	hasPut bool // in any branch
+	// comparedKeyCount is the sum of countComparedKeys.
+	comparedKeyCount int
 }
 
 func readTxnVersion(reader *wire.Reader) *wire.Reader {
@@ -192,50 +195,75 @@ func (c *comparison) acceptsVersion(version *versionRecord) bool {
 }
 
 // evaluate reports whether compare holds for every live key in its range.
-func (t *transaction) evaluate(compare *comparison) (bool, error) {
+func (t *transaction) evaluate(compare *comparison) (holds bool, err error) {
+	var keyCount int
 	if compare.target == pb.Compare_VALUE {
-		return t.evaluateValues(compare)
+		holds, keyCount, err = t.evaluateValues(compare)
+	} else {
+		holds, keyCount, err = t.evaluateNumbers(compare)
 	}
-	holds, isEmpty := true, true
-	err := t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
-		if version := t.findLiveVersion(keyID, t.baseRevision); version != nil {
-			holds, isEmpty = compare.acceptsVersion(version), false
-		}
-		return holds
-	})
-	if isEmpty {
-		holds = compare.acceptsVersion(&versionRecord{})
+	if holds && err == nil {
+		err = t.countComparedKeys(keyCount)
 	}
 	return holds, err
 }
 
-// evaluateValues reads the values that PrepareTxn has not made resident.
-func (t *transaction) evaluateValues(compare *comparison) (holds bool, err error) {
-	var items []item
+func (t *transaction) evaluateNumbers(compare *comparison) (holds bool, keyCount int, err error) {
 	err = t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
 		version := t.findLiveVersion(keyID, t.baseRevision)
-		if version == nil {
-			return true
+		if version != nil {
+			holds, keyCount = compare.acceptsVersion(version), keyCount+1
 		}
-		isDecided := false
-		if t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
-			holds, isDecided = t.compareWithoutValue(version, compare, t.options.ComparesDigests)
-		}
-		if !isDecided {
-			holds, items = true, append(items, item{record: *version})
-		}
-		return holds
+		return holds || version == nil
 	})
-	if err != nil || !holds {
-		return false, err
+	if keyCount == 0 {
+		holds = compare.acceptsVersion(&versionRecord{})
 	}
-	lockErr := t.runUnlocked(func() {
-		for i := 0; i < len(items) && holds && err == nil; i++ {
-			holds, err = t.compareValue(items[i:i+1], compare)
-			items[i].stored = nil
+	return holds, keyCount, err
+}
+
+// evaluateValues reads the values that PrepareTxn has not made resident. It holds one batch of keys at a time.
+func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount int, err error) {
+	var items []item
+	for keys := compare.keys; ; items = items[:0] {
+		var nextKey []byte
+		err = t.scanKeys(keys, func(keyID uint32, key []byte) bool {
+			version := t.findLiveVersion(keyID, t.baseRevision)
+			if version == nil {
+				return true
+			}
+			if len(items) == t.config.BatchKeys {
+				nextKey = bytes.Clone(key)
+				return false
+			}
+			isDecided := false
+			if keyCount++; t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
+				holds, isDecided = t.compareWithoutValue(version, compare, t.options.ComparesDigests)
+			}
+			if !isDecided {
+				holds, items = true, append(items, item{record: *version})
+				t.work += valueCompareWork + int(t.estimateValueBytes(version)/bytesPerWork)
+			}
+			return holds
+		})
+		if err != nil || !holds {
+			return false, keyCount, err
 		}
-	})
-	return holds, cmp.Or(lockErr, err)
+		work := t.work
+		lockErr := t.runUnlocked(func() {
+			for i := 0; i < len(items) && holds && err == nil; i++ {
+				holds, err = t.compareValue(items[i:i+1], compare)
+				items[i].stored = nil
+			}
+		})
+		if t.mode == modeRead {
+			t.work = work // for the Governor
+		}
+		if err = cmp.Or(lockErr, err); err != nil || !holds || nextKey == nil {
+			return holds, keyCount, err
+		}
+		keys.Key = nextKey
+	}
 }
 
 // compareValue evaluates compare for the only element of items. The caller holds no lock.

@@ -264,8 +264,11 @@ type HistoryHash struct {
 
 // HashKV hashes the retained history up to revision; 0 means the current one.
 // It reads no values: their digests are in the index.
-func (s *Store) HashKV(revision int64) (HistoryHash, error) {
-	x, err := s.beginSession(modeRead)
+func (s *Store) HashKV(revision int64) (HistoryHash, error) { return s.HashKVInto(nil, revision) }
+
+// HashKVInto is HashKV under the Governor of scratch.
+func (s *Store) HashKVInto(scratch *Scratch, revision int64) (HistoryHash, error) {
+	x, err := s.beginRead(scratch)
 	defer x.end()
 	revision = cmp.Or(revision, x.baseRevision)
 	switch {

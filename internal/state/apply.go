@@ -150,7 +150,7 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
 			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE), KeepsLock: true,
-			ComparesDigests: m.comparesDigests(),
+			ComparesDigests: m.comparesDigests(), MaxComparedKeys: m.getMaxComparedKeys(),
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())

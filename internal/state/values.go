@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/version"
 )
@@ -14,6 +15,14 @@ var ErrValueNeeded = errors.New("the entry compares a value that is not readable
 
 // comparesDigests is false while members of release 0.2.0 may apply the same entry.
 func (m *Machine) comparesDigests() bool { return m.ClusterVersion() >= version.Cluster2 }
+
+// getMaxComparedKeys is 0, for no limit, while members of release 0.2.0 may apply the same entry.
+func (m *Machine) getMaxComparedKeys() int {
+	if m.ClusterVersion() < version.Cluster2 {
+		return 0
+	}
+	return mvcc.MaxComparedKeys
+}
 
 // loadValues makes resident the values that entry may compare, and first evicts those beyond the memory limit.
 func (m *Machine) loadValues(entry *raft.Entry) error {

@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// connectionBytes is the memory of an idle TLS connection without its streams.
+	connectionBytes = 8 << 10
+	// applierBudgetBytes is the cost of the transactions that one member may have in
+	// flight. The applier processes applierBytesPerMicrosecond of it.
+	applierBudgetBytes         = 256 << 20
+	applierBytesPerMicrosecond = 16 << 10
+	// applierRestFactor leaves the applier to others for most of the time, even if five members propose such transactions.
+	applierRestFactor = 10
+)
+
+// The indexes of the budgets in an Account.
+const (
+	bodiesIndex = iota
+	responsesIndex
+	decodedIndex
+	applierIndex
+	budgetCount
+)
+
+// Clients has the budgets that all client connections share. A call reserves in the order of
+// the fields, and never waits for a budget of which it holds a part, so calls cannot
+// deadlock. See journal/admission.md.
+type Clients struct {
+	// Bodies is for large requests as they were received, and Decoded for their decoded form and their commands.
+	Bodies, Decoded *SizedBudget
+	// Responses is for sorts, backups and responses.
+	Responses *SizedBudget
+	// Applier is for the keys and values that a transaction makes the applier read.
+	Applier    *SizedBudget
+	processors processorSlots
+
+	// callBytes is the memory of all open calls. It shares connectionLimitBytes with connections.
+	callBytes            atomic.Int64
+	connectionLimitBytes int64
+	connections          *Budget
+	maxResponseBytes     int64
+	refusedCount         atomic.Uint64
+	progressChecks       progressBatch
+}
+
+// NewClients returns the budgets of limits. It lowers descriptors.Clients to the connections that fit into memory.
+func NewClients(limits Limits, descriptors *Descriptors, processorCount int) *Clients {
+	descriptors.Clients = NewBudget(min(descriptors.Clients.Capacity(), int(limits.ConnectionBytes/4*3/connectionBytes)))
+	return &Clients{
+		Bodies: newSizedBudget(bodiesIndex, limits.RequestBytes/2), Decoded: newSizedBudget(decodedIndex, limits.RequestBytes/2),
+		Responses: newSizedBudget(responsesIndex, limits.ResponseBytes), Applier: newSizedBudget(applierIndex, applierBudgetBytes),
+		processors:           processorSlots{slots: NewBudget(max(1, processorCount/2))},
+		connectionLimitBytes: limits.ConnectionBytes, connections: descriptors.Clients,
+		maxResponseBytes: max(limits.ResponseBytes, limits.TotalBytes/4),
+	}
+}
+
+// GetMaxResponseBytes returns the memory above which one response must be refused.
+func (c *Clients) GetMaxResponseBytes() int64 { return c.maxResponseBytes }
+
+// GetConnectionBytes returns the memory that is charged for connections and their open calls.
+func (c *Clients) GetConnectionBytes() int64 {
+	return c.callBytes.Load() + int64(len(c.connections.used))*connectionBytes
+}
+
+// GetRefusedCount returns the number of calls that were refused for lack of memory.
+func (c *Clients) GetRefusedCount() uint64 { return c.refusedCount.Load() }
+
+// ReleaseAfterRest releases a reservation of Clients.Applier after a multiple of the time that the applier needed for it.
+func ReleaseAfterRest(reserved Reservation) {
+	if rest := applierRestFactor * time.Duration(reserved.byteCount/applierBytesPerMicrosecond) * time.Microsecond; rest >= time.Millisecond {
+		time.AfterFunc(rest, new(reserved).Release)
+	} else {
+		reserved.Release()
+	}
+}
+
+// Link is the connection of an Account.
+type Link interface {
+	// GetWrittenBytes returns the bytes that the socket has accepted.
+	GetWrittenBytes() int64
+	// Evict closes the connection, which has stalled while others wait for its memory.
+	Evict(cause error)
+}
+
+// Account is what one connection holds of each budget.
+type Account struct {
+	clients   *Clients
+	link      Link
+	callBytes [callClassCount]atomic.Int64
+	heldBytes [budgetCount][sizeClassCount]atomic.Int64
+	// transfers has the elements bodiesIndex and responsesIndex.
+	transfers [2]transfer
+	// receivedBytes counts the bytes of reserved bodies.
+	receivedBytes atomic.Int64
+}
+
+// Initialize must precede any use of a. Without a link, a has no transfers.
+func (a *Account) Initialize(clients *Clients, link Link) { a.clients, a.link = clients, link }
+
+// fitsFairShare reports whether a connection may add byteCount to its heldBytes of a budget. It may
+// hold as much as it leaves free, so n connections that take all they can leave 1/(n+1) to the others.
+func fitsFairShare(heldBytes, byteCount, freeBytes int64) bool {
+	return heldBytes+byteCount <= freeBytes-byteCount
+}

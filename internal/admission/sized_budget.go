@@ -1,0 +1,167 @@
+package admission
+
+import (
+	"context"
+	"sync"
+)
+
+// The size classes of a SizedBudget.
+const (
+	classSmall = iota
+	classMedium
+	classLarge
+	sizeClassCount
+)
+
+const (
+	// MaxSmallBytes is the largest small reservation.
+	MaxSmallBytes = 256 << 10
+	// A budget's limit divided by mediumDivisor is its largest medium reservation.
+	mediumDivisor = 64
+)
+
+// SizedBudget has a part for each size class, so that no reservation waits behind a much
+// larger one. A small reservation within its connection's fair share never waits, and any
+// other counts as medium. Connections take turns in the queues of the other two classes.
+type SizedBudget struct {
+	index          int
+	maxMediumBytes int64
+	classes        [sizeClassCount]*ByteBudget
+	turns          [sizeClassCount]turns
+}
+
+func newSizedBudget(index int, limitBytes int64) *SizedBudget {
+	return &SizedBudget{index: index, maxMediumBytes: max(limitBytes/mediumDivisor, MaxSmallBytes), classes: [...]*ByteBudget{
+		NewByteBudget(limitBytes / 8), NewByteBudget(limitBytes / 4), NewByteBudget(limitBytes / 8 * 5),
+	}}
+}
+
+// Reservation is a part of a SizedBudget. The zero value holds nothing.
+type Reservation struct {
+	budget    *SizedBudget
+	account   *Account
+	class     int
+	byteCount int64
+}
+
+// GetByteCount returns the size of r.
+func (r *Reservation) GetByteCount() int64 { return r.byteCount }
+
+// Release returns the bytes of r, and resets it. It does not write to the zero value.
+func (r *Reservation) Release() {
+	if r.budget != nil {
+		r.account.heldBytes[r.budget.index][r.class].Add(-r.byteCount)
+		r.budget.classes[r.class].Release(r.byteCount)
+		*r = Reservation{}
+	}
+}
+
+func (b *SizedBudget) selectClass(account *Account, byteCount int64) int {
+	switch small := b.classes[classSmall]; {
+	case byteCount > b.maxMediumBytes:
+		return classLarge
+	case byteCount <= MaxSmallBytes && fitsFairShare(account.heldBytes[b.index][classSmall].Load(), byteCount, small.limitBytes-small.GetUsedBytes()):
+		return classSmall
+	}
+	return classMedium
+}
+
+func (b *SizedBudget) recordReservation(account *Account, class int, byteCount int64) Reservation {
+	account.heldBytes[b.index][class].Add(byteCount)
+	return Reservation{b, account, class, byteCount}
+}
+
+// Add counts bytes that are already allocated, even beyond the limit.
+func (b *SizedBudget) Add(account *Account, byteCount int64) Reservation {
+	class := b.selectClass(account, byteCount)
+	b.classes[class].Add(byteCount)
+	return b.recordReservation(account, class, byteCount)
+}
+
+// TryReserve fails if Reserve would wait.
+func (b *SizedBudget) TryReserve(account *Account, byteCount int64) (_ Reservation, isReserved bool) {
+	class := b.selectClass(account, byteCount)
+	if class == classSmall {
+		b.classes[class].Add(byteCount)
+	} else if !b.classes[class].TryReserve(byteCount) {
+		return Reservation{}, false
+	}
+	return b.recordReservation(account, class, byteCount), true
+}
+
+// Reserve waits until byteCount fits into its class. It fails only if ctx ends.
+func (b *SizedBudget) Reserve(ctx context.Context, account *Account, byteCount int64) (Reservation, error) {
+	if reserved, isReserved := b.TryReserve(account, byteCount); isReserved {
+		return reserved, nil
+	}
+	return b.reserveInClass(ctx, account, max(b.selectClass(account, byteCount), classMedium), byteCount)
+}
+
+// ReserveForStream is Reserve for the buffers of a stream, which holds them for as long as a large response would.
+func (b *SizedBudget) ReserveForStream(ctx context.Context, account *Account, byteCount int64) (Reservation, error) {
+	return b.reserveInClass(ctx, account, classLarge, byteCount)
+}
+
+func (b *SizedBudget) reserveInClass(ctx context.Context, account *Account, class int, byteCount int64) (Reservation, error) {
+	if err := b.turns[class].runInTurn(ctx, account, func() error { return b.classes[class].Reserve(ctx, byteCount) }); err != nil {
+		return Reservation{}, err
+	}
+	return b.recordReservation(account, class, byteCount), nil
+}
+
+// GetUsedBytes returns the sum of all reservations.
+func (b *SizedBudget) GetUsedBytes() (usedBytes int64) {
+	for _, class := range b.classes {
+		usedBytes += class.GetUsedBytes()
+	}
+	return usedBytes
+}
+
+// isBlockedBy reports whether account holds memory that another reservation waits for.
+func (b *SizedBudget) isBlockedBy(account *Account) bool {
+	for class := range sizeClassCount {
+		if account.heldBytes[b.index][class].Load() > 0 && b.classes[max(class, classMedium)].IsExhausted() {
+			return true
+		}
+	}
+	return false
+}
+
+// turns lets one call of each connection into a FIFO queue, which thus serves connections in rotation.
+type turns struct {
+	mutex  sync.Mutex
+	queues map[*Account]*accountQueue
+}
+
+type accountQueue struct {
+	turn      *Budget
+	callCount int
+}
+
+// runInTurn calls wait once no earlier call of account is in it.
+func (t *turns) runInTurn(ctx context.Context, account *Account, wait func() error) error {
+	turn := t.countCalls(account, 1)
+	defer t.countCalls(account, -1)
+	if err := turn.Acquire(ctx); err != nil {
+		return err
+	}
+	defer turn.Release()
+	return wait()
+}
+
+func (t *turns) countCalls(account *Account, delta int) *Budget {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.queues == nil {
+		t.queues = map[*Account]*accountQueue{}
+	}
+	queue := t.queues[account]
+	if queue == nil {
+		queue = &accountQueue{turn: NewBudget(1)}
+		t.queues[account] = queue
+	}
+	if queue.callCount += delta; queue.callCount == 0 {
+		delete(t.queues, account)
+	}
+	return queue.turn
+}

@@ -1,0 +1,283 @@
+package api
+
+import (
+	"context"
+	"math"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/admission"
+	"steadykv/internal/mvcc"
+)
+
+const (
+	// maxUnpacedKeys is the length of a scan that costs no more than the rest of its call.
+	maxUnpacedKeys = 512
+	// maxUnreservedDecodedBytes keeps ordinary writes out of the budget of decoded requests.
+	maxUnreservedDecodedBytes = 32 << 10
+)
+
+// getCallAccount implements grpcserver.Config.GetAccount.
+func (s *Server) getCallAccount(ctx context.Context, fullMethodName string) (*admission.Account, admission.CallClass) {
+	account := &getConnection(ctx).account
+	switch m := s.methodsByName[fullMethodName]; {
+	case m == nil || m.mayWait:
+		return account, admission.CallWaiting
+	case m.stream.ClientStreams:
+		return account, admission.CallSession
+	}
+	return account, admission.CallWorking
+}
+
+// callAdmission is what a call with one request holds of the member's budgets, from the
+// arrival of that request. It is the mvcc.Governor of the call's reads.
+type callAdmission struct {
+	call    *call
+	account *admission.Account
+	// gatewayRequest is nil unless the response will be converted to JSON.
+	gatewayRequest    *gatewayRequest
+	decoded, response admission.Reservation
+	processor         admission.Processor
+	scannedKeyCount   int
+	requestBytes      int64
+	// isWorking is set while the call counts against the in-flight limits. One that
+	// waits for its client, a budget or a lock does not.
+	isWorking bool
+}
+
+// serveRequest serves a method with one request, within the in-flight limits.
+func (c *call) serveRequest() error {
+	s := c.server
+	if c.isLoad() {
+		s.overload.callCount.Add(-1)
+	}
+	if err := c.receiveEncoded(&c.request); err != nil {
+		return err
+	}
+	defer c.request.buffer.Free()
+	if c.request.buffer.Len() > s.config.MaxRequestBytes {
+		if c.method.serviceName != pb.KV_ServiceDesc.ServiceName {
+			return rpctypes.ErrGRPCRequestTooLarge
+		}
+		c.ctx = context.WithValue(c.ctx, oversizedKey{}, true)
+	}
+	memory := callMemories.Get().(*callMemory)
+	c.ctx = context.WithValue(c.ctx, callMemoryKey{}, memory)
+	err := memory.admit(c)
+	if err == nil {
+		err = c.route()
+	}
+	// The goroutines of a stream may outlast it.
+	if memory.release(); c.method.unaryHandler != nil {
+		memory.callAdmission = callAdmission{}
+		if err == nil {
+			callMemories.Put(memory)
+		}
+	}
+	return err
+}
+
+// isLoad reports whether admitCall has counted c.
+func (c *call) isLoad() bool { return c.origin == originClient && c.method.countsAsLoad() }
+
+// admit applies the in-flight limits to c, and reserves the memory for decoding its request.
+func (a *callAdmission) admit(c *call) (err error) {
+	s, request := c.server, c.request.buffer.ReadOnlyData()
+	a.call, a.account, a.requestBytes = c, &s.internalAccount, int64(len(request))
+	if c.connection != nil {
+		a.account = &c.connection.account
+		c.connection.RecordCall(time.Now())
+	} else if c.origin == originGateway {
+		if a.gatewayRequest = s.gateway.findRequest(c.ctx); a.gatewayRequest != nil {
+			a.account = a.gatewayRequest.account
+		}
+	}
+	if isWithinLimits := a.setWorking(true); !isWithinLimits && c.method.routing != routeToThisMember {
+		return c.shed()
+	}
+	if c.method.unaryHandler == nil {
+		a.setWorking(false)
+		return nil
+	}
+	switch decodedBytes := estimateDecodedBytes(c.method, request); {
+	case decodedBytes > s.clients.GetMaxResponseBytes()/2:
+		return rpctypes.ErrGRPCTooManyOps
+	case decodedBytes > maxUnreservedDecodedBytes:
+		a.decoded, err = a.reserve(s.clients.Decoded, decodedBytes)
+	}
+	return err
+}
+
+func (a *callAdmission) release() {
+	a.setWorking(false)
+	a.processor.Release()
+	a.decoded.Release()
+	if a.gatewayRequest != nil && a.call.method.unaryHandler != nil {
+		a.gatewayRequest.takeReservation(&a.response)
+	}
+	a.response.Release()
+}
+
+// setWorking reports whether the working calls are within the limits. It does not write if nothing changes.
+func (a *callAdmission) setWorking(isWorking bool) (isWithinLimits bool) {
+	if a.isWorking == isWorking {
+		return true
+	}
+	s, delta := a.call.server, int64(-1)
+	if a.isWorking = isWorking; isWorking {
+		delta = 1
+	}
+	if a.call.isLoad() {
+		s.overload.callCount.Add(delta)
+	}
+	callCount, totalBytes := s.inflightRequests.Add(delta), s.inflightBytes.Add(delta*a.requestBytes)
+	return callCount <= int64(s.config.MaxInflightRequests) && totalBytes <= s.config.MaxInflightBytes
+}
+
+func (a *callAdmission) reserve(budget *admission.SizedBudget, byteCount int64) (admission.Reservation, error) {
+	if reserved, isReserved := budget.TryReserve(a.account, byteCount); isReserved {
+		return reserved, nil
+	}
+	a.processor.Release()
+	defer a.setWorking(a.isWorking)
+	a.setWorking(false)
+	return budget.Reserve(a.call.ctx, a.account, byteCount)
+}
+
+// The number of times that a response's values are in memory at once.
+const (
+	// sharedCopyCount applies to a RangeResponse, whose encoding shares them, and encodedCopyCount to others.
+	sharedCopyCount, encodedCopyCount = 1, 2
+	// jsonCopyCount covers the gateway's frames, its decoded message, and JSON with base64.
+	jsonCopyCount = 4
+)
+
+// reserveResponse waits until the call holds the memory for copyCount copies of a response.
+func (a *callAdmission) reserveResponse(cost mvcc.Cost, copyCount int64) error {
+	if cost.MinEncodedBytes > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", cost.MinEncodedBytes, math.MaxInt32)
+	}
+	return a.growResponse(a.countCopies(copyCount) * cost.MemoryBytes)
+}
+
+// countCopies adds the copies of the call's encoding to copyCount.
+func (a *callAdmission) countCopies(copyCount int64) int64 {
+	switch {
+	case a.gatewayRequest != nil:
+		return jsonCopyCount
+	case a.call.IsCompressed():
+		return copyCount + 1
+	}
+	return copyCount
+}
+
+// growResponse releases a smaller reservation first, because calls that wait with one could deadlock.
+func (a *callAdmission) growResponse(byteCount int64) (err error) {
+	clients := a.call.server.clients
+	if byteCount <= max(a.response.GetByteCount(), admission.IncludedResponseBytes) {
+		// A measurement that was canceled has reported no cost.
+		return a.call.ctx.Err()
+	}
+	if byteCount > clients.GetMaxResponseBytes() {
+		return status.Errorf(codes.ResourceExhausted, "steadykv: the response needs %d bytes of memory, and this member allows %d; use a limit or RangeStream",
+			byteCount, clients.GetMaxResponseBytes())
+	}
+	a.response.Release()
+	a.response, err = a.reserve(clients.Responses, byteCount)
+	return err
+}
+
+// prepareResponse is reserveResponse, and also waits for a processor to build a large response.
+func (a *callAdmission) prepareResponse(cost mvcc.Cost, copyCount int64) error {
+	if err := a.reserveResponse(cost, copyCount); err != nil || cost.MemoryBytes <= admission.MaxSmallBytes {
+		return err
+	}
+	return a.waitForProcessor()
+}
+
+func (a *callAdmission) waitForProcessor() error {
+	defer a.setWorking(a.isWorking)
+	a.setWorking(false)
+	return a.processor.Acquire(a.call.ctx, a.account)
+}
+
+// PaceScan ends a scan whose call has ended, and runs a long one in time slices.
+func (a *callAdmission) PaceScan(keyCount int) error {
+	a.scannedKeyCount += keyCount
+	if err := a.call.ctx.Err(); err != nil || a.scannedKeyCount <= maxUnpacedKeys {
+		return err
+	}
+	return a.waitForProcessor()
+}
+
+// ReserveSort adds memoryBytes to the reservation of the response.
+func (a *callAdmission) ReserveSort(memoryBytes int64) error {
+	return a.growResponse(a.response.GetByteCount() + memoryBytes)
+}
+
+// reserveForwardedResponse reserves what a peer will send, as far as this member's older state tells.
+func (c *call) reserveForwardedResponse() error {
+	machine := c.server.member.Machine()
+	if c.method.stream.ClientStreams || machine == nil {
+		return nil
+	}
+	memory, store, encoded := getCallMemory(c.ctx), machine.Store(), c.request.buffer.ReadOnlyData()
+	var cost mvcc.Cost
+	switch c.method.fullName {
+	case pb.KV_Range_FullMethodName:
+		if request := new(pb.RangeRequest); decodeRequest(encoded, request) == nil {
+			cost = store.MeasureRange(&memory.scratch, request)
+		}
+	case pb.KV_DeleteRange_FullMethodName:
+		if request := new(pb.DeleteRangeRequest); decodeRequest(encoded, request) == nil {
+			cost = store.MeasureDelete(&memory.scratch, request)
+		}
+	case pb.KV_Txn_FullMethodName:
+		if request := new(pb.TxnRequest); decodeRequest(encoded, request) == nil && mvcc.ValidateTxn(request, c.server.config.MaxTxnOperations) == nil {
+			cost = store.MeasureTxn(&memory.scratch, request)
+		}
+	case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
+		return memory.reserveStream(rangeStreamBytes)
+	}
+	memory.processor.Release()
+	// The caller is not authorized yet, so it must not learn a size. The peer refuses what is too large.
+	return memory.growResponse(min(memory.countCopies(encodedCopyCount)*cost.MemoryBytes, c.server.clients.GetMaxResponseBytes()))
+}
+
+// reserveStream replaces the reservation of the response with one for the buffers of a stream.
+func (a *callAdmission) reserveStream(byteCount int64) (err error) {
+	a.response.Release()
+	a.response, err = a.call.server.clients.Responses.ReserveForStream(a.call.ctx, a.account, byteCount)
+	return err
+}
+
+// sendCounted sends a response to a call with one request, and counts the part that was not reserved.
+func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
+	a := getCallMemory(c.ctx)
+	reservedBytes, byteCount := a.response.GetByteCount(), int64(max(buffers.Len(), retainedBytes))
+	if byteCount > reservedBytes+admission.IncludedResponseBytes {
+		unreserved := c.server.clients.Responses.Add(a.account, byteCount-reservedBytes)
+		defer unreserved.Release()
+	}
+	// Compression can take seconds, which must not count as a stall of the client.
+	response, err := c.Compress(buffers)
+	if err != nil {
+		return err
+	}
+	holdsBudget := true
+	if c.method.unaryHandler != nil {
+		a.setWorking(false)
+		a.processor.Release()
+		holdsBudget = reservedBytes+byteCount+a.decoded.GetByteCount() > admission.IncludedResponseBytes
+	}
+	if c.connection != nil && holdsBudget {
+		a.account.StartSend()
+		defer a.account.FinishSend()
+	}
+	return c.Send(response)
+}

@@ -1,0 +1,114 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"steadykv/internal/admission"
+	"steadykv/internal/grpcserver"
+)
+
+const (
+	// gatewayRequestKey carries the ID of a gatewayRequest over the pipe.
+	gatewayRequestKey = "steadykv-gateway-request"
+	// maxChargedBodyBytes is the length of a JSON body from which all of it is reserved.
+	maxChargedBodyBytes = 32 << 10
+)
+
+// gatewayRequest counts the memory of one JSON request, which outlasts its gRPC call.
+// It is the request's body and its response writer.
+type gatewayRequest struct {
+	http.ResponseWriter
+	ctx       context.Context
+	id        string
+	responses *admission.SizedBudget
+	account   *admission.Account
+	memory    admission.Call
+
+	body io.ReadCloser
+	// maxBodyBytes is 0 for a stream of requests, which is charged as it is read.
+	readBytes, maxBodyBytes int
+	// mayWait is false for HTTP/2, where waiting streams would fill the connection's window.
+	mayWait, isReserved bool
+
+	mutex      sync.Mutex
+	response   admission.Reservation
+	isFinished bool
+}
+
+// registerRequest gives r an ID. The caller must call finishRequest.
+func (g *gateway) registerRequest(r *gatewayRequest) {
+	r.id = strconv.FormatUint(g.requestCount.Add(1), 10)
+	g.requests.Store(r.id, r)
+}
+
+// findRequest returns the request that has made the call of ctx, or nil.
+func (g *gateway) findRequest(ctx context.Context) *gatewayRequest {
+	found, _ := g.requests.Load(grpcserver.GetMetadata(ctx).Get(gatewayRequestKey))
+	r, _ := found.(*gatewayRequest)
+	return r
+}
+
+func (g *gateway) finishRequest(r *gatewayRequest) {
+	g.requests.Delete(r.id)
+	r.memory.Close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isFinished = true
+	r.response.Release()
+}
+
+// takeReservation moves reserved to r, unless r has finished.
+func (r *gatewayRequest) takeReservation(reserved *admission.Reservation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isFinished {
+		r.response, *reserved = *reserved, r.response
+	}
+}
+
+// Read counts what decoding will make of the data, before it returns that data.
+func (r *gatewayRequest) Read(destination []byte) (int, error) {
+	if !r.isReserved && r.maxBodyBytes > 0 && r.readBytes >= maxChargedBodyBytes {
+		if err := r.memory.ReserveBody(r.ctx, jsonCopyCount*r.maxBodyBytes, r.mayWait); err != nil {
+			return 0, err
+		}
+		r.isReserved = true
+	}
+	length, err := r.body.Read(destination[:min(len(destination), maxChargedBodyBytes)])
+	r.readBytes += length
+	r.memory.CountReceived(length)
+	var chargedBytes int
+	if r.maxBodyBytes > 0 {
+		chargedBytes = decodedOperationBytes * bytes.Count(destination[:length], []byte("{"))
+	}
+	if !r.isReserved {
+		chargedBytes += jsonCopyCount * length
+	}
+	if chargeErr := r.memory.Charge(chargedBytes); chargeErr != nil {
+		return 0, chargeErr
+	}
+	if err != nil {
+		r.memory.FinishBody()
+	}
+	return length, err
+}
+
+func (r *gatewayRequest) Close() error { return r.body.Close() }
+
+func (r *gatewayRequest) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// Write counts the part of data that is not reserved, while it blocks.
+func (r *gatewayRequest) Write(data []byte) (int, error) {
+	r.mutex.Lock()
+	unreserved := r.responses.Add(r.account, max(0, encodedCopyCount*int64(len(data))-r.response.GetByteCount()))
+	r.mutex.Unlock()
+	defer unreserved.Release()
+	r.account.StartSend()
+	defer r.account.FinishSend()
+	return r.ResponseWriter.Write(data)
+}

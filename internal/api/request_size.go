@@ -1,0 +1,44 @@
+package api
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// decodedOperationBytes is about the memory of a decoded compare or operation, which may take two bytes on the wire.
+const decodedOperationBytes = 320
+
+// estimateDecodedBytes returns the memory of the decoded form of request and of its command.
+func estimateDecodedBytes(m *method, request []byte) int64 {
+	byteCount := 2 * int64(len(request))
+	if m.fullName == pb.KV_Txn_FullMethodName {
+		byteCount += decodedOperationBytes * countOperations(request, 0)
+	}
+	return byteCount
+}
+
+// countOperations counts the compares and operations, up to a malformed field, in a
+// TxnRequest if depth is even, and otherwise in a RequestOp.
+func countOperations(message []byte, depth int) (count int64) {
+	const nestedTxnField, compareField = 4, 1
+	for len(message) > 0 && depth <= protowire.DefaultRecursionLimit {
+		number, kind, tagLength := protowire.ConsumeTag(message)
+		if tagLength < 0 {
+			break
+		}
+		length := protowire.ConsumeFieldValue(number, kind, message[tagLength:])
+		if length < 0 {
+			break
+		}
+		isTxn := depth%2 == 0
+		if isTxn {
+			count++
+		}
+		if kind == protowire.BytesType && (isTxn && number != compareField || number == nestedTxnField) {
+			nested, _ := protowire.ConsumeBytes(message[tagLength:])
+			count += countOperations(nested, depth+1)
+		}
+		message = message[tagLength+length:]
+	}
+	return count
+}

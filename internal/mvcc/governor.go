@@ -1,0 +1,96 @@
+package mvcc
+
+import (
+	"cmp"
+	"runtime"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Governor admits the work of one read. The store calls it with no lock held, and an error ends the read.
+type Governor interface {
+	// PaceScan follows each batch of keyCount keys, and may wait.
+	PaceScan(keyCount int) error
+	// ReserveSort precedes a sort that the measured cost does not include. It needs memoryBytes more.
+	ReserveSort(memoryBytes int64) error
+}
+
+// beginRead is beginSession for a read with the memory and the Governor of scratch, which may be nil.
+func (s *Store) beginRead(scratch *Scratch) (session, error) {
+	x, err := s.beginSession(modeRead)
+	x.buffer.scratch = scratch
+	return x, err
+}
+
+// askGovernor releases the lock, and meanwhile calls ask if the session has a Governor.
+func (x *session) askGovernor(ask func(Governor) error) (err error) {
+	lockErr := x.runUnlocked(func() {
+		if scratch := x.buffer.scratch; scratch != nil && scratch.Governor != nil {
+			err = ask(scratch.Governor)
+		}
+	})
+	return cmp.Or(lockErr, err)
+}
+
+// reserveSort precedes the sort that decides a tie of an extremum.
+func (x *session) reserveSort(query *rangeQuery, revision int64) error {
+	if x.mode == modeApply {
+		return nil
+	}
+	cost, err := x.measureQuery(query, revision, true)
+	if err != nil {
+		return err
+	}
+	return x.askGovernor(func(g Governor) error { return g.ReserveSort(cost.MemoryBytes) })
+}
+
+// MaxComparedKeys is the ApplyOptions.MaxComparedKeys of cluster version 2. It ends a transaction
+// whose ranges have changed since MeasureTxn. It is part of the result of applying a command.
+const MaxComparedKeys = 1 << 21
+
+// ErrTxnTooExpensive refuses a transaction that would delay all other writes for too long.
+var ErrTxnTooExpensive = status.Error(codes.InvalidArgument,
+	"steadykv: the compares and ranges of this transaction read more than the equivalent of a million keys; narrow them, or read outside the write")
+
+// countComparedKeys adds live keys for which a compare holds, so the sum is the same on all members.
+func (t *transaction) countComparedKeys(keyCount int) error {
+	if t.comparedKeyCount += keyCount; t.options.MaxComparedKeys > 0 && t.comparedKeyCount > t.options.MaxComparedKeys {
+		return ErrTxnTooExpensive
+	}
+	return nil
+}
+
+const (
+	// The applier copies values into a Result before its caller can reserve them. Beyond
+	// uncountedResultBytes each, all Results that await Response hold about maxResultBytes.
+	uncountedResultBytes = 8 << 10
+	maxResultBytes       = 32 << 20
+)
+
+// resultBytes is the sum of all resultCopies of the process.
+var resultBytes atomic.Int64
+
+// canCopyIntoResult reports whether the applier may copy the value of version.
+func (x *session) canCopyIntoResult(version *versionRecord) bool {
+	return x.buffer.totalBytes+int(version.length) <= uncountedResultBytes || x.buffer.totalBytes <= maxApplyCopyBytes && resultBytes.Load() < maxResultBytes
+}
+
+// resultCopies is the part of resultBytes that one Result holds.
+type resultCopies struct {
+	store     *Store
+	byteCount atomic.Int64
+}
+
+func (c *resultCopies) release() { resultBytes.Add(-c.byteCount.Swap(0)) }
+
+// countCopies counts byteCount until Response is called or, if the call was canceled, r is collected.
+func (r *Result) countCopies(byteCount int) {
+	if byteCount > uncountedResultBytes {
+		r.copies = &resultCopies{store: r.store}
+		// Any more are keys, which were reserved before the proposal.
+		resultBytes.Add(r.copies.byteCount.Add(int64(min(byteCount, 2*maxApplyCopyBytes))))
+		runtime.AddCleanup(r, (*resultCopies).release, r.copies)
+	}
+}
