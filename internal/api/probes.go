@@ -26,6 +26,11 @@ type probeCheck struct {
 }
 
 func (s *Server) registerProbes(mux *http.ServeMux) {
+	if s.config.EnableFaultInjection {
+		mux.HandleFunc("POST /debug/reset-routing", func(_ http.ResponseWriter, request *http.Request) {
+			s.member.ResetRouting(request.URL.Query().Has("disable"))
+		})
+	}
 	isAlive := probeCheck{"serializable_read", s.checkAlive}
 	// This check comes last, because an empty member has complete history until its import starts.
 	hasHistory := probeCheck{"history", func(context.Context) error { return s.member.CheckHistory() }}

@@ -160,6 +160,16 @@ func (m *Monitor) SetMembers(now time.Duration, members []Member) {
 	m.peers = peers
 }
 
+// ClearConditions discards the conditions, the samples behind them and the hold-down.
+func (m *Monitor) ClearConditions() {
+	m.conditions, m.disk.peaks, m.disk.slowCounts = [codeCount]conditionState{}, [2]time.Duration{}, [2]int{}
+	// The term stays, so that no peer's probe restores the record.
+	m.lastHandoff = HandoffRecord{Term: m.lastHandoff.Term, Time: -maxEncodedDuration}
+	for _, p := range m.peers {
+		p.received = sequenceWindow{}
+	}
+}
+
 func (m *Monitor) findPeer(id uint64) *peer {
 	for _, p := range m.peers {
 		if p.ID == id {

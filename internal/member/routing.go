@@ -33,3 +33,10 @@ func (m *Member) ListServingPeers() (ids []uint64) {
 	}
 	return ids
 }
+
+// ResetRouting is described in package replica.
+func (m *Member) ResetRouting(isDisabled bool) {
+	if n := m.node.Load(); n != nil {
+		n.replica.ResetRouting(isDisabled)
+	}
+}

@@ -23,6 +23,8 @@ type serving struct {
 	// pause and lateness become those of the next routing.Signals.
 	pause    time.Duration
 	lateness atomic.Int64
+	// isDisabled is the argument of ResetRouting.
+	isDisabled bool
 }
 
 type publishedDecision struct {
@@ -46,9 +48,22 @@ func (r *Replica) DescribeCluster() routing.Cluster {
 	return r.serving.policy.DescribeCluster(&r.serving.signals)
 }
 
+// ResetRouting discards the effects of earlier faults, between the runs of a benchmark. With
+// isDisabled the member then reacts to no slowness, which is the baseline in journal/routing-policy.md.
+func (r *Replica) ResetRouting(isDisabled bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.monitor.ClearConditions()
+	r.serving.policy.Reset()
+	r.serving.isDisabled = isDisabled
+}
+
 func (r *Replica) updateRouting() {
 	r.collectSignals()
 	r.serving.output = r.serving.policy.Update(&r.serving.signals)
+	if r.serving.isDisabled && r.serving.output.Decision.Mode < routing.ModeForward {
+		r.serving.output = routing.Output{}
+	}
 	r.publishDecision(r.serving.output.Decision)
 }
 

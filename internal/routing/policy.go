@@ -93,6 +93,13 @@ func NewPolicy(config Config, now time.Duration) *Policy {
 	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now}
 }
 
+// Reset discards all symptoms and hold-downs, and keeps the measurements of the load.
+func (p *Policy) Reset() {
+	fresh := NewPolicy(p.config, p.updatedAt)
+	fresh.mode, fresh.surges, fresh.slow.throughput = p.mode, p.surges, p.slow.throughput
+	*p = *fresh
+}
+
 // Update must be called once per probe interval.
 func (p *Policy) Update(s *Signals) Output {
 	elapsed := max(s.Now-p.updatedAt-s.Pause, time.Millisecond)
