@@ -65,10 +65,21 @@ faults need steadykv members that were started with --unsafe-fault-injection.`
 	return command
 }
 
+func listMatrixScenarios() []scenario.Scenario {
+	return append(scenario.ListScenarios(), scenario.ListTriggers()...)
+}
+
+func (o *matrixOptions) formatTables(runs []scenario.Run) string {
+	if len(o.matrix.Clients.Kinds) == 0 {
+		return scenario.FormatRunTable(runs)
+	}
+	return scenario.FormatRunTable(runs) + "\n" + scenario.FormatClientTable(runs)
+}
+
 func (o *matrixOptions) newCommand(name, summary, example string) *cobra.Command {
 	return &cobra.Command{
 		Use: name, Short: summary, Example: example, Args: cobra.NoArgs,
-		Long: summary + ".\n\nFaults:\n" + scenario.DescribeScenarios(scenario.ListScenarios()) + "\n" + scenario.DescribeSelection(),
+		Long: summary + ".\n\nFaults:\n" + scenario.DescribeScenarios(listMatrixScenarios()) + "\n" + scenario.DescribeSelection(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := o.resolveMatrix(command); err != nil {
 				return err
@@ -94,7 +105,7 @@ func (o *matrixOptions) registerMatrix(command *cobra.Command) {
 func (o *matrixOptions) resolveMatrix(command *cobra.Command) error {
 	m := &o.matrix
 	var err error
-	if m.Scenarios, err = scenario.SelectScenarios(scenario.ListScenarios(), o.faultNames); err != nil {
+	if m.Scenarios, err = scenario.SelectScenarios(listMatrixScenarios(), o.faultNames); err != nil {
 		return err
 	}
 	if o.faultCommand != "" {
@@ -121,7 +132,7 @@ func (o *matrixOptions) resolveMatrix(command *cobra.Command) error {
 }
 
 func (o *matrixOptions) runMatrix(command *cobra.Command, targets []scenario.Target) error {
-	report := newReport(o.options, targets, scenario.FormatRunTable)
+	report := newReport(o.options, targets, o.formatTables)
 	report.plot = scenario.PlotRuns
 	o.matrix.Targets = targets
 	o.matrix.OnRun = func(runs []scenario.Run) error {
@@ -131,6 +142,9 @@ func (o *matrixOptions) runMatrix(command *cobra.Command, targets []scenario.Tar
 				scenario.FormatEach(result.WriteSeconds, func(second latency.Summary) latency.Milliseconds { return second.P99 }))
 		}
 		command.PrintErrf("%s\n%s\n", scenario.RowHeading, scenario.RowPrefix+scenario.FormatRow(run))
+		for _, r := range run.Clients {
+			command.PrintErrf("  %s: %d of %d calls failed, %d leases lost, %d watches ended, errors %v\n", r.Kind, r.FailedCalls, r.Calls, r.LostLeases, r.EndedWatches, r.Errors)
+		}
 		report.Results = runs
 		return report.save()
 	}
@@ -138,12 +152,12 @@ func (o *matrixOptions) runMatrix(command *cobra.Command, targets []scenario.Tar
 
 	var text strings.Builder
 	for _, run := range runs {
-		if run.Result != nil && command.Name() != "faults" {
+		if run.Result != nil && (command.Name() == "run" || command.Name() == "load") {
 			run.Result.Print(&text)
 		}
 	}
 	if len(runs) > 1 || text.Len() == 0 || runs[0].Fault != scenario.HealthyScenario {
-		text.WriteString(scenario.FormatRunTable(runs))
+		text.WriteString(o.formatTables(runs))
 	}
 	if o.isCompact {
 		text.WriteString("\n" + scenario.FormatRows(runs))

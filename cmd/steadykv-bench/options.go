@@ -49,6 +49,7 @@ func newOptions() *options {
 	return &options{
 		workload: load.NewReferenceConfig(),
 		timing:   scenario.Timing{Warmup: 15 * time.Second, Duration: time.Minute},
+		scale:    1,
 		runCount: 1,
 		servers:  []string{"steadykv"},
 		testbed:  testbed.Config{MemberCount: 5, DataRoot: os.TempDir()},
@@ -62,6 +63,8 @@ func (o *options) registerLocalCluster(flags *pflag.FlagSet) {
 	flags.StringVar(&o.testbed.DataRoot, "data-root", o.testbed.DataRoot, "parent of the temporary data directories")
 	flags.StringVar(&o.testbed.LogDirectory, "log-dir", "", "directory that retains the members' logs")
 	flags.StringVar(&o.network, "network", o.network, "loopback, namespaces (real packet loss; needs root, iproute2 and nftables) or auto")
+	flags.DurationSliceVar(&o.testbed.PeerRoundTrips, "peer-round-trips", nil, "by member, what its peer link adds to every round trip from its start on; needs namespaces")
+	flags.DurationSliceVar(&o.testbed.ClientRoundTrips, "client-round-trips", nil, "the same for the client links")
 }
 
 func (o *options) registerExternalCluster(flags *pflag.FlagSet) {
@@ -89,7 +92,7 @@ func (o *options) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.jsonPath, "json", "", `file for all figures as JSON, or "-" for one line on standard output`)
 	flags.StringVar(&o.outputDirectory, "output-dir", o.outputDirectory, "directory for report.md, report.json and plots")
 
-	flags.Float64Var(&o.scale, "scale", 1, "factor for the defaults of --keys, --write-rate, --read-rate, --list-keys, --watches, --leases and --agents")
+	flags.Float64Var(&o.scale, "scale", o.scale, "factor for the defaults of --keys, --write-rate, --read-rate, --list-keys, --watches, --leases and --agents")
 	flags.IntVar(&w.KeyCount, "keys", w.KeyCount, "number of keys")
 	flags.Float64Var(&w.WriteRate, "write-rate", w.WriteRate, "compare-and-swap writes per second")
 	flags.Float64Var(&w.ReadRate, "read-rate", w.ReadRate, "linearizable reads per second")

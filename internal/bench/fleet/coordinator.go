@@ -250,7 +250,7 @@ func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowR
 	run, err := c.session.RunFaultPhase(ctx, scenario.FaultPhase{
 		Phase: phase, Scenario: current.scenario, Role: current.role, Markers: c.Markers,
 		OnInject: func(ctx context.Context, waitForInjection func() error) error {
-			if !current.isTrigger {
+			if !current.scenario.IsTrigger {
 				waitForInjection = nil
 			}
 			return c.observeWindow(ctx, index, result, waitForInjection)

@@ -59,11 +59,9 @@ type Plan struct {
 
 // window is one measurement.
 type window struct {
-	name     string
-	scenario scenario.Scenario
-	role     scenario.Role
-	// isTrigger means that the scenario ends by itself, and Plan.Duration starts then.
-	isTrigger  bool
+	name       string
+	scenario   scenario.Scenario
+	role       scenario.Role
 	needsReset bool
 }
 
@@ -81,12 +79,10 @@ func DescribeWindows() string {
 }
 
 func (p *Plan) parseWindows() ([]window, error) {
-	triggers := listTriggers(p.ExternalDuration)
-	scenarios, err := scenario.SelectScenarios(slices.Concat(scenario.ListScenarios(), triggers), p.Windows)
+	scenarios, err := scenario.SelectScenarios(slices.Concat(scenario.ListScenarios(), listTriggers(p.ExternalDuration)), p.Windows)
 	var windows []window
 	for i, selected := range scenarios {
 		w := window{name: selected.Name, scenario: selected, role: scenario.RoleLeader, needsReset: scenario.NeedsReset(scenarios[:i+1])}
-		w.isTrigger = slices.ContainsFunc(triggers, func(trigger scenario.Scenario) bool { return trigger.Name == selected.Name })
 		if selected.Role != "" {
 			w.name, w.role = w.name+":"+string(selected.Role), selected.Role
 		}

@@ -34,6 +34,8 @@ type Scenario struct {
 	Description string
 	// IsClusterWide means that there is no single victim, and so no role.
 	IsClusterWide bool
+	// IsTrigger means that the scenario ends by itself.
+	IsTrigger bool
 	// Role is set if the selection of the scenario names one.
 	Role Role
 

@@ -179,11 +179,9 @@ func (r *catchUpRun) stopVictim(ctx context.Context) (err error) {
 	return nil
 }
 
-// restartMember sets fault twice: what the kernel applies takes effect before the
-// start, and what the process applies as soon as it listens.
 func (r *catchUpRun) restartMember(ctx context.Context, index int, fault testbed.Fault) error {
 	r.testbed.Kill(index)
-	return errors.Join(r.setFaults(ctx, []int{index}, fault), r.testbed.StartKilled(), r.setFaults(ctx, []int{index}, fault))
+	return r.startWithFault(ctx, []int{index}, fault)
 }
 
 func (r *catchUpRun) isVoter(ctx context.Context) bool {

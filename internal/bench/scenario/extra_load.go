@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,6 +12,8 @@ import (
 
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
+	"steadykv/internal/bench/testbed"
+	"steadykv/internal/transport"
 	"steadykv/internal/wait"
 )
 
@@ -21,6 +24,8 @@ const (
 	bulkValueBytes  = 4000
 	bulkBatchKeys   = 64
 	bulkWorkerCount = 48
+
+	catchUpDuration = 20 * time.Second
 )
 
 // repeatRequest sends equal puts, open loop, under the injection's fault.
@@ -68,6 +73,27 @@ func newBulkLoadScenario(byteCount float64) Scenario {
 				return i.Generator.GetClient().Delete(ctx, getPrefix(i), clientv3.WithPrefix())
 			})
 			return err
+		},
+	}
+}
+
+func newCatchUpScenario(byteCount float64) Scenario {
+	bulkLoad := newBulkLoadScenario(byteCount)
+	return Scenario{
+		needsTestbed: true, fault: testbed.Fault{Link: transport.LinkFault{BytesPerSecond: int64(byteCount / catchUpDuration.Seconds())}},
+		run: func(ctx context.Context, i *injection) error {
+			for _, victim := range i.victims {
+				if err := i.testbed.Terminate(victim); err != nil {
+					return err
+				}
+			}
+			if err := bulkLoad.run(ctx, i); err != nil {
+				return err
+			}
+			return i.startWithFault(context.WithoutCancel(ctx), i.victims, i.fault)
+		},
+		cleanUp: func(ctx context.Context, i *injection) error {
+			return errors.Join(i.restoreMembers(ctx, i.victims, true), i.waitUntilCaughtUp(ctx), bulkLoad.cleanUp(ctx, i))
 		},
 	}
 }

@@ -77,6 +77,7 @@ func listGradedScenarios() []Scenario {
 				return s
 			}),
 		newGradedScenario("bulk-load", "4000MB", "100MB 1000MB 4000MB", "no fault; data that is written as fast as possible", parseByteCount, newBulkLoadScenario),
+		newGradedScenario("catch-up", "300MB", "10MB 100MB 300MB 1000MB", "SIGTERM, a bulk load, and a restart behind a peer link that carries it in 20 s", parseByteCount, newCatchUpScenario),
 	}
 }
 

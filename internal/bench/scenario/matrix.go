@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"steadykv/internal/bench/clients"
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
 	"steadykv/internal/wait"
@@ -29,6 +30,8 @@ type Matrix struct {
 	// which aligns generators on different machines.
 	StartTime   time.Time
 	RunInterval time.Duration
+	// Clients, if it has Kinds, describes further clients for each measurement.
+	Clients clients.Config
 	// Markers receives the lines VICTIM and READY when a measurement starts, and
 	// MARK when it has ended.
 	Markers io.Writer
@@ -50,6 +53,8 @@ type Run struct {
 	Reaction  Reaction     `json:"reaction"`
 	// RepeatedWrites is set by the scenario repeated-request.
 	RepeatedWrites *latency.Summary `json:"repeated_writes,omitempty"`
+	// Clients includes the warm-up and the cooldown.
+	Clients []clients.Result `json:"clients,omitempty"`
 }
 
 type matrixCell struct {
@@ -126,11 +131,7 @@ func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixC
 				return err
 			}
 		}
-		phase := session.NewPhase(formatFault(cell.scenario.Name, cell.role), m.Timing)
-		if cell.scenario.Name != HealthyScenario {
-			phase.Cooldown = m.Cooldown
-		}
-		run, err := session.RunFaultPhase(ctx, FaultPhase{Phase: phase, Scenario: cell.scenario, Role: cell.role, Markers: m.Markers})
+		run, err := m.runCell(ctx, session, cell)
 		if err != nil {
 			run.Error, run.IsSkipped = err.Error(), errors.Is(err, errors.ErrUnsupported)
 			session.Generator.Logf("%s %s: %v", run.Fault, run.Role, err)
@@ -144,6 +145,34 @@ func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixC
 		}
 	}
 	return nil
+}
+
+func (m *Matrix) runCell(ctx context.Context, session *Session, cell matrixCell) (Run, error) {
+	f := FaultPhase{Phase: session.NewPhase(formatFault(cell.scenario.Name, cell.role), m.Timing), Scenario: cell.scenario, Role: cell.role, Markers: m.Markers}
+	if cell.scenario.Name != HealthyScenario {
+		f.Phase.Cooldown = m.Cooldown
+	}
+	if cell.scenario.IsTrigger {
+		f.OnInject = func(_ context.Context, waitForInjection func() error) error { return waitForInjection() }
+	}
+	if len(m.Clients.Kinds) == 0 {
+		return session.RunFaultPhase(ctx, f)
+	}
+	config := m.Clients
+	config.Endpoints = session.getEndpoints()
+	set, err := clients.Start(ctx, config)
+	if err != nil {
+		return Run{Server: session.target.Label, Fault: cell.scenario.Name, Role: cell.role}, err
+	}
+	run, err := session.RunFaultPhase(ctx, f)
+	if err != nil {
+		return run, errors.Join(err, set.Close())
+	}
+	results, err := set.Stop(ctx)
+	if err == nil {
+		run.Clients = results
+	}
+	return run, err
 }
 
 func formatFault(name string, role Role) string {

@@ -160,6 +160,12 @@ func (s *Session) setFaults(ctx context.Context, memberIndexes []int, fault test
 	})
 }
 
+// startWithFault starts the stopped members. It sets fault twice: what the kernel applies
+// takes effect before the start, and what the process applies as soon as it listens.
+func (s *Session) startWithFault(ctx context.Context, memberIndexes []int, fault testbed.Fault) error {
+	return errors.Join(s.setFaults(ctx, memberIndexes, fault), s.testbed.StartKilled(), s.setFaults(ctx, memberIndexes, fault))
+}
+
 // restoreMembers starts the stopped members, and resets the fault state of
 // memberIndexes if they have a fault or need the baseline fsync latency.
 func (s *Session) restoreMembers(ctx context.Context, memberIndexes []int, hasFault bool) error {

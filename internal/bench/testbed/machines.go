@@ -5,17 +5,21 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"time"
 
 	"steadykv/internal/localcluster"
 )
 
-// MachineConfig selects what separates the members. Both fields need a process
+// MachineConfig selects what separates the members. Any field needs a process
 // that RunInPrivateNetwork started.
 type MachineConfig struct {
 	// UseNamespaces gives each member a network namespace.
 	UseNamespaces bool
 	// UseBlockDevices gives each member a loop device for its data and its executable.
 	UseBlockDevices bool
+	// PeerRoundTrips and ClientRoundTrips hold, by member, what its link adds to every
+	// round trip from its start on. They need UseNamespaces.
+	PeerRoundTrips, ClientRoundTrips []time.Duration
 }
 
 // Machines injects the faults that lie outside the members' processes, and so work
@@ -35,12 +39,25 @@ func NewMachines(members []*localcluster.Member, config MachineConfig) (m *Machi
 	if config.UseNamespaces {
 		m.network, err = createNetwork(members)
 	}
-	for _, member := range members {
+	if count := max(len(config.PeerRoundTrips), len(config.ClientRoundTrips)); count > len(members) || count > 0 && !config.UseNamespaces {
+		return m, fmt.Errorf("round trips for %d members, expected network namespaces and at most %d", count, len(members))
+	}
+	for i, member := range members {
+		if err == nil && config.UseNamespaces {
+			err = m.network.setDistance(i, getOrZero(config.PeerRoundTrips, i), getOrZero(config.ClientRoundTrips, i))
+		}
 		if err == nil && config.UseBlockDevices {
 			m.getMachine(member).disk, err = createBlockDevice(member)
 		}
 	}
 	return m, err
+}
+
+func getOrZero(durations []time.Duration, index int) time.Duration {
+	if index >= len(durations) {
+		return 0
+	}
+	return durations[index]
 }
 
 func (m *Machines) getMachine(member *localcluster.Member) *machine {

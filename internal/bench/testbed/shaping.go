@@ -38,10 +38,19 @@ type device struct {
 	relayName     string
 	relay         *delayRelay // nil until the first delay
 	shape         deviceShape
+	// baseDelay is added to the delay of every shape.
+	baseDelay time.Duration
 }
 
 // linkEnds holds both ends of a member's veth pair.
 type linkEnds struct{ member, port device }
+
+func (n *network) setDistance(memberIndex int, peerRoundTrip, clientRoundTrip time.Duration) error {
+	host := n.hosts[memberIndex]
+	host.peer.member.baseDelay, host.peer.port.baseDelay = peerRoundTrip/2, peerRoundTrip/2
+	host.client.member.baseDelay, host.client.port.baseDelay = clientRoundTrip/2, clientRoundTrip/2
+	return n.setFault(memberIndex, Fault{}, nil)
+}
 
 // setFault shapes both ends of the member's peer link and client link.
 func (n *network) setFault(memberIndex int, fault Fault, memberIDs []uint64) error {
@@ -81,7 +90,7 @@ func buildDropRules(addressField string, loss, burstLength float64, blockedIDs, 
 }
 
 func (d *device) setShape(shape deviceShape) error {
-	if shape == d.shape {
+	if shape.delay += d.baseDelay; shape == d.shape {
 		return nil
 	}
 	if shape.delay > 0 && d.relay == nil {
