@@ -1,0 +1,28 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestDetachReturnsTheFirstUndeliveredRevisions(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	stream.Create(newRequest("a", 0))
+	source.write(testValue, "a")
+	source.write(testValue, "b")
+	runSteps(t, stream.hub)
+	source.write(testValue, "a")
+	for _, startRevision := range []int64{2, 9, 0} {
+		stream.Create(newRequest("a", startRevision))
+	}
+	handover := stream.Detach()
+	var revisions []int64
+	for _, request := range handover.Watches {
+		revisions = append(revisions, request.StartRevision)
+	}
+	if expected := []int64{4, 2, 9, 5}; !slices.Equal(revisions, expected) || handover.NextID != 4 {
+		t.Errorf("start revisions %v and NextID=%d, expected %v and 4", revisions, handover.NextID, expected)
+	}
+	runSteps(t, stream.hub)
+	expectResponses(t, stream, "0@1 created", "0@2 PUT:a@2", "1@4 created", "2@4 created", "3@4 created")
+}

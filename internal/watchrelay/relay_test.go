@@ -1,0 +1,147 @@
+package watchrelay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+)
+
+const eventsPerRevision = 3
+
+var errStreamLost = errors.New("the stream was lost")
+
+// fakeUpstream is a member, and its only stream. Each revision has eventsPerRevision events for every watch.
+type fakeUpstream struct {
+	grpc.ClientStream
+	revision, compactRevision int64
+	// responseLimit is the number of responses after which the stream fails.
+	responseLimit int
+	ctx           context.Context
+	responses     chan *pb.WatchResponse
+}
+
+func (f *fakeUpstream) Watch(ctx context.Context, _ ...grpc.CallOption) (pb.Watch_WatchClient, error) {
+	f.ctx, f.responses = ctx, make(chan *pb.WatchResponse, 1<<12)
+	return f, nil
+}
+
+func (f *fakeUpstream) Send(request *pb.WatchRequest) error {
+	header, create := &pb.ResponseHeader{Revision: f.revision}, request.GetCreateRequest()
+	switch {
+	case request.GetProgressRequest() != nil:
+		f.responses <- &pb.WatchResponse{Header: header, WatchId: noWatchID}
+	case create == nil:
+		f.responses <- &pb.WatchResponse{Header: header, WatchId: request.GetCancelRequest().WatchId, Canceled: true}
+	case string(create.Key) == "denied":
+		f.responses <- &pb.WatchResponse{Header: header, WatchId: noWatchID, Created: true, Canceled: true}
+	default:
+		f.responses <- &pb.WatchResponse{Header: header, WatchId: create.WatchId, Created: true}
+		f.replayEvents(header, create)
+	}
+	return nil
+}
+
+func (f *fakeUpstream) replayEvents(header *pb.ResponseHeader, create *pb.WatchCreateRequest) {
+	if create.StartRevision != 0 && create.StartRevision < f.compactRevision {
+		f.responses <- &pb.WatchResponse{Header: header, WatchId: create.WatchId, Canceled: true, CompactRevision: f.compactRevision}
+		return
+	}
+	for revision := create.StartRevision; revision != 0 && revision <= f.revision; revision++ {
+		for i := range int64(eventsPerRevision) {
+			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: revision, Version: i}}
+			f.responses <- &pb.WatchResponse{Header: header, WatchId: create.WatchId, Events: []*mvccpb.Event{event}, Fragment: i < eventsPerRevision-1}
+		}
+	}
+}
+
+func (f *fakeUpstream) Recv() (*pb.WatchResponse, error) {
+	if f.responseLimit--; f.responseLimit < 0 {
+		return nil, errStreamLost
+	}
+	select {
+	case response := <-f.responses:
+		return response, nil
+	case <-f.ctx.Done():
+		return nil, f.ctx.Err()
+	}
+}
+
+func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			const lastRevision = 60
+			random, eventCounts := rand.New(rand.NewPCG(seed, 0)), make([]int64, 3)
+			var handover Handover
+			for id := range eventCounts {
+				handover.Watches = append(handover.Watches, &pb.WatchCreateRequest{WatchId: int64(id), StartRevision: 1})
+			}
+			relay := New(handover, func(response *pb.WatchResponse) error {
+				count := &eventCounts[response.WatchId]
+				if len(response.Events) != 1 || (response.Events[0].Kv.ModRevision-1)*eventsPerRevision+response.Events[0].Kv.Version != *count {
+					return fmt.Errorf("response %v after %d events", response, *count)
+				}
+				*count++
+				return nil
+			})
+			for revision := int64(5); slices.Min(eventCounts) < lastRevision*eventsPerRevision; revision++ {
+				// An upstream may be behind the previous one.
+				upstream := &fakeUpstream{revision: min(revision-random.Int64N(5), lastRevision), responseLimit: random.IntN(50)}
+				if err := relay.Run(t.Context(), upstream); !errors.Is(err, errStreamLost) || revision > 100*lastRevision {
+					t.Fatalf("seed %d: Run returned %v with eventCounts=%v", seed, err, eventCounts)
+				}
+			}
+		})
+	}
+}
+
+func TestClientSeesOneStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var responses []string
+		relay := New(Handover{}, func(r *pb.WatchResponse) error {
+			responses = append(responses, fmt.Sprintf("id=%d created=%t canceled=%t compact=%d", r.WatchId, r.Created, r.Canceled, r.CompactRevision))
+			return nil
+		})
+		assertResponses := func(upstream fakeUpstream, request *pb.WatchRequest, expected ...string) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), 3*progressInterval/2)
+			defer cancel()
+			go func() { _ = relay.Submit(ctx, request) }()
+			responses, upstream.responseLimit = nil, 1000
+			for err := ErrRestart; errors.Is(err, ErrRestart); {
+				err = relay.Run(ctx, new(upstream))
+			}
+			if !slices.Equal(responses, expected) {
+				t.Errorf("request %v got %q, expected %q", request, responses, expected)
+			}
+		}
+		newCreation := func(key string, id int64) *pb.WatchRequest {
+			return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key), WatchId: id}}}
+		}
+		newCancellation := func(id int64) *pb.WatchRequest {
+			return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}}
+		}
+		idle := fakeUpstream{revision: 5}
+		assertResponses(idle, newCreation("a", 1), "id=1 created=true canceled=false compact=0")
+		assertResponses(idle, newCreation("a", 1), "id=-1 created=true canceled=true compact=0")
+		assertResponses(idle, newCreation("denied", 0), "id=-1 created=true canceled=true compact=0")
+		assertResponses(idle, newCreation("a", 0), "id=0 created=true canceled=false compact=0")
+		assertResponses(idle, newCreation("a", 0), "id=2 created=true canceled=false compact=0")
+		assertResponses(idle, newCancellation(0), "id=0 created=false canceled=true compact=0")
+		assertResponses(idle, newCancellation(1), "id=1 created=false canceled=true compact=0")
+		assertResponses(idle, newCancellation(1))
+		// Only an upstream that has reached the watch's creation answers a progress request.
+		assertResponses(fakeUpstream{revision: 4}, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+		assertResponses(idle, nil, "id=-1 created=false canceled=false compact=0")
+		assertResponses(fakeUpstream{revision: 6, compactRevision: 6}, nil, slices.Repeat([]string{"id=2 created=false canceled=false compact=0"}, eventsPerRevision)...)
+		assertResponses(fakeUpstream{revision: 8, compactRevision: 8}, nil, "id=2 created=false canceled=true compact=8")
+		assertResponses(fakeUpstream{revision: 9}, nil)
+	})
+}
