@@ -80,6 +80,10 @@ func (c *call) answer(mode routing.Mode) (err error) {
 			}
 		}(time.Now())
 	}
+	if mode == routing.ModeUnavailable && c.method.fullName == pb.Maintenance_Alarm_FullMethodName {
+		// "etcdctl endpoint health" ends with this call, and must not pass for a member that is catching up.
+		return member.ErrRedirect
+	}
 	isLocal := c.method.routing == routeToThisMember || c.method.routing == routeBestEffort && mode == routing.ModeUnavailable
 	if !isLocal && !canServeLocally(mode) {
 		return c.forward()
