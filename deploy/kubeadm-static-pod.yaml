@@ -60,6 +60,8 @@ spec:
         periodSeconds: 1
         timeoutSeconds: 15
         failureThreshold: 3
+      securityContext:
+        capabilities: {add: [IPC_LOCK]}
       resources:
         # See "Sizing" in docs/operations.md.
         requests: {cpu: "1", memory: 2Gi}

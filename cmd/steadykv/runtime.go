@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"os"
 	"runtime/debug"
 
 	"steadykv/internal/admission"
+	"steadykv/internal/pagelock"
 	"steadykv/internal/processors"
 )
 
@@ -30,6 +33,22 @@ func tuneRuntime(ctx context.Context) (heapBallast []byte) {
 		processors.Start(ctx)
 	}
 	return heapBallast
+}
+
+// lockPages locks the executable, and all memory if the machine can swap or requiresAll is set.
+func lockPages(requiresAll bool, logger *slog.Logger) error {
+	if err := pagelock.LockExecutable(); err != nil {
+		logger.Warn("cannot lock the executable in memory, so a slow disk can pause this process", "error", err)
+	}
+	if !requiresAll && !pagelock.HasSwap() {
+		return nil
+	}
+	if err := pagelock.LockAll(); err != nil && requiresAll {
+		return fmt.Errorf("--memory-mlock: %w", err)
+	} else if err != nil {
+		logger.Warn("cannot lock the heap in memory, so swapping can pause this process", "error", err)
+	}
+	return nil
 }
 
 func computeHeapHeadroom(memoryLimitBytes uint64) uint64 {

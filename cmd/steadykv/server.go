@@ -26,6 +26,9 @@ func runServer(ctx context.Context, settings *config.Config) error {
 	for _, notice := range settings.Notices {
 		logger.Warn("setting has no effect", "setting", notice.Setting, "reason", notice.Reason)
 	}
+	if err := lockPages(settings.LocksMemory, logger); err != nil {
+		return err
+	}
 	notifySystemd := func(state string) {
 		if _, err := daemon.SdNotify(false, state); err != nil {
 			logger.Warn("cannot notify systemd", "state", state, "error", err)

@@ -64,6 +64,7 @@ type Config struct {
 	AllowedHosts       []string
 
 	EnableGateway           bool
+	LocksMemory             bool
 	EnablePprof             bool
 	EnableLatencyHistograms bool
 	EnableFaultInjection    bool

@@ -111,6 +111,7 @@ func (p *parser) defineDiagnosticFlags() {
 	f := p.flags
 	f.Var((*urlsValue)(&p.ListenMetricsURLs), "listen-metrics-urls", "Additional URLs that serve only /metrics and the health probes.")
 	f.StringVar(&p.metricsLevel, "metrics", "basic", "basic, or extensive to add gRPC latency histograms.")
+	f.BoolVar(&p.LocksMemory, "memory-mlock", false, "Lock all memory, or fail to start. By default the executable is locked, and the rest where there is swap and the limit allows it.")
 	f.BoolVar(&p.EnablePprof, "enable-pprof", false, "Serve profiles under /debug/pprof/ on the client URLs.")
 	f.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn, error, panic or fatal.")
 	f.StringVar(&p.LogFormat, "log-format", "json", "json or console.")

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -41,6 +42,7 @@ type runner struct {
 	memberConfig member.Config
 	apiOptions   api.Options
 	notify       func(state string)
+	running      atomic.Pointer[member.Member]
 }
 
 // Run serves until ctx ends, and then hands off leadership, drains the clients
@@ -62,6 +64,9 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 		r.apiOptions.FaultyDisk = vfs.NewFaulty(r.memberConfig.FS)
 		r.memberConfig.FS = r.apiOptions.FaultyDisk
 	}
+	watchdogCtx, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatchdog()
+	go r.runWatchdog(watchdogCtx)
 	for {
 		err := r.runMember(ctx)
 		if !member.IsRecoverable(err) {
@@ -116,6 +121,8 @@ func (r *runner) runMember(ctx context.Context) error {
 		return err
 	}
 	defer running.Stop()
+	r.running.Store(running)
+	defer r.running.Store(nil)
 	r.apiOptions.Member = running
 	server, err := api.Start(r.settings, r.apiOptions)
 	if err != nil {

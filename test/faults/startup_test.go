@@ -43,7 +43,7 @@ func TestWrongDataDirectoryIsRefused(t *testing.T) {
 	cluster.StartMembers(member, peer)
 }
 
-func TestSystemdLearnsOfReadinessAndStop(t *testing.T) {
+func TestSystemdLearnsOfReadinessLivenessAndStop(t *testing.T) {
 	t.Parallel()
 	address := &net.UnixAddr{Net: "unixgram", Name: filepath.Join(t.TempDir(), "notify")}
 	socket, err := net.ListenUnixgram(address.Net, address)
@@ -58,10 +58,11 @@ func TestSystemdLearnsOfReadinessAndStop(t *testing.T) {
 	}
 	cluster := harness.NewCluster(t, harness.Options{})
 	member := cluster.Members[0]
-	member.Environment = append(member.Environment, "NOTIFY_SOCKET="+address.Name)
+	member.Environment = append(member.Environment, "NOTIFY_SOCKET="+address.Name, "WATCHDOG_USEC=2000000")
 	startWithoutWaiting(t, member)
 	waitForState("READY=1")
 	cluster.GetHTTP(member, "/readyz")
+	waitForState("WATCHDOG=1")
 	harness.RequireNoError(t, member.Terminate(harness.Timeout))
 	waitForState("STOPPING=1")
 }

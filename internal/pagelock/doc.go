@@ -1,0 +1,2 @@
+// Package pagelock keeps the memory of the process resident, so that no page fault waits for a slow disk.
+package pagelock
