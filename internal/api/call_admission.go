@@ -178,18 +178,24 @@ func (a *callAdmission) countCopies(copyCount int64) int64 {
 
 // growResponse releases a smaller reservation first, because calls that wait with one could deadlock.
 func (a *callAdmission) growResponse(byteCount int64) (err error) {
-	clients := a.call.server.clients
 	if byteCount <= max(a.response.GetByteCount(), admission.IncludedResponseBytes) {
 		// A measurement that was canceled has reported no cost.
 		return a.call.ctx.Err()
 	}
-	if byteCount > clients.GetMaxResponseBytes() {
-		return status.Errorf(codes.ResourceExhausted, "steadykv: the response needs %d bytes of memory, and this member allows %d; use a limit or RangeStream",
-			byteCount, clients.GetMaxResponseBytes())
+	if err := a.call.server.checkResponseMemory(byteCount); err != nil {
+		return err
 	}
 	a.response.Release()
-	a.response, err = a.reserve(clients.Responses, byteCount)
+	a.response, err = a.reserve(a.call.server.clients.Responses, byteCount)
 	return err
+}
+
+func (s *Server) checkResponseMemory(byteCount int64) error {
+	if maxBytes := s.clients.GetMaxResponseBytes(); byteCount > maxBytes {
+		return status.Errorf(codes.ResourceExhausted,
+			"steadykv: the response needs %d bytes of memory, and this member allows %d; use a limit, RangeStream or watch fragments", byteCount, maxBytes)
+	}
+	return nil
 }
 
 // prepareResponse is reserveResponse, and also waits for a processor to build a large response.

@@ -35,8 +35,10 @@ type gatewayRequest struct {
 	// mayWait is false for HTTP/2, where waiting streams would fill the connection's window.
 	mayWait, isReserved bool
 
-	mutex      sync.Mutex
-	response   admission.Reservation
+	mutex    sync.Mutex
+	response admission.Reservation
+	// messages are the reservations of large watch responses that are not written yet, in order.
+	messages   []admission.Reservation
 	isFinished bool
 }
 
@@ -60,6 +62,33 @@ func (g *gateway) finishRequest(r *gatewayRequest) {
 	defer r.mutex.Unlock()
 	r.isFinished = true
 	r.response.Release()
+	for i := range r.messages {
+		r.messages[i].Release()
+	}
+}
+
+// reserveWatchResponse precedes a message of byteCount bytes on a watch stream. The gateway
+// converts a whole message at once, and releases its memory when it has written it.
+func (c *call) reserveWatchResponse(byteCount int) error {
+	if c.origin != originGateway || byteCount <= pipeWindowBytes {
+		return nil
+	}
+	r, memoryBytes := c.server.gateway.findRequest(c.ctx), jsonCopyCount*int64(byteCount)
+	if r == nil {
+		return nil
+	}
+	if err := c.server.checkResponseMemory(memoryBytes); err != nil {
+		return err
+	}
+	reserved, err := r.responses.Reserve(r.ctx, r.account, memoryBytes)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil && !r.isFinished {
+		r.messages = append(r.messages, reserved)
+	} else {
+		reserved.Release()
+	}
+	return err
 }
 
 // takeReservation moves reserved to r, unless r has finished.
@@ -105,7 +134,13 @@ func (r *gatewayRequest) Unwrap() http.ResponseWriter { return r.ResponseWriter 
 // Write counts the part of data that is not reserved, while it blocks.
 func (r *gatewayRequest) Write(data []byte) (int, error) {
 	r.mutex.Lock()
-	unreserved := r.responses.Add(r.account, max(0, encodedCopyCount*int64(len(data))-r.response.GetByteCount()))
+	var message admission.Reservation
+	// JSON is longer than its message, so a shorter write belongs to an earlier one.
+	if len(r.messages) > 0 && jsonCopyCount*int64(len(data)) >= r.messages[0].GetByteCount() {
+		message, r.messages = r.messages[0], r.messages[1:]
+		defer message.Release()
+	}
+	unreserved := r.responses.Add(r.account, max(0, encodedCopyCount*int64(len(data))-r.response.GetByteCount()-message.GetByteCount()))
 	r.mutex.Unlock()
 	defer unreserved.Release()
 	r.account.StartSend()

@@ -28,6 +28,9 @@ type sessionCall interface {
 
 // SendFrom adds the dispatcher's accounting to Call.SendFrom.
 func (c *call) SendFrom(body io.Reader, byteCount int) error {
+	if err := c.reserveWatchResponse(byteCount); err != nil {
+		return err
+	}
 	c.method.counters.sentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(byteCount))
 	return c.Call.SendFrom(body, byteCount)

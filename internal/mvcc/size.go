@@ -42,8 +42,9 @@ func (s *Store) MeasureRange(scratch *Scratch, request *pb.RangeRequest) Cost {
 // ordinary writes from taking the lock. Result.MeasureResponse covers that one.
 func (s *Store) MeasureTxn(scratch *Scratch, request *pb.TxnRequest) Cost {
 	m := meter{store: s, scratch: scratch, isWrite: !IsReadOnly(request)}
-	memoryBytes := m.measureTxn(request, !m.isWrite)
-	return Cost{MemoryBytes: memoryBytes, ApplierBytes: m.work * bytesPerWork}
+	cost := m.measureTxn(request, !m.isWrite)
+	cost.ApplierBytes = m.work * bytesPerWork
+	return cost
 }
 
 // MeasureDelete returns the cost of the previous values that request asks for.
@@ -64,34 +65,39 @@ type meter struct {
 
 func (m *meter) isExcessive() bool { return m.isWrite && m.work*bytesPerWork > MaxApplierBytes }
 
-func (m *meter) measureTxn(request *pb.TxnRequest, includesSingleKeys bool) (maxBytes int64) {
+func (m *meter) measureTxn(request *pb.TxnRequest, includesSingleKeys bool) Cost {
 	for i := 0; i < len(request.Compare) && m.isWrite && !m.isExcessive(); i++ {
 		m.measureCompare(request.Compare[i])
 	}
-	for _, branch := range getBranches(request) {
-		var branchBytes int64
+	var sums [2]Cost
+	for branchIndex, branch := range getBranches(request) {
 		countsSingleKeys := includesSingleKeys || len(branch) > 1
 		for i := 0; i < len(branch) && !m.isExcessive(); i++ {
+			var part Cost
 			switch variant := branch[i].GetRequest().(type) {
 			case *pb.RequestOp_RequestRange:
 				if countsSingleKeys || len(variant.RequestRange.GetRangeEnd()) > 0 {
-					branchBytes += m.measureRange(variant.RequestRange).MemoryBytes
+					part = m.measureRange(variant.RequestRange)
 				}
 			case *pb.RequestOp_RequestDeleteRange:
 				if countsSingleKeys || len(variant.RequestDeleteRange.GetRangeEnd()) > 0 {
-					branchBytes += m.store.MeasureDelete(m.scratch, variant.RequestDeleteRange).MemoryBytes
+					part = m.store.MeasureDelete(m.scratch, variant.RequestDeleteRange)
 				}
 			case *pb.RequestOp_RequestPut:
 				if countsSingleKeys && variant.RequestPut.GetPrevKv() {
-					branchBytes += m.measureRange(&pb.RangeRequest{Key: variant.RequestPut.Key}).MemoryBytes
+					part = m.measureRange(&pb.RangeRequest{Key: variant.RequestPut.Key})
 				}
 			case *pb.RequestOp_RequestTxn:
-				branchBytes += m.measureTxn(variant.RequestTxn, true)
+				part = m.measureTxn(variant.RequestTxn, true)
 			}
+			sums[branchIndex].MemoryBytes += part.MemoryBytes
+			sums[branchIndex].MinEncodedBytes += part.MinEncodedBytes
 		}
-		maxBytes = max(maxBytes, branchBytes)
 	}
-	return maxBytes
+	if len(request.Compare) == 0 {
+		return sums[0]
+	}
+	return Cost{MemoryBytes: max(sums[0].MemoryBytes, sums[1].MemoryBytes), MinEncodedBytes: min(sums[0].MinEncodedBytes, sums[1].MinEncodedBytes)}
 }
 
 // measureCompare counts the keys up to the first that fails a compare of numbers, and all keys for one of values.

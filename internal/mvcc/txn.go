@@ -347,6 +347,9 @@ func (t *transaction) execute() (*Result, error) {
 	}
 	if result != nil {
 		result.revision, result.hasChanges = revision, revision != t.baseRevision
+		if t.mode == modeApply {
+			result.countCopies(t.buffer.totalBytes)
+		}
 	}
 	return result, nil
 }
