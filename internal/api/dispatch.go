@@ -180,6 +180,9 @@ func (s *Server) dispatch(m *method, from origin, stream *grpcserver.Call) error
 	if from == originClient {
 		c.connection = getConnection(c.ctx)
 	}
+	if c.connection != nil {
+		c.describeClient()
+	}
 	if !m.stream.ClientStreams {
 		return c.finish(c.serveRequest())
 	}

@@ -2,83 +2,145 @@ package api
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"steadykv/internal/frontend"
-	"steadykv/internal/member"
 	"steadykv/internal/routing"
-	"steadykv/internal/wait"
 )
 
 const (
-	// goAwayLeadTime lets a GOAWAY precede the end of the streams on its connection.
-	goAwayLeadTime = 10 * time.Millisecond
+	// selectionInterval is the period at which all streams are examined while nothing changes,
+	// and drainSelectionInterval that while connections are being drained.
+	selectionInterval      = 5 * time.Second
+	drainSelectionInterval = 100 * time.Millisecond
 	// stopMoveShare is the share of a stop's timeout within which all connections get their GOAWAY.
 	stopMoveShare = 0.75
 )
 
-// mover moves streams and connections to other members within a routing.Budget.
+// moveQueue holds the streams that wait for their move.
+type moveQueue struct {
+	streams []*call
+	// allowance is the number of moves that may happen now.
+	allowance float64
+}
+
+// moveAllowed passes streams to move, which reports whether it used the allowance, until that is spent.
+func (q *moveQueue) moveAllowed(move func(*call) bool) {
+	for len(q.streams) > 0 && q.allowance >= 1 {
+		if move(q.streams[0]) {
+			q.allowance--
+		}
+		q.streams[0], q.streams = nil, q.streams[1:]
+	}
+}
+
+// mover moves open streams to other members at the rates of a routing.Decision.
 type mover struct {
-	registry   *streamRegistry
-	pacer      routing.Pacer
-	moveStream func(*call, time.Time) bool
-	// streams and connections wait for their move.
-	streams     []*call
-	connections []*frontend.Connection
+	registry *streamRegistry
+	pacer    routing.Pacer
+	// departures leave because of the mode or a drain, and surplus to even out the members' shares.
+	departures, surplus moveQueue
+	// movableCount is the number of streams that isMovableWatch accepted at selectionTime.
+	movableCount            int
+	selectionTime, stepTime time.Time
+	selectedFor             selectionInput
+	drainedCount            uint64
 }
 
-// selectStreams replaces m.streams with those that the member should not serve in mode.
-func (m *mover) selectStreams(mode member.Mode) {
-	if m.streams = nil; mode >= member.ModeDeflectAll {
-		m.streams = m.registry.list(func(*call) bool { return true })
+// selectionInput is the part of a routing.Decision that says which streams move.
+type selectionInput struct {
+	mode                                   routing.Mode
+	mayRedirect, hasNoState, isRebalancing bool
+}
+
+// moveStreams runs at least every frontend.SampleInterval. drainedCount grows with each drained connection.
+func (m *mover) moveStreams(now time.Time, decision routing.Decision, drainedCount uint64) {
+	input := selectionInput{isRebalancing: decision.RebalanceRate > 0}
+	if decision.Mode >= routing.ModeRedirectAll {
+		input.mode, input.mayRedirect, input.hasNoState = decision.Mode, decision.MayRedirect, decision.HasNoState
+	}
+	if age := now.Sub(m.selectionTime); input != m.selectedFor || age >= selectionInterval || age >= drainSelectionInterval && drainedCount != m.drainedCount {
+		m.selectedFor, m.selectionTime, m.drainedCount = input, now, drainedCount
+		m.selectStreams()
+	}
+	m.grantAllowances(now, decision)
+	m.departures.moveAllowed(func(c *call) bool {
+		if c.mustLeaveConnection() {
+			return m.endStream(c)
+		}
+		return m.registry.contains(c) && c.moveStream(now)
+	})
+	m.surplus.moveAllowed(func(c *call) bool { return c.isMovableWatch(now) && m.endStream(c) })
+}
+
+func (m *mover) grantAllowances(now time.Time, decision routing.Decision) {
+	switch waitingCount := len(m.departures.streams); {
+	case decision.HasNoState:
+		m.departures.allowance = float64(waitingCount)
+	case decision.MoveRate > 0:
+		m.departures.allowance = float64(m.pacer.TakeMoves(now, decision.MoveRate, waitingCount))
+	default:
+		m.departures.allowance = 0
+	}
+	// Neither a pause nor a period without streams accumulates a burst.
+	elapsed := min(now.Sub(m.stepTime), 2*frontend.SampleInterval)
+	m.surplus.allowance, m.stepTime = math.Mod(m.surplus.allowance, 1)+decision.RebalanceRate*elapsed.Seconds(), now
+}
+
+func (m *mover) selectStreams() {
+	m.movableCount, m.departures.streams, m.surplus.streams = 0, nil, nil
+	for _, c := range m.registry.list(func(*call) bool { return true }) {
+		if m.selectedFor.mode >= routing.ModeRedirectAll || c.mustLeaveConnection() {
+			m.departures.streams = append(m.departures.streams, c)
+		}
+		if !c.isMovableWatch(m.selectionTime) {
+			continue
+		}
+		if m.movableCount++; m.selectedFor.isRebalancing {
+			m.surplus.streams = append(m.surplus.streams, c)
+		}
 	}
 }
 
-// moveStreams ends as many of m.streams as budget permits.
-func (m *mover) moveStreams(now time.Time, budget routing.Budget) {
-	if budget.MayMoveStreams {
-		m.endStreams(m.pacer.TakeMoves(now, budget.MoveRate, len(m.streams)))
+// endStream returns false if the stream has ended already.
+func (m *mover) endStream(c *call) bool {
+	isOpen := m.registry.contains(c)
+	if isOpen {
+		c.Interrupt(errStreamMoved)
 	}
+	return isOpen
 }
 
-func (m *mover) endStreams(count int) {
-	for _, c := range takeFirst(&m.streams, count) {
-		m.moveStream(c, time.Now())
-	}
+// mustLeaveConnection reports whether the stream is on a drained connection, and its client can
+// resume it on another. The streams of other clients continue there, in spite of the GOAWAY.
+func (c *call) mustLeaveConnection() bool {
+	return c.connection != nil && c.connection.IsDraining() && !c.connection.IsOnTrial() && isClientV3(c.ctx)
 }
 
-// drainConnections sends GOAWAY on as many of m.connections as rate permits, ends
-// their streams, and returns them.
-func (m *mover) drainConnections(now time.Time, rate float64) []*frontend.Connection {
-	batch := takeFirst(&m.connections, m.pacer.TakeMoves(now, rate, len(m.connections)))
-	if len(batch) == 0 {
-		return nil
-	}
-	for _, conn := range batch {
-		conn.Drain()
-	}
-	time.Sleep(goAwayLeadTime)
-	m.registry.end(errStreamMoved, func(c *call) bool { return c.connection != nil && c.connection.IsDraining() })
-	return batch
+// isMovableWatch reports whether the stream is a watch that its client would resume on another member.
+func (c *call) isMovableWatch(now time.Time) bool {
+	return c.isWatch() && c.connection != nil && isClientV3(c.ctx) && c.connection.HasAlternative() && !c.connection.retries.isSoleEndpoint(now)
 }
 
-// takeFirst removes count elements from queue, whose array retains none of them.
-func takeFirst[T any](queue *[]T, count int) []T {
-	taken := append([]T(nil), (*queue)[:count]...)
-	clear((*queue)[:count])
-	*queue = (*queue)[count:]
-	return taken
-}
-
-// drainAllConnections drains m.connections at routing.ClusterMoveRate, or faster if the deadline of ctx requires it.
-func (m *mover) drainAllConnections(ctx context.Context) {
+// drainAllConnections drains the gRPC connections and ends their streams, at
+// routing.ClusterMoveRate, or faster if the deadline of ctx requires it.
+func (s *Server) drainAllConnections(ctx context.Context) {
 	rate := float64(routing.ClusterMoveRate)
 	if deadline, ok := ctx.Deadline(); ok {
-		rate = max(rate, float64(len(m.connections))/(stopMoveShare*max(time.Until(deadline), goAwayLeadTime).Seconds()))
+		rate = max(rate, float64(s.frontend.CountConnections())/(stopMoveShare*max(time.Until(deadline), frontend.SampleInterval).Seconds()))
 	}
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		s.frontend.DrainAll(ctx, rate)
+	}()
 	for {
-		if m.drainConnections(time.Now(), rate); len(m.connections) == 0 || wait.Sleep(ctx, goAwayLeadTime) != nil {
+		select {
+		case <-drained:
 			return
+		case <-time.After(frontend.SampleInterval):
+			s.streams.end(errStreamMoved, func(c *call) bool { return c.connection != nil && c.connection.IsDraining() })
 		}
 	}
 }

@@ -4,31 +4,59 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/member"
+	"steadykv/internal/frontend"
 	"steadykv/internal/routing"
 )
 
-func TestMoverEndsStreamsOnlyWithinItsBudgetAndMode(t *testing.T) {
-	m, now, endedCount := mover{registry: new(streamRegistry)}, time.Now(), 0
-	for range 10 * routing.MoveBurst {
-		m.registry.add(new(call), nil)
-	}
-	m.moveStream = func(*call, time.Time) bool {
-		endedCount++
+// countMoves grants the allowances of decision at now, and spends that of queue.
+func countMoves(m *mover, queue *moveQueue, now time.Time, decision routing.Decision) (moveCount int) {
+	m.grantAllowances(now, decision)
+	queue.moveAllowed(func(*call) bool {
+		moveCount++
 		return true
-	}
-	step := func(mayMove bool, expectedCount int) {
+	})
+	return moveCount
+}
+
+func TestStreamsDepartOnlyAtTheMoveRate(t *testing.T) {
+	const streamCount = 10 * routing.MoveBurst
+	m, now := &mover{departures: moveQueue{streams: make([]*call, streamCount)}}, time.Now()
+	step := func(decision routing.Decision, expectedCount int) {
 		t.Helper()
-		now, endedCount = now.Add(time.Second), 0
-		if m.moveStreams(now, routing.Budget{MayMoveStreams: mayMove, MoveRate: 100}); endedCount != expectedCount {
-			t.Errorf("endedCount=%d, expected %d", endedCount, expectedCount)
+		now = now.Add(time.Second)
+		if moveCount := countMoves(m, &m.departures, now, decision); moveCount != expectedCount {
+			t.Errorf("%+v: moveCount=%d, expected %d", decision, moveCount, expectedCount)
 		}
 	}
-	m.selectStreams(member.ModeRedirect)
-	step(false, 0)
-	step(true, routing.MoveBurst)
-	step(true, 100)
-	step(false, 0)
-	m.selectStreams(member.ModeDeflectCalls)
-	step(true, 0)
+	step(routing.Decision{}, 0)
+	step(routing.Decision{MoveRate: 100}, routing.MoveBurst)
+	step(routing.Decision{MoveRate: 100}, 100)
+	step(routing.Decision{}, 0)
+	step(routing.Decision{HasNoState: true}, streamCount-routing.MoveBurst-100)
+}
+
+func TestRebalancingHasNoBurst(t *testing.T) {
+	for _, rate := range []float64{0, 0.5, 200} {
+		m, now, moveCount := &mover{surplus: moveQueue{streams: make([]*call, 10000)}}, time.Now(), 0
+		for range 10 * time.Second / frontend.SampleInterval {
+			now = now.Add(frontend.SampleInterval)
+			moveCount += countMoves(m, &m.surplus, now, routing.Decision{RebalanceRate: rate})
+		}
+		if float64(moveCount) < 10*rate || float64(moveCount) > 10.1*rate {
+			t.Errorf("RebalanceRate=%v: moveCount=%d in 10 s", rate, moveCount)
+		}
+	}
+}
+
+func TestStreamsStayOnceTheModeAllowsIt(t *testing.T) {
+	m, now := mover{registry: new(streamRegistry)}, time.Now()
+	m.registry.add(&call{method: new(method)})
+	for _, step := range []struct {
+		mode          routing.Mode
+		expectedCount int
+	}{{routing.ModeUnavailable, 1}, {routing.ModeRedirectCalls, 0}} {
+		if m.moveStreams(now, routing.Decision{Mode: step.mode}, 0); len(m.departures.streams) != step.expectedCount {
+			t.Errorf("mode=%v: %d streams wait for a move, expected %d", step.mode, len(m.departures.streams), step.expectedCount)
+		}
+	}
 }

@@ -91,6 +91,8 @@ type Server struct {
 	streams      streamRegistry
 
 	frontend *frontend.Frontend
+	// endLoading lets frontend serve gRPC connections. Until then the member can neither answer nor forward.
+	endLoading context.CancelFunc
 	// clientServer serves the gRPC connections of frontend.
 	clientServer *grpcserver.Server
 	forwarder    forwarder
@@ -156,8 +158,11 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.clients = admission.NewClients(limits, &descriptors, runtime.GOMAXPROCS(0))
 	s.internalAccount.Initialize(s.clients, nil)
 	s.clientServer = s.newGRPCServer(originClient)
+	loading, endLoading := context.WithCancel(context.Background())
+	s.endLoading = endLoading
 	s.frontend = frontend.New(frontend.Config{
 		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
+		ListEndpoints: s.listEndpoints, Started: loading.Done(),
 		GRPCServer: s.clientServer, NewContext: s.newConnectionContext,
 	})
 	if err := options.Registry.Register(newCollector(s)); err != nil {
@@ -176,6 +181,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.stopSupervisor = cancel
 	s.routes.start()
 	s.supervisor.Go(func() { s.supervise(ctx) })
+	s.supervisor.Go(func() { s.fetchCensuses(ctx) })
 
 	clientPort := frontend.PortShared
 	if len(settings.ListenClientHTTPURLs) > 0 {
@@ -248,10 +254,7 @@ func (s *Server) Drain(ctx context.Context) {
 	s.stopSupervisor()
 	s.supervisor.Wait()
 	s.routes.beginStop()
-	// A drained client reconnects at once. Refusing it saves a handshake that would serve no call.
-	s.frontend.CloseListeners()
-	s.frontend.Hold()
-	(&mover{registry: &s.streams, connections: s.frontend.ListConnections()}).drainAllConnections(ctx)
+	s.drainAllConnections(ctx)
 	var servers sync.WaitGroup
 	for _, server := range s.httpServers {
 		servers.Go(func() { _ = server.Shutdown(ctx) })

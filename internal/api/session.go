@@ -88,7 +88,7 @@ func (c *call) serveLongLived() error {
 		return rpctypes.ErrGRPCInvalidClientAPIVersion
 	}
 	// Registering before the mode is read leaves no gap in which a change is missed.
-	if !c.server.streams.add(c, c.Interrupt) || c.connection != nil && c.connection.IsDraining() {
+	if !c.server.streams.add(c) || c.mustLeaveConnection() {
 		return errStreamMoved
 	}
 	err := c.route()

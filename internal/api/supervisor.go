@@ -2,169 +2,101 @@ package api
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"steadykv/internal/frontend"
-	"steadykv/internal/member"
 	"steadykv/internal/routing"
 )
 
 const (
-	// idleInterval is the supervisor's period while no connection is sampled.
-	idleInterval = 200 * time.Millisecond
 	// leaderlessGrace keeps an election from failing the calls that require a leader.
 	leaderlessGrace = time.Second
 	// leaderlessStreamTimeout is etcd's three election timeouts.
 	leaderlessStreamTimeout = 3 * time.Second
 )
 
-// errStreamMoved makes a client resume its stream, on another member if it has one.
-var errStreamMoved = status.Error(codes.Unavailable, "steadykv: resume the stream on another member")
-
-// streamRegistry holds the open watch and keepalive streams.
-type streamRegistry struct {
-	mutex    sync.Mutex
-	streams  map[*call]context.CancelCauseFunc
-	isClosed bool
+// supervisor reports the clients' measurements to the routing policy, and applies its
+// decisions to connections and open streams.
+type supervisor struct {
+	server *Server
+	mover  mover
+	// drainTime is when the current drain began, or zero.
+	drainTime      time.Time
+	lastLeaderTime time.Time
+	// hasEndedStreams is set once the streams that require a leader were ended for its absence.
+	hasEndedStreams bool
 }
 
-// add returns false after close.
-func (r *streamRegistry) add(c *call, cancel context.CancelCauseFunc) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isClosed {
-		return false
-	}
-	if r.streams == nil {
-		r.streams = make(map[*call]context.CancelCauseFunc)
-	}
-	r.streams[c] = cancel
-	return true
-}
-
-func (r *streamRegistry) remove(c *call) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delete(r.streams, c)
-}
-
-// list returns the streams that isSelected accepts, in random order.
-func (r *streamRegistry) list(isSelected func(*call) bool) []*call {
-	r.mutex.Lock()
-	streams := slices.AppendSeq(make([]*call, 0, len(r.streams)), maps.Keys(r.streams))
-	r.mutex.Unlock()
-	return slices.DeleteFunc(streams, func(c *call) bool { return !isSelected(c) })
-}
-
-// endStreams ends with cause those of streams that are still open.
-func (r *streamRegistry) endStreams(cause error, streams []*call) {
-	for _, c := range streams {
-		r.mutex.Lock()
-		cancel := r.streams[c]
-		r.mutex.Unlock()
-		if cancel != nil {
-			cancel(cause)
-		}
-	}
-}
-
-// end ends with cause the streams that isSelected accepts.
-func (r *streamRegistry) end(cause error, isSelected func(*call) bool) {
-	r.endStreams(cause, r.list(isSelected))
-}
-
-// close ends all streams and refuses new ones.
-func (r *streamRegistry) close() {
-	r.mutex.Lock()
-	r.isClosed = true
-	r.mutex.Unlock()
-	r.end(errStreamMoved, func(*call) bool { return true })
-}
-
-// supervise reacts to changes of the member's mode, its leader and its client links until ctx ends.
+// supervise runs a supervisor until ctx ends.
 func (s *Server) supervise(ctx context.Context) {
-	router := clientRouter{server: s, mover: mover{registry: &s.streams, moveStream: (*call).moveStream}}
-	lastLeaderTime, hasEndedStreams := time.Now(), false
-	mode, modeChanged := s.member.GetMode()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	v := supervisor{server: s, mover: mover{registry: &s.streams}, lastLeaderTime: time.Now()}
+	ticker := time.NewTicker(frontend.SampleInterval)
+	defer ticker.Stop()
 	for {
+		decision, changed := s.member.GetDecision()
+		v.applyDecision(time.Now(), decision)
 		select {
 		case <-ctx.Done():
 			return
-		case <-modeChanged:
-			mode, modeChanged = s.member.GetMode()
-			router.setMode(time.Now(), mode)
-			router.applyBudget(time.Now())
-			continue
-		case <-timer.C:
-		}
-		now := time.Now()
-		// A member that is still loading does not know whether there is a leader.
-		if view := s.member.GetView(); view.Leader != 0 || view.ID == 0 {
-			lastLeaderTime, hasEndedStreams = now, false
-		}
-		s.isLeaderless.Store(now.Sub(lastLeaderTime) > leaderlessGrace)
-		if now.Sub(lastLeaderTime) > leaderlessStreamTimeout && !hasEndedStreams {
-			hasEndedStreams = true
-			s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return requiresLeader(c.ctx) })
-		}
-		if router.stepDrain(now, router.applyBudget(now)) || mode != member.ModeServe {
-			timer.Reset(frontend.LossSampleInterval)
-		} else {
-			timer.Reset(idleInterval)
+		case <-changed:
+		case <-ticker.C:
+			v.reportClients(time.Now())
+			v.checkLeader(time.Now())
 		}
 	}
 }
 
-// clientRouter applies the member's mode and a drainPolicy to the clients, within the
-// cluster's budget. Only the supervisor uses it.
-type clientRouter struct {
-	server *Server
-	mover  mover
-	policy drainPolicy
-	surges routing.SurgeDetector
-	// redirectTime is when ModeRedirect began, or zero in another mode.
-	redirectTime time.Time
-}
-
-func (r *clientRouter) setMode(now time.Time, mode member.Mode) {
-	if r.redirectTime = (time.Time{}); mode == member.ModeRedirect {
-		r.redirectTime = now
+func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
+	s := v.server
+	if !s.member.IsLoading() {
+		s.endLoading()
 	}
-	r.mover.selectStreams(mode)
+	// The fault that causes a drain may also keep this member from hearing its peers.
+	if peers := s.member.ListServingPeers(); len(peers) > 0 || !decision.IsDrained {
+		s.frontend.GetCensus().SetServingPeers(peers)
+	}
+	switch {
+	case decision.IsDrained && decision.MoveRate > 0 && v.drainTime.IsZero():
+		v.drainTime = now
+		s.frontend.StartDrain()
+		s.counters.drains.Add(1)
+		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections())
+	case !decision.IsDrained && !v.drainTime.IsZero():
+		s.frontend.EndDrain()
+		s.logger.Info("accepting clients again", "drained_for", now.Sub(v.drainTime).String())
+		v.drainTime = time.Time{}
+	}
+	if decision.MustPaceArrivals {
+		s.overload.startPacing(now)
+	}
+	v.mover.moveStreams(now, decision, s.frontend.CountDrainedConnections())
 }
 
-// applyBudget computes the budget, applies it to calls and streams, and returns it.
-func (r *clientRouter) applyBudget(now time.Time) routing.Budget {
-	s, cluster := r.server, r.server.member.DescribeCluster()
+func (v *supervisor) reportClients(now time.Time) {
+	s := v.server
 	arrivals := routing.Arrivals{RequestCount: s.counters.shed.Load(), RedirectCount: s.counters.redirected.Load(), ConnectionCount: s.frontend.CountAddedConnections()}
 	for _, m := range s.methods {
 		arrivals.RequestCount += m.counters.receivedMessages.Load()
 	}
-	load := routing.Load{
-		ConnectionCount: s.frontend.CountConnections(),
-		IsSurging:       r.surges.Update(now, arrivals, cluster.HasSymptom),
-		IsCPUCongested:  s.overload.isLimiting(now),
+	links, watchStreamCount := s.frontend.MeasureLinks(now), s.streams.countWatchStreams()
+	s.member.ReportClients(routing.Clients{
+		ConnectionCount: s.frontend.CountConnections(), Arrivals: arrivals,
+		WatchStreamCount: watchStreamCount, MovableStreamCount: min(watchStreamCount, v.mover.movableCount),
+		SampledCount: links.SampledCount, SlowShare: links.SlowShare, RoundTrip: links.RoundTrip,
+	})
+}
+
+func (v *supervisor) checkLeader(now time.Time) {
+	s := v.server
+	// A member that is still loading does not know whether there is a leader.
+	if view := s.member.GetView(); view.Leader != 0 || view.ID == 0 {
+		v.lastLeaderTime, v.hasEndedStreams = now, false
 	}
-	if !r.redirectTime.IsZero() {
-		load.UnavailableDuration = now.Sub(r.redirectTime)
+	s.isLeaderless.Store(now.Sub(v.lastLeaderTime) > leaderlessGrace)
+	if now.Sub(v.lastLeaderTime) > leaderlessStreamTimeout && !v.hasEndedStreams {
+		v.hasEndedStreams = true
+		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return requiresLeader(c.ctx) })
 	}
-	budget := routing.ComputeBudget(cluster, load)
-	if budget.MustPaceArrivals {
-		s.overload.startPacing(now)
-	}
-	if cluster.HasNoState {
-		r.mover.selectStreams(member.ModeRedirect)
-		r.mover.endStreams(len(r.mover.streams))
-	}
-	r.mover.moveStreams(now, budget)
-	return budget
 }

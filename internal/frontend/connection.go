@@ -3,6 +3,7 @@ package frontend
 import (
 	"crypto/tls"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,7 +17,8 @@ var clockOrigin = time.Now()
 // Connection is a client connection above TLS.
 type Connection struct {
 	net.Conn
-	socket *socket
+	socket   *socket
+	listener *listener
 	// prefix holds the bytes that protocol detection consumed.
 	prefix     []byte
 	commonName string
@@ -28,10 +30,7 @@ type Connection struct {
 	// polled is nil unless a poller reads the connection.
 	polled  *polledSocket
 	records recordBuffer
-	// goAwayOffset is the number of TCP bytes up to the end of the first GOAWAY, or 0.
-	goAwayOffset atomic.Uint64
-	// lastCallTime is the argument of the latest RecordCall, as an offset from clockOrigin.
-	lastCallTime atomic.Int64
+	client  client
 }
 
 func (c *Connection) Read(destination []byte) (int, error) {
@@ -67,32 +66,39 @@ func (c *Connection) Close() error {
 	return c.Conn.Close()
 }
 
-// Drain sends GOAWAY on a gRPC connection, without blocking. The calls in progress
+// HasUndeliveredData implements grpcserver.Transport.
+func (c *Connection) HasUndeliveredData() bool { return hasUnacknowledgedData(c.socket.raw) }
+
+// drain sends GOAWAY on a gRPC connection, without blocking. The calls in progress
 // continue, and the connection closes after the last one.
-func (c *Connection) Drain() {
-	c.isDraining.Store(true)
-	c.grpc.Drain(func() { c.goAwayOffset.Store(countWrittenBytes(c.socket.raw)) })
+func (c *Connection) drain() {
+	c.markDraining()
+	c.grpc.Drain()
 }
 
-// IsDraining reports whether Drain was called.
+// markDraining returns false if the connection was draining already.
+func (c *Connection) markDraining() bool {
+	if c.isDraining.Swap(true) {
+		return false
+	}
+	c.frontend.census.removeConnection(c)
+	c.frontend.drainedCount.Add(1)
+	shortenRetransmissionTimeout(c.socket.raw)
+	limitRetransmissionBackoff(c.socket.raw)
+	return true
+}
+
+// IsDraining reports whether the client was sent a GOAWAY.
 func (c *Connection) IsDraining() bool { return c.isDraining.Load() }
+
+// getSource returns the client's address, which is invalid for a Unix socket.
+func (c *Connection) getSource() netip.Addr {
+	address, _ := c.RemoteAddr().(*net.TCPAddr)
+	return address.AddrPort().Addr().Unmap().WithZone("")
+}
 
 // IsClosed reports whether the socket is closed.
 func (c *Connection) IsClosed() bool { return c.socket.budget.Load() == nil }
-
-// AccelerateRetransmissions makes the kernel repeat lost data sooner, and abandon a silent client after seconds.
-func (c *Connection) AccelerateRetransmissions() {
-	shortenRetransmissionTimeout(c.socket.raw)
-	limitRetransmissionBackoff(c.socket.raw)
-}
-
-// RecordCall stores the time of a call other than a watch or keepalive.
-func (c *Connection) RecordCall(now time.Time) { c.lastCallTime.Store(int64(now.Sub(clockOrigin))) }
-
-// HasCallSince reports whether RecordCall has stored a time after startTime.
-func (c *Connection) HasCallSince(startTime time.Time) bool {
-	return c.lastCallTime.Load() > max(0, int64(startTime.Sub(clockOrigin)))
-}
 
 // CloseSocket closes the connection without blocking. The kernel still sends the data that it has.
 func (c *Connection) CloseSocket() {
@@ -109,12 +115,11 @@ func (c *Connection) UsesTLS() bool {
 	return usesTLS
 }
 
-// HasReceivedGoAway reports whether the client's kernel acknowledged the first GOAWAY.
-func (c *Connection) HasReceivedGoAway() bool {
-	offset := c.goAwayOffset.Load()
-	sample, ok := readLinkSample(c.socket.raw)
-	return !ok || offset != 0 && sample.acknowledgedBytes >= offset
-}
+// GetCommonName returns the common name of the client's verified certificate, or "".
+func (c *Connection) GetCommonName() string { return c.commonName }
+
+// GetWrittenBytes returns the number of bytes that the kernel has accepted, and those of a blocked write.
+func (c *Connection) GetWrittenBytes() int64 { return c.socket.writtenBytes.Load() }
 
 // Reset closes the connection with a TCP reset, which does not wait behind unacknowledged data.
 func (c *Connection) Reset() {
@@ -123,9 +128,3 @@ func (c *Connection) Reset() {
 	})
 	c.CloseSocket()
 }
-
-// GetCommonName returns the common name of the client's verified certificate, or "".
-func (c *Connection) GetCommonName() string { return c.commonName }
-
-// GetWrittenBytes returns the number of bytes that the kernel has accepted, and those of a blocked write.
-func (c *Connection) GetWrittenBytes() int64 { return c.socket.writtenBytes.Load() }

@@ -16,7 +16,7 @@ func TestEveryClosedConnectionReturnsItsDescriptor(t *testing.T) {
 	if err := f.Listen([]url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}, PortGRPC, nil); err != nil {
 		t.Fatal(err)
 	}
-	address := f.listeners[0].Addr().String()
+	address := f.listeners[0].getSocket().Addr().String()
 	for _, sent := range []string{"", "GET / HTTP/1.1\r\n", "PRI and no more of the preface", http2.ClientPreface} {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {

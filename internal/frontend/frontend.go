@@ -3,7 +3,6 @@
 package frontend
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,13 +30,10 @@ import (
 
 const (
 	// HandshakeTimeout bounds the time from accepting a connection to knowing its protocol.
-	HandshakeTimeout = 30 * time.Second
-	// defaultHoldDuration is how long a new connection waits during a drain. It is below
-	// gRPC's connect timeout of 20 s, which would start the client's backoff.
-	defaultHoldDuration = 10 * time.Second
-	tcpKeepalive        = 30 * time.Second
-	acceptRetryDelay    = 50 * time.Millisecond
-	warningsPerSecond   = 1
+	HandshakeTimeout  = 30 * time.Second
+	tcpKeepalive      = 30 * time.Second
+	acceptRetryDelay  = 50 * time.Millisecond
+	warningsPerSecond = 1
 )
 
 // The names of the protocols in a TLS handshake.
@@ -67,17 +63,27 @@ type Config struct {
 	GRPCServer *grpcserver.Server
 	// NewContext returns the context whose values the calls of a gRPC connection have.
 	NewContext func(*Connection) context.Context
+	// ListEndpoints, which only a drain needs, returns the host:port that each server of the cluster advertises.
+	ListEndpoints func() []string
+	// Started, if not nil, is closed when calls can be answered. gRPC connections are held until then.
+	Started <-chan struct{}
 }
 
 // Frontend accepts client connections, completes TLS, and passes each one to
 // gRPC or to HTTP according to its first bytes and the protocols that it offers.
 type Frontend struct {
-	config         Config
-	monitor        *lossMonitor
-	httpQueue      *connectionQueue
-	metricsQueue   *connectionQueue
-	listeners      []net.Listener
-	holdDuration   time.Duration
+	config       Config
+	monitor      *linkMonitor
+	httpQueue    *connectionQueue
+	metricsQueue *connectionQueue
+	listeners    []*listener
+	census       *Census
+	// drain is nil except between StartDrain and EndDrain.
+	drain          atomic.Pointer[drain]
+	drainMutex     sync.Mutex
+	timing         drainTiming
+	drainedCount   atomic.Uint64
+	heldCount      atomic.Int64
 	handshakeSlots *handshakeSlots
 	// pollers is empty where the system has none.
 	pollers        []*poller
@@ -91,16 +97,16 @@ type Frontend struct {
 	connections map[*Connection]struct{}
 	// addedCount selects the poller of the next connection.
 	addedCount int
-	// resumed is nil unless new connections are held. Resume closes it.
-	resumed chan struct{}
+	isStopping bool
 }
 
 // New returns a Frontend without listeners.
 func New(config Config) *Frontend {
 	f := &Frontend{
 		config:         config,
-		monitor:        newLossMonitor(),
-		holdDuration:   defaultHoldDuration,
+		monitor:        newLinkMonitor(),
+		census:         newCensus(readNetworkIdentity()),
+		timing:         defaultDrainTiming,
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
 		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, runtime.GOMAXPROCS(0)/2)),
@@ -141,18 +147,17 @@ func (f *Frontend) Listen(urls []url.URL, kind PortKind, serverTLS *tls.Config) 
 		if network == "unix" {
 			removeStaleSocket(address)
 		}
-		listener, err := (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: configureListener}).Listen(f.ctx, network, address)
-		if err != nil {
+		l := &listener{frontend: f, network: network, kind: kind, tls: portTLS}
+		if err := l.open(address); err != nil {
 			return fmt.Errorf("listen on %s: %w", u.String(), err)
 		}
-		f.listeners = append(f.listeners, listener)
-		go f.acceptConnections(listener, kind, portTLS)
+		f.listeners = append(f.listeners, l)
 	}
 	return nil
 }
 
 // offerProtocols returns a copy of serverTLS that negotiates protocols, also in the
-// configuration that it selects for a handshake, and that sets socket.offersHTTP1.
+// configuration that it selects for a handshake, and that calls socket.handleClientHello.
 func offerProtocols(serverTLS *tls.Config, protocols []string) *tls.Config {
 	portTLS := serverTLS.Clone()
 	portTLS.NextProtos = protocols
@@ -162,7 +167,9 @@ func offerProtocols(serverTLS *tls.Config, protocols []string) *tls.Config {
 	type selection struct{ original, derived *tls.Config }
 	var latest atomic.Pointer[selection]
 	portTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		hello.Conn.(*socket).offersHTTP1 = slices.Contains(hello.SupportedProtos, protocolHTTP1)
+		if err := hello.Conn.(*socket).handleClientHello(hello); err != nil {
+			return nil, err
+		}
 		if serverTLS.GetConfigForClient == nil {
 			return nil, nil
 		}
@@ -192,15 +199,15 @@ func removeStaleSocket(path string) {
 	os.Remove(path)
 }
 
-func (f *Frontend) acceptConnections(listener net.Listener, kind PortKind, portTLS *tls.Config) {
+func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 	budget := f.config.Descriptors.Clients
-	if kind == PortMetrics {
+	if owner.kind == PortMetrics {
 		budget = f.config.Descriptors.Monitoring
 	}
 	for pacer := newConnectionPacer(f.config.IsCongested); ; {
 		// handshakeSlots paces TLS clients. Accepting them at once keeps the kernel's backlog
 		// from overflowing, which would leave them to exponential retransmission timeouts.
-		if portTLS == nil {
+		if owner.tls == nil {
 			pacer.waitForTurn(f.ctx)
 		}
 		conn, err := listener.Accept()
@@ -224,7 +231,7 @@ func (f *Frontend) acceptConnections(listener net.Listener, kind PortKind, portT
 		go func() {
 			socket, err := newSocket(conn, budget)
 			if err == nil {
-				err = f.routeConnection(socket, kind, portTLS)
+				err = f.routeConnection(socket, owner)
 			}
 			if err != nil {
 				socket.Close()
@@ -236,19 +243,27 @@ func (f *Frontend) acceptConnections(listener net.Listener, kind PortKind, portT
 
 // LogWarning logs a problem with the client at address, at a limited rate.
 func (f *Frontend) LogWarning(message string, address net.Addr, err error) {
-	if !errors.Is(err, io.EOF) && f.ctx.Err() == nil && f.warningLimiter.Allow() {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, errHoldExpired) && f.ctx.Err() == nil && f.warningLimiter.Allow() {
 		f.config.Logger.Warn(message, "address", address.String(), "error", err)
 	}
 }
 
-func (f *Frontend) routeConnection(socket *socket, kind PortKind, portTLS *tls.Config) error {
+func (f *Frontend) routeConnection(socket *socket, owner *listener) error {
+	kind, portTLS := owner.kind, owner.tls
 	defer context.AfterFunc(f.ctx, func() { socket.Close() })()
 	if err := socket.SetDeadline(time.Now().Add(HandshakeTimeout)); err != nil {
 		return err
 	}
-	conn := &Connection{Conn: socket, socket: socket}
+	conn := &Connection{Conn: socket, socket: socket, listener: owner}
+	var admitted *trial
+	hold := func() (err error) {
+		if kind == PortShared || kind == PortGRPC {
+			admitted, err = f.holdConnection(conn)
+		}
+		return err
+	}
 	if portTLS != nil {
-		if err := f.startTLS(conn, portTLS); err != nil {
+		if err := f.startTLS(conn, portTLS, hold); err != nil {
 			return fmt.Errorf("TLS handshake: %w", err)
 		}
 	}
@@ -256,6 +271,11 @@ func (f *Frontend) routeConnection(socket *socket, kind PortKind, portTLS *tls.C
 	var err error
 	if conn.prefix, isGRPC, err = readPreface(conn.Conn); err != nil {
 		return err
+	}
+	if isGRPC && portTLS == nil {
+		if err := hold(); err != nil {
+			return err
+		}
 	}
 	if err := socket.SetDeadline(time.Time{}); err != nil {
 		return err
@@ -265,7 +285,11 @@ func (f *Frontend) routeConnection(socket *socket, kind PortKind, portTLS *tls.C
 		// gRPC libraries offer only HTTP/2. Any other client may send both kinds of request.
 		f.httpQueue.offer(conn)
 	case isGRPC && (kind == PortShared || kind == PortGRPC):
-		return f.serveGRPC(conn)
+		if admitted != nil {
+			admitted.serve(conn)
+		} else {
+			f.serveGRPC(conn)
+		}
 	case isGRPC:
 		return errors.New("this port serves only HTTP/1.1")
 	case kind == PortGRPC:
@@ -283,9 +307,9 @@ func (f *Frontend) routeConnection(socket *socket, kind PortKind, portTLS *tls.C
 // tlsHandshakeRecord is the first byte that a TLS client sends.
 const tlsHandshakeRecord = 0x16
 
-func (f *Frontend) startTLS(conn *Connection, portTLS *tls.Config) error {
+func (f *Frontend) startTLS(conn *Connection, portTLS *tls.Config, hold func() error) error {
 	secured := tls.Server(conn.socket, portTLS)
-	conn.socket.handshake = &handshake{slots: f.handshakeSlots}
+	conn.socket.handshake = &handshake{slots: f.handshakeSlots, hold: hold}
 	err := secured.Handshake()
 	conn.socket.handshake.releaseSlot()
 	conn.socket.handshake = nil
@@ -304,90 +328,40 @@ func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
 	return prefix, strings.HasPrefix(http2.ClientPreface, string(prefix)), err
 }
 
-// serveGRPC gives conn to the gRPC server. Between Hold and Resume it holds conn instead.
-func (f *Frontend) serveGRPC(conn *Connection) error {
-	var holdTimeout <-chan time.Time
-	for {
-		resumed := f.addConnection(conn)
-		if resumed == nil {
-			if conn.polled != nil {
-				conn.startPolling()
-			}
-			return nil
-		}
-		if holdTimeout == nil {
-			holdTimeout = time.After(f.holdDuration)
-		}
-		select {
-		case <-resumed:
-		case <-f.ctx.Done():
-			return f.ctx.Err()
-		case <-holdTimeout:
-			return refuseWithGoAway(conn)
-		}
+// serveGRPC gives conn to the gRPC server.
+func (f *Frontend) serveGRPC(conn *Connection) {
+	isStopping := f.addConnection(conn)
+	if conn.polled != nil {
+		conn.startPolling()
+	}
+	if isStopping {
+		conn.drain()
 	}
 }
 
-// addConnection serves conn and returns nil, or returns the channel that Resume will close.
-func (f *Frontend) addConnection(conn *Connection) <-chan struct{} {
+func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.resumed != nil {
-		return f.resumed
-	}
 	conn.frontend, f.connections[conn] = f, struct{}{}
 	f.addedCount++
+	f.census.addConnection(conn)
 	if ctx := f.config.NewContext(conn); len(f.pollers) > 0 && f.pollers[f.addedCount%len(f.pollers)].addConnection(conn) == nil {
 		conn.grpc = f.config.GRPCServer.AddTransport(ctx, conn)
 	} else {
 		conn.grpc = f.config.GRPCServer.AddConnection(ctx, conn)
 	}
-	return nil
+	return f.isStopping
 }
 
 func (f *Frontend) removeConnection(conn *Connection) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	delete(f.connections, conn)
+	f.census.removeConnection(conn)
 }
 
-// refuseWithGoAway completes the HTTP/2 handshake and sends a GOAWAY that
-// accepts no call. The client counts a success and reconnects without backoff.
-func refuseWithGoAway(conn *Connection) error {
-	var frames bytes.Buffer
-	framer := http2.NewFramer(&frames, nil)
-	err := errors.Join(framer.WriteSettings(), framer.WriteGoAway(0, http2.ErrCodeNo, nil), conn.SetDeadline(time.Now().Add(HandshakeTimeout)))
-	if err != nil {
-		return err
-	}
-	if _, err := conn.Write(frames.Bytes()); err != nil {
-		return err
-	}
-	// Closing before the client does could reset the connection and discard the GOAWAY.
-	_, _ = io.Copy(io.Discard, conn)
-	conn.Close()
-	return nil
-}
-
-// Hold makes new gRPC connections wait for Resume. A later ListConnections therefore
-// returns every connection that is served until then.
-func (f *Frontend) Hold() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.resumed == nil {
-		f.resumed = make(chan struct{})
-	}
-}
-
-// Resume serves the held connections and new ones.
-func (f *Frontend) Resume() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.resumed != nil {
-		close(f.resumed)
-		f.resumed = nil
-	}
-}
+// GetCensus returns the counts of clients, which the owner exchanges with other servers.
+func (f *Frontend) GetCensus() *Census { return f.census }
 
 // ListConnections returns the open gRPC connections, including those that drain.
 func (f *Frontend) ListConnections() []*Connection {
@@ -410,17 +384,17 @@ func (f *Frontend) CountAddedConnections() uint64 {
 	return uint64(f.addedCount)
 }
 
-// CloseListeners refuses new connections. Accepted ones continue.
-func (f *Frontend) CloseListeners() {
+// closeListeners refuses new connections. Accepted ones continue.
+func (f *Frontend) closeListeners() {
 	for _, listener := range f.listeners {
-		listener.Close()
+		listener.close()
 	}
 }
 
 // Close closes the listeners and all gRPC connections, and waits for their handlers.
 func (f *Frontend) Close() {
 	f.cancel()
-	f.CloseListeners()
+	f.closeListeners()
 	f.httpQueue.Close()
 	f.metricsQueue.Close()
 	f.config.GRPCServer.Stop()

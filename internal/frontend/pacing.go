@@ -61,6 +61,8 @@ func newHandshakeSlots(isCongested func() bool, slotCount int) *handshakeSlots {
 // handshake is one connection's use of handshakeSlots.
 type handshake struct {
 	slots *handshakeSlots
+	// hold runs before the handshake of a gRPC client costs CPU time or bandwidth.
+	hold func() error
 	// acquiredAt is zero unless a slot is held.
 	acquiredAt time.Time
 	hasBegun   bool

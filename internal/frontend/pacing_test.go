@@ -55,7 +55,7 @@ func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
 }
 
 func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
-	f, address := startFrontend(t, time.Hour)
+	f, address := startFrontend(t)
 	client := testhttp2.Dial(t, address)
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, client)
 	limiter := f.disconnections.pacer.limiter

@@ -74,7 +74,7 @@ func startEchoFrontend(t *testing.T, version uint16) echoFixture {
 	if err := f.Listen([]url.URL{{Scheme: scheme, Host: "127.0.0.1:0"}}, PortShared, serverTLS); err != nil {
 		t.Fatal(err)
 	}
-	f.address = f.listeners[0].Addr().String()
+	f.address = f.listeners[0].getSocket().Addr().String()
 	return f
 }
 

@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,6 +39,19 @@ func newSocket(conn net.Conn, budget *admission.Budget) (*socket, error) {
 	s := &socket{Conn: conn, raw: raw}
 	s.budget.Store(budget)
 	return s, err
+}
+
+// handleClientHello holds a client that offers only HTTP/2, as gRPC libraries do and probes do not.
+func (s *socket) handleClientHello(hello *tls.ClientHelloInfo) error {
+	s.offersHTTP1 = slices.Contains(hello.SupportedProtos, protocolHTTP1)
+	if s.offersHTTP1 || !slices.Contains(hello.SupportedProtos, protocolHTTP2) {
+		return nil
+	}
+	s.handshake.releaseSlot()
+	if err := s.handshake.hold(); err != nil {
+		return err
+	}
+	return s.handshake.acquireSlot()
 }
 
 func (s *socket) Close() error {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"os"
 	"syscall"
 	"time"
 
@@ -34,11 +35,13 @@ func shortenRetransmissionTimeout(raw descriptorOwner) {
 }
 
 // limitRetransmissionBackoff caps the socket's retransmission timeout at the least
-// that Linux allows. The kernel then also abandons a silent client after seconds.
+// that Linux allows. The cap alone would make the kernel abandon the connection after
+// seconds, without telling the client, so TCP_USER_TIMEOUT restores the usual 15 minutes.
 func limitRetransmissionBackoff(raw descriptorOwner) {
 	const optionMaxTimeoutMilliseconds, maxTimeoutMilliseconds = 44, 1000 // TCP_RTO_MAX_MS
 	_ = raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMaxTimeoutMilliseconds, maxTimeoutMilliseconds)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int((15 * time.Minute).Milliseconds()))
 	})
 }
 
@@ -51,22 +54,28 @@ func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 		}
 		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_sent)) * time.Millisecond
 		roundTrip := time.Duration(info.Rtt) * time.Microsecond
+		minRoundTrip := time.Duration(info.Min_rtt) * time.Microsecond
 		sample = linkSample{
-			segmentCount:      info.Data_segs_in + info.Data_segs_out,
-			lossCount:         info.Total_retrans + info.Rcv_ooopack,
-			acknowledgedBytes: info.Bytes_acked,
-			isStalled:         info.Unacked > 0 && (info.Retransmits > 0 || silence > minStallDuration+4*roundTrip),
-			queueDelay:        roundTrip - time.Duration(info.Min_rtt)*time.Microsecond,
+			segmentCount: info.Data_segs_in + info.Data_segs_out,
+			lossCount:    info.Total_retrans + info.Rcv_ooopack,
+			isStalled:    info.Unacked > 0 && (info.Retransmits > 0 || silence > maxAddedDelay+2*minRoundTrip),
+			isDelayed:    roundTrip > maxAddedDelay+2*minRoundTrip,
 		}
 	})
 	return sample, ok && err == nil
 }
 
-// countWrittenBytes returns the value that linkSample.acknowledgedBytes has, at
-// most, once all data written so far is acknowledged.
-func countWrittenBytes(raw descriptorOwner) uint64 {
-	sample, _ := readLinkSample(raw)
+// hasUnacknowledgedData returns false for a socket that is closed.
+func hasUnacknowledgedData(raw descriptorOwner) bool {
 	var queuedBytes int
 	_ = raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
-	return sample.acknowledgedBytes + uint64(queuedBytes)
+	return queuedBytes > 0
+}
+
+// readNetworkIdentity returns a string that is equal for processes that share a loopback interface.
+func readNetworkIdentity() string {
+	hostname, _ := os.Hostname()
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, _ := os.Readlink("/proc/self/ns/net")
+	return hostname + string(bootID) + namespace
 }

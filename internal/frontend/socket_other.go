@@ -3,6 +3,7 @@
 package frontend
 
 import (
+	"os"
 	"syscall"
 )
 
@@ -11,7 +12,12 @@ func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
 // readLinkSample needs Linux's TCP_INFO, so loss on client links is not detected here.
 func readLinkSample(descriptorOwner) (linkSample, bool) { return linkSample{}, false }
 
-func countWrittenBytes(descriptorOwner) uint64 { return 0 }
+func hasUnacknowledgedData(descriptorOwner) bool { return false }
+
+func readNetworkIdentity() string {
+	hostname, _ := os.Hostname()
+	return hostname
+}
 
 func shortenRetransmissionTimeout(descriptorOwner) {}
 

@@ -39,6 +39,10 @@ type Connection struct {
 	// lastStreamID is the highest stream that the client has opened, and
 	// lastAcceptedID the one that a final GOAWAY has named.
 	lastStreamID, lastAcceptedID uint32
+	// lastLargeStreamID is the latest stream that had maxReplayedBytes of data, or 0.
+	lastLargeStreamID uint32
+	// authority is the :authority of the first call.
+	authority string
 	// unaryCallCount is the number of streams that expect a single response.
 	unaryCallCount int
 	// unacknowledgedBytes were received since the last WINDOW_UPDATE of the connection.
@@ -69,6 +73,13 @@ func newConnection(ctx context.Context, server *Server, transport Transport) *Co
 	c.output.addSettings(settings)
 	c.output.addWindowUpdate(0, connectionWindowBytes-initialWindowBytes)
 	return c
+}
+
+// GetAuthority returns the :authority of the first call, and whether there was a call.
+func (c *Connection) GetAuthority() (authority string, hasCall bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.authority, c.lastStreamID != 0
 }
 
 func (c *Connection) resetStream(id uint32, code http2.ErrCode) {

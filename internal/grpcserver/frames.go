@@ -249,6 +249,9 @@ func (c *Connection) handleData(f frame) {
 		c.unacknowledgedBytes = 0
 	}
 	if s := c.streams[f.streamID]; s != nil {
+		if s.receivedBytes += int64(len(f.payload)); s.receivedBytes >= maxReplayedBytes && !s.call.method.hasClientStream {
+			c.lastLargeStreamID = max(c.lastLargeStreamID, s.id)
+		}
 		s.receiveData(f)
 	}
 }

@@ -131,8 +131,9 @@ func (t signalingTransport) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (signalingTransport) Close() error    { return nil }
-func (signalingTransport) SetReading(bool) {}
+func (signalingTransport) Close() error             { return nil }
+func (signalingTransport) HasUndeliveredData() bool { return false }
+func (signalingTransport) SetReading(bool)          {}
 
 // The minimum is tested, because the race detector makes pools drop objects at random.
 func TestUnaryCallAllocatesOnlyItsStream(t *testing.T) {

@@ -13,9 +13,13 @@ const drainReason = "graceful_stop"
 
 const (
 	// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
-	drainPingTimeout = 5 * time.Second
+	drainPingTimeout       = 5 * time.Second
+	promptDrainPingTimeout = 25 * time.Millisecond
+	// maxReplayedBytes is the size of the buffer from which grpc-go repeats a request.
+	maxReplayedBytes = 256 << 10
+	// recentCallCount is the number of calls for which a large request predicts another.
+	recentCallCount = 256
 	// drainCloseTimeout is how long a client has to read the last responses and close.
-	// It allows for several retransmissions, because packet loss is a cause of drains.
 	drainCloseTimeout = 4 * time.Second
 	// errorCloseTimeout is the same for a client that has violated the protocol.
 	errorCloseTimeout = time.Second
@@ -34,18 +38,35 @@ const (
 )
 
 // Drain begins the two-step shutdown of RFC 9113, section 6.8, which fails no call.
-// It does not block. onAnnounced, if not nil, follows the write of the first GOAWAY.
-func (c *Connection) Drain(onAnnounced func()) {
+// It does not block.
+func (c *Connection) Drain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.drain != drainNone {
+	c.announceDrain(drainPingTimeout)
+}
+
+// DrainPromptly is Drain for a grpc-go client, which repeats on another connection the
+// calls that a slow link still holds at the final GOAWAY. It cannot repeat a large request,
+// so a client that recently sent one gets Drain.
+func (c *Connection) DrainPromptly() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lastLargeStreamID != 0 && (c.lastStreamID-c.lastLargeStreamID)/2 < recentCallCount {
+		c.announceDrain(drainPingTimeout)
+	} else {
+		c.announceDrain(promptDrainPingTimeout)
+	}
+}
+
+func (c *Connection) announceDrain(pingTimeout time.Duration) {
+	if c.drain != drainNone || c.isClosed {
 		return
 	}
-	c.drain, c.output.onWritten = drainAnnounced, onAnnounced
+	c.drain = drainAnnounced
 	c.output.addGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
 	c.output.addFrame(http2.FramePing, 0, 0, drainPing[:])
 	c.startFlush()
-	time.AfterFunc(drainPingTimeout, func() {
+	time.AfterFunc(pingTimeout, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.refuseNewStreams()
@@ -65,7 +86,17 @@ func (c *Connection) refuseNewStreams() {
 func (c *Connection) closeIfDrained() {
 	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
 		c.drain = drainComplete
-		time.AfterFunc(drainCloseTimeout, c.Close)
+		time.AfterFunc(drainCloseTimeout, c.closeAfterDelivery)
+	}
+}
+
+// closeAfterDelivery keeps the socket open while the kernel retransmits. A closed socket
+// answers with one reset, whose loss would leave the client's streams waiting forever.
+func (c *Connection) closeAfterDelivery() {
+	if c.transport.HasUndeliveredData() {
+		time.AfterFunc(drainCloseTimeout, c.closeAfterDelivery)
+	} else {
+		c.Close()
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	contentType = "application/grpc"
 	// maxStatusMessageBytes keeps the trailers within one frame after percent-encoding.
 	maxStatusMessageBytes = 2048
+	// maxAuthorityBytes holds the longest DNS name and a port.
+	maxAuthorityBytes = 260
 )
 
 // requestHeaders collects the meaning of a request's header fields. It is reused.
@@ -51,8 +53,8 @@ type requestHeaders struct {
 	// violatesHTTP2 is set by a forbidden field.
 	violatesHTTP2 bool
 
-	encodedMetadata []byte
-	scratch         bytes.Buffer
+	encodedMetadata, authority []byte
+	scratch                    bytes.Buffer
 }
 
 var (
@@ -67,7 +69,7 @@ func newRequestHeaders(server *Server) *requestHeaders {
 }
 
 func (h *requestHeaders) release() {
-	*h = requestHeaders{encodedMetadata: h.encodedMetadata[:0], scratch: h.scratch}
+	*h = requestHeaders{encodedMetadata: h.encodedMetadata[:0], authority: h.authority[:0], scratch: h.scratch}
 	requestHeadersPool.Put(h)
 }
 
@@ -112,7 +114,9 @@ func (h *requestHeaders) addField(name, value []byte) {
 		if h.compressor = encoding.GetCompressor(string(value)); h.compressor == nil && string(value) != encoding.Identity {
 			h.err = status.Errorf(codes.Unimplemented, "grpc-encoding %q is not supported", value)
 		}
-	case ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding":
+	case ":authority":
+		h.authority = append(h.authority[:0], value[:min(len(value), maxAuthorityBytes)]...)
+	case ":scheme", "te", "user-agent", "grpc-accept-encoding":
 	default:
 		if bytes.HasSuffix(name, []byte("-bin")) {
 			var err error
@@ -189,6 +193,9 @@ func (c *Connection) handleHeaders(f frame) error {
 	defer c.mutex.Unlock()
 	if f.streamID%2 == 0 || f.streamID <= c.lastStreamID {
 		return errProtocol
+	}
+	if c.lastStreamID == 0 {
+		c.authority = string(headers.authority)
 	}
 	c.lastStreamID = f.streamID
 	switch limit := c.server.config.MaxConcurrentStreams; {

@@ -34,8 +34,6 @@ func releaseFrameBuffer(buffer *[]byte) {
 // output collects frames for the next write. An idle connection holds no buffer.
 type output struct {
 	buffer *[]byte
-	// onWritten, if not nil, follows the write of buffer.
-	onWritten func()
 	// isFlushing is set while one goroutine has the right to write to the socket.
 	isFlushing bool
 	// isWriting is set during a write.
@@ -143,8 +141,8 @@ func (c *Connection) flush() {
 }
 
 func (c *Connection) writeOutput() {
-	buffer, onWritten := c.output.buffer, c.output.onWritten
-	c.output.buffer, c.output.onWritten, c.output.isWriting = nil, nil, true
+	buffer := c.output.buffer
+	c.output.buffer, c.output.isWriting = nil, true
 	c.wakeFirstSender()
 	if c.output.hasPausedInput {
 		c.output.hasPausedInput = false
@@ -153,8 +151,6 @@ func (c *Connection) writeOutput() {
 	c.mutex.Unlock()
 	if _, err := c.transport.Write(*buffer); err != nil {
 		c.Close()
-	} else if onWritten != nil {
-		onWritten()
 	}
 	releaseFrameBuffer(buffer)
 	c.mutex.Lock()

@@ -12,6 +12,8 @@ const (
 	pingDeferralBytes = 256 << 10
 	// maxPingStrikes is the number of early pings that a client may send in a row.
 	maxPingStrikes = 2
+	// maxOwnerPings bounds the unanswered calls of Ping on one connection.
+	maxOwnerPings = 16
 )
 
 var (
@@ -19,6 +21,7 @@ var (
 	bandwidthPing = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 	keepalivePing = [8]byte{}
 	drainPing     = [8]byte{'d', 'r', 'a', 'i', 'n'}
+	ownerPing     = [8]byte{'o', 'w', 'n', 'e', 'r'}
 )
 
 // pings is a connection's state for PING frames in both directions.
@@ -27,6 +30,9 @@ type pings struct {
 	// A grpc-go client sends that ping after any DATA frame if none is outstanding,
 	// so with prompt answers every response and watch event costs two more packets.
 	deferralBytes int
+
+	// callbacks has the argument of each unanswered Ping, oldest first.
+	callbacks []func()
 
 	lastPingTime time.Time
 	strikeCount  int
@@ -39,12 +45,27 @@ type pings struct {
 	idleCheckCount int
 }
 
+// Ping sends a PING frame without blocking. onAnswer runs on a new goroutine after all frames
+// that precede the answer. It never runs if the connection closes first or has maxOwnerPings.
+func (c *Connection) Ping(onAnswer func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed && len(c.pings.callbacks) < maxOwnerPings {
+		c.pings.callbacks = append(c.pings.callbacks, onAnswer)
+		c.output.addFrame(http2.FramePing, 0, 0, ownerPing[:])
+		c.startFlush()
+	}
+}
+
 func (c *Connection) handlePing(f frame) error {
 	p, data := &c.pings, [pingBytes]byte(f.payload)
 	switch {
 	case f.flags.Has(http2.FlagPingAck):
 		if data == drainPing {
 			c.refuseNewStreams()
+		} else if data == ownerPing && len(p.callbacks) > 0 {
+			go p.callbacks[0]()
+			p.callbacks = append([]func(){}, p.callbacks[1:]...)
 		}
 		return nil
 	case data == bandwidthPing && p.deferralBytes == 0:

@@ -137,7 +137,7 @@ func (s *Server) removeConnection(c *Connection) {
 
 // GracefulStop sends GOAWAY on every connection, and waits until all calls have
 // finished and all connections have ended.
-func (s *Server) GracefulStop() { s.stop(func(c *Connection) { c.Drain(nil) }) }
+func (s *Server) GracefulStop() { s.stop((*Connection).Drain) }
 
 // Stop closes every connection and waits for the handlers.
 func (s *Server) Stop() { s.stop((*Connection).Close) }

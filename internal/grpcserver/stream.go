@@ -17,6 +17,8 @@ type stream struct {
 	// changed is signaled when waitForMessage or sendMessage may be able to continue.
 	changed sync.Cond
 	input   input
+	// receivedBytes counts the payload of DATA frames.
+	receivedBytes int64
 	// sendWindowOffset is the stream's window less Connection.initialSendWindow.
 	sendWindowOffset int
 }

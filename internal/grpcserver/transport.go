@@ -19,6 +19,8 @@ type Transport interface {
 	// SetReading pauses or resumes the calls of Receive, of which those for data that
 	// is read already may still follow. It must not block.
 	SetReading(isEnabled bool)
+	// HasUndeliveredData reports whether the client has yet to acknowledge data of a Write.
+	HasUndeliveredData() bool
 }
 
 // blockingTransport is the Transport of a net.Conn.
@@ -32,6 +34,8 @@ func (t *blockingTransport) SetReading(isEnabled bool) {
 	t.isPaused.Store(!isEnabled)
 	wait.Notify(t.changed)
 }
+
+func (*blockingTransport) HasUndeliveredData() bool { return false }
 
 func (t *blockingTransport) Close() error {
 	t.isClosed.Store(true)

@@ -15,7 +15,7 @@ func TestLinkHistory(t *testing.T) {
 	burst := []period{{20, 6, false}, {20, 6, false}}
 	for name, test := range map[string]struct {
 		periods []period
-		isLossy bool
+		isSlow  bool
 	}{
 		"clean":                    {[]period{{200, 0, false}, {200, 0, false}}, false},
 		"one percent":              {[]period{{200, 2, false}, {200, 2, false}, {200, 2, false}}, false},
@@ -32,56 +32,58 @@ func TestLinkHistory(t *testing.T) {
 		sample, now := linkSample{segmentCount: 1<<32 - 10, lossCount: 1<<32 - 1}, time.Unix(0, 0)
 		link := sampledLink{linkHistory: linkHistory{previous: sample}}
 		for _, p := range test.periods {
-			now = now.Add(LossSampleInterval)
+			now = now.Add(SampleInterval)
 			sample = linkSample{segmentCount: sample.segmentCount + p.segments, lossCount: sample.lossCount + p.losses, isStalled: p.isStalled}
 			link.observe(now, sample)
 		}
-		if link.isLossy() != test.isLossy {
-			t.Errorf("%s: isLossy is %v", name, link.isLossy())
+		if link.isSlow() != test.isSlow {
+			t.Errorf("%s: isSlow is %v", name, link.isSlow())
 		}
 	}
 }
 
-func TestLossBehindAQueueIsNotEvidence(t *testing.T) {
-	for queueDelay, isLossExpected := range map[time.Duration]bool{time.Millisecond: true, 60 * time.Millisecond: false} {
+func TestAddedDelayMakesALinkSlow(t *testing.T) {
+	for _, isDelayed := range []bool{false, true} {
 		var link sampledLink
-		for period := range uint32(10) {
-			now := time.Unix(0, 0).Add(time.Duration(period) * LossSampleInterval)
-			link.observe(now, linkSample{segmentCount: 8 * period, lossCount: period, queueDelay: queueDelay})
+		for period := range uint32(3) {
+			link.observe(time.Unix(0, 0).Add(time.Duration(period)*SampleInterval), linkSample{segmentCount: 80 * period, isDelayed: isDelayed})
 		}
-		if link.isLossy() != isLossExpected {
-			t.Errorf("queueDelay=%v: isLossy is %v", queueDelay, link.isLossy())
+		if link.isSlow() != isDelayed {
+			t.Errorf("isDelayed=%v: isSlow is %v", isDelayed, link.isSlow())
 		}
 	}
 }
 
-func TestLossIsLocalOnlyWithIndependentEvidence(t *testing.T) {
-	type network struct{ lossyCount, healthyCount int }
+func TestSlowShareIgnoresAMinorityOfNetworks(t *testing.T) {
+	type network struct {
+		firstByte               byte
+		slowCount, healthyCount int
+	}
 	for name, test := range map[string]struct {
-		networks             []network
-		hasPeerLoss, isLocal bool
+		networks      []network
+		expectedShare float64
 	}{
-		"only client is lossy":          {[]network{{8, 0}}, false, false},
-		"one large lossy network":       {[]network{{50, 0}, {0, 2}, {0, 2}}, false, false},
-		"minority of networks":          {[]network{{2, 0}, {2, 0}, {2, 0}, {0, 2}, {0, 2}, {0, 2}, {0, 2}}, false, false},
-		"most networks":                 {[]network{{2, 2}, {1, 2}, {2, 0}, {0, 1}}, false, true},
-		"only client and peers":         {[]network{{1, 0}}, true, true},
-		"only peers":                    {[]network{{0, 8}}, true, false},
-		"peers and one of many clients": {[]network{{1, 40}}, true, false},
+		"the only network":              {[]network{{10, 6, 2}}, 0.75},
+		"one of many clients":           {[]network{{10, 1, 40}}, 0},
+		"one of two networks":           {[]network{{10, 8, 0}, {10, 0, 2}}, 0},
+		"one large network":             {[]network{{10, 50, 0}, {10, 0, 2}, {10, 0, 2}}, 0},
+		"most networks":                 {[]network{{10, 2, 2}, {10, 1, 2}, {10, 2, 0}, {10, 0, 1}}, 0.5},
+		"the only network and loopback": {[]network{{10, 4, 0}, {127, 0, 20}}, 1},
+		"only loopback":                 {[]network{{127, 4, 4}}, 0.5},
 	} {
 		var links []sampledLink
 		for index, n := range test.networks {
-			prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(index), 0}), 24)
-			for i := range n.lossyCount + n.healthyCount {
+			prefix := netip.PrefixFrom(netip.AddrFrom4([4]byte{n.firstByte, 0, byte(index), 0}), 24)
+			for i := range n.slowCount + n.healthyCount {
 				link := sampledLink{linkHistory: linkHistory{network: prefix}}
-				if i < n.lossyCount {
-					link.lossyPeriods = minLossyPeriods
+				if i < n.slowCount {
+					link.slowPeriodCount = minSlowPeriods
 				}
 				links = append(links, link)
 			}
 		}
-		if isLocal := summarizeLinks(links).IsLocalFault(test.hasPeerLoss); isLocal != test.isLocal {
-			t.Errorf("%s: isLocalFault is %v", name, isLocal)
+		if share := computeSlowShare(links); share != test.expectedShare {
+			t.Errorf("%s: share=%v, expected %v", name, share, test.expectedShare)
 		}
 	}
 }

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"context"
+	"net/url"
+	"sync"
+	"time"
+
+	"steadykv/internal/frontend"
+	"steadykv/internal/wait"
+)
+
+const (
+	// censusInterval is the period at which a member fetches the changes of each peer's frontend.Census.
+	censusInterval = 500 * time.Millisecond
+	// censusRetryDelay follows a failure, such as the refusal by release 0.2.0.
+	censusRetryDelay = 2 * time.Second
+)
+
+// fetchCensuses keeps the counts of the serving peers' clients current until ctx ends.
+// A slow peer delays only its own.
+func (s *Server) fetchCensuses(ctx context.Context) {
+	census, isFetching, finished := s.frontend.GetCensus(), make(map[uint64]bool), make(chan uint64)
+	callPeer, err := s.member.StartCensus(ctx, census.AnswerRequest)
+	if err != nil {
+		return
+	}
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ticker := time.NewTicker(censusInterval)
+	defer ticker.Stop()
+	fetchCensus := func(id uint64) {
+		if census.UpdatePeer(id, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) }) != nil {
+			_ = wait.Sleep(ctx, censusRetryDelay)
+		}
+		select {
+		case finished <- id:
+		case <-ctx.Done():
+		}
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case id := <-finished:
+			delete(isFetching, id)
+		case <-ticker.C:
+			ids, _ := s.listMemberEndpoints()
+			census.RetainPeers(ids)
+			for _, id := range s.member.ListServingPeers() {
+				if !isFetching[id] {
+					isFetching[id] = true
+					fetches.Go(func() { fetchCensus(id) })
+				}
+			}
+		}
+	}
+}
+
+// listMemberEndpoints returns the IDs of all members, and the host:port of all their client URLs.
+func (s *Server) listMemberEndpoints() (ids []uint64, endpoints []string) {
+	configuration := s.member.GetConfiguration()
+	if configuration == nil {
+		return nil, nil
+	}
+	for _, known := range convertMembers(configuration) {
+		ids = append(ids, known.ID)
+		for _, text := range known.ClientURLs {
+			if parsed, err := url.Parse(text); err == nil {
+				endpoints = append(endpoints, parsed.Host)
+			}
+		}
+	}
+	return ids, endpoints
+}
+
+func (s *Server) listEndpoints() []string {
+	_, endpoints := s.listMemberEndpoints()
+	return endpoints
+}
+
+// describeClient tells the frontend what the call shows about its client.
+func (c *call) describeClient() {
+	if c.method.stream.ClientStreams {
+		c.connection.RecordStream()
+	}
+	switch {
+	case !c.connection.NeedsClientKind():
+	case c.method.routing == routeToThisMember:
+		c.connection.SetClientKind(frontend.ClientPinned)
+	case isClientV3(c.ctx):
+		c.connection.SetClientKind(frontend.ClientRetrying)
+	default:
+		c.connection.SetClientKind(frontend.ClientOther)
+	}
+}

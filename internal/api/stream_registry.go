@@ -1,0 +1,82 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// errStreamMoved makes a client resume its stream, on another member if it has one.
+var errStreamMoved = status.Error(codes.Unavailable, "steadykv: resume the stream on another member")
+
+// streamRegistry holds the open watch and keepalive streams.
+type streamRegistry struct {
+	mutex      sync.Mutex
+	streams    map[*call]struct{}
+	watchCount int
+	isClosed   bool
+}
+
+// add returns false after close.
+func (r *streamRegistry) add(c *call) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isClosed {
+		return false
+	}
+	if r.streams == nil {
+		r.streams = make(map[*call]struct{})
+	}
+	if r.streams[c] = (struct{}{}); c.isWatch() {
+		r.watchCount++
+	}
+	return true
+}
+
+func (r *streamRegistry) remove(c *call) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, isOpen := r.streams[c]; isOpen && c.isWatch() {
+		r.watchCount--
+	}
+	delete(r.streams, c)
+}
+
+func (r *streamRegistry) contains(c *call) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, isOpen := r.streams[c]
+	return isOpen
+}
+
+func (r *streamRegistry) countWatchStreams() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.watchCount
+}
+
+// list returns the streams that isSelected accepts, in random order.
+func (r *streamRegistry) list(isSelected func(*call) bool) []*call {
+	r.mutex.Lock()
+	streams := slices.AppendSeq(make([]*call, 0, len(r.streams)), maps.Keys(r.streams))
+	r.mutex.Unlock()
+	return slices.DeleteFunc(streams, func(c *call) bool { return !isSelected(c) })
+}
+
+// end ends with cause the streams that isSelected accepts.
+func (r *streamRegistry) end(cause error, isSelected func(*call) bool) {
+	for _, c := range r.list(isSelected) {
+		c.Interrupt(cause)
+	}
+}
+
+// close ends all streams and refuses new ones.
+func (r *streamRegistry) close() {
+	r.mutex.Lock()
+	r.isClosed = true
+	r.mutex.Unlock()
+	r.end(errStreamMoved, func(*call) bool { return true })
+}

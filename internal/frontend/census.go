@@ -1,0 +1,272 @@
+package frontend
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// The formats of a census exchange. Integers are little-endian.
+//
+//	request:  version:u8 incarnation:u64 revision:u64    (of the last response, or zeros)
+//	response: version:u8 incarnation:u64 revision:u64 shard*    (those that changed since)
+//	shard:    index:u8 entry_count:u16 (key:u32 connection_count:u32)*
+const (
+	censusVersion     = 1
+	censusHeaderBytes = 17
+	shardHeaderBytes  = 3
+	censusEntryBytes  = 8
+	censusShardCount  = math.MaxUint8 + 1
+	// maxShardEntries bounds a response to 8 MiB. A client that is left out has no known alternative.
+	maxShardEntries = 4096
+)
+
+// clientKey is the hash of a source address, alone or with a certificate's name or an :authority. It is never 0.
+type clientKey uint32
+
+func (k clientKey) getShardIndex() uint8 { return uint8(k >> 24) }
+
+// clientKeys are the keys under which a connection is counted, each 0 if it is not. Census.mutex guards them.
+type clientKeys struct{ address, certificate, authority clientKey }
+
+// censusTable holds the connection counts of one server.
+type censusTable struct {
+	incarnation, revision uint64
+	shards                [censusShardCount]map[clientKey]uint32
+}
+
+func (t *censusTable) getCount(key clientKey) int { return int(t.shards[key.getShardIndex()][key]) }
+
+func (t *censusTable) encodeHeader() []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{censusVersion}, t.incarnation), t.revision)
+}
+
+func decodeCensusHeader(message []byte) (incarnation, revision uint64, err error) {
+	if len(message) < censusHeaderBytes {
+		return 0, 0, fmt.Errorf("census message has %d bytes, expected at least %d", len(message), censusHeaderBytes)
+	}
+	if message[0] != censusVersion {
+		return 0, 0, fmt.Errorf("census message has version %d, expected %d", message[0], censusVersion)
+	}
+	return binary.LittleEndian.Uint64(message[1:]), binary.LittleEndian.Uint64(message[9:]), nil
+}
+
+// Census counts the gRPC connections of each client on this server and on its peers, so that
+// a server knows before a fault which clients have an alternative. Draining connections do not count.
+type Census struct {
+	// networkIdentity tells the loopback addresses of different machines apart.
+	networkIdentity string
+
+	mutex sync.RWMutex
+	local censusTable
+	// shardRevisions has local.revision as of each shard's last change.
+	shardRevisions [censusShardCount]uint64
+	peers          map[uint64]*censusTable
+	servingPeers   []uint64
+	// peerLost is closed and replaced when a peer leaves servingPeers.
+	peerLost chan struct{}
+}
+
+func newCensus(networkIdentity string) *Census {
+	return &Census{
+		networkIdentity: networkIdentity, local: censusTable{incarnation: rand.Uint64() | 1},
+		peers: make(map[uint64]*censusTable), peerLost: make(chan struct{}),
+	}
+}
+
+// computeKey returns 0 for the invalid source of a Unix socket.
+func (c *Census) computeKey(source netip.Addr, attribute string) clientKey {
+	if !source.IsValid() {
+		return 0
+	}
+	address := source.As16()
+	input := append(address[:], attribute...)
+	if source.IsLoopback() {
+		input = append(input, c.networkIdentity...)
+	}
+	return max(1, clientKey(xxhash.Sum64(input)))
+}
+
+// replaceKey moves one connection's count from *current to next.
+func (c *Census) replaceKey(current *clientKey, next clientKey) {
+	c.changeCount(*current, -1)
+	c.changeCount(next, 1)
+	*current = next
+}
+
+func (c *Census) changeCount(key clientKey, delta int) {
+	if key == 0 {
+		return
+	}
+	index := key.getShardIndex()
+	if c.local.shards[index] == nil {
+		c.local.shards[index] = make(map[clientKey]uint32)
+	}
+	if count := c.local.getCount(key) + delta; count > 0 {
+		c.local.shards[index][key] = uint32(count)
+	} else {
+		delete(c.local.shards[index], key)
+	}
+	c.local.revision++
+	c.shardRevisions[index] = c.local.revision
+}
+
+func (c *Census) addConnection(conn *Connection) {
+	source, keys := conn.getSource(), &conn.client.keys
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replaceKey(&keys.address, c.computeKey(source, ""))
+	if conn.commonName != "" {
+		c.replaceKey(&keys.certificate, c.computeKey(source, "certificate "+conn.commonName))
+	}
+}
+
+func (c *Census) addAuthority(conn *Connection, authority string) {
+	key, keys := c.computeKey(conn.getSource(), "authority "+authority), &conn.client.keys
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if keys.address != 0 {
+		c.replaceKey(&keys.authority, key)
+	}
+}
+
+// removeConnection may be called again.
+func (c *Census) removeConnection(conn *Connection) {
+	keys := &conn.client.keys
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replaceKey(&keys.address, 0)
+	c.replaceKey(&keys.certificate, 0)
+	c.replaceKey(&keys.authority, 0)
+}
+
+// connectionCounts has the connections of one key here, and on the serving peer that has the most.
+type connectionCounts struct{ local, peer int }
+
+func (c *Census) countLocked(key clientKey) connectionCounts {
+	counts := connectionCounts{local: c.local.getCount(key)}
+	for _, id := range c.servingPeers {
+		if table := c.peers[id]; table != nil && key != 0 {
+			counts.peer = max(counts.peer, table.getCount(key))
+		}
+	}
+	return counts
+}
+
+// countConnections also returns a channel that is closed when a peer stops serving.
+func (c *Census) countConnections(key clientKey) (connectionCounts, <-chan struct{}) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.countLocked(key), c.peerLost
+}
+
+// countSimilar counts the connections that have the address of conn and its certificate, or its :authority.
+func (c *Census) countSimilar(conn *Connection) (byCertificate, byAuthority connectionCounts) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	keys := conn.client.keys
+	return c.countLocked(cmp.Or(keys.certificate, keys.address)), c.countLocked(keys.authority)
+}
+
+// SetServingPeers names the peers that are an alternative for their clients now.
+func (c *Census) SetServingPeers(ids []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.ContainsFunc(c.servingPeers, func(id uint64) bool { return !slices.Contains(ids, id) }) {
+		close(c.peerLost)
+		c.peerLost = make(chan struct{})
+	}
+	c.servingPeers = ids
+}
+
+// RetainPeers forgets the counts of all peers but ids.
+func (c *Census) RetainPeers(ids []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.peers, func(id uint64, _ *censusTable) bool { return !slices.Contains(ids, id) })
+}
+
+// AnswerRequest returns the response to the request of a peer's UpdatePeer.
+func (c *Census) AnswerRequest(request []byte) ([]byte, error) {
+	incarnation, revision, err := decodeCensusHeader(request)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.RLock()
+	response, isKnown := c.local.encodeHeader(), incarnation == c.local.incarnation
+	c.mutex.RUnlock()
+	// A shard that changes meanwhile is sent again in the next response.
+	for index := range censusShardCount {
+		c.mutex.RLock()
+		if !isKnown || c.shardRevisions[index] > revision {
+			response = appendShard(response, uint8(index), c.local.shards[index])
+		}
+		c.mutex.RUnlock()
+	}
+	return response, nil
+}
+
+func appendShard(response []byte, index uint8, shard map[clientKey]uint32) []byte {
+	remainingCount := min(len(shard), maxShardEntries)
+	response = binary.LittleEndian.AppendUint16(append(response, index), uint16(remainingCount))
+	for key, count := range shard {
+		if remainingCount--; remainingCount < 0 {
+			break
+		}
+		response = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(response, uint32(key)), count)
+	}
+	return response
+}
+
+// UpdatePeer fetches the changes of peer id. call passes its request to that peer's
+// AnswerRequest. Calls for one id must not overlap.
+func (c *Census) UpdatePeer(id uint64, call func(request []byte) ([]byte, error)) error {
+	var table censusTable
+	c.mutex.RLock()
+	if previous := c.peers[id]; previous != nil {
+		table = *previous
+	}
+	c.mutex.RUnlock()
+	response, err := call(table.encodeHeader())
+	if err != nil {
+		return err
+	}
+	if err := table.applyResponse(response); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.peers[id] = &table
+	return nil
+}
+
+// applyResponse replaces shards of t, and modifies none.
+func (t *censusTable) applyResponse(response []byte) (err error) {
+	if t.incarnation, t.revision, err = decodeCensusHeader(response); err != nil {
+		return err
+	}
+	for rest := response[censusHeaderBytes:]; len(rest) > 0; {
+		if len(rest) < shardHeaderBytes {
+			return fmt.Errorf("census shard has %d bytes, expected at least %d", len(rest), shardHeaderBytes)
+		}
+		entryCount := int(binary.LittleEndian.Uint16(rest[1:]))
+		end := shardHeaderBytes + entryCount*censusEntryBytes
+		if entryCount > maxShardEntries || end > len(rest) {
+			return fmt.Errorf("census shard %d has the invalid entry_count %d, with %d bytes left", rest[0], entryCount, len(rest))
+		}
+		shard := make(map[clientKey]uint32, entryCount)
+		for entry := range slices.Chunk(rest[shardHeaderBytes:end], censusEntryBytes) {
+			shard[clientKey(binary.LittleEndian.Uint32(entry))] = binary.LittleEndian.Uint32(entry[4:])
+		}
+		t.shards[rest[0]], rest = shard, rest[end:]
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package frontend
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ClientKind is what the first call of a connection says about its client.
+type ClientKind uint32
+
+const (
+	// clientUnknown has made no call, which is usual for one of several endpoints.
+	clientUnknown ClientKind = iota
+	// ClientRetrying is clientv3: it repeats redirected calls and resumes streams on its next endpoint.
+	ClientRetrying
+	// ClientPinned has asked about this very server, as for its status.
+	ClientPinned
+	// ClientOther is any other gRPC library.
+	ClientOther
+)
+
+// client is the evidence about whether a connection's client has another endpoint.
+type client struct {
+	keys clientKeys
+	kind atomic.Uint32
+	// isOnTrial is set from the start of a trial until the connection passes it.
+	isOnTrial atomic.Bool
+	// hasStream is set by the first watch or keepalive stream.
+	hasStream atomic.Bool
+	// lastRequestTime is the time of the latest RecordRequest, as an offset from clockOrigin.
+	lastRequestTime atomic.Int64
+	// redirect is the redirected request whose return is awaited, or nil.
+	redirect atomic.Pointer[awaitedRequest]
+}
+
+type awaitedRequest struct{ hash uint64 }
+
+func (c *Connection) getClientKind() ClientKind { return ClientKind(c.client.kind.Load()) }
+
+// NeedsClientKind reports whether SetClientKind has yet to be called on a gRPC connection.
+func (c *Connection) NeedsClientKind() bool {
+	return c.frontend != nil && c.getClientKind() == clientUnknown
+}
+
+// SetClientKind records the kind of the first call. Later calls have no effect.
+func (c *Connection) SetClientKind(kind ClientKind) {
+	if c.client.kind.CompareAndSwap(uint32(clientUnknown), uint32(kind)) {
+		// addConnection sets grpc under the mutex.
+		c.frontend.mutex.Lock()
+		served := c.grpc
+		c.frontend.mutex.Unlock()
+		authority, _ := served.GetAuthority()
+		c.frontend.census.addAuthority(c, authority)
+	}
+}
+
+// RecordStream notes the start of a watch or keepalive stream.
+func (c *Connection) RecordStream() { c.client.hasStream.Store(true) }
+
+// RecordRequest notes the arrival of the only request of a call.
+func (c *Connection) RecordRequest(now time.Time, request []byte) {
+	c.client.lastRequestTime.Store(int64(now.Sub(clockOrigin)))
+	if awaited := c.client.redirect.Load(); awaited != nil && awaited.hash == xxhash.Sum64(request) {
+		c.client.redirect.CompareAndSwap(awaited, nil)
+	}
+}
+
+// RecordRedirect notes that a ClientRetrying was told to repeat request. During a drain, a request
+// that does not return proves that the client has another endpoint, and the connection is drained.
+// The answer to a ping, not a timeout, ends the wait, so a slow link does not pass for that proof.
+func (c *Connection) RecordRedirect(request []byte) {
+	if c.frontend == nil || c.client.redirect.Load() != nil {
+		return
+	}
+	d := c.frontend.drain.Load()
+	if d == nil {
+		return
+	}
+	awaited := &awaitedRequest{xxhash.Sum64(request)}
+	if !c.client.redirect.CompareAndSwap(nil, awaited) {
+		return
+	}
+	// The first ping waits for the delivery of the redirect, from which the client's backoff counts.
+	c.grpc.Ping(func() {
+		time.Sleep(d.timing.retryDelay)
+		c.grpc.Ping(func() {
+			if c.client.redirect.CompareAndSwap(awaited, nil) {
+				d.drainProvenConnection(c)
+			}
+		})
+	})
+}
+
+// HasAlternative reports whether the client is presumed to have a connection to a peer that
+// serves now: one such peer has connections for most of those with its address and certificate.
+// Other libraries than clientv3 cannot correct a wrong presumption, so all must be matched for them.
+func (c *Connection) HasAlternative() bool {
+	if c.frontend == nil {
+		return false
+	}
+	counts, _ := c.frontend.census.countSimilar(c)
+	switch c.getClientKind() {
+	case ClientPinned:
+		return false
+	case ClientOther:
+		return counts.peer >= max(1, counts.local)
+	default:
+		return 2*counts.peer > counts.local
+	}
+}
+
+// IsOnTrial reports whether a drain has admitted the connection for a moment. A call on it may
+// have waited for seconds, because its client has no other endpoint.
+func (c *Connection) IsOnTrial() bool { return c.client.isOnTrial.Load() }
+
+// RecordCall is RecordRequest without the request.
+func (c *Connection) RecordCall(now time.Time) { c.RecordRequest(now, nil) }

@@ -1,0 +1,266 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"steadykv/internal/wait"
+)
+
+const (
+	// goAwaysPerSecond spreads a fleet's GOAWAYs, so that those of busy connections do not wait
+	// behind them. They cost the peers nothing, because their clients are connected there already.
+	goAwaysPerSecond = 50000
+	goAwayInterval   = 5 * time.Millisecond
+	// busyDuration is how long a request marks a client as likely to send another.
+	busyDuration = time.Second
+	// maxIndirectInterval bounds the doubling period at which indirect connections are drained.
+	maxIndirectInterval = time.Minute
+)
+
+// drainTiming holds the durations of a drain, which tests change.
+type drainTiming struct {
+	// firstHold precedes a client's first trial, and repeatedHold each later one, or surplusHold if
+	// its address has more connections here than on any peer.
+	firstHold, surplusHold, repeatedHold time.Duration
+	// maxHold is below gRPC's connect timeout of 20 s.
+	maxHold time.Duration
+	// trialDuration is how long a client takes to send the calls that waited for a connection.
+	trialDuration time.Duration
+	// retryDelay exceeds the 25 ms after which clientv3 repeats a call on its only endpoint.
+	retryDelay time.Duration
+	// refusalDuration is below gRPC's first reconnect backoff, so that a client is refused once.
+	refusalDuration time.Duration
+	// indirectInterval is the first period at which indirect connections are drained.
+	indirectInterval time.Duration
+}
+
+var defaultDrainTiming = drainTiming{
+	firstHold: time.Second, surplusHold: 3 * time.Second, repeatedHold: 15 * time.Second, maxHold: 19 * time.Second,
+	trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
+	refusalDuration: 750 * time.Millisecond, indirectInterval: 500 * time.Millisecond,
+}
+
+// route is how a client reaches this server.
+type route uint8
+
+const (
+	// routeDirect names this server, so the client's next connection arrives here again.
+	routeDirect route = iota
+	// routeAddress is an IP address of a balancer, which may choose another server.
+	routeAddress
+	// routeName is a DNS name of a balancer or of several servers. A dialer tries
+	// the name's next address only if this one refuses the connection.
+	routeName
+)
+
+// drain is one period in which the clients that have an alternative are kept away.
+//
+// A direct client that is presumed or proven to have another endpoint gets a GOAWAY, and its
+// next connection is held (hold.go). An indirect one gets a GOAWAY and is never held, because a
+// balancer or dialer takes an accepted connection for a working one. All others are served.
+// See journal/client-drain.md.
+type drain struct {
+	frontend *Frontend
+	timing   drainTiming
+	// ctx ends with the drain.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// endpoints is the result of Config.ListEndpoints.
+	endpoints []string
+	holds     holdTable
+}
+
+// StartDrain moves away the clients that have an alternative, until EndDrain. It does
+// not block. Only one goroutine may call these two, alternately.
+func (f *Frontend) StartDrain() {
+	d := &drain{frontend: f, timing: f.timing, endpoints: f.config.ListEndpoints()}
+	d.holds.initialize()
+	d.ctx, d.cancel = context.WithCancel(f.ctx)
+	f.drain.Store(d)
+	go func() {
+		// The previous drain may still have to reopen a listener.
+		f.drainMutex.Lock()
+		defer f.drainMutex.Unlock()
+		d.drainDirectConnections()
+		d.drainIndirectConnections()
+	}()
+}
+
+// EndDrain serves the held connections, at readmissionsPerSecond.
+func (f *Frontend) EndDrain() {
+	if d := f.drain.Swap(nil); d != nil {
+		d.cancel()
+	}
+}
+
+// CountDrainedConnections returns the number of connections that were sent a GOAWAY since New.
+func (f *Frontend) CountDrainedConnections() uint64 { return f.drainedCount.Load() }
+
+// CountHeldConnections returns the number of connections that a drain holds now.
+func (f *Frontend) CountHeldConnections() int { return int(f.heldCount.Load()) }
+
+// DrainAll prepares a stop: it refuses new connections and sends GOAWAY on every gRPC
+// connection, at ratePerSecond, until ctx ends.
+func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
+	f.closeListeners()
+	f.mutex.Lock()
+	f.isStopping = true
+	f.mutex.Unlock()
+	visitAtRate(ctx, sortBusyFirst(f.ListConnections()), ratePerSecond, (*Connection).drain)
+}
+
+// visitAtRate catches up after a pause of the process, so that throttling does not lower the rate.
+func visitAtRate(ctx context.Context, connections []*Connection, ratePerSecond float64, visit func(*Connection)) {
+	startTime := time.Now()
+	for index, conn := range connections {
+		dueTime := startTime.Add(time.Duration(float64(index-unpacedCount) / ratePerSecond * float64(time.Second)))
+		if delay := time.Until(dueTime); ctx.Err() != nil || delay > 0 && wait.Sleep(ctx, max(delay, goAwayInterval)) != nil {
+			return
+		}
+		visit(conn)
+	}
+}
+
+// sortBusyFirst orders connections by their last request, latest first.
+func sortBusyFirst(connections []*Connection) []*Connection {
+	// The times are copied, because they change during the sort.
+	type entry struct {
+		conn            *Connection
+		lastRequestTime int64
+	}
+	entries := make([]entry, len(connections))
+	for index, conn := range connections {
+		entries[index] = entry{conn, conn.client.lastRequestTime.Load()}
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.lastRequestTime, a.lastRequestTime) })
+	for index, e := range entries {
+		connections[index] = e.conn
+	}
+	return connections
+}
+
+// findRoute classifies conn by the :authority of its first call.
+func (d *drain) findRoute(conn *Connection) route {
+	authority, _ := conn.grpc.GetAuthority()
+	// clientv3 before 3.5.1 names no endpoint, and later ones may name their first on every connection.
+	if authority == "" || strings.HasPrefix(authority, "#") || d.isEndpointOfOneServer(authority) {
+		return routeDirect
+	}
+	byCertificate, byAuthority := d.frontend.census.countSimilar(conn)
+	host := (&url.URL{Host: authority}).Hostname()
+	_, err := netip.ParseAddr(host)
+	switch isShared, isName := byAuthority.peer > 0, err != nil && host != "localhost"; {
+	case byCertificate.local == 0:
+		return routeDirect
+	case isName && (isShared || 2*byCertificate.peer <= byCertificate.local || byAuthority.local <= byCertificate.local-byCertificate.peer):
+		// All clients of a name may be here, because they try its addresses in one order.
+		// If peers have as many connections under other names, it is an alias of this server.
+		return routeName
+	case isShared:
+		return routeAddress
+	}
+	return routeDirect
+}
+
+// isEndpointOfOneServer is false for the endpoint of a balancer that several servers advertise.
+func (d *drain) isEndpointOfOneServer(authority string) bool {
+	index := slices.Index(d.endpoints, authority)
+	return index >= 0 && !slices.Contains(d.endpoints[index+1:], authority)
+}
+
+// drainDirectConnections drains the direct connections that are presumed to have an alternative.
+// It selects all before the first GOAWAY, which changes the counts.
+func (d *drain) drainDirectConnections() {
+	balancers := make(map[netip.Addr]bool)
+	busyTime := max(0, int64(time.Since(clockOrigin)-busyDuration))
+	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
+		if d.findRoute(conn) != routeDirect {
+			balancers[conn.getSource()] = true
+			return true
+		}
+		// Such a client may reconnect only for its next call, which a hold would delay.
+		isIdleOther := conn.getClientKind() == ClientOther && conn.client.lastRequestTime.Load() <= busyTime
+		return isIdleOther || !conn.HasAlternative()
+	})
+	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
+		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
+	})
+	visitAtRate(d.ctx, sortBusyFirst(selected), goAwaysPerSecond, d.drainDirectConnection)
+}
+
+func (d *drain) drainDirectConnection(conn *Connection) {
+	if conn.IsClosed() || !conn.markDraining() {
+		return
+	}
+	d.holds.expectConnection(d.computeAddressKey(conn), holdFirst, reconnectTimeout)
+	if conn.getClientKind() == ClientRetrying {
+		conn.grpc.DrainPromptly()
+	} else {
+		conn.grpc.Drain()
+	}
+}
+
+// drainProvenConnection drains a connection whose client has repeated a call elsewhere.
+func (d *drain) drainProvenConnection(conn *Connection) {
+	counts, _ := d.frontend.census.countConnections(d.computeAddressKey(conn))
+	if d.ctx.Err() == nil && counts.peer > 0 && d.findRoute(conn) == routeDirect {
+		d.drainDirectConnection(conn)
+	}
+}
+
+func (d *drain) computeAddressKey(conn *Connection) clientKey {
+	return d.frontend.census.computeKey(conn.getSource(), "")
+}
+
+// drainIndirectConnections drains them at doubling intervals, because a balancer sends
+// clients back until its health check fails. If clients of a name return, the next round
+// refuses their connections for a moment, unless all returned from the last refusal too.
+func (d *drain) drainIndirectConnections() {
+	refusedCount := 0
+	for interval := d.timing.indirectInterval; d.ctx.Err() == nil; interval = min(2*interval, maxIndirectInterval) {
+		var selected, named []*Connection
+		for _, conn := range d.frontend.ListConnections() {
+			route := d.findRoute(conn)
+			if route != routeDirect {
+				selected = append(selected, conn)
+			}
+			if route == routeName && conn.getClientKind() == ClientRetrying {
+				named = append(named, conn)
+			}
+		}
+		var reopeners []func()
+		if interval > d.timing.indirectInterval && len(named) != refusedCount {
+			refusedCount, reopeners = len(named), refuseConnectionsLike(named)
+		}
+		// Each of these connections costs a peer a handshake.
+		ctx, cancel := context.WithTimeout(d.ctx, d.timing.refusalDuration)
+		visitAtRate(ctx, sortBusyFirst(selected), readmissionsPerSecond, (*Connection).drain)
+		if ctx.Err() != nil {
+			interval = d.timing.indirectInterval
+		}
+		for _, reopen := range reopeners {
+			<-ctx.Done()
+			reopen()
+		}
+		cancel()
+		_ = wait.Sleep(d.ctx, interval)
+	}
+}
+
+// refuseConnectionsLike closes the listeners of connections, and returns the functions that open them again.
+func refuseConnectionsLike(connections []*Connection) (reopeners []func()) {
+	hasLoopbackClient := make(map[*listener]bool)
+	for _, conn := range connections {
+		hasLoopbackClient[conn.listener] = hasLoopbackClient[conn.listener] || conn.getSource().IsLoopback()
+	}
+	for l, hasLoopback := range hasLoopbackClient {
+		reopeners = append(reopeners, l.refuseConnections(!hasLoopback))
+	}
+	return reopeners
+}

@@ -1,0 +1,258 @@
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+
+	"steadykv/internal/grpcserver"
+	"steadykv/internal/testcert"
+)
+
+const drainTestTimeout = 30 * time.Second
+
+type testConnectionKey struct{}
+
+// testServer is a Frontend whose health service treats every client as a ClientRetrying.
+type testServer struct {
+	grpc_health_v1.UnimplementedHealthServer
+	*Frontend
+	address   string
+	callCount atomic.Int64
+}
+
+// Check records a redirect for the service "redirect", unless it awaited that request's return.
+func (s *testServer) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	conn := ctx.Value(testConnectionKey{}).(*Connection)
+	conn.SetClientKind(ClientRetrying)
+	isReturn := conn.client.redirect.Load() != nil
+	if conn.RecordRequest(time.Now(), []byte(request.Service)); request.Service == "redirect" && !isReturn {
+		conn.RecordRedirect([]byte(request.Service))
+	}
+	s.callCount.Add(1)
+	return &grpc_health_v1.HealthCheckResponse{}, nil
+}
+
+// drainFixture has a server to drain and its peer. Its holds end only if a test shortens them.
+type drainFixture struct {
+	t             *testing.T
+	drained, peer *testServer
+	clientTLS     *tls.Config
+}
+
+func newDrainFixture(t *testing.T, usesTLS bool) *drainFixture {
+	f, address := &drainFixture{t: t, drained: new(testServer), peer: new(testServer)}, url.URL{Scheme: "http", Host: "127.0.0.1:0"}
+	var serverTLS *tls.Config
+	if usesTLS {
+		authority := testcert.NewAuthority(t)
+		issued := authority.Issue(t, "server", "127.0.0.1")
+		pair, err := tls.LoadX509KeyPair(issued.CertFile, issued.KeyFile)
+		f.requireNoError(err)
+		address.Scheme, serverTLS, f.clientTLS = "https", &tls.Config{Certificates: []tls.Certificate{pair}}, authority.NewClientConfig(nil)
+	}
+	for _, s := range []*testServer{f.drained, f.peer} {
+		s.Frontend = newTestFrontend(t, 1000)
+		s.config.GRPCServer = grpcserver.New(grpcserver.Config{Codec: encoding.GetCodecV2("proto"), Buffers: mem.DefaultBufferPool(), MaxMessageBytes: 1 << 20})
+		grpc_health_v1.RegisterHealthServer(s.config.GRPCServer, s)
+		s.config.NewContext = func(conn *Connection) context.Context {
+			return context.WithValue(context.Background(), testConnectionKey{}, conn)
+		}
+		s.config.ListEndpoints = func() []string { return []string{f.drained.address, f.peer.address} }
+		s.timing.firstHold, s.timing.surplusHold, s.timing.repeatedHold, s.timing.maxHold = time.Hour, time.Hour, time.Hour, 2*time.Hour
+		f.requireNoError(s.Listen([]url.URL{address}, PortShared, serverTLS))
+		s.address = s.listeners[0].getSocket().Addr().String()
+	}
+	return f
+}
+
+func (f *drainFixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *drainFixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(drainTestTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+// connect returns a client that uses servers in turn, as clientv3 does, once each has served a call.
+func (f *drainFixture) connect(servers ...*testServer) grpc_health_v1.HealthClient {
+	var state resolver.State
+	for _, s := range servers {
+		state.Addresses = append(state.Addresses, resolver.Address{Addr: s.address, ServerName: s.address})
+	}
+	client := f.newClient(state, grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy":"round_robin"}`))
+	for _, s := range servers {
+		f.callUntilServed(client, s, "")
+	}
+	return client
+}
+
+func (f *drainFixture) newClient(state resolver.State, option grpc.DialOption) grpc_health_v1.HealthClient {
+	builder, security := manual.NewBuilderWithScheme("test"), insecure.NewCredentials()
+	if builder.InitialState(state); f.clientTLS != nil {
+		security = credentials.NewTLS(f.clientTLS)
+	}
+	conn, err := grpc.NewClient("test:///", grpc.WithResolvers(builder), grpc.WithTransportCredentials(security), option)
+	f.requireNoError(err)
+	f.t.Cleanup(func() { conn.Close() })
+	return grpc_health_v1.NewHealthClient(conn)
+}
+
+func (f *drainFixture) call(client grpc_health_v1.HealthClient, service string) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), drainTestTimeout)
+	defer cancel()
+	_, err := client.Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: service}, grpc.WaitForReady(true))
+	f.requireNoError(err)
+}
+
+func (f *drainFixture) callUntilServed(client grpc_health_v1.HealthClient, s *testServer, service string) {
+	f.t.Helper()
+	previousCount := s.callCount.Load()
+	f.waitUntil(s.address+" serves a call", func() bool {
+		f.call(client, service)
+		return s.callCount.Load() > previousCount
+	})
+}
+
+func (f *drainFixture) startDrain() {
+	fetchCensus(f.t, f.drained.census, f.peer.census)
+	f.drained.StartDrain()
+}
+
+func (f *drainFixture) waitForHeld(count int) {
+	f.t.Helper()
+	f.waitUntil("the expected connections are held", func() bool { return f.drained.CountHeldConnections() == count })
+}
+
+func TestDrainHoldsOnlyTheClientsThatItSentAway(t *testing.T) {
+	for name, usesTLS := range map[string]bool{"http": false, "https": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newDrainFixture(t, usesTLS)
+			go func() { _ = http.Serve(f.drained.GetHTTPListener(), http.NotFoundHandler()) }()
+			client := f.connect(f.drained, f.peer)
+			f.startDrain()
+			f.waitForHeld(1)
+			previousCount := f.drained.callCount.Load()
+			for range 10 {
+				f.call(client, "")
+			}
+			if callCount := f.drained.callCount.Load() - previousCount; callCount != 0 {
+				t.Errorf("the drained server got %d calls", callCount)
+			}
+
+			f.connect(f.drained)
+			// A probe is served even while a gRPC client from its address is expected.
+			d := f.drained.drain.Load()
+			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), holdFirst, time.Hour)
+			probe := http.Client{Timeout: drainTestTimeout, Transport: &http.Transport{TLSClientConfig: f.clientTLS, DisableKeepAlives: true}}
+			response, err := probe.Get(name + "://" + f.drained.address)
+			f.requireNoError(err)
+			_, _ = io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+
+			f.drained.EndDrain()
+			f.callUntilServed(client, f.drained, "")
+		})
+	}
+}
+
+func TestHeldClientIsServedWhenItsAlternativeStopsServing(t *testing.T) {
+	f := newDrainFixture(t, false)
+	client := f.connect(f.drained, f.peer)
+	f.startDrain()
+	f.waitForHeld(1)
+	f.drained.census.SetServingPeers([]uint64{2})
+	f.callUntilServed(client, f.drained, "")
+}
+
+func TestTrialFindsAClientWithOneEndpointOnASharedAddress(t *testing.T) {
+	f := newDrainFixture(t, true)
+	f.drained.timing.firstHold, f.drained.timing.trialDuration = 200*time.Millisecond, time.Second
+	for range 4 {
+		f.connect(f.drained, f.peer)
+	}
+	sole := f.connect(f.drained)
+	f.startDrain()
+	f.waitUntil("all connections are drained", func() bool { return f.drained.CountDrainedConnections() >= 5 })
+	f.waitUntil("the other clients are held after their trials", func() bool {
+		f.call(sole, "")
+		return f.drained.CountDrainedConnections() == 9 && f.drained.CountHeldConnections() == 4
+	})
+	f.call(sole, "")
+}
+
+func TestOnlyARedirectThatDoesNotReturnDrainsAConnection(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.drained.timing.retryDelay = time.Second
+	// Half of the address's connections are unmatched, so neither is presumed to have an alternative.
+	sole, client := f.connect(f.drained), f.connect(f.drained, f.peer)
+	f.startDrain()
+	f.call(sole, "redirect")
+	f.call(sole, "redirect")
+	f.callUntilServed(client, f.drained, "redirect")
+	f.waitForHeld(1)
+	if f.call(sole, ""); f.drained.CountDrainedConnections() != 1 {
+		t.Errorf("%d connections were drained, expected 1", f.drained.CountDrainedConnections())
+	}
+}
+
+func TestClientOfANameReachesItsNextAddress(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.drained.timing.indirectInterval, f.drained.timing.refusalDuration = 500*time.Millisecond, time.Hour
+	state := resolver.State{Addresses: []resolver.Address{{Addr: "cluster.test:2379", ServerName: "cluster.test:2379"}}}
+	client := f.newClient(state, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+		if conn, err := net.Dial("tcp", f.drained.address); err == nil {
+			return conn, nil
+		}
+		return net.Dial("tcp", f.peer.address)
+	}))
+	f.callUntilServed(client, f.drained, "")
+	f.startDrain()
+	f.callUntilServed(client, f.peer, "")
+	f.drained.EndDrain()
+	f.connect(f.drained)
+}
+
+func TestTrialsReleaseAnAddressWithManyStrandedClients(t *testing.T) {
+	for strandedPeriod, isReleaseExpected := range map[int]bool{4: true, 50: false} {
+		var table holdTable
+		table.initialize()
+		table.expectConnection(1, holdFirst, time.Hour)
+		held, _ := table.beginHold(1)
+		for index := range 2000 {
+			table.recordTrial(1, index%strandedPeriod == 0)
+		}
+		isReleased := false
+		select {
+		case <-held.released:
+			isReleased = true
+		default:
+		}
+		if isReleased != isReleaseExpected {
+			t.Errorf("strandedPeriod=%d: isReleased is %v", strandedPeriod, isReleased)
+		}
+	}
+}

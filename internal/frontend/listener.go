@@ -1,0 +1,72 @@
+package frontend
+
+import (
+	"crypto/tls"
+	"net"
+	"strconv"
+	"sync"
+
+	"steadykv/internal/wait"
+)
+
+// listener is one URL of Frontend.Listen. Its socket can close and open again.
+type listener struct {
+	frontend *Frontend
+	network  string
+	kind     PortKind
+	// tls is nil for a URL without TLS.
+	tls *tls.Config
+
+	mutex    sync.Mutex
+	socket   net.Listener
+	isClosed bool
+}
+
+// open replaces the socket with one that is bound to address. After close it does nothing.
+func (l *listener) open(address string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return nil
+	}
+	if l.socket != nil {
+		l.socket.Close()
+	}
+	socket, err := (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: configureListener}).Listen(l.frontend.ctx, l.network, address)
+	if err == nil {
+		l.socket = socket
+		go l.frontend.acceptConnections(socket, l)
+	}
+	return err
+}
+
+func (l *listener) getSocket() net.Listener {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.socket
+}
+
+// refuseConnections closes a TCP socket, and returns the function that opens it again. With
+// keepsLoopback, the socket of a wildcard address accepts on 127.0.0.1 meanwhile.
+func (l *listener) refuseConnections(keepsLoopback bool) (reopen func()) {
+	f, socket := l.frontend, l.getSocket()
+	address := socket.Addr().(*net.TCPAddr)
+	socket.Close()
+	if keepsLoopback && address.IP.IsUnspecified() {
+		if err := l.open(net.JoinHostPort("127.0.0.1", strconv.Itoa(address.Port))); err != nil {
+			f.LogWarning("cannot listen on loopback during a drain", address, err)
+		}
+	}
+	return func() {
+		for err := l.open(address.String()); err != nil && wait.Sleep(f.ctx, acceptRetryDelay) == nil; err = l.open(address.String()) {
+			f.LogWarning("cannot listen again after a drain", address, err)
+		}
+	}
+}
+
+func (l *listener) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	l.socket.Close()
+}

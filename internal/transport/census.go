@@ -1,0 +1,4 @@
+package transport
+
+// ServiceCensus carries the counts of a member's clients.
+const ServiceCensus Service = 6
