@@ -220,18 +220,12 @@ func (c *coordinator) scheduleWindow(ctx context.Context, index int, warmup time
 	return startTime, wait.Sleep(ctx, startTime.Sub(earliest))
 }
 
-// prepareWindow resets the routing a second time, to discard the reactions to the return of the streams.
-func (c *coordinator) prepareWindow(ctx context.Context, current window) (err error) {
+func (c *coordinator) prepareWindow(ctx context.Context, current window) error {
+	prepareWorkers := func(ctx context.Context) error { return c.runLoggedStep(ctx, "prepare window") }
 	if current.needsReset {
-		err = c.session.ResetRouting(ctx)
+		return c.session.Reset(ctx, current.scenario, prepareWorkers)
 	}
-	if err == nil {
-		err = c.runLoggedStep(ctx, "prepare window")
-	}
-	if err == nil && current.needsReset {
-		err = c.session.ResetRouting(ctx)
-	}
-	return err
+	return prepareWorkers(ctx)
 }
 
 func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowResult, err error) {

@@ -36,6 +36,8 @@ type Scenario struct {
 	IsClusterWide bool
 	// IsTrigger means that the scenario ends by itself.
 	IsTrigger bool
+	// IsPassive turns off the members' routing policy, to show what doing nothing costs.
+	IsPassive bool
 	// Role is set if the selection of the scenario names one.
 	Role Role
 
@@ -164,7 +166,7 @@ func (s Scenario) NeedsBlockDevice() bool { return s.fault.Process.NeedsBlockDev
 
 // ConfigureTestbed enables in config what the scenario needs.
 func (s Scenario) ConfigureTestbed(config *testbed.Config) {
-	config.UseFaults = config.UseFaults || s.Name != HealthyScenario // ResetRouting needs it after any fault.
+	config.UseFaults = config.UseFaults || s.Name != HealthyScenario // Session.Reset needs it too.
 	config.UseBlockDevices = config.UseBlockDevices || config.UseNamespaces && s.NeedsBlockDevice()
 }
 

@@ -34,6 +34,9 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 	if err == nil {
 		run.Mechanism, err = scenario.getMechanism(active)
 	}
+	if err == nil && scenario.IsPassive && !s.isPassive {
+		err = fmt.Errorf("the members did not turn off their routing policy: %w", errors.ErrUnsupported)
+	}
 	if err == nil && s.target.UseSingleEndpoint && !scenario.IsClusterWide {
 		err = s.assignSingleEndpointRole(ctx, f.Role)
 	}

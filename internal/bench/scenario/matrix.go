@@ -117,11 +117,8 @@ func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixC
 	var scenarios []Scenario
 	for _, cell := range cells {
 		if scenarios = append(scenarios, cell.scenario); NeedsReset(scenarios) {
-			// The second reset discards the reactions to the return of the streams.
-			for _, reset := range []func(context.Context) error{session.ResetRouting, session.Generator.RestoreStreams, session.ResetRouting} {
-				if err := reset(ctx); err != nil {
-					return err
-				}
+			if err := session.Reset(ctx, cell.scenario, session.Generator.RestoreStreams); err != nil {
+				return err
 			}
 		}
 		if !m.StartTime.IsZero() {

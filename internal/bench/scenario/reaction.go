@@ -6,8 +6,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
@@ -74,29 +75,33 @@ func (s *Session) getMonitoringURLs() []string {
 }
 
 // callMonitoringURLs returns each member's response, or "" if the request failed.
-func (s *Session) callMonitoringURLs(ctx context.Context, method, path string) []string {
+func (s *Session) callMonitoringURLs(ctx context.Context, method, path string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	urls := s.getMonitoringURLs()
 	responses := make([]string, len(urls))
-	var requests sync.WaitGroup
+	var requests errgroup.Group
 	for i, url := range urls {
-		requests.Go(func() { responses[i] = s.callURL(ctx, method, url+path) })
+		requests.Go(func() (err error) {
+			responses[i], err = s.callURL(ctx, method, url+path)
+			return err
+		})
 	}
-	requests.Wait()
-	return responses
+	return responses, requests.Wait()
 }
 
-func (s *Session) callURL(ctx context.Context, method, url string) string {
+func (s *Session) callURL(ctx context.Context, method, url string) (string, error) {
 	response, err := localcluster.SendRequest(ctx, load.NewHTTPClient(s.target.Load.TLS), method, url, nil)
 	if err != nil {
-		return ""
+		return "", err
 	}
-	return string(response)
+	return string(response), nil
 }
 
+// readMetrics returns "" for a member that does not answer.
 func (s *Session) readMetrics(ctx context.Context) []string {
-	return s.callMonitoringURLs(ctx, http.MethodGet, "/metrics")
+	metrics, _ := s.callMonitoringURLs(ctx, http.MethodGet, "/metrics")
+	return metrics
 }
 
 // getIncrease is 0 for a counter that a restart has reset, and for a member that did not answer.
@@ -114,7 +119,7 @@ func (s *Session) measureDrainDelay(ctx context.Context, memberIndex int, initia
 	}
 	url, startTime := s.getMonitoringURLs()[memberIndex]+"/metrics", time.Now()
 	for wait.Sleep(ctx, max(time.Duration(drainPollShare*float64(time.Since(startTime))), minDrainPollInterval)) == nil {
-		if getIncrease(initialMetrics, s.callURL(ctx, http.MethodGet, url), drainsMetric) > 0 {
+		if metrics, err := s.callURL(ctx, http.MethodGet, url); err == nil && getIncrease(initialMetrics, metrics, drainsMetric) > 0 {
 			return latency.FromDuration(time.Since(startTime))
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"steadykv/internal/bench/load"
-	"steadykv/internal/localcluster"
 	"steadykv/internal/wait"
 )
 
@@ -20,14 +19,33 @@ const probeExchangeDelay = 100 * time.Millisecond
 func NeedsReset(scenarios []Scenario) bool {
 	hasFault := func(s Scenario) bool { return s.Name != HealthyScenario }
 	last := len(scenarios) - 1
+	if scenarios[last].IsPassive || last > 0 && scenarios[last-1].IsPassive {
+		return true
+	}
 	return hasFault(scenarios[last]) && slices.ContainsFunc(scenarios[:last], hasFault)
 }
 
-// ResetRouting ends the drains and hold-downs that earlier faults have caused, and waits until
-// every member is ready. A server that lacks the reset request is only waited for.
-func (s *Session) ResetRouting(ctx context.Context) error {
+// Reset prepares for next: it ends the drains and hold-downs that earlier faults have caused, calls
+// restoreStreams when every member is ready, and then discards the reactions to that too.
+// A server that lacks the reset request is only waited for.
+func (s *Session) Reset(ctx context.Context, next Scenario, restoreStreams func(context.Context) error) error {
+	if err := s.resetRouting(ctx, next); err != nil {
+		return err
+	}
+	if err := restoreStreams(ctx); err != nil {
+		return err
+	}
+	return s.resetRouting(ctx, next)
+}
+
+func (s *Session) resetRouting(ctx context.Context, next Scenario) error {
+	path := "/debug/reset-routing"
+	if next.IsPassive {
+		path += "?disable"
+	}
 	for range 2 {
-		s.callMonitoringURLs(ctx, http.MethodPost, "/debug/reset-routing")
+		_, err := s.callMonitoringURLs(ctx, http.MethodPost, path)
+		s.isPassive = next.IsPassive && err == nil
 		if err := wait.Sleep(ctx, probeExchangeDelay); err != nil {
 			return err
 		}
@@ -38,7 +56,7 @@ func (s *Session) ResetRouting(ctx context.Context) error {
 func (s *Session) probeReadiness(ctx context.Context, endpoint string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := localcluster.SendRequest(ctx, load.NewHTTPClient(s.target.Load.TLS), http.MethodGet, endpoint+"/readyz", nil)
+	_, err := s.callURL(ctx, http.MethodGet, endpoint+"/readyz")
 	return err
 }
 

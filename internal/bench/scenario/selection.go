@@ -45,9 +45,10 @@ var scenarioGroups = map[string]string{
 // DescribeSelection explains the syntax that SelectScenarios parses.
 func DescribeSelection() string {
 	var text strings.Builder
-	text.WriteString(`A fault is NAME[=SEVERITY][@DURATION/PERIOD][:ROLE]. The severity "sweep" stands for a series from
-harmless to total. With @, the fault is active only for that part of every period. The roles are
-leader, follower, leader+follower and follower+follower. "all" and these groups are names too:
+	text.WriteString(`A fault is NAME[=SEVERITY][@DURATION/PERIOD][:ROLE][:compare]. The severity "sweep" stands for a series
+from harmless to total. With @, the fault is active only for that part of every period. The roles are
+leader, follower, leader+follower and follower+follower. "compare" repeats each measurement with
+steadykv's routing policy turned off, as NAME+passive. "all" and these groups are names too:
 `)
 	for _, name := range slices.Sorted(maps.Keys(scenarioGroups)) {
 		fmt.Fprintf(&text, scenarioLineFormat, name, scenarioGroups[name])
@@ -68,6 +69,7 @@ func SelectScenarios(catalog []Scenario, selections []string) (scenarios []Scena
 }
 
 func parseSelection(catalog []Scenario, selection string) ([]Scenario, error) {
+	selection, hasComparison := strings.CutSuffix(selection, ":compare")
 	selection, roleName, hasRole := strings.Cut(selection, ":")
 	selection, cycleText, hasCycle := strings.Cut(selection, "@")
 	scenarios, err := findScenarios(catalog, selection)
@@ -80,7 +82,19 @@ func parseSelection(catalog []Scenario, selection string) ([]Scenario, error) {
 			err = scenarios[i].addFluctuation(cycleText)
 		}
 	}
+	if hasComparison {
+		scenarios = addPassiveScenarios(scenarios)
+	}
 	return scenarios, err
+}
+
+func addPassiveScenarios(scenarios []Scenario) (pairs []Scenario) {
+	for _, scenario := range scenarios {
+		passive := scenario
+		passive.Name, passive.IsPassive = scenario.Name+"+passive", true
+		pairs = append(pairs, scenario, passive)
+	}
+	return pairs
 }
 
 // findScenarios resolves NAME[=SEVERITY].

@@ -50,6 +50,8 @@ type Session struct {
 	injector testbed.Injector
 	// phaseCount is the number of phases that have started.
 	phaseCount int
+	// isPassive means that every member has turned off its routing policy.
+	isPassive bool
 }
 
 // RunSession prepares target, calls run, reads all keys back and cleans up.
