@@ -66,7 +66,7 @@ groups:
           summary: "{{ $value | humanize }} writes/s time out or are shed on {{ $labels.instance }}."
           runbook: docs/operations.md#sizing
       - alert: SteadykvQuotaNearlyFull
-        expr: steadykv_retained_bytes / etcd_server_quota_backend_bytes > 0.9
+        expr: steadykv_quota_used_ratio > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -40,7 +40,7 @@ func TestDefaultIsOneMemberOnLoopback(t *testing.T) {
 	settings := load(t, "")
 	assertEqual(t, "client URLs", FormatURLs(settings.AdvertiseClientURLs), []string{"http://127.0.0.1:2379"})
 	assertEqual(t, "cluster", settings.InitialCluster, []Peer{{"default", []string{"http://127.0.0.1:2380"}}})
-	assertEqual(t, "quota", settings.QuotaBytes, 64<<30)
+	assertEqual(t, "quota", settings.QuotaBytes, 0)
 	assertEqual(t, "debug endpoints", settings.EnablePprof || settings.EnableFaultInjection, false)
 	assertEqual(t, "notices", listNotices(settings), nil)
 }

@@ -10,13 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/version"
 )
 
 const (
-	defaultClientURL  = "http://127.0.0.1:2379"
-	defaultPeerURL    = "http://127.0.0.1:2380"
-	defaultQuotaBytes = 64 << 30
+	minUnsyncedBytes = 16 << 20
+	defaultClientURL = "http://127.0.0.1:2379"
+	defaultPeerURL   = "http://127.0.0.1:2380"
 )
 
 func newParser() *parser {
@@ -49,10 +50,11 @@ func (p *parser) defineMemberFlags() {
 	f.StringVar(&p.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Distinguishes clusters that have the same peer URLs.")
 	f.UintVar(&p.heartbeatMillis, "heartbeat-interval", 0, "Milliseconds between the leader's heartbeats (default: automatic).")
 	f.UintVar(&p.electionMillis, "election-timeout", 0, "Milliseconds without a heartbeat before an election (default: automatic).")
-	f.Int64Var(&p.QuotaBytes, "quota-backend-bytes", 0, "Stored bytes at which writes fail with NOSPACE (default 64 GiB; negative for no quota).")
-	f.IntVar(&p.MaxUnsyncedBytes, "max-unsynced-bytes", 512<<20, "Memory for writes that wait for a stalled local disk. When it is nearly full, calls are forwarded to a peer.")
-	f.IntVar(&p.MaxLogBytes, "max-log-bytes", 512<<20, "Memory for recent log entries. A member that has missed more needs a state transfer.")
-	f.IntVar(&p.SegmentBytes, "segment-bytes", 32<<20, "Size of a log segment. Smaller ones make checkpoints and cleaning more frequent.")
+	f.Int64Var(&p.QuotaBytes, "quota-backend-bytes", 0, "Stored bytes at which writes fail with NOSPACE besides the limits that follow from memory and disk size. A negative value removes those too.")
+	logBytes := int(admission.ReadLimits().LogBytes)
+	f.IntVar(&p.MaxUnsyncedBytes, "max-unsynced-bytes", max(logBytes/2, minUnsyncedBytes), "Memory for writes that wait for a stalled local disk. When it is nearly full, calls are forwarded to a peer.")
+	f.IntVar(&p.MaxLogBytes, "max-log-bytes", logBytes/2, "Memory for recent log entries. A member that has missed more needs a state transfer.")
+	f.IntVar(&p.SegmentBytes, "segment-bytes", 0, "Size of a log segment (default 32 MiB, or 1/64 of a smaller file system). Smaller ones make checkpoints and cleaning more frequent.")
 	f.IntVar(&p.MaxClusterVersion, "max-cluster-version", int(version.MaxCluster), "Keep the cluster version from rising above this one, so that members can return to the previous release.")
 	f.IntVar(&p.MaxLearners, "max-learners", 1, "Maximum number of learners added by `member add --learner`.")
 	f.StringVar(&p.compactionMode, "auto-compaction-mode", "periodic", "Unit of --auto-compaction-retention: periodic or revision.")

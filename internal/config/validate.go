@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -141,12 +142,6 @@ func (p *parser) validateLimits() error {
 	p.HeartbeatInterval = time.Duration(p.heartbeatMillis) * time.Millisecond
 	p.ElectionTimeout = time.Duration(p.electionMillis) * time.Millisecond
 	p.AuthTokenTTL = time.Duration(p.tokenTTLSeconds) * time.Second
-	switch {
-	case p.QuotaBytes == 0:
-		p.QuotaBytes = defaultQuotaBytes
-	case p.QuotaBytes < 0:
-		p.QuotaBytes = math.MaxInt64 / 128 // leaves room for percentages
-	}
 	if p.WatchProgressInterval == 0 {
 		p.WatchProgressInterval = 10 * time.Minute
 	}
@@ -164,9 +159,9 @@ func (p *parser) validateLimits() error {
 		validateRange("max-inflight-requests", p.MaxInflightRequests, 1, math.MaxInt32),
 		validateRange("max-inflight-response-bytes", p.MaxInflightResponseBytes, 16<<20, math.MaxInt64),
 		validateRange("max-inflight-bytes", p.MaxInflightBytes, int64(p.MaxRequestBytes), math.MaxInt64),
-		validateRange("max-unsynced-bytes", p.MaxUnsyncedBytes, 16<<20, math.MaxInt),
+		validateRange("max-unsynced-bytes", p.MaxUnsyncedBytes, minUnsyncedBytes, math.MaxInt),
 		validateRange("max-log-bytes", p.MaxLogBytes, 64<<10, math.MaxInt),
-		validateRange("segment-bytes", p.SegmentBytes, 256<<10, 1<<30),
+		validateRange("segment-bytes", cmp.Or(p.SegmentBytes, 256<<10), 256<<10, 1<<30),
 		validateRange("max-cluster-version", p.MaxClusterVersion, int(version.Cluster1), int(version.MaxCluster)),
 		validateRange("max-learners", p.MaxLearners, 0, math.MaxInt32),
 		validateRange("bcrypt-cost", p.BcryptCost, 4, 31),

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"steadykv/internal/formation"
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/state"
 	"steadykv/internal/storage"
 	"steadykv/internal/wait"
 )
@@ -32,7 +34,8 @@ func (m *Member) run() {
 	defer m.transport.Close()
 	store, err := m.openStorage(storage.Config{
 		FS: m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
-		SegmentBytes: m.config.SegmentBytes,
+		SegmentBytes: m.config.SegmentBytes, Machine: state.Config{Store: mvcc.Config{MemoryBytes: m.config.Limits.StoreBytes}},
+		RestoredLogBytes: min(m.config.MaxLogBytes, storage.DefaultRestoredLogBytes),
 	})
 	if err != nil {
 		m.cancel(err)

@@ -1,16 +1,8 @@
 package member
 
-import (
-	"time"
-
-	"steadykv/internal/mvcc"
-)
+import "time"
 
 const (
-	// quotaCompactionShare is the share of the quota from which the leader compacts unasked.
-	quotaCompactionShare = 0.8
-	// minQuotaRetention is the history that such a compaction always leaves.
-	minQuotaRetention = 5 * time.Minute
 	// revisionCompactionInterval is etcd's period for retention by revision count.
 	revisionCompactionInterval = 5 * time.Minute
 	// samplesPerRetention is the resolution of retention by time.
@@ -49,33 +41,22 @@ func (h *revisionHistory) getExpiredRevision(now time.Duration) int64 {
 // compactor decides when the leader compacts. Followers feed it too, so that a
 // new leader continues where the old one stopped.
 type compactor struct {
-	periodic, quota   revisionHistory
+	periodic          revisionHistory
 	retainedRevisions int64
-	quotaBytes        int64
 	compactedAt       time.Duration
 }
 
-func newCompactor(period time.Duration, retainedRevisions, quotaBytes int64) *compactor {
-	return &compactor{
-		periodic: revisionHistory{retention: period}, quota: revisionHistory{retention: minQuotaRetention},
-		retainedRevisions: retainedRevisions, quotaBytes: quotaBytes,
-	}
+func newCompactor(period time.Duration, retainedRevisions int64) *compactor {
+	return &compactor{periodic: revisionHistory{retention: period}, retainedRevisions: retainedRevisions}
 }
 
-func (c *compactor) observe(now time.Duration, revision int64) {
-	c.periodic.observe(now, revision)
-	c.quota.observe(now, revision)
-}
+func (c *compactor) observe(now time.Duration, revision int64) { c.periodic.observe(now, revision) }
 
-// chooseRevision returns the revision to compact at, which is useful only above compactRevision.
-func (c *compactor) chooseRevision(now time.Duration, revision, compactRevision int64, stats mvcc.Stats) int64 {
-	target := c.periodic.getExpiredRevision(now)
+// chooseRevision returns the revision to compact at, which may be compacted already.
+func (c *compactor) chooseRevision(now time.Duration, revision int64) int64 {
 	if c.retainedRevisions > 0 && now-c.compactedAt >= revisionCompactionInterval {
-		c.compactedAt, target = now, revision-c.retainedRevisions
+		c.compactedAt = now
+		return revision - c.retainedRevisions
 	}
-	if float64(stats.GetQuotaUsage().RetainedBytes) > quotaCompactionShare*float64(c.quotaBytes) && stats.TrimmedRevision >= compactRevision {
-		oldestQuarterEnd := compactRevision + (revision-compactRevision)/4
-		target = max(target, min(oldestQuarterEnd, c.quota.getExpiredRevision(now)))
-	}
-	return target
+	return c.periodic.getExpiredRevision(now)
 }

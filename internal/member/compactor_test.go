@@ -22,13 +22,16 @@ func TestCompactorChoosesRevision(t *testing.T) {
 		"near quota keeps five minutes":    {retainedBytes: 900, elapsed: 6 * time.Minute, expected: 60 * revisionsPerSecond},
 		"near quota keeps a young history": {retainedBytes: 900, elapsed: 4 * time.Minute},
 	} {
-		c := newCompactor(test.period, test.revisions, quotaBytes)
+		c, history := newCompactor(test.period, test.revisions), revisionHistory{retention: minQuotaRetention}
 		var revision int64
 		for now := time.Duration(0); now <= test.elapsed; now += time.Second {
 			revision = int64(now.Seconds()) * revisionsPerSecond
 			c.observe(now, revision)
+			history.observe(now, revision)
 		}
-		if actual := c.chooseRevision(test.elapsed, revision, 0, mvcc.Stats{RetainedBytes: test.retainedBytes}); actual != test.expected {
+		sample := quotaSample{limit: unlimitedUsage, stats: mvcc.Stats{RetainedBytes: test.retainedBytes}, revision: revision}
+		sample.limit.RetainedBytes = quotaBytes
+		if actual := max(c.chooseRevision(test.elapsed, revision), sample.chooseCompaction(history.getExpiredRevision(test.elapsed))); actual != test.expected {
 			t.Errorf("%s: revision=%d, expected %d", name, actual, test.expected)
 		}
 	}

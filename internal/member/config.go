@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/formation"
 	"steadykv/internal/version"
 	"steadykv/internal/vfs"
@@ -43,7 +44,10 @@ type Config struct {
 
 	HeartbeatInterval time.Duration
 	ElectionTimeout   time.Duration
-	QuotaBytes        int64
+	// QuotaBytes, if positive, limits the retained keys and values. If negative, memory and disk size set no quota either.
+	QuotaBytes int64
+	// Limits defaults to admission.ReadLimits.
+	Limits admission.Limits
 	// MaxUnsyncedBytes bounds the log entries that wait in memory for the local disk.
 	MaxUnsyncedBytes int
 	// MaxLogBytes bounds the log entries that are kept in memory for followers.

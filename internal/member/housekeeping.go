@@ -2,10 +2,11 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/time/rate"
 
 	"steadykv/internal/replica"
@@ -23,7 +24,7 @@ const (
 
 // runHousekeeping does the periodic work that is not urgent.
 func (n *node) runHousekeeping(ctx context.Context) error {
-	compactor := newCompactor(n.config.AutoCompactionPeriod, n.config.AutoCompactionRevisions, n.config.QuotaBytes)
+	compactor := newCompactor(n.config.AutoCompactionPeriod, n.config.AutoCompactionRevisions)
 	var hashCheckedAt time.Duration
 	var hashedRevision int64
 	var backlog backlogSample
@@ -50,20 +51,13 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		if err := n.storage.DiscardQuarantinesIfRepaired(status); err != nil {
 			discardLog.Do(func() { n.logger.Warn("cannot delete the quarantined data", "error", err) })
 		}
-		now, revision, stats := n.getTime(), store.Revision(), store.Stats()
+		now, revision := n.getTime(), store.Revision()
 		compactor.observe(now, revision)
 		backlog = n.observeBacklog(backlog)
 		if status.Leader != n.identity.ID {
 			continue
 		}
-		compactRevision := store.CompactRevision()
-		if target := compactor.chooseRevision(now, revision, compactRevision, stats); target > max(compactRevision, 0) {
-			n.logger.Info("compacting history", "revision", target, "retained_bytes", stats.GetQuotaUsage().RetainedBytes)
-			n.proposeInternal(ctx, state.NewCompactCommand(target))
-		} else if stats.GetQuotaUsage().RetainedBytes > n.config.QuotaBytes && stats.TrimmedRevision >= compactRevision && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
-			n.logger.Error("the store exceeds its quota; raising NOSPACE", "retained_bytes", stats.GetQuotaUsage().RetainedBytes, "quota_bytes", n.config.QuotaBytes)
-			n.proposeInternal(ctx, state.NewAlarmCommand(state.Alarm{MemberID: n.identity.ID, Type: pb.AlarmType_NOSPACE}, true))
-		}
+		n.compactHistory(ctx, compactor.chooseRevision(now, revision), "retention")
 		if now-hashCheckedAt >= hashCheckInterval && revision != hashedRevision && len(status.Configuration.Members) > 1 {
 			hashCheckedAt, hashedRevision = now, revision
 			n.proposeInternal(ctx, state.NewHashCheckCommand())
@@ -72,11 +66,21 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	return nil
 }
 
+// compactHistory compacts at revision, unless that is compacted already.
+func (n *node) compactHistory(ctx context.Context, revision int64, cause string) {
+	if revision > max(n.machine.Store().CompactRevision(), 0) {
+		n.logger.Info("compacting history", "revision", revision, "cause", cause)
+		n.proposeInternal(ctx, state.NewCompactCommand(revision))
+	}
+}
+
 // proposeInternal proposes a command that a later round repeats if it fails.
-func (n *node) proposeInternal(ctx context.Context, command state.Command) {
-	if _, err := n.Propose(ctx, command); err != nil && ctx.Err() == nil {
+func (n *node) proposeInternal(ctx context.Context, command state.Command) (isApplied bool) {
+	_, err := n.Propose(ctx, command)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		n.logger.Info("a maintenance command failed and will be repeated", "error", err)
 	}
+	return err == nil
 }
 
 // handleHashOutcome publishes this member's state hash, and returns an error if

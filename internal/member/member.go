@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/formation"
 	"steadykv/internal/processors"
 	"steadykv/internal/replica"
@@ -18,9 +19,6 @@ import (
 	"steadykv/internal/transport"
 	"steadykv/internal/watch"
 )
-
-// DefaultQuotaBytes is the default of Config.QuotaBytes.
-const DefaultQuotaBytes = 64 << 30
 
 // Mode says what the member does with client requests.
 type Mode = replica.Mode
@@ -67,7 +65,7 @@ type Member struct {
 // Start binds the peer URLs and returns. The member then loads its data and forms
 // or joins its cluster in ModeRedirect, and reports a failure through Done.
 func Start(config Config) (*Member, error) {
-	config.QuotaBytes = cmp.Or(config.QuotaBytes, DefaultQuotaBytes)
+	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
 	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
 	var err error

@@ -27,6 +27,7 @@ type sample struct {
 	replica replica.Status
 	store   mvcc.Stats
 	disk    storage.Stats
+	quota   quotaSample
 	watches watch.Stats
 }
 
@@ -61,7 +62,7 @@ func listMetrics() []metric {
 		newGauge("etcd_server_proposals_pending", "Writes of this member that are not applied yet.", func(s *sample) float64 { return float64(s.replica.PendingProposals) }),
 		newGauge("etcd_server_proposals_committed_total", "Commit index. An entry is a batch of writes.", func(s *sample) float64 { return float64(s.replica.Raft.CommitIndex) }),
 		newGauge("etcd_server_proposals_applied_total", "Applied index. An entry is a batch of writes.", func(s *sample) float64 { return float64(s.replica.AppliedIndex) }),
-		newGauge("etcd_server_quota_backend_bytes", "Quota of the retained keys and history.", func(s *sample) float64 { return float64(s.node.config.QuotaBytes) }),
+		newGauge("etcd_server_quota_backend_bytes", "Quota of the retained keys and history.", func(s *sample) float64 { return float64(s.quota.getReportedBytes()) }),
 		newGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the data directory.", func(s *sample) float64 { return float64(s.disk.TotalBytes) }),
 		newGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Part of the data directory that retained data needs.", func(s *sample) float64 { return float64(s.disk.InUseBytes) }),
 		newGauge("etcd_debugging_mvcc_keys_total", "Live keys.", func(s *sample) float64 { return float64(s.store.Keys) }),
@@ -98,6 +99,10 @@ func listMetrics() []metric {
 		newGauge("steadykv_sync_pending_seconds", "Age of the log write in flight.", func(s *sample) float64 { return s.node.storage.GetActivity().InFlightAge.Seconds() }),
 		newGauge("steadykv_retained_bytes", "Keys and history that count against the quota.", func(s *sample) float64 { return float64(s.store.GetQuotaUsage().RetainedBytes) }),
 		newGauge("steadykv_resident_value_bytes", "Memory that holds values.", func(s *sample) float64 { return float64(s.store.ResidentBytes) }),
+		newGauge("steadykv_quota_used_ratio", "Highest used share of the quotas of retained data, memory and disk.", func(s *sample) float64 { return s.quota.getUsedShare() }),
+		newGauge("steadykv_store_memory_used_bytes", "Memory of the index and the resident values.", func(s *sample) float64 { return float64(s.store.UsedMemoryBytes) }),
+		newGauge("steadykv_store_memory_free_bytes", "Memory that the store has mapped and does not use.", func(s *sample) float64 { return float64(s.store.FreeMemoryBytes) }),
+		newGauge("steadykv_store_memory_limit_bytes", "Used memory beyond which values are read on demand.", func(s *sample) float64 { return float64(s.node.config.Limits.StoreBytes) }),
 		newCounter("steadykv_disk_written_bytes_total", "Bytes written to the data directory.", func(s *sample) float64 { return float64(s.disk.WrittenBytes) }),
 		newCounter("steadykv_checkpoints_total", "Checkpoints written.", func(s *sample) float64 { return float64(s.disk.CheckpointCount) }),
 		newGauge("steadykv_catch_up_phase", "Not 0 while state or history is transferred to this member.", func(s *sample) float64 { return float64(s.replica.Members[0].Report.CatchUp.Phase) }),
@@ -146,7 +151,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	if n == nil {
 		return
 	}
-	current := &sample{n, n.replica.GetStatus(), n.machine.Store().Stats(), n.storage.Stats(), n.hub.Stats()}
+	current := &sample{n, n.replica.GetStatus(), n.machine.Store().Stats(), n.storage.Stats(), n.quota.takeSample(), n.hub.Stats()}
 	for _, metric := range c.metrics {
 		output <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.getValue(current))
 	}

@@ -51,6 +51,8 @@ type node struct {
 	isCPUCongested      atomic.Bool
 	observations        observations
 	catchUp             catchUp
+	quota               *quota
+	growth              *growthWindow
 }
 
 func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isFounder bool) *node {
@@ -59,6 +61,8 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
 		isRepair: store.GetQuarantineReason() != "",
 	}
+	n.quota = newQuota(n)
+	n.growth = newGrowthWindow(n.quota.takeSample().limit)
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}}
 	n.network.SetConfiguration(identity.Position.Configuration)
 	n.replica = replica.New(replica.Config{
@@ -87,7 +91,7 @@ func (n *node) run() {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
-		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.detectForeignDirectory, n.reportCongestion,
+		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {
@@ -175,6 +179,7 @@ func (n *node) runApplier(ctx context.Context) error {
 			dispatchedAt = time.Now()
 			continue
 		}
+		n.quota.countAppliedBytes(len(entry.Data))
 		// Entries that commit together are dispatched together.
 		if !n.replica.HasUnappliedEntries() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
 			dispatchedAt = startedAt

@@ -71,9 +71,18 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 // Propose replicates command and returns its result; Result.Err is returned as
 // the error too. After ErrGRPCTimeout or ErrGRPCStopped the outcome is unknown.
 func (m *Member) Propose(ctx context.Context, command state.Command) (state.Result, error) {
+	n := m.node.Load()
+	if n == nil {
+		return state.Result{}, ErrRedirect
+	}
+	reserved, err := n.admitCommand(ctx, command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	defer n.growth.release(reserved)
 	result, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Propose(command, c.onResult) })
 	if err != nil {
-		if n := m.node.Load(); n != nil && !errors.Is(err, ErrRedirect) {
+		if !errors.Is(err, ErrRedirect) {
 			n.failedProposalCount.Add(1)
 		}
 		return result, err

@@ -82,7 +82,7 @@ type MemberStatus struct {
 
 // Status returns the current state. It does not wait for the disk or for peers.
 func (m *Member) Status() Status {
-	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: m.config.QuotaBytes}
+	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: max(m.config.QuotaBytes, 0)}
 	n := m.node.Load()
 	if n == nil {
 		status.Errors = m.describeDiskErrors()
@@ -103,6 +103,8 @@ func (m *Member) Status() Status {
 	status.UnsyncedBytes, status.ClusterVersion = core.UnsyncedBytes, n.machine.ClusterVersion()
 	disk := n.storage.Stats()
 	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
+	quota := n.quota.takeSample()
+	status.QuotaBytes, status.Errors = quota.getReportedBytes(), quota.describeExcess()
 	status.CatchUp = n.describeCatchUp()
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}

@@ -334,7 +334,7 @@ func (x *index) countLive(version *versionRecord, sign int64) {
 	x.stats.Keys += sign
 	x.stats.CurrentBytes += sign * x.getVersionBytes(version)
 	x.stats.CurrentIndexBytes += sign * (x.getKeyIndexBytes(version.keyID) + versionIndexBytes)
-	x.stats.CurrentValueBytes += sign * max(getBlockBytes(version.length), versionIndexBytes)
+	x.stats.CurrentValueBytes += sign * getBlockBytes(version.length)
 }
 
 // getResidentValue returns the stored value in arena memory, or nil.

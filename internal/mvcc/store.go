@@ -85,8 +85,7 @@ type Stats struct {
 	TrimmedRevision int64
 	// IndexBytes is the memory that all keys and versions need, and CurrentIndexBytes that of the live ones.
 	IndexBytes, CurrentIndexBytes int64
-	// CurrentValueBytes is the memory that the live keys' values need. Each counts as at
-	// least a tombstone, so that a delete needs no more than it frees.
+	// CurrentValueBytes is the memory that the live keys' values need.
 	CurrentValueBytes int64
 	// UsedMemoryBytes is the memory of the index and the resident values. FreeMemoryBytes is mapped but unused.
 	UsedMemoryBytes, FreeMemoryBytes int64

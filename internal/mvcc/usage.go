@@ -27,14 +27,19 @@ func (x *index) getKeyIndexBytes(keyID uint32) int64 {
 type Usage struct {
 	// RetainedBytes is the keys and values of all versions.
 	RetainedBytes int64
-	// MemoryBytes is the index and the current values.
+	// IndexBytes is the memory that cannot be evicted. It includes a tombstone for each live key, so no delete raises it.
+	IndexBytes int64
+	// MemoryBytes is IndexBytes and the current values.
 	MemoryBytes int64
 	// DiskBytes estimates the live part of the log and two checkpoints.
 	DiskBytes int64
 }
 
 func (s Stats) makeUsage(retainedBytes, indexBytes int64) Usage {
-	return Usage{RetainedBytes: retainedBytes, MemoryBytes: indexBytes + s.CurrentValueBytes, DiskBytes: retainedBytes + indexBytes}
+	reservedBytes := indexBytes + s.Keys*versionIndexBytes
+	return Usage{
+		RetainedBytes: retainedBytes, IndexBytes: reservedBytes, MemoryBytes: reservedBytes + s.CurrentValueBytes, DiskBytes: retainedBytes + indexBytes,
+	}
 }
 
 // GetTotalUsage covers every version that is not trimmed yet.

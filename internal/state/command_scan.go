@@ -3,9 +3,13 @@ package state
 import (
 	"iter"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/wire"
 )
+
+// LeaseMemoryBytes estimates a lease's memory in the table, the leader's timers, the key store and a checkpoint.
+const LeaseMemoryBytes = 512
 
 // iterateCommands yields the commands of entry. It leaves a malformed entry to Apply.
 func iterateCommands(entry *raft.Entry) iter.Seq[Command] {
@@ -31,6 +35,20 @@ func (c Command) splitKind() (kind byte, payload []byte) {
 		kind = reader.Byte()
 	}
 	return kind, reader.Raw(reader.Remaining())
+}
+
+// EstimateGrowth returns about the most that c adds to the memory or the disk use of a member.
+// It is 0 exactly for the commands that NOSPACE permits.
+func (c Command) EstimateGrowth() int64 {
+	switch kind, payload := c.splitKind(); kind {
+	case kindLeaseGrant:
+		return LeaseMemoryBytes
+	case kindTxn:
+		if putCount := mvcc.CountPuts(payload); putCount > 0 {
+			return int64(len(c)) + int64(putCount)*mvcc.PutOverheadBytes
+		}
+	}
+	return 0
 }
 
 // VisitLeaseRequests calls visit with the lease ID of each grant and revocation that

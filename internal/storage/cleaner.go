@@ -12,7 +12,7 @@ const (
 	// A segment is cleaned when less than cleaningThreshold of it is live, so
 	// the cleaner writes at most one byte for each that it frees.
 	cleaningThreshold = 0.5
-	// transferCleaningThreshold applies during catch-up, when disk use matters
+	// transferCleaningThreshold applies during catch-up and on a nearly full disk, when disk use matters
 	// more than write amplification: it keeps the store within 1.25 times its data.
 	transferCleaningThreshold = 0.8
 	// recordOverheadBytes estimates what a log segment holds for a value besides
@@ -39,7 +39,7 @@ func (m *maintenanceState) getCleaningThreshold(published *checkpoint, segmentNu
 	case published.cause == causeCleaning && m.trimmedRevision == m.plannedRevision:
 		// Without a compaction, cleaning finds no new victims, so it terminates on an idle store.
 		return 0
-	case published.hasTransferred:
+	case published.hasTransferred || m.space.isShort:
 		return transferCleaningThreshold
 	default:
 		return cleaningThreshold
@@ -70,9 +70,13 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 	if m.relocator != nil {
 		return
 	}
+	s.measureSpace()
 	victims := m.listVictims(published, candidates)
 	m.plannedRevision = m.trimmedRevision
 	budgetBytes := max(s.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(s.config.SegmentBytes))
+	// The copies alone must not reach the reserve.
+	space := s.GetSpace()
+	budgetBytes = min(budgetBytes, max((space.GetUsableBytes()-space.UsedBytes)/2, space.CapacityBytes/shortGarbageDivisor))
 	selected, reclaimableBytes := map[uint32]bool{}, int64(0)
 	m.deferredVictims = map[uint32]bool{}
 	for _, victim := range victims {

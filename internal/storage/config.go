@@ -14,10 +14,12 @@ const (
 	defaultSegmentBytes      = 32 << 20
 	defaultMinReplaySegments = 8
 	defaultStepBytes         = 1 << 20
-	defaultRestoredLogBytes  = 64 << 20
 	defaultPoolHorizon       = 10 * time.Minute
 	maxSupportedSegmentBytes = 1 << 30
 )
+
+// DefaultRestoredLogBytes is the default of Config.RestoredLogBytes.
+const DefaultRestoredLogBytes = 64 << 20
 
 // Config configures a Storage. Only Directory is required. A deterministic
 // caller also sets FS, RunID and Now.
@@ -38,7 +40,7 @@ type Config struct {
 	// Now is a monotonic clock.
 	Now func() time.Duration
 
-	// SegmentBytes is the size of a log segment.
+	// SegmentBytes is the size of a log segment. The default is lower on a small file system.
 	SegmentBytes int
 	// MinReplayBytes is the least growth of the log that causes a checkpoint. It
 	// defaults to eight segments.
@@ -67,10 +69,13 @@ func (c Config) applyDefaults() Config {
 	for c.RunID == 0 {
 		c.RunID = rand.Uint64()
 	}
-	c.SegmentBytes = min(cmp.Or(c.SegmentBytes, defaultSegmentBytes), maxSupportedSegmentBytes)
+	if c.SegmentBytes == 0 {
+		c.SegmentBytes = chooseSegmentBytes(c.FS, c.Directory)
+	}
+	c.SegmentBytes = min(c.SegmentBytes, maxSupportedSegmentBytes)
 	c.MinReplayBytes = cmp.Or(c.MinReplayBytes, defaultMinReplaySegments*int64(c.SegmentBytes))
 	c.StepBytes = cmp.Or(c.StepBytes, defaultStepBytes)
 	c.PoolHorizon = cmp.Or(c.PoolHorizon, defaultPoolHorizon)
-	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, defaultRestoredLogBytes)
+	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, DefaultRestoredLogBytes)
 	return c
 }

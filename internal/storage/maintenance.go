@@ -45,6 +45,9 @@ type maintenanceState struct {
 	release      releaseState
 	verification checkpointVerification
 	repair       repairState
+	space        spaceState
+	// hasLackedSpace defers checkpoints after a full disk, until the work that needs no space is done.
+	hasLackedSpace bool
 	// lastBlocks passes its buffers to the next checkpoint.
 	lastBlocks blockWriter
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
@@ -80,9 +83,13 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 		return false, err
 	}
 	if didWork, err = s.stepMaintenance(); err == nil {
+		if !didWork && s.maintenance.checkpoint == nil {
+			s.settledBytes.Store(s.maintenance.space.usedBytes)
+		}
 		return didWork, nil
 	}
 	if vfs.IsNoSpace(err) {
+		s.maintenance.hasLackedSpace = true
 		err = errors.Join(err, s.releaseAll())
 	}
 	return false, err
@@ -95,6 +102,9 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	s.mutex.Unlock()
 
 	started := s.config.Now()
+	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
+		s.measureSpace()
+	}
 	// The writer creates a file itself if there is no spare one.
 	if didWork, err := s.log.RefillPool(); !vfs.IsTransient(err) && (didWork || err != nil) {
 		s.maintenance.writeDuration += s.config.Now() - started
@@ -108,14 +118,15 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	// Under load the next checkpoint may be due as soon as one ends. Trimming and
 	// cleaning then get as much time as that one took.
-	if started-s.maintenance.checkpointTime >= s.maintenance.checkpointDuration && s.isLogTooLong() {
+	mayCheckpoint := !s.maintenance.hasLackedSpace
+	if mayCheckpoint && started-s.maintenance.checkpointTime >= s.maintenance.checkpointDuration && s.isLogTooLong() {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
 	store := s.machine.Store()
 	if store.TrimStep() || store.DefragmentStep() {
 		return true, nil
 	}
-	if cause := s.getReclaimCause(); cause != causeNone {
+	if cause := s.getReclaimCause(); mayCheckpoint && cause != causeNone {
 		return true, s.beginCheckpoint(cause)
 	}
 	// An import replaces values, and needs the disk more than reads do.
@@ -128,6 +139,10 @@ func (s *Storage) stepMaintenance() (bool, error) {
 		if didWork, err := store.LoadValuesStep(); didWork && !mustClean || err != nil {
 			return true, err
 		}
+	}
+	if !mayCheckpoint {
+		s.maintenance.hasLackedSpace = false
+		return s.stepMaintenance()
 	}
 	if s.maintenance.relocator != nil {
 		return true, s.stepCleaning()
@@ -159,6 +174,11 @@ func (s *Storage) getReclaimCause() checkpointCause {
 	if m.hasCleaned {
 		return causeCleaning
 	}
+	// Padding and failed transactions are garbage without any compaction.
+	if m.space.isShort && m.relocator == nil &&
+		s.estimateGarbageBytes()-m.garbageBytes >= max(s.getMinReclaimBytes(), s.checkpointBytes.Load(), s.capacityBytes.Load()/shortGarbageDivisor) {
+		return causeGarbage
+	}
 	if m.relocator != nil || !m.hasTransferred && m.trimmedRevision == s.machine.Store().Stats().TrimmedRevision {
 		return causeNone
 	}
@@ -172,7 +192,8 @@ func (s *Storage) getReclaimCause() checkpointCause {
 	return causeGarbage
 }
 
-func (s *Storage) signalMaintenance() { wait.Notify(s.maintenanceSignal) }
+// RequestMaintenance wakes an idle RunMaintenance.
+func (s *Storage) RequestMaintenance() { wait.Notify(s.maintenanceSignal) }
 
 // RunMaintenance calls Maintain in real time until ctx ends, when it returns nil,
 // or until an error that is not transient. It pauses for as long as it has

@@ -64,6 +64,8 @@ func (s *Storage) open() (err error) {
 	if err := s.openMarker(s.identity); err != nil {
 		return err
 	}
+	s.capacityBytes.Store(vfs.UnlimitedBytes)
+	s.measureSpace()
 	s.beginRun(end)
 	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
 		"applied_index", s.restored.Applied.Index, "bytes", s.Stats().TotalBytes, "duration", s.config.Now()-started)
@@ -85,7 +87,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	s.format = format
 	s.log = wal.New(wal.Config{
 		FS: s.config.FS, Directory: s.directory.getPath(segmentsName), SegmentBytes: s.config.SegmentBytes,
-		Alignment: alignment, Salt: format.salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.signalMaintenance,
+		Alignment: alignment, Salt: format.salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.RequestMaintenance,
 		BeforeWrite: s.format.writeRequiredVersion,
 	})
 	machineConfig := s.config.Machine
@@ -132,7 +134,7 @@ func (s *Storage) beginRun(end wal.End) {
 	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker.End
 	s.stageRecord(s.consensus.appendTo([]byte{recordStart}), nil)
 	s.appendStaged()
-	s.signalMaintenance()
+	s.RequestMaintenance()
 }
 
 // Create makes a data directory, which must be missing or empty, from the state

@@ -46,10 +46,13 @@ func (r *releaseState) measureWriteRate(now time.Duration, writtenBytes int64) (
 func (s *Storage) stepRelease() (didWork bool, err error) {
 	r, started := &s.maintenance.release, s.config.Now()
 	poolBytes := int64(r.measureWriteRate(started, s.log.GetWrittenBytes()) * s.config.PoolHorizon.Seconds())
+	if s.maintenance.space.needsRelease {
+		poolBytes = 0
+	}
 	switch {
 	case s.writerNeedsSpace.Swap(false):
 		return false, s.releaseAll()
-	case started < r.nextStepTime:
+	case started < r.nextStepTime && !s.maintenance.space.isInReserve:
 		return false, nil
 	case r.replacedCheckpoint != nil:
 		didWork, err = true, r.shortenCheckpoint(int64(truncationSizeFactor*s.config.StepBytes))

@@ -64,10 +64,12 @@ type Storage struct {
 	// writerNeedsSpace asks maintenance to release all free space.
 	writerNeedsSpace atomic.Bool
 
-	checkpointBytes        atomic.Int64
-	checkpointCount        atomic.Int64
-	checkpointWrittenBytes atomic.Int64
-	relocatedBytes         atomic.Int64
+	// capacityBytes and settledBytes are as in Space.
+	capacityBytes, settledBytes atomic.Int64
+	checkpointBytes             atomic.Int64
+	checkpointCount             atomic.Int64
+	checkpointWrittenBytes      atomic.Int64
+	relocatedBytes              atomic.Int64
 
 	// valueScanner belongs to DiscardQuarantinesIfRepaired.
 	valueScanner mvcc.ValueScanner
@@ -162,7 +164,7 @@ func (s *Storage) WriteBatch() (bool, error) {
 	didWrite, err := s.log.WriteBatch()
 	if vfs.IsNoSpace(err) {
 		s.writerNeedsSpace.Store(true)
-		s.signalMaintenance()
+		s.RequestMaintenance()
 	}
 	return didWrite, err
 }

@@ -45,7 +45,7 @@ func (s *Storage) CountDamagedValues() (damagedCount, repairedCount int64) {
 func (s *Storage) reportDamage(address uint64, cause error) {
 	if path := s.log.MarkDamaged(address); path != "" {
 		s.config.Logger.Error("a stored value is damaged; fetching it from a peer and replacing its file", "file", path, "error", cause)
-		s.signalMaintenance()
+		s.RequestMaintenance()
 	}
 }
 

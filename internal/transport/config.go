@@ -122,6 +122,8 @@ const (
 	ServiceHistory
 	// ServiceValues carries copies of values that are damaged on a member.
 	ServiceValues
+	// ServiceQuota tells how near a member is to its quota.
+	ServiceQuota
 )
 
 // Mode says which protocols a link can use.

@@ -122,6 +122,16 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.capacityBytes = capacityBytes
 }
 
+// GetSpace implements FS.
+func (m *Memory) GetSpace(string) (Space, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.capacityBytes == 0 {
+		return Space{UnlimitedBytes, UnlimitedBytes}, nil
+	}
+	return Space{m.capacityBytes, max(m.capacityBytes-m.sumFileSizes(), 0)}, nil
+}
+
 // MemoryStats describes a Memory file system.
 type MemoryStats struct {
 	UsedBytes     int64 // sum of the file sizes

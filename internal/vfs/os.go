@@ -91,6 +91,20 @@ func (OS) Lock(path string) (io.Closer, error) {
 	return directory, nil
 }
 
+// GetSpace implements FS.
+func (OS) GetSpace(path string) (Space, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(path, &status); err != nil {
+		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	blockBytes := uint64(status.Bsize)
+	if status.Blocks == 0 || blockBytes == 0 {
+		return Space{UnlimitedBytes, UnlimitedBytes}, nil
+	}
+	maxBlocks := UnlimitedBytes / blockBytes
+	return Space{int64(min(status.Blocks, maxBlocks) * blockBytes), int64(min(status.Bavail, maxBlocks) * blockBytes)}, nil
+}
+
 type osFile struct {
 	*os.File
 	directAlignment int // 0 if the file uses the page cache

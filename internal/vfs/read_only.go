@@ -46,6 +46,9 @@ func (ReadOnly) List(path string) ([]string, error) { return OS{}.List(path) }
 // Lock implements FS.
 func (ReadOnly) Lock(path string) (io.Closer, error) { return OS{}.Lock(path) }
 
+// GetSpace implements FS.
+func (ReadOnly) GetSpace(path string) (Space, error) { return OS{}.GetSpace(path) }
+
 type readOnlyFile struct {
 	File
 	onUnreadable func(cause error)

@@ -54,7 +54,17 @@ type FS interface {
 	// Lock takes an exclusive lock on the directory path, or returns ErrLocked.
 	// The lock ends when the result is closed or the process ends.
 	Lock(path string) (io.Closer, error)
+	// GetSpace returns the size of the file system that holds path.
+	GetSpace(path string) (Space, error)
 }
+
+// Space is the size of a file system, and the part of it that this process can still fill.
+type Space struct {
+	TotalBytes, AvailableBytes int64
+}
+
+// UnlimitedBytes stands for the size of a file system that reports none.
+const UnlimitedBytes = 1 << 50
 
 // File is an open file. Its methods are safe for concurrent use.
 type File interface {

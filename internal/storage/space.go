@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"steadykv/internal/vfs"
+)
+
+const (
+	// spaceInterval is the least time between two measurements of a file system that has ample space.
+	spaceInterval = 10 * time.Millisecond
+	// 1/reserveDivisor of the capacity is for deletes, compactions and the cleaner's copies.
+	reserveDivisor = 8
+	// Above shortSpaceShare of the capacity, segments are cleaned up to transferCleaningThreshold,
+	// and garbage of 1/shortGarbageDivisor of the capacity causes a checkpoint.
+	shortSpaceShare     = 0.6
+	shortGarbageDivisor = 64
+	// Free files are released while less than 1/releaseDivisor of the capacity is
+	// available, because a checkpoint cannot use their space. Within the reserve, that has no pauses.
+	releaseDivisor = 4
+	// By default, a file system holds at least minSegmentCount segments of at least minSegmentBytes.
+	minSegmentCount = 64
+	minSegmentBytes = 1 << 20
+)
+
+// Space is the disk space of a data directory.
+type Space struct {
+	// CapacityBytes is the size of the directory's data plus what is available on its file system.
+	CapacityBytes int64
+	// UsedBytes is the size of the segments, the checkpoint and the next checkpoint.
+	UsedBytes int64
+	// SettledBytes is the lowest UsedBytes since maintenance last had nothing left to free.
+	SettledBytes int64
+}
+
+// GetUsableBytes returns the capacity without the reserve, which puts must not use.
+func (s Space) GetUsableBytes() int64 { return s.CapacityBytes - s.CapacityBytes/reserveDivisor }
+
+// GetSpace never waits for I/O. The capacity is as of the last call of Maintain.
+func (s *Storage) GetSpace() Space {
+	usedBytes := s.log.GetUsage().SegmentBytes + 2*s.checkpointBytes.Load()
+	return Space{CapacityBytes: s.capacityBytes.Load(), UsedBytes: usedBytes, SettledBytes: min(s.settledBytes.Load(), usedBytes)}
+}
+
+// spaceState is the result of the last measureSpace.
+type spaceState struct {
+	measuredAt                         time.Duration
+	usedBytes                          int64
+	isShort, needsRelease, isInReserve bool
+}
+
+// measureSpace keeps the previous result after an error.
+func (s *Storage) measureSpace() {
+	m := &s.maintenance
+	m.space.measuredAt = s.config.Now()
+	fileSystem, err := s.config.FS.GetSpace(s.config.Directory)
+	if err != nil {
+		return
+	}
+	usage := s.log.GetUsage()
+	capacityBytes := fileSystem.AvailableBytes + usage.SegmentBytes + usage.FreeBytes + s.checkpointBytes.Load()
+	if m.checkpoint != nil {
+		capacityBytes += m.checkpoint.blocks.writtenBytes
+	}
+	if replaced := m.release.replacedCheckpoint; replaced != nil {
+		size, _ := replaced.Size() // Without it, the capacity is low until the file is released.
+		capacityBytes += size
+	}
+	s.capacityBytes.Store(capacityBytes)
+	space := s.GetSpace()
+	s.settledBytes.Store(space.SettledBytes)
+	m.space.usedBytes, m.space.isInReserve = space.UsedBytes, fileSystem.AvailableBytes < capacityBytes/reserveDivisor
+	m.space.isShort = float64(space.UsedBytes) > shortSpaceShare*float64(capacityBytes)
+	m.space.needsRelease = fileSystem.AvailableBytes < capacityBytes/releaseDivisor
+}
+
+// chooseSegmentBytes returns the default segment size for directory, which need not exist yet.
+func chooseSegmentBytes(fileSystem vfs.FS, directory string) int {
+	space, err := fileSystem.GetSpace(directory)
+	if parent := filepath.Dir(directory); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		return chooseSegmentBytes(fileSystem, parent)
+	} else if err != nil {
+		return defaultSegmentBytes
+	}
+	return int(min(max(space.TotalBytes/minSegmentCount/minSegmentBytes, 1)*minSegmentBytes, defaultSegmentBytes))
+}
