@@ -59,15 +59,16 @@ type Report struct {
 	CatchUp            CatchUp `json:"catch_up"`
 	// IsCPUCongested means that goroutines have recently queued for a processor.
 	IsCPUCongested bool         `json:"is_cpu_congested"`
-	Clients        ClientCounts `json:"clients"`
+	Clients        ClientReport `json:"clients"`
 }
 
-// ClientCounts counts a member's clients.
-type ClientCounts struct {
-	// IsKnown must be false while a peer may run release 0.2.0, which rejects a probe with the counts.
-	IsKnown         bool `json:"is_known"`
-	ConnectionCount int  `json:"connection_count"`
-	StreamCount     int  `json:"stream_count"`
+// ClientReport describes a member's clients.
+type ClientReport struct {
+	// IsKnown must be false while a peer may run release 0.2.0, which rejects a probe with these fields.
+	IsKnown         bool          `json:"is_known"`
+	ConnectionCount int           `json:"connection_count"`
+	StreamCount     int           `json:"stream_count"`
+	RoundTrip       time.Duration `json:"round_trip"`
 }
 
 // CatchUp is the progress of a state transfer.
@@ -226,7 +227,7 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 	bodyLength := len(m.buffer)
 	for _, p := range m.peers {
 		m.updateRelay(now, p)
-		m.buffer = appendClientCounts(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), report.Clients)
+		m.buffer = appendClientReport(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), report.Clients)
 		send(p.ID, m.buffer)
 	}
 }

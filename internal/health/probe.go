@@ -27,8 +27,8 @@ import (
 //	          time unacknowledged age
 //	echo      u64 receiver's incarnation, v receiver's last send time plus the
 //	          time since it arrived, in nanoseconds
-//	clients   from cluster version 2: uv connections, uv watch streams, then
-//	          any later fields, which a reader ignores
+//	clients   from cluster version 2: uv connections, uv watch streams, time round
+//	          trip, then any later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round.
 const probeVersion = 1
@@ -47,7 +47,7 @@ const (
 type link struct {
 	peerID   uint64
 	isSilent bool
-	// loss counts the probes from the peer to the member.
+	// loss clients the probes from the peer to the member.
 	loss      [windowCount]lossCount
 	roundTrip time.Duration
 	// unacknowledgedAge concerns the messages from the member to the peer.
@@ -145,11 +145,12 @@ func appendProbeEcho(data []byte, incarnation uint64, echoTime time.Duration) []
 	return binary.AppendVarint(binary.LittleEndian.AppendUint64(data, incarnation), int64(echoTime))
 }
 
-func appendClientCounts(data []byte, counts ClientCounts) []byte {
-	if !counts.IsKnown {
+func appendClientReport(data []byte, clients ClientReport) []byte {
+	if !clients.IsKnown {
 		return data
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(data, uint64(counts.ConnectionCount)), uint64(counts.StreamCount))
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(clients.ConnectionCount)), uint64(clients.StreamCount))
+	return appendDuration(data, clients.RoundTrip)
 }
 
 func appendReport(data []byte, report *Report) []byte {
@@ -210,7 +211,7 @@ func decodeProbe(data []byte, p *probe) error {
 	}
 	p.echoIncarnation, p.echoTime = reader.Uint64(), time.Duration(reader.Varint())
 	if reader.Remaining() > 0 {
-		p.row.report.Clients = ClientCounts{true, int(readBounded(reader, math.MaxInt32)), int(readBounded(reader, math.MaxInt32))}
+		p.row.report.Clients = ClientReport{true, int(readBounded(reader, math.MaxInt32)), int(readBounded(reader, math.MaxInt32)), readDuration(reader)}
 	}
 	return reader.Err()
 }

@@ -111,9 +111,9 @@ func (r *Replica) buildReport() health.Report {
 		IsPromoted: r.status.IsPromoted, HasCompleteHistory: environment.HasCompleteHistory,
 		RequestsDrain: environment.RequestsDrain || r.serving.output.RequestsDrain,
 		IsDiskFull:    environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
-		Clients: health.ClientCounts{
+		Clients: health.ClientReport{
 			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
-			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
+			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount, RoundTrip: environment.Clients.RoundTrip,
 		},
 	}
 }

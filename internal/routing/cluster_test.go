@@ -35,6 +35,7 @@ type fault struct {
 	// The process is stopped for the first stopDuration of each stopPeriod.
 	stopDuration, stopPeriod       time.Duration
 	receiveDelay, clientDelay, lag time.Duration
+	hasNoClients                   bool
 	slowClientShare                float64
 }
 
@@ -94,6 +95,9 @@ func newCluster(t testing.TB, seed uint64, voterCount, learnerCount int, initial
 		c.setFault(uint64(i+1), initial)
 	}
 	c.run(3 * time.Second)
+	for _, m := range c.members {
+		m.hasMoved = false
+	}
 	return c
 }
 
@@ -194,10 +198,13 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 	s.Delays, s.CurrentVerdict, s.LastHandoff = m.monitor.MeasureDelays(c.now), m.monitor.GetCurrentVerdict(), m.monitor.GetLastHandoff()
 	s.Self, s.Peers = m.monitor.GetSelf(), m.monitor.ListPeers(c.now, s.Peers)
 	s.Clients.ConnectionCount, s.Clients.SampledCount, s.Clients.SlowShare, s.Clients.RoundTrip = 1000, 64, m.fault.slowClientShare, m.fault.clientDelay
+	if m.fault.hasNoClients {
+		s.Clients = Clients{}
+	}
 	s.Self.Report = health.Report{
 		Term: c.term, LeaderID: c.leaderID, Mode: uint8(previous.Mode), IsServing: previous.Mode <= ModeRedirectCalls, IsPromoted: true,
 		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, IsCPUCongested: m.fault.isCPUCongested, RequestsDrain: m.output.RequestsDrain,
-		Clients: health.ClientCounts{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount},
+		Clients: health.ClientReport{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount, RoundTrip: s.Clients.RoundTrip},
 	}
 	isQuorum := func(maxSilence time.Duration) bool {
 		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Silence-s.Pause < maxSilence && !peer.IsLearner })+2 > c.voterCount

@@ -34,7 +34,7 @@ type Handoff struct {
 func getFaultKinds(verdict health.Verdict) (kinds uint8) {
 	for bit, hasKind := range [...]bool{
 		verdict.HasDiskFault(), verdict.Has(health.CodeCPUStarved), verdict.HasLoss(), verdict.HasSlowLinks(),
-		verdict.Has(health.CodeIsolated) || verdict.Has(health.CodeSendBlocked),
+		verdict.Has(health.CodeIsolated) || verdict.Has(health.CodeSendBlocked), verdict.Has(health.CodeClientLinks),
 	} {
 		if hasKind {
 			kinds |= 1 << bit
@@ -49,7 +49,10 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	if p.slow.isLoad && reason.HasLoss() && !reason.HasDiskFault() {
 		reason = health.Verdict{}
 	}
-	if s.Now < p.slow.symptomUntil {
+	if p.requestsDrain && slowness.Code == health.CodeHealthy {
+		slowness.Code = health.CodeClientLinks
+	}
+	if s.Now < p.slow.symptomUntil && p.slow.isSlow() {
 		reason = reason.AddSlowness(slowness)
 	}
 	kinds, age, holdDown := getFaultKinds(reason), s.Now-last.Time, p.config.HoldDown<<min(last.RepeatCount, maxDoublings)

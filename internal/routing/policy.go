@@ -71,15 +71,17 @@ type Policy struct {
 	slow   slowTime
 	surges SurgeDetector
 	mode   Mode
+	// meanGain is the recent mean of the link delay that a client avoids on another member.
+	meanGain time.Duration
 
 	updatedAt, quorumAt, availableAt time.Duration
 	// Each of these ends a period that a symptom, or the leadership, started.
-	lagUntil, linkUntil                            [ModeUnavailable + 1]time.Duration
-	lossUntil, pauseUntil, faultUntil, leaderUntil time.Duration
+	lagUntil, linkUntil                                                 [ModeUnavailable + 1]time.Duration
+	lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
 
 	requestsDrain, isDrained bool
-	// drainChangedAt is when requestsDrain or isDrained last changed.
-	drainChangedAt, drainDuration, readmittedAt time.Duration
+	// drainChangedAt is when isDrained last changed.
+	drainChangedAt, drainDuration time.Duration
 
 	handoffRetryCount int
 	servingPeerCount  int
@@ -118,7 +120,9 @@ func (p *Policy) Update(s *Signals) Output {
 		p.surges.Update(time.Unix(0, int64(s.Now)), s.Clients.Arrivals, cluster.HasSymptom)
 	}
 	budget := ComputeBudget(cluster, Load{s.Clients.ConnectionCount, p.surges.isSurging, s.Self.Report.IsCPUCongested, s.Now - p.availableAt})
-	p.updateDrain(s, budget)
+	if p.updateDrain(s, budget); p.isDrained && p.mode == ModeServe {
+		p.mode, cause = ModeRedirectCalls, CauseDrained
+	}
 
 	decision := Decision{
 		Mode: p.mode, Cause: cause, MayRedirect: budget.MayRedirect, IsDrained: p.isDrained, HasNoState: cluster.HasNoState,
@@ -139,16 +143,27 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	if s.HasQuorum {
 		p.quorumAt = s.Now
 	}
+	// A retransmission, or the growth of a window, takes a few round trips.
+	lag := s.Lag - peerFactor*s.Delays.BestRoundTrip
 	for mode, threshold := range [...]time.Duration{ModeRedirectCalls: redirectCallsLag, ModeRedirectAll: redirectAllLag, ModeUnavailable: unavailableLag} {
 		// Once a mode applies, it stays until the member is nearly current.
-		if threshold != 0 && (s.Lag >= threshold || s.Lag >= redirectCallsLag && s.Now-s.Pause < p.lagUntil[mode]) {
+		if threshold != 0 && (lag >= threshold || lag >= redirectCallsLag && s.Now-s.Pause < p.lagUntil[mode]) {
 			p.lagUntil[mode] = s.Now + recoveryDelay
 		}
 	}
-	if p.slow.isSlow() && p.slow.linkDelay+p.slow.backlog >= slowDelay {
+	// A client that is far from the other members gains nothing there.
+	clientDistance := time.Duration(math.MaxInt64 / 2)
+	for i := range s.Peers {
+		if s.Peers[i].IsHeard {
+			clientDistance = min(clientDistance, s.Peers[i].Report.Clients.RoundTrip)
+		}
+	}
+	gain := max(p.slow.linkDelay-clientDistance, 0)
+	p.meanGain = gain + scaleDuration(p.meanGain-gain, getDecay(health.DefaultProbeInterval, recoveryDelay))
+	if p.slow.isSlow() && gain+p.slow.backlog >= slowDelay {
 		p.linkUntil[ModeRedirectCalls] = s.Now + recoveryDelay
 	}
-	if p.slow.isSlow() && p.slow.linkDelay >= redirectAllDelay {
+	if p.slow.isSlow() && p.meanGain >= redirectAllDelay {
 		p.linkUntil[ModeRedirectAll] = s.Now + recoveryDelay
 	}
 	// The backlog of calls arrives before the probes that reveal the lag.
@@ -196,8 +211,6 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return ModeRedirectCalls, "no recent probes from a quorum"
 	case s.Now < p.lossUntil && s.Self.Verdict.HasLoss():
 		return ModeRedirectCalls, CauseLoss
-	case p.isDrained:
-		return ModeRedirectCalls, CauseDrained
 	}
 	return ModeServe, ""
 }
@@ -224,18 +237,18 @@ func (p *Policy) describeCluster(s *Signals) Cluster {
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients
 // after a hold-down, once no symptom that it can measure without them remains.
 func (p *Policy) updateDrain(s *Signals, budget Budget) {
-	needsDrain := p.slow.isSlow() && p.slow.clientTime >= drainClientTime
-	switch elapsed := s.Now - p.drainChangedAt; {
-	case p.isDrained:
-		if !budget.MayStayDrained || elapsed >= p.drainDuration && s.Now >= p.faultUntil {
-			p.requestsDrain, p.isDrained, p.drainChangedAt, p.readmittedAt = false, false, s.Now, s.Now
-		}
-	case p.requestsDrain != needsDrain:
-		p.requestsDrain, p.drainChangedAt = needsDrain, s.Now
-	case needsDrain && budget.MayDrain && elapsed >= confirmationTime:
+	// Without a quorum, as for a moment after each pause, the peers only seem to be absent.
+	if budget.MayStayDrained || !s.HasQuorum || s.Pause >= slowDelay {
+		p.drainPermittedUntil = s.Now + recoveryDelay
+	}
+	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
+		p.isDrained, p.drainChangedAt = false, s.Now
+	}
+	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime
+	if p.requestsDrain && !p.isDrained && budget.MayDrain {
 		minimum := drainHoldDowns * p.config.HoldDown
 		maximum := minimum << maxDrainDoublings
-		if s.Now-p.readmittedAt > p.drainDuration {
+		if s.Now-p.drainChangedAt > p.drainDuration {
 			p.drainDuration = 0
 		}
 		if p.slow.getCode() != health.CodeCPUStarved { // A link that is too slow looks healthy without clients.
@@ -268,7 +281,7 @@ func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 	}
 	p.servingPeerCount = servingCount
 	mean := float64(totalCount) / float64(servingCount+1)
-	if float64(lowestCount) >= math.Floor(balancedShare*mean) {
+	if float64(lowestCount) >= min(balancedShare*mean, math.Floor(mean)) {
 		p.rebalanceUntil = s.Now
 	}
 	if s.Now >= p.rebalanceUntil || !isQuiet || !isReachable || float64(ownCount) <= mean {

@@ -45,8 +45,8 @@ type slowTime struct {
 	linkDelay, backlog time.Duration
 	// symptomUntil is recoveryDelay after the last addition to total.
 	symptomUntil time.Duration
-	// resumedAt is the end of the last pause.
-	resumedAt time.Duration
+	// resumedAt is the end of the last pause. Until silenceUntil, a backlog may be a delay that the peers have not measured yet.
+	resumedAt, silenceUntil time.Duration
 	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
 	catchUpUntil              time.Duration
 	heardCount, maxHeardCount int
@@ -101,7 +101,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 		factor = congestionFactor
 	}
 	t.linkDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*roundTripTolerance)
-	t.backlog = getExcess(delays.UnacknowledgedAge, peerFactor*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
+	t.backlog = getExcess(delays.UnacknowledgedAge-delays.RoundTrip, 2*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
 	commitDelay := t.linkDelay
 	if s.isLeader() { // Its distance delays every member's calls.
 		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)
@@ -115,6 +115,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	t.isLoad = t.throughput.update(elapsed, s.CommittedBytes, hasQueue) && !t.isSlow()
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
 	isInformed := s.QuorumSilence == 0
+	t.silenceUntil = max(t.silenceUntil, s.Now+s.QuorumSilence)
 	var pause time.Duration
 	if s.Pause >= slowDelay {
 		pause, t.resumedAt = s.Pause, s.Now
@@ -122,7 +123,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	// The peers measured a pause as a delay of the links.
 	if t.isLoad || s.Now-t.resumedAt < confirmationTime {
 		t.linkDelay, t.backlog, commitDelay, slowShare = 0, 0, 0, 0
-	} else if !isInformed || servesCatchUp {
+	} else if s.Now < t.silenceUntil || servesCatchUp {
 		t.backlog = 0
 	}
 

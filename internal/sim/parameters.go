@@ -39,6 +39,8 @@ type parameters struct {
 	triggerProbability float64
 	// holdProbability is the chance that a process holds the cluster version at 1, so that it rises during the faults or never.
 	holdProbability float64
+	// sharesClientInterface gives the client links the faults of the peer links.
+	sharesClientInterface bool
 }
 
 func (s *simulation) drawParameters() parameters {

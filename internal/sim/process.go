@@ -287,6 +287,7 @@ func (p *process) runHousekeeping() {
 	p.counters["relocated bytes"] += int(stats.RelocatedBytes - p.stats.RelocatedBytes)
 	p.stats = stats
 	p.checkValueDamage()
+	p.reportClients()
 	p.maintenance.wake()
 }
 

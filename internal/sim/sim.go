@@ -97,6 +97,7 @@ func runScenario(seed uint64, options Options, scenario func(*simulation)) (resu
 		result.Digest, result.Counters = s.digest, s.counters
 	}()
 	s.parameters = s.drawParameters()
+	s.parameters.sharesClientInterface = seed%2 == 0
 	s.logger.Info("starting", "parameters", fmt.Sprintf("%+v", s.parameters))
 	scenario(s)
 	return result
