@@ -14,22 +14,9 @@ import (
 	"steadykv/internal/formation"
 	"steadykv/internal/processors"
 	"steadykv/internal/replica"
-	"steadykv/internal/routing"
 	"steadykv/internal/state"
 	"steadykv/internal/transport"
 	"steadykv/internal/watch"
-)
-
-// Mode says what the member does with client requests.
-type Mode = replica.Mode
-
-// The modes are described in package replica.
-const (
-	ModeServe        = replica.ModeServe
-	ModeDeflectCalls = replica.ModeDeflectCalls
-	ModeDeflectAll   = replica.ModeDeflectAll
-	ModeForward      = replica.ModeForward
-	ModeRedirect     = replica.ModeRedirect
 )
 
 var (
@@ -63,7 +50,7 @@ type Member struct {
 }
 
 // Start binds the peer URLs and returns. The member then loads its data and forms
-// or joins its cluster in ModeRedirect, and reports a failure through Done.
+// or joins its cluster in routing.ModeUnavailable, and reports a failure through Done.
 func Start(config Config) (*Member, error) {
 	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
@@ -140,15 +127,6 @@ func (m *Member) GetView() View {
 	return View{}
 }
 
-// GetMode returns the current mode and a channel that is closed when it may have
-// changed. It takes no lock. The mode is ModeRedirect before the member belongs to a cluster.
-func (m *Member) GetMode() (Mode, <-chan struct{}) {
-	if n := m.node.Load(); n != nil {
-		return n.replica.GetMode()
-	}
-	return ModeRedirect, m.started
-}
-
 // ForwardListener accepts the connections on which peers proxy client calls.
 func (m *Member) ForwardListener() net.Listener { return m.transport.Listen(transport.ServiceForward) }
 
@@ -163,21 +141,6 @@ func (m *Member) SelectForwardTarget(needsCompleteHistory bool) uint64 {
 // DialForward connects to the ForwardListener of peer.
 func (m *Member) DialForward(ctx context.Context, peer uint64) (net.Conn, error) {
 	return m.transport.Dial(ctx, peer, transport.ServiceForward)
-}
-
-// SetRequestsDrain tells the peers whether this member's client links are lossy.
-func (m *Member) SetRequestsDrain(requestsDrain bool) {
-	if n := m.node.Load(); n != nil {
-		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.RequestsDrain = requestsDrain })
-	}
-}
-
-// DescribeCluster returns the input of routing.ComputeBudget.
-func (m *Member) DescribeCluster() routing.Cluster {
-	if n := m.node.Load(); n != nil {
-		return n.replica.DescribeCluster()
-	}
-	return routing.Cluster{IsCutOff: true, HasNoState: true}
 }
 
 // SetLinkFault replaces the injected fault of the peer links.

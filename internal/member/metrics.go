@@ -79,7 +79,7 @@ func listMetrics() []metric {
 		newGauge("steadykv_leases", "Granted leases.", func(s *sample) float64 { return float64(s.node.machine.Leases().Len()) }),
 		newGauge("steadykv_leases_overdue", "On the leader, leases that live only because a leader change restarted their TTL.", func(s *sample) float64 { return float64(s.replica.OverdueLeases) }),
 		newCounter("steadykv_handoffs_total", "Handoffs of leadership that this member started.", func(s *sample) float64 { return float64(s.replica.Handoffs) }),
-		newGauge("steadykv_serving_mode", "0 serve, 1 deflect_calls, 2 deflect_all, 3 forward, 4 redirect.", func(s *sample) float64 { return float64(s.replica.Mode) }),
+		newGauge("steadykv_serving_mode", "0 serve, 1 redirect_calls, 2 redirect_all, 3 forward, 4 unavailable.", func(s *sample) float64 { return float64(s.replica.Mode) }),
 		newGauge("steadykv_lag_seconds", "Time since most peers applied what this member has not.", func(s *sample) float64 { return s.replica.Lag.Seconds() }),
 		newGauge("steadykv_last_repair_timestamp_seconds", "When this process last began to replace damaged data or restarted after a failed sync, or 0.", func(s *sample) float64 {
 			return convertBool(s.node.isRepair || s.node.config.FollowsDiskFailure) * float64(s.node.startedAt.Unix())

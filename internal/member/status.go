@@ -8,6 +8,7 @@ import (
 	"steadykv/internal/health"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/routing"
 	"steadykv/internal/transport"
 	"steadykv/internal/version"
 )
@@ -82,7 +83,7 @@ type MemberStatus struct {
 
 // Status returns the current state. It does not wait for the disk or for peers.
 func (m *Member) Status() Status {
-	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: ModeRedirect.String(), IsLearner: true, QuotaBytes: max(m.config.QuotaBytes, 0)}
+	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: routing.ModeUnavailable.String(), IsLearner: true, QuotaBytes: max(m.config.QuotaBytes, 0)}
 	n := m.node.Load()
 	if n == nil {
 		status.Errors = m.describeDiskErrors()
@@ -137,7 +138,7 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 	status := MemberStatus{ID: member.ID, Name: member.Name, Role: "follower"}
 	for _, known := range current.Members {
 		if known.ID == member.ID {
-			status.Health, status.Mode = known, Mode(known.Report.Mode).String()
+			status.Health, status.Mode = known, routing.Mode(known.Report.Mode).String()
 		}
 	}
 	for _, known := range current.Versions {

@@ -21,7 +21,7 @@ const maxBackfillLag = 100 * time.Millisecond
 func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.serving.mode != ModeServe && r.serving.reason != routing.CauseDrained || r.serving.signals.Lag > maxBackfillLag
+	return r.serving.mode != routing.ModeServe && r.serving.reason != routing.CauseDrained || r.serving.signals.Lag > maxBackfillLag
 }
 
 // listHistoryHolders returns the members that report complete history, this one included.
@@ -64,7 +64,7 @@ func (r *Replica) CheckChangeKeepsHistory(change raft.Change) error {
 
 // updateHistory runs once per tick.
 func (r *Replica) updateHistory() {
-	if r.environment.HasCompleteHistory || r.serving.mode == ModeRedirect || len(r.rankPeers(true)) > 0 {
+	if r.environment.HasCompleteHistory || r.serving.mode == routing.ModeUnavailable || len(r.rankPeers(true)) > 0 {
 		r.importState.historyReachableAt = r.runningTime
 	}
 	r.compactLostHistory()

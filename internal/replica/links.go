@@ -49,7 +49,7 @@ func (r *Replica) updateLinks() {
 // isDiverting reports whether waiting requests would be served sooner elsewhere.
 // Loss alone does not justify that, because some clients cannot retry.
 func (r *Replica) isDiverting() bool {
-	return r.links.isCommitPathStalled && (r.serving.mode == ModeDeflectCalls && r.serving.reason != routing.CauseLoss || r.serving.mode == ModeDeflectAll)
+	return r.links.isCommitPathStalled && (r.serving.mode == routing.ModeRedirectCalls && r.serving.reason != routing.CauseLoss || r.serving.mode == routing.ModeRedirectAll)
 }
 
 func (r *Replica) isStalled(peer uint64) bool {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 	"steadykv/internal/version"
 )
@@ -108,7 +109,7 @@ func (r *Replica) acceptProposals(requests []proposal) {
 // sendProposals sends new batches to the leader, and sent ones again if they may be lost.
 func (r *Replica) sendProposals() {
 	p := &r.proposals
-	if r.serving.mode == ModeRedirect || r.importState.isActive || r.isDiverting() && p.hasSent() {
+	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
 		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
 	}
 	if r.status.Leader == 0 {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 )
 
@@ -29,7 +30,7 @@ func (n *proposalRecorder) Send(_ uint64, frames ...[]byte) bool {
 func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 	network := new(proposalRecorder)
 	r := newFollower(t, network)
-	r.serving.mode, r.status.Leader, r.status.Term, r.resendsAll = ModeServe, 2, 1, false
+	r.serving.mode, r.status.Leader, r.status.Term, r.resendsAll = routing.ModeServe, 2, 1, false
 	checkSent := func(expected ...uint64) {
 		t.Helper()
 		network.sequences = nil
@@ -70,7 +71,7 @@ type diskLoadResult struct {
 func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 	const durationSeconds, ticksPerSecond = 20, int(time.Second / TickInterval)
 	r := newFollower(t, discardNetwork{})
-	r.serving.mode, r.status.Leader, r.resendsAll = ModeServe, 2, false
+	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
 	p, command := &r.proposals, make(state.Command, load.offeredBytesPerSecond/ticksPerSecond)
 	for writtenBytes := 0; r.now < durationSeconds*time.Second || len(p.sent) > 0; r.now += TickInterval {
 		if startTime := r.now; startTime < durationSeconds*time.Second {
@@ -125,7 +126,7 @@ func TestWindowOpensForLoadThatStartsDuringSlowSyncs(t *testing.T) {
 
 func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
-	r.serving.mode, r.status.Leader, r.resendsAll = ModeServe, 2, false
+	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
 	request := proposal{make(state.Command, minSentBytes), func(state.Result, error) {}}
 	r.acceptProposals([]proposal{request, request})
 	for _, expected := range []int{1, 0} {

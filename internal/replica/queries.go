@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 )
 
 // maxQueryBatchLength bounds the lease queries in one message.
@@ -74,7 +75,7 @@ func (r *Replica) acceptQueries(requests []query) {
 }
 
 func (r *Replica) sendQueries() {
-	if r.serving.mode == ModeRedirect {
+	if r.serving.mode == routing.ModeUnavailable {
 		r.redirectQueries()
 	} else if r.isDiverting() && r.isQuorumSilent() {
 		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind == queryRead }, ErrRedirect)
@@ -175,7 +176,7 @@ func (r *Replica) failQueriesIf(isSelected func(*queryBatch) bool, err error) {
 // publishIdentity puts this member's name and client URLs in the configuration.
 func (r *Replica) publishIdentity() {
 	self := r.status.Configuration.FindMember(r.id)
-	if self == nil || r.serving.mode == ModeRedirect || self.Name == r.config.Name && slices.Equal(self.ClientURLs, r.config.ClientURLs) ||
+	if self == nil || r.serving.mode == routing.ModeUnavailable || self.Name == r.config.Name && slices.Equal(self.ClientURLs, r.config.ClientURLs) ||
 		r.isPublishing.Swap(true) {
 		return
 	}

@@ -135,7 +135,6 @@ type Replica struct {
 // published has the values that request handlers read without a lock.
 type published struct {
 	term, leader atomic.Uint64
-	mode         atomic.Pointer[modeState]
 	decision     atomic.Pointer[publishedDecision]
 }
 
@@ -155,13 +154,12 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.applier.progress = appliedProgress{index: restored.Applied.Index, term: restored.Applied.Term}
 	r.applier.absorbed = r.applier.progress
 	r.proposals.nextSequence, r.proposals.inbox = 1, &r.inbox
-	r.serving.mode, r.serving.policy = ModeRedirect, routing.NewPolicy(config.Routing, now)
+	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	// A reply to a query of an earlier incarnation must match no query of this one.
 	r.queries.nextID = config.Raft.Random.Uint64()
 	r.leaseClock = newLeaseClock()
 	r.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
-	r.published.mode.Store(&modeState{mode: ModeRedirect, changed: make(chan struct{})})
 	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
 	r.refreshStatus()
 	r.updateRouting()

@@ -41,13 +41,6 @@ func (r *Replica) GetDecision() (routing.Decision, <-chan struct{}) {
 // ReportLateness reports that the caller of Step was woken lateness after its timer was due.
 func (r *Replica) ReportLateness(lateness time.Duration) { r.serving.lateness.Add(int64(lateness)) }
 
-// DescribeCluster returns the input of routing.ComputeBudget as of the last Step.
-func (r *Replica) DescribeCluster() routing.Cluster {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.serving.policy.DescribeCluster(&r.serving.signals)
-}
-
 // ResetRouting discards the effects of earlier faults, between the runs of a benchmark. With
 // isDisabled the member then reacts to no slowness, which is the baseline in journal/routing-policy.md.
 func (r *Replica) ResetRouting(isDisabled bool) {
@@ -109,7 +102,7 @@ func (r *Replica) buildReport() health.Report {
 		BufferFill: min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1),
 		Mode:       uint8(r.serving.mode), IsServing: r.serving.mode <= routing.ModeRedirectCalls && !environment.IsStopping,
 		IsPromoted: r.status.IsPromoted, HasCompleteHistory: environment.HasCompleteHistory,
-		RequestsDrain: environment.RequestsDrain || r.serving.output.RequestsDrain,
+		RequestsDrain: r.serving.output.RequestsDrain,
 		IsDiskFull:    environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
 		Clients: health.ClientReport{
 			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
@@ -127,7 +120,6 @@ func (r *Replica) publishDecision(decision routing.Decision) {
 	if decision.Mode != previous.Mode || decision.IsDrained != previous.IsDrained {
 		r.logger.Info("serving mode changed", "mode", decision.Mode.String(), "drained", decision.IsDrained, "reason", decision.Cause,
 			"lag", s.signals.Lag, "slow_time", s.output.Slowness.Time)
-		close(r.published.mode.Swap(&modeState{decision.Mode, make(chan struct{})}).changed)
 	}
 	close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
 }

@@ -14,7 +14,6 @@ import (
 // Environment is what the member knows outside the Replica and shares with its peers.
 type Environment struct {
 	HasCompleteHistory bool
-	RequestsDrain      bool
 	IsDiskFull         bool
 	IsCPUCongested     bool
 	// IsStopping keeps leadership and forwarded requests away from this member.
@@ -40,7 +39,7 @@ type HandoffRecord struct {
 type Status struct {
 	Raft         raft.Status
 	AppliedIndex uint64
-	Mode         Mode
+	Mode         routing.Mode
 	ModeReason   string
 	Lag          time.Duration
 	// Members starts with this member.

@@ -4,79 +4,91 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/health"
 )
+
+func newPeer(report health.Report, code health.Code) health.MemberStatus {
+	report.IsPromoted, report.AppliedIndex = true, 1
+	return health.MemberStatus{IsHeard: true, Report: report, Verdict: health.Verdict{}.AddSlowness(health.Slowness{Code: code})}
+}
 
 var (
-	healthyPeer  = Peer{IsServing: true}
-	lossyPeer    = Peer{IsServing: true, HasLinkFault: true}
-	drainingPeer = Peer{IsServing: true, RequestsDrain: true}
-	laggingPeer  = Peer{}
-	absentPeer   = Peer{IsAbsent: true}
+	healthyPeer     = newPeer(health.Report{IsServing: true}, health.CodeHealthy)
+	lossyPeer       = newPeer(health.Report{IsServing: true}, health.CodeSendLoss)
+	drainingPeer    = newPeer(health.Report{IsServing: true, RequestsDrain: true}, health.CodeHealthy)
+	redirectingPeer = newPeer(health.Report{IsServing: true, Mode: uint8(ModeRedirectCalls)}, health.CodeHealthy)
+	laggingPeer     = newPeer(health.Report{}, health.CodeHealthy)
+	absentPeer      = health.MemberStatus{}
+
+	symptom, surge = condition{hasSymptom: true}, condition{hasSymptom: true, isSurging: true}
 )
 
-// newView returns the view of the member at index, which has a symptom. IDs are indexes.
-func newView(index int, members ...Peer) Cluster {
+// newView returns the signals of the member at index, which has a fleet's connections. IDs are indexes.
+func newView(index int, members ...health.MemberStatus) Signals {
 	members = slices.Clone(members)
 	for i := range members {
 		members[i].ID = uint64(i)
 	}
-	return Cluster{ID: uint64(index), Peers: slices.Delete(members, index, index+1), HasSymptom: true}
+	self := health.MemberStatus{Member: members[index].Member}
+	return Signals{Self: self, Peers: slices.Delete(members, index, index+1), Clients: Clients{ConnectionCount: 40_000}}
 }
 
 func TestComputeBudget(t *testing.T) {
-	const fleetSize = 40_000
 	single := newView(0, lossyPeer, healthyPeer, healthyPeer, healthyPeer, healthyPeer)
 	pair := newView(0, lossyPeer, lossyPeer, healthyPeer, healthyPeer, healthyPeer)
 	majority := newView(0, lossyPeer, lossyPeer, laggingPeer, healthyPeer, healthyPeer)
 	isolated := newView(0, laggingPeer, absentPeer, absentPeer)
-	isolated.IsCutOff = true
-	furthestBehind := majority
-	furthestBehind.IsFurthestBehind = true
-	redirectingPair := newView(0, laggingPeer, Peer{IsServing: true, RedirectsCalls: true}, healthyPeer)
+	furthestBehind, congested, congestedPair, small := majority, single, pair, single
+	furthestBehind.Lag, small.Clients.ConnectionCount = time.Second, MoveBurst
+	congested.Self.Report.IsCPUCongested, congestedPair.Self.Report.IsCPUCongested = true, true
+	redirectingPair := newView(0, laggingPeer, redirectingPeer, healthyPeer)
 	type permissions struct{ redirect, streams, drain, stayDrained bool }
 	for name, test := range map[string]struct {
-		cluster  Cluster
-		load     Load
+		signals  Signals
+		own      condition
 		expected permissions
 	}{
-		"one faulty member":          {single, Load{ConnectionCount: fleetSize}, permissions{true, true, true, true}},
-		"two faulty members":         {pair, Load{}, permissions{true, true, true, true}},
-		"majority":                   {majority, Load{}, permissions{}},
-		"symptom has ended":          {Cluster{Peers: single.Peers}, Load{}, permissions{true, false, true, true}},
-		"symptom of two has ended":   {Cluster{Peers: pair.Peers}, Load{}, permissions{false, false, true, true}},
-		"surge":                      {single, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, false, true, true}},
-		"surge over few connections": {single, Load{IsSurging: true, ConnectionCount: MoveBurst}, permissions{true, true, true, true}},
-		"surge on two members":       {redirectingPair, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{stayDrained: true}},
-		"slowest of a majority":      {furthestBehind, Load{IsSurging: true}, permissions{redirect: true}},
-		"congested CPU":              {single, Load{IsCPUCongested: true}, permissions{true, false, true, true}},
-		"absent peer shares nothing": {newView(0, laggingPeer, absentPeer, healthyPeer), Load{}, permissions{true, true, false, false}},
-		"isolated during a surge":    {isolated, Load{IsSurging: true, ConnectionCount: fleetSize}, permissions{true, true, false, false}},
-		"unavailable for long":       {majority, Load{IsSurging: true, UnavailableDuration: maxUnavailableDuration}, permissions{streams: true}},
-		"all are unavailable":        {newView(0, laggingPeer, laggingPeer, laggingPeer), Load{UnavailableDuration: time.Hour}, permissions{}},
+		"one faulty member":          {single, symptom, permissions{true, true, true, true}},
+		"two faulty members":         {pair, symptom, permissions{true, true, true, true}},
+		"majority":                   {majority, symptom, permissions{}},
+		"symptom has ended":          {single, condition{}, permissions{true, false, true, true}},
+		"symptom of two has ended":   {pair, condition{}, permissions{false, false, true, true}},
+		"surge":                      {single, surge, permissions{true, false, true, true}},
+		"surge over few connections": {small, surge, permissions{true, true, true, true}},
+		"surge on two members":       {redirectingPair, surge, permissions{stayDrained: true}},
+		"slowest of a majority":      {furthestBehind, surge, permissions{redirect: true}},
+		"congested CPU":              {congested, symptom, permissions{true, false, true, true}},
+		"congested CPU of a second":  {congestedPair, symptom, permissions{false, false, true, true}},
+		"absent peer shares nothing": {newView(0, laggingPeer, absentPeer, healthyPeer), symptom, permissions{true, true, false, false}},
+		"isolated during a surge":    {isolated, condition{isCutOff: true, isSurging: true}, permissions{true, true, false, false}},
+		"unavailable for long":       {majority, condition{isSurging: true, unavailableDuration: maxUnavailableDuration}, permissions{streams: true}},
+		"all are unavailable":        {newView(0, laggingPeer, laggingPeer, laggingPeer), condition{unavailableDuration: time.Hour}, permissions{}},
 	} {
-		budget := ComputeBudget(test.cluster, test.load)
-		if actual := (permissions{budget.MayRedirect, budget.MayMoveStreams, budget.MayDrain, budget.MayStayDrained}); actual != test.expected {
+		budget := computeBudget(&test.signals, test.own)
+		if actual := (permissions{budget.mayRedirect, budget.mayMoveStreams, budget.mayDrain, budget.mayStayDrained}); actual != test.expected {
 			t.Errorf("%s: permissions=%+v, expected %+v", name, actual, test.expected)
 		}
 	}
 }
 
 func TestEveryStateOfFiveMembersKeepsTheClusterBudget(t *testing.T) {
-	states := [...]Peer{healthyPeer, lossyPeer, drainingPeer, laggingPeer, absentPeer}
+	states := [...]health.MemberStatus{healthyPeer, lossyPeer, drainingPeer, laggingPeer, absentPeer}
 	for combination := range 5 * 5 * 5 * 5 * 5 {
-		var members [5]Peer
+		var members [5]health.MemberStatus
 		for i := range members {
 			members[i], combination = states[combination%len(states)], combination/len(states)
 		}
 		totalRate, drainedCount, absentCount := 0.0, 0, 0
 		for i, state := range members {
-			switch budget := ComputeBudget(newView(i, members[:]...), Load{}); {
-			case state == absentPeer:
+			signals := newView(i, members[:]...)
+			switch budget := computeBudget(&signals, symptom); {
+			case !state.IsHeard:
 				absentCount++
-			case state == drainingPeer && budget.MayDrain:
-				totalRate, drainedCount = totalRate+budget.MoveRate, drainedCount+1
-			case state == laggingPeer && budget.MayMoveStreams:
-				totalRate += budget.MoveRate
+			case state.Report.RequestsDrain && budget.mayDrain:
+				totalRate, drainedCount = totalRate+budget.moveRate, drainedCount+1
+			case !state.Report.IsServing && budget.mayMoveStreams:
+				totalRate += budget.moveRate
 			}
 		}
 		if totalRate > ClusterMoveRate || drainedCount > 0 && drainedCount+absentCount > 2 {
@@ -87,8 +99,8 @@ func TestEveryStateOfFiveMembersKeepsTheClusterBudget(t *testing.T) {
 
 func TestLowerIDDrainsFirst(t *testing.T) {
 	for index, expected := range []bool{true, false} {
-		cluster := newView(index, drainingPeer, drainingPeer, healthyPeer, healthyPeer, absentPeer)
-		if actual := ComputeBudget(cluster, Load{}).MayDrain; actual != expected {
+		signals := newView(index, drainingPeer, drainingPeer, healthyPeer, healthyPeer, absentPeer)
+		if actual := computeBudget(&signals, symptom).mayDrain; actual != expected {
 			t.Errorf("member %d has MayDrain=%t, expected %t", index, actual, expected)
 		}
 	}
@@ -110,9 +122,9 @@ func TestPacerBoundsBurstAndRate(t *testing.T) {
 
 func TestSurgeDetector(t *testing.T) {
 	const stepsPerSecond = 20
-	var detector SurgeDetector
+	var detector surgeDetector
 	var requestCount, connectionCount uint64
-	now := time.Unix(1e9, 0)
+	var now time.Duration
 	for i, phase := range []struct {
 		seconds, requestRate, connectionRate uint64
 		hasSymptom, expected                 bool
@@ -125,9 +137,9 @@ func TestSurgeDetector(t *testing.T) {
 	} {
 		var isSurging bool
 		for range phase.seconds * stepsPerSecond {
-			now = now.Add(time.Second / stepsPerSecond)
+			now += time.Second / stepsPerSecond
 			requestCount, connectionCount = requestCount+phase.requestRate/stepsPerSecond, connectionCount+phase.connectionRate/stepsPerSecond
-			isSurging = detector.Update(now, Arrivals{RequestCount: requestCount, ConnectionCount: connectionCount}, phase.hasSymptom)
+			isSurging = detector.update(now, Arrivals{RequestCount: requestCount, ConnectionCount: connectionCount}, phase.hasSymptom)
 		}
 		if isSurging != phase.expected {
 			t.Errorf("phase %d: isSurging=%t, expected %t", i, isSurging, phase.expected)
@@ -137,19 +149,19 @@ func TestSurgeDetector(t *testing.T) {
 
 func TestArrivalsArePacedWhileASurgeDelaysAnyMember(t *testing.T) {
 	for i, test := range []struct {
-		peer                            Peer
+		peer                            health.MemberStatus
 		hasSymptom, isSurging, expected bool
 	}{{healthyPeer, true, true, true}, {laggingPeer, false, true, true}, {absentPeer, false, true, false}, {laggingPeer, true, false, false}} {
-		cluster := Cluster{Peers: []Peer{healthyPeer, test.peer}, HasSymptom: test.hasSymptom}
-		if actual := ComputeBudget(cluster, Load{IsSurging: test.isSurging}).MustPaceArrivals; actual != test.expected {
+		signals := newView(0, healthyPeer, healthyPeer, test.peer)
+		if actual := computeBudget(&signals, condition{hasSymptom: test.hasSymptom, isSurging: test.isSurging}).mustPaceArrivals; actual != test.expected {
 			t.Errorf("case %d: MustPaceArrivals=%t, expected %t", i, actual, test.expected)
 		}
 	}
 }
 
 func TestRedirectedRequestsAreNoSurge(t *testing.T) {
-	detector := SurgeDetector{recentRate: 10_000, baselineRate: 10_000, updateTime: time.Unix(1e9, 0)}
-	if detector.Update(time.Unix(1e9+1, 0), Arrivals{RequestCount: 20_000, RedirectCount: 20_000}, true) {
+	detector := surgeDetector{recentRate: 10_000, baselineRate: 10_000}
+	if detector.update(time.Second, Arrivals{RequestCount: 20_000, RedirectCount: 20_000}, true) {
 		t.Error("Update returned true for twice the requests, all of them redirected")
 	}
 }

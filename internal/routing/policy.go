@@ -69,7 +69,7 @@ type Output struct {
 type Policy struct {
 	config Config
 	slow   slowTime
-	surges SurgeDetector
+	surges surgeDetector
 	mode   Mode
 	// meanGain is the recent mean of the link delay that a client avoids on another member.
 	meanGain time.Duration
@@ -86,7 +86,6 @@ type Policy struct {
 	handoffRetryCount int
 	servingPeerCount  int
 	rebalanceUntil    time.Duration
-	peers             []Peer
 }
 
 // NewPolicy returns the Policy of a member that starts at now.
@@ -114,22 +113,26 @@ func (p *Policy) Update(s *Signals) Output {
 	if p.mode, cause = p.selectMode(s); p.mode != ModeUnavailable {
 		p.availableAt = s.Now
 	}
-	cluster := p.describeCluster(s)
-	// The requests that arrived during a pause are no surge.
-	if s.Now >= p.pauseUntil {
-		p.surges.Update(time.Unix(0, int64(s.Now)), s.Clients.Arrivals, cluster.HasSymptom)
+	own := condition{
+		hasSymptom: p.mode == ModeUnavailable || s.Now < max(p.lagUntil[ModeRedirectCalls], p.pauseUntil) || s.IsCommitPathStalled ||
+			s.CurrentVerdict.HasLinkFault() || p.slow.isSlow() && s.Now < p.slow.symptomUntil,
+		isCutOff:  p.mode == ModeForward || !s.HasQuorum || s.Self.Verdict.Has(health.CodeSendBlocked),
+		isSurging: p.surges.isSurging, unavailableDuration: s.Now - p.availableAt,
 	}
-	budget := ComputeBudget(cluster, Load{s.Clients.ConnectionCount, p.surges.isSurging, s.Self.Report.IsCPUCongested, s.Now - p.availableAt})
+	if s.Now >= p.pauseUntil { // The requests that arrived during a pause are no surge.
+		own.isSurging = p.surges.update(s.Now, s.Clients.Arrivals, own.hasSymptom)
+	}
+	budget := computeBudget(s, own)
 	if p.updateDrain(s, budget); p.isDrained && p.mode == ModeServe {
 		p.mode, cause = ModeRedirectCalls, CauseDrained
 	}
 
 	decision := Decision{
-		Mode: p.mode, Cause: cause, MayRedirect: budget.MayRedirect, IsDrained: p.isDrained, HasNoState: cluster.HasNoState,
-		MustPaceArrivals: budget.MustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s),
+		Mode: p.mode, Cause: cause, MayRedirect: budget.mayRedirect, IsDrained: p.isDrained, HasNoState: s.IsImporting || s.IsRemoved,
+		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s),
 	}
-	if p.mode >= ModeRedirectAll && budget.MayMoveStreams || p.isDrained && budget.MayDrain && p.slow.isSlow() {
-		decision.MoveRate = budget.MoveRate
+	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || p.isDrained && budget.mayDrain {
+		decision.MoveRate = budget.moveRate
 	}
 	slowness := health.Slowness{Share: float64(p.slow.total) / float64(slowTimePeriod), Time: p.slow.total, Threshold: p.slow.threshold}
 	if p.slow.isSlow() {
@@ -215,37 +218,18 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	return ModeServe, ""
 }
 
-// describeCluster returns the input of ComputeBudget, which is valid until the next call.
-func (p *Policy) describeCluster(s *Signals) Cluster {
-	cluster := Cluster{
-		ID: s.Self.ID, IsFurthestBehind: s.Lag >= redirectCallsLag, HasNoState: s.IsImporting || s.IsRemoved,
-		HasSymptom: p.mode == ModeUnavailable || s.Now < max(p.lagUntil[ModeRedirectCalls], p.pauseUntil) || s.IsCommitPathStalled ||
-			s.CurrentVerdict.HasLinkFault() || p.slow.isSlow() && s.Now < p.slow.symptomUntil,
-		IsCutOff: p.mode == ModeForward || !s.HasQuorum || s.Self.Verdict.Has(health.CodeSendBlocked),
-	}
-	p.peers = p.peers[:0]
-	for i := range s.Peers {
-		peer, report := &s.Peers[i], &s.Peers[i].Report
-		isAbsent := !peer.IsHeard || !report.IsPromoted
-		p.peers = append(p.peers, Peer{peer.ID, isAbsent, report.IsServing, Mode(report.Mode) != ModeServe, peer.Verdict.HasLinkFault(), report.RequestsDrain})
-		cluster.IsFurthestBehind = cluster.IsFurthestBehind && (isAbsent || report.AppliedIndex > s.Self.Report.AppliedIndex)
-	}
-	cluster.Peers = p.peers
-	return cluster
-}
-
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients
 // after a hold-down, once no symptom that it can measure without them remains.
-func (p *Policy) updateDrain(s *Signals, budget Budget) {
+func (p *Policy) updateDrain(s *Signals, budget budget) {
 	// Without a quorum, as for a moment after each pause, the peers only seem to be absent.
-	if budget.MayStayDrained || !s.HasQuorum || s.Pause >= slowDelay {
+	if budget.mayStayDrained || !s.HasQuorum || s.Pause >= slowDelay {
 		p.drainPermittedUntil = s.Now + recoveryDelay
 	}
 	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
 		p.isDrained, p.drainChangedAt = false, s.Now
 	}
 	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime
-	if p.requestsDrain && !p.isDrained && budget.MayDrain {
+	if p.requestsDrain && !p.isDrained && budget.mayDrain {
 		minimum := drainHoldDowns * p.config.HoldDown
 		maximum := minimum << maxDrainDoublings
 		if s.Now-p.drainChangedAt > p.drainDuration {
@@ -288,11 +272,4 @@ func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 		return 0
 	}
 	return min(math.Ceil(float64(s.Clients.MovableStreamCount)/turnoverPeriod.Seconds()), ClusterMoveRate/float64(2*servingCount))
-}
-
-// DescribeCluster returns the input of ComputeBudget.
-func (p *Policy) DescribeCluster(s *Signals) Cluster {
-	cluster := p.describeCluster(s)
-	p.peers = nil
-	return cluster
 }

@@ -248,11 +248,21 @@ func TestFaultThatNeedsClientsIsRetestedWithBackoff(t *testing.T) {
 	c.expectDrains(0, 3) // after 0, 60 and 180 s
 }
 
-func TestMovesEndWithTheirTrigger(t *testing.T) {
-	c := newCluster(t, 1, 5, 0)
-	c.setFault(2, stopPeriodically(time.Second, time.Hour))
-	if c.run(10 * time.Second); !c.getDecision(2).IsDrained || c.getDecision(2).MoveRate != 0 {
-		t.Errorf("decision=%+v, expected a drain without moves", c.getDecision(2))
+func TestRequestsThatArrivedInAPauseAreNoSurge(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	paused := c.members[1]
+	for step := range 2200 {
+		if step == 2000 {
+			c.setFault(2, stopPeriodically(time.Second, time.Hour))
+		}
+		// The member reads them after its first ticks.
+		if step < 2000 || step > 2105 {
+			paused.signals.Clients.Arrivals.RequestCount = uint64(100 * step)
+		}
+		c.run(10 * millisecond)
+	}
+	if decision := c.getDecision(2); decision.MustPaceArrivals || !decision.IsDrained {
+		t.Errorf("decision=%+v, expected a drain without pacing", decision)
 	}
 }
 

@@ -106,9 +106,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	if s.isLeader() { // Its distance delays every member's calls.
 		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)
 	}
-	slowShare := s.Clients.SlowShare
-	if slowShare < minSlowShare || slowShare*float64(s.Clients.SampledCount) < 1.5 && !s.Self.Verdict.HasLoss() {
-		slowShare = 0
+	slowShare, isSeveral := 0.0, math.Round(s.Clients.SlowShare*float64(s.Clients.SampledCount)) > 1
+	if s.Clients.SlowShare >= minSlowShare && (isSeveral || s.Self.Verdict.HasLoss()) {
+		slowShare = min(2*s.Clients.SlowShare, 1) // Connections with little traffic show a fault late.
 	}
 	hasQueue := delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
 	// A fault that precedes a rise of the load remains a fault.

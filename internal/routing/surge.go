@@ -1,9 +1,6 @@
 package routing
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// The time constants of the two averages of the request rate.
@@ -30,28 +27,27 @@ func (a Arrivals) getWork() float64 {
 	return float64(a.RequestCount+requestsPerConnection*a.ConnectionCount) - float64(a.RedirectCount)/2
 }
 
-// SurgeDetector tells load from a fault by their order: a symptom that follows a
+// surgeDetector tells load from a fault by their order: a symptom that follows a
 // rise of the request rate is attributed to it. A faulty link lowers that rate.
-type SurgeDetector struct {
+type surgeDetector struct {
 	recentRate, baselineRate float64
 	work                     float64
-	updateTime, surgeTime    time.Time
+	updatedAt, surgeUntil    time.Duration
 	isSurging                bool
 }
 
-// Update reports whether the rate of arrivals has recently surged.
-func (d *SurgeDetector) Update(now time.Time, arrivals Arrivals, hasSymptom bool) bool {
-	if seconds := now.Sub(d.updateTime).Seconds(); seconds > 0 {
-		rate := (arrivals.getWork() - d.work) / seconds
-		d.recentRate = rate + (d.recentRate-rate)*math.Exp(-seconds/recentRatePeriod.Seconds())
-		d.baselineRate = rate + (d.baselineRate-rate)*math.Exp(-seconds/baselineRatePeriod.Seconds())
-		d.work, d.updateTime = arrivals.getWork(), now
+// update reports whether the rate of arrivals has recently surged.
+func (d *surgeDetector) update(now time.Duration, arrivals Arrivals, hasSymptom bool) bool {
+	if elapsed := now - d.updatedAt; elapsed > 0 {
+		rate := (arrivals.getWork() - d.work) / elapsed.Seconds()
+		d.recentRate = rate + (d.recentRate-rate)*getDecay(elapsed, recentRatePeriod)
+		d.baselineRate = rate + (d.baselineRate-rate)*getDecay(elapsed, baselineRatePeriod)
+		d.work, d.updatedAt = arrivals.getWork(), now
 	}
 	if d.recentRate > surgeFactor*d.baselineRate+minSurgeRate {
-		d.surgeTime = now
+		d.surgeUntil = now + surgeHoldTime
 	}
-	elapsed := now.Sub(d.surgeTime)
-	d.isSurging = elapsed < surgeHoldTime || d.isSurging && hasSymptom && elapsed < maxBacklogDuration
+	d.isSurging = now < d.surgeUntil || d.isSurging && hasSymptom && now < d.surgeUntil-surgeHoldTime+maxBacklogDuration
 	return d.isSurging
 }
 

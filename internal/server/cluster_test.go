@@ -27,6 +27,7 @@ import (
 	"steadykv/internal/config"
 	"steadykv/internal/localcluster"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 )
 
 const testTimeout = 30 * time.Second
@@ -188,7 +189,7 @@ func (m *testMember) setFaults(faults api.Faults) {
 	m.assertResponse(http.MethodPut, api.FaultsPath, string(requireValue(json.Marshal(faults))), http.StatusOK, "")
 }
 
-func (m *testMember) waitForMode(mode member.Mode) {
+func (m *testMember) waitForMode(mode routing.Mode) {
 	m.t.Helper()
 	waitUntil(m.t, m.name+" has mode "+mode.String(), func() bool { return m.getStatus().Mode == mode.String() })
 }

@@ -12,7 +12,7 @@ import (
 
 	"steadykv/internal/api"
 	"steadykv/internal/backup"
-	"steadykv/internal/member"
+	"steadykv/internal/routing"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -29,13 +29,13 @@ func startWithoutHistory(receiver *testMember, sources []*testMember) {
 		source.setFaults(api.Faults{Link: slowLink})
 	}
 	receiver.start()
-	receiver.waitForMode(member.ModeServe)
+	receiver.waitForMode(routing.ModeServe)
 	receiver.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
 	t.Cleanup(func() { receiver.setFaults(api.Faults{}) })
 	for _, source := range sources {
 		source.setFaults(api.Faults{})
 	}
-	receiver.waitForMode(member.ModeServe)
+	receiver.waitForMode(routing.ModeServe)
 }
 
 func TestHistoryIsServedDuringItsBackfill(t *testing.T) {

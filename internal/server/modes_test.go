@@ -21,6 +21,7 @@ import (
 
 	"steadykv/internal/api"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -58,7 +59,7 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	watcher.SetEndpoints(client.Endpoints()...)
 
 	isolated.setFaults(blockPeer(0))
-	isolated.waitForMode(member.ModeRedirect)
+	isolated.waitForMode(routing.ModeUnavailable)
 	kv := pb.NewKVClient(isolated.dial())
 	assertError(t, "serializable read", getError(kv.Range(markAsClientV3(ctx), &pb.RangeRequest{Key: []byte("a"), Serializable: true})), member.ErrRedirect)
 	before := isolated.getCounter("steadykv_client_redirected_total")
@@ -92,7 +93,7 @@ func hangDiskUntilForwarding(hung *testMember, writer *clientv3.Client) {
 	hung.t.Cleanup(func() { hung.setFaults(api.Faults{}) })
 	value := make([]byte, 1<<20)
 	rand.Read(value)
-	for ctx := newContext(hung.t); hung.getStatus().Mode != member.ModeForward.String(); {
+	for ctx := newContext(hung.t); hung.getStatus().Mode != routing.ModeForward.String(); {
 		requireValue(writer.Put(ctx, "large", string(value)))
 	}
 }
@@ -182,7 +183,7 @@ func TestSlowMemberRedirectsOnlyClientsWithAlternatives(t *testing.T) {
 	_, followers := findLeader(members)
 	ctx, slow, client := newContext(t), followers[0], newClient(members...)
 	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 200 * time.Millisecond}})
-	slow.waitForMode(member.ModeDeflectAll)
+	slow.waitForMode(routing.ModeRedirectAll)
 	slowID := slow.getStatus().ID
 	for i := range 30 {
 		if requireValue(client.Put(ctx, "a", strconv.Itoa(i))).Header.MemberId == slowID {

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/api"
-	"steadykv/internal/member"
 	"steadykv/internal/routing"
 	"steadykv/internal/transport"
 )
@@ -86,7 +85,7 @@ func TestFaultOfMostMembersMovesNoClient(t *testing.T) {
 	endedCount := slow.openWatchStreams(1, 1)
 	hangDiskUntilForwarding(followers[1], newClient(leader))
 	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 100 * time.Millisecond}})
-	slow.waitForMode(member.ModeDeflectAll)
+	slow.waitForMode(routing.ModeRedirectAll)
 	ctx := metadata.AppendToOutgoingContext(newContext(t), rpctypes.MetadataClientAPIVersionKey, "3.7")
 	client, attemptCount := pb.NewKVClient(slow.dial()), 0
 	waitUntil(t, "the slow member answers", func() bool {

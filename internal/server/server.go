@@ -18,6 +18,7 @@ import (
 	"steadykv/internal/config"
 	"steadykv/internal/formation"
 	"steadykv/internal/member"
+	"steadykv/internal/routing"
 	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
@@ -156,8 +157,8 @@ func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for {
-		mode, changed := running.GetMode()
-		if mode != member.ModeRedirect && running.CheckHistory() == nil {
+		decision, changed := running.GetDecision()
+		if decision.Mode != routing.ModeUnavailable && running.CheckHistory() == nil {
 			r.apiOptions.Logger.Info("ready to serve client requests", "client_urls", r.memberConfig.ClientURLs)
 			r.notify(daemon.SdNotifyReady + "\nSTATUS=serving")
 			return

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"steadykv/internal/raft"
-	"steadykv/internal/replica"
+	"steadykv/internal/routing"
 )
 
 const (
@@ -132,8 +132,8 @@ func (s *simulation) listMembers() (members []*process) {
 }
 
 func (p *process) isServing() bool {
-	mode, _ := p.replica.GetMode()
-	return mode < replica.ModeForward && p.status.IsPromoted && p.status.DiskStatus == raft.DiskVerified
+	decision, _ := p.replica.GetDecision()
+	return decision.Mode < routing.ModeForward && p.status.IsPromoted && p.status.DiskStatus == raft.DiskVerified
 }
 
 func (s *simulation) findMemberViolation(isReady func(*process) bool, problem string) string {

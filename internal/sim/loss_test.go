@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/replica"
+	"steadykv/internal/routing"
 )
 
-func TestLossyFollowerDeflectsCallsAfterOneStall(t *testing.T) {
+func TestLossyFollowerRedirectsCallsAfterOneStall(t *testing.T) {
 	runScripted(t, 5, func(s *simulation) {
 		leader, follower := s.findLeader(), s.findFollower()
-		checkMode := func(after time.Duration, expected replica.Mode) {
+		checkMode := func(after time.Duration, expected routing.Mode) {
 			s.runFor(after)
 			if status := follower.process.replica.GetStatus(); status.Mode != expected {
 				s.fail("scenario", "mode=%v reason=%q, expected %v", status.Mode, status.ModeReason, expected)
@@ -25,7 +25,7 @@ func TestLossyFollowerDeflectsCallsAfterOneStall(t *testing.T) {
 		leader.getLink(follower.id).channelStalledUntil = s.now + 80*time.Millisecond
 		// A stall causes lag only from the first commit in it, and the workload may pause.
 		leader.proposeHashCheck()
-		checkMode(2*time.Second, replica.ModeDeflectCalls)
-		checkMode(11*time.Second, replica.ModeServe)
+		checkMode(2*time.Second, routing.ModeRedirectCalls)
+		checkMode(11*time.Second, routing.ModeServe)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/routing"
 	"steadykv/internal/state"
 )
 
@@ -124,9 +125,9 @@ func TestCutLinkToLeaderIsRelayed(t *testing.T) {
 		s.cutLink(leader.host, follower, 3*time.Second)
 		getOutcome := follower.proposeHashCheck()
 		s.runFor(2500 * time.Millisecond)
-		mode, _ := follower.process.replica.GetMode()
-		if isDone, err := getOutcome(); !isDone || err != nil || mode != replica.ModeServe || leader.replica.GetTerm() != term {
-			s.fail("scenario", "isDone=%v err=%v mode=%v, expected a success in mode serve and term %d", isDone, err, mode, term)
+		decision, _ := follower.process.replica.GetDecision()
+		if isDone, err := getOutcome(); !isDone || err != nil || decision.Mode != routing.ModeServe || leader.replica.GetTerm() != term {
+			s.fail("scenario", "isDone=%v err=%v mode=%v, expected a success in mode serve and term %d", isDone, err, decision.Mode, term)
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"steadykv/internal/mvcc"
-	"steadykv/internal/replica"
+	"steadykv/internal/routing"
 	"steadykv/internal/watch"
 )
 
@@ -73,9 +73,9 @@ func (c *watchClient) poll() {
 	if c.now < c.server.pausedUntil {
 		return
 	}
-	mode, _ := c.server.replica.GetMode()
+	decision, _ := c.server.replica.GetDecision()
 	// A member ends its streams some time after it stops serving.
-	isEnding := mode >= replica.ModeForward && c.drawBool(0.2) || !c.workload.isStopped && c.drawBool(0.02)
+	isEnding := decision.Mode >= routing.ModeForward && c.drawBool(0.2) || !c.workload.isStopped && c.drawBool(0.02)
 	if isEnding {
 		c.stream.Finish()
 	} else if c.drawBool(0.2) {
