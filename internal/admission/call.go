@@ -81,8 +81,15 @@ func (c *Call) charge(byteCount int64) error {
 
 func (c *Call) addCharge(byteCount int64) {
 	c.chargedBytes += byteCount
-	c.account.callBytes[c.class].Add(byteCount)
-	c.account.clients.callBytes.Add(byteCount)
+	clients := c.account.clients
+	clients.callBytes[c.class].Add(byteCount)
+	switch heldBytes := c.account.callBytes[c.class].Add(byteCount); {
+	case c.class != CallWorking || byteCount == 0:
+	case heldBytes == byteCount:
+		clients.workingAccountCount.Add(1)
+	case heldBytes == 0:
+		clients.workingAccountCount.Add(-1)
+	}
 }
 
 func (c *Call) countRefusal() error {

@@ -38,7 +38,9 @@ type Clients struct {
 	processors processorSlots
 
 	// callBytes is the memory of all open calls. It shares connectionLimitBytes with connections.
-	callBytes            atomic.Int64
+	callBytes [callClassCount]atomic.Int64
+	// workingAccountCount is the number of accounts with a CallWorking.
+	workingAccountCount  atomic.Int64
 	connectionLimitBytes int64
 	connections          *Budget
 	maxResponseBytes     int64
@@ -62,8 +64,11 @@ func NewClients(limits Limits, descriptors *Descriptors, processorCount int) *Cl
 func (c *Clients) GetMaxResponseBytes() int64 { return c.maxResponseBytes }
 
 // GetConnectionBytes returns the memory that is charged for connections and their open calls.
-func (c *Clients) GetConnectionBytes() int64 {
-	return c.callBytes.Load() + int64(len(c.connections.used))*connectionBytes
+func (c *Clients) GetConnectionBytes() (byteCount int64) {
+	for class := range c.callBytes {
+		byteCount += c.callBytes[class].Load()
+	}
+	return byteCount + int64(len(c.connections.used))*connectionBytes
 }
 
 // GetRefusedCount returns the number of calls that were refused for lack of memory.
@@ -100,6 +105,13 @@ type Account struct {
 
 // Initialize must precede any use of a. Without a link, a has no transfers.
 func (a *Account) Initialize(clients *Clients, link Link) { a.clients, a.link = clients, link }
+
+// IsLight reports whether a has less than a quarter of the calls of the mean connection
+// that has any. An overload is then caused by others, and shedding their calls ends it.
+func (a *Account) IsLight() bool {
+	heldBytes := a.callBytes[CallWorking].Load()
+	return heldBytes > 0 && 4*heldBytes*a.clients.workingAccountCount.Load() < a.clients.callBytes[CallWorking].Load()
+}
 
 // fitsFairShare reports whether a connection may add byteCount to its heldBytes of a budget. It may
 // hold as much as it leaves free, so n connections that take all they can leave 1/(n+1) to the others.

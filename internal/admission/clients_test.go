@@ -140,3 +140,21 @@ func TestProcessorIsSharedInTimeSlices(t *testing.T) {
 		first.Release()
 	})
 }
+
+func TestOnlyConnectionsFarBelowTheMeanAreLight(t *testing.T) {
+	clients := newTestClients()
+	openCalls := func(callCount int) *testConnection {
+		conn := newTestConnection(clients)
+		for range callCount {
+			_ = new(Call).Open(&conn.Account, CallWorking, 0)
+		}
+		return conn
+	}
+	first, second := openCalls(1), openCalls(1)
+	if first.IsLight() || second.IsLight() {
+		t.Error("one of two equal connections is light")
+	}
+	if openCalls(100).IsLight() || !first.IsLight() {
+		t.Error("expected the connection with 1 call to be light, and not the one with 100")
+	}
+}

@@ -97,7 +97,7 @@ func (a *callAdmission) admit(c *call) (err error) {
 			a.account = a.gatewayRequest.account
 		}
 	}
-	if isWithinLimits := a.setWorking(true); !isWithinLimits && c.method.routing != routeToThisMember {
+	if isWithinLimits := a.setWorking(true); !isWithinLimits && c.method.routing != routeToThisMember && !a.account.IsLight() {
 		return c.shed()
 	}
 	if c.method.unaryHandler == nil {

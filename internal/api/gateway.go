@@ -55,10 +55,10 @@ func newGateway(server *grpcserver.Server, schema lockSchema) (*gateway, error) 
 		return nil, err
 	}
 	g := &gateway{client: client, server: server, mux: runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{&runtime.JSONPb{
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-		}),
+		}}),
 		// No other header becomes metadata, so a client cannot supply commonNameKey.
 		runtime.WithIncomingHeaderMatcher(func(header string) (string, bool) {
 			key, _ := strings.CutPrefix(strings.ToLower(header), "grpc-metadata-")

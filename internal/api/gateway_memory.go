@@ -8,6 +8,10 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
 	"steadykv/internal/admission"
 	"steadykv/internal/grpcserver"
 )
@@ -146,4 +150,17 @@ func (r *gatewayRequest) Write(data []byte) (int, error) {
 	r.account.StartSend()
 	defer r.account.FinishSend()
 	return r.ResponseWriter.Write(data)
+}
+
+// jsonMarshaler allocates the JSON of a list once. Growing it would allocate five times its
+// size, in copies that cannot be preempted and so delay the start of a collection.
+type jsonMarshaler struct{ *runtime.JSONPb }
+
+func (m jsonMarshaler) Marshal(value any) ([]byte, error) {
+	// fieldBytes covers the names and numbers of a key or a header.
+	const fieldBytes = 160
+	if list, isList := value.(*pb.RangeResponse); isList {
+		return m.MarshalAppend(make([]byte, 0, proto.Size(list)/3*4+fieldBytes*(len(list.Kvs)+1)), list)
+	}
+	return m.JSONPb.Marshal(value)
 }

@@ -96,13 +96,13 @@ func (m *method) countsAsLoad() bool {
 }
 
 // admitCall runs on a poller, which must not block, and where a refusal costs no goroutine.
-// dispatch finishes each call that it counts.
+// serveRequest takes over each call that it counts.
 func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcserver.Metadata) error {
 	m := s.methodsByName[fullMethodName]
 	if m == nil || !m.countsAsLoad() {
 		return nil
 	}
-	if !s.overload.shouldShed(time.Now()) {
+	if conn := getConnection(ctx); !s.overload.shouldShed(time.Now()) || conn != nil && conn.account.IsLight() {
 		s.overload.callCount.Add(1)
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/version"
 )
 
@@ -149,6 +150,8 @@ func (p *parser) validateLimits() error {
 	if p.electionMillis != 0 && p.electionMillis < 5*p.heartbeatMillis {
 		ratioErr = fmt.Errorf("--election-timeout is %d, expected at least 5 times --heartbeat-interval, %d", p.electionMillis, p.heartbeatMillis)
 	}
+	p.MaxInflightBytes = cmp.Or(p.MaxInflightBytes, max(admission.ReadLimits().RequestBytes, int64(p.MaxRequestBytes)))
+	p.MaxInflightResponseBytes = cmp.Or(p.MaxInflightResponseBytes, max(admission.ReadLimits().ResponseBytes, 16<<20))
 	return errors.Join(
 		ratioErr,
 		validateRange("heartbeat-interval", p.heartbeatMillis, 0, 10000),

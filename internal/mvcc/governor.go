@@ -69,28 +69,25 @@ const (
 	maxResultBytes       = 32 << 20
 )
 
-// resultBytes is the sum of all resultCopies of the process.
-var resultBytes atomic.Int64
-
 // canCopyIntoResult reports whether the applier may copy the value of version.
 func (x *session) canCopyIntoResult(version *versionRecord) bool {
-	return x.buffer.totalBytes+int(version.length) <= uncountedResultBytes || x.buffer.totalBytes <= maxApplyCopyBytes && resultBytes.Load() < maxResultBytes
+	return x.buffer.totalBytes+int(version.length) <= uncountedResultBytes || x.buffer.totalBytes <= maxApplyCopyBytes && x.resultBytes.Load() < maxResultBytes
 }
 
-// resultCopies is the part of resultBytes that one Result holds.
+// resultCopies is the part of Store.resultBytes that one Result holds.
 type resultCopies struct {
 	store     *Store
 	byteCount atomic.Int64
 }
 
-func (c *resultCopies) release() { resultBytes.Add(-c.byteCount.Swap(0)) }
+func (c *resultCopies) release() { c.store.resultBytes.Add(-c.byteCount.Swap(0)) }
 
 // countCopies counts byteCount until Response is called or, if the call was canceled, r is collected.
 func (r *Result) countCopies(byteCount int) {
 	if byteCount > uncountedResultBytes {
 		r.copies = &resultCopies{store: r.store}
 		// Any more are keys, which were reserved before the proposal.
-		resultBytes.Add(r.copies.byteCount.Add(int64(min(byteCount, 2*maxApplyCopyBytes))))
+		r.store.resultBytes.Add(r.copies.byteCount.Add(int64(min(byteCount, 2*maxApplyCopyBytes))))
 		runtime.AddCleanup(r, (*resultCopies).release, r.copies)
 	}
 }

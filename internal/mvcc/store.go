@@ -146,6 +146,8 @@ type Store struct {
 	lastApplyWork int
 
 	retention retention
+	// resultBytes is the sum of all resultCopies.
+	resultBytes atomic.Int64
 	// extraDecoderCount counts the goroutines that decodeValues has running.
 	extraDecoderCount atomic.Int32
 }
