@@ -10,6 +10,10 @@ import (
 const (
 	// slabBytes is the size of a huge page.
 	slabBytes = 2 << 20
+	// Each of about 160 size classes can keep one nearly empty slab. So below a
+	// memory limit of minBytesForHugeSlabs, slabs have smallSlabBytes instead.
+	minBytesForHugeSlabs = 448 << 20
+	smallSlabBytes       = 256 << 10
 	// minSlabsForHugePages keeps a small store from paying a whole huge page for
 	// each size class that it uses.
 	minSlabsForHugePages = 32
@@ -43,13 +47,14 @@ type slab struct {
 	isEvacuating bool
 }
 
-func (s *slab) isFull() bool { return s.freeHead == 0 && s.unusedOffset+s.slotBytes > slabBytes }
+func (s *slab) isFull() bool { return s.freeHead == 0 && int(s.unusedOffset+s.slotBytes) > len(s.data) }
 
 // arena is a size-class allocator outside the Go heap: the garbage collector
 // neither scans its memory nor counts it toward the heap goal.
 type arena struct {
 	// supply is nil until the arena has minSlabsForHugePages.
-	supply *slabSupply
+	supply        *slabSupply
+	hasSmallSlabs bool
 
 	slabs     []slab // index 0 is unused
 	freeSlabs []uint32
@@ -62,12 +67,19 @@ type arena struct {
 	usedSlotBytes, singleBytes int64
 }
 
+func (a *arena) getSlabBytes() int64 {
+	if a.hasSmallSlabs {
+		return smallSlabBytes
+	}
+	return slabBytes
+}
+
 // getUsedBytes returns the size of the allocated blocks.
 func (a *arena) getUsedBytes() int64 { return a.usedSlotBytes + a.singleBytes }
 
 // getFreeBytes returns the mapped memory that holds no block.
 func (a *arena) getFreeBytes() int64 {
-	return int64(a.slabCount+len(a.spare))*slabBytes - a.usedSlotBytes
+	return int64(a.slabCount+len(a.spare))*a.getSlabBytes() - a.usedSlotBytes
 }
 
 // getBlockBytes returns the memory that a block of size bytes takes.
@@ -134,7 +146,7 @@ func (a *arena) allocate(size int) block {
 	}
 	if len(a.partial[class]) == 0 {
 		fresh := slab{class: uint8(class), slotBytes: uint32(slotBytes), isMapped: true}
-		if a.supply == nil && a.slabCount >= minSlabsForHugePages {
+		if a.supply == nil && a.slabCount >= minSlabsForHugePages && !a.hasSmallSlabs {
 			a.supply = &slabSupply{}
 		}
 		switch {
@@ -143,7 +155,7 @@ func (a *arena) allocate(size int) block {
 		case a.supply != nil:
 			fresh.data, fresh.isMapped = a.supply.take()
 		default:
-			fresh.data, fresh.isMapped = mapMemory(slabBytes)
+			fresh.data, fresh.isMapped = mapMemory(int(a.getSlabBytes()))
 		}
 		a.slabCount++
 		a.addPartial(a.addSlab(fresh))

@@ -30,18 +30,18 @@ func (a *arena) countSurplusSlabs(class int) int {
 	for _, index := range partial {
 		usedSlots += int(a.slabs[index].usedSlots)
 	}
-	slotsPerSlab := int(slabBytes / a.slabs[partial[0]].slotBytes)
+	slotsPerSlab := int(a.getSlabBytes()) / int(a.slabs[partial[0]].slotBytes)
 	return len(partial) - (usedSlots+slotsPerSlab-1)/slotsPerSlab
 }
 
 // isFragmented reports whether a scan of recordCount records would free enough slabs.
 func (a *arena) isFragmented(recordCount uint32) bool {
-	requiredBytes := max(minEvacuatedSlabs*slabBytes, a.usedSlotBytes/evacuationDivisor, int64(recordCount)*evacuatedBytesPerRecord)
+	requiredBytes := max(minEvacuatedSlabs*a.getSlabBytes(), a.usedSlotBytes/evacuationDivisor, int64(recordCount)*evacuatedBytesPerRecord)
 	if a.getFreeBytes() < requiredBytes {
 		return false
 	}
 	for class := range a.partial {
-		requiredBytes -= int64(a.countSurplusSlabs(class)) * slabBytes
+		requiredBytes -= int64(a.countSurplusSlabs(class)) * a.getSlabBytes()
 	}
 	return requiredBytes <= 0
 }

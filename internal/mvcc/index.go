@@ -136,6 +136,9 @@ func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, l
 	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, damagedCounter: damagedCounter, loggedValues: map[uint64][]byte{}}
 	leases.reset()
 	x.leases, x.limit = leases, limit
+	for _, blocks := range [...]*arena{&x.memory, &x.keyBytes, &x.values} {
+		blocks.hasSmallSlabs = limit.maxBytes < minBytesForHugeSlabs
+	}
 	x.tree.keys, x.tree.getKey, x.tree.prefetch = &x.keys, x.getKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)

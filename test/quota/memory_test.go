@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv/internal/vfs"
 	"steadykv/test/harness"
 )
 
@@ -27,6 +29,28 @@ func revokeLease(ctx context.Context, client *clientv3.Client, index int64) erro
 	return err
 }
 
+// newMixedPuts returns a writeFunction whose value sizes cover 128 B to 128 KiB geometrically.
+func newMixedPuts() writeFunction {
+	value := harness.NewRandomValue(128 << 10)
+	return func(ctx context.Context, client *clientv3.Client, index int64) error {
+		_, err := client.Put(ctx, fmt.Sprint(fillPrefix, index), value[:int(128*math.Exp2(float64(index%200)/20))])
+		return err
+	}
+}
+
+func TestLogAndUnsyncedWritesFitTheMemoryLimit(t *testing.T) {
+	const valueBytes = 100_000
+	f := startFixture(t, slices.Repeat([]machine{{memoryBytes: *memoryBytes}}, 3))
+	hung := f.ListOthers(f.WaitForLeader())[0]
+	f.SetFault(hung, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	f.client = f.NewClient(f.ListOthers(hung)...)
+	f.requireWrites(newPuts(1, 0, 0, valueBytes), *memoryBytes*2/3/valueBytes)
+	f.SetFault(hung, harness.Fault{})
+	revision := f.readKeptKey(f.client)
+	f.WaitForStatus(hung, "has caught up", func(status harness.Status) bool { return status.Revision == revision })
+	f.requirePeakMemoryBelow(*memoryBytes, f.Members...)
+}
+
 func TestFullMemoryRaisesAlarmAndRecovers(t *testing.T) {
 	for name, test := range map[string]struct {
 		write writeFunction
@@ -35,6 +59,7 @@ func TestFullMemoryRaisesAlarmAndRecovers(t *testing.T) {
 	}{
 		"large values": {newPuts(1, 0, 0, 1<<20), 1 << 20},
 		"4 KB values":  {newPuts(16, 0, 0, 4000), 16 * 4000},
+		"mixed sizes":  {newMixedPuts(), 16 << 10},
 		"small keys":   {newPuts(128, 0, 0, 1), 128 * 128},
 		"long keys":    {newPuts(4, 0, 60_000, 1), 4 * 60_000},
 		"history":      {newPuts(128, 1024, 0, 1), 128 * 64},
