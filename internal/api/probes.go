@@ -49,6 +49,16 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /health", s.handleHealth)
 }
 
+// newProbeOnlyHandler returns the endpoints of a connection that otherwise serves gRPC.
+func (s *Server) newProbeOnlyHandler() http.Handler {
+	mux := http.NewServeMux()
+	s.registerProbes(mux)
+	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "this HTTP/2 connection serves only gRPC and health probes; use HTTP/1.1", http.StatusUnsupportedMediaType)
+	})
+	return mux
+}
+
 func newProbeHandler(checks []probeCheck) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()

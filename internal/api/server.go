@@ -160,6 +160,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.clientServer = s.newGRPCServer(originClient)
 	loading, endLoading := context.WithCancel(context.Background())
 	s.endLoading = endLoading
+	s.clientServer.HandleGet(s.newProbeOnlyHandler())
 	s.frontend = frontend.New(frontend.Config{
 		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
 		ListEndpoints: s.listEndpoints, Started: loading.Done(),

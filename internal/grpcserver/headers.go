@@ -35,11 +35,11 @@ const (
 type requestHeaders struct {
 	server *Server
 	// method is nil unless the path names one.
-	method         *method
-	unknownPath    string
-	isPost, isGRPC bool
-	timeout        time.Duration
-	hasTimeout     bool
+	method                *method
+	unknownPath           string
+	isPost, isGet, isGRPC bool
+	timeout               time.Duration
+	hasTimeout            bool
 	// compressor is nil for the identity encoding.
 	compressor encoding.Compressor
 	// metadata is set by admitCall.
@@ -103,7 +103,7 @@ func (h *requestHeaders) addField(name, value []byte) {
 			h.unknownPath = string(value)
 		}
 	case ":method":
-		h.isPost = string(value) == "POST"
+		h.isPost, h.isGet = string(value) == "POST", string(value) == "GET"
 	case "content-type":
 		h.isGRPC = isGRPCContentType(string(value))
 	case "grpc-timeout":
@@ -153,12 +153,18 @@ var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection ser
 // admitCall follows the last field, and returns the status error that refuses the call.
 // It sets h.metadata, to previous if that is equal. It opens memory, with transportBytes, unless it fails.
 func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memory *admission.Call, transportBytes int) error {
+	isServedGet := h.isGet && !h.isGRPC && h.server.getMethod != nil
+	if isServedGet {
+		h.method = h.server.getMethod
+		h.encodedMetadata = appendMetadataString(appendMetadataString(h.encodedMetadata[:0], []byte(getPathKey)), []byte(h.unknownPath))
+	}
 	if h.metadata = previous; previous.encoded != string(h.encodedMetadata) {
 		h.metadata, transportBytes = Metadata{string(h.encodedMetadata)}, transportBytes+len(h.encodedMetadata)
 	}
 	switch {
 	case h.listBytes > maxHeaderListBytes:
 		return status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes)
+	case isServedGet:
 	case !h.isGRPC || !h.isPost:
 		return errNotGRPC
 	case h.err != nil:

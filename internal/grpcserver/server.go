@@ -56,6 +56,8 @@ type method struct {
 type Server struct {
 	config  Config
 	methods map[string]*method
+	// getMethod is nil before HandleGet.
+	getMethod *method
 
 	workers workerPool
 	// tasks counts the open connections and the unfinished calls.

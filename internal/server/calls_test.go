@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -151,4 +153,30 @@ func TestRepeatedRequestIsNotARetry(t *testing.T) {
 		time.Sleep(25 * time.Millisecond)
 		assertError(t, "put", getError(kv.Put(markAsClientV3(newContext(t)), &pb.PutRequest{Key: []byte("a")})), member.ErrRedirect)
 	}
+}
+
+// HAProxy checks a backend with "proto h2" in this way.
+func TestProbesAnswerOverHTTP2(t *testing.T) {
+	t.Parallel()
+	members := newMembers(t, 3, nil)
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	client := &http.Client{Transport: &http.Transport{Protocols: &protocols}, Timeout: testTimeout}
+	defer client.CloseIdleConnections()
+	assertResponse := func(path string, expectedCode int, expectedText string) {
+		response := requireValue(client.Get(members[0].clientURL + path))
+		defer response.Body.Close()
+		if text := string(requireValue(io.ReadAll(response.Body))); response.StatusCode != expectedCode || !strings.Contains(text, expectedText) {
+			t.Errorf("GET %s returned %d %q, expected %d with %q", path, response.StatusCode, text, expectedCode, expectedText)
+		}
+	}
+	members[0].start()
+	waitUntil(t, "the member is forming", func() bool { return members[0].getStatus().Phase == "forming" })
+	assertResponse("/livez", http.StatusOK, "ok")
+	assertResponse("/readyz", http.StatusServiceUnavailable, "linearizable_read failed")
+	startMembers(members[1:])
+	members[0].waitReady()
+	assertResponse("/readyz?verbose", http.StatusOK, "[+]not_drained ok")
+	assertResponse("/health", http.StatusOK, `"health":"true"`)
+	assertResponse("/metrics", http.StatusUnsupportedMediaType, "use HTTP/1.1")
 }
