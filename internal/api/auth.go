@@ -21,16 +21,16 @@ import (
 //   - a write carries a state.Guard, which the state machine checks again, and
 //   - a read is checked again after it ran, against state at least as new.
 type authorizer struct {
-	server    *Server
+	backend   *backend
 	tokens    *auth.Tokens
 	passwords *auth.Passwords
 	// queuedLoginCount counts the calls in verifyPassword.
 	queuedLoginCount atomic.Int64
 }
 
-func newAuthorizer(server *Server) (*authorizer, error) {
-	tokens, err := auth.NewTokens(server.config.AuthToken, server.config.AuthTokenTTL)
-	return &authorizer{server: server, tokens: tokens, passwords: auth.NewPasswords(server.config.BcryptCost)}, err
+func newAuthorizer(source *backend) (*authorizer, error) {
+	tokens, err := auth.NewTokens(source.config.AuthToken, source.config.AuthTokenTTL)
+	return &authorizer{backend: source, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost)}, err
 }
 
 // protectServices returns services that check permissions before they call those of inner.
@@ -44,11 +44,11 @@ func (a *authorizer) protectServices(inner services) services {
 	}
 }
 
-func (a *authorizer) loadState() *auth.State { return a.server.member.Machine().Auth() }
+func (a *authorizer) loadState() *auth.State { return a.backend.member.Machine().Auth() }
 
 // identify verifies the token of the call, or else takes the common name of its certificate.
 func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Identity, error) {
-	switch presented := a.server.getCredentials(ctx); {
+	switch presented := a.backend.getCredentials(ctx); {
 	case presented.Token != "":
 		return a.tokens.Verify(current, strings.TrimPrefix(presented.Token, "Bearer "), time.Now())
 	case presented.CommonName == "":
@@ -63,7 +63,7 @@ func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Id
 // checkLocally runs check against the member's current auth state. The caller
 // that it returns is nil while auth is disabled.
 func (a *authorizer) checkLocally(ctx context.Context, check permissionCheck) (*caller, error) {
-	machine := a.server.member.Machine()
+	machine := a.backend.member.Machine()
 	if machine == nil {
 		return nil, member.ErrRedirect
 	}
@@ -83,13 +83,13 @@ func (a *authorizer) checkIdentity(current *auth.State, identity auth.Identity, 
 	if err != nil {
 		return nil, err
 	}
-	checked := &caller{machine: a.server.member.Machine(), state: current, user: user}
+	checked := &caller{machine: a.backend.member.Machine(), state: current, user: user}
 	return checked, check(checked)
 }
 
 // checkLinearizably runs check against every auth change that completed before the call.
 func (a *authorizer) checkLinearizably(ctx context.Context, check permissionCheck) (*caller, error) {
-	if err := a.server.member.WaitLinearizable(ctx); err != nil {
+	if err := a.backend.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	return a.checkLocally(ctx, check)

@@ -16,7 +16,7 @@ import (
 const maxQueuedLogins = 20000
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.server.member.WaitLinearizable(ctx); err != nil {
+	if err := s.backend.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	checked := s.loadState()
@@ -24,7 +24,7 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
 	user, priority := checked.GetUser(request.Name), auth.PriorityNew
-	if s.tokens.RecognizeUser(checked, s.server.getCredentials(ctx).Token, request.Name, time.Now()) {
+	if s.tokens.RecognizeUser(checked, s.backend.getCredentials(ctx).Token, request.Name, time.Now()) {
 		priority = auth.PriorityEstablished
 	}
 	if !s.tokens.IsProven(checked, user, request.Password) {
@@ -33,19 +33,19 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 		}
 	}
 	if s.tokens.NeedsTokenKey(s.loadState()) {
-		if _, err := s.server.propose(ctx, state.NewTokenKeyCommand(auth.GenerateKey())); err != nil {
+		if _, err := s.backend.propose(ctx, state.NewTokenKeyCommand(auth.GenerateKey())); err != nil {
 			return nil, err
 		}
 	}
 	// Only a repeated login of clientv3 gets a proof: it keeps that token in memory, beside the
 	// password. Any other caller may store its token. Release 0.2.0 rejects a token with a proof.
 	current, proof := s.loadState(), ""
-	if priority == auth.PriorityEstablished && isClientV3(ctx) && s.server.member.Machine().ClusterVersion() >= version.Cluster2 {
+	if priority == auth.PriorityEstablished && isClientV3(ctx) && s.backend.member.Machine().ClusterVersion() >= version.Cluster2 {
 		proof = s.tokens.ComputeProof(current, user, request.Password)
 	}
 	// The token has the revision of the checked password, so a concurrent change invalidates it.
 	token, err := s.tokens.Issue(current, auth.Identity{Name: request.Name, Revision: checked.Revision()}, proof, time.Now())
-	return &pb.AuthenticateResponse{Header: s.server.newCurrentHeader(), Token: token}, err
+	return &pb.AuthenticateResponse{Header: s.backend.newCurrentHeader(), Token: token}, err
 }
 
 // verifyPassword moves its call from --max-inflight-requests to maxQueuedLogins,

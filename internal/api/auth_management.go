@@ -23,15 +23,15 @@ type authService struct {
 // applyChange proposes change for a caller with the root role.
 func (s authService) applyChange(ctx context.Context, change auth.Change) (*pb.ResponseHeader, error) {
 	return serveWrite(ctx, s.authorizer, (*caller).checkRoot, func(ctx context.Context, change *auth.Change) (*pb.ResponseHeader, error) {
-		result, err := s.server.propose(ctx, state.NewAuthCommand(*change))
-		return s.server.newHeader(result.Revision), err
+		result, err := s.backend.propose(ctx, state.NewAuthCommand(*change))
+		return s.backend.newHeader(result.Revision), err
 	}, &change)
 }
 
 // readState returns the linearizable auth state, or nil if it is unavailable.
 // The error is then the cause, and otherwise the result of check.
 func (s authService) readState(ctx context.Context, check permissionCheck) (*auth.State, error) {
-	if err := s.server.member.WaitLinearizable(ctx); err != nil {
+	if err := s.backend.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	current := s.loadState()
@@ -61,7 +61,7 @@ func (s authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*
 	if current == nil || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		return nil, err
 	}
-	return &pb.AuthStatusResponse{Header: s.server.newCurrentHeader(), Enabled: current.IsEnabled(), AuthRevision: current.Revision()}, nil
+	return &pb.AuthStatusResponse{Header: s.backend.newCurrentHeader(), Enabled: current.IsEnabled(), AuthRevision: current.Revision()}, nil
 }
 
 func (s authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
@@ -116,7 +116,7 @@ func (s authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest
 	if user == nil {
 		return nil, rpctypes.ErrGRPCUserNotFound
 	}
-	return &pb.AuthUserGetResponse{Header: s.server.newCurrentHeader(), Roles: user.Roles}, nil
+	return &pb.AuthUserGetResponse{Header: s.backend.newCurrentHeader(), Roles: user.Roles}, nil
 }
 
 func (s authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (*pb.AuthUserListResponse, error) {
@@ -124,7 +124,7 @@ func (s authService) UserList(ctx context.Context, _ *pb.AuthUserListRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AuthUserListResponse{Header: s.server.newCurrentHeader(), Users: current.ListUsers()}, nil
+	return &pb.AuthUserListResponse{Header: s.backend.newCurrentHeader(), Users: current.ListUsers()}, nil
 }
 
 func (s authService) RoleAdd(ctx context.Context, request *pb.AuthRoleAddRequest) (*pb.AuthRoleAddResponse, error) {
@@ -161,7 +161,7 @@ func (s authService) RoleGet(ctx context.Context, request *pb.AuthRoleGetRequest
 	if role == nil {
 		return nil, rpctypes.ErrGRPCRoleNotFound
 	}
-	response := &pb.AuthRoleGetResponse{Header: s.server.newCurrentHeader()}
+	response := &pb.AuthRoleGetResponse{Header: s.backend.newCurrentHeader()}
 	if role.Name == auth.Root {
 		response.Perm = []*authpb.Permission{{PermType: authpb.Permission_READWRITE, RangeEnd: []byte{0}}}
 		return response, nil
@@ -177,5 +177,5 @@ func (s authService) RoleList(ctx context.Context, _ *pb.AuthRoleListRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AuthRoleListResponse{Header: s.server.newCurrentHeader(), Roles: current.ListRoles()}, nil
+	return &pb.AuthRoleListResponse{Header: s.backend.newCurrentHeader(), Roles: current.ListRoles()}, nil
 }

@@ -110,7 +110,7 @@ type protectedMaintenance struct {
 
 // Status answers without a leader, and while the member loads its data and has no auth state.
 func (p protectedMaintenance) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
-	if p.server.member.Machine() != nil {
+	if p.backend.member.Machine() != nil {
 		if _, err := p.checkLocally(ctx, acceptAnyUser); err != nil {
 			return nil, err
 		}

@@ -49,7 +49,7 @@ func (s *streamAccess) checkRequest(check permissionCheck) error {
 	if s.checkLocally(check, verifiesToken) == nil {
 		return nil
 	}
-	if err := s.authorizer.server.member.WaitLinearizable(s.ctx); err != nil {
+	if err := s.authorizer.backend.member.WaitLinearizable(s.ctx); err != nil {
 		return err
 	}
 	return s.checkLocally(check, verifiesToken)

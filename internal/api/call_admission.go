@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/admission"
+	"steadykv/internal/gateway"
 	"steadykv/internal/mvcc"
 )
 
@@ -40,7 +41,7 @@ type callAdmission struct {
 	call    *call
 	account *admission.Account
 	// gatewayRequest is nil unless the response will be converted to JSON.
-	gatewayRequest    *gatewayRequest
+	gatewayRequest    *gateway.Request
 	decoded, response admission.Reservation
 	processor         admission.Processor
 	scannedKeyCount   int
@@ -91,10 +92,10 @@ func (a *callAdmission) admit(c *call) (err error) {
 	a.call, a.account, a.requestBytes = c, &s.internalAccount, int64(len(request))
 	if c.connection != nil {
 		a.account = &c.connection.account
-		c.connection.RecordCall(time.Now())
+		c.connection.RecordRequest(time.Now(), c.request.buffer.ReadOnlyData())
 	} else if c.origin == originGateway {
-		if a.gatewayRequest = s.gateway.findRequest(c.ctx); a.gatewayRequest != nil {
-			a.account = a.gatewayRequest.account
+		if a.gatewayRequest = s.gateway.FindRequest(c.ctx); a.gatewayRequest != nil {
+			a.account = a.gatewayRequest.Account
 		}
 	}
 	if isWithinLimits := a.setWorking(true); !isWithinLimits && c.method.routing != routeToThisMember && !a.account.IsLight() {
@@ -118,7 +119,7 @@ func (a *callAdmission) release() {
 	a.processor.Release()
 	a.decoded.Release()
 	if a.gatewayRequest != nil && a.call.method.unaryHandler != nil {
-		a.gatewayRequest.takeReservation(&a.response)
+		a.gatewayRequest.TakeReservation(&a.response)
 	}
 	a.response.Release()
 }
@@ -153,8 +154,6 @@ func (a *callAdmission) reserve(budget *admission.SizedBudget, byteCount int64) 
 const (
 	// sharedCopyCount applies to a RangeResponse, whose encoding shares them, and encodedCopyCount to others.
 	sharedCopyCount, encodedCopyCount = 1, 2
-	// jsonCopyCount covers the gateway's frames, its decoded message, and JSON with base64.
-	jsonCopyCount = 4
 )
 
 // reserveResponse waits until the call holds the memory for copyCount copies of a response.
@@ -169,7 +168,7 @@ func (a *callAdmission) reserveResponse(cost mvcc.Cost, copyCount int64) error {
 func (a *callAdmission) countCopies(copyCount int64) int64 {
 	switch {
 	case a.gatewayRequest != nil:
-		return jsonCopyCount
+		return gateway.CopyCount
 	case a.call.IsCompressed():
 		return copyCount + 1
 	}
@@ -286,4 +285,20 @@ func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
 		defer a.account.FinishSend()
 	}
 	return c.Send(response)
+}
+
+// reserveWatchResponse precedes a message of byteCount bytes on a watch stream. The gateway
+// converts a whole message at once.
+func (c *call) reserveWatchResponse(byteCount int) error {
+	if c.origin != originGateway || byteCount <= gateway.WindowBytes {
+		return nil
+	}
+	request, memoryBytes := c.server.gateway.FindRequest(c.ctx), gateway.CopyCount*int64(byteCount)
+	if request == nil {
+		return nil
+	}
+	if err := c.server.checkResponseMemory(memoryBytes); err != nil {
+		return err
+	}
+	return request.ReserveMessage(memoryBytes)
 }

@@ -19,7 +19,7 @@ import (
 
 type clusterService struct {
 	pb.UnimplementedClusterServer
-	*Server
+	*backend
 }
 
 func convertMember(source raft.Member) *pb.Member {
@@ -36,7 +36,7 @@ func convertMembers(configuration *raft.Configuration) []*pb.Member {
 
 // getCommittedConfiguration returns the applied membership. Before the first
 // entry is applied it returns the initial one, and nil while the member forms.
-func (s *Server) getCommittedConfiguration() *raft.Configuration {
+func (s *backend) getCommittedConfiguration() *raft.Configuration {
 	if machine := s.member.Machine(); machine != nil && machine.Applied().Configuration != nil {
 		return machine.Applied().Configuration
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDelegatedTokenHasNoLoginProof(t *testing.T) {
-	s := &Server{config: &config.Config{}}
+	s := &backend{config: &config.Config{}}
 	ctx := grpcserver.WithMetadata(t.Context(), grpcserver.NewMetadata(rpctypes.TokenFieldNameGRPC, "signed~proof"))
 	outgoing, _ := metadata.FromOutgoingContext(s.delegateCredentials(ctx))
 	if tokens := outgoing.Get(rpctypes.TokenFieldNameGRPC); !slices.Equal(tokens, []string{"signed"}) {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcserver"
+	"steadykv/internal/lockservice"
 )
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
@@ -88,6 +89,17 @@ func listMethods(all services) []*method {
 	add(&pb.Cluster_ServiceDesc, all.cluster)
 	add(&pb.Maintenance_ServiceDesc, all.maintenance)
 	add(&pb.Auth_ServiceDesc, all.auth)
+	return methods
+}
+
+// convertLockMethods returns methods that are served in every mode and without limits,
+// which apply to the calls that they make.
+func convertLockMethods(lockMethods []lockservice.Method) (methods []*method) {
+	for _, m := range lockMethods {
+		methods = append(methods, &method{
+			serviceName: m.ServiceName, fullName: "/" + m.ServiceName + "/" + m.Stream.StreamName, stream: m.Stream, routing: routeToThisMember, mayWait: true,
+		})
+	}
 	return methods
 }
 

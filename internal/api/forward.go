@@ -19,15 +19,13 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/auth"
+	"steadykv/internal/gateway"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
 )
 
 const (
-	// commonNameKey carries the name in the caller's verified certificate. It
-	// is read only on the gateway's pipe and on the forward listener.
-	commonNameKey = "steadykv-common-name-bin"
 	// endsOnCloseKey marks a watch stream that a member forwards or relays. When the forwarding
 	// member closes its half, the peer sends the progress from which to resume, and ends it.
 	endsOnCloseKey = "steadykv-ends-on-close"
@@ -51,7 +49,7 @@ type credentials struct {
 
 // getCredentials returns the credentials of the original caller of a gRPC,
 // gateway or forwarded call.
-func (s *Server) getCredentials(ctx context.Context) credentials {
+func (s *backend) getCredentials(ctx context.Context) credentials {
 	getFirst := grpcserver.GetMetadata(ctx).Get
 	presented := credentials{Token: getFirst(rpctypes.TokenFieldNameGRPC)}
 	if presented.Token == "" {
@@ -63,7 +61,7 @@ func (s *Server) getCredentials(ctx context.Context) credentials {
 	if conn := getConnection(ctx); conn != nil {
 		presented.CommonName = conn.GetCommonName()
 	} else {
-		presented.CommonName = getFirst(commonNameKey)
+		presented.CommonName = getFirst(gateway.CommonNameKey)
 	}
 	return presented
 }
@@ -116,13 +114,13 @@ func (f *forwarder) close() {
 
 // delegateCredentials returns a context in which calls to a peer, or over the
 // gateway's pipe, have the credentials of the caller in ctx.
-func (s *Server) delegateCredentials(ctx context.Context) context.Context {
+func (s *backend) delegateCredentials(ctx context.Context) context.Context {
 	presented, outgoing := s.getCredentials(ctx), metadata.MD{}
 	if presented.Token != "" {
 		outgoing.Set(rpctypes.TokenFieldNameGRPC, auth.RemoveProof(presented.Token))
 	}
 	if presented.CommonName != "" {
-		outgoing.Set(commonNameKey, presented.CommonName)
+		outgoing.Set(gateway.CommonNameKey, presented.CommonName)
 	}
 	return metadata.NewOutgoingContext(ctx, outgoing)
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/auth"
+	"steadykv/internal/gateway"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/transport"
 	"steadykv/internal/version"
@@ -87,6 +88,16 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
 	return s.restrictAccess(http.MaxBytesHandler(mux, int64(s.getMaxBodyBytes())))
+}
+
+func (s *Server) serveGateway(writer http.ResponseWriter, request *http.Request) {
+	conn := getHTTPConnection(request)
+	s.gateway.ServeRequest(writer, request, gateway.Caller{Account: &conn.account, CommonName: conn.GetCommonName()})
+}
+
+// getMaxBodyBytes returns the limit of an HTTP request's body.
+func (s *Server) getMaxBodyBytes() int {
+	return jsonExpansionFactor * (s.config.MaxRequestBytes + messageOverheadBytes)
 }
 
 // routeCalls serves the gRPC calls of an HTTP/2 connection, and passes other requests to next.
@@ -162,7 +173,7 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 	}
 	ctx := grpcserver.WithMetadata(request.Context(), grpcserver.NewMetadata(
 		rpctypes.TokenFieldNameSwagger, request.Header.Get("Authorization"),
-		commonNameKey, getHTTPConnection(request).GetCommonName(),
+		gateway.CommonNameKey, getHTTPConnection(request).GetCommonName(),
 	))
 	if err := s.authorizeRoot(ctx, request); err != nil {
 		http.Error(writer, status.Convert(err).Message(), runtime.HTTPStatusFromCode(status.Code(err)))

@@ -24,7 +24,7 @@ import (
 type oversizedKey struct{}
 
 // propose commits command and returns its result. Every write passes through it.
-func (s *Server) propose(ctx context.Context, command state.Command) (state.Result, error) {
+func (s *backend) propose(ctx context.Context, command state.Command) (state.Result, error) {
 	if ctx.Value(oversizedKey{}) != nil {
 		return state.Result{}, rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -48,12 +48,12 @@ func releaseCommand(buffer *pool.Buffer, err error) {
 
 type kvService struct {
 	pb.UnimplementedKVServer
-	*Server
+	*backend
 }
 
 // waitForStore returns the key store once it reflects every acknowledged write.
 // Serializable reads wait too.
-func (s *Server) waitForStore(ctx context.Context) (*mvcc.Store, error) {
+func (s *backend) waitForStore(ctx context.Context) (*mvcc.Store, error) {
 	if err := s.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}

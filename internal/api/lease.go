@@ -29,7 +29,7 @@ const (
 
 type leaseService struct {
 	pb.UnimplementedLeaseServer
-	*Server
+	*backend
 }
 
 func (s leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

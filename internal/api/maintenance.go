@@ -16,7 +16,7 @@ import (
 // maintenanceService leaves Downgrade unimplemented: there is no older version to return to.
 type maintenanceService struct {
 	pb.UnimplementedMaintenanceServer
-	*Server
+	*backend
 }
 
 // Status answers in every mode, without waiting for the disk or for peers.
@@ -50,7 +50,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 }
 
 // listAlarms returns the alarms that this member has applied.
-func (s *Server) listAlarms() []state.Alarm {
+func (s *backend) listAlarms() []state.Alarm {
 	if machine := s.member.Machine(); machine != nil {
 		return machine.Alarms()
 	}

@@ -40,7 +40,7 @@ func explainForwardError(forwardErr, localErr error) error {
 
 // checkValues refuses a command that needs a value that this member cannot obtain,
 // because every applier might have to wait for that value.
-func (s *Server) checkValues(ctx context.Context, command state.Command) error {
+func (s *backend) checkValues(ctx context.Context, command state.Command) error {
 	machine := s.member.Machine()
 	if machine == nil || machine.CheckValues(command) == nil {
 		return nil

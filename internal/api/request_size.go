@@ -3,16 +3,15 @@ package api
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
-)
 
-// decodedOperationBytes is about the memory of a decoded compare or operation, which may take two bytes on the wire.
-const decodedOperationBytes = 320
+	"steadykv/internal/admission"
+)
 
 // estimateDecodedBytes returns the memory of the decoded form of request and of its command.
 func estimateDecodedBytes(m *method, request []byte) int64 {
 	byteCount := 2 * int64(len(request))
 	if m.fullName == pb.KV_Txn_FullMethodName {
-		byteCount += decodedOperationBytes * countOperations(request, 0)
+		byteCount += admission.DecodedOperationBytes * countOperations(request, 0)
 	}
 	return byteCount
 }

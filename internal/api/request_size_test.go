@@ -17,7 +17,7 @@ func countDecodedOperations(request *pb.TxnRequest) int64 {
 }
 
 func FuzzCountOperations(f *testing.F) {
-	inner := &pb.TxnRequest{Compare: []*pb.Compare{{}, {}}, Failure: []*pb.RequestOp{newRangeOperation(&pb.RangeRequest{})}}
+	inner := &pb.TxnRequest{Compare: []*pb.Compare{{}, {}}, Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{}}}}}
 	encoded, _ := proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{{}, {Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}})
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {

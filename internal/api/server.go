@@ -31,7 +31,9 @@ import (
 	"steadykv/internal/admission"
 	"steadykv/internal/config"
 	"steadykv/internal/frontend"
+	"steadykv/internal/gateway"
 	"steadykv/internal/grpcserver"
+	"steadykv/internal/lockservice"
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
 	"steadykv/internal/vfs"
@@ -68,21 +70,18 @@ type Options struct {
 
 // Server serves the clients of one member.
 type Server struct {
-	config *config.Config
-	member *member.Member
+	backend
 	logger *slog.Logger
 
 	authorizer    *authorizer
 	services      services
 	watches       *watchService
-	lockSchema    lockSchema
 	methods       []*method
 	methodsByName map[string]*method
 	counters      serverCounters
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        *overloadGuard
-	clients                         *admission.Clients
 	// internalAccount pays for the calls of peers, and for those that Lock and Election calls make.
 	internalAccount admission.Account
 	// isLeaderless is set once the member has known no leader for leaderlessGrace.
@@ -96,7 +95,8 @@ type Server struct {
 	// clientServer serves the gRPC connections of frontend.
 	clientServer *grpcserver.Server
 	forwarder    forwarder
-	gateway      *gateway
+	pipe         pipe
+	gateway      *gateway.Gateway
 	// peerServer serves the calls that other members forward.
 	peerServer *grpcserver.Server
 	// httpCallServer serves the calls that arrive on connections of httpServers.
@@ -118,31 +118,35 @@ type services struct {
 }
 
 func (s *Server) newServices() (_ services, err error) {
-	if s.authorizer, err = newAuthorizer(s); err != nil {
+	if s.authorizer, err = newAuthorizer(&s.backend); err != nil {
 		return services{}, err
 	}
 	return s.authorizer.protectServices(services{
-		kv:          kvService{Server: s},
-		lease:       leaseService{Server: s},
-		cluster:     clusterService{Server: s},
-		maintenance: maintenanceService{Server: s},
+		kv:          kvService{backend: &s.backend},
+		lease:       leaseService{backend: &s.backend},
+		cluster:     clusterService{backend: &s.backend},
+		maintenance: maintenanceService{backend: &s.backend},
 	}), nil
 }
 
 // Start binds the client URLs of settings and serves them until Close. The
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
-	s := &Server{config: settings, member: options.Member, logger: options.Logger}
+	s := &Server{backend: backend{config: settings, member: options.Member}, logger: options.Logger}
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
 	}
-	if s.lockSchema, err = newLockSchema(); err != nil {
+	if err := s.pipe.open(); err != nil {
 		return nil, err
 	}
-	s.methods = append(listMethods(s.services), s.listLockMethods()...)
+	locks, err := lockservice.New(s.pipe.client)
+	if err != nil {
+		return nil, err
+	}
+	s.methods = append(listMethods(s.services), convertLockMethods(locks.ListMethods(s.delegateCredentials))...)
 	s.methodsByName = make(map[string]*method)
 	for _, m := range s.methods {
 		s.methodsByName[m.fullName] = m
@@ -169,7 +173,8 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}
-	if s.gateway, err = newGateway(s.newGRPCServer(originGateway), s.lockSchema); err != nil {
+	s.pipe.server = s.newGRPCServer(originGateway)
+	if s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: s.getMaxBodyBytes()}); err != nil {
 		return nil, err
 	}
 	s.peerServer = s.newGRPCServer(originPeer)
@@ -286,29 +291,8 @@ func (s *Server) Close() {
 	}
 	s.frontend.Close()
 	s.httpCallServer.Stop()
-	s.gateway.close()
+	s.pipe.close()
 	s.peerServer.Stop()
 	s.forwarder.close()
 	s.routes.close()
-}
-
-// newHeader returns a response header with revision.
-func (s *Server) newHeader(revision int64) *pb.ResponseHeader {
-	header := &pb.ResponseHeader{Revision: revision}
-	s.fillHeader(header)
-	return header
-}
-
-// fillHeader sets all fields of header but the revision.
-func (s *Server) fillHeader(header *pb.ResponseHeader) {
-	view := s.member.GetView()
-	header.ClusterId, header.MemberId, header.RaftTerm = view.ClusterID, view.ID, view.Term
-}
-
-// newCurrentHeader returns a response header with the applied revision, which is 0 while the member loads.
-func (s *Server) newCurrentHeader() *pb.ResponseHeader {
-	if machine := s.member.Machine(); machine != nil {
-		return s.newHeader(machine.Store().Revision())
-	}
-	return s.newHeader(0)
 }

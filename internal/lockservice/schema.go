@@ -1,19 +1,11 @@
-package api
+package lockservice
 
 import (
-	"context"
-	"io"
 	"maps"
-	"net/http"
 	"slices"
-	"strings"
 
-	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protodesc"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -115,81 +107,4 @@ func (m lockMessage) getField(name protoreflect.Name) protoreflect.Value {
 
 func convertMessage(message proto.Message) protoreflect.Value {
 	return protoreflect.ValueOfMessage(message.ProtoReflect())
-}
-
-// listLockMethods returns the methods for the dispatcher. It serves them in every
-// mode and without limits, which apply to the calls that they make.
-func (s *Server) listLockMethods() (methods []*method) {
-	for _, m := range lockMethods {
-		serve := func(_ any, stream grpc.ServerStream) error {
-			request := s.lockSchema.newMessage(m.request)
-			if err := stream.RecvMsg(request); err != nil {
-				return err
-			}
-			return m.serve(lockCall{
-				ctx: s.delegateCredentials(stream.Context()), conn: s.gateway.client, schema: s.lockSchema,
-				send: func(values ...protoreflect.Value) error {
-					return stream.SendMsg(s.lockSchema.newMessage(m.response, values...))
-				},
-			}, request)
-		}
-		methods = append(methods, &method{
-			serviceName: m.serviceName, fullName: m.getFullName(), routing: routeToThisMember, mayWait: true,
-			stream: grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream},
-		})
-	}
-	return methods
-}
-
-// getPath returns the path of m in the JSON API, such as /v3/election/campaign.
-func (m lockMethod) getPath() string {
-	_, service, _ := strings.Cut(m.serviceName, ".")
-	return strings.ToLower("/v3/" + service + "/" + m.name)
-}
-
-// newLockHandler returns the JSON endpoint of m.
-func (g *gateway) newLockHandler(schema lockSchema, m lockMethod) runtime.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request, _ map[string]string) {
-		ctx := runtime.NewServerMetadataContext(request.Context(), runtime.ServerMetadata{})
-		_, marshaler := runtime.MarshalerForRequest(g.mux, request)
-		stream, err := g.startLockCall(ctx, request, m, schema.newMessage(m.request))
-		receive := func() (proto.Message, error) {
-			response := schema.newMessage(m.response)
-			return response, stream.RecvMsg(response)
-		}
-		if err == nil && m.isStream {
-			runtime.ForwardResponseStream(ctx, g.mux, marshaler, writer, request, receive)
-			return
-		}
-		var response proto.Message
-		if err == nil {
-			response, err = receive()
-		}
-		if err != nil {
-			runtime.HTTPError(ctx, g.mux, marshaler, writer, request, err)
-			return
-		}
-		runtime.ForwardResponseMessage(ctx, g.mux, marshaler, writer, request, response)
-	}
-}
-
-// startLockCall decodes the body of request into message, and sends that to m.
-func (g *gateway) startLockCall(ctx context.Context, request *http.Request, m lockMethod, message lockMessage) (grpc.ClientStream, error) {
-	marshaler, _ := runtime.MarshalerForRequest(g.mux, request)
-	// The server detects that a waiting client has disconnected only after the whole body was read.
-	body, err := io.ReadAll(request.Body)
-	if err == nil {
-		err = marshaler.Unmarshal(body, message)
-	}
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
-	}
-	if ctx, err = runtime.AnnotateContext(ctx, g.mux, request, m.getFullName()); err != nil {
-		return nil, err
-	}
-	stream, err := g.client.NewStream(ctx, &grpc.StreamDesc{ServerStreams: m.isStream}, m.getFullName())
-	if err != nil {
-		return nil, err
-	}
-	return stream, stream.SendMsg(message)
 }

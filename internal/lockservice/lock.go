@@ -1,4 +1,4 @@
-package api
+package lockservice
 
 import (
 	"cmp"
@@ -27,8 +27,8 @@ var (
 	errMissingLeaderKey = errors.New(`"leader" field must be provided`)
 )
 
-// lockCall is one call of the Lock or Election service. It is a client of this
-// member with the caller's credentials, so permissions and routing apply as usual.
+// lockCall is one call of the Lock or Election service. It is a client of the
+// server with the caller's credentials, so permissions and routing apply as usual.
 //
 // The keys are those of clientv3's concurrency package: each contender has the
 // key NAME/LEASE, and the one with the lowest create revision is the holder.

@@ -1,4 +1,4 @@
-package api
+package gateway
 
 import (
 	"bytes"
@@ -17,20 +17,26 @@ import (
 )
 
 const (
-	// gatewayRequestKey carries the ID of a gatewayRequest over the pipe.
-	gatewayRequestKey = "steadykv-gateway-request"
+	// CopyCount is the number of copies of a message: its frames, its decoded form, and JSON with base64.
+	CopyCount = 4
+	// writtenCopyCount is that of JSON text while it is written.
+	writtenCopyCount = 2
+	// WindowBytes is the stream window that Config.Conn must have. It bounds what the Gateway holds for a client that does not read.
+	WindowBytes = 64 << 10
+	// requestKey carries the ID of a Request in its call.
+	requestKey = "steadykv-gateway-request"
 	// maxChargedBodyBytes is the length of a JSON body from which all of it is reserved.
 	maxChargedBodyBytes = 32 << 10
 )
 
-// gatewayRequest counts the memory of one JSON request, which outlasts its gRPC call.
+// Request counts the memory of one JSON request, which outlasts its gRPC call.
 // It is the request's body and its response writer.
-type gatewayRequest struct {
+type Request struct {
 	http.ResponseWriter
+	Caller
 	ctx       context.Context
 	id        string
 	responses *admission.SizedBudget
-	account   *admission.Account
 	memory    admission.Call
 
 	body io.ReadCloser
@@ -47,19 +53,19 @@ type gatewayRequest struct {
 }
 
 // registerRequest gives r an ID. The caller must call finishRequest.
-func (g *gateway) registerRequest(r *gatewayRequest) {
+func (g *Gateway) registerRequest(r *Request) {
 	r.id = strconv.FormatUint(g.requestCount.Add(1), 10)
 	g.requests.Store(r.id, r)
 }
 
-// findRequest returns the request that has made the call of ctx, or nil.
-func (g *gateway) findRequest(ctx context.Context) *gatewayRequest {
-	found, _ := g.requests.Load(grpcserver.GetMetadata(ctx).Get(gatewayRequestKey))
-	r, _ := found.(*gatewayRequest)
+// FindRequest returns the request that has made the call of ctx, or nil.
+func (g *Gateway) FindRequest(ctx context.Context) *Request {
+	found, _ := g.requests.Load(grpcserver.GetMetadata(ctx).Get(requestKey))
+	r, _ := found.(*Request)
 	return r
 }
 
-func (g *gateway) finishRequest(r *gatewayRequest) {
+func (g *Gateway) finishRequest(r *Request) {
 	g.requests.Delete(r.id)
 	r.memory.Close()
 	r.mutex.Lock()
@@ -71,20 +77,9 @@ func (g *gateway) finishRequest(r *gatewayRequest) {
 	}
 }
 
-// reserveWatchResponse precedes a message of byteCount bytes on a watch stream. The gateway
-// converts a whole message at once, and releases its memory when it has written it.
-func (c *call) reserveWatchResponse(byteCount int) error {
-	if c.origin != originGateway || byteCount <= pipeWindowBytes {
-		return nil
-	}
-	r, memoryBytes := c.server.gateway.findRequest(c.ctx), jsonCopyCount*int64(byteCount)
-	if r == nil {
-		return nil
-	}
-	if err := c.server.checkResponseMemory(memoryBytes); err != nil {
-		return err
-	}
-	reserved, err := r.responses.Reserve(r.ctx, r.account, memoryBytes)
+// ReserveMessage reserves memoryBytes for the next message of a stream, until the Gateway has written it.
+func (r *Request) ReserveMessage(memoryBytes int64) error {
+	reserved, err := r.responses.Reserve(r.ctx, r.Account, memoryBytes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil && !r.isFinished {
@@ -95,8 +90,8 @@ func (c *call) reserveWatchResponse(byteCount int) error {
 	return err
 }
 
-// takeReservation moves reserved to r, unless r has finished.
-func (r *gatewayRequest) takeReservation(reserved *admission.Reservation) {
+// TakeReservation moves reserved to r, unless r has finished.
+func (r *Request) TakeReservation(reserved *admission.Reservation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isFinished {
@@ -105,9 +100,9 @@ func (r *gatewayRequest) takeReservation(reserved *admission.Reservation) {
 }
 
 // Read counts what decoding will make of the data, before it returns that data.
-func (r *gatewayRequest) Read(destination []byte) (int, error) {
+func (r *Request) Read(destination []byte) (int, error) {
 	if !r.isReserved && r.maxBodyBytes > 0 && r.readBytes >= maxChargedBodyBytes {
-		if err := r.memory.ReserveBody(r.ctx, jsonCopyCount*r.maxBodyBytes, r.mayWait); err != nil {
+		if err := r.memory.ReserveBody(r.ctx, CopyCount*r.maxBodyBytes, r.mayWait); err != nil {
 			return 0, err
 		}
 		r.isReserved = true
@@ -117,10 +112,10 @@ func (r *gatewayRequest) Read(destination []byte) (int, error) {
 	r.memory.CountReceived(length)
 	var chargedBytes int
 	if r.maxBodyBytes > 0 {
-		chargedBytes = decodedOperationBytes * bytes.Count(destination[:length], []byte("{"))
+		chargedBytes = admission.DecodedOperationBytes * bytes.Count(destination[:length], []byte("{"))
 	}
 	if !r.isReserved {
-		chargedBytes += jsonCopyCount * length
+		chargedBytes += CopyCount * length
 	}
 	if chargeErr := r.memory.Charge(chargedBytes); chargeErr != nil {
 		return 0, chargeErr
@@ -131,24 +126,24 @@ func (r *gatewayRequest) Read(destination []byte) (int, error) {
 	return length, err
 }
 
-func (r *gatewayRequest) Close() error { return r.body.Close() }
+func (r *Request) Close() error { return r.body.Close() }
 
-func (r *gatewayRequest) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+func (r *Request) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 // Write counts the part of data that is not reserved, while it blocks.
-func (r *gatewayRequest) Write(data []byte) (int, error) {
+func (r *Request) Write(data []byte) (int, error) {
 	r.mutex.Lock()
 	var message admission.Reservation
 	// JSON is longer than its message, so a shorter write belongs to an earlier one.
-	if len(r.messages) > 0 && jsonCopyCount*int64(len(data)) >= r.messages[0].GetByteCount() {
+	if len(r.messages) > 0 && CopyCount*int64(len(data)) >= r.messages[0].GetByteCount() {
 		message, r.messages = r.messages[0], r.messages[1:]
 		defer message.Release()
 	}
-	unreserved := r.responses.Add(r.account, max(0, encodedCopyCount*int64(len(data))-r.response.GetByteCount()-message.GetByteCount()))
+	unreserved := r.responses.Add(r.Account, max(0, writtenCopyCount*int64(len(data))-r.response.GetByteCount()-message.GetByteCount()))
 	r.mutex.Unlock()
 	defer unreserved.Release()
-	r.account.StartSend()
-	defer r.account.FinishSend()
+	r.Account.StartSend()
+	defer r.Account.FinishSend()
 	return r.ResponseWriter.Write(data)
 }
 

@@ -1,0 +1,4 @@
+package admission
+
+// DecodedOperationBytes is about the memory of a decoded compare or operation, which may take two bytes on the wire.
+const DecodedOperationBytes = 320
