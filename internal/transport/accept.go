@@ -87,8 +87,11 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *
 	}
 	socket.isAuthenticated.Store(true)
 	socket.shaper, socket.peer = t.shaper, request.from
-	if request.purpose == purposeSession {
+	switch request.purpose {
+	case purposeSession:
 		return l.acceptSession(socket, stream, request)
+	case purposeCallback:
+		return l.acceptCallback(socket, stream, request)
 	}
 	return l.acceptService(socket, stream, request)
 }

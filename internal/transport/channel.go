@@ -20,6 +20,8 @@ const (
 	minProbeInterval = time.Millisecond
 	// Pings back off only after this many, because loss is the usual cause.
 	probesBeforeBackoff = 8
+	// After this many unanswered pings, the acknowledgement is requested over TCP too.
+	probesBeforeTCPPing = 3
 
 	// From minLossForThirdCopy, two copies are both lost too often.
 	minLossForThirdCopy = 0.15
@@ -36,16 +38,17 @@ const (
 
 // channel is the protocol state of one end of a session. It has no I/O, clock
 // or lock: the session passes in packets, frames and the time, and takes out
-// what to send. path.go decides between TCP and UDP.
+// what to send. path.go and fallback.go decide between TCP and UDP.
 type channel struct {
 	queue      sendQueue
 	sendOffset uint64 // the first byte not yet sent on the current path
 	sentEnd    uint64 // the first byte not yet sent on any path
 	detector   lossDetector
 	path       pathSelector
+	fallback   tcpFallback
+	size       sizeSearch
 
 	frameBytes    int      // the payload of a full frame
-	segmentBytes  int      // the payload of a full data packet
 	repeated      *segment // the segment of which repeatCount more copies are due
 	repeatCount   int
 	retransmitted uint64
@@ -64,7 +67,7 @@ type channel struct {
 
 	isTCPPingDue, isTCPPongDue bool
 	tcpPingSentAt              time.Duration // never unless a pong is outstanding
-	tcpRoundTrip               time.Duration
+	tcpRoundTrip, tcpPongAt    time.Duration
 }
 
 func newChannel(now time.Duration, maxQueuedBytes int) *channel {
@@ -72,6 +75,7 @@ func newChannel(now time.Duration, maxQueuedBytes int) *channel {
 		queue:         sendQueue{maxBytes: maxQueuedBytes},
 		detector:      newLossDetector(),
 		path:          newPathSelector(),
+		fallback:      newTCPFallback(),
 		nextKeepalive: now,
 	}
 	c.attachConnection(now, minPacketBytes)
@@ -79,9 +83,10 @@ func newChannel(now time.Duration, maxQueuedBytes int) *channel {
 }
 
 // attachConnection starts over on a new TCP connection, whose maximum segment
-// size is also a safe size for UDP packets.
+// size bounds the size of UDP packets.
 func (c *channel) attachConnection(now time.Duration, maxSegmentSize int) {
-	c.segmentBytes = min(max(maxSegmentSize, minPacketBytes), maxPacketBytes) - dataOverheadBytes
+	c.size.raiseCeiling(maxSegmentSize)
+	c.fallback.copyOffset = c.queue.start
 	c.tcpPingSentAt, c.isTCPPongDue, c.isTCPPingDue = never, false, true
 	c.frameBytes = initialFrameBytes
 	c.path.lastHeard, c.path.lastFrame = now, now
@@ -97,18 +102,21 @@ func (c *channel) enqueue(now time.Duration, parts [][]byte) bool {
 	return c.queue.push(now, parts)
 }
 
-func (c *channel) advanceSendOffset(length int) {
-	c.sendOffset += uint64(length)
-	c.sentEnd = max(c.sentEnd, c.sendOffset)
+func (c *channel) advanceOffset(offset *uint64, length int) {
+	*offset += uint64(length)
+	c.sentEnd = max(c.sentEnd, *offset)
 }
 
 // discardUnsent drops the messages of which the peer cannot have any byte.
-func (c *channel) discardUnsent() { c.queue.truncate(max(c.sentEnd, c.sendOffset)) }
+func (c *channel) discardUnsent() {
+	c.queue.truncate(max(c.sentEnd, c.sendOffset))
+	c.fallback.copyEnd = min(c.fallback.copyEnd, c.queue.end)
+}
 
 func (c *channel) acknowledgeOffset(now time.Duration, offset uint64) {
 	if offset > c.queue.start && offset <= c.queue.end {
 		c.queue.release(offset)
-		c.sendOffset = max(c.sendOffset, offset)
+		c.sendOffset, c.fallback.copyOffset = max(c.sendOffset, offset), max(c.fallback.copyOffset, offset)
 		c.lastProgress, c.probeCount = now, 0
 	}
 }
@@ -125,13 +133,14 @@ func (c *channel) handlePacket(now time.Duration, p *packet) bool {
 	c.path.lastHeard = now
 	c.acknowledgeOffset(now, p.receivedOffset)
 	if c.detector.handleAcknowledgement(now, p) {
-		c.path.lastConfirmed = now
+		c.path.lastConfirmed, c.fallback.unconfirmedSince = now, never
 		if c.path.isDegraded {
 			c.lastProbe, c.probeCount = now, 0
-		} else if c.isTCPDegraded(now) {
+		} else if !c.fallback.isUDPInferior && c.isTCPDegraded(now) {
 			c.switchToUDP(now)
 		}
 	}
+	c.updatePacketSize(now)
 	if p.kind == kindPing || p.kind == kindData {
 		c.acknowledgementsDue = c.getRedundancy()
 		if !c.path.isUDPConfirmed(now) {
@@ -149,7 +158,7 @@ func (c *channel) handleFrame(now time.Duration, f *frame) {
 		c.isTCPPongDue = true
 	}
 	if f.flags&flagPong != 0 && c.tcpPingSentAt != never {
-		c.tcpRoundTrip, c.tcpPingSentAt = now-c.tcpPingSentAt, never
+		c.tcpRoundTrip, c.tcpPingSentAt, c.tcpPongAt = now-c.tcpPingSentAt, never, now
 		c.handleTCPPong(now)
 	}
 }
@@ -190,7 +199,7 @@ func (c *channel) newPacket(now time.Duration, kind packetKind, data *segment) p
 }
 
 // takePacket returns the next UDP packet that is due. For kindData, the payload
-// is length bytes of the queue at p.offset.
+// is length bytes of the queue at p.offset. A ping with a length is padded to that size.
 func (c *channel) takePacket(now time.Duration) (p packet, length int, ok bool) {
 	if data := c.takeSegment(now); data != nil {
 		p = c.newPacket(now, kindData, data)
@@ -202,6 +211,12 @@ func (c *channel) takePacket(now time.Duration) (p packet, length int, ok bool) 
 		}
 		return p, int(data.offset + uint64(data.length) - p.offset), true
 	}
+	if now >= c.getSizeProbeTime() {
+		// The acknowledgement of the following ping reveals the loss of this one.
+		p = c.newPacket(now, kindPing, nil)
+		c.detector.sizeProbeNumber, c.pingsDue = p.number, max(c.pingsDue, 1)
+		return p, c.size.startProbe(), true
+	}
 	if c.pingsDue > 0 {
 		c.pingsDue--
 		return c.newPacket(now, kindPing, nil), 0, true
@@ -210,6 +225,14 @@ func (c *channel) takePacket(now time.Duration) (p packet, length int, ok bool) 
 		return c.newPacket(now, kindAcknowledgement, nil), 0, true
 	}
 	return p, 0, false
+}
+
+// appendPayload appends the payload for the results of takePacket.
+func (c *channel) appendPayload(parts [][]byte, encoder *packetCodec, p *packet, length int) [][]byte {
+	if p.kind == kindPing && length > 0 {
+		return append(parts, encoder.getPadding(length))
+	}
+	return c.queue.appendRange(parts, p.offset, length)
 }
 
 // getUnsentBytes returns how much new data the receive window allows over UDP.
@@ -247,8 +270,8 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 		c.detector.lostSegments.DropFirst(1)
 		c.retransmitted++
 	} else {
-		data = newSegment(c.sendOffset, min(c.segmentBytes, c.getUnsentBytes()))
-		c.advanceSendOffset(data.length)
+		data = newSegment(c.sendOffset, min(c.size.packetBytes-dataOverheadBytes, c.getUnsentBytes()))
+		c.advanceOffset(&c.sendOffset, data.length)
 	}
 	data.attempts++
 	// A copy saves a round trip whenever it alone arrives. It is worth its
@@ -262,10 +285,22 @@ func (c *channel) takeSegment(now time.Duration) *segment {
 	return data
 }
 
+// getTCPRange returns the cursor and the end of the data that TCP has yet to send.
+func (c *channel) getTCPRange() (offset *uint64, end uint64) {
+	if c.path.isDegraded {
+		return &c.fallback.copyOffset, c.fallback.copyEnd
+	}
+	return &c.sendOffset, c.queue.end
+}
+
+func (c *channel) getUnsentTCPBytes() int {
+	offset, end := c.getTCPRange()
+	return int(end - min(*offset, end))
+}
+
 func (c *channel) hasFrame() bool {
 	return c.isTCPPingDue && c.tcpPingSentAt == never || c.isTCPPongDue ||
-		c.receivedOffset-c.reportedOffset >= maxUnreportedBytes ||
-		!c.path.isDegraded && c.sendOffset < c.queue.end
+		c.receivedOffset-c.reportedOffset >= maxUnreportedBytes || c.getUnsentTCPBytes() > 0
 }
 
 // takeFrame returns the next TCP frame, if hasFrame. Its payload is f.length
@@ -273,17 +308,20 @@ func (c *channel) hasFrame() bool {
 func (c *channel) takeFrame(now time.Duration) frame {
 	f := frame{receivedOffset: c.receivedOffset}
 	c.reportedOffset = c.receivedOffset
-	if c.isTCPPingDue && c.tcpPingSentAt == never {
+	// UDP may be unable to acknowledge a copy.
+	unsentBytes := c.getUnsentTCPBytes()
+	if (c.isTCPPingDue || c.path.isDegraded && unsentBytes > 0) && c.tcpPingSentAt == never {
 		f.flags, c.tcpPingSentAt = flagPing, now
 	}
 	if c.isTCPPongDue {
 		f.flags |= flagPong
 	}
 	c.isTCPPingDue, c.isTCPPongDue = false, false
-	if !c.path.isDegraded {
-		f.offset, f.length = c.sendOffset, min(c.frameBytes, int(c.queue.end-c.sendOffset))
+	if unsentBytes > 0 {
+		offset, _ := c.getTCPRange()
+		f.offset, f.length = *offset, min(c.frameBytes, unsentBytes)
 		c.frameBytes = min(c.frameBytes+f.length, maxFrameBytes)
-		c.advanceSendOffset(f.length)
+		c.advanceOffset(offset, f.length)
 	}
 	return f
 }
@@ -307,17 +345,20 @@ func (c *channel) getProbeTime() time.Duration {
 
 // getDeadline returns when tick or takePacket next has work.
 func (c *channel) getDeadline() time.Duration {
-	return min(c.nextKeepalive, c.getProbeTime(), c.detector.getLossTime(), c.getSendTime())
+	return min(c.nextKeepalive, c.getProbeTime(), c.detector.getLossTime(), c.getSendTime(), c.getOverdueTime(), c.getSizeProbeTime())
 }
 
 func (c *channel) tick(now time.Duration) {
 	c.detector.detectLosses(now)
+	c.updatePacketSize(now)
+	c.copyOverdueData(now)
 	if now >= c.getProbeTime() {
 		c.lastProbe = now
 		c.probeCount++
-		if c.path.isTCPOnly(now) {
+		if c.isTCPOnly(now) || c.isUDPImpaired(now) || c.probeCount > probesBeforeTCPPing {
 			c.isTCPPingDue = true
-		} else {
+		}
+		if !c.isTCPOnly(now) {
 			c.pingsDue = c.getRedundancy()
 		}
 	}
@@ -341,8 +382,10 @@ func (c *channel) getStats(now time.Duration) LinkStats {
 	}
 	if now-c.path.lastHeard > silenceTimeout {
 		stats.Mode = ModeDown
-	} else if c.path.isTCPOnly(now) {
+	} else if c.isTCPOnly(now) {
 		stats.Mode, stats.RoundTrip = ModeTCP, c.tcpRoundTrip
+	} else {
+		stats.MasksLoss, stats.PacketBytes = true, c.size.packetBytes
 	}
 	return stats
 }

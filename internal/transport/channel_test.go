@@ -20,6 +20,7 @@ type linkModel struct {
 	bytesPerSecond        float64
 	maxQueueDelay         time.Duration
 	isUDPBlocked, isTCPUp bool
+	maxPacketBytes        int
 	// isOrdered keeps jitter from reordering packets, so that it adds more delay at higher rates.
 	isOrdered bool
 }
@@ -126,7 +127,7 @@ func (s *simulation) flushEnd(end *simulatedEnd) {
 		end.heldFrames = nil
 	}
 	for p, length, ok := c.takePacket(s.now); ok; p, length, ok = c.takePacket(s.now) {
-		s.transmitPacket(end, end.codec.appendPacket(make([]byte, 0, length+dataOverheadBytes), &p, c.queue.appendRange(nil, p.offset, length)...))
+		s.transmitPacket(end, end.codec.appendPacket(make([]byte, 0, length+dataOverheadBytes), &p, c.appendPayload(nil, &end.codec, &p, length)...))
 	}
 	if deadline := c.getDeadline(); deadline < end.timerDue {
 		end.timerDue = deadline
@@ -150,7 +151,7 @@ func (s *simulation) transmitPacket(end *simulatedEnd, data []byte) {
 	end.queueDelays = append(end.queueDelays, queueDelay)
 	end.linkIdleAt = s.now + queueDelay + time.Duration(float64(len(data))*float64(time.Second)/cmp.Or(model.bytesPerSecond, 1e9))
 	end.isInBurst = s.random.Float64() < getLossProbability(model.loss, model.burstLength, end.isInBurst)
-	if end.isInBurst || model.isUDPBlocked {
+	if end.isInBurst || model.isUDPBlocked || model.maxPacketBytes > 0 && len(data) > model.maxPacketBytes {
 		return
 	}
 	for isDue := true; isDue; isDue = s.random.Float64() < model.duplication {
@@ -165,7 +166,9 @@ func (s *simulation) transmitPacket(end *simulatedEnd, data []byte) {
 				s.t.Fatalf("cannot decode packet %x", data)
 			}
 			if end.peer.channel.handlePacket(s.now, &p) {
-				s.receivePayload(end.peer, p.offset, payload)
+				if p.kind == kindData {
+					s.receivePayload(end.peer, p.offset, payload)
+				}
 				s.flushEnd(end.peer)
 			}
 		})

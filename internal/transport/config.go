@@ -20,7 +20,9 @@ import (
 
 const (
 	// MaxMessageBytes is the largest message that Send accepts.
-	MaxMessageBytes = 16 << 20
+	MaxMessageBytes = 64 << 20
+	// MaxLegacyMessageBytes replaces MaxMessageBytes for a peer that runs release 0.2.0.
+	MaxLegacyMessageBytes = 16 << 20
 	// MaxDatagramBytes is the largest message that SendDatagram accepts.
 	MaxDatagramBytes = 1200
 	// DefaultMaxQueuedBytes is the default of Config.MaxQueuedBytes.
@@ -134,13 +136,17 @@ const (
 	ModeDown Mode = "down"
 	// ModeUDP means that UDP works, so the link tolerates packet loss.
 	ModeUDP Mode = "udp"
-	// ModeTCP means that UDP is blocked and all traffic uses TCP.
+	// ModeTCP means that UDP is blocked or delivers less than TCP, and all traffic uses TCP.
 	ModeTCP Mode = "tcp"
 )
 
 // LinkStats describes the link to one peer.
 type LinkStats struct {
 	Mode Mode `json:"mode"`
+	// MasksLoss is set in ModeUDP. Without it, packet loss causes TCP's delays.
+	MasksLoss bool `json:"masks_loss"`
+	// PacketBytes is the largest UDP payload that the path delivers, or 0 outside ModeUDP.
+	PacketBytes int `json:"packet_bytes"`
 	// IsDegraded is set while loss has moved the sequenced channel to UDP.
 	IsDegraded bool `json:"is_degraded"`
 	// HasChecksums is false without a session, and if the peer runs release 0.2.0.

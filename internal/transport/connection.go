@@ -31,6 +31,7 @@ const (
 	flagDatagram = 1 << 2 // the payload is a datagram, and both offsets are 0
 	// flagChecksums makes a reader that expects no checksums refuse the frame.
 	flagChecksums = 1 << 3
+	flagCallback  = 1 << 4 // the payload is described in callback.go
 
 	readBufferBytes = 2 * maxFrameBytes
 	// maxQueuedDatagramBytes bounds the datagrams that wait for the TCP writer.
@@ -82,7 +83,7 @@ func readFrame(source *bufio.Reader, hasChecksums bool) (f frame, payload []byte
 		}
 		f.flags, payloadChecksum = f.flags^flagChecksums, reader.Uint32()
 	}
-	if f.flags > flagPing|flagPong|flagDatagram || uint(f.length) > maxFrameBytes || f.offset >= maxOffset {
+	if f.flags&^(flagPing|flagPong|flagDatagram|flagCallback) != 0 || uint(f.length) > maxFrameBytes || f.offset >= maxOffset {
 		return f, nil, fmt.Errorf("%w: frame with flags %#x, length %d and offset %d", wire.ErrMalformed, f.flags, f.length, f.offset)
 	}
 	data, err := source.Peek(headerBytes + f.length)
@@ -167,6 +168,17 @@ func (s *session) writeFrames(c *connection) (isComplete bool) {
 	return isComplete
 }
 
+// sendUnsequencedFrame returns false if it drops the frame. It uses s.mutex as flushFrames does.
+func (s *session) sendUnsequencedFrame(flags byte, payload []byte) bool {
+	c := s.connection
+	if c == nil || len(c.datagrams) >= maxQueuedDatagramBytes {
+		return false
+	}
+	c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flags, length: len(payload)}, s.hasChecksums, payload), payload...)
+	s.flushFrames()
+	return true
+}
+
 // hasFrames requires s.mutex.
 func (s *session) hasFrames(c *connection) bool {
 	return c == s.connection && (len(c.datagrams) > 0 || s.channel.hasFrame())
@@ -180,7 +192,7 @@ func (s *session) flushFrames() {
 		return
 	}
 	c.isWriting = true
-	if s.channel.path.isDegraded || s.channel.queue.end-s.channel.sendOffset <= maxFrameBytes {
+	if s.channel.getUnsentTCPBytes() <= maxFrameBytes {
 		if s.writeFrames(c) && !s.hasFrames(c) {
 			c.isWriting = false
 			return
@@ -221,6 +233,12 @@ func (s *session) readFrames(source io.Reader) error {
 			return err
 		}
 		s.link.metrics.receivedBytes.Add(float64(getFrameHeaderBytes(s.hasChecksums) + f.length))
+		if f.flags&flagCallback != 0 {
+			if err := s.handleCallbackFrame(payload); err != nil {
+				return err
+			}
+			continue
+		}
 		s.link.deliveryMutex.Lock()
 		s.deliverPayload(f.flags&flagDatagram != 0, f.offset, payload)
 		s.link.deliveryMutex.Unlock()

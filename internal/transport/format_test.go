@@ -59,7 +59,7 @@ func TestReassemblerRejectsViolations(t *testing.T) {
 	for _, test := range []struct {
 		offset uint64
 		data   []byte
-	}{{0, []byte{0, 0, 0, 0}}, {0, []byte{1, 0, 0, 1}}, {receiveWindowBytes, []byte{1}}} {
+	}{{0, []byte{0, 0, 0, 0}}, {0, []byte{1, 0, 0, MaxMessageBytes >> 24}}, {receiveWindowBytes, []byte{1}}} {
 		if err := new(reassembler).add(test.offset, test.data); err == nil {
 			t.Errorf("add(%d, %v) succeeded", test.offset, test.data)
 		}

@@ -53,8 +53,9 @@ const (
 	tokenMarkerShift = 48
 
 	// The other purposes are Service values.
-	purposeSession = 0
-	purposeQuery   = 255
+	purposeSession  = 0
+	purposeCallback = 254
+	purposeQuery    = 255
 )
 
 var (

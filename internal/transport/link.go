@@ -39,7 +39,11 @@ type link struct {
 	urls      atomic.Pointer[[]string] // nil if the peer is not in SetPeers
 	urlIndex  atomic.Uint32            // advances when a URL fails
 
+	// sessionSegmentLimit is the maximum segment size for the session's next connection, or 0 for any.
+	sessionSegmentLimit atomic.Int32
+
 	replacements replacementSeries
+	callbacks    callbacks
 
 	// deliveryMutex serializes the Handler's calls for this peer.
 	deliveryMutex sync.Mutex
@@ -131,7 +135,7 @@ func (l *link) dialSession() error {
 	l.handshakeMutex.Lock()
 	connectionCount := l.connectionCount
 	l.handshakeMutex.Unlock()
-	return l.dial(l.ctx, func(socket *peerSocket, stream net.Conn) error {
+	return l.dial(l.ctx, int(l.sessionSegmentLimit.Load()), func(socket *peerSocket, stream net.Conn) error {
 		request := l.newRequest(purposeSession)
 		l.handshakeMutex.Lock()
 		current := l.getSession()
@@ -218,7 +222,9 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 		if cause := context.Cause(s.ctx); !errors.Is(cause, context.Canceled) {
 			l.logger.Warn("ended the session with a peer", "error", cause)
 		}
-		l.session.CompareAndSwap(s, nil)
+		if l.session.CompareAndSwap(s, nil) {
+			l.metrics.masksLoss.Set(0)
+		}
 		t.unregisterSession(s)
 		wait.Notify(l.wake)
 	})

@@ -15,11 +15,13 @@ type metrics struct {
 	roundTrip                              *prometheus.HistogramVec
 	sentBytes, receivedBytes, sentFailures *prometheus.CounterVec
 	retransmissions                        *prometheus.CounterVec
+	masksLoss                              *prometheus.GaugeVec
 	rejectedPackets, damagedFrames         prometheus.Counter
 }
 
 type linkMetrics struct {
 	roundTrip                              prometheus.Observer
+	masksLoss                              prometheus.Gauge
 	sentBytes, receivedBytes, sentFailures prometheus.Counter
 	retransmissions                        prometheus.Counter
 }
@@ -42,6 +44,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			"Messages refused because a peer had no session or a full queue."),
 		retransmissions: newCounters("steadykv_network_peer_retransmitted_packets_total", "To",
 			"UDP packets sent again after a loss."),
+		masksLoss: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "steadykv_network_peer_loss_masking",
+			Help: "1 while UDP can mask packet loss on the link to a peer, otherwise 0.",
+		}, []string{"To"}),
 		rejectedPackets: factory.NewCounter(prometheus.CounterOpts{
 			Name: "steadykv_network_peer_rejected_packets_total",
 			Help: "UDP packets ignored as stray, damaged, forged or replayed.",
@@ -56,6 +62,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) createLinkMetrics(peer uint64) linkMetrics {
 	label := formatID(peer)
 	return linkMetrics{
+		masksLoss:       m.masksLoss.WithLabelValues(label),
 		roundTrip:       m.roundTrip.WithLabelValues(label),
 		sentBytes:       m.sentBytes.WithLabelValues(label),
 		receivedBytes:   m.receivedBytes.WithLabelValues(label),
@@ -67,6 +74,7 @@ func (m *metrics) createLinkMetrics(peer uint64) linkMetrics {
 func (m *metrics) deleteLinkMetrics(peer uint64) {
 	for _, vector := range []*prometheus.MetricVec{
 		m.roundTrip.MetricVec, m.sentBytes.MetricVec, m.receivedBytes.MetricVec, m.sentFailures.MetricVec, m.retransmissions.MetricVec,
+		m.masksLoss.MetricVec,
 	} {
 		vector.DeleteLabelValues(formatID(peer))
 	}
@@ -88,11 +96,16 @@ func (r *linkReporter) report(now time.Duration, l *link, stats LinkStats) {
 		l.metrics.roundTrip.Observe(stats.RoundTrip.Seconds())
 	}
 	l.metrics.retransmissions.Add(float64(stats.RetransmittedPackets - r.previous.RetransmittedPackets))
+	if stats.MasksLoss {
+		l.metrics.masksLoss.Set(1)
+	} else {
+		l.metrics.masksLoss.Set(0)
+	}
 	// A mode must last, because TCP may answer first in a new session or after a pause.
 	if stats.Mode == r.previous.Mode && (stats.Mode != r.loggedMode || stats.IsDegraded != r.isDegraded) {
 		r.loggedMode, r.isDegraded = stats.Mode, stats.IsDegraded
 		if stats.Mode == ModeTCP {
-			l.logger.Warn("UDP does not reach a peer; using only TCP, which is slow under packet loss")
+			l.logger.Warn("UDP does not reach a peer, or is limited; using only TCP, which is slow under packet loss")
 		} else {
 			l.logger.Info("a peer link changed state", "mode", stats.Mode, "degraded", stats.IsDegraded,
 				"round_trip", stats.RoundTrip.String(), "queued_bytes", stats.QueuedBytes)

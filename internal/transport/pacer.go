@@ -16,6 +16,8 @@ const (
 type tcpSample struct {
 	roundTrip, minRoundTrip time.Duration
 	acknowledgedBytes       uint64
+	// retransmissions omits those that the peer reported as duplicates.
+	retransmissions uint32
 }
 
 // backgroundPacer gives a TCP connection low priority, in the manner of LEDBAT

@@ -21,7 +21,7 @@ import (
 //	34  delay            4  microseconds since it did
 //	38  bitmap          32  received numbers; the last word contains largest
 //	70  offset           8  kindData only
-//	    payload             kindData and kindDatagram only
+//	    payload             kindData and kindDatagram; padding in kindPing
 //	    checksum         4  of everything before it; absent under TLS or if the peer runs 0.2.0
 //
 // Under TLS, everything from byte 17 is sealed with AES-256-GCM. The nonce is
@@ -34,7 +34,7 @@ const (
 	keyBytes          = 32
 	// dataOverheadBytes is what a kindData packet adds to its payload.
 	dataOverheadBytes = packetHeaderBytes + 8 + max(checksumBytes, tagBytes)
-	minPacketBytes    = 1200
+	minPacketBytes    = 548 // fits the 576 bytes that every IPv4 host accepts
 	maxPacketBytes    = 32 << 10
 	// maxOffset keeps arithmetic on received offsets and numbers from overflowing.
 	maxOffset = 1 << 62
@@ -42,6 +42,9 @@ const (
 	bitmapWords       = 4
 	replayWindowWords = 64
 )
+
+// padding is the payload of the pings that probe the path MTU.
+var padding [maxPacketBytes]byte
 
 type packetKind byte
 
@@ -121,6 +124,17 @@ func (c *packetCodec) appendPacket(buffer []byte, p *packet, payload ...[]byte) 
 		return appendChecksum(buffer, start)
 	}
 	return buffer
+}
+
+// getPadding returns the payload that gives a ping size bytes.
+func (c *packetCodec) getPadding(size int) []byte {
+	switch {
+	case c.aead != nil:
+		size -= tagBytes
+	case c.hasChecksums:
+		size -= checksumBytes
+	}
+	return padding[:size-packetHeaderBytes]
 }
 
 // readToken returns the token of an encoded packet, or 0 if data is not one.

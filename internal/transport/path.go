@@ -46,9 +46,9 @@ func (p *pathSelector) isUDPConfirmed(now time.Duration) bool {
 	return now-p.lastConfirmed < silenceTimeout
 }
 
-// isTCPOnly reports whether TCP works and UDP does not. When neither works,
+// isUDPBlocked reports whether TCP works and UDP does not. When neither works,
 // UDP is preferred, because it recovers first and may still work one way.
-func (p *pathSelector) isTCPOnly(now time.Duration) bool {
+func (p *pathSelector) isUDPBlocked(now time.Duration) bool {
 	return p.lastConfirmed == -never || !p.isUDPConfirmed(now) && now-p.lastFrame < silenceTimeout/2
 }
 
@@ -83,9 +83,12 @@ func (c *channel) switchToUDP(now time.Duration) {
 	} else {
 		path.quietPeriod = minQuietPeriod
 	}
+	c.fallback.copyOffset, c.fallback.copyEnd = c.sendOffset, 0
 	path.isDegraded, c.sendOffset = true, c.queue.start
 	c.lastProbe, c.probeCount = now, 0
 	c.detector.congestion = congestionController{window: c.detector.roundTrip.getInitialWindow(), roundStart: now, lastDrainTime: now}
+	c.size.requestSearch()
+	c.startComparison(now)
 	c.startQuietPeriod(now)
 }
 
@@ -97,9 +100,14 @@ func (c *channel) startQuietPeriod(now time.Duration) {
 // switchToTCP sends everything unacknowledged again, over TCP.
 func (c *channel) switchToTCP(now time.Duration) {
 	c.path.isDegraded, c.path.returnedAt, c.path.congestedSince = false, now, never
-	c.sendOffset, c.repeatCount, c.lastProgress = c.queue.start, 0, now
+	c.lastProgress, c.detector.lossRate, c.fallback.copyEnd = now, 0, 0
+	c.rewindStream()
+}
+
+// rewindStream makes everything unacknowledged count as unsent.
+func (c *channel) rewindStream() {
+	c.sendOffset, c.repeatCount = c.queue.start, 0
 	c.detector.abandonSegments()
-	c.detector.lossRate = 0
 }
 
 // evaluatePath runs once per keepaliveInterval.
@@ -108,9 +116,10 @@ func (c *channel) evaluatePath(now time.Duration) {
 	if now-path.lastConfirmed >= silenceTimeout/2 {
 		c.isTCPPingDue = true
 	}
+	c.compareProgress(now)
 	switch {
 	case !path.isDegraded:
-	case path.isTCPOnly(now):
+	case c.isTCPOnly(now):
 		c.switchToTCP(now)
 	case now >= path.evaluationAt:
 		isQuiet := float64(c.detector.lostCount) <= maxLossForTCP*float64(c.detector.sentCount)
@@ -124,7 +133,8 @@ func (c *channel) evaluatePath(now time.Duration) {
 // handleTCPPong returns to TCP after a quiet period, provided that the
 // connection has left its retransmission backoff and no backlog remains.
 func (c *channel) handleTCPPong(now time.Duration) {
-	limit := 2*c.detector.roundTrip.base + acknowledgementDelay + c.detector.getSchedulingDelay()
+	c.observeTCPDelay(now, c.tcpRoundTrip)
+	limit := c.getDeliveryLimit()
 	if c.path.isDegraded && c.path.isQuiet && c.tcpRoundTrip < limit && c.queue.getOldestAge(now) < limit {
 		c.switchToTCP(now)
 	}

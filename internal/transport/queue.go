@@ -37,10 +37,11 @@ type sendQueue struct {
 
 func (q *sendQueue) getSize() int { return int(q.end - q.start) }
 
-// push appends one message. An empty queue accepts a message above maxBytes.
+// push appends one message. A queue that is at most half full accepts any size,
+// so that a stream of small messages cannot exclude a large one.
 func (q *sendQueue) push(now time.Duration, parts [][]byte) bool {
 	size := sumLengths(parts)
-	isFull := q.messages.Len() > 0 && (q.getSize()+size > q.maxBytes || q.messages.Len() >= maxQueuedMessages)
+	isFull := q.messages.Len() > 0 && (q.getSize()+min(size, q.maxBytes/2) > q.maxBytes || q.messages.Len() >= maxQueuedMessages)
 	if size == 0 || size > MaxMessageBytes || isFull {
 		return false
 	}

@@ -67,6 +67,12 @@ type sentPacket struct {
 	state   packetState
 }
 
+// udpProgress counts the outcomes of UDP packets.
+type udpProgress struct {
+	deliveredCount, lostCount int
+	deliveredBytes            uint64 // of the stream, without duplicates
+}
+
 // lossDetector tracks every sent UDP packet. As in RACK (RFC 8985), a packet is
 // lost once a later one is acknowledged and the reordering window has passed.
 // Datagrams and pings therefore measure a link whose data uses TCP.
@@ -84,7 +90,14 @@ type lossDetector struct {
 	reorderingDecayAt time.Duration
 
 	lossRate             float64
-	sentCount, lostCount int // since the channel last reset them
+	sentCount, lostCount int         // since the channel last reset them
+	progress             udpProgress // likewise
+	// lastLossyAt is the send time of the last packet that was lost while isLossy.
+	lastLossyAt time.Duration
+
+	// The loss of a padded ping indicates its size, and does not count as loss.
+	sizeProbeNumber  uint64
+	sizeProbeOutcome packetState
 
 	// isCPUCongested applies to either end of the link.
 	isCPUCongested bool
@@ -94,7 +107,7 @@ type lossDetector struct {
 }
 
 func newLossDetector() lossDetector {
-	return lossDetector{firstNumber: 1, cursor: 1, congestion: congestionController{window: initialWindowBytes}}
+	return lossDetector{firstNumber: 1, cursor: 1, lastLossyAt: -never, congestion: congestionController{window: initialWindowBytes}}
 }
 
 func (d *lossDetector) isLossy() bool { return d.lossRate >= minLossyRate }
@@ -124,7 +137,7 @@ func (d *lossDetector) getPacket(number uint64) *sentPacket {
 func (d *lossDetector) recordSend(now time.Duration, data *segment) uint64 {
 	if d.packets.Len() == maxTrackedPackets {
 		if d.packets.Items()[0].state == stateInFlight {
-			d.resolvePacket(&d.packets.Items()[0], stateLost)
+			d.resolvePacket(d.firstNumber, stateLost)
 		}
 		d.discardPackets(d.firstNumber + 1)
 	}
@@ -149,12 +162,21 @@ func (d *lossDetector) discardPackets(below uint64) {
 	}
 }
 
-func (d *lossDetector) resolvePacket(sent *sentPacket, state packetState) {
+func (d *lossDetector) resolvePacket(number uint64, state packetState) {
+	sent := d.getPacket(number)
 	sent.state = state
+	if number == d.sizeProbeNumber {
+		d.sizeProbeOutcome = state
+		return
+	}
 	d.lossRate -= d.lossRate / lossRateWeight
 	if state == stateLost {
 		d.lossRate += 1.0 / lossRateWeight
 		d.lostCount++
+		d.progress.lostCount++
+		if d.isLossy() {
+			d.lastLossyAt = sent.sentAt
+		}
 		if sent.sentAt >= d.reorderingDecayAt {
 			d.reorderingWindow -= d.reorderingWindow / 16
 			d.reorderingDecayAt = sent.sentAt + d.roundTrip.smoothed
@@ -189,11 +211,15 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		if sent.state == stateAcknowledged || !p.acknowledges(number) {
 			continue
 		}
+		d.progress.deliveredCount++
 		if sent.segment != nil {
+			if !sent.segment.isFinished {
+				d.progress.deliveredBytes += uint64(sent.segment.length)
+			}
 			sent.segment.isFinished, newestData = true, sent
 		}
 		if sent.state == stateInFlight {
-			d.resolvePacket(sent, stateAcknowledged)
+			d.resolvePacket(number, stateAcknowledged)
 			continue
 		}
 		// The packet was reordered, not lost. Waiting longer than a round trip for
@@ -222,7 +248,7 @@ func (d *lossDetector) getLossTime() time.Duration {
 
 func (d *lossDetector) detectLosses(now time.Duration) {
 	for d.getLossTime() <= now {
-		d.resolvePacket(d.getPacket(d.cursor), stateLost)
+		d.resolvePacket(d.cursor, stateLost)
 	}
 }
 

@@ -60,8 +60,8 @@ func (t *Transport) Listen(service Service) net.Listener {
 	return listener
 }
 
-// Dial opens a connection to service on peer, which must be in SetPeers.
-func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (conn net.Conn, err error) {
+// Dial opens a connection to service on peer, in whichever direction connections can be opened.
+func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (net.Conn, error) {
 	if t.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
@@ -69,7 +69,11 @@ func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (con
 	if l == nil {
 		return nil, fmt.Errorf("member %x is not a known peer", peer)
 	}
-	err = l.dial(ctx, func(socket *peerSocket, stream net.Conn) error {
+	return l.connectService(ctx, service)
+}
+
+func (l *link) dialService(ctx context.Context, service Service, segmentLimit int) (conn net.Conn, err error) {
+	err = l.dial(ctx, segmentLimit, func(socket *peerSocket, stream net.Conn) error {
 		response, err := exchangeHandshake(stream, l.newRequest(byte(service)))
 		if err == nil {
 			conn = l.newServiceConn(socket, stream, service, response.hasChecksum)
@@ -82,25 +86,36 @@ func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (con
 // acceptService answers a valid service request. It returns a Rejection unsent.
 func (l *link) acceptService(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	service := Service(request.purpose)
-	l.transport.mutex.RLock()
-	listener := l.transport.services[service]
-	l.transport.mutex.RUnlock()
-	if listener == nil || listener.ctx.Err() != nil {
+	listener := l.transport.findListener(service)
+	if listener == nil {
 		return RejectionUnavailable
 	}
 	if err := writeResponse(stream, request, handshakeResponse{}); err != nil {
 		return err
 	}
-	conn := l.newServiceConn(socket, stream, service, request.hasChecksum)
+	return listener.enqueueConnection(l.newServiceConn(socket, stream, service, request.hasChecksum))
+}
+
+// findListener returns nil if service has no open listener.
+func (t *Transport) findListener(service Service) *serviceListener {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if listener := t.services[service]; listener != nil && listener.ctx.Err() == nil {
+		return listener
+	}
+	return nil
+}
+
+func (l *serviceListener) enqueueConnection(conn net.Conn) error {
 	select {
-	case listener.backlog <- conn:
-		if listener.ctx.Err() != nil {
-			return listener.Close()
+	case l.backlog <- conn:
+		if l.ctx.Err() != nil {
+			return l.Close()
 		}
 		return nil
 	default:
 		conn.Close()
-		return fmt.Errorf("service %d has %d connections waiting", service, serviceBacklog)
+		return fmt.Errorf("the service has %d connections waiting", serviceBacklog)
 	}
 }
 

@@ -40,6 +40,7 @@ type session struct {
 	wake      chan struct{}
 	// hasChecksums is false if the peer runs release 0.2.0.
 	hasChecksums bool
+	startedAt    time.Duration
 
 	// Guarded by link.deliveryMutex.
 	decoder     packetCodec
@@ -70,6 +71,7 @@ func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDial
 		decoder:      packetCodec{token: localToken, hasChecksums: hasChecksums},
 		encoder:      packetCodec{token: remoteToken, hasChecksums: hasChecksums},
 		hasChecksums: hasChecksums,
+		startedAt:    t.getTime(),
 		channel:      newChannel(t.getTime(), t.config.MaxQueuedBytes),
 	}
 	if secured, ok := stream.(*tls.Conn); ok {
@@ -145,6 +147,9 @@ func (s *session) run() {
 		if now >= s.timerDeadline {
 			s.timerDeadline = never
 		}
+		if now >= s.channel.nextKeepalive {
+			s.samplePath(now)
+		}
 		s.channel.tick(now)
 		s.flushFrames()
 		stats, silence := s.channel.getStats(now), now-s.channel.path.lastHeard
@@ -161,6 +166,24 @@ func (s *session) run() {
 	}
 }
 
+// samplePath passes TCP's losses to the channel, and the path MTU to the link. It requires s.mutex.
+func (s *session) samplePath(now time.Duration) {
+	if s.connection != nil {
+		s.connection.socket.control(func(descriptor int) {
+			if sample, ok := sampleTCP(descriptor); ok {
+				s.channel.observeTCPRetransmissions(now, sample.retransmissions)
+			}
+		})
+	}
+	if size := &s.channel.size; size.probeBytes == 0 && size.finishedAt != 0 {
+		limit := 0
+		if size.packetBytes < size.ceiling {
+			limit = size.getTCPSegmentLimit()
+		}
+		s.link.sessionSegmentLimit.Store(int32(limit))
+	}
+}
+
 // armTimer requires s.mutex. It never postpones the timer: an early wake-up
 // every few milliseconds costs less than resetting it for every message.
 func (s *session) armTimer(now time.Duration) {
@@ -171,6 +194,14 @@ func (s *session) armTimer(now time.Duration) {
 }
 
 func (s *session) send(parts [][]byte) bool {
+	maxBytes := MaxMessageBytes
+	if !s.hasChecksums {
+		maxBytes = MaxLegacyMessageBytes
+	}
+	if size := sumLengths(parts); size > maxBytes {
+		s.transport.logLimiter.Do(func() { s.link.logger.Error("a message is too large for a peer", "bytes", size, "max_bytes", maxBytes) })
+		return false
+	}
 	s.mutex.Lock()
 	now := s.transport.getTime()
 	if !s.channel.enqueue(now, parts) {
@@ -196,15 +227,14 @@ func (s *session) sendDatagram(message []byte) bool {
 	defer s.packetMutex.Unlock()
 	s.mutex.Lock()
 	now := s.transport.getTime()
-	if s.udpSocket == nil || s.channel.path.isTCPOnly(now) {
+	usesUDP, usesTCP := s.channel.routeDatagram(now, len(message))
+	if s.udpSocket == nil || !usesUDP {
 		defer s.mutex.Unlock()
-		c := s.connection
-		if c == nil || len(c.datagrams) >= maxQueuedDatagramBytes {
-			return false
-		}
-		c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flagDatagram, length: len(message)}, s.hasChecksums, message), message...)
-		s.flushFrames()
-		return true
+		return s.sendUnsequencedFrame(flagDatagram, message)
+	}
+	if usesTCP {
+		s.sendUnsequencedFrame(flagDatagram, message)
+		now = s.transport.getTime()
 	}
 	p := s.channel.newPacket(now, kindDatagram, nil)
 	socket, address := s.udpSocket, s.udpAddress
@@ -221,11 +251,11 @@ func (s *session) flushPackets() (hasMore bool) {
 	defer s.packetMutex.Unlock()
 	s.mutex.Lock()
 	now := s.transport.getTime()
-	for hasMore = true; hasMore && s.batch.hasSpace(s.channel.segmentBytes+dataOverheadBytes); {
+	for hasMore = true; hasMore && s.batch.hasSpace(s.channel.size.packetBytes); {
 		var p packet
 		var length int
 		if p, length, hasMore = s.channel.takePacket(now); hasMore {
-			s.payload = s.channel.queue.appendRange(s.payload[:0], p.offset, length)
+			s.payload = s.channel.appendPayload(s.payload[:0], &s.encoder, &p, length)
 			s.batch.add(&s.encoder, &p, s.payload...)
 			clear(s.payload)
 		}

@@ -57,6 +57,7 @@ func sampleTCP(descriptor int) (tcpSample, bool) {
 		roundTrip:         time.Duration(info.Rtt) * time.Microsecond,
 		minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
 		acknowledgedBytes: info.Bytes_acked,
+		retransmissions:   info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 	}, true
 }
 

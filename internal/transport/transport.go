@@ -37,6 +37,7 @@ type Transport struct {
 	logLimiter rate.Sometimes
 	metrics    *metrics
 	shaper     *shaper
+	resolver   *hostResolver
 	startTime  time.Time
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -65,6 +66,7 @@ func New(config Config) (*Transport, error) {
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		logLimiter: rate.Sometimes{Interval: rejectionLogInterval},
 		startTime:  time.Now(),
+		resolver:   newHostResolver(),
 		listeners:  slices.Clone(config.Listeners),
 		links:      map[uint64]*link{},
 		sessions:   map[uint64]*session{},
@@ -285,7 +287,7 @@ func (t *Transport) updateChannel(peer uint64, update func(*channel)) {
 }
 
 // SendDatagram sends up to MaxDatagramBytes unreliably, never behind sequenced
-// data. It does not block or retain message.
+// data. The peer may receive it twice. It does not block or retain message.
 func (t *Transport) SendDatagram(to uint64, message []byte) {
 	if l := t.getLink(to); l != nil {
 		if s := l.getSession(); s == nil || len(message) > MaxDatagramBytes || !s.sendDatagram(message) {

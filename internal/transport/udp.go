@@ -88,9 +88,11 @@ func (u *udpSocket) sendBatch(address netip.AddrPort, batch *packetBatch) {
 		}
 		err := u.sendPackets(address, data[:length], sizes[0])
 		if count > 1 && (errors.Is(err, unix.EIO) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EMSGSIZE)) {
-			// The device lacks checksum offload, or the path MTU has shrunk.
-			u.canSegment.Store(false)
-			continue
+			// If one packet fails too, it exceeds the device's MTU. Otherwise the device lacks checksum offload.
+			if u.sendPackets(address, data[:sizes[0]], sizes[0]) == nil {
+				u.canSegment.Store(false)
+				count, length = 1, sizes[0]
+			}
 		}
 		data, sizes = data[length:], sizes[count:]
 	}

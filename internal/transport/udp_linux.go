@@ -18,11 +18,13 @@ const (
 )
 
 // configureUDP enlarges the buffers beyond the system's limit where permitted,
-// enables receive offload, and reports whether segmentation offload is available.
+// forbids fragments, enables receive offload, and reports whether segmentation offload is available.
 func configureUDP(descriptor int) (canSegment bool) {
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, udpBufferBytes)
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, udpBufferBytes)
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 	_, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 	return err == nil
 }
