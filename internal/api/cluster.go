@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -16,6 +17,9 @@ import (
 	"steadykv/internal/member"
 	"steadykv/internal/raft"
 )
+
+// maxPeerURLBytes bounds a member's peer URLs, so that the configuration fits every message that carries it.
+const maxPeerURLBytes = 8 << 10
 
 type clusterService struct {
 	pb.UnimplementedClusterServer
@@ -77,6 +81,10 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 	if err != nil {
 		return nil, err
 	}
+	// Under cluster version 1, a second voter's addition commits only after it has started.
+	if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.ID == added.ID }) {
+		members = append(members, convertMember(added))
+	}
 	return &pb.MemberAddResponse{Header: s.newHeader(0), Member: convertMember(added), Members: members}, nil
 }
 
@@ -112,7 +120,7 @@ func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPro
 
 // normalizePeerURLs returns texts in the form that --initial-cluster is compared in.
 func (s clusterService) normalizePeerURLs(texts []string) ([]string, error) {
-	if len(texts) == 0 {
+	if len(texts) == 0 || len(strings.Join(texts, ",")) > maxPeerURLBytes {
 		return nil, rpctypes.ErrGRPCMemberBadURLs
 	}
 	normalized := make([]string, len(texts))

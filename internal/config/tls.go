@@ -16,7 +16,7 @@ import (
 )
 
 // addressLookupTimeout bounds the DNS queries that check a peer's source address.
-const addressLookupTimeout = 5 * time.Second
+const addressLookupTimeout = 30 * time.Second
 
 // TLS has the TLS flags of the client side or of the peer side.
 type TLS struct {
@@ -251,7 +251,7 @@ func requireMatchingAddress(config *tls.Config, address net.IP) {
 		if err := verify(state); err != nil {
 			return err
 		}
-		if leaf := state.PeerCertificates[0]; !matchesAddress(leaf, address) {
+		if leaf := state.PeerCertificates[0]; !peerAddressMatches.checkAddress(leaf, address, matchesAddress) {
 			return fmt.Errorf("certificate %q does not name the source address %s; see --peer-skip-client-san-verification",
 				leaf.Subject.CommonName, address)
 		}

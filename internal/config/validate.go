@@ -18,8 +18,8 @@ import (
 	"steadykv/internal/version"
 )
 
-// requestBytesLimit keeps one request within a peer message of at most 16 MiB.
-const requestBytesLimit = 12 << 20
+// requestBytesLimit is half of the largest peer message, because a request can grow in the log.
+const requestBytesLimit = 32 << 20
 
 // validate applies the defaults that depend on other flags and reports every problem.
 func (p *parser) validate() error {

@@ -116,6 +116,6 @@ func (n *node) describeCatchUp() string {
 }
 
 func (n *node) serveCatchUp(ctx context.Context) error {
-	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted}
+	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, Logger: n.logger}
 	return source.Serve(ctx, n.transport.Listen(transport.ServiceCatchUp))
 }

@@ -75,6 +75,9 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 	if n == nil {
 		return state.Result{}, ErrRedirect
 	}
+	if err := n.checkCommandSize(command); err != nil {
+		return state.Result{}, err
+	}
 	reserved, err := n.admitCommand(ctx, command)
 	if err != nil {
 		return state.Result{}, err

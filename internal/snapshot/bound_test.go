@@ -104,7 +104,7 @@ func TestImportOvertakesQueueSlowerThanLink(t *testing.T) {
 }
 
 func TestRequestIsBoundedWithLongKeys(t *testing.T) {
-	const keyCount, keyBytes = 80, 1 << 20
+	const keyCount, keyBytes, maxRequestBytes = 80, 1 << 20, 64 << 20
 	log, machine := newTestLog(t, 1), newMachine(t)
 	for number := range keyCount {
 		log.commit(state.NewPutCommand(&pb.PutRequest{Key: append(makeKey(number), bytes.Repeat([]byte{'k'}, keyBytes)...)}))

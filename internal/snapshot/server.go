@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,7 +19,7 @@ import (
 const (
 	frameHeaderBytes = 4
 	// maxRequestBytes exceeds the range boundaries of a request with long keys.
-	maxRequestBytes = 64 << 20
+	maxRequestBytes = maxMessageBytes
 
 	// stateWindow is the number of unacknowledged responses. With 1 MiB chunks
 	// it fills a 50 MB/s link up to a round trip of 200 ms, and is what an
@@ -73,7 +74,7 @@ func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-// serveConnection reports no error: the receiver notices and logs every failure.
+// serveConnection logs only an unreadable request: the receiver knows the cause of every other failure.
 func (s *Source) serveConnection(ctx context.Context, connection net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -84,6 +85,9 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn) {
 	extendDeadline()
 	message, err := readFrame(connection, maxRequestBytes)
 	if err != nil {
+		if s.Logger != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
+			s.Logger.Warn("cannot read a catch-up request", "address", connection.RemoteAddr().String(), "error", err)
+		}
 		return
 	}
 	stream, window := s.Open(message), stateWindow

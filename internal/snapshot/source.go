@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -31,6 +32,8 @@ type Source struct {
 	// ObserveCommitted, unless nil, is told the newest entry that a receiver has
 	// imported. This member cannot serve it before applying that far.
 	ObserveCommitted func(index, term uint64)
+	// Logger may be nil.
+	Logger *slog.Logger
 }
 
 // Stream produces the responses to one request.

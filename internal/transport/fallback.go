@@ -41,7 +41,11 @@ func newTCPFallback() tcpFallback {
 
 // isUDPImpaired is false for a queue that TCP shares, which copies would only lengthen.
 func (c *channel) isUDPImpaired(now time.Duration) bool {
-	return now-max(c.fallback.lastUDPDelay, c.detector.lastLossyAt) < impairmentMemory
+	return now-c.getLastImpairment() < impairmentMemory
+}
+
+func (c *channel) getLastImpairment() time.Duration {
+	return max(c.fallback.lastUDPDelay, c.detector.lastLossyAt)
 }
 
 // getDeliveryLimit returns the time within which a working path acknowledges data.
@@ -62,9 +66,9 @@ func (c *channel) copyOverdueData(now time.Duration) {
 		return
 	}
 	c.fallback.lastOverdueCheck = now
+	c.size.requestSearch()
 	if now-c.lastProgress >= c.getDeliveryLimit()+c.detector.roundTrip.smoothed {
 		c.fallback.lastUDPDelay = now
-		c.size.requestSearch()
 	}
 	if c.isUDPImpaired(now) {
 		c.fallback.copyEnd = c.queue.end
@@ -123,7 +127,9 @@ func (c *channel) compareProgress(now time.Duration) {
 	}
 	udp := c.detector.progress
 	hasTCPDeliveredMore := f.copyEnd > f.comparisonOffset && c.queue.start-f.comparisonOffset > 2*udp.deliveredBytes
-	if f.lastTCPStall < f.comparisonStart && (hasTCPDeliveredMore || udp.lostCount > udp.deliveredCount) {
+	// A fault that has ended, such as one that smaller packets avoid, is no reason to leave UDP.
+	isOngoing := now-c.getLastImpairment() < comparisonPeriod/2
+	if isOngoing && f.lastTCPStall < f.comparisonStart && (hasTCPDeliveredMore || udp.lostCount > udp.deliveredCount) {
 		f.isUDPInferior = true
 	}
 	c.startComparison(now)

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A short stall of TCP first moves the channel onto the impaired UDP path.
+func TestChannelFallsBackToCleanTCP(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		model    linkModel
+		expected Mode
+	}{
+		"heavy loss":     {linkModel{loss: 0.9}, ModeTCP},
+		"blocked":        {linkModel{isUDPBlocked: true}, ModeTCP},
+		"policer":        {linkModel{bytesPerSecond: 1e4, maxQueueDelay: time.Microsecond}, ModeTCP},
+		"shaper":         {linkModel{bytesPerSecond: 1e6, maxQueueDelay: time.Second}, ModeTCP},
+		"moderate loss":  {linkModel{loss: 0.3}, ModeUDP},
+		"MTU black hole": {linkModel{maxPacketBytes: 1000}, ModeUDP},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(2) {
+				s := newSimulation(t, seed, linkModel{roundTrip: time.Millisecond, isTCPUp: true})
+				s.offerLoad(10000, time.Millisecond, 200*time.Millisecond)
+				s.model.isTCPUp = false
+				s.offerLoad(10000, time.Millisecond, 40*time.Millisecond)
+				sender := s.ends[0]
+				if !sender.channel.path.isDegraded {
+					t.Fatalf("seed %d: the channel did not move to UDP", seed)
+				}
+				s.model, sender.latencies = test.model, nil
+				s.model.roundTrip, s.model.isTCPUp = time.Millisecond, true
+				s.offerLoad(10000, time.Millisecond, 2*time.Second)
+				worst, stats := slices.Max(append(sender.latencies, sender.channel.queue.getOldestAge(s.now))), sender.channel.getStats(s.now)
+				if worst > 40*time.Millisecond || stats.Mode != test.expected {
+					t.Errorf("seed %d: worst latency %v and %+v, expected at most 40ms and mode %s", seed, worst, stats, test.expected)
+				}
+			}
+		})
+	}
+}
+
+func TestPacketSizeFollowsThePathInBothDirections(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, linkModel{roundTrip: time.Millisecond, loss: 0.3})
+	for _, limit := range []int{1392, 600, 1448, 1252} {
+		s.model.maxPacketBytes = limit
+		s.offerLoad(10000, 10*time.Millisecond, 3*time.Second)
+		if size := s.ends[0].channel.size.packetBytes; size > limit || size < limit-sizeResolution || len(s.ends[0].sent) > 2 {
+			t.Fatalf("packets have %d bytes, expected about %d; %d messages are undelivered", size, limit, len(s.ends[0].sent))
+		}
+	}
+}
+
+func TestResolverUsesThePreviousAddressDuringSlowLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resolver := newHostResolver()
+		for i, step := range []struct {
+			answer, expected []string
+			err              error
+		}{
+			{answer: []string{"first"}},
+			{err: errors.New("no name server answers"), expected: []string{"first"}},
+			{answer: []string{"second"}, expected: []string{"first"}},
+			{err: &net.DNSError{IsNotFound: true}, expected: []string{"second"}},
+			{answer: []string{"third"}},
+		} {
+			resolver.lookupHost = func(context.Context, string) ([]string, error) {
+				time.Sleep(5 * time.Second)
+				return step.answer, step.err
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			actual, _ := resolver.resolveHost(ctx, "peer")
+			if cancel(); !slices.Equal(actual, step.expected) {
+				t.Errorf("dial %d got %q, expected %q", i, actual, step.expected)
+			}
+			time.Sleep(time.Minute)
+			synctest.Wait()
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package faults
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"steadykv/internal/version"
+	"steadykv/test/harness"
+)
+
+const largeRequestFlag = "--max-request-bytes=33554432"
+
+func waitForCurrentVersion(cluster *harness.Cluster) {
+	for _, member := range cluster.Members {
+		cluster.WaitForStatus(member, "applies the current version", func(status harness.Status) bool { return status.ClusterVersion == version.MaxCluster })
+	}
+}
+
+// buildNestedTxn returns groupCount*1000 gets in a branch that is not taken.
+// Each has 7 bytes in the request, and about twice as many in the log.
+func buildNestedTxn(groupCount int) *pb.TxnRequest {
+	operation := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("k")}}}
+	operation = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: slices.Repeat([]*pb.RequestOp{operation}, 1000)}}}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("nested")}}}
+	return &pb.TxnRequest{Success: []*pb.RequestOp{put}, Failure: slices.Repeat([]*pb.RequestOp{operation}, groupCount)}
+}
+
+// The request has 9.7 MB, and its log entry exceeds release 0.2.0's messages of 16 MiB.
+func TestTxnThatGrowsInTheLogIsReplicatedOrRefused(t *testing.T) {
+	for clusterVersion, expected := range map[version.Cluster]error{version.Cluster1: rpctypes.ErrGRPCRequestTooLarge, version.MaxCluster: nil} {
+		t.Run(fmt.Sprintf("version %d", clusterVersion), func(t *testing.T) {
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{
+				"--max-request-bytes=10485760", "--max-txn-ops=4096", fmt.Sprintf("--max-cluster-version=%d", clusterVersion),
+			}})
+			if expected == nil {
+				waitForCurrentVersion(cluster)
+			}
+			followers := cluster.ListOthers(cluster.WaitForLeader())
+			followers[0].Kill()
+			client := cluster.NewClient(followers[1])
+			if _, err := pb.NewKVClient(client.ActiveConnection()).Txn(harness.NewContext(t), buildNestedTxn(1390)); !errors.Is(err, expected) {
+				t.Fatalf("Txn returned %v, expected %v", err, expected)
+			}
+			_, err := client.Put(harness.NewContext(t), "next", "")
+			harness.RequireNoError(t, err)
+		})
+	}
+}
+
+func TestLargestValueIsReplicatedStoredTransferredAndRestored(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{largeRequestFlag, "--max-log-bytes=262144"}})
+	waitForCurrentVersion(cluster)
+	follower, key, value := cluster.ListOthers(cluster.WaitForLeader())[0], []byte("large"), make([]byte, 32<<20-64)
+	rand.Read(value)
+	connect := func() pb.KVClient { return pb.NewKVClient(cluster.NewClient(follower).ActiveConnection()) }
+	requireValue := func(step string) {
+		t.Helper()
+		response, err := connect().Range(harness.NewContext(t), &pb.RangeRequest{Key: key}, grpc.MaxCallRecvMsgSize(64<<20))
+		if err != nil || len(response.Kvs) != 1 || !bytes.Equal(response.Kvs[0].Value, value) {
+			t.Fatalf("the value is wrong after the %s, err=%v", step, err)
+		}
+	}
+	_, err := connect().Put(harness.NewContext(t), &pb.PutRequest{Key: key, Value: value})
+	harness.RequireNoError(t, err)
+	requireValue("put")
+	cluster.Kill()
+	cluster.StartMembers(cluster.Members...)
+	requireValue("restart")
+	harness.RequireNoError(t, follower.Wipe())
+	cluster.StartMembers(follower)
+	cluster.WaitForStatus(follower, "is promoted", func(status harness.Status) bool { return !status.IsLearner })
+	requireValue("transfer")
+
+	path := filepath.Join(t.TempDir(), "backup")
+	harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+follower.ClientURL, "snapshot", "save", path))
+	for _, member := range cluster.Members {
+		harness.RequireNoError(t, member.Wipe())
+		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir="+member.DataDirectory))
+	}
+	cluster.StartMembers(cluster.Members...)
+	requireValue("restore")
+}
+
+func TestWipedMemberCatchesUpWithLongKeys(t *testing.T) {
+	const keyCount = 150
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304"}})
+	wiped := cluster.ListOthers(cluster.WaitForLeader())[0]
+	harness.RequireNoError(t, wiped.Wipe())
+	client := cluster.NewClient(cluster.ListOthers(wiped)...)
+	for number := range keyCount {
+		_, err := client.Put(harness.NewContext(t), fmt.Sprintf("long/%03d", number)+strings.Repeat("k", 1<<20), "")
+		harness.RequireNoError(t, err)
+	}
+	startWithoutWaiting(t, wiped)
+	harness.WaitUntil(t, "the import ends", func() bool {
+		_, err := client.Put(harness.NewContext(t), "short", "")
+		return err == nil && cluster.CountInLog(wiped, importLogText) > 0
+	})
+	cluster.WaitForMembers(wiped)
+	response, err := cluster.NewClient(wiped).Get(harness.NewContext(t), "long/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if harness.RequireNoError(t, err); response.Count != keyCount {
+		t.Fatalf("the wiped member has %d keys, expected %d", response.Count, keyCount)
+	}
+}
+
+func TestSoleMemberServesUntilAnAddedVoterHasTheData(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{})
+	founder := cluster.Members[0]
+	added, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	output := harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+founder.ClientURL, "member", "add", added.Name, "--peer-urls="+added.PeerURL))
+	added.InitialCluster = regexp.MustCompile(`ETCD_INITIAL_CLUSTER="(\S+)"`).FindStringSubmatch(output)[1]
+	_, err = cluster.NewClient(founder).Put(harness.NewContext(t), "key", "")
+	harness.RequireNoError(t, err)
+	cluster.StartMembers(added)
+	cluster.WaitForStatus(added, "becomes a voter", func(status harness.Status) bool { return !status.IsLearner && status.Revision == 2 })
+}
+
+// Under cluster version 1, the addition commits only after the added voter has started.
+func TestUncommittedSecondVoterIsInTheMemberAddResponse(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=1"}})
+	client := cluster.NewClient()
+	added, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	response, err := client.MemberAdd(harness.NewContext(t), []string{added.PeerURL})
+	if harness.RequireNoError(t, err); len(response.Members) != 2 {
+		t.Fatalf("MemberAdd returned the members %v, expected two", response.Members)
+	}
+	cluster.StartMembers(added)
+}
