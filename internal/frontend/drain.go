@@ -19,6 +19,8 @@ const (
 	goAwayInterval   = 5 * time.Millisecond
 	// busyDuration is how long a request marks a client as likely to send another.
 	busyDuration = time.Second
+	// maxPendingWait is how long a stop waits for handshakes in progress.
+	maxPendingWait = 250 * time.Millisecond
 	// maxIndirectInterval bounds the doubling period at which indirect connections are drained.
 	maxIndirectInterval = time.Minute
 )
@@ -113,6 +115,8 @@ func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
 	f.isStopping = true
 	f.mutex.Unlock()
 	visitAtRate(ctx, sortBusyFirst(f.ListConnections()), ratePerSecond, (*Connection).drain)
+	// A balancer has already sent a call on a connection that was accepted just now.
+	_ = wait.Until(ctx, maxPendingWait, "the accepted connections are served", func() bool { return f.pendingCount.Load() <= f.heldCount.Load() })
 }
 
 // visitAtRate catches up after a pause of the process, so that throttling does not lower the rate.
@@ -229,6 +233,7 @@ func (d *drain) drainIndirectConnections() {
 			route := d.findRoute(conn)
 			if route != routeDirect {
 				selected = append(selected, conn)
+				d.holds.recordIndirectClient(d.computeAddressKey(conn))
 			}
 			if route == routeName && conn.getClientKind() == ClientRetrying {
 				named = append(named, conn)

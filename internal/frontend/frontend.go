@@ -79,11 +79,13 @@ type Frontend struct {
 	listeners    []*listener
 	census       *Census
 	// drain is nil except between StartDrain and EndDrain.
-	drain          atomic.Pointer[drain]
-	drainMutex     sync.Mutex
-	timing         drainTiming
-	drainedCount   atomic.Uint64
-	heldCount      atomic.Int64
+	drain        atomic.Pointer[drain]
+	drainMutex   sync.Mutex
+	timing       drainTiming
+	drainedCount atomic.Uint64
+	heldCount    atomic.Int64
+	// pendingCount is the number of accepted connections that no server has yet.
+	pendingCount   atomic.Int64
 	handshakeSlots *handshakeSlots
 	// pollers is empty where the system has none.
 	pollers        []*poller
@@ -228,7 +230,9 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 			conn.Close()
 			return
 		}
+		f.pendingCount.Add(1)
 		go func() {
+			defer f.pendingCount.Add(-1)
 			socket, err := newSocket(conn, budget)
 			if err == nil {
 				err = f.routeConnection(socket, owner)

@@ -47,6 +47,8 @@ type heldAddress struct {
 	expiryTime                time.Time
 	heldCount                 int
 	trialCount, strandedCount int
+	// hasIndirectClients means that a held connection may be a balancer's, which arrived before the expected one.
+	hasIndirectClients bool
 	// released is closed and replaced to serve all held connections.
 	released chan struct{}
 }
@@ -118,12 +120,21 @@ func (t *holdTable) endHold(key clientKey) {
 	t.addresses[key].heldCount--
 }
 
-// countAway returns the number of the clients of key that are held or expected.
-func (t *holdTable) countAway(key clientKey) int {
+// hasSurplus reports whether a client of key that is held or expected probably waits, given
+// that a peer has peerCount connections from key.
+func (t *holdTable) hasSurplus(key clientKey, peerCount int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.addresses[key]
-	return address.heldCount + address.expectedCounts[holdFirst] + address.expectedCounts[holdRepeated]
+	return address.hasIndirectClients || address.heldCount+address.expectedCounts[holdFirst]+address.expectedCounts[holdRepeated] > peerCount
+}
+
+func (t *holdTable) recordIndirectClient(key clientKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if address := t.addresses[key]; address != nil {
+		address.hasIndirectClients = true
+	}
 }
 
 // recordTrial treats the trials as a sample of the address, whose other clients may not get theirs within a lease's TTL.
@@ -188,7 +199,7 @@ func (d *drain) holdConnection(key clientKey) (*trial, error) {
 	// The counts settle during the shortest hold.
 	isHeld := d.waitWhileHeld(key, held, d.timing.firstHold)
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
-	if counts, _ := d.frontend.census.countConnections(key); d.holds.countAway(key) > counts.peer {
+	if counts, _ := d.frontend.census.countConnections(key); d.holds.hasSurplus(key, counts.peer) {
 		duration, limiter = d.timing.surplusHold, d.holds.surplusTrials[held.kind]
 	}
 	if isHeld && held.kind == holdRepeated {

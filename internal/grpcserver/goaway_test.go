@@ -99,3 +99,14 @@ func TestDrainedConnectionStaysOpenUntilItsOutputIsDelivered(t *testing.T) {
 		}
 	})
 }
+
+func TestStoppedServerIgnoresTheInputOfANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, transport := newTestServer(Config{}, nil, nil), new(recordingTransport)
+		server.GracefulStop()
+		server.AddTransport(t.Context(), transport).Receive([]byte(http2.ClientPreface))
+		if _, isClosed := transport.advanceTime(0, false); !isClosed {
+			t.Error("the transport is open")
+		}
+	})
+}

@@ -119,7 +119,8 @@ func (s *Server) AddTransport(ctx context.Context, transport Transport) *Connect
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopping {
-		go c.Close()
+		c.isClosed = true
+		go transport.Close()
 		return c
 	}
 	s.connections[c] = struct{}{}
