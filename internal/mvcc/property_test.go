@@ -19,6 +19,7 @@ import (
 // modelChecker runs one seed. The subject is trimmed, relocated and restarted;
 // the reference gets the same writes and no maintenance.
 type modelChecker struct {
+	appliedTxns []appliedTxn
 	*testing.T
 	generator
 	model              *model
@@ -86,6 +87,7 @@ func requireSameHashes(t testing.TB, actual, expected *Store) {
 }
 
 func (c *modelChecker) checkTxn(request *pb.TxnRequest) {
+	previousRevision := c.model.getRevision()
 	expected, expectedErr := c.model.applyTxn(request)
 	if IsReadOnly(request) {
 		var scratch Scratch
@@ -96,6 +98,31 @@ func (c *modelChecker) checkTxn(request *pb.TxnRequest) {
 	for _, store := range []testStore{c.subject, c.reference} {
 		actual, err := store.apply(request)
 		requireSameOutcome(c, request, actual, expected, err, expectedErr)
+	}
+	if expectedErr == nil {
+		c.appliedTxns = append(c.appliedTxns, appliedTxn{request, expected, expected.Header.Revision > previousRevision})
+		c.checkRepeat(c.appliedTxns[len(c.appliedTxns)-1])
+		c.checkRepeat(c.appliedTxns[max(0, len(c.appliedTxns)-1-len(c.appliedTxns)%40)])
+	}
+}
+
+type appliedTxn struct {
+	request    *pb.TxnRequest
+	response   *pb.TxnResponse
+	hasChanges bool
+}
+
+// checkRepeat requires the first response. Only compacted history, or several operations, may make it unreadable.
+func (c *modelChecker) checkRepeat(txn appliedTxn) {
+	revision := txn.response.Header.Revision
+	actual, err := c.subject.RepeatTxn(AppendTxn(nil, txn.request), revision, txn.hasChanges).Response()
+	isComplex := func(operation *pb.RequestOp) bool {
+		return operation.GetRequestTxn() != nil || operation.GetRequestRange().GetRevision() > 0
+	}
+	mayFail := revision <= c.subject.CompactRevision() || len(txn.response.Responses) > 1 && txn.hasChanges ||
+		slices.ContainsFunc(slices.Concat(txn.request.Success, txn.request.Failure), isComplex)
+	if err == nil || !mayFail {
+		requireSameOutcome(c, txn.request, actual, txn.response, err, nil)
 	}
 }
 

@@ -29,6 +29,8 @@ type Result struct {
 	hasChanges bool
 	steps      []stepResult
 	err        error
+	// repeated is the argument of RepeatTxn until evaluateRepeated has run.
+	repeated []byte
 	// copies is nil unless the Result is large.
 	copies *resultCopies
 	// inlineSteps saves an allocation for a txn with one operation.
@@ -51,7 +53,7 @@ func (r *Result) Response() (*pb.TxnResponse, error) { return r.ResponseInto(nil
 
 // ResponseInto is Response in the memory of scratch.
 func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
-	if r.copies != nil {
+	if r.evaluateRepeated(); r.copies != nil {
 		r.copies.release()
 	}
 	var response *pb.TxnResponse

@@ -16,6 +16,8 @@ var ErrViewRevoked = errors.New("mvcc: the store reached its quota and freed the
 type retention struct {
 	// requested is the argument of RetainHistory.
 	requested atomic.Int64
+	// delayed is the argument of DelayTrim.
+	delayed atomic.Int64
 
 	mutex sync.Mutex
 	// pins counts the readers of each revision.
@@ -86,6 +88,9 @@ func (r *retention) markDiscarded(revision int64) {
 	r.discarded = max(r.discarded, revision)
 }
 
+// DelayTrim keeps the history from fromRevision on for RepeatTxn, even if it is compacted. 0 keeps none.
+func (s *Store) DelayTrim(fromRevision int64) { s.retention.delayed.Store(fromRevision) }
+
 // claimFloor returns the lowest revision that a reader needs, at most
 // compactRevision, and marks the history below it as discarded.
 func (r *retention) claimFloor(compactRevision int64) int64 {
@@ -94,6 +99,9 @@ func (r *retention) claimFloor(compactRevision int64) int64 {
 	floor := compactRevision
 	if requested := r.requested.Load(); requested >= r.discarded {
 		floor = min(floor, requested)
+	}
+	if delayed := r.delayed.Load(); delayed != 0 {
+		floor = min(floor, max(delayed, r.discarded))
 	}
 	for pinned := range r.pins {
 		floor = min(floor, pinned)

@@ -195,6 +195,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 
 // MeasureResponse returns the Cost.MemoryBytes of Response, which must not have been called.
 func (r *Result) MeasureResponse() (memoryBytes int64) {
+	r.evaluateRepeated()
 	for i := range r.steps {
 		step := &r.steps[i]
 		for j := range step.items {

@@ -45,6 +45,11 @@ type Result struct {
 	Txn *mvcc.Result
 	// Alarms is the alarm that an alarm command raised or cleared, if any.
 	Alarms []Alarm
+	// LeaseID and LeaseTTL are those of a granted lease, and SessionIndex is that of an opened session.
+	LeaseID, LeaseTTL int64
+	SessionIndex      uint64
+	// IsRecorded means that the command has a request ID, and that each copy of it gets this result.
+	IsRecorded bool
 }
 
 // batch is the context of the commands of one entry.
@@ -112,7 +117,6 @@ func (m *Machine) applyBatch(entry *raft.Entry, localIncarnation uint64) (Outcom
 			return Outcome{}, fmt.Errorf("command %d: %w", index, result.Err)
 		}
 		if current.isLocal {
-			result.Revision = m.store.Revision()
 			current.outcome.Results[index] = result
 		}
 	}
@@ -129,7 +133,7 @@ func isClientError(err error) bool {
 // applyCommand executes command, whose first byte is stored at address.
 func (m *Machine) applyCommand(current *batch, command Command, address uint64) Result {
 	reader := wire.NewReader(command)
-	kind := reader.Byte()
+	write, isIdentified, kind := readIdentity(reader)
 	if kind == kindGuarded {
 		if err := m.checkGuard(reader); err != nil {
 			return Result{Err: err}
@@ -138,6 +142,14 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 	} else if requiresGuard(kind) && m.Auth().IsEnabled() {
 		return Result{Err: rpctypes.ErrGRPCAuthOldRevision}
 	}
+	if isIdentified {
+		return m.executeOnce(write, current, kind, reader, address)
+	}
+	return m.executeCommand(current, kind, reader, address)
+}
+
+// executeCommand executes the payload that remains in reader, whose first byte is stored at address.
+func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader, address uint64) Result {
 	if isClientWrite(kind) && m.HasAlarm(pb.AlarmType_CORRUPT) {
 		return Result{Err: rpctypes.ErrGRPCCorrupt}
 	}
@@ -155,7 +167,8 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())
 	case kindLeaseGrant:
-		result.Err = m.grantLease(current, lease.Lease{ID: int64(reader.Uint64()), TTL: reader.Varint(), GrantIndex: current.entry.Index})
+		result.LeaseID, result.LeaseTTL = int64(reader.Uint64()), reader.Varint()
+		result.Err = m.grantLease(current, lease.Lease{ID: result.LeaseID, TTL: result.LeaseTTL, GrantIndex: current.entry.Index})
 	case kindLeaseRevoke:
 		result.Err = m.revokeLease(current, int64(reader.Uint64()))
 	case kindLeaseExpiry:
@@ -167,6 +180,9 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 		result.Err = m.auth.Apply(auth.ReadChange(reader))
 	case kindTokenKey:
 		result.Err = m.auth.Apply(auth.Change{Kind: auth.SetTokenKey, Secret: bytes.Clone(reader.Bytes())})
+	case kindOpenSession:
+		result.SessionIndex = current.entry.Index
+		m.openSession(reader, current.entry.Index)
 	case kindHashCheck:
 		record := HashRecord{Index: current.entry.Index, Hash: m.computeHash()}
 		m.hashCheck, current.outcome.Hash = hashCheck{local: record, reports: map[uint64]uint64{}}, &record
@@ -181,13 +197,14 @@ func (m *Machine) applyCommand(current *batch, command Command, address uint64) 
 	if err := reader.Finish(); err != nil {
 		return Result{Err: err}
 	}
+	result.Revision = m.store.Revision()
 	return result
 }
 
 // requiresGuard reports whether only clients cause commands of kind. Members
 // propose compactions and alarms on their own too.
 func requiresGuard(kind byte) bool {
-	return kind == kindTxn || kind == kindLeaseGrant || kind == kindLeaseRevoke || kind == kindAuth
+	return kind == kindTxn || kind == kindLeaseGrant || kind == kindLeaseRevoke || kind == kindAuth || kind == kindOpenSession
 }
 
 func isClientWrite(kind byte) bool {

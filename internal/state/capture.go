@@ -9,10 +9,15 @@ import (
 	"steadykv/internal/lease"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
+	"steadykv/internal/requestid"
 	"steadykv/internal/wire"
 )
 
-const captureVersion = 1
+const (
+	captureVersion = 1
+	// captureVersionWithRequests is written once there is a session of request IDs, which needs cluster version 2.
+	captureVersionWithRequests = 2
+)
 
 // Metadata is the replicated state other than keys and membership.
 type Metadata struct {
@@ -24,6 +29,7 @@ type Metadata struct {
 	Origin uint64
 
 	sessions sessionTable
+	requests requestid.Table
 }
 
 // Capture describes the state after one entry. With the keys at Revision, it is
@@ -64,6 +70,7 @@ func (m *Machine) captureLocked() *Capture {
 		Position: m.applied, Revision: m.store.Revision(), CompactRevision: m.store.CompactRevision(),
 		Metadata: Metadata{
 			Leases: m.leases.Clone(), Auth: m.Auth(), Alarms: m.Alarms(), Origin: m.Origin(), sessions: m.sessions.clone(),
+			requests: m.requests.Clone(),
 		},
 	}
 }
@@ -75,6 +82,8 @@ func (m *Machine) installLocked(capture *Capture) {
 	m.alarms.Store(&capture.Alarms)
 	m.origin.Store(capture.Origin)
 	m.sessions, m.hashCheck = capture.sessions.clone(), hashCheck{}
+	m.requests = capture.requests.Clone()
+	m.sessionSlotCount.Store(int64(m.requests.CountSlots()))
 	m.setApplied(capture.Position)
 }
 
@@ -82,9 +91,14 @@ func (m *Machine) installLocked(capture *Capture) {
 //
 //	version byte | length uvarint | raft.AppendPosition | revision varint |
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
-//	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions
+//	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
+//	requestid.AppendTable, in version 2
 func AppendCapture(destination []byte, capture *Capture) []byte {
-	destination = wire.AppendBytes(append(destination, captureVersion), raft.AppendPosition(nil, capture.Position))
+	formatVersion := byte(captureVersion)
+	if capture.requests.CountSlots() > 0 {
+		formatVersion = captureVersionWithRequests
+	}
+	destination = wire.AppendBytes(append(destination, formatVersion), raft.AppendPosition(nil, capture.Position))
 	destination = binary.AppendVarint(binary.AppendVarint(destination, capture.Revision), capture.CompactRevision)
 	destination = binary.LittleEndian.AppendUint64(destination, capture.Origin)
 	destination = auth.AppendState(lease.AppendLeases(destination, capture.Leases.List()), capture.Auth)
@@ -92,13 +106,16 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 	for _, alarm := range capture.Alarms {
 		destination = appendAlarm(destination, alarm)
 	}
-	return capture.sessions.appendTo(destination)
+	if destination = capture.sessions.appendTo(destination); formatVersion == captureVersion {
+		return destination
+	}
+	return requestid.AppendTable(destination, &capture.requests)
 }
 
 // DecodeCapture decodes the output of AppendCapture. The result does not alias data.
 func DecodeCapture(data []byte) (*Capture, error) {
 	reader := wire.NewReader(data)
-	reader.Version("format", captureVersion)
+	formatVersion := reader.Version("format", captureVersionWithRequests)
 	encodedPosition := reader.Bytes()
 	capture := &Capture{
 		Revision: reader.Varint(), CompactRevision: reader.Varint(),
@@ -110,7 +127,9 @@ func DecodeCapture(data []byte) (*Capture, error) {
 	if !slices.IsSortedFunc(capture.Alarms, compareAlarms) {
 		reader.Fail("unsorted alarms")
 	}
-	capture.sessions = readSessionTable(reader)
+	if capture.sessions = readSessionTable(reader); formatVersion == captureVersionWithRequests {
+		capture.requests = requestid.ReadTable(reader)
+	}
 	err := reader.Finish()
 	if err == nil {
 		capture.Position, err = raft.DecodePosition(encodedPosition)

@@ -34,6 +34,8 @@ const (
 	kindHashReport                  // index | hash
 	kindGuarded                     // auth revision | user | count | lease IDs | a command of another kind
 	kindTokenKey                    // key
+	kindOpenSession                 // requestid.AppendOpenRequest
+	kindIdentified                  // requestid.AppendID | digest | a command of another kind
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.

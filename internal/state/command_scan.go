@@ -27,10 +27,10 @@ func iterateCommands(entry *raft.Entry) iter.Seq[Command] {
 	}
 }
 
-// splitKind returns the kind and the payload of c, without its guard.
+// splitKind returns the kind and the payload of c, without its identity and its guard.
 func (c Command) splitKind() (kind byte, payload []byte) {
 	reader := wire.NewReader(c)
-	if kind = reader.Byte(); kind == kindGuarded {
+	if _, _, kind = readIdentity(reader); kind == kindGuarded {
 		readGuard(reader)
 		kind = reader.Byte()
 	}

@@ -12,6 +12,7 @@ import (
 	"steadykv/internal/lease"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
+	"steadykv/internal/requestid"
 	"steadykv/internal/version"
 )
 
@@ -21,24 +22,28 @@ type Config struct {
 	// MaxSessions bounds the incarnations that deduplication remembers. It
 	// must be equal on all members. Zero selects the default.
 	MaxSessions int
+	// MaxSessionSlots bounds the slots of request IDs in the same way.
+	MaxSessionSlots int
 }
 
 // Machine is the state machine of one member. One goroutine at a time calls
 // Apply or ApplyTransfer. The other methods are safe from any goroutine.
 type Machine struct {
-	maxSessions int
-	store       *mvcc.Store
-	leases      lease.Table
-	hasLease    func(id int64) bool // leases.Has, bound once
-	auth        *auth.Store
-	alarms      atomic.Pointer[[]Alarm]
-	origin      atomic.Uint64
+	maxSessions, maxSessionSlots int
+	store                        *mvcc.Store
+	leases                       lease.Table
+	hasLease                     func(id int64) bool // leases.Has, bound once
+	auth                         *auth.Store
+	alarms                       atomic.Pointer[[]Alarm]
+	origin                       atomic.Uint64
+	sessionSlotCount             atomic.Int64
 	// clusterVersion is that of applied.
 	clusterVersion atomic.Uint32
 
 	// applyMutex is held for a whole entry, so that Capture sees none or all of it.
 	applyMutex sync.Mutex
 	sessions   sessionTable
+	requests   requestid.Table
 	hashCheck  hashCheck
 	transfer   transferState
 	failure    error
@@ -51,6 +56,7 @@ type Machine struct {
 // NewMachine returns an empty Machine.
 func NewMachine(config Config) *Machine {
 	machine := &Machine{maxSessions: cmp.Or(config.MaxSessions, defaultMaxSessions), store: mvcc.New(config.Store), auth: auth.NewStore()}
+	machine.maxSessionSlots = cmp.Or(config.MaxSessionSlots, requestid.DefaultMaxSlots)
 	machine.hasLease = machine.leases.Has
 	machine.alarms.Store(new([]Alarm))
 	machine.clusterVersion.Store(uint32(version.Cluster1))
