@@ -41,6 +41,7 @@ func (a *authorizer) protectServices(inner services) services {
 		cluster:     protectedCluster{authorizer: a, inner: inner.cluster},
 		maintenance: protectedMaintenance{authorizer: a, inner: inner.maintenance},
 		auth:        authService{authorizer: a},
+		sessions:    describeSessionService(a),
 	}
 }
 

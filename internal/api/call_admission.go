@@ -61,7 +61,7 @@ func (c *call) serveRequest() error {
 		return err
 	}
 	defer c.request.buffer.Free()
-	if c.request.buffer.Len() > s.config.MaxRequestBytes {
+	if len(c.getRequest()) > s.config.MaxRequestBytes {
 		if c.method.serviceName != pb.KV_ServiceDesc.ServiceName {
 			return rpctypes.ErrGRPCRequestTooLarge
 		}
@@ -88,7 +88,7 @@ func (c *call) isLoad() bool { return c.origin == originClient && c.method.count
 
 // admit applies the in-flight limits to c, and reserves the memory for decoding its request.
 func (a *callAdmission) admit(c *call) (err error) {
-	s, request := c.server, c.request.buffer.ReadOnlyData()
+	s, request := c.server, c.getRequest()
 	a.call, a.account, a.requestBytes = c, &s.internalAccount, int64(len(request))
 	if c.connection != nil {
 		a.account = &c.connection.account
@@ -231,7 +231,7 @@ func (c *call) reserveForwardedResponse() error {
 	if c.method.stream.ClientStreams || machine == nil {
 		return nil
 	}
-	memory, store, encoded := getCallMemory(c.ctx), machine.Store(), c.request.buffer.ReadOnlyData()
+	memory, store, encoded := getCallMemory(c.ctx), machine.Store(), c.getRequest()
 	var cost mvcc.Cost
 	switch c.method.fullName {
 	case pb.KV_Range_FullMethodName:

@@ -16,6 +16,7 @@ type callMemory struct {
 	encodedRequest []byte
 	txn            simpleTxn
 	scratch        mvcc.Scratch
+	write          identifiedWrite
 	// decode is the method value of decodeRequest, which is allocated once.
 	decode func(any) error
 }
@@ -49,10 +50,15 @@ func (m *callMemory) decodeRequest(message any) error {
 
 // serveUnary leaves its memory to the garbage collector after an error, because the
 // error, or a write of net/http that failed, may still refer to it.
-func (c *call) serveUnary() error {
+func (c *call) serveUnary() (err error) {
 	memory := getCallMemory(c.ctx)
-	memory.encodedRequest = c.request.buffer.ReadOnlyData()
-	response, err := c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+	memory.encodedRequest = c.getRequest()
+	var response any
+	if c.hasRequestID {
+		response, err = c.handleIdentifiedWrite(memory)
+	} else {
+		response, err = c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+	}
 	if err == nil {
 		err = c.sendResponse(response, memory.scratch.GetByteCount())
 	}

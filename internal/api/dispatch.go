@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/lockservice"
+	"steadykv/internal/requestid"
 )
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
@@ -89,6 +91,7 @@ func listMethods(all services) []*method {
 	add(&pb.Cluster_ServiceDesc, all.cluster)
 	add(&pb.Maintenance_ServiceDesc, all.maintenance)
 	add(&pb.Auth_ServiceDesc, all.auth)
+	add(all.sessions, nil)
 	return methods
 }
 
@@ -117,15 +120,20 @@ func (m *method) getLabels() []string {
 // describeServices returns the services with every handler behind the dispatcher.
 func (s *Server) describeServices(from origin) map[string]*grpc.ServiceDesc {
 	descriptions := make(map[string]*grpc.ServiceDesc)
-	for _, m := range s.methods {
-		if descriptions[m.serviceName] == nil {
-			descriptions[m.serviceName] = &grpc.ServiceDesc{ServiceName: m.serviceName}
+	add := func(serviceName string, m *method) {
+		if descriptions[serviceName] == nil {
+			descriptions[serviceName] = &grpc.ServiceDesc{ServiceName: serviceName}
 		}
-		stream := m.stream
+		stream, hasRequestID := m.stream, serviceName != m.serviceName
 		stream.Handler = func(_ any, serverStream grpc.ServerStream) error {
-			return s.dispatch(m, from, serverStream.(*grpcserver.Call))
+			return s.dispatch(m, from, hasRequestID, serverStream.(*grpcserver.Call))
 		}
-		descriptions[m.serviceName].Streams = append(descriptions[m.serviceName].Streams, stream)
+		descriptions[serviceName].Streams = append(descriptions[serviceName].Streams, stream)
+	}
+	for _, m := range s.methods {
+		if add(m.serviceName, m); slices.Contains(requestid.WriteMethods[:], m.fullName) {
+			add(requestid.ServiceName, m)
+		}
 	}
 	return descriptions
 }
@@ -138,6 +146,8 @@ type call struct {
 	method *method
 	origin origin
 	ctx    context.Context
+	// hasRequestID is set for a call of the method's counterpart in requestid.ServiceName.
+	hasRequestID bool
 	// connection is nil unless origin is originClient.
 	connection *connection
 	// request is the only request of a method without a client stream.
@@ -187,8 +197,8 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 	return c.Send(body)
 }
 
-func (s *Server) dispatch(m *method, from origin, stream *grpcserver.Call) error {
-	c := &call{Call: stream, server: s, method: m, origin: from, ctx: stream.Context(), startTime: m.counters.start()}
+func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grpcserver.Call) error {
+	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.start()}
 	if from == originClient {
 		c.connection = getConnection(c.ctx)
 	}

@@ -174,7 +174,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	}
 	defer cancel()
 	stopCancellation := context.AfterFunc(c.ctx, cancel)
-	upstream, err := peer.NewStream(ctx, &c.method.stream, c.method.fullName)
+	upstream, err := peer.NewStream(ctx, &c.method.stream, c.getCalledMethod())
 	stopCancellation()
 	if err != nil {
 		// No request was sent, so it cannot commit.

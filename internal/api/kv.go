@@ -29,11 +29,26 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 		return state.Result{}, rpctypes.ErrGRPCRequestTooLarge
 	}
 	guard, hasGuard := getGuard(ctx)
-	if !hasGuard {
+	write := getIdentifiedWrite(ctx)
+	if !hasGuard && write == nil {
 		return s.member.Propose(ctx, command)
 	}
-	buffer := pool.Get(guard.GetMaxBytes() + len(command))
-	result, err := s.member.Propose(ctx, command.AppendGuarded(buffer.Data, guard))
+	buffer := pool.Get(state.IdentityBytes + guard.GetMaxBytes() + len(command))
+	if write != nil {
+		if err := s.checkRequestIDSupport(); err != nil {
+			return state.Result{}, err
+		}
+		buffer.Data = write.appendIdentity(buffer.Data, guard.User)
+	}
+	if hasGuard {
+		command = command.AppendGuarded(buffer.Data, guard)
+	} else {
+		command = append(buffer.Data, command...)
+	}
+	result, err := s.member.Propose(ctx, command)
+	if write != nil {
+		write.isRecorded, write.outcome = result.IsRecorded, result.Err
+	}
 	releaseCommand(buffer, err)
 	return result, err
 }

@@ -46,7 +46,7 @@ func (s leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequ
 	if err != nil {
 		return nil, err
 	}
-	return &pb.LeaseGrantResponse{Header: s.newHeader(result.Revision), ID: id, TTL: ttl}, nil
+	return &pb.LeaseGrantResponse{Header: s.newHeader(result.Revision), ID: result.LeaseID, TTL: result.LeaseTTL}, nil
 }
 
 func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {

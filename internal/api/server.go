@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,7 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/lockservice"
 	"steadykv/internal/member"
+	"steadykv/internal/requestid"
 	"steadykv/internal/routing"
 	"steadykv/internal/vfs"
 )
@@ -115,6 +117,7 @@ type services struct {
 	cluster     pb.ClusterServer
 	maintenance pb.MaintenanceServer
 	auth        pb.AuthServer
+	sessions    *grpc.ServiceDesc
 }
 
 func (s *Server) newServices() (_ services, err error) {
@@ -149,7 +152,9 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.methods = append(listMethods(s.services), convertLockMethods(locks.ListMethods(s.delegateCredentials))...)
 	s.methodsByName = make(map[string]*method)
 	for _, m := range s.methods {
-		s.methodsByName[m.fullName] = m
+		if s.methodsByName[m.fullName] = m; slices.Contains(requestid.WriteMethods[:], m.fullName) {
+			s.methodsByName[requestid.FormatWriteMethod(m.fullName)] = m
+		}
 	}
 	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
 	s.forwarder.recallLimiter = rate.NewLimiter(routing.ClusterMoveRate, routing.MoveBurst)

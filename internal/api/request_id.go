@@ -1,0 +1,113 @@
+package api
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/requestid"
+	"steadykv/internal/state"
+	"steadykv/internal/version"
+	"steadykv/internal/wire"
+)
+
+var errMalformedSessionRequest = status.Error(codes.InvalidArgument, "steadykv: malformed request of "+requestid.ServiceName)
+
+// identifiedWrite is the part of callMemory for a call of requestid.ServiceName.
+type identifiedWrite struct {
+	id            requestid.ID
+	requestDigest uint64
+	// outcome is the error of the write itself, once isRecorded.
+	outcome    error
+	isRecorded bool
+}
+
+// getRequest returns the encoded etcd request of a method with one request.
+func (c *call) getRequest() []byte {
+	data := c.request.buffer.ReadOnlyData()
+	if c.hasRequestID {
+		return data[min(len(data), requestid.IDBytes):]
+	}
+	return data
+}
+
+// getCalledMethod returns the full name under which the call arrived.
+func (c *call) getCalledMethod() string {
+	if c.hasRequestID {
+		return requestid.FormatWriteMethod(c.method.fullName)
+	}
+	return c.method.fullName
+}
+
+// getIdentifiedWrite returns nil unless the call of ctx has a request ID.
+func getIdentifiedWrite(ctx context.Context) *identifiedWrite {
+	if memory, hasMemory := ctx.Value(callMemoryKey{}).(*callMemory); hasMemory && memory.call.hasRequestID {
+		return &memory.write
+	}
+	return nil
+}
+
+func (w *identifiedWrite) appendIdentity(destination []byte, user string) []byte {
+	return state.AppendIdentity(destination, w.id, w.requestDigest+xxhash.Sum64String(user))
+}
+
+func (s *backend) checkRequestIDSupport() error {
+	if machine := s.member.Machine(); machine == nil || machine.ClusterVersion() < version.Cluster2 {
+		return requestid.ErrUnsupported
+	}
+	return nil
+}
+
+// handleIdentifiedWrite calls the handler of the etcd method, and returns its outcome as a response.
+func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, error) {
+	reader, write := wire.NewReader(c.request.buffer.ReadOnlyData()), &memory.write
+	*write = identifiedWrite{id: requestid.ReadID(reader), requestDigest: xxhash.Sum64(memory.encodedRequest) ^ xxhash.Sum64String(c.method.fullName)}
+	if reader.Err() != nil {
+		return nil, errMalformedSessionRequest
+	}
+	response, err := c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+	switch {
+	case err == nil:
+		message := response.(proto.Message)
+		data := requestid.AppendOutcome(memory.scratch.AllocateBytes(1 + proto.Size(message))[:0], nil)
+		data, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, message)
+		return &borrowedMessage{data: data}, err
+	case write.isRecorded && write.outcome != nil:
+		return &borrowedMessage{data: requestid.AppendOutcome(nil, write.outcome)}, nil
+	case write.isRecorded && requestid.IsRefusal(status.Code(err)):
+		return nil, status.Errorf(codes.Unavailable, "steadykv: the request was committed, but has no response: %v", err)
+	}
+	return nil, err
+}
+
+// describeSessionService has the method that opens a session. The writes use the etcd methods.
+func describeSessionService(a *authorizer) *grpc.ServiceDesc {
+	open := func(ctx context.Context, request *requestid.OpenRequest) (*borrowedMessage, error) {
+		if a.backend.checkRequestIDSupport() != nil {
+			// A member that merely lags must not make a proxy give up request IDs.
+			if err := a.backend.member.WaitLinearizable(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if err := a.backend.checkRequestIDSupport(); err != nil {
+			return nil, err
+		}
+		result, err := a.backend.propose(ctx, state.NewOpenSessionCommand(*request))
+		return &borrowedMessage{data: requestid.AppendSession(nil, requestid.Session{Index: result.SessionIndex, Secret: request.Secret})}, err
+	}
+	return &grpc.ServiceDesc{ServiceName: requestid.ServiceName, Methods: []grpc.MethodDesc{{
+		MethodName: "Open",
+		Handler: func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			reader := wire.NewReader(getCallMemory(ctx).encodedRequest)
+			request := requestid.ReadOpenRequest(reader)
+			if reader.Finish() != nil {
+				return nil, errMalformedSessionRequest
+			}
+			return serveWrite(ctx, a, acceptAnyUser, open, &request)
+		},
+	}}}
+}
