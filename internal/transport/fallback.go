@@ -66,9 +66,12 @@ func (c *channel) copyOverdueData(now time.Duration) {
 		return
 	}
 	c.fallback.lastOverdueCheck = now
-	c.size.requestSearch()
-	if now-c.lastProgress >= c.getDeliveryLimit()+c.detector.roundTrip.smoothed {
+	isStalled := now-c.lastProgress >= c.getDeliveryLimit()+c.detector.roundTrip.smoothed
+	if isStalled {
 		c.fallback.lastUDPDelay = now
+	}
+	if isStalled || c.detector.lossRate >= minLossForReduction {
+		c.size.requestSearch()
 	}
 	if c.isUDPImpaired(now) {
 		c.fallback.copyEnd = c.queue.end
