@@ -123,7 +123,8 @@ func (c *call) canRedirect(now time.Time) bool {
 
 // shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
 func (c *call) shouldRedirect(serveCost time.Duration) bool {
-	if !c.isRetriedByClient() {
+	// A call that crossed the GOAWAY of a trial could return only at the next trial.
+	if !c.isRetriedByClient() || c.connection.IsOnTrial() && c.connection.IsDraining() && (serveCost != infiniteServeCost || c.isWatch()) {
 		return false
 	}
 	arrived := attempt{time: time.Now()}
@@ -137,7 +138,11 @@ func (c *call) shouldRedirect(serveCost time.Duration) bool {
 		// Without a timeout, one request that arrives again need not be a retry.
 		serveCost = infiniteServeCost
 	}
-	return c.connection.retries.shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
+	isRedirected := c.connection.retries.shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
+	if isRedirected && c.method.unaryHandler != nil {
+		c.connection.RecordRedirect(request)
+	}
+	return isRedirected
 }
 
 // getRedirectError returns the error after which clientv3 tries its next endpoint.

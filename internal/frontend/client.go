@@ -114,6 +114,3 @@ func (c *Connection) HasAlternative() bool {
 // IsOnTrial reports whether a drain has admitted the connection for a moment. A call on it may
 // have waited for seconds, because its client has no other endpoint.
 func (c *Connection) IsOnTrial() bool { return c.client.isOnTrial.Load() }
-
-// RecordCall is RecordRequest without the request.
-func (c *Connection) RecordCall(now time.Time) { c.RecordRequest(now, nil) }
