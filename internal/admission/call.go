@@ -181,6 +181,19 @@ func (c *Call) release(chargedBytes int64) {
 	}
 }
 
+// RunOnProcessor calls compute in a time slice. It fails only if ctx ends first.
+func (c *Call) RunOnProcessor(ctx context.Context, compute func()) error {
+	if c.account != nil {
+		var processor Processor
+		if err := processor.Acquire(ctx, c.account); err != nil {
+			return err
+		}
+		defer processor.Release()
+	}
+	compute()
+	return nil
+}
+
 // Close returns all memory of c.
 func (c *Call) Close() {
 	c.mutex.Lock()

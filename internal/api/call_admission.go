@@ -96,6 +96,7 @@ func (a *callAdmission) admit(c *call) (err error) {
 	} else if c.origin == originGateway {
 		if a.gatewayRequest = s.gateway.FindRequest(c.ctx); a.gatewayRequest != nil {
 			a.account = a.gatewayRequest.Account
+			a.gatewayRequest.ReleaseProcessor()
 		}
 	}
 	if isWithinLimits := a.setWorking(true); !isWithinLimits && c.method.routing != routeToThisMember && !a.account.IsLight() {
@@ -110,6 +111,10 @@ func (a *callAdmission) admit(c *call) (err error) {
 		return rpctypes.ErrGRPCTooManyOps
 	case decodedBytes > maxUnreservedDecodedBytes:
 		a.decoded, err = a.reserve(s.clients.Decoded, decodedBytes)
+	}
+	// The handlers of keys release the processor before they wait for the cluster.
+	if a.decoded.GetByteCount() > admission.MaxSmallBytes && c.method.serviceName == pb.KV_ServiceDesc.ServiceName {
+		return a.waitForProcessor()
 	}
 	return err
 }

@@ -69,6 +69,7 @@ type kvService struct {
 // waitForStore returns the key store once it reflects every acknowledged write.
 // Serializable reads wait too.
 func (s *backend) waitForStore(ctx context.Context) (*mvcc.Store, error) {
+	getCallMemory(ctx).processor.Release()
 	if err := s.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
@@ -181,6 +182,7 @@ func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *
 
 // proposeReserved proposes command once there is memory for its response and time for it on the applier.
 func (s kvService) proposeReserved(ctx context.Context, memory *callMemory, command state.Command, cost mvcc.Cost) (state.Result, error) {
+	memory.processor.Release()
 	if err := memory.reserveResponse(cost, encodedCopyCount); err != nil {
 		return state.Result{}, err
 	}

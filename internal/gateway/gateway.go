@@ -64,6 +64,7 @@ func New(config Config) (*Gateway, error) {
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 		}}),
+		runtime.WithForwardResponseOption(prepareJSONResponse),
 		// No other header becomes metadata, so a client cannot supply CommonNameKey.
 		runtime.WithIncomingHeaderMatcher(func(header string) (string, bool) {
 			key, _ := strings.CutPrefix(strings.ToLower(header), "grpc-metadata-")
@@ -113,7 +114,9 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 	if err == nil && !isStream {
 		// The generated handlers would report a refusal as a malformed request.
 		var body []byte
-		body, err = io.ReadAll(counted)
+		if body, err = io.ReadAll(counted); err == nil {
+			err = counted.waitForProcessor(int64(len(body)))
+		}
 		request.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	if err == nil {

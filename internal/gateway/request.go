@@ -47,6 +47,8 @@ type Request struct {
 
 	mutex    sync.Mutex
 	response admission.Reservation
+	// processor is held while a large message is converted.
+	processor admission.Processor
 	// messages are the reservations of large watch responses that are not written yet, in order.
 	messages   []admission.Reservation
 	isFinished bool
@@ -71,6 +73,7 @@ func (g *Gateway) finishRequest(r *Request) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isFinished = true
+	r.processor.Release()
 	r.response.Release()
 	for i := range r.messages {
 		r.messages[i].Release()
@@ -88,6 +91,32 @@ func (r *Request) ReserveMessage(memoryBytes int64) error {
 		reserved.Release()
 	}
 	return err
+}
+
+// waitForProcessor precedes the conversion of a message, unless it is small. The call or Write that follows ends the time slice.
+func (r *Request) waitForProcessor(messageBytes int64) error {
+	if CopyCount*messageBytes <= admission.MaxSmallBytes {
+		return nil
+	}
+	r.ReleaseProcessor()
+	var processor admission.Processor
+	err := processor.Acquire(r.ctx, r.Account)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.processor = processor
+	return err
+}
+
+// ReleaseProcessor reports that the request has been converted.
+func (r *Request) ReleaseProcessor() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.processor.Release()
+}
+
+// prepareJSONResponse runs before the gateway converts response, which may be nil.
+func prepareJSONResponse(_ context.Context, writer http.ResponseWriter, response proto.Message) error {
+	return writer.(*Request).waitForProcessor(int64(proto.Size(response)))
 }
 
 // TakeReservation moves reserved to r, unless r has finished.
@@ -133,6 +162,7 @@ func (r *Request) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 // Write counts the part of data that is not reserved, while it blocks.
 func (r *Request) Write(data []byte) (int, error) {
 	r.mutex.Lock()
+	r.processor.Release()
 	var message admission.Reservation
 	// JSON is longer than its message, so a shorter write belongs to an earlier one.
 	if len(r.messages) > 0 && CopyCount*int64(len(data)) >= r.messages[0].GetByteCount() {

@@ -260,22 +260,21 @@ func (c *Call) decompress(received receivedMessage) (mem.Buffer, error) {
 	if c.compressor == nil {
 		return nil, status.Error(codes.Internal, "the message is compressed, but the request has no grpc-encoding")
 	}
-	var data []byte
-	maxBytes := c.server.config.MaxMessageBytes
-	reader, err := c.compressor.Decompress(bytes.NewReader(received.buffer.ReadOnlyData()))
-	if err == nil {
-		data, err = io.ReadAll(io.LimitReader(reader, streamWindowBytes+1))
+	// A message that proves to be large waits for its memory without a decompressor, and starts again.
+	compressed, maxBytes := received.buffer.ReadOnlyData(), c.server.config.MaxMessageBytes
+	data, err := c.decompressStart(compressed, streamWindowBytes+1)
+	isLarge := len(data) > streamWindowBytes
+	if isLarge {
+		data = nil
 	}
-	if err == nil && received.buffer.Len() <= streamWindowBytes {
-		if err := c.reserveDecompressed(len(data)); err != nil {
-			return nil, err
-		}
+	if err == nil && len(compressed) <= streamWindowBytes {
+		err = c.reserveDecompressed(len(data), isLarge)
 	}
-	if err == nil && len(data) > streamWindowBytes {
-		data, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(data), reader), int64(maxBytes)+1))
+	if err == nil && isLarge {
+		data, err = c.decompressStart(compressed, maxBytes+1)
 	}
 	if err != nil {
-		return nil, status.Errorf(codes.Internal, "decompress the message: %v", err)
+		return nil, err
 	}
 	if len(data) > maxBytes {
 		return nil, status.Errorf(codes.ResourceExhausted, "grpc: received message after decompression larger than max %d", maxBytes)
@@ -283,9 +282,23 @@ func (c *Call) decompress(received receivedMessage) (mem.Buffer, error) {
 	return mem.SliceBuffer(data), nil
 }
 
-// reserveDecompressed counts the decompressed form of a small message, of which byteCount bytes are known.
-func (c *Call) reserveDecompressed(byteCount int) error {
-	if byteCount > streamWindowBytes {
+// decompressStart returns up to maxBytes of the message in compressed.
+func (c *Call) decompressStart(compressed []byte, maxBytes int) (data []byte, err error) {
+	waitErr := c.memory.RunOnProcessor(&c.ctx, func() {
+		var reader io.Reader
+		if reader, err = c.compressor.Decompress(bytes.NewReader(compressed)); err == nil {
+			data, err = io.ReadAll(io.LimitReader(reader, int64(maxBytes)))
+		}
+	})
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "decompress the message: %v", err)
+	}
+	return data, waitErr
+}
+
+// reserveDecompressed counts the decompressed form of a small message, which has byteCount bytes unless isLarge.
+func (c *Call) reserveDecompressed(byteCount int, isLarge bool) error {
+	if isLarge {
 		defer c.memory.FinishBody()
 		return c.memory.ReserveBody(&c.ctx, c.server.config.MaxMessageBytes, true)
 	}
