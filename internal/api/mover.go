@@ -140,7 +140,9 @@ func (s *Server) drainAllConnections(ctx context.Context) {
 		case <-drained:
 			return
 		case <-time.After(frontend.SampleInterval):
-			s.streams.end(errStreamMoved, func(c *call) bool { return c.connection != nil && c.connection.IsDraining() })
+			for _, c := range s.streams.list(func(c *call) bool { return c.connection != nil && c.connection.IsDraining() }) {
+				c.endForShutdown()
+			}
 		}
 	}
 }

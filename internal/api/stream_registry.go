@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,12 +21,12 @@ type streamRegistry struct {
 	isClosed   bool
 }
 
-// add returns false after close.
+// add returns false if c must end at once, because of close.
 func (r *streamRegistry) add(c *call) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
-		return false
+		return c.endForShutdown()
 	}
 	if r.streams == nil {
 		r.streams = make(map[*call]struct{})
@@ -78,5 +79,21 @@ func (r *streamRegistry) close() {
 	r.mutex.Lock()
 	r.isClosed = true
 	r.mutex.Unlock()
-	r.end(errStreamMoved, func(*call) bool { return true })
+	for _, c := range r.list(func(*call) bool { return true }) {
+		c.endForShutdown()
+	}
+}
+
+// renewalGracePeriod is how long a shutdown waits for a keepalive stream that its caller does not resume.
+const renewalGracePeriod = time.Second
+
+// endForShutdown ends a stream, and reports whether it has renewalGracePeriod first. Patroni and
+// python-etcd3 open a stream for each renewal, and Patroni demotes PostgreSQL if that fails.
+func (c *call) endForShutdown() (hasGracePeriod bool) {
+	if c.isWatch() || c.isResumedByCaller() {
+		c.Interrupt(errStreamMoved)
+		return false
+	}
+	time.AfterFunc(renewalGracePeriod, func() { c.Interrupt(errStreamMoved) })
+	return true
 }

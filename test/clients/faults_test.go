@@ -23,33 +23,45 @@ func getAddress(member *harness.Member) string {
 	return strings.TrimPrefix(member.ClientURL, "http://")
 }
 
-// runLoopDuringIsolation runs testdata/loop_MODULE.py on a follower that is cut off for
-// isolationDuration, and then so far behind that it replaces its state.
-func runLoopDuringIsolation(t *testing.T, module string, isolationDuration time.Duration) {
-	t.Parallel()
-	interpreter := findPython(t, module)
-	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
-	ctx, follower := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
-	peers := cluster.ListOthers(follower)
-	command := exec.CommandContext(ctx, interpreter, "testdata/loop_"+module+".py", getAddress(follower), getAddress(peers[0]), getAddress(peers[1]))
+// startLoop runs testdata/loop_MODULE.py with the endpoints of members until the test ends.
+// The script connects at once, and makes its calls after beginCalls.
+func startLoop(t *testing.T, module string, members ...*harness.Member) (beginCalls func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), harness.Timeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, findPython(t, module), "testdata/loop_"+module+".py")
+	for _, member := range members {
+		command.Args = append(command.Args, getAddress(member))
+	}
 	command.Env, command.Stderr = append(os.Environ(), "no_proxy=127.0.0.1"), t.Output()
 	input, err := command.StdinPipe()
 	harness.RequireNoError(t, err)
 	output, err := command.StdoutPipe()
 	harness.RequireNoError(t, err)
 	harness.RequireNoError(t, command.Start())
-	defer func() {
+	t.Cleanup(func() {
 		input.Close()
 		harness.RequireNoError(t, command.Wait())
-	}()
+	})
 	_, err = bufio.NewReader(output).ReadString('\n')
 	harness.RequireNoError(t, err)
+	return func() {
+		_, err := input.Write([]byte("\n"))
+		harness.RequireNoError(t, err)
+	}
+}
 
+// runLoopDuringIsolation runs the loop of module on a follower that is cut off for
+// isolationDuration, and then so far behind that it replaces its state.
+func runLoopDuringIsolation(t *testing.T, module string, isolationDuration time.Duration) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	ctx, follower := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
+	peers := cluster.ListOthers(follower)
+	beginCalls := startLoop(t, module, follower, peers[0], peers[1])
 	// No write is in flight at the cut. A state transfer would leave its outcome unknown, as in etcd.
 	cluster.SetFault(follower, harness.NewIsolation())
 	cluster.WaitForStatus(follower, "is unavailable", func(status harness.Status) bool { return status.Mode == "unavailable" })
-	_, err = input.Write([]byte("\n"))
-	harness.RequireNoError(t, err)
+	beginCalls()
 	writer := cluster.NewClient(peers...)
 	for range 16 {
 		_, err := writer.Put(ctx, "large", harness.NewRandomValue(256<<10))
@@ -64,6 +76,17 @@ func runLoopDuringIsolation(t *testing.T, module string, isolationDuration time.
 
 // The isolation outlasts the script's retry_timeout.
 func TestPatroniKeepsItsLeaderLock(t *testing.T) { runLoopDuringIsolation(t, "patroni", 7*time.Second) }
+
+func TestPatroniKeepsItsLeaderLockInARollingRestart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	startLoop(t, "patroni", cluster.Members...)()
+	for _, member := range cluster.Members {
+		time.Sleep(500 * time.Millisecond)
+		harness.RequireNoError(t, member.Terminate(harness.Timeout))
+		cluster.StartMembers(member)
+	}
+}
 
 func TestPythonGRPCClientWaitsForItsMember(t *testing.T) {
 	runLoopDuringIsolation(t, "etcd3", 3*time.Second)
@@ -92,7 +115,8 @@ func dialRoundRobin(t *testing.T, members []*harness.Member) *grpc.ClientConn {
 func TestRoundRobinClientFailsNoCallInARollingRestart(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	ctx, kv := harness.NewContext(t), pb.NewKVClient(dialRoundRobin(t, cluster.Members))
+	ctx, conn := harness.NewContext(t), dialRoundRobin(t, cluster.Members)
+	kv := pb.NewKVClient(conn)
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	var callers errgroup.Group
@@ -104,6 +128,15 @@ func TestRoundRobinClientFailsNoCallInARollingRestart(t *testing.T) {
 		func() error {
 			stream, err := kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("key")})
 			if err == nil {
+				_, err = stream.Recv()
+			}
+			return err
+		},
+		func() error {
+			stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
+			if err == nil {
+				// Recv reports their failures.
+				_, _ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}), stream.CloseSend()
 				_, err = stream.Recv()
 			}
 			return err

@@ -13,7 +13,7 @@ store = Etcd3({"scope": "test", "name": "primary", "hosts": endpoints, "ttl": 30
 store._client.set_base_uri("http://" + endpoints[0])
 assert store.attempt_to_acquire_leader()
 input("ready\n")
-while not select.select([sys.stdin], [], [], 0.1)[0]:
+while not select.select([sys.stdin], [], [], 0.001)[0]:
     store.get_cluster()
     assert store.update_leader(None)
 assert store.get_cluster().leader.name == "primary"
