@@ -19,6 +19,8 @@ const (
 	heapGrowthPercent    = 33
 	heapHeadroomDivisor  = 16
 	maxHeapHeadroomBytes = 512 << 20
+	// The memory limit divided by kernelMemoryDivisor is left to socket buffers, dirty pages and the executable.
+	kernelMemoryDivisor = 16
 )
 
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
@@ -26,8 +28,11 @@ const (
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
 func tuneRuntime(ctx context.Context) (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		heapBallast = make([]byte, computeHeapHeadroom(admission.ReadMemoryLimit(os.DirFS("/")))*100/heapGrowthPercent)
+		limits := admission.ReadLimits()
+		heapBallast = make([]byte, computeHeapHeadroom(uint64(limits.TotalBytes))*100/heapGrowthPercent)
 		debug.SetGCPercent(heapGrowthPercent)
+		// While all budgets are full, garbage must not take the memory of the store, which is outside the heap, or of the kernel.
+		debug.SetMemoryLimit(limits.TotalBytes - limits.StoreBytes - limits.TotalBytes/kernelMemoryDivisor + int64(len(heapBallast)))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		processors.Start(ctx)

@@ -72,7 +72,11 @@ func (c *Call) charge(byteCount int64) error {
 		return context.Canceled
 	}
 	clients := c.account.clients
-	if !fitsFairShare(c.account.callBytes[c.class].Load(), byteCount, clients.connectionLimitBytes-clients.GetConnectionBytes()) {
+	limitBytes, minShareBytes := clients.connectionLimitBytes, int64(baseShareBytes)
+	if c.class == CallWorking {
+		minShareBytes = max(minShareBytes, limitBytes/workingShareDivisor/max(workingShareDivisor, clients.workingAccountCount.Load()))
+	}
+	if !fitsFairShare(c.account.callBytes[c.class].Load()+byteCount, minShareBytes, limitBytes-clients.GetConnectionBytes()-byteCount, limitBytes) {
 		return c.countRefusal()
 	}
 	c.addCharge(byteCount)

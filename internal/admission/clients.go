@@ -8,6 +8,10 @@ import (
 const (
 	// connectionBytes is the memory of an idle TLS connection without its streams.
 	connectionBytes = 8 << 10
+	// baseShareBytes is the lowest minShareBytes of fitsFairShare. For working calls, that is also an equal part of the
+	// limit divided by workingShareDivisor, at which the harmonic sum over connections that arrive in turn fits the last quarter.
+	baseShareBytes      = 64 << 10
+	workingShareDivisor = 16
 	// applierBudgetBytes is the cost of the transactions that one member may have in
 	// flight. The applier processes applierBytesPerMicrosecond of it.
 	applierBudgetBytes         = 256 << 20
@@ -113,8 +117,9 @@ func (a *Account) IsLight() bool {
 	return heldBytes > 0 && 4*heldBytes*a.clients.workingAccountCount.Load() < a.clients.callBytes[CallWorking].Load()
 }
 
-// fitsFairShare reports whether a connection may add byteCount to its heldBytes of a budget. It may
-// hold as much as it leaves free, so n connections that take all they can leave 1/(n+1) to the others.
-func fitsFairShare(heldBytes, byteCount, freeBytes int64) bool {
-	return heldBytes+byteCount <= freeBytes-byteCount
+// fitsFairShare reports whether a connection may hold heldBytes of a budget, which leaves freeBytes of
+// limitBytes. It may hold as much as it leaves of the first three quarters. Connections that never release
+// would thus halve the rest one after another, so the last quarter is for those within minShareBytes.
+func fitsFairShare(heldBytes, minShareBytes, freeBytes, limitBytes int64) bool {
+	return heldBytes <= freeBytes-limitBytes/4 || heldBytes <= minShareBytes && freeBytes >= 0
 }

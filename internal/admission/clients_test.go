@@ -71,17 +71,19 @@ func TestConnectionsTakeTurns(t *testing.T) {
 func TestGreedyConnectionsLeaveCallsToOthers(t *testing.T) {
 	clients := newTestClients()
 	var calls []*Call
-	for range 100 {
+	for i := range 200 {
 		conn := newTestConnection(clients)
-		for call := new(Call); call.Open(&conn.Account, CallWaiting, 0) == nil; call = new(Call) {
+		for call := new(Call); call.Open(&conn.Account, CallClass(i)%callClassCount, 0) == nil; call = new(Call) {
 			calls = append(calls, call)
 		}
-		for _, class := range []CallClass{CallWorking, CallSession} {
-			var call Call
-			if err := call.Open(&conn.Account, class, 0); err != nil {
-				t.Fatalf("a call of class %d was refused after %d waiting calls: %v", class, len(calls), err)
+	}
+	newcomer := newTestConnection(clients)
+	for class, callCount := range map[CallClass]int{CallWorking: 8, CallSession: 8, CallWaiting: 1} {
+		for range callCount {
+			calls = append(calls, new(Call))
+			if err := calls[len(calls)-1].Open(&newcomer.Account, class, 0); err != nil {
+				t.Fatalf("a call of class %d was refused after %d others: %v", class, len(calls), err)
 			}
-			call.Close()
 		}
 	}
 	if usedBytes := clients.GetConnectionBytes(); usedBytes > clients.connectionLimitBytes {

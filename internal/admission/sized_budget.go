@@ -60,7 +60,8 @@ func (b *SizedBudget) selectClass(account *Account, byteCount int64) int {
 	switch small := b.classes[classSmall]; {
 	case byteCount > b.maxMediumBytes:
 		return classLarge
-	case byteCount <= MaxSmallBytes && fitsFairShare(account.heldBytes[b.index][classSmall].Load(), byteCount, small.limitBytes-small.GetUsedBytes()):
+	case byteCount <= MaxSmallBytes && fitsFairShare(account.heldBytes[b.index][classSmall].Load()+byteCount, baseShareBytes,
+		small.limitBytes-small.GetUsedBytes()-byteCount, small.limitBytes):
 		return classSmall
 	}
 	return classMedium

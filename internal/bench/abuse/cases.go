@@ -75,7 +75,7 @@ func List() []Case {
 		}},
 		{"idle-connections", "1,500 connections without a call", func(c *clients) { c.openUnreadCalls(c.scaleCount(1500), 0, "", nil) }},
 		{"slow-watchers", "4,000 prefix watchers that read 100 KB/s, of 2 MB/s", startSlowWatchers},
-		{"large-deletes", "deletes of 10,000 keys of 4 KB, with 200 prev_kv watchers", startLargeDeletes},
+		{"large-deletes", "deletes of 10,000 keys of 4 KB, with 200 prev_kv watchers and one that resumes at each", startLargeDeletes},
 	}
 }
 
@@ -156,20 +156,23 @@ func startRangeCompares(c *clients) {
 
 func startSlowWatchers(c *clients) {
 	const prefix, keyCount = keyPrefix + "watched/", 500
-	c.watchPrefix(4000, prefix, 100_000, false)
+	c.watchPrefix(4000, prefix, 100_000, false, 0)
 	c.repeatWrite(time.Second, func(ctx context.Context, kv pb.KVClient) error {
 		return putKeys(ctx, kv, prefix, keyCount, listValueBytes)
 	})
 }
 
 func startLargeDeletes(c *clients) {
-	const prefix = keyPrefix + "deleted/"
-	c.watchPrefix(200, prefix, 10_000_000, true)
+	const prefix, bytesPerSecond = keyPrefix + "deleted/", 10_000_000
+	c.watchPrefix(200, prefix, bytesPerSecond, true, 0)
 	c.repeatWrite(time.Second, func(ctx context.Context, kv pb.KVClient) error {
 		if err := putKeys(ctx, kv, prefix, c.scaleCount(10_000), listValueBytes); err != nil {
 			return err
 		}
-		_, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(prefix), RangeEnd: newRange(prefix).RangeEnd})
+		deleted, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte(prefix), RangeEnd: newRange(prefix).RangeEnd})
+		if err == nil {
+			c.watchPrefix(1, prefix, bytesPerSecond, true, deleted.Header.Revision)
+		}
 		return err
 	})
 }

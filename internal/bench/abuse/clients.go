@@ -124,9 +124,9 @@ func (c *clients) repeatCall(callCount int, timeout time.Duration, method string
 }
 
 // watchPrefix keeps streamCount streams open on each member, each of which reads bytesPerSecond.
-func (c *clients) watchPrefix(streamCount int, prefix string, bytesPerSecond int, needsPrevious bool) {
+func (c *clients) watchPrefix(streamCount int, prefix string, bytesPerSecond int, needsPrevious bool, startRevision int64) {
 	request := marshalRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-		CreateRequest: &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: newRange(prefix).RangeEnd, PrevKv: needsPrevious},
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: newRange(prefix).RangeEnd, PrevKv: needsPrevious, StartRevision: startRevision},
 	}})
 	c.repeatOnConnections(c.addresses, c.scaleCount(streamCount), func(conn *grpc.ClientConn) error {
 		return callMethod(c.ctx, conn, pb.Watch_Watch_FullMethodName, request, func(byteCount int) {
