@@ -87,7 +87,9 @@ type peer struct {
 	hasProbe    bool
 	// heardAt is the arrival time of the newest probe, or the time when the
 	// member was added. sentAt is the peer's timestamp in that probe.
-	heardAt, sentAt   time.Duration
+	heardAt, sentAt time.Duration
+	// pausedFor is the time since heardAt in which the local process did not run.
+	pausedFor         time.Duration
 	received          sequenceWindow
 	roundTrip         roundTripMeter
 	quorumRoundTrip   time.Duration
@@ -190,6 +192,16 @@ func (m *Monitor) ObserveSynced(now time.Duration, writeID uint64) {
 	m.disk.finishSync(now, writeID, m.probedAt+m.config.ProbeInterval)
 }
 
+// ObservePause records that the local process did not run for pause. That is no silence of
+// the peers, whose probes may still be unread.
+func (m *Monitor) ObservePause(pause time.Duration) {
+	for _, p := range m.peers {
+		p.pausedFor += pause
+	}
+}
+
+func (p *peer) getSilence(now time.Duration) time.Duration { return now - p.heardAt - p.pausedFor }
+
 // ObserveLink records the age of the oldest message that peerID has not
 // acknowledged, 0 if there is none. Call it for each peer before Tick.
 func (m *Monitor) ObserveLink(peerID uint64, unacknowledgedAge time.Duration) {
@@ -245,7 +257,7 @@ func (m *Monitor) measureLink(now time.Duration, p *peer) link {
 // measureRoundTrip counts an overdue probe of p, because a sudden delay yields
 // its first sample only after that delay.
 func (m *Monitor) measureRoundTrip(now time.Duration, p *peer) time.Duration {
-	if overdue := now - p.heardAt - m.config.ProbeInterval; overdue >= m.config.ProbeInterval && m.isHeard(now, p) {
+	if overdue := p.getSilence(now) - m.config.ProbeInterval; overdue >= m.config.ProbeInterval && m.isHeard(now, p) {
 		return p.roundTrip.get() + overdue
 	}
 	return p.roundTrip.get()
@@ -255,7 +267,7 @@ func (m *Monitor) measureRoundTrip(now time.Duration, p *peer) time.Duration {
 func (m *Monitor) getSilenceTimeout() time.Duration { return silenceProbes * m.config.ProbeInterval }
 
 func (m *Monitor) isHeard(now time.Duration, p *peer) bool {
-	return p.hasProbe && now-p.heardAt < m.getSilenceTimeout()
+	return p.hasProbe && p.getSilence(now) < m.getSilenceTimeout()
 }
 
 // HandleProbe processes a probe from the member from. It does not retain data,
@@ -273,13 +285,13 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 		p.roundTrip = roundTripMeter{}
 	}
 	// An outage is reported as silence while it lasts, and not as loss afterwards.
-	if !m.isHeard(now, p) || p.incarnation != decoded.incarnation {
+	if now-p.heardAt >= m.getSilenceTimeout() || p.incarnation != decoded.incarnation {
 		p.received = sequenceWindow{}
 	}
 	if !p.received.add(decoded.sequence) {
 		return nil
 	}
-	p.hasProbe, p.incarnation, p.heardAt, p.sentAt = true, decoded.incarnation, now, decoded.sentAt
+	p.hasProbe, p.incarnation, p.heardAt, p.pausedFor, p.sentAt = true, decoded.incarnation, now, 0, decoded.sentAt
 	if decoded.echoIncarnation == m.config.Incarnation {
 		p.roundTrip.add(max(now-decoded.echoTime, 0))
 	}

@@ -36,7 +36,7 @@ func (r *row) getStatus(member Member) MemberStatus {
 
 func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
 	status := p.row.getStatus(p.Member)
-	status.Silence, status.QuorumRoundTrip = now-p.heardAt, p.quorumRoundTrip
+	status.Silence, status.QuorumRoundTrip = p.getSilence(now), p.quorumRoundTrip
 	if !m.isHeard(now, p) {
 		silence, timeout := status.Silence, m.getSilenceTimeout()
 		status.IsHeard = false

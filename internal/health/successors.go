@@ -35,7 +35,7 @@ func (m *Monitor) RankSuccessors(now time.Duration, buffer []uint64) []uint64 {
 	successors := buffer[:0]
 	for _, p := range m.peers {
 		report := &p.row.report
-		if m.isWitness(now, p) && now-p.heardAt < m.getSilenceTimeout()/2 && p.row.verdict.IsHealthy() &&
+		if m.isWitness(now, p) && p.getSilence(now) < m.getSilenceTimeout()/2 && p.row.verdict.IsHealthy() &&
 			report.IsPromoted && report.IsServing && !report.RequestsDrain {
 			successors = append(successors, p.ID)
 		}

@@ -45,6 +45,9 @@ const (
 // member acts on old probes until it has read the new ones.
 const confirmationProbes = 10
 
+// lossProbes lets the peers report an outage that all links had.
+const lossProbes = 4
+
 var codeDetails = [codeCount]struct {
 	name, quantity string
 	unit           unit
@@ -60,8 +63,8 @@ var codeDetails = [codeCount]struct {
 	CodeDiskStalled:    {"disk_stalled", "pending", unitSeconds, 1},
 	CodeDiskSlow:       {"disk_slow", "peak_sync", unitSeconds, 1},
 	CodeCPUStarved:     {"cpu_starved", "slow_time", unitSeconds, 1},
-	CodeSendLoss:       {"send_loss", "loss", unitShare, 1},
-	CodeReceiveLoss:    {"receive_loss", "loss", unitShare, 1},
+	CodeSendLoss:       {"send_loss", "loss", unitShare, lossProbes},
+	CodeReceiveLoss:    {"receive_loss", "loss", unitShare, lossProbes},
 	CodeLinkDelay:      {"link_delay", "slow_time", unitSeconds, 1},
 	CodeSendBacklog:    {"send_backlog", "slow_time", unitSeconds, 1},
 	CodeReceiveBacklog: {"receive_backlog", "unacknowledged", unitSeconds, 1},

@@ -232,7 +232,10 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	if gap > r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
 		r.keeper.Extend(r.leaseClock.Now())
 	}
-	r.serving.pause = max(r.serving.pause, gap-TickInterval)
+	if pause := gap - TickInterval; pause > 0 {
+		r.serving.pause = max(r.serving.pause, pause)
+		r.monitor.ObservePause(pause)
+	}
 	return gap
 }
 

@@ -74,7 +74,7 @@ func (r *Replica) collectSignals() {
 	recentCount := heardCount
 	for i := range s.Peers {
 		if peer := &s.Peers[i]; peer.IsHeard && !peer.IsLearner {
-			if heardCount++; peer.Silence-s.Pause < 2*TickInterval {
+			if heardCount++; peer.Silence < 2*TickInterval {
 				recentCount++
 			}
 		}

@@ -35,7 +35,6 @@ type fault struct {
 	// The process is stopped for the first stopDuration of each stopPeriod.
 	stopDuration, stopPeriod       time.Duration
 	receiveDelay, clientDelay, lag time.Duration
-	hasNoClients                   bool
 	slowClientShare                float64
 }
 
@@ -195,19 +194,17 @@ func (c *cluster) tickMember(m *simulatedMember) {
 func (c *cluster) updatePolicy(m *simulatedMember) {
 	s, previous := &m.signals, m.output.Decision
 	s.Now, s.Pause, s.Lateness = c.now, max(c.now-m.tickAt, 0), max(c.now-m.tickAt, 0)
+	m.monitor.ObservePause(s.Pause)
 	s.Delays, s.CurrentVerdict, s.LastHandoff = m.monitor.MeasureDelays(c.now), m.monitor.GetCurrentVerdict(), m.monitor.GetLastHandoff()
 	s.Self, s.Peers = m.monitor.GetSelf(), m.monitor.ListPeers(c.now, s.Peers)
 	s.Clients.ConnectionCount, s.Clients.SampledCount, s.Clients.SlowShare, s.Clients.RoundTrip = 1000, 64, m.fault.slowClientShare, m.fault.clientDelay
-	if m.fault.hasNoClients {
-		s.Clients = Clients{}
-	}
 	s.Self.Report = health.Report{
 		Term: c.term, LeaderID: c.leaderID, Mode: uint8(previous.Mode), IsServing: previous.Mode <= ModeRedirectCalls, IsPromoted: true,
 		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, IsCPUCongested: m.fault.isCPUCongested, RequestsDrain: m.output.RequestsDrain,
 		Clients: health.ClientReport{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount, RoundTrip: s.Clients.RoundTrip},
 	}
 	isQuorum := func(maxSilence time.Duration) bool {
-		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Silence-s.Pause < maxSilence && !peer.IsLearner })+2 > c.voterCount
+		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Silence < maxSilence && !peer.IsLearner })+2 > c.voterCount
 	}
 	if s.QuorumSilence += health.DefaultProbeInterval; isQuorum(2 * health.DefaultProbeInterval) {
 		s.QuorumSilence = 0

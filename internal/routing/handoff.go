@@ -46,13 +46,13 @@ func getFaultKinds(verdict health.Verdict) (kinds uint8) {
 // decideHandoff hands off for a current fault, at most once per hold-down for each kind.
 func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentVerdict
-	if p.slow.isLoad && reason.HasLoss() && !reason.HasDiskFault() {
+	if p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
 		reason = health.Verdict{}
 	}
 	if p.requestsDrain && slowness.Code == health.CodeHealthy {
 		slowness.Code = health.CodeClientLinks
 	}
-	if s.Now < p.slow.symptomUntil && p.slow.isSlow() {
+	if s.Now < p.slow.symptomUntil {
 		reason = reason.AddSlowness(slowness)
 	}
 	kinds, age, holdDown := getFaultKinds(reason), s.Now-last.Time, p.config.HoldDown<<min(last.RepeatCount, maxDoublings)
@@ -85,7 +85,7 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	} else if p.handoffRetryCount++; !isRetry {
 		p.handoffRetryCount = 0
 	}
-	if isRetry || last.Term != 0 && age < holdDown+repeatResetFactor*p.config.HoldDown {
+	if age < holdDown+repeatResetFactor*p.config.HoldDown {
 		record.RepeatCount, record.FaultKinds = last.RepeatCount, kinds|last.FaultKinds
 		if isRepeatedFault && !isRetry {
 			record.RepeatCount = min(last.RepeatCount, maxDoublings-1) + 1

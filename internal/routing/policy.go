@@ -76,8 +76,8 @@ type Policy struct {
 
 	updatedAt, quorumAt, availableAt time.Duration
 	// Each of these ends a period that a symptom, or the leadership, started.
-	lagUntil, linkUntil                                                 [ModeUnavailable + 1]time.Duration
-	lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
+	lagUntil                                                                       [ModeUnavailable + 1]time.Duration
+	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
 
 	requestsDrain, isDrained bool
 	// drainChangedAt is when isDrained last changed.
@@ -164,10 +164,7 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	gain := max(p.slow.linkDelay-clientDistance, 0)
 	p.meanGain = gain + scaleDuration(p.meanGain-gain, getDecay(health.DefaultProbeInterval, recoveryDelay))
 	if p.slow.isSlow() && gain+p.slow.backlog >= slowDelay {
-		p.linkUntil[ModeRedirectCalls] = s.Now + recoveryDelay
-	}
-	if p.slow.isSlow() && p.meanGain >= redirectAllDelay {
-		p.linkUntil[ModeRedirectAll] = s.Now + recoveryDelay
+		p.linkUntil = s.Now + recoveryDelay
 	}
 	// The backlog of calls arrives before the probes that reveal the lag.
 	if s.Pause >= redirectAllLag {
@@ -184,6 +181,7 @@ func (p *Policy) updateSymptoms(s *Signals) {
 
 func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	electionTimeout, fill := p.config.ElectionTimeout, s.Self.Report.BufferFill
+	leaderlessTimeout := leaderlessTimeouts*electionTimeout + peerFactor*s.Delays.BestRoundTrip
 	lagMode := ModeUnavailable
 	for lagMode > ModeServe && s.Now >= p.lagUntil[lagMode] {
 		lagMode--
@@ -196,19 +194,19 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return ModeUnavailable, "removed from the cluster"
 	case s.Now-p.quorumAt > electionTimeout && s.LeaderSilence > electionTimeout:
 		return ModeUnavailable, "no contact with a quorum"
-	case s.LeaderSilence > leaderlessTimeouts*electionTimeout:
+	case s.LeaderSilence > leaderlessTimeout:
 		return ModeUnavailable, "no leader"
-	case s.LeaderUnacknowledgedAge > leaderlessTimeouts*electionTimeout && s.LeaderSilence < electionTimeout && s.Now >= p.pauseUntil:
+	case s.LeaderUnacknowledgedAge > leaderlessTimeout && s.LeaderSilence < electionTimeout && s.Now >= p.pauseUntil:
 		return ModeUnavailable, "the leader does not receive this member's messages"
 	case isDiskBehind && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsServing }) > 0:
 		return ModeForward, "the local disk is too far behind"
 	case isCatchingUp:
 		return ModeUnavailable, "catching up"
-	case lagMode < ModeRedirectAll && (s.Self.Verdict.Has(health.CodeSendBlocked) || s.Now < p.linkUntil[ModeRedirectAll]):
-		return ModeRedirectAll, "slow peer links"
+	case s.Self.Verdict.Has(health.CodeSendBlocked) || s.Now < p.linkUntil && p.meanGain >= redirectAllDelay:
+		return max(lagMode, ModeRedirectAll), "slow peer links"
 	case lagMode != ModeServe || s.Now < p.pauseUntil:
 		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
-	case s.Now < p.linkUntil[ModeRedirectCalls]:
+	case s.Now < p.linkUntil:
 		return ModeRedirectCalls, "slow peer links"
 	case s.IsCommitPathStalled && s.QuorumSilence > MaxQuorumSilence:
 		return ModeRedirectCalls, "no recent probes from a quorum"
@@ -221,8 +219,8 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients
 // after a hold-down, once no symptom that it can measure without them remains.
 func (p *Policy) updateDrain(s *Signals, budget budget) {
-	// Without a quorum, as for a moment after each pause, the peers only seem to be absent.
-	if budget.mayStayDrained || !s.HasQuorum || s.Pause >= slowDelay {
+	// Without a quorum, the peers may only seem to be absent.
+	if budget.mayStayDrained || !s.HasQuorum {
 		p.drainPermittedUntil = s.Now + recoveryDelay
 	}
 	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
@@ -247,7 +245,7 @@ func (p *Policy) updateDrain(s *Signals, budget budget) {
 func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 	ownCount := s.Clients.WatchStreamCount
 	totalCount, lowestCount, isReachable := ownCount, ownCount, false
-	isQuiet := p.mode == ModeServe && !p.requestsDrain && !s.Self.Report.IsCPUCongested
+	isQuiet := p.mode == ModeServe && !s.Self.Report.IsCPUCongested
 	servingCount := s.countPeers(func(peer *health.MemberStatus) bool {
 		report := &peer.Report
 		if !report.IsServing || report.RequestsDrain || !report.Clients.IsKnown {
