@@ -263,6 +263,7 @@ func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowR
 	}
 	result.Mechanism, result.Victims, result.LeaderChanges = run.Mechanism, run.Victims, run.Result.LeaderChanges
 	result.Reaction, result.RepeatedWrites, result.RecoveryLeaderChanges = run.Reaction, run.RepeatedWrites, run.Result.RecoveryLeaderChanges
+	result.RelayLag = run.RelayLag
 	result.addReports(reports)
 	_, err = c.workers.runStep(ctx, release{})
 	return result, err

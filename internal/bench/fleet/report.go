@@ -47,7 +47,7 @@ func FormatRows(results []Result) string {
 
 // buildRun returns the figures that scenario.FormatRow prints.
 func (r *WindowResult) buildRun(server string) scenario.Run {
-	return scenario.Run{Server: server, Fault: r.Name, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, Result: &load.Result{
+	return scenario.Run{Server: server, Fault: r.Name, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, RelayLag: r.RelayLag, Result: &load.Result{
 		Writes: r.Writes, Reads: r.Reads, Lists: r.Lists, WorstSecondP99: r.WorstSecondP99, LostLeases: r.LostLeases, WrongAnswers: r.WrongAnswers,
 		HungWatchStreams: r.HungWatchStreams, WatchStreamRestarts: r.WatchStreamRestarts, KeepAliveStreamRestarts: r.KeepAliveStreamRestarts,
 		LeaderChanges: r.LeaderChanges, RecoveryLeaderChanges: r.RecoveryLeaderChanges, StealShare: r.Generator.StealShare,

@@ -62,17 +62,18 @@ type WindowResult struct {
 	Renewals     latency.Summary `json:"renewals"`
 	Echo         latency.Summary `json:"tcp_echo"`
 
-	LostLeases              int64               `json:"lost_leases"`
-	LeaderChanges           []load.LeaderChange `json:"leader_changes"`
-	RecoveryLeaderChanges   int                 `json:"recovery_leader_changes"`
-	Reaction                scenario.Reaction   `json:"reaction"`
-	RepeatedWrites          *latency.Summary    `json:"repeated_writes,omitempty"`
-	HungWatchStreams        int64               `json:"hung_watch_streams"`
-	WatchStreamRestarts     int64               `json:"watch_stream_restarts"`
-	KeepAliveStreamRestarts int64               `json:"keepalive_stream_restarts"`
-	WatchResyncs            int64               `json:"watch_resyncs"`
-	WrongAnswers            int64               `json:"wrong_answers"`
-	Errors                  map[string]int64    `json:"errors,omitempty"`
+	LostLeases              int64                `json:"lost_leases"`
+	LeaderChanges           []load.LeaderChange  `json:"leader_changes"`
+	RecoveryLeaderChanges   int                  `json:"recovery_leader_changes"`
+	Reaction                scenario.Reaction    `json:"reaction"`
+	RepeatedWrites          *latency.Summary     `json:"repeated_writes,omitempty"`
+	RelayLag                latency.Milliseconds `json:"relay_lag_p99_ms,omitempty"`
+	HungWatchStreams        int64                `json:"hung_watch_streams"`
+	WatchStreamRestarts     int64                `json:"watch_stream_restarts"`
+	KeepAliveStreamRestarts int64                `json:"keepalive_stream_restarts"`
+	WatchResyncs            int64                `json:"watch_resyncs"`
+	WrongAnswers            int64                `json:"wrong_answers"`
+	Errors                  map[string]int64     `json:"errors,omitempty"`
 
 	Members   []MemberUsage  `json:"members"`
 	Generator GeneratorUsage `json:"generator"`

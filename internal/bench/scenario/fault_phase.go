@@ -89,6 +89,9 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 	if err != nil {
 		return run, err
 	}
+	if s.testbed != nil {
+		run.RelayLag = s.testbed.TakeRelayLag()
+	}
 	run.RepeatedWrites = active.repeatedWrites
 	run.Reaction.addMetrics(initialMetrics, s.readMetrics(ctx), run.Victims)
 	if changes := run.Result.LeaderChanges; len(changes) > 0 {

@@ -51,6 +51,8 @@ type Run struct {
 	Error     string       `json:"error,omitempty"`
 	IsSkipped bool         `json:"skipped,omitempty"`
 	Reaction  Reaction     `json:"reaction"`
+	// RelayLag is described in testbed.Testbed.TakeRelayLag.
+	RelayLag latency.Milliseconds `json:"relay_lag_p99_ms,omitempty"`
 	// RepeatedWrites is set by the scenario repeated-request.
 	RepeatedWrites *latency.Summary `json:"repeated_writes,omitempty"`
 	// Clients includes the warm-up and the cooldown.

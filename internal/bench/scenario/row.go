@@ -11,6 +11,9 @@ const RowHeading = "fault p99 worst-second failed lost-leases hung/moved-streams
 // RowPrefix starts a row among the progress lines.
 const RowPrefix = "ROW "
 
+// maxRelayLag is the Run.RelayLag above which a row says that its delay was longer than requested.
+const maxRelayLag = 5
+
 // FormatRow returns the main figures of a run in about 70 characters. Times are in ms.
 func FormatRow(run Run) string {
 	name := run.Fault
@@ -28,6 +31,9 @@ func FormatRow(run Run) string {
 		formatDelay(reaction.HandoffDelay), formatDelay(reaction.DrainDelay), reaction.VictimDrains, reaction.HealthyDrains, reaction.formatSpread(), 100*r.StealShare)
 	if repeated := run.RepeatedWrites; repeated != nil {
 		row += fmt.Sprintf(" repeated-p99=%s", repeated.P99)
+	}
+	if run.RelayLag > maxRelayLag {
+		row += fmt.Sprintf(" relay-lag=%s", run.RelayLag)
 	}
 	if r.WrongAnswers > 0 {
 		row += fmt.Sprintf(" WRONG=%d", r.WrongAnswers)

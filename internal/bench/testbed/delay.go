@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/pool"
 )
 
@@ -29,7 +30,8 @@ type delayedFrame struct {
 	dueTime time.Time
 }
 
-func startDelayRelay(device *os.File) *delayRelay {
+// startDelayRelay records in lag by how much each frame is late.
+func startDelayRelay(device *os.File, lag *atomic.Pointer[latency.Histogram]) *delayRelay {
 	r, frames := &delayRelay{device: device}, make(chan delayedFrame, maxDelayedFrames)
 	r.goroutines.Go(func() {
 		defer close(frames)
@@ -44,6 +46,7 @@ func startDelayRelay(device *os.File) *delayRelay {
 	r.goroutines.Go(func() {
 		for frame := range frames {
 			time.Sleep(time.Until(frame.dueTime))
+			lag.Load().Record(time.Since(frame.dueTime), nil)
 			_, _ = device.Write(frame.buffer.Data) // This fails only once the device is closed.
 			frame.buffer.Release()
 		}

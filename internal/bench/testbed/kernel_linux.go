@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// createTAPDevice returns a device that lasts while the file is open. It passes TCP
-// aggregates unsegmented, which saves up to 44 of 45 system calls.
+// createTAPDevice returns a device that lasts while the file is open. It passes TCP and
+// UDP aggregates unsegmented, which saves up to 44 of 45 system calls.
 func createTAPDevice(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
@@ -22,11 +22,13 @@ func createTAPDevice(name string) (*os.File, error) {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	const tcpOffloads, udpOffloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4, unix.TUN_F_USO4 | unix.TUN_F_USO6
 	if err := errors.Join(unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request),
-		unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)); err != nil {
+		unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, tcpOffloads)); err != nil {
 		unix.Close(descriptor)
 		return nil, fmt.Errorf("create TAP device %q: %w", name, err)
 	}
+	_ = unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, tcpOffloads|udpOffloads) // This needs Linux 6.2.
 	return os.NewFile(uintptr(descriptor), name), nil
 }
 

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/localcluster"
 )
 
@@ -37,7 +39,8 @@ func formatPortName(l link, memberIndex int) string { return fmt.Sprintf("%s%d",
 // network holds one namespace per member. The namespaces have no name, so the
 // kernel deletes them when the benchmark exits, however it exits.
 type network struct {
-	hosts []*host
+	hosts    []*host
+	relayLag atomic.Pointer[latency.Histogram]
 }
 
 // host is the network namespace of one member.
@@ -89,6 +92,7 @@ func createNetwork(members []*localcluster.Member) (*network, error) {
 		return nil, err
 	}
 	n := &network{}
+	n.relayLag.Store(new(latency.Histogram))
 	for i, member := range members {
 		namespace, err := createNamespace()
 		if err != nil {

@@ -68,7 +68,7 @@ func (n *network) setFault(memberIndex int, fault Fault, memberIDs []uint64) err
 		&host.client.member: {client, hasClientLoss, rest.ClientBytesPerSecond, rest.ClientDelayOut},
 		&host.client.port:   {client, hasClientLoss, rest.ClientBytesPerSecond, rest.ClientDelayIn},
 	} {
-		group.Go(func() error { return device.setShape(shape) })
+		group.Go(func() error { return n.setShape(device, shape) })
 	}
 	return group.Wait()
 }
@@ -89,12 +89,12 @@ func buildDropRules(addressField string, loss, burstLength float64, blockedIDs, 
 	return rules
 }
 
-func (d *device) setShape(shape deviceShape) error {
+func (n *network) setShape(d *device, shape deviceShape) error {
 	if shape.delay += d.baseDelay; shape == d.shape {
 		return nil
 	}
 	if shape.delay > 0 && d.relay == nil {
-		if err := d.startRelay(); err != nil {
+		if err := n.startRelay(d); err != nil {
 			return err
 		}
 	}
@@ -104,12 +104,12 @@ func (d *device) setShape(shape deviceShape) error {
 	return runScript(buildCommandPrefix(d.namespacePath), d.buildScript())
 }
 
-func (d *device) startRelay() error {
+func (n *network) startRelay(d *device) error {
 	tap, err := createTAPDevice(d.relayName)
 	if err != nil {
 		return err
 	}
-	d.relay = startDelayRelay(tap)
+	d.relay = startDelayRelay(tap, &n.relayLag)
 	if d.namespacePath != "" {
 		if err := runScript(nil, `ip link set dev "$1" netns "$2"`, d.relayName, d.namespacePath); err != nil {
 			return err

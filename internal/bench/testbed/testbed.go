@@ -24,6 +24,7 @@ import (
 	"sync"
 	"time"
 
+	"steadykv/internal/bench/latency"
 	"steadykv/internal/localca"
 	"steadykv/internal/localcluster"
 )
@@ -294,6 +295,14 @@ func (t *Testbed) CheckProcesses() error {
 		}
 	}
 	return nil
+}
+
+// TakeRelayLag returns the p99 of what the relays have added beyond the requested delays since the last call.
+func (t *Testbed) TakeRelayLag() latency.Milliseconds {
+	if !t.config.UseNamespaces {
+		return 0
+	}
+	return latency.Summarize(t.machines.network.relayLag.Swap(new(latency.Histogram))).P99
 }
 
 // LinkTraffic counts the bytes on a member's peer link, including packet headers.
