@@ -3,27 +3,23 @@ package clients
 
 import (
 	"flag"
-	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
 	"testing"
 
+	"steadykv/internal/bench/clients"
 	"steadykv/test/harness"
 )
 
 var useEtcd = flag.Bool("etcd", false, "run the clients against etcd, to check the scripts")
 
-// findPython returns an interpreter that can import module. Debian's packages
-// need Debian's interpreter, which another one can hide on PATH.
 func findPython(t *testing.T, module string) string {
-	for _, interpreter := range []string{"python3", "/usr/bin/python3"} {
-		if exec.CommandContext(harness.NewContext(t), interpreter, "-c", "import "+module).Run() == nil {
-			return interpreter
-		}
+	interpreter, err := clients.FindPython(module, "package of it")
+	if err != nil {
+		harness.SkipOutsideCI(t, err.Error())
 	}
-	harness.SkipOutsideCI(t, fmt.Sprintf("python3 cannot import %s; install Debian's python3-%[1]s", module))
-	return ""
+	return interpreter
 }
 
 // runScript runs testdata/check_MODULE.py against a follower.

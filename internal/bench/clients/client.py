@@ -13,6 +13,7 @@ import time
 
 REOPEN_DELAY = 0.5
 PATRONI_RETRY_TIMEOUT = 10
+STOP_TIMEOUT = 120
 MAX_MESSAGE_LENGTH = 200
 
 kind, addresses, prefix = sys.argv[1], sys.argv[2].split(","), sys.argv[3]
@@ -111,6 +112,8 @@ def run_etcd3():
 def wait_for_end_of_input():
     sys.stdin.read()
     stop_event.set()
+    time.sleep(STOP_TIMEOUT)
+    os._exit(1)
 
 
 logging.disable()
