@@ -10,6 +10,14 @@ func (m *Monitor) GetRoundTrip(id uint64) time.Duration {
 	return 0
 }
 
+// GetIncarnation returns the incarnation in the latest probe of the peer id, or 0.
+func (m *Monitor) GetIncarnation(id uint64) uint64 {
+	if p := m.findPeer(id); p != nil {
+		return p.incarnation
+	}
+	return 0
+}
+
 // GetRelay returns a peer that has working links to this member and to
 // destination, if the direct link is cut in either direction. Otherwise it returns 0.
 func (m *Monitor) GetRelay(destination uint64) uint64 {

@@ -32,8 +32,11 @@ type Config struct {
 
 	// HeartbeatInterval defaults to 20 ms.
 	HeartbeatInterval time.Duration
-	// ElectionTimeout defaults to 200 ms. Each timeout is drawn from 1 to 1.5 times this value.
+	// ElectionTimeout defaults to 200 ms. It is the unit of most timeouts, to which the core adds measured round trips.
 	ElectionTimeout time.Duration
+	// MinSilenceTimeout is the shortest silence for which a leader is replaced. It defaults
+	// to ElectionTimeout if that is set, and otherwise to 3.5 heartbeat intervals.
+	MinSilenceTimeout time.Duration
 	// MaxLogBytes bounds the entries kept in memory for followers. It defaults to
 	// 512 MiB. Entries that every member has on disk are kept up to an eighth of it.
 	MaxLogBytes int
@@ -45,9 +48,11 @@ type Config struct {
 	MaxAppendBytes int
 }
 
-func (c Config) withDefaults() Config {
+// WithDefaults returns c with the default for each zero value.
+func (c Config) WithDefaults() Config {
 	c.MaxVersion = cmp.Or(c.MaxVersion, version.MaxCluster)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 20*time.Millisecond)
+	c.MinSilenceTimeout = cmp.Or(c.MinSilenceTimeout, c.ElectionTimeout, c.HeartbeatInterval*7/2)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 200*time.Millisecond)
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 512<<20)
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)

@@ -19,6 +19,9 @@ type Core struct {
 	// interval in which this process did not run. All timers use clock.
 	now   time.Duration
 	clock time.Duration
+	// roundTrip is the result of updateRoundTrip at the last tick.
+	roundTrip time.Duration
+	detector  failureDetector
 
 	// term and vote are those of HardState, and trust has its other fields.
 	term, vote uint64
@@ -71,9 +74,10 @@ type Core struct {
 // New returns a follower. A sole voter campaigns at once and leads as soon as
 // its first write is synced.
 func New(config Config, restored Restored, now time.Duration) *Core {
-	c := &Core{config: config.withDefaults(), now: now, term: restored.HardState.Term, vote: restored.HardState.Vote, isImporting: restored.IsImporting}
+	c := &Core{config: config.WithDefaults(), now: now, term: restored.HardState.Term, vote: restored.HardState.Vote, isImporting: restored.IsImporting}
 	// The clock starts late enough for a zero timestamp to lie in the distant past.
 	c.clock = 1000 * c.config.ElectionTimeout
+	c.detector = newFailureDetector(&c.config, c.clock)
 	c.members.id, c.trust = config.ID, newDiskTrust(&c.config, &restored, &c.disk)
 	c.restoreLog(restored)
 	if lastTerm := c.log.getLastTerm(); lastTerm > c.term {
@@ -113,6 +117,7 @@ func (c *Core) restoreLog(restored Restored) {
 func (c *Core) advanceClock(now time.Duration) {
 	if now > c.now {
 		c.clock += min(now-c.now, max(c.config.ElectionTimeout/4, c.config.HeartbeatInterval))
+		c.detector.observeGap(c.clock, now-c.now)
 		c.now = now
 	}
 }
@@ -120,6 +125,7 @@ func (c *Core) advanceClock(now time.Duration) {
 // Tick advances time. Call it at least once per heartbeat interval; 5 to 10 ms is best.
 func (c *Core) Tick(now time.Duration) {
 	c.advanceClock(now)
+	c.updateRoundTrip()
 	if c.stop.isActive {
 		c.tickStop()
 	}
@@ -142,6 +148,7 @@ func (c *Core) Step(now time.Duration, message Message) {
 	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation || !c.observeSender(&message) {
 		return
 	}
+	c.detector.observeContact(c.clock)
 	if c.stop.isActive && message.Type != MessageStopRequest && message.Type != MessageStopResponse {
 		return
 	}
@@ -223,6 +230,9 @@ func (c *Core) handleCurrentTermMessage(message *Message) {
 
 // enterTerm makes this member a follower with no leader and no vote in term.
 func (c *Core) enterTerm(term uint64) {
+	if c.follower.hasHeardLeader {
+		c.detector.abandonLeader()
+	}
 	c.becomeFollower()
 	c.term, c.vote = term, 0
 	c.disk.markHardStateChanged()

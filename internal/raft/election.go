@@ -17,6 +17,9 @@ const failedLeaderDeclineTimeouts = declineTimeouts + 2
 // headroom may be silent. It delays the replacement of one that fails then.
 const congestionTimeouts = 2
 
+// maxCampaignDoublings bounds the backoff of the election timer after campaigns that elected nobody.
+const maxCampaignDoublings = 2
+
 // electionState is the state of pre-votes (a poll) and votes (a campaign). A
 // campaign stays open during later polls, so votes from slow disks still count.
 type electionState struct {
@@ -30,6 +33,9 @@ type electionState struct {
 	// hasDeferred is set once the member has postponed its own poll in favor of
 	// another's. It does so once per leader loss, in case the other cannot win.
 	hasDeferred bool
+	// supportedID is the member whose poll this one deferred to, or began itself, at supportTime.
+	supportedID uint64
+	supportTime time.Duration
 	// longerLog is the latest report of a log that was longer than this member's.
 	longerLog      observedLog
 	recoverySuffix recoverySuffix
@@ -39,7 +45,10 @@ type electionState struct {
 	reason LeaderChangeReason
 
 	isPolling bool
-	pollID    uint64
+	// The polls from firstPollID to pollID followed each other without a pause.
+	firstPollID, pollID uint64
+	// campaignCount counts this member's campaigns since it last knew a leader.
+	campaignCount int
 	// isHandoff marks a poll or campaign that the leader asked for. Such a poll
 	// runs in the follower role and ends at handoffDeadline.
 	isHandoff       bool
@@ -63,6 +72,7 @@ type voteRecord struct {
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the Core methods.
 	hasData, hasLongerLog, blocksOldDisks bool
 	recoveryAction                        RecoveryAction
+	pollID                                uint64
 }
 
 func newVoteRecord(response *Message) voteRecord {
@@ -76,8 +86,8 @@ func (c *Core) SetDegraded(isDegraded bool) { c.isDegraded = isDegraded }
 // CPU. Its pauses are then expected, and an election would only add to the load.
 func (c *Core) SetLeaderCongested(isCongested bool) { c.isLeaderCongested = isCongested }
 
-// getSilenceMargin returns the extension of the timeouts that end a leadership.
-func (c *Core) getSilenceMargin() time.Duration {
+// getCongestionMargin returns the extension of the timeouts that end a leadership.
+func (c *Core) getCongestionMargin() time.Duration {
 	if c.isLeaderCongested && c.leaderID != 0 {
 		return congestionTimeouts * c.config.ElectionTimeout
 	}
@@ -92,13 +102,14 @@ func (c *Core) declinesLeadership() bool { return c.isUnhealthy() || c.stall.has
 
 func (c *Core) getDeclineDuration() time.Duration {
 	if c.stall.hasFailedAsLeader {
-		return failedLeaderDeclineTimeouts * c.config.ElectionTimeout
+		return failedLeaderDeclineTimeouts * c.getTimeout(1)
 	}
-	return declineTimeouts * c.config.ElectionTimeout
+	return declineTimeouts * c.getTimeout(1)
 }
 
 func (c *Core) resetElectionTimer() {
-	c.election.deadline = c.clock + c.config.ElectionTimeout + c.drawDuration(c.config.ElectionTimeout/2)
+	timeout := c.config.ElectionTimeout << min(max(c.election.campaignCount-1, 0), maxCampaignDoublings)
+	c.election.deadline = c.clock + timeout + c.drawDuration(timeout/2)
 }
 
 // canCampaign includes a voter whose removal is uncommitted: its log may be
@@ -110,7 +121,8 @@ func (c *Core) canCampaign() bool {
 
 // hasLiveLeader implements stickiness: a member that hears a leader helps no other to an election.
 func (c *Core) hasLiveLeader() bool {
-	return c.role == RoleLeader || (c.leaderID != 0 && c.clock-c.election.leaderContactTime < c.config.ElectionTimeout*3/4)
+	return c.role == RoleLeader ||
+		c.follower.hasHeardLeader && !c.follower.hasLeaderResigned && c.detector.getSilence() < c.getSilenceTimeout()*7/8
 }
 
 func (c *Core) tickElection() {
@@ -118,18 +130,28 @@ func (c *Core) tickElection() {
 	if election.isPolling && election.isHandoff && c.clock >= election.handoffDeadline {
 		election.isPolling = false
 	}
-	if c.clock >= election.deadline+c.getSilenceMargin() {
+	if c.isElectionDue() {
 		c.handleElectionTimeout()
 	} else if c.clock >= election.nextRequestTime {
 		c.sendVoteRequests()
 	}
 }
 
+// isElectionDue also holds on a member that hears nobody. It forgets its leader
+// and polls, but stickiness protects that leader once the links return.
+func (c *Core) isElectionDue() bool {
+	if c.leaderID == 0 {
+		return c.clock >= c.election.deadline+c.getTimeout(0)
+	}
+	timeout := c.getSilenceTimeout()
+	return c.detector.getSilence() >= timeout && !c.election.hasDeferred || c.clock >= c.election.deadline+max(0, timeout-c.config.ElectionTimeout)
+}
+
 func (c *Core) handleElectionTimeout() {
 	c.resetElectionTimer()
 	if c.leaderID != 0 {
 		c.config.Logger.Info("leader is silent", "leader", formatID(c.leaderID), "term", c.term,
-			"silence", c.now-c.lastLeaderContact)
+			"silence", c.now-c.lastLeaderContact, "timeout", c.getSilenceTimeout())
 		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
 	}
 	if c.election.isPolling {
@@ -147,14 +169,17 @@ func (c *Core) handleElectionTimeout() {
 			c.startPoll(false)
 		}
 	case c.disk.isHardStateSynced() && !isDeclining:
-		c.role = RolePreCandidate
+		c.role, c.election.supportedID, c.election.supportTime = RolePreCandidate, c.config.ID, c.clock
 		c.startPoll(false)
 	}
 }
 
 func (c *Core) startPoll(isHandoff bool) {
+	// After the operator's command, logs are compared, so only current answers count.
+	if c.election.pollID++; !c.election.isPolling || c.election.isHandoff || c.clock < c.acceptance.deadline {
+		c.election.firstPollID = c.election.pollID
+	}
 	c.election.isPolling, c.election.isHandoff = true, isHandoff
-	c.election.pollID++
 	for _, peer := range c.peers {
 		peer.preVote = voteRecord{}
 	}
@@ -167,7 +192,8 @@ func (c *Core) startPoll(isHandoff bool) {
 func (c *Core) sendVoteRequests() {
 	election := &c.election
 	election.nextRequestTime = c.clock + c.config.HeartbeatInterval
-	if election.isHandoff {
+	// The voters find a leader silent a few milliseconds apart.
+	if election.isHandoff || c.clock-election.leaderContactTime < c.config.ElectionTimeout {
 		election.nextRequestTime = c.clock + c.config.HeartbeatInterval/4
 	}
 	request := Message{
@@ -222,7 +248,10 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	canVote := !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
 	isGranted := !hasLeader && canVote && request.Term >= c.term && c.isAcceptableCandidate(request)
 	if isGranted && !isHandoff && !request.Flags.has(FlagCannotCampaign) {
-		c.deferToCandidate(request)
+		// Voters time out together. Supporting one poll at a time keeps two from succeeding and splitting the vote.
+		if c.deferToCandidate(request); request.From != c.election.supportedID && c.clock-c.election.supportTime < c.config.HeartbeatInterval*2/5+c.roundTrip {
+			return
+		}
 	}
 	c.send(Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
@@ -238,7 +267,7 @@ func (c *Core) deferToCandidate(request *Message) {
 	if election.hasDeferred || (election.isPolling && c.compareLogs(request) <= 0 && request.From > c.config.ID) {
 		return
 	}
-	election.hasDeferred = true
+	election.hasDeferred, election.supportedID, election.supportTime = true, request.From, c.clock
 	deadline := c.clock + c.config.ElectionTimeout/2 + c.drawDuration(c.config.ElectionTimeout/4)
 	if election.isPolling {
 		c.role, election.isPolling, election.deadline = RoleFollower, false, deadline
@@ -248,7 +277,7 @@ func (c *Core) deferToCandidate(request *Message) {
 
 func (c *Core) handlePreVoteResponse(response *Message) {
 	peer := c.findPeer(response.From)
-	if peer == nil || !c.election.isPolling || response.Round != c.election.pollID {
+	if peer == nil || !c.election.isPolling || response.Round < max(c.election.firstPollID, peer.preVote.pollID) || response.Round > c.election.pollID {
 		return
 	}
 	if response.Term > c.term {
@@ -259,7 +288,7 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	c.observeLog(response)
 	c.forwardAcceptance(response.From, response.Incarnation)
 	peer.preVote = newVoteRecord(response)
-	peer.preVote.blocksOldDisks = c.blocksOldDisks(response)
+	peer.preVote.pollID, peer.preVote.blocksOldDisks = response.Round, c.blocksOldDisks(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
 	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.compareLogs(response) > 0, response.Extension.Recovery
 	c.evaluatePoll(false)
@@ -285,6 +314,7 @@ func (c *Core) evaluatePoll(isFinal bool) bool {
 func (c *Core) startCampaign(isHandoff bool) {
 	c.enterTerm(c.term + 1)
 	c.trust.prepareGeneration()
+	c.election.campaignCount++
 	c.role, c.vote = RoleCandidate, c.config.ID
 	c.election.isCampaigning, c.election.isHandoff, c.election.isOwnVoteSynced = true, isHandoff, false
 	for _, peer := range c.peers {
@@ -298,7 +328,9 @@ func (c *Core) handleVoteRequest(request *Message) {
 		return
 	}
 	if request.Term > c.term {
-		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) {
+		// The candidate's term will depose a leader that has returned since the poll.
+		isPromised := request.From == c.election.supportedID && c.clock-c.election.supportTime < c.getTimeout(0.5)
+		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) && !isPromised {
 			return
 		}
 		c.enterTerm(request.Term)

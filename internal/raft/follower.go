@@ -16,8 +16,9 @@ type followerState struct {
 	receivedIndex uint64
 	round         uint64
 	// minSnapshotIndex is not 0 while the leader's log starts after this one ends.
-	minSnapshotIndex  uint64
-	hasLeaderResigned bool
+	minSnapshotIndex uint64
+	// hasHeardLeader stays set when the leader times out.
+	hasHeardLeader, hasLeaderResigned bool
 	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
 	conflictIndex uint64
 
@@ -49,15 +50,17 @@ func (c *Core) followLeader(message *Message) bool {
 	if c.leaderID != message.From {
 		c.becomeFollower()
 		c.leaderID, c.changeReason = message.From, message.Reason
-		c.recoveryAction, c.acceptance, c.election.hasDeferred = RecoveryNone, acceptance{}, false
+		c.recoveryAction, c.acceptance = RecoveryNone, acceptance{}
 		c.tickAcceptance()
 		c.config.Logger.Info("following leader", "leader", formatID(c.leaderID), "term", message.Term, "reason", message.Reason.String())
 	}
 	c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
-	c.resetElectionTimer()
+	c.follower.hasHeardLeader, c.election.hasDeferred = true, false
+	c.detector.observeLeader(c.clock, message.Incarnation)
 	c.detectLostEntries(message.DurableIndex)
 	c.trust.prepareGeneration()
 	c.observeLeader()
+	c.resetElectionTimer()
 	c.observeCommitIndex(message.CommitIndex)
 	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)
 	c.replicatedIndex = message.ReplicatedIndex

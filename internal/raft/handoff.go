@@ -10,7 +10,7 @@ const (
 	// handoffCopies is the number of datagrams per transmission. At 30% loss,
 	// all three are lost in 2.7% of transmissions, and the next tick repeats them.
 	handoffCopies = 3
-	// maxHandoffAttempts bounds the successors tried, each for half an election timeout.
+	// maxHandoffAttempts bounds the successors tried, each for half an election timeout and two round trips.
 	maxHandoffAttempts = 3
 	// entryWaitTimeouts is how many election timeouts an unhealthy peer waits for
 	// entries before the leader attributes the stall to itself.
@@ -19,9 +19,9 @@ const (
 
 // handoffState is the leader's side of a handoff.
 type handoffState struct {
-	// successors[0] is being asked until deadline.
+	// successors[0] has been asked since startTime.
 	successors []uint64
-	deadline   time.Duration
+	startTime  time.Duration
 	reason     LeaderChangeReason
 }
 
@@ -34,8 +34,8 @@ type tailRequest struct {
 
 // StartHandoff passes leadership to the first of successors that can take it,
 // or to the voter with the longest log if successors is empty. It reports
-// whether a handoff is now in progress. If none takes over within 1.5 election
-// timeouts, the leader resumes appending.
+// whether a handoff is now in progress. If none takes over in maxHandoffAttempts
+// attempts, the leader resumes appending.
 func (c *Core) StartHandoff(now time.Duration, successors []uint64) bool {
 	c.advanceClock(now)
 	return c.role == RoleLeader && (c.leader.handoff.isActive() || c.startHandoff(successors, ReasonHandoff))
@@ -54,7 +54,7 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 	}
 	c.leader.handoff = handoffState{
 		successors: successors[:min(len(successors), maxHandoffAttempts)],
-		deadline:   c.clock + c.config.ElectionTimeout/2, reason: reason,
+		startTime:  c.clock, reason: reason,
 	}
 	c.config.Logger.Info("handing off leadership", "term", c.term, "successor", formatID(successors[0]),
 		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.commitIndex, "unsynced_bytes", c.getUnsyncedBytes())
@@ -70,7 +70,7 @@ func (c *Core) canSucceed(peer *peer) bool {
 // canReplaceLeader reports whether peer could be part of a quorum if this leader resigned. An unhealthy
 // peer counts once it has long had nothing to sync, because its condition then does not explain the stall.
 func (c *Core) canReplaceLeader(peer *peer) bool {
-	isWaiting := c.clock-peer.waitStartTime > entryWaitTimeouts*c.config.ElectionTimeout
+	isWaiting := c.clock-peer.waitStartTime > c.getPeerTimeout(peer, entryWaitTimeouts)
 	return peer.isVoter && c.isActive(peer) && peer.getCountedStatus(peer.namedGeneration) < DiskStale && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
 		(isWaiting || !peer.flags.has(FlagUnhealthy))
 }
@@ -86,8 +86,8 @@ func (c *Core) sendHandoff() {
 // last one, a requested handoff ends and a self-demotion resigns.
 func (c *Core) tickHandoff() {
 	handoff := &c.leader.handoff
-	if successor := c.findPeer(handoff.successors[0]); c.clock >= handoff.deadline || !c.canSucceed(successor) {
-		handoff.successors, handoff.deadline = handoff.successors[1:], c.clock+c.config.ElectionTimeout/2
+	if successor := c.findPeer(handoff.successors[0]); c.clock-handoff.startTime >= c.getTimeout(0.5) || !c.canSucceed(successor) {
+		handoff.successors, handoff.startTime = handoff.successors[1:], c.clock
 	}
 	switch {
 	case handoff.isActive():

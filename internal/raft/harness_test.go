@@ -64,8 +64,10 @@ type testNode struct {
 }
 
 type testPacket struct {
-	to      *testNode
+	to *testNode
+	// data is nil in a probe.
 	data    []byte
+	probe   Probe
 	dueTime time.Duration
 }
 
@@ -279,7 +281,7 @@ func (c *testCluster) flush(node *testNode) {
 		c.checkMessage(node, message)
 		for isRepeated := true; isRepeated; isRepeated = c.random.IntN(100) < c.duplicatePercent {
 			if delay := c.route(message); delay >= 0 {
-				c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[message.To], c.getNode(message.To)), AppendMessage(nil, message), c.now + delay})
+				c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[message.To], c.getNode(message.To)), AppendMessage(nil, message), Probe{}, c.now + delay})
 			}
 		}
 	}
@@ -408,6 +410,17 @@ func persistWrites(node *testNode, count int) {
 	node.writes = node.writes[count:]
 }
 
+// sendProbes routes each probe like a heartbeat, and reports twice its delay as the round trip.
+func (c *testCluster) sendProbes(node *testNode) {
+	for _, peer := range node.core.peers {
+		probe := Probe{From: node.id, Incarnation: node.core.config.Incarnation}
+		if delay := c.route(&Message{Type: MessageHeartbeat, From: node.id, To: peer.id, Incarnation: probe.Incarnation}); delay >= 0 {
+			probe.RoundTrip = 2 * delay
+			c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[peer.id], c.getNode(peer.id)), nil, probe, c.now + delay})
+		}
+	}
+}
+
 func (c *testCluster) step() {
 	c.now += c.stepDuration
 	var duePackets []testPacket
@@ -419,7 +432,9 @@ func (c *testCluster) step() {
 		return isDue
 	})
 	for _, packet := range duePackets {
-		if node := packet.to; node.core != nil {
+		if node := packet.to; node.core != nil && packet.data == nil {
+			node.core.ObserveProbe(c.now, packet.probe)
+		} else if node.core != nil {
 			message, err := DecodeMessage(packet.data)
 			if err != nil {
 				c.failf("%v", err)
@@ -436,6 +451,9 @@ func (c *testCluster) step() {
 		}
 		if c.now%(5*time.Millisecond) == 0 {
 			node.core.Tick(c.now)
+		}
+		if c.now%(10*time.Millisecond) == 0 {
+			c.sendProbes(node)
 		}
 		c.flush(node)
 		dueCount := 0

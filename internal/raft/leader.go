@@ -24,7 +24,9 @@ type leaderState struct {
 	// voterChangeTime is when the voters last changed. The new quorum has a full
 	// timeout from then, because a second voter counts only once it is started.
 	voterChangeTime time.Duration
-	handoff         handoffState
+	// quorumTime is when checkQuorum last had a quorum's answers. quorumConnectedTime is the same on the connectedClock.
+	quorumTime, quorumConnectedTime time.Duration
+	handoff                         handoffState
 }
 
 func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
@@ -33,6 +35,7 @@ func (c *Core) becomeLeader() {
 	c.becomeFollower()
 	c.role, c.leaderID, c.changeReason, c.recoveryAction = RoleLeader, c.config.ID, c.election.reason, RecoveryNone
 	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
+	c.leader.quorumTime, c.leader.quorumConnectedTime = c.clock, c.detector.connected.now
 	c.observeLeader()
 	for _, peer := range c.peers {
 		c.resetProgress(peer)
@@ -124,7 +127,7 @@ func (c *Core) tickLeader() {
 		// The addition of a second voter is answered once it is durable, however slow the disk is.
 		c.leader.voterChangeTime = c.clock
 	}
-	if c.clock-max(c.getQuorumContactTime(), c.leader.voterChangeTime) > c.config.ElectionTimeout*5/4+c.getSilenceMargin() {
+	if !c.checkQuorum() {
 		c.resign(ReasonQuorumLost)
 		return
 	}
@@ -132,7 +135,7 @@ func (c *Core) tickLeader() {
 		c.tickProgress(peer)
 	}
 	c.detectUnverifiedCommit()
-	if c.clock >= c.leader.nextHeartbeatTime {
+	if c.clock >= c.leader.nextHeartbeatTime && !c.isIsolated() {
 		c.sendHeartbeats()
 	}
 	if c.leader.handoff.isActive() {
@@ -141,7 +144,7 @@ func (c *Core) tickLeader() {
 	}
 	c.maintainConfiguration()
 	if reason := c.findDemotionReason(); reason != ReasonNone {
-		c.election.demotionDeadline = c.clock + declineTimeouts*c.config.ElectionTimeout
+		c.election.demotionDeadline = c.clock + declineTimeouts*c.getTimeout(1)
 		c.stall.hasFailedAsLeader = reason == ReasonNoCommitProgress
 		if !c.startHandoff(nil, reason) {
 			c.resign(reason)
@@ -176,7 +179,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		// That one needs only one successor, but it must serve clients, request no drain
 		// and have sent a recent probe. This one needs a quorum, and none of those.
 		return ReasonBufferFull
-	case c.clock-c.leader.progressTime > 2*c.config.ElectionTimeout+c.getSilenceMargin():
+	case c.clock-c.leader.progressTime > c.getTimeout(2)+c.getCongestionMargin():
 		return ReasonNoCommitProgress
 	default:
 		return ReasonNone

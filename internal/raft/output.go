@@ -57,10 +57,10 @@ func (d *diskState) truncateAfter(index uint64) {
 // TakeOutput returns the work that has accumulated since the last call.
 func (c *Core) TakeOutput() Output {
 	c.trimLog()
-	if c.role == RoleLeader {
-		c.sendAppends()
-	} else {
+	if c.role != RoleLeader {
 		c.sendAppendResponse()
+	} else if !c.isIsolated() {
+		c.sendAppends()
 	}
 	output := Output{Messages: c.messages}
 	clear(c.spareMessages)

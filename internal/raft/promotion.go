@@ -43,7 +43,7 @@ func (p *peer) isPromoted() bool { return p.flags.has(FlagPromoted) || p.isNamed
 
 // isReadyForPromotion keeps a replacement waiting while the disk that it replaces still answers.
 func (c *Core) isReadyForPromotion(peer *peer) bool {
-	isDuplicate := peer.getQuorumStatus() == DiskStale && c.clock-peer.namedDiskContactTime <= c.config.ElectionTimeout
+	isDuplicate := peer.getQuorumStatus() == DiskStale && c.clock-peer.namedDiskContactTime <= c.getPeerTimeout(peer, 1)
 	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate
 }
 

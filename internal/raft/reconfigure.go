@@ -154,7 +154,7 @@ func (c *Core) appendChange(change Change) error {
 		return ErrBusy
 	}
 	if err := c.checkVoterChange(change, next); err != nil {
-		if c.clock-c.leader.startTime < c.config.ElectionTimeout {
+		if c.clock-c.leader.startTime < c.getTimeout(1) {
 			return ErrBusy
 		}
 		return err
@@ -167,7 +167,7 @@ func (c *Core) appendChange(change Change) error {
 		return nil
 	}
 	if c.members.voterCount == 2 && !current.IsResizing {
-		c.leader.resizeDeadline = c.clock + resizeTimeouts*c.config.ElectionTimeout
+		c.leader.resizeDeadline = c.clock + c.getTimeout(resizeTimeouts)
 		c.appendResizing(true)
 		return ErrBusy
 	}

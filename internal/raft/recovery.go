@@ -144,7 +144,7 @@ func (c *Core) detectUnverifiedCommit() {
 		// A majority has the entry, and another leader would find no quorum either.
 		c.leader.progressTime = c.clock
 	}
-	if c.clock-c.leader.unblockedTime <= blockedCommitTimeouts*c.config.ElectionTimeout {
+	if c.clock-c.leader.unblockedTime <= c.getTimeout(blockedCommitTimeouts) {
 		c.recoveryAction = RecoveryNone
 		return
 	}
@@ -192,11 +192,11 @@ func (c *Core) handleAcceptDisk(message *Message) {
 func (c *Core) acceptOwnDisk(action RecoveryAction, commandAge time.Duration) {
 	c.election.commandTime = max(c.election.commandTime, c.clock-commandAge)
 	if c.clock >= c.acceptance.deadline {
-		c.acceptance.compareDeadline = c.clock + compareTimeouts*c.config.ElectionTimeout
+		c.acceptance.compareDeadline = c.clock + c.getTimeout(compareTimeouts)
 	}
 	if c.acceptance.forwardedAction == RecoveryNone {
 		// Two members that both got the command must not extend each other's deadline.
-		c.acceptance.deadline = c.clock + acceptTimeouts*c.config.ElectionTimeout
+		c.acceptance.deadline = c.clock + c.getTimeout(acceptTimeouts)
 	}
 	trust, status := &c.trust, c.trust.status
 	switch {
@@ -216,7 +216,7 @@ func (c *Core) acceptOwnDisk(action RecoveryAction, commandAge time.Duration) {
 // it has a leader, because its promotion can need an import.
 func (c *Core) tickAcceptance() {
 	if c.trust.isAccepted && c.leaderID != 0 {
-		c.acceptance = acceptance{deadline: c.clock + acceptTimeouts*c.config.ElectionTimeout}
+		c.acceptance = acceptance{deadline: c.clock + c.getTimeout(acceptTimeouts)}
 	} else if c.clock >= c.acceptance.deadline {
 		c.acceptance, c.trust.isAccepted = acceptance{}, false
 	}

@@ -296,7 +296,7 @@ func TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted(t *testing.T) {
 	c.waitUntilPromoted(copied)
 	c.crash(absent)
 	restore(copied)
-	c.runUntil("the leader steps down", time.Second, func() bool { return c.getLeader() == nil })
+	c.runUntil("the leader steps down", leader.core.getTimeout(isolationTimeouts+1), func() bool { return c.getLeader() == nil })
 	c.start(copied)
 	c.runFor(2 * time.Second)
 	c.expectRecovery(RecoveryAcceptOld, copied)

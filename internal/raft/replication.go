@@ -12,6 +12,7 @@ type peer struct {
 	committedMember *Member
 	// namedDiskContactTime is when this member, as leader, last heard a disk of the peer that counts.
 	namedDiskContactTime       time.Duration
+	link                       peerLink
 	stopAnswer                 stopAnswer
 	issuedToken, redeemedToken tokenReceipt
 	preVote, vote              voteRecord
@@ -96,7 +97,9 @@ func (c *Core) ReportLinkReset(peer uint64) {
 	}
 }
 
-func (c *Core) isActive(peer *peer) bool { return c.clock-peer.contactTime <= c.config.ElectionTimeout }
+func (c *Core) isActive(peer *peer) bool {
+	return c.clock-peer.contactTime <= c.getPeerTimeout(peer, 1)
+}
 
 func (c *Core) getInflightBytes(peer *peer) int {
 	return max(0, c.log.getOffset(max(peer.sentIndex, c.log.baseIndex))-peer.receivedOffset)
@@ -114,7 +117,7 @@ func (c *Core) tickProgress(peer *peer) {
 		peer.waitStartTime = c.clock
 	}
 
-	isInTime := c.clock-peer.targetTime <= catchUpTimeouts*c.config.ElectionTimeout
+	isInTime := c.clock-peer.targetTime <= c.getPeerTimeout(peer, catchUpTimeouts)
 	if max(peer.receivedIndex, peer.commitIndex) >= peer.targetIndex && c.isActive(peer) {
 		peer.isCaughtUp, peer.targetIndex, peer.targetTime = isInTime, c.commitIndex, c.clock
 	} else if !isInTime {

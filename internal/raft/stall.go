@@ -20,6 +20,9 @@ func (c *Core) observeLeader() {
 	if c.stall.leaderTerm != c.term {
 		c.stall.leaderTerm = c.term
 		c.stall.leaderCount++
+		if c.election.campaignCount = 0; c.changeReason != ReasonHandoff {
+			c.detector.observeElection(c.clock)
+		}
 	}
 }
 
@@ -33,7 +36,7 @@ func (c *Core) observeCommitIndex(index uint64) {
 // isUnverifiedInStall reports whether this member's disk status may be what makes
 // every quorum depend on the members that lead without a commit.
 func (c *Core) isUnverifiedInStall() bool {
-	hasRecentLeader := c.role == RoleLeader || c.clock-c.election.leaderContactTime < blockedCommitTimeouts*c.config.ElectionTimeout
+	hasRecentLeader := c.role == RoleLeader || c.clock-c.election.leaderContactTime < c.getTimeout(blockedCommitTimeouts)
 	return c.stall.leaderCount >= stalledLeaderCount && hasRecentLeader && c.members.isVoter && c.getOwnQuorumStatus() == DiskUnverified
 }
 
@@ -46,7 +49,7 @@ func (c *Core) isStallingRecovery() bool {
 	waitingCount := 0
 	for _, peer := range c.peers {
 		if c.role == RoleLeader && peer.isVoter && c.isActive(peer) && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
-			c.clock-peer.waitStartTime > blockedCommitTimeouts*c.config.ElectionTimeout {
+			c.clock-peer.waitStartTime > c.getTimeout(blockedCommitTimeouts) {
 			waitingCount++
 		}
 	}

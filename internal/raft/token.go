@@ -65,7 +65,7 @@ func (c *Core) isStopped() bool {
 // tickStop polls the voters, and asks one of them for a token once the answers show the need.
 func (c *Core) tickStop() {
 	var holder *peer
-	timeout := min(c.config.ElectionTimeout, maxStopPollTimeout)
+	timeout := min(c.getTimeout(1), maxStopPollTimeout)
 	elapsed, workingCount, silentCount := c.clock-c.stop.startTime, 0, 0
 	for _, peer := range c.peers {
 		switch answer := peer.stopAnswer; {

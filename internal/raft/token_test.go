@@ -137,7 +137,7 @@ func TestHolderThatMayBeOldCopyRedeemsNothing(t *testing.T) {
 	}
 	c.block(func(m *Message) bool { return m.To == stopped.id && m.Type != MessageRedeemResponse })
 	c.start(c.getOtherNodes(running...)...)
-	c.waitUntilPromoted(holder)
+	c.waitUntilPromoted(c.getOtherNodes(stopped)...)
 	if c.runFor(time.Second); stopped.core.Status().DiskStatus == DiskVerified {
 		c.failf("the holder kept the token at its promotion")
 	}

@@ -89,7 +89,7 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 	case frameRaft:
 		return r.receiveRaftMessage(from, payload)
 	case frameProbe:
-		return r.monitor.HandleProbe(r.now, from, payload)
+		return r.receiveProbe(from, payload)
 	case frameProposal:
 		if r.isBatchDamaged(from, payload) {
 			return nil
@@ -206,4 +206,12 @@ func (m *outgoingMessage) send(r *Replica) {
 	}
 	clear(m.frames)
 	m.frames, m.byteCount = m.frames[:0], 0
+}
+
+func (r *Replica) receiveProbe(from uint64, payload []byte) error {
+	err := r.monitor.HandleProbe(r.now, from, payload)
+	if err == nil {
+		r.core.ObserveProbe(r.now, raft.Probe{From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from)})
+	}
+	return err
 }

@@ -175,8 +175,12 @@ func (p *proposals) findSent(sequence uint64) (index int, isPending bool) {
 // needsResend reports whether a request that was sent at sentAt may be lost. A
 // request is only slow while the link or this member's applier has a backlog.
 func (r *Replica) needsResend(sentAt time.Duration) bool {
-	return r.resendsAll || r.now-sentAt >= resendInterval && !r.applier.hasBacklog() &&
-		len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < resendInterval/2
+	if r.resendsAll || r.now-sentAt < resendInterval {
+		return r.resendsAll
+	}
+	// An answer takes a round trip to the leader, and one from there to a quorum.
+	interval := resendInterval + 2*r.monitor.GetRoundTrip(r.status.Leader)
+	return r.now-sentAt >= interval && !r.applier.hasBacklog() && len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < interval/2
 }
 
 // newBatchHeader returns the header of the next batch. It requires proposals.mutex.

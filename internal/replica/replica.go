@@ -30,7 +30,6 @@ import (
 const TickInterval = 10 * time.Millisecond
 
 const (
-	defaultElectionTimeout = 200 * time.Millisecond
 	// defaultRequestTimeout is etcd's at its default election timeout.
 	defaultRequestTimeout = 7 * time.Second
 	// defaultMaxUnsyncedBytes holds a 1 s disk stall at five times the reference load.
@@ -142,8 +141,8 @@ type published struct {
 func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
 	config.MaxExpiryCost = cmp.Or(config.MaxExpiryCost, defaultMaxExpiryCost)
-	config.Raft.ElectionTimeout = cmp.Or(config.Raft.ElectionTimeout, defaultElectionTimeout)
 	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
+	config.Raft = config.Raft.WithDefaults()
 	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
 	config.Routing.ElectionTimeout = config.Raft.ElectionTimeout
 	r := &Replica{
@@ -229,7 +228,8 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	gap = now - r.now
 	r.now, r.runningTime = now, r.runningTime+min(gap, maxStepGap)
-	if gap > r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
+	// The lease clock skips every pause. One that the followers tolerate can recur, so it must not restart the TTLs.
+	if gap > raft.MaxSilenceTimeouts*r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
 		r.keeper.Extend(r.leaseClock.Now())
 	}
 	if pause := gap - TickInterval; pause > 0 {

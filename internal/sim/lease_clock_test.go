@@ -59,7 +59,7 @@ func TestLeasesExpireWhileChannelsDeliverInBursts(t *testing.T) {
 
 // requireTimelyExpiry stalls every sequenced channel for stallDuration in each 100 ms.
 func requireTimelyExpiry(t *testing.T, stallDuration time.Duration) {
-	result := runScenario(1, Options{}, func(s *simulation) {
+	result := runScenario(1, newTestOptions(), func(s *simulation) {
 		p := &s.parameters
 		p.founderCount, p.raft.HeartbeatInterval, p.raft.ElectionTimeout = 3, 200*time.Millisecond, time.Second
 		p.stepLatency, p.linkLatency = 100*time.Microsecond, time.Millisecond

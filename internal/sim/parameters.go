@@ -49,7 +49,7 @@ func (s *simulation) drawParameters() parameters {
 	return parameters{
 		founderCount: choose(s, 1, 2, 2, 3, 3, 3, 3, 3, 5, 5, 5, 5),
 		raft: raft.Config{
-			ElectionTimeout:  choose[time.Duration](s, 100, 200, 200) * time.Millisecond,
+			ElectionTimeout:  choose[time.Duration](s, 100, 0, 0) * time.Millisecond,
 			MaxLogBytes:      choose(s, 4, 8, 32, 1024) * kibibyte,
 			MaxUnsyncedBytes: choose(s, 8, 32, 1024) * kibibyte,
 			MaxInflightBytes: choose(s, 2, 8, 1024) * kibibyte,

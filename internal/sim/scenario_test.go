@@ -28,7 +28,7 @@ func runConfigured(t *testing.T, founderCount int, configure func(*parameters), 
 // runSeeded is runConfigured with the schedule and the remaining parameters that seed selects.
 func runSeeded(t *testing.T, seed uint64, founderCount int, configure func(*parameters), script func(*simulation)) map[string]int {
 	t.Helper()
-	result := runScenario(seed, Options{}, func(s *simulation) {
+	result := runScenario(seed, newTestOptions(), func(s *simulation) {
 		p := &s.parameters
 		p.founderCount, p.raft.MaxLogBytes, p.chunkBytes, p.triggerProbability = founderCount, 32<<10, 256, 0
 		p.keyCount, p.maxValueBytes, p.requestInterval, p.compactionInterval = 12, 300, 8*time.Millisecond, 1000*time.Hour

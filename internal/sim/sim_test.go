@@ -45,13 +45,16 @@ func runSeeds(first, count uint64, options Options, visit func(seed uint64, resu
 	workers.Wait()
 }
 
-func TestSeeds(t *testing.T) {
-	var options Options
+func newTestOptions() (options Options) {
 	if *isTraced {
 		options.Trace = os.Stdout
 	}
+	return options
+}
+
+func TestSeeds(t *testing.T) {
 	totals, failureCount := map[string]int{}, 0
-	runSeeds(*firstSeed, *seedCount, options, func(seed uint64, result Result) bool {
+	runSeeds(*firstSeed, *seedCount, newTestOptions(), func(seed uint64, result Result) bool {
 		for name, count := range result.Counters {
 			totals[name] += count
 		}
