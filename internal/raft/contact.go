@@ -19,3 +19,21 @@ func (c *Core) MeasureQuorumSilence(now time.Duration) time.Duration {
 
 // RequestHeartbeats makes a leader send its heartbeats at the next Tick, even if they are not due.
 func (c *Core) RequestHeartbeats() { c.leader.nextHeartbeatTime = 0 }
+
+// isIsolated reports whether this leader lacks a quorum and hears no peer. It then sends
+// nothing, so that followers that still hear it, and each other, replace it.
+func (c *Core) isIsolated() bool {
+	timeout := c.getQuorumTimeout()
+	return c.clock-c.detector.connected.contactTime > timeout && c.clock-c.leader.quorumTime > timeout
+}
+
+func (c *Core) getQuorumTimeout() time.Duration { return c.getTimeout(1.25) + c.getCongestionMargin() }
+
+// checkQuorum takes the time since which a quorum has answered, and reports whether the leader may keep its term.
+func (l *leaderState) checkQuorum(t *timing, contactTime, timeout time.Duration) bool {
+	connectedTime := t.detector.connected.now
+	if quorumTime := max(contactTime, l.voterChangeTime); quorumTime > l.quorumTime {
+		l.quorumTime, l.quorumConnectedTime = quorumTime, connectedTime
+	}
+	return connectedTime-l.quorumConnectedTime <= timeout && t.clock-l.quorumTime <= t.getTimeout(isolationTimeouts)
+}

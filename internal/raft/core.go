@@ -7,32 +7,17 @@ import (
 	"cmp"
 	"time"
 
-	"steadykv/internal/pool"
 	"steadykv/internal/version"
 )
 
 // Core is one member's consensus state. It is not safe for concurrent use.
 type Core struct {
-	config Config
-
-	// now is the caller's latest time. clock follows it, but skips most of any
-	// interval in which this process did not run. All timers use clock.
-	now   time.Duration
-	clock time.Duration
-	// roundTrip is the result of updateRoundTrip at the last tick.
-	roundTrip time.Duration
-	detector  failureDetector
+	timing
 
 	// term and vote are those of HardState, and trust has its other fields.
 	term, vote uint64
 	trust      diskTrust
-	log        memoryLog
-	disk       diskState
-	// log.baseIndex <= deliveredIndex <= commitIndex <= log.getLastIndex().
-	commitIndex    uint64
-	deliveredIndex uint64
-	// replicatedIndex is an index that every member had on disk.
-	replicatedIndex uint64
+	log        raftLog
 
 	members membership
 	// peers is derived from members.
@@ -74,16 +59,16 @@ type Core struct {
 // New returns a follower. A sole voter campaigns at once and leads as soon as
 // its first write is synced.
 func New(config Config, restored Restored, now time.Duration) *Core {
-	c := &Core{config: config.WithDefaults(), now: now, term: restored.HardState.Term, vote: restored.HardState.Vote, isImporting: restored.IsImporting}
+	c := &Core{timing: timing{config: config.WithDefaults(), now: now}, term: restored.HardState.Term, vote: restored.HardState.Vote, isImporting: restored.IsImporting}
 	// The clock starts late enough for a zero timestamp to lie in the distant past.
 	c.clock = 1000 * c.config.ElectionTimeout
 	c.detector = newFailureDetector(&c.config, c.clock)
-	c.members.id, c.trust = config.ID, newDiskTrust(&c.config, &restored, &c.disk)
+	c.members.id, c.trust = config.ID, newDiskTrust(&c.config, &restored, &c.log.disk)
 	c.restoreLog(restored)
 	if lastTerm := c.log.getLastTerm(); lastTerm > c.term {
 		c.term, c.vote = lastTerm, 0
 	}
-	c.disk.markHardStateChanged()
+	c.log.disk.markHardStateChanged()
 
 	c.election.reason = ReasonStartup
 	c.election.leaderContactTime = c.clock
@@ -91,7 +76,7 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 		// A running leader gets time to make itself known.
 		c.election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
 	}
-	c.resetElectionTimer()
+	c.election.resetTimer(&c.timing)
 	if c.members.voterCount == 1 && c.members.isVoter && c.canCampaign() {
 		c.startCampaign(false)
 	}
@@ -101,8 +86,6 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 func (c *Core) restoreLog(restored Restored) {
 	applied := restored.Applied
 	c.log.restore(applied, restored.Entries)
-	c.commitIndex, c.deliveredIndex = applied.Index, applied.Index
-	c.disk.writtenIndex, c.disk.durableIndex = c.log.getLastIndex(), c.log.getLastIndex()
 	configuration := cmp.Or(applied.Configuration, c.config.InitialConfiguration, &Configuration{})
 	c.members.reset(applied.Index, configuration)
 	c.updatePeers()
@@ -110,16 +93,6 @@ func (c *Core) restoreLog(restored Restored) {
 		c.trackConfiguration(entry)
 	}
 	c.isRemoved = configuration.IsRemoved(c.config.ID)
-}
-
-// advanceClock credits at most a quarter of an election timeout per call. After
-// a pause of this process, silence from peers is thus not taken as their failure.
-func (c *Core) advanceClock(now time.Duration) {
-	if now > c.now {
-		c.clock += min(now-c.now, max(c.config.ElectionTimeout/4, c.config.HeartbeatInterval))
-		c.detector.observeGap(c.clock, now-c.now)
-		c.now = now
-	}
 }
 
 // Tick advances time. Call it at least once per heartbeat interval; 5 to 10 ms is best.
@@ -195,7 +168,7 @@ func (c *Core) reconcileTerm(message *Message) bool {
 		c.enterTerm(message.Term)
 	case message.Term < c.term:
 		// A term that is not durable has asked for no vote yet and must depose nobody.
-		if message.Type == MessageHeartbeat && c.disk.isHardStateSynced() {
+		if message.Type == MessageHeartbeat && c.log.disk.isHardStateSynced() {
 			c.send(Message{Type: MessageHeartbeatResponse, To: message.From})
 		}
 		return false
@@ -235,7 +208,7 @@ func (c *Core) enterTerm(term uint64) {
 	}
 	c.becomeFollower()
 	c.term, c.vote = term, 0
-	c.disk.markHardStateChanged()
+	c.log.disk.markHardStateChanged()
 	c.follower = followerState{}
 	c.election.voteIncarnation, c.election.heldVote, c.election.hasDeferred = 0, nil, false
 }
@@ -247,43 +220,33 @@ func (c *Core) becomeFollower() {
 		c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
 		c.election.reason = ReasonElectionTimeout
 		c.isRemoved = c.members.getCommitted().IsRemoved(c.config.ID)
-		c.resetElectionTimer()
+		c.election.resetTimer(&c.timing)
 	}
 	c.role, c.leaderID = RoleFollower, 0
 	c.election.isPolling, c.election.isCampaigning = false, false
 }
 
-// appendToLog adds entry, which follows the last one, and replaces its data by a copy.
+// appendToLog adds entry, which follows the last one.
 func (c *Core) appendToLog(entry *Entry) {
-	if len(entry.Data) > 0 {
-		entry.buffer = pool.Clone(entry.Data)
-		entry.Data = entry.buffer.Data
-	}
-	c.log.append(entry)
+	c.log.appendCopy(entry)
 	c.trackConfiguration(entry)
 }
 
 // truncateAfter drops the entries after index, which is at least commitIndex.
 func (c *Core) truncateAfter(index uint64) {
 	c.log.truncateAfter(index)
-	c.disk.truncateAfter(index)
 	c.members.truncateAfter(index)
 	c.updatePeers()
 }
 
 // commitTo raises the commit index to index, which is in the log.
 func (c *Core) commitTo(index uint64) {
-	if index <= c.commitIndex {
+	if index <= c.log.commitIndex {
 		return
 	}
 	c.observeCommitIndex(index)
-	c.commitIndex = index
+	c.log.commitIndex = index
 	for previous := c.members.commitNext(index); previous != nil; previous = c.members.commitNext(index) {
 		c.handleConfigurationCommit(previous)
 	}
-}
-
-// drawDuration returns a random duration in [0, limit].
-func (c *Core) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(c.config.Random.Int64N(int64(limit) + 1))
 }

@@ -1,9 +1,6 @@
 package raft
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // declineTimeouts is how many election timeouts an unhealthy member lets pass
 // without a leader before it campaigns, since it may be the only one that can win.
@@ -16,68 +13,6 @@ const failedLeaderDeclineTimeouts = declineTimeouts + 2
 // congestionTimeouts is how many more election timeouts a leader without CPU
 // headroom may be silent. It delays the replacement of one that fails then.
 const congestionTimeouts = 2
-
-// maxCampaignDoublings bounds the backoff of the election timer after campaigns that elected nobody.
-const maxCampaignDoublings = 2
-
-// electionState is the state of pre-votes (a poll) and votes (a campaign). A
-// campaign stays open during later polls, so votes from slow disks still count.
-type electionState struct {
-	deadline          time.Duration
-	leaderContactTime time.Duration
-	// refusalDeadline is the time until which pre-votes are refused.
-	refusalDeadline time.Duration
-	// demotionDeadline is the time until which a leader that stepped down for
-	// lack of progress regards itself as unhealthy.
-	demotionDeadline time.Duration
-	// hasDeferred is set once the member has postponed its own poll in favor of
-	// another's. It does so once per leader loss, in case the other cannot win.
-	hasDeferred bool
-	// supportedID is the member whose poll this one deferred to, or began itself, at supportTime.
-	supportedID uint64
-	supportTime time.Duration
-	// longerLog is the latest report of a log that was longer than this member's.
-	longerLog      observedLog
-	recoverySuffix recoverySuffix
-	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
-	commandTime time.Duration
-	// reason is what this member announces if it wins.
-	reason LeaderChangeReason
-
-	isPolling bool
-	// The polls from firstPollID to pollID followed each other without a pause.
-	firstPollID, pollID uint64
-	// campaignCount counts this member's campaigns since it last knew a leader.
-	campaignCount int
-	// isHandoff marks a poll or campaign that the leader asked for. Such a poll
-	// runs in the follower role and ends at handoffDeadline.
-	isHandoff       bool
-	handoffDeadline time.Duration
-	isCampaigning   bool
-	isOwnVoteSynced bool
-	nextRequestTime time.Duration
-
-	// voteIncarnation is the incarnation that received hardState.Vote, or 0 after
-	// a restart. Another incarnation may have forgotten that it led this term.
-	voteIncarnation uint64
-	// heldVote is a granted vote that awaits the sync of the hard state.
-	heldVote *Message
-}
-
-// voteRecord is a peer's answer to a poll or a campaign.
-type voteRecord struct {
-	diskReport
-	isAnswered bool
-	isGranted  bool
-	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the Core methods.
-	hasData, hasLongerLog, blocksOldDisks bool
-	recoveryAction                        RecoveryAction
-	pollID                                uint64
-}
-
-func newVoteRecord(response *Message) voteRecord {
-	return voteRecord{diskReport: newDiskReport(response), isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected)}
-}
 
 // SetDegraded makes the member decline leadership, for a limited time per election.
 func (c *Core) SetDegraded(isDegraded bool) { c.isDegraded = isDegraded }
@@ -105,11 +40,6 @@ func (c *Core) getDeclineDuration() time.Duration {
 		return failedLeaderDeclineTimeouts * c.getTimeout(1)
 	}
 	return declineTimeouts * c.getTimeout(1)
-}
-
-func (c *Core) resetElectionTimer() {
-	timeout := c.config.ElectionTimeout << min(max(c.election.campaignCount-1, 0), maxCampaignDoublings)
-	c.election.deadline = c.clock + timeout + c.drawDuration(timeout/2)
 }
 
 // canCampaign includes a voter whose removal is uncommitted: its log may be
@@ -148,7 +78,7 @@ func (c *Core) isElectionDue() bool {
 }
 
 func (c *Core) handleElectionTimeout() {
-	c.resetElectionTimer()
+	c.election.resetTimer(&c.timing)
 	if c.leaderID != 0 {
 		c.config.Logger.Info("leader is silent", "leader", formatID(c.leaderID), "term", c.term,
 			"silence", c.now-c.lastLeaderContact, "timeout", c.getSilenceTimeout())
@@ -165,10 +95,10 @@ func (c *Core) handleElectionTimeout() {
 		for _, peer := range c.peers {
 			c.send(Message{Type: MessageMembershipQuery, To: peer.id})
 		}
-		if c.members.isVoter && c.disk.isHardStateSynced() {
+		if c.members.isVoter && c.log.disk.isHardStateSynced() {
 			c.startPoll(false)
 		}
-	case c.disk.isHardStateSynced() && !isDeclining:
+	case c.log.disk.isHardStateSynced() && !isDeclining:
 		c.role, c.election.supportedID, c.election.supportTime = RolePreCandidate, c.config.ID, c.clock
 		c.startPoll(false)
 	}
@@ -213,13 +143,6 @@ func (c *Core) sendVoteRequests() {
 	}
 }
 
-func (r voteRecord) isVerifiedGrant() bool { return r.isGranted && r.diskStatus == DiskVerified }
-
-// compareLogs returns a positive value if the requester's log is more recent than this member's.
-func (c *Core) compareLogs(request *Message) int {
-	return cmp.Or(cmp.Compare(request.LogTerm, c.log.getLastTerm()), cmp.Compare(request.Index, c.log.getLastIndex()))
-}
-
 // isAcceptableCandidate applies the election restriction. A stale log says
 // nothing, and a stale member's vote matters only to hasTwoVoterQuorum.
 func (c *Core) isAcceptableCandidate(request *Message) bool {
@@ -227,7 +150,7 @@ func (c *Core) isAcceptableCandidate(request *Message) bool {
 		// An empty disk cannot prove a removal to the candidate, but need not elect it.
 		return request.Flags.has(FlagTwoVoters) && !c.members.getLatest().IsRemoved(request.From)
 	}
-	return c.compareLogs(request) >= 0
+	return c.log.compareWith(request) >= 0
 }
 
 func (c *Core) handlePreVoteRequest(request *Message) {
@@ -239,7 +162,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	if isHandoff {
 		c.assistSuccessor(request)
 	}
-	if !c.disk.isHardStateSynced() {
+	if !c.log.disk.isHardStateSynced() {
 		// A response would spread a term that may never become durable. The request is repeated.
 		return
 	}
@@ -248,8 +171,10 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	canVote := !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
 	isGranted := !hasLeader && canVote && request.Term >= c.term && c.isAcceptableCandidate(request)
 	if isGranted && !isHandoff && !request.Flags.has(FlagCannotCampaign) {
-		// Voters time out together. Supporting one poll at a time keeps two from succeeding and splitting the vote.
-		if c.deferToCandidate(request); request.From != c.election.supportedID && c.clock-c.election.supportTime < c.config.HeartbeatInterval*2/5+c.roundTrip {
+		if c.election.deferToCandidate(&c.log, &c.timing, request) {
+			c.role = RoleFollower
+		}
+		if c.election.supportsOtherPoll(&c.timing, request.From) {
 			return
 		}
 	}
@@ -258,21 +183,6 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.getUncommittedRecovery()},
 		Flags: FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	})
-}
-
-// deferToCandidate postpones this member's own poll, which avoids most split
-// votes. Of two concurrent polls with equal logs, the lower ID proceeds.
-func (c *Core) deferToCandidate(request *Message) {
-	election := &c.election
-	if election.hasDeferred || (election.isPolling && c.compareLogs(request) <= 0 && request.From > c.config.ID) {
-		return
-	}
-	election.hasDeferred, election.supportedID, election.supportTime = true, request.From, c.clock
-	deadline := c.clock + c.config.ElectionTimeout/2 + c.drawDuration(c.config.ElectionTimeout/4)
-	if election.isPolling {
-		c.role, election.isPolling, election.deadline = RoleFollower, false, deadline
-	}
-	election.deadline = max(election.deadline, deadline)
 }
 
 func (c *Core) handlePreVoteResponse(response *Message) {
@@ -290,7 +200,7 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	peer.preVote = newVoteRecord(response)
 	peer.preVote.pollID, peer.preVote.blocksOldDisks = response.Round, c.blocksOldDisks(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
-	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.compareLogs(response) > 0, response.Extension.Recovery
+	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.log.compareWith(response) > 0, response.Extension.Recovery
 	c.evaluatePoll(false)
 }
 
@@ -320,7 +230,7 @@ func (c *Core) startCampaign(isHandoff bool) {
 	for _, peer := range c.peers {
 		peer.vote = voteRecord{}
 	}
-	c.resetElectionTimer()
+	c.election.resetTimer(&c.timing)
 }
 
 func (c *Core) handleVoteRequest(request *Message) {
@@ -328,9 +238,7 @@ func (c *Core) handleVoteRequest(request *Message) {
 		return
 	}
 	if request.Term > c.term {
-		// The candidate's term will depose a leader that has returned since the poll.
-		isPromised := request.From == c.election.supportedID && c.clock-c.election.supportTime < c.getTimeout(0.5)
-		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) && !isPromised {
+		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) && !c.election.hasPromisedVote(&c.timing, request.From) {
 			return
 		}
 		c.enterTerm(request.Term)
@@ -343,13 +251,13 @@ func (c *Core) handleVoteRequest(request *Message) {
 	if isFirst {
 		c.becomeFollower()
 		c.vote, c.election.voteIncarnation = request.From, request.Incarnation
-		c.disk.markHardStateChanged()
-		c.resetElectionTimer()
+		c.log.disk.markHardStateChanged()
+		c.election.resetTimer(&c.timing)
 	}
 	c.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
 	response := c.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation})
-	if c.disk.isHardStateSynced() {
+	if c.log.disk.isHardStateSynced() {
 		c.messages = append(c.messages, response)
 	} else {
 		// The generation is synced with the vote.
@@ -366,11 +274,11 @@ func (c *Core) releaseVotes() {
 		c.messages = append(c.messages, *election.heldVote)
 		election.heldVote = nil
 		election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
-		c.resetElectionTimer()
+		c.election.resetTimer(&c.timing)
 	}
 	if election.isCampaigning && !election.isOwnVoteSynced {
 		election.isOwnVoteSynced = true
-		c.resetElectionTimer()
+		c.election.resetTimer(&c.timing)
 		c.sendVoteRequests()
 		c.evaluateCampaign()
 	}

@@ -41,6 +41,39 @@ type rejection struct {
 	hintTerm  uint64
 }
 
+// getAcknowledgedIndex returns the index that the leader may count toward a commit.
+func (f *followerState) getAcknowledgedIndex(log *raftLog) uint64 {
+	if !log.disk.isHardStateSynced() {
+		return f.reportedDurableIndex
+	}
+	return min(f.receivedIndex, log.disk.durableIndex)
+}
+
+func (f *followerState) newResponse(log *raftLog, config *Config, messageType MessageType, leaderID uint64) Message {
+	return Message{
+		Type: messageType, To: leaderID, Round: f.round,
+		CommitIndex: log.commitIndex, ReceivedIndex: f.receivedIndex, DurableIndex: f.getAcknowledgedIndex(log),
+		WindowBytes: uint64(max(0, config.MaxUnsyncedBytes-log.getUnsyncedBytes())),
+	}
+}
+
+// isResponseDue reports receipt alone only when the leader's window would otherwise close.
+func (f *followerState) isResponseDue(log *raftLog, config *Config) bool {
+	return f.needsResponse || f.rejection.epoch != 0 ||
+		f.getAcknowledgedIndex(log) > f.reportedDurableIndex || f.unreportedBytes > config.MaxInflightBytes/4
+}
+
+func (f *followerState) takeAppendResponse(log *raftLog, config *Config, leaderID uint64) Message {
+	response := f.newResponse(log, config, MessageAppendResponse, leaderID)
+	if f.rejection.epoch != 0 {
+		response.Flags, response.Epoch = FlagRejected, f.rejection.epoch
+		response.Index, response.LogTerm = f.rejection.hintIndex, f.rejection.hintTerm
+	}
+	f.needsResponse, f.rejection = false, rejection{}
+	f.reportedDurableIndex, f.unreportedBytes = response.DurableIndex, 0
+	return response
+}
+
 // followLeader handles what all messages from the leader have in common. It
 // reports whether the sender still leads.
 func (c *Core) followLeader(message *Message) bool {
@@ -60,10 +93,10 @@ func (c *Core) followLeader(message *Message) bool {
 	c.detectLostEntries(message.DurableIndex)
 	c.trust.prepareGeneration()
 	c.observeLeader()
-	c.resetElectionTimer()
+	c.election.resetTimer(&c.timing)
 	c.observeCommitIndex(message.CommitIndex)
 	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)
-	c.replicatedIndex = message.ReplicatedIndex
+	c.log.replicatedIndex = message.ReplicatedIndex
 	if message.Round > c.follower.round {
 		c.follower.round = message.Round
 		c.follower.needsResponse = true
@@ -74,7 +107,7 @@ func (c *Core) followLeader(message *Message) bool {
 func (c *Core) followCommit(commitIndex uint64) {
 	if index := c.follower.conflictIndex; index != 0 && index <= commitIndex {
 		c.failure = fmt.Errorf("%w: leader %x of term %d has committed another entry at index %d, and this member's commit index is %d",
-			ErrCommittedConflict, c.leaderID, c.term, index, c.commitIndex)
+			ErrCommittedConflict, c.leaderID, c.term, index, c.log.commitIndex)
 		c.becomeFollower()
 	} else if !c.isImporting {
 		c.commitTo(min(commitIndex, c.follower.receivedIndex))
@@ -84,7 +117,7 @@ func (c *Core) followCommit(commitIndex uint64) {
 func (c *Core) handleHeartbeat(message *Message) {
 	if c.followLeader(message) {
 		c.followCommit(message.CommitIndex)
-		c.send(c.newResponse(MessageHeartbeatResponse, message.From))
+		c.send(c.follower.newResponse(&c.log, &c.config, MessageHeartbeatResponse, message.From))
 	}
 }
 
@@ -111,13 +144,13 @@ func (c *Core) acceptEntries(message *Message) bool {
 		follower.minSnapshotIndex = 0
 	}
 	follower.receivedIndex = max(follower.receivedIndex, message.Index)
-	isFull := c.getUnsyncedBytes() >= c.config.MaxUnsyncedBytes
+	isFull := c.log.getUnsyncedBytes() >= c.config.MaxUnsyncedBytes
 	for _, entry := range message.Entries {
 		if entry.Index <= follower.receivedIndex {
 			continue
 		}
 		if !c.log.contains(entry.Index, entry.Term) {
-			if entry.Index <= c.commitIndex {
+			if entry.Index <= c.log.commitIndex {
 				c.detectConflict(entry.Index, entry.Term)
 				return false
 			}
@@ -139,19 +172,19 @@ func (c *Core) acceptEntries(message *Message) bool {
 // leader verifies that hint, because a deposed one may lack committed entries.
 func (c *Core) rejectAppend(message *Message) {
 	follower := &c.follower
-	hintIndex := max(c.log.findLastPossibleMatch(message.Index, message.LogTerm), c.commitIndex)
+	hintIndex := max(c.log.findLastPossibleMatch(message.Index, message.LogTerm), c.log.commitIndex)
 	if message.Epoch >= follower.rejection.epoch {
 		follower.rejection = rejection{message.Epoch, hintIndex, c.log.getTerm(hintIndex)}
 	}
 	c.detectConflict(message.Index, message.LogTerm)
 	if entry := message.Extension.RecoveryEntry; entry.Index != 0 {
 		c.detectConflict(entry.Index, entry.Term)
-		if c.commitIndex < entry.Index && c.log.getTerm(c.commitIndex) > entry.PreviousTerm {
-			c.detectConflict(c.commitIndex, entry.PreviousTerm)
+		if c.log.commitIndex < entry.Index && c.log.getTerm(c.log.commitIndex) > entry.PreviousTerm {
+			c.detectConflict(c.log.commitIndex, entry.PreviousTerm)
 		}
 	}
 	// After a conflict, an import would overwrite the only copy of the lost writes.
-	if message.Flags.has(FlagLogStart) && message.Index > c.commitIndex && follower.conflictIndex == 0 {
+	if message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && follower.conflictIndex == 0 {
 		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
 	}
 }
@@ -159,47 +192,12 @@ func (c *Core) rejectAppend(message *Message) {
 // detectConflict compares the leader's entry with the committed log. A conflict breaks
 // an invariant only once the leader commits that entry: a deposed one never does.
 func (c *Core) detectConflict(index, term uint64) {
-	isPossible := index > c.commitIndex || c.log.contains(index, term) || index < c.log.baseIndex && term <= c.log.baseTerm
+	isPossible := index > c.log.commitIndex || c.log.contains(index, term) || index < c.log.baseIndex && term <= c.log.baseTerm
 	if !isPossible && c.follower.conflictIndex == 0 {
 		c.follower.conflictIndex = index
 		c.config.Logger.Error(ErrCommittedConflict.Error()+"; this member stops if the leader commits its own entry",
-			"leader", formatID(c.leaderID), "term", c.term, "index", index, "commit_index", c.commitIndex)
+			"leader", formatID(c.leaderID), "term", c.term, "index", index, "commit_index", c.log.commitIndex)
 	}
-}
-
-// getAcknowledgedIndex returns the index that the leader may count toward a commit.
-func (c *Core) getAcknowledgedIndex() uint64 {
-	if !c.disk.isHardStateSynced() {
-		return c.follower.reportedDurableIndex
-	}
-	return min(c.follower.receivedIndex, c.disk.durableIndex)
-}
-
-func (c *Core) newResponse(messageType MessageType, leaderID uint64) Message {
-	return Message{
-		Type: messageType, To: leaderID, Round: c.follower.round,
-		CommitIndex: c.commitIndex, ReceivedIndex: c.follower.receivedIndex, DurableIndex: c.getAcknowledgedIndex(),
-		WindowBytes: uint64(max(0, c.config.MaxUnsyncedBytes-c.getUnsyncedBytes())),
-	}
-}
-
-// sendAppendResponse sends at most one response per output. Receipt alone is
-// reported only when the leader's window would otherwise close.
-func (c *Core) sendAppendResponse() {
-	follower := &c.follower
-	isDue := follower.needsResponse || follower.rejection.epoch != 0 ||
-		c.getAcknowledgedIndex() > follower.reportedDurableIndex || follower.unreportedBytes > c.config.MaxInflightBytes/4
-	if c.leaderID == 0 || !isDue {
-		return
-	}
-	response := c.newResponse(MessageAppendResponse, c.leaderID)
-	if rejection := follower.rejection; rejection.epoch != 0 {
-		response.Flags, response.Epoch = FlagRejected, rejection.epoch
-		response.Index, response.LogTerm = rejection.hintIndex, rejection.hintTerm
-	}
-	c.send(response)
-	follower.needsResponse, follower.rejection = false, rejection{}
-	follower.reportedDurableIndex, follower.unreportedBytes = response.DurableIndex, 0
 }
 
 // handleResign starts an election without waiting for the timeout.

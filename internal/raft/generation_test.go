@@ -164,7 +164,7 @@ func TestDelayedMessagesOfReplacedDiskDoNotPromoteIt(t *testing.T) {
 	c.crash(current)
 	delayed := recorded[len(recorded)-1]
 	for range 200 {
-		delayed.CommitIndex = leader.core.commitIndex
+		delayed.CommitIndex = leader.core.log.commitIndex
 		leader.core.Step(c.now, delayed)
 		c.runFor(5 * time.Millisecond)
 	}

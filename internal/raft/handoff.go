@@ -57,7 +57,7 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 		startTime:  c.clock, reason: reason,
 	}
 	c.config.Logger.Info("handing off leadership", "term", c.term, "successor", formatID(successors[0]),
-		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.commitIndex, "unsynced_bytes", c.getUnsyncedBytes())
+		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.log.commitIndex, "unsynced_bytes", c.log.getUnsyncedBytes())
 	c.sendHandoff()
 	return true
 }

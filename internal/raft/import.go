@@ -25,21 +25,21 @@ func (c *Core) FinishImport(position Position) {
 	if c.log.contains(position.Index, position.Term) {
 		c.commitTo(position.Index)
 		// These entries count as durable from now on, but their writes may be pending.
-		for _, entry := range c.log.getEntries(c.disk.durableIndex, position.Index) {
+		for _, entry := range c.log.getEntries(c.log.disk.durableIndex, position.Index) {
 			entry.buffer = nil
 		}
 	} else {
 		previous := c.members.getCommitted()
 		c.log.reset(position.Index, position.Term)
-		c.disk.truncateAfter(position.Index)
+		c.log.disk.truncateAfter(position.Index)
 		c.follower.receivedIndex, c.follower.reportedDurableIndex, c.follower.rejection = 0, 0, rejection{}
-		c.commitIndex = position.Index
+		c.log.commitIndex = position.Index
 		c.members.reset(position.Index, position.Configuration)
 		c.handleConfigurationCommit(previous)
 	}
-	c.disk.writtenIndex = max(c.disk.writtenIndex, position.Index)
-	c.disk.durableIndex = max(c.disk.durableIndex, position.Index)
-	c.isImporting, c.deliveredIndex = false, position.Index
+	c.log.disk.writtenIndex = max(c.log.disk.writtenIndex, position.Index)
+	c.log.disk.durableIndex = max(c.log.disk.durableIndex, position.Index)
+	c.isImporting, c.log.deliveredIndex = false, position.Index
 	c.follower.minSnapshotIndex, c.follower.needsResponse = 0, true
 	c.trust.verifyPromotedDisk()
 }

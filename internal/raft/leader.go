@@ -38,7 +38,7 @@ func (c *Core) becomeLeader() {
 	c.leader.quorumTime, c.leader.quorumConnectedTime = c.clock, c.detector.connected.now
 	c.observeLeader()
 	for _, peer := range c.peers {
-		c.resetProgress(peer)
+		peer.resetProgress(&c.log, &c.timing)
 		if vote := peer.vote; vote.isGranted {
 			peer.diskReport, peer.contactTime = vote.diskReport, c.clock
 		}
@@ -77,7 +77,7 @@ func (c *Core) checkCanAppend() error {
 	case c.role != RoleLeader:
 		return ErrNotLeader
 	case c.leader.handoff.isActive(), c.getUncommittedRecovery().Index != 0,
-		c.log.getBytesAfter(min(c.disk.durableIndex, c.commitIndex)) >= c.config.MaxUnsyncedBytes:
+		c.log.getBytesAfter(min(c.log.disk.durableIndex, c.log.commitIndex)) >= c.config.MaxUnsyncedBytes:
 		return ErrBusy
 	default:
 		return nil
@@ -87,8 +87,8 @@ func (c *Core) checkCanAppend() error {
 // advanceLeaderCommit commits the highest entry of this term that is durable
 // on a quorum. The leader need not be part of that quorum.
 func (c *Core) advanceLeaderCommit() {
-	index := c.getQuorumValue(c.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
-	if index > c.commitIndex && index >= c.leader.firstIndex {
+	index := c.getQuorumValue(c.log.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
+	if index > c.log.commitIndex && index >= c.leader.firstIndex {
 		c.leader.progressTime, c.leader.unblockedTime = c.clock, c.clock
 		c.commitTo(index)
 	}
@@ -113,26 +113,26 @@ func (c *Core) RequestConfirmation() (round uint64) {
 // started. Both are 0 until an entry of the leader's term is committed.
 func (c *Core) GetConfirmation() (round, index uint64) {
 	leader := &c.leader
-	if c.role != RoleLeader || c.commitIndex < leader.firstIndex {
+	if c.role != RoleLeader || c.log.commitIndex < leader.firstIndex {
 		return 0, 0
 	}
 	if leader.confirmedRound < c.round {
 		leader.confirmedRound = max(leader.confirmedRound, c.getQuorumValue(c.round, func(p *peer) uint64 { return p.round }))
 	}
-	return leader.confirmedRound, c.commitIndex
+	return leader.confirmedRound, c.log.commitIndex
 }
 
 func (c *Core) tickLeader() {
-	if c.members.getCommitted().CountVoters() == 1 && c.disk.durableIndex < c.members.getLatestIndex() {
+	if c.members.getCommitted().CountVoters() == 1 && c.log.disk.durableIndex < c.members.getLatestIndex() {
 		// The addition of a second voter is answered once it is durable, however slow the disk is.
 		c.leader.voterChangeTime = c.clock
 	}
-	if !c.checkQuorum() {
+	if !c.leader.checkQuorum(&c.timing, c.getQuorumContactTime(), c.getQuorumTimeout()) {
 		c.resign(ReasonQuorumLost)
 		return
 	}
 	for _, peer := range c.peers {
-		c.tickProgress(peer)
+		peer.tickProgress(&c.log, &c.timing)
 	}
 	c.detectUnverifiedCommit()
 	if c.clock >= c.leader.nextHeartbeatTime && !c.isIsolated() {
@@ -158,7 +158,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	if c.members.getCommitted().IsRemoved(c.config.ID) {
 		return ReasonLeaderRemoved
 	}
-	if c.commitIndex == c.log.getLastIndex() {
+	if c.log.commitIndex == c.log.getLastIndex() {
 		c.leader.progressTime = c.clock
 	}
 	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
@@ -174,7 +174,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	case replacementCount <= c.members.voterCount/2:
 		c.leader.progressTime = c.clock
 		return ReasonNone
-	case successorCount > c.members.voterCount/2 && c.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():
+	case successorCount > c.members.voterCount/2 && c.log.getUnsyncedBytes() > c.config.MaxUnsyncedBytes/2 && c.isDiskBehindQuorum():
 		// health.Monitor.DecideHandoff has a similar rule, and neither implies the other.
 		// That one needs only one successor, but it must serve clients, request no drain
 		// and have sent a recent probe. This one needs a quorum, and none of those.
@@ -190,9 +190,9 @@ func (c *Core) sendHeartbeats() {
 	// Keeping the phase prevents a tick period near the interval from halving the rate.
 	interval := c.config.HeartbeatInterval
 	c.leader.nextHeartbeatTime = max(c.leader.nextHeartbeatTime+interval, c.clock+interval/2)
-	c.replicatedIndex = c.disk.durableIndex
+	c.log.replicatedIndex = c.log.disk.durableIndex
 	for _, peer := range c.peers {
-		c.replicatedIndex = min(c.replicatedIndex, peer.durableIndex)
+		c.log.replicatedIndex = min(c.log.replicatedIndex, peer.durableIndex)
 	}
 	for _, peer := range c.peers {
 		c.send(c.newLeaderMessage(MessageHeartbeat, peer))
@@ -203,14 +203,14 @@ func (c *Core) sendHeartbeats() {
 func (c *Core) newLeaderMessage(messageType MessageType, peer *peer) Message {
 	return Message{
 		Type: messageType, To: peer.id, Reason: c.changeReason, Round: c.round,
-		CommitIndex: c.commitIndex, DurableIndex: peer.highestDurableIndex, ReplicatedIndex: c.replicatedIndex,
+		CommitIndex: c.log.commitIndex, DurableIndex: peer.highestDurableIndex, ReplicatedIndex: c.log.replicatedIndex,
 	}
 }
 
 // resign steps down within the term and tells the followers.
 func (c *Core) resign(reason LeaderChangeReason) {
 	c.config.Logger.Warn("stepping down as leader", "term", c.term, "reason", reason.String(),
-		"commit_index", c.commitIndex, "last_index", c.log.getLastIndex(), "unsynced_bytes", c.getUnsyncedBytes())
+		"commit_index", c.log.commitIndex, "last_index", c.log.getLastIndex(), "unsynced_bytes", c.log.getUnsyncedBytes())
 	for _, peer := range c.peers {
 		c.send(Message{Type: MessageResign, To: peer.id, Reason: reason})
 	}

@@ -1,7 +1,5 @@
 package raft
 
-import "time"
-
 // Output is the work that the caller must do. Its slices are valid until the
 // next call of any method that changes the core; the entries stay valid until ReleaseEntries.
 type Output struct {
@@ -18,55 +16,22 @@ type Output struct {
 	Committed []*Entry
 }
 
-// pendingWrite is an output that is not durable yet.
-type pendingWrite struct {
-	id uint64
-	// lastIndex is the end of the log that the write makes durable. Truncation
-	// lowers it, so that a late completion cannot cover overwritten entries.
-	lastIndex uint64
-	startTime time.Duration
-}
-
-// diskState tracks how much of the log and the hard state is on disk.
-// durableIndex <= writtenIndex <= the log's last index.
-type diskState struct {
-	writtenIndex uint64
-	durableIndex uint64
-	lastWriteID  uint64
-	// syncedWriteID is the highest ID passed to ReportSynced.
-	syncedWriteID uint64
-	// hardStateWriteID is the write that holds, or will hold, the current hard state.
-	hardStateWriteID uint64
-	// pendingWrites is bounded by MaxUnsyncedBytes and by one write per hard state change.
-	pendingWrites []pendingWrite
-}
-
-func (d *diskState) markHardStateChanged() { d.hardStateWriteID = d.lastWriteID + 1 }
-
-func (d *diskState) isHardStateSynced() bool { return d.hardStateWriteID <= d.syncedWriteID }
-
-// truncateAfter forgets the writes of all entries after index.
-func (d *diskState) truncateAfter(index uint64) {
-	d.writtenIndex = min(d.writtenIndex, index)
-	d.durableIndex = min(d.durableIndex, index)
-	for i := range d.pendingWrites {
-		d.pendingWrites[i].lastIndex = min(d.pendingWrites[i].lastIndex, index)
-	}
-}
-
 // TakeOutput returns the work that has accumulated since the last call.
 func (c *Core) TakeOutput() Output {
-	c.trimLog()
-	if c.role != RoleLeader {
-		c.sendAppendResponse()
-	} else if !c.isIsolated() {
+	// An import may end at any entry, whose successors are then delivered again.
+	if !c.isImporting {
+		c.log.trim(c.config.MaxLogBytes)
+	}
+	if c.role == RoleLeader && !c.isIsolated() {
 		c.sendAppends()
+	} else if c.role != RoleLeader && c.leaderID != 0 && c.follower.isResponseDue(&c.log, &c.config) {
+		c.send(c.follower.takeAppendResponse(&c.log, &c.config, c.leaderID))
 	}
 	output := Output{Messages: c.messages}
 	clear(c.spareMessages)
 	c.messages, c.spareMessages = c.spareMessages[:0], c.messages
 
-	if c.disk.hardStateWriteID > c.disk.lastWriteID {
+	if c.log.disk.hardStateWriteID > c.log.disk.lastWriteID {
 		output.HardState = &HardState{
 			Term: c.term, Vote: c.vote, DiskStatus: c.trust.status, StopToken: c.stop.token, HeldTokens: c.trust.heldTokens,
 		}
@@ -75,32 +40,21 @@ func (c *Core) TakeOutput() Output {
 		}
 	}
 	if !c.isImporting {
-		output.Entries = c.log.getEntries(c.disk.writtenIndex, c.log.getLastIndex())
-		output.Committed = c.log.getEntries(c.deliveredIndex, c.commitIndex)
-		c.disk.writtenIndex, c.deliveredIndex = c.log.getLastIndex(), c.commitIndex
+		output.Entries = c.log.getEntries(c.log.disk.writtenIndex, c.log.getLastIndex())
+		output.Committed = c.log.getEntries(c.log.deliveredIndex, c.log.commitIndex)
+		c.log.disk.writtenIndex, c.log.deliveredIndex = c.log.getLastIndex(), c.log.commitIndex
 	}
 	if output.HardState != nil || len(output.Entries) > 0 {
-		c.disk.lastWriteID++
-		output.WriteID = c.disk.lastWriteID
-		c.disk.pendingWrites = append(c.disk.pendingWrites, pendingWrite{output.WriteID, c.disk.writtenIndex, c.clock})
+		output.WriteID = c.log.disk.beginWrite(c.clock)
 	}
 	return output
 }
 
 // ReportSynced says that all writes up to writeID are durable.
 func (c *Core) ReportSynced(writeID uint64) {
-	disk := &c.disk
+	disk := &c.log.disk
 	wasHardStateSynced := disk.isHardStateSynced()
-	completedCount := 0
-	for _, write := range disk.pendingWrites {
-		if write.id > writeID {
-			break
-		}
-		disk.syncedWriteID = write.id
-		disk.durableIndex = max(disk.durableIndex, write.lastIndex)
-		completedCount++
-	}
-	disk.pendingWrites = append(disk.pendingWrites[:0], disk.pendingWrites[completedCount:]...)
+	disk.markSynced(writeID)
 	if !wasHardStateSynced && disk.isHardStateSynced() {
 		c.releaseVotes()
 	}
@@ -108,17 +62,6 @@ func (c *Core) ReportSynced(writeID uint64) {
 		c.advanceLeaderCommit()
 	}
 	c.trust.verifyPromotedDisk()
-}
-
-// trimLog drops the oldest entries, but none that is unsynced or undelivered.
-// An import may end at any entry, whose successors are then delivered again.
-func (c *Core) trimLog() {
-	if c.isImporting {
-		return
-	}
-	limit := min(c.disk.durableIndex, c.deliveredIndex)
-	c.log.trimPrefix(limit, c.config.MaxLogBytes)
-	c.log.trimPrefix(min(limit, c.replicatedIndex), c.config.MaxLogBytes/8)
 }
 
 // ReleaseEntries recycles the data of the entries up to appliedIndex that are synced and have
@@ -130,17 +73,15 @@ func (c *Core) ReleaseEntries(appliedIndex uint64) {
 	}
 }
 
-func (c *Core) getUnsyncedBytes() int { return c.log.getBytesAfter(c.disk.durableIndex) }
-
 // isDiskBehindQuorum reports whether the disk is stalled while a quorum has synced more.
 // Otherwise a filling buffer shows only a burst or a load, which the next leader would have too.
 func (c *Core) isDiskBehindQuorum() bool {
-	return c.commitIndex > c.disk.durableIndex && c.isDiskStalled()
+	return c.log.commitIndex > c.log.disk.durableIndex && c.isDiskStalled()
 }
 
 // isDiskStalled reports whether a write has been pending for half an election timeout.
 func (c *Core) isDiskStalled() bool {
-	writes := c.disk.pendingWrites
+	writes := c.log.disk.pendingWrites
 	return len(writes) > 0 && c.clock-writes[0].startTime > c.config.ElectionTimeout/2
 }
 

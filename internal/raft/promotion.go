@@ -18,7 +18,7 @@ func (c *Core) detectLostEntries(acknowledgedIndex uint64) {
 func (c *Core) notifyIfForeign(peer *peer) {
 	committed := peer.committedMember
 	if committed == nil || !peer.isForeign(committed.Generation) || !peer.isForeign(peer.namedGeneration) ||
-		c.commitIndex < c.leader.firstIndex || !c.isActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
+		c.log.commitIndex < c.leader.firstIndex || !c.isActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
 		return
 	}
 	c.send(Message{

@@ -287,7 +287,7 @@ func (r *faultRun) stepWorkload() {
 		r.stepImport(node, source)
 	}
 	r.step()
-	if node := r.oldNode; node != nil && node.core != nil && node.core.disk.isHardStateSynced() && node.core.trust.status != DiskUnverified {
+	if node := r.oldNode; node != nil && node.core != nil && node.core.log.disk.isHardStateSynced() && node.core.trust.status != DiskUnverified {
 		r.oldNode = nil
 	}
 }

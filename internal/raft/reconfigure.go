@@ -63,7 +63,7 @@ func (c *Core) updatePeer(id uint64) *peer {
 	updated := c.findPeer(id)
 	if updated == nil {
 		updated = &peer{id: id}
-		c.resetProgress(updated)
+		updated.resetProgress(&c.log, &c.timing)
 	}
 	latest := c.members.getLatest()
 	updated.isVoter, updated.namedGeneration = latest.IsVoter(id), latest.getGeneration(id)
@@ -150,7 +150,7 @@ func (c *Core) appendChange(change Change) error {
 	// Voters change one at a time, and only after a commit in this term has
 	// ruled out a competing change from an earlier one. A new leader also needs
 	// a few heartbeats to learn which members are active.
-	if c.members.countUncommitted() > 0 || c.commitIndex < c.leader.firstIndex {
+	if c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
 		return ErrBusy
 	}
 	if err := c.checkVoterChange(change, next); err != nil {

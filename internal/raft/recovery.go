@@ -132,9 +132,9 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 // hangs still answers heartbeats, so it keeps a leader in office that can commit
 // only with a bare majority that includes unverified disks.
 func (c *Core) detectUnverifiedCommit() {
-	nextIndex := max(c.commitIndex+1, c.leader.firstIndex)
+	nextIndex := max(c.log.commitIndex+1, c.leader.firstIndex)
 	ownStatus := c.getOwnQuorumStatus()
-	if c.disk.durableIndex < nextIndex {
+	if c.log.disk.durableIndex < nextIndex {
 		ownStatus = DiskStale
 	}
 	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), p.durableIndex >= nextIndex })
@@ -233,7 +233,7 @@ type observedLog struct {
 func (c *Core) blocksOldDisks(message *Message) bool {
 	entry := message.Extension.RecoveryEntry
 	hasAllWrites := entry.Index != 0 && c.log.contains(entry.Index-1, entry.PreviousTerm)
-	return c.compareLogs(message) > 0 && !message.Flags.has(FlagImporting) && !hasAllWrites
+	return c.log.compareWith(message) > 0 && !message.Flags.has(FlagImporting) && !hasAllWrites
 }
 
 // observeLog takes a poll or its answer. The sender need not be in this member's configuration.
@@ -248,7 +248,7 @@ func (c *Core) observeLog(message *Message) {
 func (c *Core) knowsLongerLog() bool {
 	other := c.election.longerLog
 	return c.election.commandTime-other.reportTime <= declineTimeouts*c.config.ElectionTimeout &&
-		c.compareLogs(&Message{Index: other.lastIndex, LogTerm: other.lastTerm}) > 0
+		c.log.compareWith(&Message{Index: other.lastIndex, LogTerm: other.lastTerm}) > 0
 }
 
 // inspectPollForOldDisks reports whether the open poll counts a disk that the operator
@@ -283,7 +283,7 @@ type recoverySuffix struct {
 // getUncommittedRecovery returns the first entry of recoverySuffix if the log
 // ends with that suffix and none of it is committed. Otherwise it returns zero.
 func (c *Core) getUncommittedRecovery() RecoveryEntry {
-	if suffix := &c.election.recoverySuffix; c.commitIndex < suffix.firstEntry.Index && c.log.getLastTerm() == suffix.lastTerm {
+	if suffix := &c.election.recoverySuffix; c.log.commitIndex < suffix.firstEntry.Index && c.log.getLastTerm() == suffix.lastTerm {
 		return suffix.firstEntry
 	}
 	return RecoveryEntry{}

@@ -93,7 +93,7 @@ func TestOperatorAcceptsReplacedMachineAndMemberWithLostWritesStops(t *testing.T
 			c.crash(replacement)
 			c.isolate(leader)
 			c.runFor(time.Second)
-			leader.core.log.trimPrefix(leader.core.commitIndex, int(seed)*1000)
+			leader.core.log.trimPrefix(leader.core.log.commitIndex, int(seed)*1000)
 			c.forgetCommitsAfter(commitCount)
 			c.assignAddress(old)
 			c.start(laggard)
@@ -118,7 +118,7 @@ func TestOperatorAcceptsReplacedMachineAndMemberWithLostWritesStops(t *testing.T
 func TestConflictWithDeposedLeaderDoesNotStopMember(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	follower := c.getOtherNodes(leader)[0].core
-	index, term := follower.commitIndex, follower.term+1
+	index, term := follower.log.commitIndex, follower.term+1
 	for _, commitIndex := range []uint64{index - 1, index} {
 		follower.Step(c.now, Message{Type: MessageAppend, From: leader.id, To: follower.config.ID, Term: term, Index: index, LogTerm: term, CommitIndex: commitIndex})
 		if failure := follower.Status().Failure; (failure != nil) != (commitIndex == index) {

@@ -246,7 +246,7 @@ func BenchmarkCommit(b *testing.B) {
 		if err := leader.core.Propose(data); err != nil {
 			b.Fatal(err)
 		}
-		for leader.core.deliveredIndex < leader.core.log.getLastIndex() {
+		for leader.core.log.deliveredIndex < leader.core.log.getLastIndex() {
 			for _, node := range c.nodes {
 				output := node.core.TakeOutput()
 				for _, message := range output.Messages {

@@ -85,7 +85,7 @@ func TestDiskIsVerifiedOnlyOnceItsPromotionIsDurable(t *testing.T) {
 	wiped := c.getOtherNodes(leader)[0]
 	c.wipe(wiped)
 	c.start(wiped)
-	c.runUntil("the member has synced its generation", time.Second, func() bool { return wiped.core.trust.hasAdopted && wiped.core.disk.isHardStateSynced() })
+	c.runUntil("the member has synced its generation", time.Second, func() bool { return wiped.core.trust.hasAdopted && wiped.core.log.disk.isHardStateSynced() })
 	wiped.isDiskHung = true
 	c.runUntil("the member is promoted", time.Second, func() bool { return wiped.core.Status().IsPromoted })
 	if c.runFor(time.Second); wiped.core.Status().DiskStatus != DiskStale {
@@ -290,7 +290,7 @@ func TestLeaderLearnsCommitIndexFromImporter(t *testing.T) {
 	c.runUntil("a snapshot is needed", time.Second, func() bool { return importer.core.Status().NeedsSnapshot })
 
 	// The other follower stores the last entry but never hears of its commit.
-	commitIndex := leader.core.commitIndex
+	commitIndex := leader.core.log.commitIndex
 	c.block(func(m *Message) bool { return m.To == other.id && m.CommitIndex > commitIndex })
 	c.commitCommand()
 	c.stepImport(importer, leader)

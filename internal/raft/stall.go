@@ -28,7 +28,7 @@ func (c *Core) observeLeader() {
 
 // observeCommitIndex ends the stall if index exceeds every commit index known so far.
 func (c *Core) observeCommitIndex(index uint64) {
-	if index > max(c.commitIndex, c.leaderCommitIndex) {
+	if index > max(c.log.commitIndex, c.leaderCommitIndex) {
 		c.stall = commitStall{leaderTerm: c.stall.leaderTerm}
 	}
 }

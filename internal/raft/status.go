@@ -105,14 +105,14 @@ type Progress struct {
 func (c *Core) Status() Status {
 	status := Status{
 		Role: c.role, Term: c.term, Leader: c.leaderID,
-		LeaderCommitIndex:  max(c.leaderCommitIndex, c.commitIndex),
+		LeaderCommitIndex:  max(c.leaderCommitIndex, c.log.commitIndex),
 		LastLeaderContact:  c.lastLeaderContact,
 		LeaderChangeReason: c.changeReason,
 		IsHandingOff:       c.leader.handoff.isActive(),
 
 		BaseIndex: c.log.baseIndex, LastIndex: c.log.getLastIndex(),
-		DurableIndex: c.disk.durableIndex, CommitIndex: c.commitIndex,
-		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
+		DurableIndex: c.log.disk.durableIndex, CommitIndex: c.log.commitIndex,
+		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.log.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
 		Configuration: c.members.getLatest(), CommittedConfiguration: c.members.getCommitted(),
 
 		IsPromoted: c.trust.isPromoted, DiskStatus: c.trust.status,
@@ -135,7 +135,7 @@ func (c *Core) AppendProgress(destination []Progress) []Progress {
 	}
 	for _, peer := range c.peers {
 		destination = append(destination, Progress{
-			ID: peer.id, InflightBytes: c.getInflightBytes(peer), IsActive: c.isActive(peer),
+			ID: peer.id, InflightBytes: peer.getInflightBytes(&c.log), IsActive: c.isActive(peer),
 			NeedsSnapshot: peer.flags.has(FlagNeedsSnapshot | FlagImporting),
 		})
 	}

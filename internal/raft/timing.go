@@ -13,6 +13,47 @@ const (
 	isolationTimeouts = 10
 )
 
+// timing has the clocks, and the measurements from which timeouts follow.
+type timing struct {
+	config Config
+	// now is the caller's latest time. clock follows it, but skips most of any
+	// interval in which this process did not run. All timers use clock.
+	now   time.Duration
+	clock time.Duration
+	// roundTrip is the result of updateRoundTrip at the last tick.
+	roundTrip time.Duration
+	detector  failureDetector
+}
+
+// advanceClock credits at most a quarter of an election timeout per call. After
+// a pause of this process, silence from peers is thus not taken as their failure.
+func (t *timing) advanceClock(now time.Duration) {
+	if now > t.now {
+		t.clock += min(now-t.now, max(t.config.ElectionTimeout/4, t.config.HeartbeatInterval))
+		t.detector.observeGap(t.clock, now-t.now)
+		t.now = now
+	}
+}
+
+// drawDuration returns a random duration in [0, limit].
+func (t *timing) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(t.config.Random.Int64N(int64(limit) + 1))
+}
+
+// getTimeout returns count election timeouts, plus the two round trips of an election or a log repair.
+func (t *timing) getTimeout(count float64) time.Duration {
+	return time.Duration(count*float64(t.config.ElectionTimeout)) + 2*t.roundTrip
+}
+
+// getPeerTimeout is getTimeout for an exchange with peer alone.
+func (t *timing) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
+	return count*t.config.ElectionTimeout + 2*peer.link.roundTrip
+}
+
+func (t *timing) isActive(peer *peer) bool {
+	return t.clock-peer.contactTime <= t.getPeerTimeout(peer, 1)
+}
+
 // Probe describes a datagram that every member sends to every other, at least twice per heartbeat interval.
 type Probe struct {
 	From, Incarnation uint64
@@ -51,16 +92,6 @@ func (c *Core) updateRoundTrip() {
 	c.roundTrip = roundTrips[min(c.members.voterCount/2+1, len(roundTrips)-1)]
 }
 
-// getTimeout returns count election timeouts, plus the two round trips of an election or a log repair.
-func (c *Core) getTimeout(count float64) time.Duration {
-	return time.Duration(count*float64(c.config.ElectionTimeout)) + 2*c.roundTrip
-}
-
-// getPeerTimeout is getTimeout for an exchange with peer alone.
-func (c *Core) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
-	return count*c.config.ElectionTimeout + 2*peer.link.roundTrip
-}
-
 // getSilenceTimeout returns the silence after which this member helps to replace its leader.
 func (c *Core) getSilenceTimeout() time.Duration {
 	timeout := c.detector.getTimeout(c.clock)
@@ -68,22 +99,4 @@ func (c *Core) getSilenceTimeout() time.Duration {
 		timeout = max(timeout, c.config.ElectionTimeout+margin)
 	}
 	return timeout + c.getTimeout(0)
-}
-
-// isIsolated reports whether this leader lacks a quorum and hears no peer. It then sends
-// nothing, so that followers that still hear it, and each other, replace it.
-func (c *Core) isIsolated() bool {
-	timeout := c.getQuorumTimeout()
-	return c.clock-c.detector.connected.contactTime > timeout && c.clock-c.leader.quorumTime > timeout
-}
-
-func (c *Core) getQuorumTimeout() time.Duration { return c.getTimeout(1.25) + c.getCongestionMargin() }
-
-// checkQuorum reports whether this leader may keep its term.
-func (c *Core) checkQuorum() bool {
-	leader, connectedTime := &c.leader, c.detector.connected.now
-	if quorumTime := max(c.getQuorumContactTime(), leader.voterChangeTime); quorumTime > leader.quorumTime {
-		leader.quorumTime, leader.quorumConnectedTime = quorumTime, connectedTime
-	}
-	return connectedTime-leader.quorumConnectedTime <= c.getQuorumTimeout() && c.clock-leader.quorumTime <= c.getTimeout(isolationTimeouts)
 }

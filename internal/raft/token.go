@@ -59,7 +59,7 @@ func (c *Core) BeginStop() {
 }
 
 func (c *Core) isStopped() bool {
-	return c.stop.isDecided && (c.stop.token.Value == 0 || c.disk.isHardStateSynced())
+	return c.stop.isDecided && (c.stop.token.Value == 0 || c.log.disk.isHardStateSynced())
 }
 
 // tickStop polls the voters, and asks one of them for a token once the answers show the need.
@@ -101,7 +101,7 @@ func (c *Core) handleStopRequest(request *Message) {
 		if peer.issuedToken.incarnation != request.Incarnation {
 			peer.issuedToken = tokenReceipt{request.Incarnation, c.trust.issueToken(peer.id)}
 		}
-		if c.disk.isHardStateSynced() {
+		if c.log.disk.isHardStateSynced() {
 			response.Extension.Token = peer.issuedToken.value
 		}
 	}
@@ -119,13 +119,13 @@ func (c *Core) handleStopResponse(response *Message) {
 		c.config.Logger.Info("the other members have no quorum without this one; leaving a token that verifies its disk at the next start",
 			"holder", formatID(peer.id))
 		c.stop.token, c.stop.isDecided = Token{peer.id, value}, true
-		c.disk.markHardStateChanged()
+		c.log.disk.markHardStateChanged()
 	}
 }
 
 // offerToken waits until the token is erased from the disk, so that no later copy of the disk has it.
 func (c *Core) offerToken() {
-	if token := c.trust.offeredToken; token.Value != 0 && c.disk.isHardStateSynced() {
+	if token := c.trust.offeredToken; token.Value != 0 && c.log.disk.isHardStateSynced() {
 		c.send(Message{Type: MessageRedeemRequest, To: token.Peer, Extension: Extension{Token: token.Value}})
 	}
 }
@@ -138,7 +138,7 @@ func (c *Core) handleRedeemRequest(request *Message) {
 	if c.trust.deleteToken(Token{peer.id, receipt.value}) {
 		peer.redeemedToken = receipt
 	}
-	if peer.redeemedToken == receipt && c.disk.isHardStateSynced() {
+	if peer.redeemedToken == receipt && c.log.disk.isHardStateSynced() {
 		c.send(Message{Type: MessageRedeemResponse, To: peer.id, ToIncarnation: receipt.incarnation, Extension: Extension{Token: receipt.value}})
 	}
 }

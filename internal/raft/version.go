@@ -15,16 +15,15 @@ const (
 	maxSenders = 2 * maxMembers
 )
 
-// sender is what the latest messages from a member said about its process.
+// sender is what the latest messages from a member said about its software. Its disk is described by peer.
 type sender struct {
 	id, incarnation uint64
 	contactTime     time.Duration
 	readsExtension  bool
 	// release is empty while it is unknown.
 	release string
-	// maxVersion and generations are those of the incarnation's latest extension.
-	maxVersion  version.Cluster
-	generations []uint64
+	// maxVersion is that of the incarnation's latest extension.
+	maxVersion version.Cluster
 }
 
 // senderTable has one element for each member that has sent a message.
@@ -57,7 +56,7 @@ func (t *senderTable) observe(message *Message, clock time.Duration) {
 	case !known.readsExtension:
 		known.release, known.maxVersion = firstRelease, version.Cluster1
 	case message.Flags.has(FlagHasExtension):
-		known.maxVersion, known.generations = extension.MaxVersion, extension.Generations
+		known.maxVersion = extension.MaxVersion
 		if extension.Release != "" {
 			known.release = extension.Release
 		}
@@ -146,25 +145,31 @@ func (c *Core) describeProcess(id uint64) sender {
 	}
 	return sender{
 		id: id, incarnation: c.config.Incarnation, contactTime: c.clock, readsExtension: true,
-		release: version.Release, maxVersion: c.config.MaxVersion, generations: c.trust.generations,
+		release: version.Release, maxVersion: c.config.MaxVersion,
 	}
+}
+
+// describeDisk returns, on a leader, the latest report of any member, this one included.
+func (c *Core) describeDisk(id uint64) diskReport {
+	if peer := c.findPeer(id); peer != nil {
+		return peer.diskReport
+	}
+	return c.trust.getReport()
 }
 
 // findRiseBlocker returns, on a leader, "" if member is ready for version.MaxCluster.
 func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
-	process, isPromoted := c.describeProcess(member.ID), c.trust.isPromoted
-	if peer := c.findPeer(member.ID); peer != nil {
-		if !c.isActive(peer) {
-			return BlockerSilent
-		}
-		isPromoted = peer.incarnation == process.incarnation && peer.flags.has(FlagPromoted)
+	if peer := c.findPeer(member.ID); peer != nil && !c.isActive(peer) {
+		return BlockerSilent
 	}
+	process, disk := c.describeProcess(member.ID), c.describeDisk(member.ID)
+	isPromoted := disk.incarnation == process.incarnation && disk.flags.has(FlagPromoted)
 	// A machine that was replaced and keeps running still regards itself as promoted.
 	isLatestIncarnation := member.Incarnation == process.incarnation || member.Incarnation == 0
 	switch {
 	case !process.readsExtension:
 		return BlockerOldRelease
-	case !isPromoted || !isLatestIncarnation || len(process.generations) == 0:
+	case !isPromoted || !isLatestIncarnation || len(disk.generations) == 0:
 		return BlockerNotPromoted
 	case process.maxVersion < version.MaxCluster:
 		return BlockerHeld
@@ -177,7 +182,7 @@ func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
 // ready. The entry names the first generation of each member's disk.
 func (c *Core) raiseVersion() {
 	current := c.members.getLatest()
-	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.commitIndex < c.leader.firstIndex {
+	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
 		return
 	}
 	for index := range current.Members {
@@ -188,7 +193,7 @@ func (c *Core) raiseVersion() {
 	next := current.clone()
 	next.Version = version.MaxCluster
 	for index := range next.Members {
-		next.Members[index].Generation = c.describeProcess(next.Members[index].ID).generations[0]
+		next.Members[index].Generation = c.describeDisk(next.Members[index].ID).generations[0]
 	}
 	c.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
 	c.appendConfiguration(next)
