@@ -126,20 +126,13 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		case action == raft.RecoveryAcceptOld && (comparesAllLogs || !slices.ContainsFunc(s.hosts, lacksData)):
 			s.count("operator accepted old disks")
 			p.replica.AcceptUnverifiedDisks()
-		case action == raft.RecoveryStopMember && h.isDispensable():
+		case action == raft.RecoveryStopMember:
 			s.count("operator stopped a member")
 			p.stopGracefully()
-			h.downUntil = s.drawEnd()
+			h.downUntil = s.now + progressTimeout/2
 		}
 	}
 	return isRefused
-}
-
-// isDispensable reports whether another running voter has every committed entry.
-func (h *host) isDispensable() bool {
-	return slices.ContainsFunc(h.hosts, func(other *host) bool {
-		return other != h && other.process != nil && h.oracle.configuration.IsVoter(other.id) && other.process.status.CommitIndex >= h.oracle.getLastIndex()
-	})
 }
 
 // isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a

@@ -58,3 +58,22 @@ func TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration(t *testing.T) {
 		t.Errorf("the operator accepted no disk: %v", result.Counters)
 	}
 }
+
+// The uncommitted write makes the leader's log the longest, so old disks elect no other member.
+func TestOperatorStopsMemberWhoseEntriesReachNoQuorum(t *testing.T) {
+	counters := runScripted(t, 3, func(s *simulation) {
+		stalled := s.findLeader().host
+		for _, peer := range s.hosts {
+			stalled.getLink(peer.id).channelStalledUntil = s.now + time.Hour
+		}
+		stalled.proposeHashCheck()
+		s.runFor(50 * time.Millisecond)
+		stalled.injectColdCopy()
+		s.waitUntil("the operator has stopped a member", func() bool { return s.counters["operator stopped a member"] > 0 })
+		stoppedAt := s.now
+		s.waitUntil("a write has succeeded", func() bool { return s.workload.lastWriteAt > stoppedAt })
+	})
+	if count := counters["operator stopped a member"]; count != 1 {
+		t.Errorf("the operator stopped %d members, expected 1", count)
+	}
+}
