@@ -121,6 +121,14 @@ func TestLongRoundTripsElectAndCommit(t *testing.T) {
 				})
 			})
 		})
+		t.Run(fmt.Sprintf("after a power loss %v", roundTrip), func(t *testing.T) {
+			runWithDefaultTimeouts(t, func(_ *testing.T, s *simulation) {
+				s.delayAllLinks(roundTrip)
+				s.injectOnEach(1, (*host).injectPowerLoss)
+				s.waitUntil("all members run", func() bool { return !slices.Contains(s.listMembers(), nil) })
+				s.hosts[0].measureCommit(time.Second + 12*roundTrip)
+			})
+		})
 		t.Run(fmt.Sprintf("far minority %v", roundTrip), func(t *testing.T) {
 			runWithDefaultTimeouts(t, func(_ *testing.T, s *simulation) {
 				leader := s.findLeader().host
