@@ -134,6 +134,7 @@ func (c *channel) compareProgress(now time.Duration) {
 	isOngoing := now-c.getLastImpairment() < comparisonPeriod/2
 	if isOngoing && f.lastTCPStall < f.comparisonStart && (hasTCPDeliveredMore || udp.lostCount > udp.deliveredCount) {
 		f.isUDPInferior = true
+		c.resetPacketSize(now)
 	}
 	c.startComparison(now)
 }

@@ -100,3 +100,9 @@ func (c *channel) updatePacketSize(now time.Duration) {
 		c.rewindStream() // A retransmission would have its segment's previous size.
 	}
 }
+
+// resetPacketSize discards the result of searches whose probes were lost at any size.
+func (c *channel) resetPacketSize(now time.Duration) {
+	c.size = sizeSearch{packetBytes: c.size.ceiling, ceiling: c.size.ceiling, finishedAt: now}
+	c.detector.sizeProbeNumber, c.detector.sizeProbeOutcome = 0, stateInFlight
+}
