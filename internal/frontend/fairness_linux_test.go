@@ -2,38 +2,53 @@ package frontend
 
 import (
 	"bytes"
-	"sync/atomic"
+	"context"
+	"errors"
 	"testing"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/testhttp2"
 )
 
-// Each empty frame costs the poller more than its sender, so the busy sockets are never empty.
 func TestBusyConnectionStarvesNoOtherOnItsPoller(t *testing.T) {
+	const busyCallCount = 20_000
 	f := startEchoFrontend(t, 0)
-	var frame bytes.Buffer
-	_ = http2.NewFramer(&frame, nil).WriteData(1, false, nil)
-	frames := bytes.Repeat(frame.Bytes(), 1<<20)
-	var quiet []testhttp2.Client
-	for range maxPollers {
-		quiet = append(quiet, testhttp2.Dial(t, f.address))
-		checkEcho(t, quiet[len(quiet)-1], 1)
-	}
-	busy := testhttp2.Dial(t, f.address)
-	var writeCount atomic.Int64
-	go func() {
-		for _, err := busy.Conn.Write(frames); err == nil; _, err = busy.Conn.Write(frames) {
-			writeCount.Add(1)
+	// Admit runs on the poller, and blocks it until the test takes the name of the call.
+	admitted := make(chan string)
+	f.config.GRPCServer = grpcserver.New(grpcserver.Config{Admit: func(_ context.Context, name string, _ grpcserver.Metadata) error {
+		select {
+		case admitted <- name:
+		case <-t.Context().Done():
 		}
-	}()
-	waitUntil(t, "the busy connection is read", func() bool { return writeCount.Load() > 1 })
-	for streamID := uint32(3); streamID < 200; streamID += 2 {
-		for _, client := range quiet {
-			checkEcho(t, client, streamID)
+		return errors.ErrUnsupported
+	}})
+	f.config.GRPCServer.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{StreamName: "Echo"}, {StreamName: "Large"}}}, nil)
+	// Connections get the pollers in rotation, so the first and the last share one.
+	var clients []testhttp2.Client
+	for range len(f.pollers) + 1 {
+		client := testhttp2.Dial(t, f.address)
+		// Only the first ping can be part of the input that precedes polling.
+		for range 2 {
+			_ = client.WritePing(false, [8]byte{})
+			testhttp2.ReadFrame[*http2.PingFrame](t, client)
+		}
+		clients = append(clients, client)
+	}
+	busy, quiet := clients[0], clients[len(clients)-1]
+	var frames bytes.Buffer
+	for i := range uint32(busyCallCount) {
+		testhttp2.WriteRequest(http2.NewFramer(&frames, nil), 2*i+1, largePath)
+	}
+	go func() { _, _ = busy.Conn.Write(frames.Bytes()) }()
+	<-admitted
+	testhttp2.WriteRequest(quiet.Framer, 1, echoPath)
+	// The poller finishes its current read, and may then find the busy socket first.
+	for readBytes := 0; <-admitted != echoPath; readBytes += frames.Len() / busyCallCount {
+		if readBytes > 2*recordBufferBytes {
+			t.Fatalf("the poller read %d bytes of the busy connection while a call of another waited", readBytes)
 		}
 	}
-	count := writeCount.Load()
-	waitUntil(t, "the busy connection is still read", func() bool { return writeCount.Load() > count })
 }
