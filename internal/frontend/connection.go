@@ -37,11 +37,16 @@ func (c *Connection) Read(destination []byte) (int, error) {
 	if len(c.prefix) == 0 {
 		return c.Conn.Read(destination)
 	}
-	length := copy(destination, c.prefix)
-	if c.prefix = c.prefix[length:]; len(c.prefix) == 0 {
-		c.prefix = nil
+	return takeBytes(destination, &c.prefix), nil
+}
+
+// takeBytes moves bytes from source to destination, and sets an emptied source to nil.
+func takeBytes(destination []byte, source *[]byte) int {
+	length := copy(destination, *source)
+	if *source = (*source)[length:]; len(*source) == 0 {
+		*source = nil
 	}
-	return length, nil
+	return length
 }
 
 func (c *Connection) Write(data []byte) (int, error) {
@@ -83,8 +88,6 @@ func (c *Connection) markDraining() bool {
 	}
 	c.frontend.census.removeConnection(c)
 	c.frontend.drainedCount.Add(1)
-	shortenRetransmissionTimeout(c.socket.raw)
-	limitRetransmissionBackoff(c.socket.raw)
 	return true
 }
 

@@ -9,14 +9,22 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"steadykv/internal/wait"
 )
 
 const (
 	// goAwaysPerSecond spreads a fleet's GOAWAYs, so that those of busy connections do not wait
 	// behind them. They cost the peers nothing, because their clients are connected there already.
-	goAwaysPerSecond = 50000
+	goAwaysPerSecond = 100000
 	goAwayInterval   = 5 * time.Millisecond
+	// maxBurstConnections is the number of connections whose drain and return burden no CPU or link.
+	maxBurstConnections = 1024
+	// maxAcceptPause bounds the wait of new connections for the delivery of a fleet's GOAWAYs.
+	maxAcceptPause = 5 * time.Second
+	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
+	promptPingTimeout = 25 * time.Millisecond
 	// busyDuration is how long a request marks a client as likely to send another.
 	busyDuration = time.Second
 	// maxPendingWait is how long a stop waits for handshakes in progress.
@@ -76,12 +84,14 @@ type drain struct {
 	// endpoints is the result of Config.ListEndpoints.
 	endpoints []string
 	holds     holdTable
+	// extraPackets limits the connections that get two GOAWAYs and faster retransmissions.
+	extraPackets *rate.Limiter
 }
 
 // StartDrain moves away the clients that have an alternative, until EndDrain. It does
 // not block. Only one goroutine may call these two, alternately.
 func (f *Frontend) StartDrain() {
-	d := &drain{frontend: f, timing: f.timing, endpoints: f.config.ListEndpoints()}
+	d := &drain{frontend: f, timing: f.timing, endpoints: f.config.ListEndpoints(), extraPackets: rate.NewLimiter(trialsPerSecond, unpacedCount)}
 	d.holds.initialize()
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
 	f.drain.Store(d)
@@ -195,16 +205,50 @@ func (d *drain) drainDirectConnections() {
 	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
 	})
+	defer pauseCrowdedListeners(selected)()
 	visitAtRate(d.ctx, sortBusyFirst(selected), goAwaysPerSecond, d.drainDirectConnection)
+	if len(selected) > maxBurstConnections {
+		// The last GOAWAYs stand for all.
+		_ = wait.Sleep(d.ctx, SampleInterval)
+		last := selected[len(selected)-maxSampledConnections:]
+		_ = wait.Until(d.ctx, maxAcceptPause, "the GOAWAYs are delivered", func() bool {
+			last = slices.DeleteFunc(last, func(conn *Connection) bool { return !conn.HasUndeliveredData() })
+			return len(last) <= maxSampledConnections/8
+		})
+	}
+}
+
+// pauseCrowdedListeners keeps the reconnections of a fleet from taking the CPU time and the
+// bandwidth that its remaining GOAWAYs need. It returns the function that ends the pause.
+func pauseCrowdedListeners(connections []*Connection) (resume func()) {
+	counts := make(map[*listener]int)
+	var resumers []func()
+	for _, conn := range connections {
+		if counts[conn.listener]++; counts[conn.listener] == maxBurstConnections+1 {
+			resumers = append(resumers, conn.listener.pauseAccepting())
+		}
+	}
+	return func() {
+		for _, resumeListener := range resumers {
+			resumeListener()
+		}
+	}
 }
 
 func (d *drain) drainDirectConnection(conn *Connection) {
 	if conn.IsClosed() || !conn.markDraining() {
 		return
 	}
-	d.holds.expectConnection(d.computeAddressKey(conn), holdFirst, reconnectTimeout)
+	d.holds.expectConnection(d.computeAddressKey(conn), holdFirst)
+	// A fleet gets one packet for each connection, and TCP's usual backoff. More would congest a slow link.
+	var pingTimeout time.Duration
+	if d.extraPackets.Allow() {
+		pingTimeout = promptPingTimeout
+		shortenRetransmissionTimeout(conn.socket.raw)
+		limitRetransmissionBackoff(conn.socket.raw)
+	}
 	if conn.getClientKind() == ClientRetrying {
-		conn.grpc.DrainPromptly()
+		conn.grpc.DrainPromptly(pingTimeout)
 	} else {
 		conn.grpc.Drain()
 	}

@@ -7,10 +7,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -22,6 +24,7 @@ import (
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/testcert"
+	"steadykv/internal/testhttp2"
 )
 
 const drainTestTimeout = 30 * time.Second
@@ -166,7 +169,7 @@ func TestDrainHoldsOnlyTheClientsThatItSentAway(t *testing.T) {
 			f.connect(f.drained)
 			// A probe is served even while a gRPC client from its address is expected.
 			d := f.drained.drain.Load()
-			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), holdFirst, time.Hour)
+			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), holdFirst)
 			probe := http.Client{Timeout: drainTestTimeout, Transport: &http.Transport{TLSClientConfig: f.clientTLS, DisableKeepAlives: true}}
 			response, err := probe.Get(name + "://" + f.drained.address)
 			f.requireNoError(err)
@@ -240,7 +243,7 @@ func TestTrialsReleaseAnAddressWithManyStrandedClients(t *testing.T) {
 	for strandedPeriod, isReleaseExpected := range map[int]bool{4: true, 50: false} {
 		var table holdTable
 		table.initialize()
-		table.expectConnection(1, holdFirst, time.Hour)
+		table.expectConnection(1, holdFirst)
 		held, _ := table.beginHold(1)
 		for index := range 2000 {
 			table.recordTrial(1, index%strandedPeriod == 0)
@@ -254,5 +257,37 @@ func TestTrialsReleaseAnAddressWithManyStrandedClients(t *testing.T) {
 		if isReleased != isReleaseExpected {
 			t.Errorf("strandedPeriod=%d: isReleased is %v", strandedPeriod, isReleased)
 		}
+	}
+}
+
+func TestHoldOutlastsAConnectTimeoutButNotACall(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.connect(f.peer)
+	first := testhttp2.Dial(t, f.drained.address)
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, first)
+	f.startDrain()
+	testhttp2.ReadFrame[*http2.GoAwayFrame](t, first)
+	second := testhttp2.Dial(t, f.drained.address)
+	f.waitForHeld(1)
+	second.Conn.Close()
+	f.waitForHeld(0)
+
+	proxy := testhttp2.Dial(t, f.drained.address)
+	f.waitForHeld(1)
+	testhttp2.WriteRequest(proxy.Framer, 1, "/unknown")
+	f.requireNoError(proxy.WriteData(1, true, make([]byte, maxPrefaceBytes)))
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, proxy)
+}
+
+func TestPausedListenerAcceptsAgain(t *testing.T) {
+	f := newDrainFixture(t, false)
+	fleet := slices.Repeat([]*Connection{{listener: f.drained.listeners[0]}}, maxBurstConnections+1)
+	resume := pauseCrowdedListeners(append(fleet, &Connection{listener: f.peer.listeners[0]}))
+	for range 3 {
+		f.connect(f.peer)
+	}
+	resume()
+	for range 3 {
+		f.connect(f.drained)
 	}
 }

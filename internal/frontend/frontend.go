@@ -212,6 +212,7 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 		if owner.tls == nil {
 			pacer.waitForTurn(f.ctx)
 		}
+		owner.waitWhilePaused()
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -252,7 +253,7 @@ func (f *Frontend) LogWarning(message string, address net.Addr, err error) {
 	}
 }
 
-func (f *Frontend) routeConnection(socket *socket, owner *listener) error {
+func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) {
 	kind, portTLS := owner.kind, owner.tls
 	defer context.AfterFunc(f.ctx, func() { socket.Close() })()
 	if err := socket.SetDeadline(time.Now().Add(HandshakeTimeout)); err != nil {
@@ -260,6 +261,11 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) error {
 	}
 	conn := &Connection{Conn: socket, socket: socket, listener: owner}
 	var admitted *trial
+	defer func() {
+		if admitted != nil && err != nil {
+			admitted.abort()
+		}
+	}()
 	hold := func() (err error) {
 		if kind == PortShared || kind == PortGRPC {
 			admitted, err = f.holdConnection(conn)
@@ -272,7 +278,6 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) error {
 		}
 	}
 	var isGRPC bool
-	var err error
 	if conn.prefix, isGRPC, err = readPreface(conn.Conn); err != nil {
 		return err
 	}

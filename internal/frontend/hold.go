@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// reconnectTimeout is how long after a GOAWAY the client's next connection is expected.
-	// backoffTimeout is the same after a failed attempt, and exceeds gRPC's longest backoff.
-	reconnectTimeout = 20 * time.Second
-	backoffTimeout   = 150 * time.Second
+	// reconnectTimeout is how long after a trial a new connection is taken for the same client's.
+	reconnectTimeout = 4 * time.Second
 	// trialsPerSecond bounds the handshakes of a drained server, whose CPU or link is slow.
 	trialsPerSecond = 250
 	trialBurst      = 32
@@ -42,9 +40,10 @@ const (
 
 // heldAddress is a drain's state for one source address.
 type heldAddress struct {
-	// expectedCounts has, by holdKind, the clients that will reconnect before expiryTime.
-	expectedCounts            [2]int
-	expiryTime                time.Time
+	// expectedCounts has, by holdKind, the clients that will reconnect.
+	expectedCounts [2]int
+	// trialTime is when a trial last ended with a GOAWAY.
+	trialTime                 time.Time
 	heldCount                 int
 	trialCount, strandedCount int
 	// hasIndirectClients means that a held connection may be a balancer's, which arrived before the expected one.
@@ -74,26 +73,24 @@ func (t *holdTable) initialize() {
 	t.addresses = make(map[clientKey]*heldAddress)
 }
 
-func (t *holdTable) expectConnection(key clientKey, kind holdKind, timeout time.Duration) {
+func (t *holdTable) expectConnection(key clientKey, kind holdKind) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	address, now := t.addresses[key], time.Now()
+	address := t.addresses[key]
 	if address == nil {
 		address = &heldAddress{released: make(chan struct{})}
 		t.addresses[key] = address
 	}
-	if now.After(address.expiryTime) {
-		clear(address.expectedCounts[:])
-	}
-	if address.expectedCounts[kind]++; now.Add(timeout).After(address.expiryTime) {
-		address.expiryTime = now.Add(timeout)
+	if address.expectedCounts[kind]++; kind == holdRepeated {
+		address.trialTime = time.Now()
 	}
 }
 
 // hold describes one held connection.
 type hold struct {
-	kind     holdKind
-	released <-chan struct{}
+	kind holdKind
+	// The connection is not held beyond the closing of either channel.
+	released, inputEnded <-chan struct{}
 }
 
 // beginHold returns false unless a connection from key is expected. Otherwise endHold must follow.
@@ -101,14 +98,18 @@ func (t *holdTable) beginHold(key clientKey) (hold, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.addresses[key]
-	if address == nil || time.Now().After(address.expiryTime) {
+	if address == nil {
 		return hold{}, false
 	}
-	for kind, count := range address.expectedCounts {
-		if count > 0 {
-			address.expectedCounts[kind]--
+	counts := &address.expectedCounts
+	if time.Since(address.trialTime) > reconnectTimeout {
+		counts[holdFirst], counts[holdRepeated] = counts[holdFirst]+counts[holdRepeated], 0
+	}
+	for _, kind := range []holdKind{holdRepeated, holdFirst} {
+		if counts[kind] > 0 {
+			counts[kind]--
 			address.heldCount++
-			return hold{holdKind(kind), address.released}, true
+			return hold{kind: kind, released: address.released}, true
 		}
 	}
 	return hold{}, false
@@ -181,12 +182,13 @@ func (f *Frontend) holdConnection(conn *Connection) (admitted *trial, err error)
 		}
 	}
 	if d := f.drain.Load(); d != nil {
-		return d.holdConnection(d.computeAddressKey(conn))
+		return d.holdConnection(conn)
 	}
 	return nil, nil
 }
 
-func (d *drain) holdConnection(key clientKey) (*trial, error) {
+func (d *drain) holdConnection(conn *Connection) (*trial, error) {
+	key := d.computeAddressKey(conn)
 	held, isExpected := d.holds.beginHold(key)
 	if !isExpected {
 		return nil, nil
@@ -194,10 +196,26 @@ func (d *drain) holdConnection(key clientKey) (*trial, error) {
 	defer d.holds.endHold(key)
 	d.frontend.heldCount.Add(1)
 	defer d.frontend.heldCount.Add(-1)
+	inputEnded, stopWatching := conn.socket.watchInput()
+	held.inputEnded = inputEnded
+	isHeld, hasTurn := d.waitForTrial(key, held)
+	switch {
+	case stopWatching() != nil || isHeld && !hasTurn:
+		d.holds.expectConnection(key, holdFirst)
+		return nil, errHoldExpired
+	case isHeld:
+		return &trial{drain: d, key: key, kind: held.kind}, nil
+	}
+	delay, _ := d.holds.reserveTurn(d.holds.readmissions, d.timing.maxHold)
+	return nil, wait.Sleep(d.frontend.ctx, delay)
+}
+
+// waitForTrial returns once the connection must be served, has its turn for a trial, or was held for maxHold.
+func (d *drain) waitForTrial(key clientKey, held hold) (isHeld, hasTurn bool) {
 	deadline := time.Now().Add(d.timing.maxHold)
 
 	// The counts settle during the shortest hold.
-	isHeld := d.waitWhileHeld(key, held, d.timing.firstHold)
+	isHeld = d.waitWhileHeld(key, held, d.timing.firstHold)
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
 	if counts, _ := d.frontend.census.countConnections(key); d.holds.hasSurplus(key, counts.peer) {
 		duration, limiter = d.timing.surplusHold, d.holds.surplusTrials[held.kind]
@@ -205,18 +223,11 @@ func (d *drain) holdConnection(key clientKey) (*trial, error) {
 	if isHeld && held.kind == holdRepeated {
 		isHeld = d.waitWhileHeld(key, held, duration-d.timing.firstHold)
 	}
-	if isHeld {
-		delay, hasTurn := d.holds.reserveTurn(limiter, time.Until(deadline))
-		switch isHeld = d.waitWhileHeld(key, held, delay); {
-		case isHeld && hasTurn:
-			return &trial{drain: d, key: key, kind: held.kind}, nil
-		case isHeld:
-			d.holds.expectConnection(key, held.kind, backoffTimeout)
-			return nil, errHoldExpired
-		}
+	if !isHeld {
+		return false, false
 	}
-	delay, _ := d.holds.reserveTurn(d.holds.readmissions, d.timing.maxHold)
-	return nil, wait.Sleep(d.frontend.ctx, delay)
+	delay, hasTurn := d.holds.reserveTurn(limiter, time.Until(deadline))
+	return d.waitWhileHeld(key, held, delay), hasTurn
 }
 
 // waitWhileHeld waits for duration. It returns false as soon as the connection must be served instead.
@@ -231,6 +242,8 @@ func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration) 
 		case <-peerLost:
 		case <-timeout:
 			return true
+		case <-held.inputEnded:
+			return false
 		case <-held.released:
 			return false
 		case <-d.ctx.Done():
@@ -247,6 +260,9 @@ type trial struct {
 	key   clientKey
 	kind  holdKind
 }
+
+// abort follows a failed handshake, after which the client connects again.
+func (t *trial) abort() { t.drain.holds.expectConnection(t.key, holdFirst) }
 
 func (t *trial) serve(conn *Connection) {
 	conn.client.isOnTrial.Store(true)
@@ -269,7 +285,7 @@ func (t *trial) finish(conn *Connection) {
 		// A stream's handler has started by then.
 		time.Sleep(d.timing.retryDelay)
 	} else if !conn.IsClosed() {
-		d.holds.expectConnection(t.key, holdRepeated, reconnectTimeout)
+		d.holds.expectConnection(t.key, holdRepeated)
 		conn.drain()
 	}
 	d.holds.recordTrial(t.key, conn.client.hasStream.Load())

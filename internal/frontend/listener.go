@@ -2,9 +2,11 @@ package frontend
 
 import (
 	"crypto/tls"
+	"math"
 	"net"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"steadykv/internal/wait"
 )
@@ -16,6 +18,9 @@ type listener struct {
 	kind     PortKind
 	// tls is nil for a URL without TLS.
 	tls *tls.Config
+
+	// acceptMutex is held during a pause.
+	acceptMutex sync.Mutex
 
 	mutex    sync.Mutex
 	socket   net.Listener
@@ -62,6 +67,28 @@ func (l *listener) refuseConnections(keepsLoopback bool) (reopen func()) {
 			f.LogWarning("cannot listen again after a drain", address, err)
 		}
 	}
+}
+
+// pauseAccepting makes the kernel ignore attempts to connect, which clients repeat after a second.
+func (l *listener) pauseAccepting() (resume func()) {
+	l.acceptMutex.Lock()
+	l.setBacklog(1)
+	return func() {
+		l.setBacklog(math.MaxInt32)
+		l.acceptMutex.Unlock()
+	}
+}
+
+// setBacklog is an optimization, so errors are ignored. The kernel caps connectionCount.
+func (l *listener) setBacklog(connectionCount int) {
+	if raw, err := l.getSocket().(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Listen(int(descriptor), connectionCount) })
+	}
+}
+
+func (l *listener) waitWhilePaused() {
+	l.acceptMutex.Lock()
+	defer l.acceptMutex.Unlock()
 }
 
 func (l *listener) close() {

@@ -2,11 +2,15 @@ package frontend
 
 import (
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"steadykv/internal/admission"
 )
@@ -27,6 +31,8 @@ type socket struct {
 	budget       atomic.Pointer[admission.Budget]
 	writtenBytes atomic.Int64
 
+	// readAhead holds the bytes that arrived during a hold.
+	readAhead []byte
 	// offersHTTP1 is set if the client named HTTP/1.1 in its TLS handshake.
 	offersHTTP1 bool
 	// handshake is set during a TLS handshake. It holds a slot while it computes,
@@ -64,7 +70,34 @@ func (s *socket) Close() error {
 	return err
 }
 
+// maxPrefaceBytes exceeds what a gRPC library sends before the server's preface.
+const maxPrefaceBytes = 160
+
+// watchInput reads ahead until stop is called. ended is closed if the client closes the
+// connection, for which stop returns an error, or sends a call, as a proxy does without waiting.
+func (s *socket) watchInput() (ended <-chan struct{}, stop func() error) {
+	finished := make(chan struct{})
+	var readErr error
+	go func() {
+		defer close(finished)
+		buffer, length := make([]byte, maxPrefaceBytes), 0
+		if length, readErr = io.ReadFull(s.Conn, buffer); length > 0 {
+			s.readAhead = buffer[:length]
+		}
+	}()
+	return finished, func() error {
+		_ = s.SetReadDeadline(time.Now()) // It fails only after Close, which also ends the read.
+		if <-finished; readErr != nil && !errors.Is(readErr, os.ErrDeadlineExceeded) {
+			return readErr
+		}
+		return s.SetDeadline(time.Now().Add(HandshakeTimeout))
+	}
+}
+
 func (s *socket) Read(destination []byte) (int, error) {
+	if s.readAhead != nil {
+		return takeBytes(destination, &s.readAhead), nil
+	}
 	if s.handshake == nil {
 		return s.Conn.Read(destination)
 	}

@@ -13,8 +13,7 @@ const drainReason = "graceful_stop"
 
 const (
 	// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
-	drainPingTimeout       = 5 * time.Second
-	promptDrainPingTimeout = 25 * time.Millisecond
+	drainPingTimeout = 5 * time.Second
 	// maxReplayedBytes is the size of the buffer from which grpc-go repeats a request.
 	maxReplayedBytes = 256 << 10
 	// recentCallCount is the number of calls for which a large request predicts another.
@@ -46,15 +45,15 @@ func (c *Connection) Drain() {
 }
 
 // DrainPromptly is Drain for a grpc-go client, which repeats on another connection the
-// calls that a slow link still holds at the final GOAWAY. It cannot repeat a large request,
-// so a client that recently sent one gets Drain.
-func (c *Connection) DrainPromptly() {
+// calls that a slow link still holds at the final GOAWAY, which follows after pingTimeout at most.
+// It cannot repeat a large request, so a client that recently sent one gets Drain.
+func (c *Connection) DrainPromptly(pingTimeout time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.lastLargeStreamID != 0 && (c.lastStreamID-c.lastLargeStreamID)/2 < recentCallCount {
 		c.announceDrain(drainPingTimeout)
 	} else {
-		c.announceDrain(promptDrainPingTimeout)
+		c.announceDrain(pingTimeout)
 	}
 }
 
@@ -62,7 +61,10 @@ func (c *Connection) announceDrain(pingTimeout time.Duration) {
 	if c.drain != drainNone || c.isClosed {
 		return
 	}
-	c.drain = drainAnnounced
+	if c.drain = drainAnnounced; pingTimeout == 0 {
+		c.refuseNewStreams()
+		return
+	}
 	c.output.addGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
 	c.output.addFrame(http2.FramePing, 0, 0, drainPing[:])
 	c.startFlush()

@@ -80,7 +80,7 @@ func TestPromptDrainWaitsForAClientWithLargeRequests(t *testing.T) {
 	for requestBytes, expectedCount := range map[int]int{100: 2, maxReplayedBytes: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			c, transport := startRecordedConnection(t, requestBytes)
-			c.DrainPromptly()
+			c.DrainPromptly(time.Millisecond)
 			if goAwayCount, _ := transport.advanceTime(drainPingTimeout/2, true); goAwayCount != expectedCount {
 				t.Errorf("requestBytes=%d: goAwayCount=%d, expected %d", requestBytes, goAwayCount, expectedCount)
 			}

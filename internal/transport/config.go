@@ -126,6 +126,8 @@ const (
 	ServiceValues
 	// ServiceQuota tells how near a member is to its quota.
 	ServiceQuota
+	// ServiceCensus carries the counts of a member's clients.
+	ServiceCensus
 )
 
 // Mode says which protocols a link can use.
