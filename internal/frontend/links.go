@@ -136,6 +136,8 @@ type linkMonitor struct {
 	offers chan *Connection
 	links  []sampledLink
 	pings  []*pingSample
+	// roundTrip is the last result of measureRoundTrip.
+	roundTrip time.Duration
 }
 
 func newLinkMonitor() *linkMonitor {
@@ -171,6 +173,8 @@ func (m *linkMonitor) sampleLinks(now time.Time) {
 	for _, link := range m.links {
 		sample, ok := readLinkSample(link.connection.socket.raw)
 		if ok {
+			// TCP's estimate stays high long after a delay on a connection with little traffic.
+			sample.isDelayed = sample.isDelayed && m.roundTrip > maxAddedDelay
 			link.observe(now, sample)
 			if link.slowPeriodCount == 1 && link.slowTime.Equal(now) {
 				// The timeout adapts over several round trips, so a drain is too late to start.
@@ -211,7 +215,8 @@ func (m *linkMonitor) measureRoundTrip(now time.Time) (median time.Duration) {
 func (f *Frontend) MeasureLinks(now time.Time) Links {
 	m := f.monitor
 	m.sampleLinks(now)
-	links := Links{SampledCount: len(m.links), SlowShare: computeSlowShare(m.links), RoundTrip: m.measureRoundTrip(now)}
+	m.roundTrip = m.measureRoundTrip(now)
+	links := Links{SampledCount: len(m.links), SlowShare: computeSlowShare(m.links), RoundTrip: m.roundTrip}
 	for count := min(len(m.offers), maxSampledConnections-len(m.links)); count > 0; count-- {
 		m.add(now, <-m.offers)
 	}
