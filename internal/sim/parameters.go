@@ -46,7 +46,7 @@ type parameters struct {
 func (s *simulation) drawParameters() parameters {
 	const kibibyte = 1 << 10
 	segmentBytes := choose(s, 4, 8, 32) * kibibyte
-	return parameters{
+	drawn := parameters{
 		founderCount: choose(s, 1, 2, 2, 3, 3, 3, 3, 3, 5, 5, 5, 5),
 		raft: raft.Config{
 			ElectionTimeout:  choose[time.Duration](s, 100, 0, 0) * time.Millisecond,
@@ -94,4 +94,9 @@ func (s *simulation) drawParameters() parameters {
 		triggerProbability: choose(s, 0, 0.1, 0.4),
 		holdProbability:    choose(s, 0, 0, 0, 0.3),
 	}
+	if store := &drawn.storage.Machine.Store; store.RecentHistoryBytes == 2*kibibyte {
+		// The index alone exceeds this limit, which leaves 1 KiB for values.
+		store.MemoryBytes = 16 * kibibyte
+	}
+	return drawn
 }

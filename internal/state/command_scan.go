@@ -9,7 +9,7 @@ import (
 )
 
 // LeaseMemoryBytes estimates a lease's memory in the table, the leader's timers, the key store and a checkpoint.
-const LeaseMemoryBytes = 512
+const LeaseMemoryBytes = 640
 
 // iterateCommands yields the commands of entry. It leaves a malformed entry to Apply.
 func iterateCommands(entry *raft.Entry) iter.Seq[Command] {

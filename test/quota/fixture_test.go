@@ -29,13 +29,13 @@ type writeFunction func(ctx context.Context, client *clientv3.Client, index int6
 
 type fixture struct {
 	*harness.Cluster
-	t      *testing.T
+	t      testing.TB
 	client *clientv3.Client
 	// dataDirectories has each member's path for the test.
 	dataDirectories []string
 }
 
-func startFixture(t *testing.T, machines []machine, arguments ...string) *fixture {
+func startFixture(t testing.TB, machines []machine, arguments ...string) *fixture {
 	f := &fixture{t: t}
 	f.Cluster = harness.StartCluster(t, harness.Options{MemberCount: len(machines), Arguments: arguments, ConfigureMember: func(member *harness.Member) {
 		f.dataDirectories = append(f.dataDirectories, machines[member.Index].attachMember(t, member))

@@ -21,7 +21,7 @@ type machine struct {
 }
 
 // attachMember makes member run in a new namespace, and returns the path of its data directory for the test.
-func (m machine) attachMember(t *testing.T, member *harness.Member) (dataDirectory string) {
+func (m machine) attachMember(t testing.TB, member *harness.Member) (dataDirectory string) {
 	harness.RequireNoError(t, os.MkdirAll(member.DataDirectory, 0o700))
 	var steps []string
 	if m.diskBytes > 0 {
