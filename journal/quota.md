@@ -59,4 +59,8 @@ cgroup file in a mount namespace; the kernel did not enforce it.
 | Versions of 1,024 keys | 6.1 million | 806 MiB |
 
 Five members on tmpfs, 60,000 keys, 15,000 writes/s, three alternating runs of 6 s on a shared machine: write p99 was 7.9, 12.5 and 8.5 ms
-before and 8.2, 6.8 and 10.4 ms after. CPU per write was 0.42-0.46 ms in all six runs.
+before and 8.2, 6.8 and 10.4 ms after. CPU per write was 0.429, 0.449 and 0.429 ms before and 0.445, 0.455 and 0.419 ms after.
+
+One member on a large machine with 0.8 GB of incompressible values and a compaction every 40 s had 2.3 GB resident and at most 3.6 GB of files,
+for about 2.6 GB retained. The machine was overloaded, so it committed far fewer than the 7,500 writes/s offered. The docs' figures for the
+full reference load are computed from the sizes of the items, not measured.

@@ -117,12 +117,25 @@ func (q *quota) checkUsage(ctx context.Context) {
 	case revision > max(sample.compactRevision, 0):
 		n.compactHistory(ctx, revision, "quota")
 	case level == levelFull && !hasAlarm:
+		q.raiseAlarm(ctx, status.Leader)
+	}
+}
+
+// raiseAlarm first applies all committed entries, which may include the alarm, the deletes and the disarm.
+func (q *quota) raiseAlarm(ctx context.Context, leader uint64) {
+	n := q.node
+	if n.WaitLinearizable(ctx) != nil {
+		return
+	}
+	if sample := q.takeSample(); sample.getLevel(q.toleratedFileBytes.Load()) == levelFull && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
 		n.logger.Error("the store exceeds its quota; raising NOSPACE", "causes", sample.describeExcess())
 		// With the leader's ID, members that act together raise one alarm.
-		q.fullSample, q.alarm = &sample, state.Alarm{MemberID: status.Leader, Type: pb.AlarmType_NOSPACE}
-		n.proposeInternal(ctx, state.NewAlarmCommand(q.alarm, true))
-		n.growth.isPaused.Store(!n.machine.HasAlarm(pb.AlarmType_NOSPACE))
+		q.fullSample, q.alarm = &sample, state.Alarm{MemberID: leader, Type: pb.AlarmType_NOSPACE}
+		if !n.proposeInternal(ctx, state.NewAlarmCommand(q.alarm, true)) {
+			return
+		}
 	}
+	wait.Notify(q.checkNeeded)
 }
 
 func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
