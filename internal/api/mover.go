@@ -120,7 +120,7 @@ func (c *call) mustLeaveConnection() bool {
 
 // isMovableWatch reports whether the stream is a watch that its client would resume on another member.
 func (c *call) isMovableWatch(now time.Time) bool {
-	return c.isWatch() && c.connection != nil && isClientV3(c.ctx) && c.connection.HasAlternative() && !c.connection.retries.isSoleEndpoint(now)
+	return c.isWatch() && c.connection != nil && isClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSoleEndpoint(now)
 }
 
 // drainAllConnections drains the gRPC connections and ends their streams, at

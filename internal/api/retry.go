@@ -31,9 +31,20 @@ const (
 type retryTracker struct {
 	mutex sync.Mutex
 	// requests were redirected within maxRetryInterval before sweepTime, or later.
-	requests  map[uint64]trackedRequest
-	sweepTime time.Time
-	soleUntil time.Time
+	requests    map[uint64]trackedRequest
+	sweepTime   time.Time
+	soleUntil   time.Time
+	outageCount uint64
+}
+
+// resetAfterOutage discards the evidence if outageCount has grown, because without a
+// quorum no client has an endpoint that serves.
+func (t *retryTracker) resetAfterOutage(outageCount uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if outageCount > t.outageCount {
+		t.requests, t.soleUntil, t.outageCount = nil, time.Time{}, outageCount
+	}
 }
 
 // attempt is one arrival of a request.

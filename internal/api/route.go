@@ -116,9 +116,14 @@ func (c *call) isRetriedByClient() bool {
 	return c.connection != nil && (c.method.routing == routeAnywhere || c.method.routing == routeBestEffort) && isClientV3(c.ctx)
 }
 
+func (c *call) getRetryTracker() *retryTracker {
+	c.connection.retries.resetAfterOutage(c.server.routes.outageCount.Load())
+	return &c.connection.retries
+}
+
 // canRedirect reports whether the caller repeats a redirected call, and may have another endpoint.
 func (c *call) canRedirect(now time.Time) bool {
-	return c.isRetriedByClient() && !c.connection.retries.isSoleEndpoint(now)
+	return c.isRetriedByClient() && !c.getRetryTracker().isSoleEndpoint(now)
 }
 
 // shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
@@ -138,7 +143,7 @@ func (c *call) shouldRedirect(serveCost time.Duration) bool {
 		// Without a timeout, one request that arrives again need not be a retry.
 		serveCost = infiniteServeCost
 	}
-	isRedirected := c.connection.retries.shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
+	isRedirected := c.getRetryTracker().shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
 	if isRedirected && c.method.unaryHandler != nil {
 		c.connection.RecordRedirect(request)
 	}

@@ -48,6 +48,9 @@ type routeMonitor struct {
 	waitingCount atomic.Int64
 	// serveDuration is that of the last call that was answered outside ModeServe, or 0.
 	serveDuration atomic.Int64
+	// outageCount counts the returns to ModeServe after wasBlocked, which belongs to run.
+	outageCount atomic.Uint64
+	wasBlocked  bool
 	// stopping is canceled by beginStop, when the member drains for its shutdown.
 	stopping        context.Context
 	beginStop, stop context.CancelFunc
@@ -103,6 +106,10 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 		m.serveDuration.Store(0)
 	} else {
 		next.forwardTarget, next.servingPeers = m.member.SelectForwardTarget(false), m.member.ListServingPeers()
+	}
+	if m.wasBlocked = m.wasBlocked || next.isBlocked(); m.wasBlocked && decision.Mode == routing.ModeServe {
+		m.wasBlocked = false
+		m.outageCount.Add(1)
 	}
 	status := grpc_health_v1.HealthCheckResponse_SERVING
 	if decision.Mode == routing.ModeUnavailable || decision.IsDrained || next.isStopping || next.isBlocked() {

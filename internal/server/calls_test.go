@@ -13,8 +13,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"steadykv/internal/api"
 	"steadykv/internal/member"
@@ -179,4 +181,28 @@ func TestProbesAnswerOverHTTP2(t *testing.T) {
 	assertResponse("/readyz?verbose", http.StatusOK, "[+]not_drained ok")
 	assertResponse("/health", http.StatusOK, `"health":"true"`)
 	assertResponse("/metrics", http.StatusUnsupportedMediaType, "use HTTP/1.1")
+}
+
+// Without a quorum, every client appears to have no other endpoint.
+func TestSoleEndpointIsForgottenAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	_, followers := findLeader(startCluster(t, 3))
+	isolated := followers[0]
+	ctx, client := markAsClientV3(newContext(t)), pb.NewWatchClient(isolated.dial())
+	isRefused := func(timeout time.Duration) bool {
+		streamCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer time.AfterFunc(timeout, cancel).Stop()
+		return status.Code(getError(requireValue(client.Watch(streamCtx)).Recv())) == codes.Unavailable
+	}
+	isolated.setFaults(blockPeer(0))
+	isolated.waitForMode(routing.ModeUnavailable)
+	waitUntil(t, "the member keeps a stream", func() bool { return !isRefused(time.Second) })
+	isolated.setFaults(api.Faults{})
+	isolated.waitForHealthStatus(grpc_health_v1.HealthCheckResponse_SERVING)
+	isolated.setFaults(blockPeer(0))
+	isolated.waitForMode(routing.ModeUnavailable)
+	if !isRefused(testTimeout / 3) {
+		t.Error("the member kept a stream in its second outage")
+	}
 }
