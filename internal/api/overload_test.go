@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
@@ -46,7 +47,7 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 // newLimitingServer returns a congested Server whose member has not started, and its limit on calls.
 func newLimitingServer() (s *Server, limit int) {
 	s = &Server{routes: new(routeMonitor), methodsByName: make(map[string]*method), overload: newFixedGuard(false), backend: backend{member: new(member.Member)}}
-	for _, m := range listMethods(services{}) {
+	for _, m := range listMethods(services{sessions: new(grpc.ServiceDesc)}) {
 		s.methodsByName[m.fullName] = m
 	}
 	s.overload.limitedUntil.Store(int64(time.Hour))
