@@ -1,0 +1,75 @@
+# One model for what clients may use
+
+## Problem
+
+Limits applied after the allocation: `--max-inflight-bytes` counted a request once it was complete, and the JSON gateway a response
+once it was converted. Sorts, backups and open calls were not counted, and a call that sent only headers took a slot of
+`--max-inflight-requests`. The tests missed this because they checked the counters, on members without a memory limit.
+
+## Design
+
+Package `admission` has three mechanisms, and each is fair among connections.
+
+- **Shares** for what a call can hold without limit: its stacks and its small requests. Nothing can wait for these, so excess is refused.
+- **Sized budgets** for bodies, decoded requests, responses and the applier's time, reserved in that order. A body is reserved whole before its
+  stream gets more than a 64 KiB window. Growing bodies step by step needs no round trip, but grpc-go interleaves its streams,
+  so all would fill the budget half complete. That option was not built.
+- **Time slices** on half of the processors, for scans and conversions.
+
+A transaction that would hold the applier is refused before it is proposed, which changes no result of applying. Its ranges can change in
+between, so cluster version 2 also fails it after 2^21 compared live keys, a number that all members agree on.
+
+## Measurements
+
+`steadykv-bench abuse --duration 4s`: three members with a 2 GiB cgroup and 1,024 descriptors each, a million small keys and 100 MB of
+large ones. One run each, on 32 cores that other work kept at a load average of 45 to 230, so latencies are upper bounds. The bystander
+shares a process with the abusive clients. Its p99 is the highest of puts, gets and renewals. Rows with * precede fixes 2 to 5 below.
+
+| Case | Before | Bystander p99, ms | Peak RSS, GB |
+|---|---|---|---|
+| none* | | 5 | 0.50 |
+| json-lists* | | 22 | 1.14 |
+| json-puts | | 63 | 0.91 |
+| large-puts* | All members killed | 97 | 1.12 |
+| canceled-puts* | | 34 | 1.11 |
+| gzip-requests | | 56 | 0.81 |
+| empty-compares* | | 11 | 0.73 |
+| backups* | | 33 | 0.85 |
+| lists* | | 24 | 1.31 |
+| range-streams* | | 25 | 0.71 |
+| sorts* | All members killed | 12 | 0.55 |
+| filters* | | 18 | 0.50 |
+| txn-gets* | | **115** | 0.87 |
+| range-compares* | 1,598 of 2,400 requests failed | 70 | 0.50 |
+| observers* | | 70 | 0.64 |
+| contenders* | | **103** | 0.65 |
+| headers-only* | 941 of 2,400 failed | 13 | 0.53 |
+| stalled-senders* | | 49 | 0.63 |
+| stalled-readers | | **156** | 0.69 |
+| resets* | | 31 | 0.52 |
+| idle-connections* | | 62 | 0.50 |
+| slow-watchers* | | **115** | 0.63 |
+| large-deletes* | | 23 | 0.70 |
+
+Only four cases ran on the old code. No row had a failed request, a dead member, an election or a lost lease.
+
+The six mixes of `test/abuse` at `-scale 1` had no outage either, and peaked at 1.69 GB. **They miss the goal of 100 ms**: renewals had a p99 of
+57-299 ms, and three mixes refused 2, 16 and 19 of the bystander's 2,400 requests. Six of the heaviest cases at once reached 1.94 GB and refused 186. The
+probable cause is that calls which never end are not taken back, so a connection is then sure of only 16 MiB divided by the number of busy connections.
+
+At 10,000 writes/s on three members, alternately, CPU per write was 0.395, 0.375 and 0.398 ms before the budgets and 0.386, 0.392 and 0.398 ms
+with them. The p99 was 6.6, 8.0 and 4.9 ms, and 7.0, 4.5 and 5.6 ms.
+
+## Wrong guesses
+
+1. Reserving a write's response after its commit was not enough. The applier had already copied the value, and 4,000 failed swaps
+   killed two members. It now copies 32 MiB for all waiting results. JSON lists fell from 1.57 GB and 262 ms once their buffer was allocated at its final size.
+2. Compressed requests waited for memory while they held a decompressor. 10,000 of them killed two members.
+3. Memory budgets alone did not bound the processors that decode. A mix with JSON and gzip requests caused an election.
+4. "A connection may hold what it leaves free" leaves 1/(n+1) only if holders release. Connections that arrive in turn leave 1/2^n, so the last quarter is set aside.
+5. With every budget full, garbage took RSS to 2.07 GB of 2.15. With a soft limit on the heap and fixes 2 to 4, the same mix took 1.94 GB.
+
+## Not covered
+
+A forwarding member receives each watch response whole. Unanswered renewals, a blocked connection's output, the
+kernel's socket buffers and HTTP requests other than the gateway's have no budget.

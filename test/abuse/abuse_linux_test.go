@@ -1,0 +1,48 @@
+// Package abuse runs abusive clients against members with a real memory limit.
+package abuse
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"steadykv/internal/bench/abuse"
+	"steadykv/internal/bench/testbed"
+	"steadykv/test/harness"
+)
+
+const (
+	memoryBytes     = 2 << 30
+	descriptorCount = 1024
+	casesPerMix     = 4
+)
+
+var (
+	seed  = flag.Uint64("seed", 1, "seed of the mixes")
+	scale = flag.Float64("scale", 0.1, "factor for the numbers of keys and calls; 1 needs about 24 cores")
+)
+
+func TestRandomMixesOfAbusiveClientsCauseNoOutage(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, ConfigureMember: func(member *harness.Member) {
+		removeCgroup, err := testbed.LimitMember(member, memoryBytes, descriptorCount)
+		if err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { harness.RequireNoError(t, removeCgroup()) })
+	}})
+	suite := abuse.Suite{Cluster: cluster.Cluster, Scale: *scale, Duration: 4 * time.Second}
+	harness.RequireNoError(t, suite.Preload(t.Context()))
+	cases := abuse.List()
+	rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(cases), func(i, j int) { cases[i], cases[j] = cases[j], cases[i] })
+	var results []abuse.Result
+	for mix := range slices.Chunk(cases, casesPerMix) {
+		result, err := suite.Run(t.Context(), abuse.Combine(mix))
+		harness.RequireNoError(t, err)
+		if results = append(results, result); result.DeadMemberCount > 0 || result.TermChanges > 0 || result.HasLostLease {
+			t.Fatalf("seed %d caused an outage:\n%s", *seed, abuse.FormatTable(results))
+		}
+	}
+	t.Log("\n" + abuse.FormatTable(results))
+}
