@@ -8,6 +8,7 @@ import (
 
 	"steadykv/internal/health"
 	"steadykv/internal/raft"
+	"steadykv/internal/routing"
 	"steadykv/internal/watch"
 )
 
@@ -19,7 +20,7 @@ func runWithDefaultTimeouts(t *testing.T, script func(*testing.T, *simulation)) 
 			t.Run(fmt.Sprintf("members=%d,seed=%d", memberCount, seed), func(t *testing.T) {
 				t.Parallel()
 				runSeeded(t, seed, memberCount, func(p *parameters) {
-					p.raft, p.health, p.watch, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, watch.Config{}, 0, 0
+					p.raft, p.health, p.routing, p.watch, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, routing.Config{}, watch.Config{}, 0, 0
 					p.stepLatency, p.linkLatency, p.requestInterval = 100*time.Microsecond, 200*time.Microsecond, 40*time.Millisecond
 				}, func(s *simulation) {
 					s.runFor(3 * time.Second) // The backoff after the first election ends.
