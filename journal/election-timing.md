@@ -46,6 +46,13 @@ The two middle rows are one-line changes: `getTimeout` returns `minTimeout`, and
 The cost: the first pause of over 70 ms of a leader that had no long gap in the last seconds, and that reports no CPU
 congestion, causes an election. At that moment nothing distinguishes it from a frozen leader.
 
+## Real processes
+
+`steadykv-bench faults --scale 0.05`, five members on one heavily loaded machine, syncs of 2 ms: the commit gap was 86, 86,
+90 and 107 ms after SIGKILL, and 101 and 106 ms after a freeze. A sudden 250 ms between all members changed no leader
+and failed no call on a fresh cluster. Directly after three failovers it changed the leader in both runs; the log of one
+shows a handoff for `send_backlog`, and then a successor that committed nothing for 1.2 s.
+
 ## Wrong guesses
 
 - "Deferring to the lower ID prevents split votes." Without the random 100 ms, all followers poll in the same tick. One

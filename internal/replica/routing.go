@@ -85,7 +85,7 @@ func (r *Replica) collectSignals() {
 	s.HasQuorum, s.QuorumSilence, s.LeaderSilence = heardCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
-		s.LeaderUnacknowledgedAge = r.getUnacknowledgedAge(r.status.Leader)
+		s.LeaderUnacknowledgedAge = max(0, r.getUnacknowledgedAge(r.status.Leader)-2*r.monitor.GetRoundTrip(r.status.Leader))
 	}
 	s.IsCommitPathStalled, s.IsImporting = r.links.isCommitPathStalled, r.importState.isActive
 	s.IsRemoved, s.IsDiskBehindQuorum = r.status.IsRemoved, r.status.IsDiskBehindQuorum

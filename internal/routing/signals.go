@@ -27,7 +27,7 @@ type Signals struct {
 	// QuorumSilence and LeaderSilence are the times since a quorum's probes were on schedule
 	// and since the leader was heard, without pauses of the process.
 	QuorumSilence, LeaderSilence time.Duration
-	// LeaderUnacknowledgedAge is the age of the oldest message that the leader has not received.
+	// LeaderUnacknowledgedAge is the age of the oldest message that the leader has not acknowledged, less two round trips.
 	LeaderUnacknowledgedAge time.Duration
 	// HasQuorum means that the voters that are not silent are a quorum.
 	HasQuorum bool
