@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"steadykv/internal/bench/latency"
 	"steadykv/internal/bench/load"
+	"steadykv/internal/wait"
 )
 
 // FaultPhase is a phase during which a scenario is injected.
@@ -21,6 +23,8 @@ type FaultPhase struct {
 	Role     Role
 	// Markers is described in Matrix.
 	Markers io.Writer
+	// MinFaultDuration can extend the fault, which otherwise ends with the last measured request.
+	MinFaultDuration time.Duration
 	// OnInject, if set, is like load.Phase.OnStart. waitForInjection returns when a
 	// trigger has ended.
 	OnInject func(ctx context.Context, waitForInjection func() error) error
@@ -59,7 +63,13 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		observer.Wait()
 		return errors.Join(injectors.Wait(), scenario.restore(ctx, active))
 	}
-	phase.OnEnd = endFault
+	var onset time.Time
+	phase.OnEnd = func(ctx context.Context) error {
+		if err := wait.Sleep(ctx, f.MinFaultDuration-time.Since(onset)); err != nil {
+			return err
+		}
+		return endFault(ctx)
+	}
 	phase.OnStart = func(ctx context.Context) error {
 		// The leader may have changed during the warm-up.
 		if active, err = scenario.newInjection(ctx, s, f.Role); err != nil {
@@ -73,7 +83,7 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 			fmt.Fprintln(f.Markers, "VICTIM", active.victims[0], s.getEndpoints()[active.victims[0]])
 		}
 		fmt.Fprintln(f.Markers, "READY")
-		isInjected = true
+		isInjected, onset = true, time.Now()
 		injectors.Go(func() error { return scenario.inject(faultContext, active) })
 		if f.OnInject == nil {
 			return nil

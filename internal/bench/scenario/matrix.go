@@ -157,6 +157,8 @@ func (m *Matrix) runCell(ctx context.Context, session *Session, cell matrixCell)
 	if len(m.Clients.Kinds) == 0 {
 		return session.RunFaultPhase(ctx, f)
 	}
+	// The clients count failures until the fault ends, so it must not last longer where requests time out.
+	f.MinFaultDuration = m.Duration + session.Generator.GetConfig().RequestTimeout
 	config := m.Clients
 	config.Endpoints = session.getEndpoints()
 	set, err := clients.Start(ctx, config)
