@@ -128,8 +128,8 @@ func (c *call) canRedirect(now time.Time) bool {
 
 // shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
 func (c *call) shouldRedirect(serveCost time.Duration) bool {
-	// A call that crossed the GOAWAY of a trial could return only at the next trial.
-	if !c.isRetriedByClient() || c.connection.IsOnTrial() && c.connection.IsDraining() && (serveCost != infiniteServeCost || c.isWatch()) {
+	// After a trial, a client without an alternative could return only at the next one.
+	if !c.isRetriedByClient() || c.connection.HasWaitedInHold() || c.connection.IsOnTrial() && c.method.stream.ClientStreams {
 		return false
 	}
 	arrived := attempt{time: time.Now()}

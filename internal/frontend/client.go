@@ -25,8 +25,10 @@ const (
 type client struct {
 	keys clientKeys
 	kind atomic.Uint32
-	// isOnTrial is set from the start of a trial until the connection passes it.
-	isOnTrial atomic.Bool
+	// trial is set from the start of a trial until the connection passes it.
+	trial atomic.Pointer[trial]
+	// hasReturnedRequest is set by a request that an earlier trial redirected.
+	hasReturnedRequest atomic.Bool
 	// hasStream is set by the first watch or keepalive stream.
 	hasStream atomic.Bool
 	// lastRequestTime is the time of the latest RecordRequest, as an offset from clockOrigin.
@@ -62,7 +64,9 @@ func (c *Connection) RecordStream() { c.client.hasStream.Store(true) }
 // RecordRequest notes the arrival of the only request of a call.
 func (c *Connection) RecordRequest(now time.Time, request []byte) {
 	c.client.lastRequestTime.Store(int64(now.Sub(clockOrigin)))
-	if awaited := c.client.redirect.Load(); awaited != nil && awaited.hash == xxhash.Sum64(request) {
+	if t := c.client.trial.Load(); t != nil {
+		t.recordRequest(c, xxhash.Sum64(request))
+	} else if awaited := c.client.redirect.Load(); awaited != nil && awaited.hash == xxhash.Sum64(request) {
 		c.client.redirect.CompareAndSwap(awaited, nil)
 	}
 }
@@ -80,6 +84,10 @@ func (c *Connection) RecordRedirect(request []byte) {
 	}
 	awaited := &awaitedRequest{xxhash.Sum64(request)}
 	if !c.client.redirect.CompareAndSwap(nil, awaited) {
+		return
+	}
+	if t := c.client.trial.Load(); t != nil {
+		t.recordRedirect(awaited.hash)
 		return
 	}
 	// The first ping waits for the delivery of the redirect, from which the client's backoff counts.
@@ -111,6 +119,12 @@ func (c *Connection) HasAlternative() bool {
 	}
 }
 
-// IsOnTrial reports whether a drain has admitted the connection for a moment. A call on it may
-// have waited for seconds, because its client has no other endpoint.
-func (c *Connection) IsOnTrial() bool { return c.client.isOnTrial.Load() }
+// IsOnTrial reports whether a drain has admitted the connection for a moment. A stream that
+// starts on it must stay, because its client would have used any other endpoint earlier.
+func (c *Connection) IsOnTrial() bool { return c.client.trial.Load() != nil }
+
+// HasWaitedInHold reports whether a redirected call has waited for this connection, which
+// shows that the client had no other endpoint.
+func (c *Connection) HasWaitedInHold() bool {
+	return c.client.hasReturnedRequest.Load() && c.IsOnTrial()
+}

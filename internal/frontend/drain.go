@@ -25,8 +25,8 @@ const (
 	maxAcceptPause = 5 * time.Second
 	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
 	promptPingTimeout = 25 * time.Millisecond
-	// busyDuration is how long a request marks a client as likely to send another.
-	busyDuration = time.Second
+	// maxQuietCount bounds the slow calls that keepQuietConnections causes.
+	maxQuietCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
 	maxPendingWait = 250 * time.Millisecond
 	// maxIndirectInterval bounds the doubling period at which indirect connections are drained.
@@ -38,6 +38,10 @@ type drainTiming struct {
 	// firstHold precedes a client's first trial, and repeatedHold each later one, or surplusHold if
 	// its address has more connections here than on any peer.
 	firstHold, surplusHold, repeatedHold time.Duration
+	// busyDuration is how long a request marks a client as likely to send another.
+	busyDuration time.Duration
+	// minHold lets the other clients of an address reconnect or finish their trials.
+	minHold time.Duration
 	// maxHold is below gRPC's connect timeout of 20 s.
 	maxHold time.Duration
 	// trialDuration is how long a client takes to send the calls that waited for a connection.
@@ -51,8 +55,9 @@ type drainTiming struct {
 }
 
 var defaultDrainTiming = drainTiming{
-	firstHold: time.Second, surplusHold: 3 * time.Second, repeatedHold: 15 * time.Second, maxHold: 19 * time.Second,
-	trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
+	firstHold: 1200 * time.Millisecond, surplusHold: 4 * time.Second, repeatedHold: 15 * time.Second,
+	minHold: 100 * time.Millisecond, maxHold: 19 * time.Second,
+	busyDuration: 500 * time.Millisecond, trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
 	refusalDuration: 750 * time.Millisecond, indirectInterval: 500 * time.Millisecond,
 }
 
@@ -192,7 +197,7 @@ func (d *drain) isEndpointOfOneServer(authority string) bool {
 // It selects all before the first GOAWAY, which changes the counts.
 func (d *drain) drainDirectConnections() {
 	balancers := make(map[netip.Addr]bool)
-	busyTime := max(0, int64(time.Since(clockOrigin)-busyDuration))
+	busyTime := max(0, int64(time.Since(clockOrigin)-d.timing.busyDuration))
 	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
 		if d.findRoute(conn) != routeDirect {
 			balancers[conn.getSource()] = true
@@ -205,6 +210,7 @@ func (d *drain) drainDirectConnections() {
 	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
 	})
+	selected = keepQuietConnections(selected, busyTime)
 	defer pauseCrowdedListeners(selected)()
 	visitAtRate(d.ctx, sortBusyFirst(selected), goAwaysPerSecond, d.drainDirectConnection)
 	if len(selected) > maxBurstConnections {
@@ -216,6 +222,18 @@ func (d *drain) drainDirectConnections() {
 			return len(last) <= maxSampledConnections/8
 		})
 	}
+}
+
+// keepQuietConnections removes from selected the clients without a stream whose last request was before
+// busyTime, if they are few. A trial would miss them, and their next call shows whether they have an alternative.
+func keepQuietConnections(selected []*Connection, busyTime int64) []*Connection {
+	others := slices.DeleteFunc(slices.Clone(selected), func(conn *Connection) bool {
+		return conn.getClientKind() == ClientRetrying && !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
+	})
+	if len(selected)-len(others) > maxQuietCount {
+		return selected
+	}
+	return others
 }
 
 // pauseCrowdedListeners keeps the reconnections of a fleet from taking the CPU time and the
@@ -239,7 +257,7 @@ func (d *drain) drainDirectConnection(conn *Connection) {
 	if conn.IsClosed() || !conn.markDraining() {
 		return
 	}
-	d.holds.expectConnection(d.computeAddressKey(conn), holdFirst)
+	d.holds.expectConnection(d.computeAddressKey(conn), trialNone)
 	// A fleet gets one packet for each connection, and TCP's usual backoff. More would congest a slow link.
 	var pingTimeout time.Duration
 	if d.extraPackets.Allow() {
@@ -277,7 +295,7 @@ func (d *drain) drainIndirectConnections() {
 			route := d.findRoute(conn)
 			if route != routeDirect {
 				selected = append(selected, conn)
-				d.holds.recordIndirectClient(d.computeAddressKey(conn))
+				d.holds.update(d.computeAddressKey(conn), func(address *heldAddress) { address.hasIndirectClients = true })
 			}
 			if route == routeName && conn.getClientKind() == ClientRetrying {
 				named = append(named, conn)

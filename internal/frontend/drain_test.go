@@ -3,11 +3,14 @@ package frontend
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,12 +43,17 @@ type testServer struct {
 }
 
 // Check records a redirect for the service "redirect", unless it awaited that request's return.
+// On trial, it fails the services that start with "retry" as a drained member does.
 func (s *testServer) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	conn := ctx.Value(testConnectionKey{}).(*Connection)
 	conn.SetClientKind(ClientRetrying)
 	isReturn := conn.client.redirect.Load() != nil
 	if conn.RecordRequest(time.Now(), []byte(request.Service)); request.Service == "redirect" && !isReturn {
 		conn.RecordRedirect([]byte(request.Service))
+	}
+	if strings.HasPrefix(request.Service, "retry") && s.drain.Load() != nil && conn.IsOnTrial() && !conn.HasWaitedInHold() {
+		conn.RecordRedirect([]byte(request.Service))
+		return nil, errors.New("redirected")
 	}
 	s.callCount.Add(1)
 	return &grpc_health_v1.HealthCheckResponse{}, nil
@@ -77,6 +85,7 @@ func newDrainFixture(t *testing.T, usesTLS bool) *drainFixture {
 		}
 		s.config.ListEndpoints = func() []string { return []string{f.drained.address, f.peer.address} }
 		s.timing.firstHold, s.timing.surplusHold, s.timing.repeatedHold, s.timing.maxHold = time.Hour, time.Hour, time.Hour, 2*time.Hour
+		s.timing.busyDuration = time.Hour
 		f.requireNoError(s.Listen([]url.URL{address}, PortShared, serverTLS))
 		s.address = s.listeners[0].getSocket().Addr().String()
 	}
@@ -169,7 +178,7 @@ func TestDrainHoldsOnlyTheClientsThatItSentAway(t *testing.T) {
 			f.connect(f.drained)
 			// A probe is served even while a gRPC client from its address is expected.
 			d := f.drained.drain.Load()
-			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), holdFirst)
+			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), trialNone)
 			probe := http.Client{Timeout: drainTestTimeout, Transport: &http.Transport{TLSClientConfig: f.clientTLS, DisableKeepAlives: true}}
 			response, err := probe.Get(name + "://" + f.drained.address)
 			f.requireNoError(err)
@@ -191,20 +200,41 @@ func TestHeldClientIsServedWhenItsAlternativeStopsServing(t *testing.T) {
 	f.callUntilServed(client, f.drained, "")
 }
 
-func TestTrialFindsAClientWithOneEndpointOnASharedAddress(t *testing.T) {
-	f := newDrainFixture(t, true)
-	f.drained.timing.firstHold, f.drained.timing.trialDuration = 200*time.Millisecond, time.Second
-	for range 4 {
-		f.connect(f.drained, f.peer)
+// callWithRetries repeats each failed request, as clientv3 does after a redirect, until the test ends.
+func (f *drainFixture) callWithRetries(client grpc_health_v1.HealthClient) {
+	for index := 0; f.t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+		request := &grpc_health_v1.HealthCheckRequest{Service: fmt.Sprintf("retry %p %d", client, index)}
+		if _, err := client.Check(f.t.Context(), request, grpc.WaitForReady(true)); err == nil {
+			index++
+		} else {
+			time.Sleep(2 * f.drained.timing.trialDuration)
+		}
 	}
-	sole := f.connect(f.drained)
-	f.startDrain()
-	f.waitUntil("all connections are drained", func() bool { return f.drained.CountDrainedConnections() >= 5 })
-	f.waitUntil("the other clients are held after their trials", func() bool {
-		f.call(sole, "")
-		return f.drained.CountDrainedConnections() == 9 && f.drained.CountHeldConnections() == 4
-	})
-	f.call(sole, "")
+}
+
+func TestTrialsTellAWaitingClientFromBusyOnesOnItsAddress(t *testing.T) {
+	for name, hasSurplus := range map[string]bool{"surplus": true, "equal counts": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newDrainFixture(t, true)
+			timing := &f.drained.timing
+			timing.minHold, timing.firstHold, timing.trialDuration = time.Second, 1500*time.Millisecond, 400*time.Millisecond
+			for range 4 {
+				go f.callWithRetries(f.connect(f.drained, f.peer))
+			}
+			sole := f.connect(f.drained)
+			go f.callWithRetries(sole)
+			if !hasSurplus {
+				f.connect(f.peer)
+			}
+			f.startDrain()
+			// All five are drained and fail a first trial, and the busy four also its follow-up.
+			f.waitUntil("only the busy clients are held", func() bool {
+				return f.drained.CountDrainedConnections() == 14 && f.drained.CountHeldConnections() == 4
+			})
+			f.call(sole, "")
+		})
+	}
 }
 
 func TestOnlyARedirectThatDoesNotReturnDrainsAConnection(t *testing.T) {
@@ -220,6 +250,16 @@ func TestOnlyARedirectThatDoesNotReturnDrainsAConnection(t *testing.T) {
 	if f.call(sole, ""); f.drained.CountDrainedConnections() != 1 {
 		t.Errorf("%d connections were drained, expected 1", f.drained.CountDrainedConnections())
 	}
+}
+
+func TestQuietClientStaysUntilItsNextCall(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.drained.timing.busyDuration = 0
+	client := f.connect(f.drained, f.peer)
+	f.startDrain()
+	time.Sleep(100 * time.Millisecond)
+	f.callUntilServed(client, f.drained, "redirect")
+	f.waitForHeld(1)
 }
 
 func TestClientOfANameReachesItsNextAddress(t *testing.T) {
@@ -243,7 +283,7 @@ func TestTrialsReleaseAnAddressWithManyStrandedClients(t *testing.T) {
 	for strandedPeriod, isReleaseExpected := range map[int]bool{4: true, 50: false} {
 		var table holdTable
 		table.initialize()
-		table.expectConnection(1, holdFirst)
+		table.expectConnection(1, trialNone)
 		held, _ := table.beginHold(1)
 		for index := range 2000 {
 			table.recordTrial(1, index%strandedPeriod == 0)

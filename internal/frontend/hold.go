@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	reconnectTimeout = 4 * time.Second
 	// trialsPerSecond bounds the handshakes of a drained server, whose CPU or link is slow.
 	trialsPerSecond = 250
-	trialBurst      = 32
+	trialBurst      = 128
 	// urgentTrialsPerSecond finds one client among a fleet on its address before its lease expires.
 	urgentTrialsPerSecond = 1500
 	// readmissionsPerSecond bounds the connections that return after a drain, beyond unpacedCount.
@@ -30,22 +31,16 @@ const (
 
 var errHoldExpired = errors.New("a drain held the connection until the client's connect timeout")
 
-// holdKind says whether a held client has had a trial in this drain.
-type holdKind uint8
-
-const (
-	holdFirst holdKind = iota
-	holdRepeated
-)
-
 // heldAddress is a drain's state for one source address.
 type heldAddress struct {
-	// expectedCounts has, by holdKind, the clients that will reconnect.
-	expectedCounts [2]int
-	// trialTime is when a trial last ended with a GOAWAY.
-	trialTime                 time.Time
+	// expectedCounts has the clients that will reconnect, by their last trial.
+	expectedCounts            [trialKindCount]int
 	heldCount                 int
 	trialCount, strandedCount int
+	// The last times at which a trial ended with a GOAWAY, redirected a call, and missed a waiting client.
+	trialTime, redirectTime, missTime time.Time
+	// redirectedHashes has up to maxVerifiedCount requests that the last regular trials redirected.
+	redirectedHashes []uint64
 	// hasIndirectClients means that a held connection may be a balancer's, which arrived before the expected one.
 	hasIndirectClients bool
 	// released is closed and replaced to serve all held connections.
@@ -57,8 +52,8 @@ type heldAddress struct {
 // connection from that address, and any further one, such as etcdctl's, is served.
 type holdTable struct {
 	trials, readmissions *rate.Limiter
-	// surplusTrials, by holdKind, serves the addresses that probably have a client without an alternative.
-	surplusTrials [2]*rate.Limiter
+	// These two serve the first and the later trials of the addresses that probably have a waiting client.
+	urgentTrials, surplusTrials *rate.Limiter
 
 	mutex sync.Mutex
 	// addresses is bounded by the keys in the peers' census.
@@ -67,13 +62,13 @@ type holdTable struct {
 
 func (t *holdTable) initialize() {
 	t.trials = rate.NewLimiter(trialsPerSecond, trialBurst)
-	t.surplusTrials[holdFirst] = rate.NewLimiter(urgentTrialsPerSecond, trialBurst)
-	t.surplusTrials[holdRepeated] = rate.NewLimiter(trialsPerSecond, trialBurst)
+	t.urgentTrials = rate.NewLimiter(urgentTrialsPerSecond, trialBurst)
+	t.surplusTrials = rate.NewLimiter(trialsPerSecond, trialBurst)
 	t.readmissions = rate.NewLimiter(readmissionsPerSecond, unpacedCount)
 	t.addresses = make(map[clientKey]*heldAddress)
 }
 
-func (t *holdTable) expectConnection(key clientKey, kind holdKind) {
+func (t *holdTable) expectConnection(key clientKey, kind trialKind) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.addresses[key]
@@ -81,14 +76,14 @@ func (t *holdTable) expectConnection(key clientKey, kind holdKind) {
 		address = &heldAddress{released: make(chan struct{})}
 		t.addresses[key] = address
 	}
-	if address.expectedCounts[kind]++; kind == holdRepeated {
+	if address.expectedCounts[kind]++; kind != trialNone {
 		address.trialTime = time.Now()
 	}
 }
 
 // hold describes one held connection.
 type hold struct {
-	kind holdKind
+	lastTrial trialKind
 	// The connection is not held beyond the closing of either channel.
 	released, inputEnded <-chan struct{}
 }
@@ -102,40 +97,35 @@ func (t *holdTable) beginHold(key clientKey) (hold, bool) {
 		return hold{}, false
 	}
 	counts := &address.expectedCounts
-	if time.Since(address.trialTime) > reconnectTimeout {
-		counts[holdFirst], counts[holdRepeated] = counts[holdFirst]+counts[holdRepeated], 0
+	for kind := trialKindCount - 1; kind > trialNone && time.Since(address.trialTime) > reconnectTimeout; kind-- {
+		counts[trialNone], counts[kind] = counts[trialNone]+counts[kind], 0
 	}
-	for _, kind := range []holdKind{holdRepeated, holdFirst} {
-		if counts[kind] > 0 {
+	for kind, count := range slices.Backward(counts[:]) {
+		if count > 0 {
 			counts[kind]--
 			address.heldCount++
-			return hold{kind: kind, released: address.released}, true
+			return hold{lastTrial: trialKind(kind), released: address.released}, true
 		}
 	}
 	return hold{}, false
 }
 
-func (t *holdTable) endHold(key clientKey) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.addresses[key].heldCount--
-}
-
-// hasSurplus reports whether a client of key that is held or expected probably waits, given
-// that a peer has peerCount connections from key.
-func (t *holdTable) hasSurplus(key clientKey, peerCount int) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	address := t.addresses[key]
-	return address.hasIndirectClients || address.heldCount+address.expectedCounts[holdFirst]+address.expectedCounts[holdRepeated] > peerCount
-}
-
-func (t *holdTable) recordIndirectClient(key clientKey) {
+// update runs change on the state of key, if there is one.
+func (t *holdTable) update(key clientKey, change func(*heldAddress)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if address := t.addresses[key]; address != nil {
-		address.hasIndirectClients = true
+		change(address)
 	}
+}
+
+// countAway returns the number of clients that are held or expected.
+func (a *heldAddress) countAway() int {
+	awayCount := a.heldCount
+	for _, count := range a.expectedCounts {
+		awayCount += count
+	}
+	return awayCount
 }
 
 // recordTrial treats the trials as a sample of the address, whose other clients may not get theirs within a lease's TTL.
@@ -193,41 +183,57 @@ func (d *drain) holdConnection(conn *Connection) (*trial, error) {
 	if !isExpected {
 		return nil, nil
 	}
-	defer d.holds.endHold(key)
+	defer d.holds.update(key, func(address *heldAddress) { address.heldCount-- })
 	d.frontend.heldCount.Add(1)
 	defer d.frontend.heldCount.Add(-1)
 	inputEnded, stopWatching := conn.socket.watchInput()
 	held.inputEnded = inputEnded
-	isHeld, hasTurn := d.waitForTrial(key, held)
+	next, isHeld := d.waitForTrial(key, held)
 	switch {
-	case stopWatching() != nil || isHeld && !hasTurn:
-		d.holds.expectConnection(key, holdFirst)
+	case stopWatching() != nil || isHeld && next == nil:
+		d.holds.expectConnection(key, trialNone)
 		return nil, errHoldExpired
 	case isHeld:
-		return &trial{drain: d, key: key, kind: held.kind}, nil
+		return next, nil
 	}
 	delay, _ := d.holds.reserveTurn(d.holds.readmissions, d.timing.maxHold)
 	return nil, wait.Sleep(d.frontend.ctx, delay)
 }
 
-// waitForTrial returns once the connection must be served, has its turn for a trial, or was held for maxHold.
-func (d *drain) waitForTrial(key clientKey, held hold) (isHeld, hasTurn bool) {
-	deadline := time.Now().Add(d.timing.maxHold)
-
-	// The counts settle during the shortest hold.
-	isHeld = d.waitWhileHeld(key, held, d.timing.firstHold)
+// waitForTrial returns once the connection has its turn for next, must be served, or was held for maxHold.
+func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool) {
+	startTime := time.Now()
+	if !d.waitWhileHeld(key, held, d.timing.minHold) {
+		return nil, false
+	}
+	counts, _ := d.frontend.census.countConnections(key)
+	next = &trial{drain: d, key: key, kind: trialRegular}
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
-	if counts, _ := d.frontend.census.countConnections(key); d.holds.hasSurplus(key, counts.peer) {
-		duration, limiter = d.timing.surplusHold, d.holds.surplusTrials[held.kind]
+	d.holds.update(key, func(address *heldAddress) {
+		hasSurplus := address.hasIndirectClients || address.countAway() > counts.peer
+		if hasSurplus {
+			duration, limiter = d.timing.surplusHold, d.holds.surplusTrials
+		}
+		switch recentTime := startTime.Add(-d.timing.firstHold); {
+		case held.lastTrial == trialNone && hasSurplus:
+			duration, limiter = d.timing.firstHold, d.holds.urgentTrials
+		case held.lastTrial == trialNone:
+			duration = d.timing.firstHold
+		case held.lastTrial != trialExtended && address.missTime.After(recentTime):
+			duration, next.kind = 0, trialExtended
+		case held.lastTrial == trialRegular && address.redirectTime.After(recentTime):
+			duration, next.kind = 0, trialFollowUp
+		}
+		next.acceptsAnyCall = next.kind == trialExtended || address.countAway() > maxVerifiedCount
+	})
+	if !d.waitWhileHeld(key, held, duration-time.Since(startTime)) {
+		return nil, false
 	}
-	if isHeld && held.kind == holdRepeated {
-		isHeld = d.waitWhileHeld(key, held, duration-d.timing.firstHold)
+	delay, hasTurn := d.holds.reserveTurn(limiter, d.timing.maxHold-time.Since(startTime))
+	if !hasTurn {
+		next = nil
 	}
-	if !isHeld {
-		return false, false
-	}
-	delay, hasTurn := d.holds.reserveTurn(limiter, time.Until(deadline))
-	return d.waitWhileHeld(key, held, delay), hasTurn
+	return next, d.waitWhileHeld(key, held, delay)
 }
 
 // waitWhileHeld waits for duration. It returns false as soon as the connection must be served instead.
@@ -250,43 +256,4 @@ func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration) 
 			return false
 		}
 	}
-}
-
-// trial admits a held connection for a moment. A client without an alternative has calls or
-// streams waiting, which it sends at once, and its connection stays. Any other gets a GOAWAY,
-// and reconnects without backoff because its attempt succeeded.
-type trial struct {
-	drain *drain
-	key   clientKey
-	kind  holdKind
-}
-
-// abort follows a failed handshake, after which the client connects again.
-func (t *trial) abort() { t.drain.holds.expectConnection(t.key, holdFirst) }
-
-func (t *trial) serve(conn *Connection) {
-	conn.client.isOnTrial.Store(true)
-	shortenRetransmissionTimeout(conn.socket.raw)
-	t.drain.frontend.serveGRPC(conn)
-	time.Sleep(t.drain.timing.trialDuration)
-	// Waiting for a round trip keeps the connection in its client's rotation for that long, so only the
-	// first trial does. After a later one, the calls that cross the GOAWAY are still served.
-	if t.kind == holdFirst {
-		conn.grpc.Ping(func() { t.finish(conn) })
-	} else {
-		t.finish(conn)
-	}
-}
-
-func (t *trial) finish(conn *Connection) {
-	d := t.drain
-	if _, hasCall := conn.grpc.GetAuthority(); hasCall || d.ctx.Err() != nil {
-		conn.client.isOnTrial.Store(false)
-		// A stream's handler has started by then.
-		time.Sleep(d.timing.retryDelay)
-	} else if !conn.IsClosed() {
-		d.holds.expectConnection(t.key, holdRepeated)
-		conn.drain()
-	}
-	d.holds.recordTrial(t.key, conn.client.hasStream.Load())
 }

@@ -1,0 +1,105 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+)
+
+// maxVerifiedCount is the number of connections of one address whose follow-up
+// trials all begin before a redirected call times out.
+const maxVerifiedCount = 512
+
+// trialKind says why a held connection is admitted.
+type trialKind uint8
+
+const (
+	trialNone trialKind = iota
+	// trialRegular ends a hold of the usual duration.
+	trialRegular
+	// trialFollowUp shows whether a call that the last trial redirected has waited for this server.
+	trialFollowUp
+	// trialExtended follows a trial whose GOAWAY crossed the call of a waiting client. It lasts for a
+	// round trip, during which the other clients of the address send their calls here too.
+	trialExtended
+	trialKindCount
+)
+
+// trial admits a held connection for a moment. A client without an alternative has calls or
+// streams waiting, which it sends at once, and its connection stays. Any other gets a GOAWAY,
+// and reconnects without backoff because its attempt succeeded.
+type trial struct {
+	drain *drain
+	key   clientKey
+	kind  trialKind
+	// acceptsAnyCall takes a call for a waiting one, although a busy client sends one by chance.
+	acceptsAnyCall bool
+}
+
+// abort follows a failed handshake, after which the client connects again.
+func (t *trial) abort() { t.drain.holds.expectConnection(t.key, trialNone) }
+
+func (t *trial) serve(conn *Connection) {
+	d := t.drain
+	conn.client.trial.Store(t)
+	shortenRetransmissionTimeout(conn.socket.raw)
+	d.frontend.serveGRPC(conn)
+	time.Sleep(d.timing.trialDuration)
+	if t.kind == trialExtended {
+		conn.grpc.Ping(func() { t.finish(conn) })
+	} else {
+		t.finish(conn)
+	}
+}
+
+func (t *trial) finish(conn *Connection) {
+	holds := &t.drain.holds
+	if _, hasCall := conn.grpc.GetAuthority(); hasCall && t.acceptsAnyCall || t.isClientWaiting(conn) || t.drain.ctx.Err() != nil {
+		conn.client.trial.Store(nil)
+		conn.client.redirect.Store(nil)
+		holds.recordTrial(t.key, conn.client.hasStream.Load())
+		return
+	}
+	holds.expectConnection(t.key, t.kind)
+	conn.grpc.Ping(func() {
+		// The handlers of the calls that crossed the GOAWAY start meanwhile.
+		time.Sleep(t.drain.timing.trialDuration)
+		if t.isClientWaiting(conn) {
+			holds.update(t.key, func(address *heldAddress) { address.missTime = time.Now() })
+		}
+		holds.recordTrial(t.key, conn.client.hasStream.Load())
+	})
+	conn.drain()
+}
+
+func (t *trial) isClientWaiting(conn *Connection) bool {
+	if _, hasCall := conn.grpc.GetAuthority(); !hasCall || conn.getClientKind() != ClientRetrying {
+		return hasCall
+	}
+	client := &conn.client
+	// A call that was not redirected cannot be verified.
+	isUnverified := client.lastRequestTime.Load() != 0 && client.redirect.Load() == nil
+	return isUnverified || client.hasStream.Load() || client.hasReturnedRequest.Load() || t.drain.findRoute(conn) != routeDirect
+}
+
+func (t *trial) recordRequest(conn *Connection, hash uint64) {
+	if t.kind == trialRegular {
+		return
+	}
+	t.drain.holds.update(t.key, func(address *heldAddress) {
+		if slices.Contains(address.redirectedHashes, hash) {
+			conn.client.hasReturnedRequest.Store(true)
+		}
+	})
+}
+
+func (t *trial) recordRedirect(hash uint64) {
+	t.drain.holds.update(t.key, func(address *heldAddress) {
+		// Separate reads of a popular key have one hash, so old hashes would match by chance.
+		if t.kind == trialRegular && time.Since(address.redirectTime) > t.drain.timing.firstHold {
+			address.redirectedHashes = nil
+		}
+		if len(address.redirectedHashes) < maxVerifiedCount && t.kind == trialRegular && !t.acceptsAnyCall {
+			address.redirectTime, address.redirectedHashes = time.Now(), append(address.redirectedHashes, hash)
+		}
+	})
+}
