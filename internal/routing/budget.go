@@ -62,7 +62,7 @@ func computeBudget(s *Signals, own condition) budget {
 	return budget{
 		// A client whose endpoints all redirect repeats each call up to 100 times. A second
 		// member therefore needs a symptom, and capacity for those repetitions.
-		mayRedirect:      own.isCutOff || isOnlySlowMember && !isShared || own.hasSymptom && isFurthestBehind || isOwnFault && !own.isSurging,
+		mayRedirect:      own.isCutOff || isOnlySlowMember && presentCount > 1 || isFurthestBehind || isOwnFault && !own.isSurging,
 		mayMoveStreams:   own.isCutOff || isOverdue || isOwnFault && !isDeferred,
 		mayDrain:         mayStayDrained && (!isDeferred || isOnlySlowMember),
 		mayStayDrained:   mayStayDrained,

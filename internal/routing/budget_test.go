@@ -19,7 +19,8 @@ var (
 	drainingPeer    = newPeer(health.Report{IsServing: true, RequestsDrain: true}, health.CodeHealthy)
 	redirectingPeer = newPeer(health.Report{IsServing: true, Mode: uint8(ModeRedirectCalls)}, health.CodeHealthy)
 	laggingPeer     = newPeer(health.Report{}, health.CodeHealthy)
-	absentPeer      = health.MemberStatus{}
+	absentPeer      = health.MemberStatus{Report: health.Report{IsPromoted: true}}
+	importingPeer   = health.MemberStatus{IsHeard: true}
 
 	symptom, surge = condition{hasSymptom: true}, condition{hasSymptom: true, isSurging: true}
 )
@@ -42,6 +43,8 @@ func TestComputeBudget(t *testing.T) {
 	furthestBehind, congested, congestedPair, small := majority, single, pair, single
 	furthestBehind.Lag, small.Clients.ConnectionCount = time.Second, MoveBurst
 	congested.Self.Report.IsCPUCongested, congestedPair.Self.Report.IsCPUCongested = true, true
+	secondBehind := furthestBehind
+	secondBehind.Self.Report.AppliedIndex = 1
 	redirectingPair := newView(0, laggingPeer, redirectingPeer, healthyPeer)
 	type permissions struct{ redirect, streams, drain, stayDrained bool }
 	for name, test := range map[string]struct {
@@ -49,21 +52,24 @@ func TestComputeBudget(t *testing.T) {
 		own      condition
 		expected permissions
 	}{
-		"one faulty member":          {single, symptom, permissions{true, true, true, true}},
-		"two faulty members":         {pair, symptom, permissions{true, true, true, true}},
-		"majority":                   {majority, symptom, permissions{}},
-		"symptom has ended":          {single, condition{}, permissions{true, false, true, true}},
-		"symptom of two has ended":   {pair, condition{}, permissions{false, false, true, true}},
-		"surge":                      {single, surge, permissions{true, false, true, true}},
-		"surge over few connections": {small, surge, permissions{true, true, true, true}},
-		"surge on two members":       {redirectingPair, surge, permissions{stayDrained: true}},
-		"slowest of a majority":      {furthestBehind, surge, permissions{redirect: true}},
-		"congested CPU":              {congested, symptom, permissions{true, false, true, true}},
-		"congested CPU of a second":  {congestedPair, symptom, permissions{false, false, true, true}},
-		"absent peer shares nothing": {newView(0, laggingPeer, absentPeer, healthyPeer), symptom, permissions{true, true, false, false}},
-		"isolated during a surge":    {isolated, condition{isCutOff: true, isSurging: true}, permissions{true, true, false, false}},
-		"unavailable for long":       {majority, condition{isSurging: true, unavailableDuration: maxUnavailableDuration}, permissions{streams: true}},
-		"all are unavailable":        {newView(0, laggingPeer, laggingPeer, laggingPeer), condition{unavailableDuration: time.Hour}, permissions{}},
+		"one faulty member":            {single, symptom, permissions{true, true, true, true}},
+		"two faulty members":           {pair, symptom, permissions{true, true, true, true}},
+		"majority":                     {majority, symptom, permissions{}},
+		"symptom has ended":            {single, condition{}, permissions{true, false, true, true}},
+		"symptom of two has ended":     {pair, condition{}, permissions{false, false, true, true}},
+		"surge":                        {single, surge, permissions{true, false, true, true}},
+		"surge over few connections":   {small, surge, permissions{true, true, true, true}},
+		"surge on two members":         {redirectingPair, surge, permissions{stayDrained: true}},
+		"slowest of a majority":        {furthestBehind, surge, permissions{redirect: true}},
+		"second slowest of a majority": {secondBehind, surge, permissions{}},
+		"importing peer is absent":     {newView(0, laggingPeer, importingPeer, healthyPeer), symptom, permissions{true, true, false, false}},
+		"sole member":                  {newView(0, laggingPeer), symptom, permissions{}},
+		"congested CPU":                {congested, symptom, permissions{true, false, true, true}},
+		"congested CPU of a second":    {congestedPair, symptom, permissions{false, false, true, true}},
+		"absent peer shares nothing":   {newView(0, laggingPeer, absentPeer, healthyPeer), symptom, permissions{true, true, false, false}},
+		"isolated during a surge":      {isolated, condition{isCutOff: true, isSurging: true}, permissions{true, true, false, false}},
+		"unavailable for long":         {majority, condition{isSurging: true, unavailableDuration: maxUnavailableDuration}, permissions{streams: true}},
+		"all are unavailable":          {newView(0, laggingPeer, laggingPeer, laggingPeer), condition{unavailableDuration: time.Hour}, permissions{}},
 	} {
 		budget := computeBudget(&test.signals, test.own)
 		if actual := (permissions{budget.mayRedirect, budget.mayMoveStreams, budget.mayDrain, budget.mayStayDrained}); actual != test.expected {

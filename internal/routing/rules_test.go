@@ -175,8 +175,12 @@ func TestSecondMemberRedirectsOnlyWithASymptom(t *testing.T) {
 
 func TestMovesNeedTheBudget(t *testing.T) {
 	checkProperty(t, func(output Output) bool { return output.Decision.MoveRate > 0 }, map[bool]map[string][]phase{
-		true:  {"lag": {runTick(setLag(time.Second))}, "drain": {repeatedPauses, runFor(20 * time.Second)}},
-		false: {"lag from congestion": {runTick(setLag(time.Second), congestCPU)}, "drain of a third member": {repeatedPauses, runTick(stopTwoPeers)}},
+		true: {"lag": {runTick(setLag(time.Second))}, "drain": {repeatedPauses, runFor(20 * time.Second)}},
+		false: {
+			"lag from congestion":     {runTick(setLag(time.Second), congestCPU)},
+			"brief unavailability":    {runFor(10 * time.Second), runTick(setLag(time.Hour), congestCPU)},
+			"drain of a third member": {repeatedPauses, runTick(stopTwoPeers)},
+		},
 	})
 }
 
@@ -219,7 +223,7 @@ func TestSlownessRules(t *testing.T) {
 		true: {"follower during a catch-up": {runTick(), runTick(stopOnePeer), runFor(time.Second, delay)}},
 		false: {
 			"leader during a catch-up": {runTick(), runTick(stopOnePeer), runFor(time.Second, delay, becomeLeader)},
-			"peers report a pause":     {runTick(setPause(180*millisecond), delay), runTick(delay), runFor(50 * millisecond)},
+			"peers report a pause":     {runTick(setPause(180*millisecond), delay), runFor(20*millisecond, delay), runFor(50 * millisecond)},
 			"sole member":              {runFor(time.Second, setPause(time.Second), func(s *Signals) { s.Peers = nil })},
 		},
 	})
@@ -238,10 +242,14 @@ func TestHandoffRules(t *testing.T) {
 	checkProperty(t, func(output Output) bool { return len(output.Handoff.Successors) > 0 }, map[bool]map[string][]phase{
 		true: {
 			"disk fault under load": {runTick(becomeLeader, addLoad, addCode(health.CodeDiskFull))},
+			"another kind of fault": {runTick(becomeLeader, addLoss, func(s *Signals) { s.LastHandoff = health.HandoffRecord{Term: 1, Time: time.Hour} })},
 			"new backlog":           addBacklog(1, time.Second), "retry for a backlog": addBacklog(2, time.Minute),
 		},
 		false: {
-			"past pauses":               {repeatedPauses, runFor(time.Second), runTick(becomeLeader)},
+			"past pauses": {repeatedPauses, runFor(time.Second), runTick(becomeLeader)},
+			"drain in the hold-down": {repeatedPauses, runTick(becomeLeader, func(s *Signals) {
+				s.LastHandoff = health.HandoffRecord{Term: 1, FaultKinds: 1 << 1, Time: time.Hour}
+			})},
 			"briefly slow clients":      {runFor(400*millisecond, addLossyClient, addLossyClient), runTick(becomeLeader)},
 			"backlog that has followed": addBacklog(1, time.Minute),
 			"no probe from this term":   {runTick(becomeLeader, addLoss, func(s *Signals) { s.Self.Report.Term++ })},
