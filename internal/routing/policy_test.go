@@ -181,12 +181,14 @@ func TestMemberKeepsClientsThatAreFarFromItsPeers(t *testing.T) {
 	}
 }
 
-func TestLagOfAFewRoundTripsMovesNothing(t *testing.T) {
+func TestLagAndBacklogOfAFewRoundTripsMoveNothing(t *testing.T) {
 	far := fault{sendDelay: 125 * millisecond}
 	c := newCluster(t, 1, 3, 0, far, far, far)
-	far.lag = 700 * millisecond
+	c.handoffs, far.lag = nil, 700*millisecond // Member 1 led before the first probe arrived.
 	c.setFault(3, far)
-	c.run(time.Second)
+	c.setFault(c.leaderID, fault{sendDelay: far.sendDelay, queueDelay: 2 * time.Second})
+	c.run(3 * time.Second)
+	c.expectHandoffs(0)
 	c.expectNoMove()
 }
 

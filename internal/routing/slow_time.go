@@ -15,6 +15,8 @@ const (
 	latenessTolerance  = 2 * time.Millisecond
 	roundTripTolerance = 10 * time.Millisecond
 	backlogTolerance   = 100 * time.Millisecond
+	// windowGrowthRoundTrips is the backlog that a congestion window causes while it grows.
+	windowGrowthRoundTrips = 6
 	// congestionFactor multiplies the tolerances of links while their ends queue for a processor.
 	congestionFactor = 10
 	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
@@ -101,7 +103,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 		factor = congestionFactor
 	}
 	t.linkDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*roundTripTolerance)
-	t.backlog = getExcess(delays.UnacknowledgedAge-delays.RoundTrip, 2*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
+	t.backlog = getExcess(delays.UnacknowledgedAge-delays.RoundTrip, windowGrowthRoundTrips*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
 	commitDelay := t.linkDelay
 	if s.isLeader() { // Its distance delays every member's calls.
 		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)

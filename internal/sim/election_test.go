@@ -151,11 +151,7 @@ func TestOutagesOfAllLinksCauseNoElection(t *testing.T) {
 	for _, outage := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(outage.String(), func(t *testing.T) {
 			runWithDefaultTimeouts(t, func(_ *testing.T, s *simulation) {
-				limit := s.limitElections
-				if outage == 100*time.Millisecond {
-					limit = s.limitTimeouts // The leader may take it for packet loss, and hand off.
-				}
-				limit(0, func() {
+				s.limitElections(0, func() {
 					requireExpiries(s, func() {
 						for _, a := range s.hosts {
 							for _, b := range s.hosts {
