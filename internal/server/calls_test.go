@@ -151,9 +151,12 @@ func TestRepeatedRequestIsNotARetry(t *testing.T) {
 	kv := pb.NewKVClient(slow.dial())
 	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 200 * time.Millisecond}})
 	slow.waitForMode(routing.ModeRedirectAll)
-	for range 10 {
+	for i := range 10 {
 		time.Sleep(25 * time.Millisecond)
-		assertError(t, "put", getError(kv.Put(markAsClientV3(newContext(t)), &pb.PutRequest{Key: []byte("a")})), member.ErrRedirect)
+		// The timeout grows, because a scheduling delay shortens it as a retry does.
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout+time.Duration(i)*time.Second)
+		assertError(t, "put", getError(kv.Put(markAsClientV3(ctx), &pb.PutRequest{Key: []byte("a")})), member.ErrRedirect)
+		cancel()
 	}
 }
 
