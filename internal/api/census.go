@@ -86,9 +86,7 @@ func (c *call) describeClient() {
 	}
 	switch {
 	case !c.connection.NeedsClientKind():
-	case c.method.routing == routeToThisMember:
-		c.connection.SetClientKind(frontend.ClientPinned)
-	case isClientV3(c.ctx):
+	case isClientV3(c.ctx) && c.method.routing != routeToThisMember:
 		c.connection.SetClientKind(frontend.ClientRetrying)
 	default:
 		c.connection.SetClientKind(frontend.ClientOther)

@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -92,6 +93,7 @@ func (s *Server) newClientHandler(options Options) http.Handler {
 
 func (s *Server) serveGateway(writer http.ResponseWriter, request *http.Request) {
 	conn := getHTTPConnection(request)
+	conn.RecordGatewayCall(time.Now())
 	s.gateway.ServeRequest(writer, request, gateway.Caller{Account: &conn.account, CommonName: conn.GetCommonName()})
 }
 

@@ -144,6 +144,7 @@ func (c *call) shouldRedirect(serveCost time.Duration) bool {
 		serveCost = infiniteServeCost
 	}
 	isRedirected := c.getRetryTracker().shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
+	c.connection.SetSoleEndpoint(!isRedirected && c.connection.retries.isSoleEndpoint(arrived.time))
 	if isRedirected && c.method.unaryHandler != nil {
 		c.connection.RecordRedirect(request)
 	}

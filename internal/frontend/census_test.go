@@ -46,9 +46,7 @@ func TestHasAlternative(t *testing.T) {
 		"shared loopback":             {"127.0.0.1", "a", "agent", 1, 1, ClientRetrying, true},
 		"most are matched":            {"10.0.0.1", "b", "agent", 9, 8, ClientRetrying, true},
 		"half are matched":            {"10.0.0.1", "b", "agent", 2, 1, ClientRetrying, false},
-		"other library with surplus":  {"10.0.0.1", "b", "agent", 9, 8, ClientOther, false},
-		"other library":               {"10.0.0.1", "b", "agent", 8, 8, ClientOther, true},
-		"status poller":               {"10.0.0.1", "b", "agent", 1, 1, ClientPinned, false},
+		"other library":               {"10.0.0.1", "b", "agent", 8, 8, ClientOther, false},
 	} {
 		local, peer := newCensus("a"), newCensus(test.peerNetwork)
 		var conn *Connection

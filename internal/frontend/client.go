@@ -15,9 +15,7 @@ const (
 	clientUnknown ClientKind = iota
 	// ClientRetrying is clientv3: it repeats redirected calls and resumes streams on its next endpoint.
 	ClientRetrying
-	// ClientPinned has asked about this very server, as for its status.
-	ClientPinned
-	// ClientOther is any other gRPC library.
+	// ClientOther is another gRPC library, or has asked about this very server, as for its status.
 	ClientOther
 )
 
@@ -29,6 +27,7 @@ type client struct {
 	trial atomic.Pointer[trial]
 	// hasReturnedRequest is set by a request that an earlier trial redirected.
 	hasReturnedRequest atomic.Bool
+	isSoleEndpoint     atomic.Bool
 	// hasStream is set by the first watch or keepalive stream.
 	hasStream atomic.Bool
 	// lastRequestTime is the time of the latest RecordRequest, as an offset from clockOrigin.
@@ -57,6 +56,12 @@ func (c *Connection) SetClientKind(kind ClientKind) {
 		c.frontend.census.addAuthority(c, authority)
 	}
 }
+
+// RecordGatewayCall notes a call of a JSON client, which fails if a connection is refused.
+func (c *Connection) RecordGatewayCall(now time.Time) { c.listener.gatewayTime.Store(&now) }
+
+// SetSoleEndpoint says whether the client's redirected calls return on this connection.
+func (c *Connection) SetSoleEndpoint(isSole bool) { c.client.isSoleEndpoint.Store(isSole) }
 
 // RecordStream notes the start of a watch or keepalive stream.
 func (c *Connection) RecordStream() { c.client.hasStream.Store(true) }
@@ -103,20 +108,12 @@ func (c *Connection) RecordRedirect(request []byte) {
 
 // HasAlternative reports whether the client is presumed to have a connection to a peer that
 // serves now: one such peer has connections for most of those with its address and certificate.
-// Other libraries than clientv3 cannot correct a wrong presumption, so all must be matched for them.
 func (c *Connection) HasAlternative() bool {
-	if c.frontend == nil {
+	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSoleEndpoint.Load() {
 		return false
 	}
 	counts, _ := c.frontend.census.countSimilar(c)
-	switch c.getClientKind() {
-	case ClientPinned:
-		return false
-	case ClientOther:
-		return counts.peer >= max(1, counts.local)
-	default:
-		return 2*counts.peer > counts.local
-	}
+	return 2*counts.peer > counts.local
 }
 
 // IsOnTrial reports whether a drain has admitted the connection for a moment. A stream that

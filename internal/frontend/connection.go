@@ -81,6 +81,11 @@ func (c *Connection) drain() {
 	c.grpc.Drain()
 }
 
+func (c *Connection) drainForStop() {
+	c.markDraining()
+	c.grpc.DrainForStop()
+}
+
 // markDraining returns false if the connection was draining already.
 func (c *Connection) markDraining() bool {
 	if c.isDraining.Swap(true) {

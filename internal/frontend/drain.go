@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +27,8 @@ const (
 	maxQuietCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
 	maxPendingWait = 250 * time.Millisecond
+	// healthCheckDelay exceeds the three checks, 2 s apart, after which HAProxy avoids a server by default.
+	healthCheckDelay = 7 * time.Second
 	// maxIndirectInterval bounds the doubling period at which indirect connections are drained.
 	maxIndirectInterval = time.Minute
 )
@@ -48,7 +48,7 @@ type drainTiming struct {
 	trialDuration time.Duration
 	// retryDelay exceeds the 25 ms after which clientv3 repeats a call on its only endpoint.
 	retryDelay time.Duration
-	// refusalDuration is below gRPC's first reconnect backoff, so that a client is refused once.
+	// refusalDuration is how long a listener stays closed after the delivery of the GOAWAYs.
 	refusalDuration time.Duration
 	// indirectInterval is the first period at which indirect connections are drained.
 	indirectInterval time.Duration
@@ -58,21 +58,8 @@ var defaultDrainTiming = drainTiming{
 	firstHold: 1200 * time.Millisecond, surplusHold: 4 * time.Second, repeatedHold: 15 * time.Second,
 	minHold: 100 * time.Millisecond, maxHold: 19 * time.Second,
 	busyDuration: 500 * time.Millisecond, trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
-	refusalDuration: 750 * time.Millisecond, indirectInterval: 500 * time.Millisecond,
+	refusalDuration: 500 * time.Millisecond, indirectInterval: time.Second,
 }
-
-// route is how a client reaches this server.
-type route uint8
-
-const (
-	// routeDirect names this server, so the client's next connection arrives here again.
-	routeDirect route = iota
-	// routeAddress is an IP address of a balancer, which may choose another server.
-	routeAddress
-	// routeName is a DNS name of a balancer or of several servers. A dialer tries
-	// the name's next address only if this one refuses the connection.
-	routeName
-)
 
 // drain is one period in which the clients that have an alternative are kept away.
 //
@@ -129,7 +116,7 @@ func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
 	f.mutex.Lock()
 	f.isStopping = true
 	f.mutex.Unlock()
-	visitAtRate(ctx, sortBusyFirst(f.ListConnections()), ratePerSecond, (*Connection).drain)
+	visitAtRate(ctx, sortBusyFirst(f.ListConnections()), ratePerSecond, (*Connection).drainForStop)
 	// A balancer has already sent a call on a connection that was accepted just now.
 	_ = wait.Until(ctx, maxPendingWait, "the accepted connections are served", func() bool { return f.pendingCount.Load() <= f.heldCount.Load() })
 }
@@ -164,48 +151,17 @@ func sortBusyFirst(connections []*Connection) []*Connection {
 	return connections
 }
 
-// findRoute classifies conn by the :authority of its first call.
-func (d *drain) findRoute(conn *Connection) route {
-	authority, _ := conn.grpc.GetAuthority()
-	// clientv3 before 3.5.1 names no endpoint, and later ones may name their first on every connection.
-	if authority == "" || strings.HasPrefix(authority, "#") || d.isEndpointOfOneServer(authority) {
-		return routeDirect
-	}
-	byCertificate, byAuthority := d.frontend.census.countSimilar(conn)
-	host := (&url.URL{Host: authority}).Hostname()
-	_, err := netip.ParseAddr(host)
-	switch isShared, isName := byAuthority.peer > 0, err != nil && host != "localhost"; {
-	case byCertificate.local == 0:
-		return routeDirect
-	case isName && (isShared || 2*byCertificate.peer <= byCertificate.local || byAuthority.local <= byCertificate.local-byCertificate.peer):
-		// All clients of a name may be here, because they try its addresses in one order.
-		// If peers have as many connections under other names, it is an alias of this server.
-		return routeName
-	case isShared:
-		return routeAddress
-	}
-	return routeDirect
-}
-
-// isEndpointOfOneServer is false for the endpoint of a balancer that several servers advertise.
-func (d *drain) isEndpointOfOneServer(authority string) bool {
-	index := slices.Index(d.endpoints, authority)
-	return index >= 0 && !slices.Contains(d.endpoints[index+1:], authority)
-}
-
 // drainDirectConnections drains the direct connections that are presumed to have an alternative.
 // It selects all before the first GOAWAY, which changes the counts.
 func (d *drain) drainDirectConnections() {
 	balancers := make(map[netip.Addr]bool)
 	busyTime := max(0, int64(time.Since(clockOrigin)-d.timing.busyDuration))
 	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
-		if d.findRoute(conn) != routeDirect {
+		if d.isIndirect(conn) {
 			balancers[conn.getSource()] = true
 			return true
 		}
-		// Such a client may reconnect only for its next call, which a hold would delay.
-		isIdleOther := conn.getClientKind() == ClientOther && conn.client.lastRequestTime.Load() <= busyTime
-		return isIdleOther || !conn.HasAlternative()
+		return !conn.HasAlternative()
 	})
 	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
@@ -214,13 +170,7 @@ func (d *drain) drainDirectConnections() {
 	defer pauseCrowdedListeners(selected)()
 	visitAtRate(d.ctx, sortBusyFirst(selected), goAwaysPerSecond, d.drainDirectConnection)
 	if len(selected) > maxBurstConnections {
-		// The last GOAWAYs stand for all.
-		_ = wait.Sleep(d.ctx, SampleInterval)
-		last := selected[len(selected)-maxSampledConnections:]
-		_ = wait.Until(d.ctx, maxAcceptPause, "the GOAWAYs are delivered", func() bool {
-			last = slices.DeleteFunc(last, func(conn *Connection) bool { return !conn.HasUndeliveredData() })
-			return len(last) <= maxSampledConnections/8
-		})
+		waitForDelivery(d.ctx, selected)
 	}
 }
 
@@ -275,7 +225,7 @@ func (d *drain) drainDirectConnection(conn *Connection) {
 // drainProvenConnection drains a connection whose client has repeated a call elsewhere.
 func (d *drain) drainProvenConnection(conn *Connection) {
 	counts, _ := d.frontend.census.countConnections(d.computeAddressKey(conn))
-	if d.ctx.Err() == nil && counts.peer > 0 && d.findRoute(conn) == routeDirect {
+	if d.ctx.Err() == nil && counts.peer > 0 && !d.isIndirect(conn) {
 		d.drainDirectConnection(conn)
 	}
 }
@@ -284,50 +234,13 @@ func (d *drain) computeAddressKey(conn *Connection) clientKey {
 	return d.frontend.census.computeKey(conn.getSource(), "")
 }
 
-// drainIndirectConnections drains them at doubling intervals, because a balancer sends
-// clients back until its health check fails. If clients of a name return, the next round
-// refuses their connections for a moment, unless all returned from the last refusal too.
-func (d *drain) drainIndirectConnections() {
-	refusedCount := 0
-	for interval := d.timing.indirectInterval; d.ctx.Err() == nil; interval = min(2*interval, maxIndirectInterval) {
-		var selected, named []*Connection
-		for _, conn := range d.frontend.ListConnections() {
-			route := d.findRoute(conn)
-			if route != routeDirect {
-				selected = append(selected, conn)
-				d.holds.update(d.computeAddressKey(conn), func(address *heldAddress) { address.hasIndirectClients = true })
-			}
-			if route == routeName && conn.getClientKind() == ClientRetrying {
-				named = append(named, conn)
-			}
-		}
-		var reopeners []func()
-		if interval > d.timing.indirectInterval && len(named) != refusedCount {
-			refusedCount, reopeners = len(named), refuseConnectionsLike(named)
-		}
-		// Each of these connections costs a peer a handshake.
-		ctx, cancel := context.WithTimeout(d.ctx, d.timing.refusalDuration)
-		visitAtRate(ctx, sortBusyFirst(selected), readmissionsPerSecond, (*Connection).drain)
-		if ctx.Err() != nil {
-			interval = d.timing.indirectInterval
-		}
-		for _, reopen := range reopeners {
-			<-ctx.Done()
-			reopen()
-		}
-		cancel()
-		_ = wait.Sleep(d.ctx, interval)
-	}
-}
-
-// refuseConnectionsLike closes the listeners of connections, and returns the functions that open them again.
-func refuseConnectionsLike(connections []*Connection) (reopeners []func()) {
-	hasLoopbackClient := make(map[*listener]bool)
-	for _, conn := range connections {
-		hasLoopbackClient[conn.listener] = hasLoopbackClient[conn.listener] || conn.getSource().IsLoopback()
-	}
-	for l, hasLoopback := range hasLoopbackClient {
-		reopeners = append(reopeners, l.refuseConnections(!hasLoopback))
-	}
-	return reopeners
+// waitForDelivery waits up to maxAcceptPause until most of the last connections have received their GOAWAY.
+func waitForDelivery(ctx context.Context, connections []*Connection) {
+	last := connections[max(0, len(connections)-maxSampledConnections):]
+	toleratedCount := len(last) / 8
+	_ = wait.Sleep(ctx, SampleInterval)
+	_ = wait.Until(ctx, maxAcceptPause, "the GOAWAYs are delivered", func() bool {
+		last = slices.DeleteFunc(last, func(conn *Connection) bool { return !conn.HasUndeliveredData() })
+		return len(last) <= toleratedCount
+	})
 }

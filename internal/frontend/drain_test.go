@@ -279,6 +279,17 @@ func TestClientOfANameReachesItsNextAddress(t *testing.T) {
 	f.connect(f.drained)
 }
 
+func TestListenerOfJSONClientsRefusesNoConnection(t *testing.T) {
+	conn := addCensusClient(newCensus(""), "10.0.0.1", "", ClientRetrying)
+	conn.listener = new(listener)
+	for age, expectedCount := range map[time.Duration]int{time.Second: 0, time.Hour: 1} {
+		conn.RecordGatewayCall(time.Now().Add(-age))
+		if listeners := selectRefusingListeners([]*Connection{conn}); len(listeners) != expectedCount {
+			t.Errorf("age=%v: %d listeners refuse connections, expected %d", age, len(listeners), expectedCount)
+		}
+	}
+}
+
 func TestTrialsReleaseAnAddressWithManyStrandedClients(t *testing.T) {
 	for strandedPeriod, isReleaseExpected := range map[int]bool{4: true, 50: false} {
 		var table holdTable

@@ -344,7 +344,7 @@ func (f *Frontend) serveGRPC(conn *Connection) {
 		conn.startPolling()
 	}
 	if isStopping {
-		conn.drain()
+		conn.drainForStop()
 	}
 }
 

@@ -6,7 +6,9 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"steadykv/internal/wait"
 )
@@ -19,6 +21,8 @@ type listener struct {
 	// tls is nil for a URL without TLS.
 	tls *tls.Config
 
+	// gatewayTime is when a JSON client last called, or nil.
+	gatewayTime atomic.Pointer[time.Time]
 	// acceptMutex is held during a pause.
 	acceptMutex sync.Mutex
 
@@ -49,6 +53,14 @@ func (l *listener) getSocket() net.Listener {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.socket
+}
+
+// gatewayClientLifetime is how long after its last call a JSON client may open another connection.
+const gatewayClientLifetime = 10 * time.Minute
+
+func (l *listener) hasGatewayClients() bool {
+	callTime := l.gatewayTime.Load()
+	return callTime != nil && time.Since(*callTime) < gatewayClientLifetime
 }
 
 // refuseConnections closes a TCP socket, and returns the function that opens it again. With

@@ -78,7 +78,7 @@ func (t *trial) isClientWaiting(conn *Connection) bool {
 	client := &conn.client
 	// A call that was not redirected cannot be verified.
 	isUnverified := client.lastRequestTime.Load() != 0 && client.redirect.Load() == nil
-	return isUnverified || client.hasStream.Load() || client.hasReturnedRequest.Load() || t.drain.findRoute(conn) != routeDirect
+	return isUnverified || client.hasStream.Load() || client.hasReturnedRequest.Load() || t.drain.isIndirect(conn)
 }
 
 func (t *trial) recordRequest(conn *Connection, hash uint64) {

@@ -33,9 +33,9 @@ type Connection struct {
 	parser      parser
 
 	// mutex guards the fields below and those of the streams.
-	mutex    sync.Mutex
-	isClosed bool
-	streams  map[uint32]*stream
+	mutex                sync.Mutex
+	isClosed, isStopping bool
+	streams              map[uint32]*stream
 	// lastStreamID is the highest stream that the client has opened, and
 	// lastAcceptedID the one that a final GOAWAY has named.
 	lastStreamID, lastAcceptedID uint32

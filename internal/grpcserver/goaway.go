@@ -20,6 +20,10 @@ const (
 	recentCallCount = 256
 	// drainCloseTimeout is how long a client has to read the last responses and close.
 	drainCloseTimeout = 4 * time.Second
+	// A stop uses these two instead. Its clients with one endpoint wait for the restart, and idle
+	// clients of some libraries neither answer a ping nor close.
+	stopPingTimeout  = 750 * time.Millisecond
+	stopCloseTimeout = 250 * time.Millisecond
 	// errorCloseTimeout is the same for a client that has violated the protocol.
 	errorCloseTimeout = time.Second
 )
@@ -42,6 +46,19 @@ func (c *Connection) Drain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.announceDrain(drainPingTimeout)
+}
+
+// DrainForStop is Drain with the timeouts of a stop, which also apply to a drain in progress.
+func (c *Connection) DrainForStop() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopping {
+		return
+	}
+	c.isStopping = true
+	if c.announceDrain(stopPingTimeout); c.drain == drainComplete {
+		c.scheduleClose()
+	}
 }
 
 // DrainPromptly is Drain for a grpc-go client, which repeats on another connection the
@@ -88,18 +105,26 @@ func (c *Connection) refuseNewStreams() {
 func (c *Connection) closeIfDrained() {
 	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
 		c.drain = drainComplete
-		time.AfterFunc(drainCloseTimeout, c.closeAfterDelivery)
+		c.scheduleClose()
 	}
 }
 
-// closeAfterDelivery keeps the socket open while the kernel retransmits. A closed socket
+// scheduleClose keeps the socket open while the kernel retransmits. A closed socket
 // answers with one reset, whose loss would leave the client's streams waiting forever.
-func (c *Connection) closeAfterDelivery() {
-	if c.transport.HasUndeliveredData() {
-		time.AfterFunc(drainCloseTimeout, c.closeAfterDelivery)
-	} else {
-		c.Close()
+func (c *Connection) scheduleClose() {
+	timeout := drainCloseTimeout
+	if c.isStopping {
+		timeout = stopCloseTimeout
 	}
+	time.AfterFunc(timeout, func() {
+		if !c.transport.HasUndeliveredData() {
+			c.Close()
+			return
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.scheduleClose()
+	})
 }
 
 // handleViolation reports a client's violation of the protocol, and lets it close first.

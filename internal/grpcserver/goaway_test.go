@@ -110,3 +110,13 @@ func TestStoppedServerIgnoresTheInputOfANewConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestStopDoesNotWaitForASilentIdleClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, transport := startRecordedConnection(t, 100)
+		go c.server.GracefulStop()
+		if _, isClosed := transport.advanceTime(time.Second, false); !isClosed {
+			t.Error("the transport is open after 1 s")
+		}
+	})
+}

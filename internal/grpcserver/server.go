@@ -140,7 +140,7 @@ func (s *Server) removeConnection(c *Connection) {
 
 // GracefulStop sends GOAWAY on every connection, and waits until all calls have
 // finished and all connections have ended.
-func (s *Server) GracefulStop() { s.stop((*Connection).Drain) }
+func (s *Server) GracefulStop() { s.stop((*Connection).DrainForStop) }
 
 // Stop closes every connection and waits for the handlers.
 func (s *Server) Stop() { s.stop((*Connection).Close) }
