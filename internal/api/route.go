@@ -16,6 +16,8 @@ const (
 	maxWaitingCalls = 1 << 17
 	// defaultWaitTimeout ends the wait of a call without a deadline. etcd's timeout is 7 s.
 	defaultWaitTimeout = 10 * time.Second
+	// maxRenewalWait ends a keepalive stream, as in etcd, so that its client tries another member.
+	maxRenewalWait = 7 * time.Second
 	// maxRedirectDelay is how long a call of clientv3 waits before it is redirected in any
 	// case, because another endpoint may have recovered. Its 100 attempts then last 50 s.
 	maxRedirectDelay = 500 * time.Millisecond
@@ -182,7 +184,12 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 	}
 	finalErr := rpctypes.ErrGRPCTimeout
 	switch _, hasDeadline := c.ctx.Deadline(); {
+	case c.isWatch():
 	case c.method.stream.ClientStreams:
+		// Patroni changes its endpoint after its own timeout, but demotes PostgreSQL after an error.
+		if c.origin != originGateway {
+			finalTimeout = time.After(maxRenewalWait - time.Since(w.startTime))
+		}
 	case c.isRetriedByClient():
 		finalTimeout, finalErr = time.After(maxRedirectDelay-time.Since(w.startTime)), member.ErrRedirect
 	case !hasDeadline:

@@ -209,3 +209,13 @@ func TestSoleEndpointIsForgottenAfterAnOutage(t *testing.T) {
 		t.Error("the member kept a stream in its second outage")
 	}
 }
+
+func TestKeepAliveStreamEndsOnAnIsolatedMember(t *testing.T) {
+	t.Parallel()
+	_, followers := findLeader(startCluster(t, 3))
+	renewals := requireValue(pb.NewLeaseClient(followers[0].dial()).LeaseKeepAlive(newContext(t)))
+	followers[0].setFaults(blockPeer(0))
+	followers[0].waitForMode(routing.ModeUnavailable)
+	assertError(t, "send", renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}), nil)
+	assertError(t, "renewal", getError(renewals.Recv()), rpctypes.ErrGRPCTimeout)
+}
