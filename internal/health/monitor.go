@@ -68,6 +68,7 @@ type ClientReport struct {
 	IsKnown         bool          `json:"is_known"`
 	ConnectionCount int           `json:"connection_count"`
 	StreamCount     int           `json:"stream_count"`
+	SlowShare       float64       `json:"slow_share"`
 	RoundTrip       time.Duration `json:"round_trip"`
 }
 

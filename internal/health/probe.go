@@ -27,8 +27,8 @@ import (
 //	          time unacknowledged age
 //	echo      u64 receiver's incarnation, v receiver's last send time plus the
 //	          time since it arrived, in nanoseconds
-//	clients   from cluster version 2: uv connections, uv watch streams, time round
-//	          trip, then any later fields, which a reader ignores
+//	clients   from cluster version 2: uv connections, uv watch streams, share of slow
+//	          connections, time round trip, then any later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round.
 const probeVersion = 1
@@ -150,7 +150,7 @@ func appendClientReport(data []byte, clients ClientReport) []byte {
 		return data
 	}
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(clients.ConnectionCount)), uint64(clients.StreamCount))
-	return appendDuration(data, clients.RoundTrip)
+	return appendDuration(appendShare(data, clients.SlowShare), clients.RoundTrip)
 }
 
 func appendReport(data []byte, report *Report) []byte {
@@ -211,7 +211,9 @@ func decodeProbe(data []byte, p *probe) error {
 	}
 	p.echoIncarnation, p.echoTime = reader.Uint64(), time.Duration(reader.Varint())
 	if reader.Remaining() > 0 {
-		p.row.report.Clients = ClientReport{true, int(readBounded(reader, math.MaxInt32)), int(readBounded(reader, math.MaxInt32)), readDuration(reader)}
+		p.row.report.Clients = ClientReport{
+			true, int(readBounded(reader, math.MaxInt32)), int(readBounded(reader, math.MaxInt32)), readShare(reader), readDuration(reader),
+		}
 	}
 	return reader.Err()
 }

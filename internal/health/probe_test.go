@@ -17,7 +17,7 @@ func buildLargestProbe() *probe {
 		incarnation: large, sequence: large, sentAt: math.MaxInt64, echoIncarnation: large, echoTime: math.MinInt64,
 		handoff: HandoffRecord{large, 255, 255, long},
 		row: row{
-			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}, true, ClientReport{true, math.MaxInt32, math.MaxInt32, long}},
+			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}, true, ClientReport{true, math.MaxInt32, math.MaxInt32, 1, long}},
 			disk:   Disk{long, long, long}, slowShare: 1, verdict: Verdict{codeCount - 1, long, 1.5, 0.5, 1<<codeCount - 1},
 		},
 	}

@@ -106,7 +106,8 @@ func (r *Replica) buildReport() health.Report {
 		IsDiskFull:    environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
 		Clients: health.ClientReport{
 			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
-			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount, RoundTrip: environment.Clients.RoundTrip,
+			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
+			SlowShare: environment.Clients.SlowShare, RoundTrip: environment.Clients.RoundTrip,
 		},
 	}
 }

@@ -211,8 +211,10 @@ func TestDrainRules(t *testing.T) {
 			"former leader":           {runTick(becomeLeader), runFor(time.Second), runTick(setPause(300 * millisecond)), runFor(time.Second)},
 			"separate drains":         {repeatedPauses, runFor(70 * time.Second), repeatedPauses, runFor(31 * time.Second)},
 			"one lossy client":        {runFor(time.Second, addLossyClient)},
-			"two peers are down":      {runFor(40*millisecond, setPause(250*millisecond), stopTwoPeers)},
-			"two peers fail later":    {repeatedPauses, runFor(time.Second, stopTwoPeers)},
+			"clients that are slow everywhere": {runFor(time.Second, func(s *Signals) { s.Clients.SampledCount, s.Clients.SlowShare = 64, 0.4 },
+				changePeers(2, func(peer *health.MemberStatus) { peer.Report.Clients.SlowShare = 0.2 }))},
+			"two peers are down":   {runFor(40*millisecond, setPause(250*millisecond), stopTwoPeers)},
+			"two peers fail later": {repeatedPauses, runFor(time.Second, stopTwoPeers)},
 		},
 	})
 }

@@ -109,7 +109,8 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)
 	}
 	slowShare, isSeveral := 0.0, math.Round(s.Clients.SlowShare*float64(s.Clients.SampledCount)) > 1
-	if s.Clients.SlowShare >= minSlowShare && (isSeveral || s.Self.Verdict.HasLoss()) {
+	peersShare := getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.Report.Clients.SlowShare })
+	if s.Clients.SlowShare >= minSlowShare+peersShare && (isSeveral || s.Self.Verdict.HasLoss()) {
 		slowShare = min(2*s.Clients.SlowShare, 1) // Connections with little traffic show a fault late.
 	}
 	hasQueue := delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
@@ -148,25 +149,25 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	}
 	t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime)
 
-	if t.threshold = minSlowTime + peerFactor*getSharedSlowTime(s); t.total <= t.threshold {
+	peersShare = getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.SlowShare })
+	if t.threshold = minSlowTime + scaleDuration(peerFactor*slowTimePeriod, peersShare); t.total <= t.threshold {
 		t.confirmedTime = 0
 	} else if isInformed {
 		t.confirmedTime += min(elapsed, health.DefaultProbeInterval)
 	}
 }
 
-// getSharedSlowTime returns the highest slow time that enough voters have to be a majority with this member.
-func getSharedSlowTime(s *Signals) time.Duration {
+// getMajorityShare returns the highest result of getShare that enough voters have to be a majority with this member.
+func getMajorityShare(s *Signals, getShare func(*health.MemberStatus) float64) (share float64) {
 	voterCount := s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner })
 	if voterCount == 0 {
-		return slowTimePeriod
+		return 1
 	}
-	share := 0.0
 	for i := range s.Peers {
-		candidate := s.Peers[i].SlowShare
-		if 2*s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner && peer.SlowShare >= candidate }) >= voterCount {
+		candidate := getShare(&s.Peers[i])
+		if 2*s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner && getShare(peer) >= candidate }) >= voterCount {
 			share = max(share, candidate)
 		}
 	}
-	return scaleDuration(slowTimePeriod, share)
+	return share
 }
