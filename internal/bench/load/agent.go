@@ -32,7 +32,7 @@ type agent struct {
 	config    clientv3.Config
 	watches   []agentWatch
 	renewer   *agentRenewer
-	placement *clientPlacement
+	placement clientPlacement
 
 	// clientMutex is held for reading by each request, so that a reconnection fails
 	// no request in flight and delays the later ones.
@@ -47,7 +47,7 @@ type agent struct {
 func (g *Generator) StartAgents(ctx context.Context, config AgentConfig) error {
 	for agentIndex := range config.Count {
 		stream := g.addWatchStream(nil, g.newNarrowWatches(agentIndex, config.Count, config.WatchCount))
-		a := &agent{generator: g, renewer: &agentRenewer{leaseRenewer: g.addLeaseRenewer(nil)}, placement: g.addPlacement()}
+		a := &agent{generator: g, renewer: &agentRenewer{leaseRenewer: g.addLeaseRenewer(nil)}}
 		for i := range stream.watches {
 			a.watches = append(a.watches, narrowWatch{stream, i})
 		}
@@ -119,7 +119,7 @@ func (a *agent) replaceClient(ctx context.Context) error {
 	defer a.clientMutex.Unlock()
 	a.disconnect()
 	config := a.config
-	config.DialOptions = append([]grpc.DialOption{grpc.WithChainStreamInterceptor(a.newStreamObserver(), a.generator.newPlacementObserver(a.placement))}, config.DialOptions...)
+	config.DialOptions = append([]grpc.DialOption{grpc.WithChainStreamInterceptor(a.newStreamObserver(), a.placement.newObserver())}, config.DialOptions...)
 	client, err := Retry(ctx, func(context.Context) (*clientv3.Client, error) { return clientv3.New(config) })
 	if err == nil {
 		a.client = client

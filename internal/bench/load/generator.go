@@ -34,9 +34,9 @@ type Generator struct {
 	watchStreams  []*watchStream
 	leaseRenewers []*leaseRenewer
 	// fleet is empty unless StartAgents was called.
-	fleet              []*agent
-	placements         []*streamPlacement
-	isRestoringStreams atomic.Bool
+	fleet []*agent
+	// placements has one element for each of allClients.
+	placements []*clientPlacement
 
 	backgroundContext context.Context
 	cancelBackground  context.CancelFunc
@@ -137,12 +137,13 @@ func (g *Generator) prepare(ctx context.Context) error {
 // instead of taking the first connection that is ready.
 func (g *Generator) addClients(count int, endpoints []string) ([]*clientv3.Client, error) {
 	for range count {
-		client, err := NewClient(endpoints, g.config.TLS, grpc.WithChainStreamInterceptor(g.newPlacementObserver(g.addPlacement())))
+		placement := new(clientPlacement)
+		client, err := NewClient(endpoints, g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver()))
 		if err != nil {
 			return nil, err
 		}
 		client.ActiveConnection().Connect()
-		g.allClients = append(g.allClients, client)
+		g.allClients, g.placements = append(g.allClients, client), append(g.placements, placement)
 	}
 	return g.allClients[len(g.allClients)-count:], nil
 }

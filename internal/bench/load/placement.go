@@ -2,8 +2,8 @@ package load
 
 import (
 	"context"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	placementTimeout    = 20 * time.Second
-	placementRetryDelay = 50 * time.Millisecond
+	placementTimeout      = 30 * time.Second
+	placementRetryDelay   = 10 * time.Millisecond
+	restoreAttemptTimeout = time.Second
+	// restoreWorkerCount paces the handshakes and the new streams of a fleet.
+	restoreWorkerCount = 256
 )
 
 // streamPlacement follows which member serves the watch stream or the keepalive stream of one client.
@@ -26,16 +29,13 @@ type streamPlacement struct {
 }
 
 // clientPlacement holds the streams of one client.
-type clientPlacement struct{ watch, keepAlive streamPlacement }
-
-func (g *Generator) addPlacement() *clientPlacement {
-	placement := new(clientPlacement)
-	g.placements = append(g.placements, &placement.watch, &placement.keepAlive)
-	return placement
+type clientPlacement struct {
+	watch, keepAlive streamPlacement
+	isRestoring      atomic.Bool
 }
 
-// newPlacementObserver returns an interceptor that changes nothing except during RestoreStreams.
-func (g *Generator) newPlacementObserver(client *clientPlacement) grpc.StreamClientInterceptor {
+// newObserver returns an interceptor that changes nothing except during RestoreStreams.
+func (client *clientPlacement) newObserver() grpc.StreamClientInterceptor {
 	return func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
 		openStream grpc.Streamer, options ...grpc.CallOption,
 	) (grpc.ClientStream, error) {
@@ -52,7 +52,7 @@ func (g *Generator) newPlacementObserver(client *clientPlacement) grpc.StreamCli
 				cancel()
 				return nil, err
 			}
-			if !g.isRestoringStreams.Load() || placement.recordStream(stream, cancel) {
+			if !client.isRestoring.Load() || placement.recordStream(stream, cancel) {
 				return &placedStream{ClientStream: stream, placement: placement, cancel: cancel}, nil
 			}
 			cancel()
@@ -108,26 +108,49 @@ func (p *streamPlacement) getCancelIfMoved() context.CancelFunc {
 // backoff, and moves each watch and keepalive stream back to its initial member.
 // No phase may be running, and every member must serve.
 func (g *Generator) RestoreStreams(ctx context.Context) error {
-	g.isRestoringStreams.Store(true)
-	defer g.isRestoringStreams.Store(false)
 	watchCount := g.counters.createdWatches.Load()
-	for _, client := range g.allClients {
-		client.ActiveConnection().ResetConnectBackoff()
-	}
-	for _, a := range g.fleet {
-		a.client.ActiveConnection().ResetConnectBackoff()
-	}
-	for _, placement := range g.placements {
-		if cancel := placement.getCancelIfMoved(); cancel != nil {
-			cancel()
+	restoreContext, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	var failedCount atomic.Int64
+	err := RunParallel(ctx, len(g.fleet)+len(g.allClients), restoreWorkerCount, func(_ context.Context, i int) (err error) {
+		if i < len(g.allClients) {
+			err = g.placements[i].restoreStreams(restoreContext, g.allClients[i].ActiveConnection())
+		} else {
+			a := g.fleet[i-len(g.allClients)]
+			err = a.placement.restoreStreams(restoreContext, a.client.ActiveConnection())
 		}
+		if err != nil {
+			failedCount.Add(1)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	moved := slices.Clone(g.placements)
-	if wait.Until(ctx, placementTimeout, "the streams are restored", func() bool {
-		moved = slices.DeleteFunc(moved, func(p *streamPlacement) bool { return p.getCancelIfMoved() == nil })
-		return len(moved) == 0 && g.counters.createdWatches.Load() >= watchCount
-	}) != nil {
-		g.Logf("%d streams are not on their initial member after timeout=%s", len(moved), placementTimeout)
+	err = wait.Until(restoreContext, placementTimeout, "the watches exist", func() bool { return g.counters.createdWatches.Load() >= watchCount })
+	if err != nil || failedCount.Load() > 0 {
+		g.Logf("after timeout=%s, %d clients have a stream that is not on its initial member, and %d of %d watches exist",
+			placementTimeout, failedCount.Load(), g.counters.createdWatches.Load(), watchCount)
+	}
+	return ctx.Err()
+}
+
+func (client *clientPlacement) restoreStreams(ctx context.Context, connection *grpc.ClientConn) error {
+	client.isRestoring.Store(true)
+	defer client.isRestoring.Store(false)
+	// A connection attempt that was in progress can fail and start another backoff.
+	for ctx.Err() == nil {
+		connection.ResetConnectBackoff()
+		for _, placement := range []*streamPlacement{&client.watch, &client.keepAlive} {
+			if cancel := placement.getCancelIfMoved(); cancel != nil {
+				cancel()
+			}
+		}
+		if wait.Until(ctx, restoreAttemptTimeout, "the streams are restored", func() bool {
+			return client.watch.getCancelIfMoved() == nil && client.keepAlive.getCancelIfMoved() == nil
+		}) == nil {
+			return nil
+		}
 	}
 	return ctx.Err()
 }

@@ -60,6 +60,7 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		}
 		isInjected = false
 		fmt.Fprintln(f.Markers, "MARK")
+		run.RelayLag = s.takeRelayLag()
 		observer.Wait()
 		return errors.Join(injectors.Wait(), scenario.restore(ctx, active))
 	}
@@ -83,6 +84,7 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 			fmt.Fprintln(f.Markers, "VICTIM", active.victims[0], s.getEndpoints()[active.victims[0]])
 		}
 		fmt.Fprintln(f.Markers, "READY")
+		s.takeRelayLag()
 		isInjected, onset = true, time.Now()
 		injectors.Go(func() error { return scenario.inject(faultContext, active) })
 		if f.OnInject == nil {
@@ -99,15 +101,19 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 	if err != nil {
 		return run, err
 	}
-	if s.testbed != nil {
-		run.RelayLag = s.testbed.TakeRelayLag()
-	}
 	run.RepeatedWrites = active.repeatedWrites
 	run.Reaction.addMetrics(initialMetrics, s.readMetrics(ctx), run.Victims)
 	if changes := run.Result.LeaderChanges; len(changes) > 0 {
 		run.Reaction.HandoffDelay = latency.FromDuration(changes[0].Time.Sub(run.Result.StartTime))
 	}
 	return run, nil
+}
+
+func (s *Session) takeRelayLag() latency.Milliseconds {
+	if s.testbed == nil {
+		return 0
+	}
+	return s.testbed.TakeRelayLag()
 }
 
 // CheckSupport returns the reason why the session cannot inject scenario, or nil.

@@ -98,7 +98,7 @@ func (n *network) setShape(d *device, shape deviceShape) error {
 			return err
 		}
 	}
-	if d.shape = shape; d.relay != nil {
+	if d.shape = shape; shape.delay > 0 {
 		d.relay.delay.Store(int64(shape.delay))
 	}
 	return runScript(buildCommandPrefix(d.namespacePath), d.buildScript())
