@@ -97,7 +97,7 @@ func NewPolicy(config Config, now time.Duration) *Policy {
 // Reset discards all symptoms and hold-downs, and keeps the measurements of the load.
 func (p *Policy) Reset() {
 	fresh := NewPolicy(p.config, p.updatedAt)
-	fresh.mode, fresh.surges, fresh.slow.throughput = p.mode, p.surges, p.slow.throughput
+	fresh.mode, fresh.surges, fresh.slow.throughput, fresh.servingPeerCount = p.mode, p.surges, p.slow.throughput, p.servingPeerCount
 	*p = *fresh
 }
 

@@ -290,3 +290,19 @@ func TestStreamsReturnOnlyAfterARecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestResetEndsADrainAndMovesNoStream(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	c.members[0].signals.Clients = Clients{WatchStreamCount: 100, MovableStreamCount: 100}
+	c.members[0].policy.Reset()
+	c.run(time.Second)
+	c.expectNoMove()
+	c.setFault(2, throttling)
+	c.run(time.Second)
+	c.setFault(2, fault{})
+	c.members[1].policy.Reset()
+	c.run(time.Second)
+	if c.expectDrains(0, 1); c.getDecision(2).IsDrained {
+		t.Error("the member is still drained after Reset")
+	}
+}
