@@ -7,14 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/api"
 	"steadykv/internal/version"
 )
 
 // printVersion starts with etcd's first line, which deployment tools parse.
 func printVersion(output io.Writer) {
 	fmt.Fprintf(output, "etcd Version: %s\nsteadykv Version: %s\nGo Version: %s\nGo OS/Arch: %s/%s\n",
-		api.EtcdVersion, version.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		version.Etcd, version.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {

@@ -25,7 +25,7 @@ const (
 
 // getCallAccount implements grpcserver.Config.GetAccount.
 func (s *Server) getCallAccount(ctx context.Context, fullMethodName string) (*admission.Account, admission.CallClass) {
-	account := &getConnection(ctx).account
+	account := &getConnection(ctx).Account
 	switch m := s.methodsByName[fullMethodName]; {
 	case m == nil || m.mayWait:
 		return account, admission.CallWaiting
@@ -91,7 +91,7 @@ func (a *callAdmission) admit(c *call) (err error) {
 	s, request := c.server, c.getRequest()
 	a.call, a.account, a.requestBytes = c, &s.internalAccount, int64(len(request))
 	if c.connection != nil {
-		a.account = &c.connection.account
+		a.account = &c.connection.Account
 		c.connection.RecordRequest(time.Now(), c.request.buffer.ReadOnlyData())
 	} else if c.origin == originGateway {
 		if a.gatewayRequest = s.gateway.FindRequest(c.ctx); a.gatewayRequest != nil {

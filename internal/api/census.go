@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"steadykv/internal/frontend"
+	"steadykv/internal/serving"
 	"steadykv/internal/wait"
 )
 
@@ -86,7 +87,7 @@ func (c *call) describeClient() {
 	}
 	switch {
 	case !c.connection.NeedsClientKind():
-	case isClientV3(c.ctx) && c.method.routing != routeToThisMember:
+	case serving.IsClientV3(c.ctx) && c.method.routing != routeToThisMember:
 		c.connection.SetClientKind(frontend.ClientRetrying)
 	default:
 		c.connection.SetClientKind(frontend.ClientOther)

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/serving"
 )
 
 // encodedMessage is a received message that the codec does not decode or copy.
@@ -55,21 +57,21 @@ func encodeMessage(value any) (mem.BufferSlice, error) {
 		data, err := options.MarshalAppend(make([]byte, 0, size), message)
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
 	}
-	buffer := messageBuffers.Get(size)
+	buffer := serving.MessageBuffers.Get(size)
 	if _, err := options.MarshalAppend((*buffer)[:0], message); err != nil {
-		messageBuffers.Put(buffer)
+		serving.MessageBuffers.Put(buffer)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(buffer, messageBuffers)}, nil
+	return mem.BufferSlice{mem.NewBuffer(buffer, serving.MessageBuffers)}, nil
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	switch message := value.(type) {
 	case *encodedMessage:
-		message.buffer = data.MaterializeToBuffer(messageBuffers)
+		message.buffer = data.MaterializeToBuffer(serving.MessageBuffers)
 		return nil
 	case proto.Message:
-		buffer := data.MaterializeToBuffer(messageBuffers)
+		buffer := data.MaterializeToBuffer(serving.MessageBuffers)
 		defer buffer.Free()
 		return proto.Unmarshal(buffer.ReadOnlyData(), message)
 	}

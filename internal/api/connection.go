@@ -3,21 +3,19 @@ package api
 import (
 	"context"
 
-	"steadykv/internal/admission"
 	"steadykv/internal/frontend"
+	"steadykv/internal/serving"
 )
 
 // connection is what the services remember about a client connection.
 type connection struct {
-	*frontend.Connection
-	frontend *frontend.Frontend
-	account  admission.Account
-	retries  retryTracker
+	serving.Connection
+	retries retryTracker
 }
 
 func (s *Server) newConnection(accepted *frontend.Connection) *connection {
-	conn := &connection{Connection: accepted, frontend: s.frontend}
-	conn.account.Initialize(s.clients, conn)
+	conn := new(connection)
+	conn.Initialize(accepted, s.frontend, s.clients)
 	return conn
 }
 
@@ -25,10 +23,9 @@ func (s *Server) newConnectionContext(conn *frontend.Connection) context.Context
 	return context.WithValue(context.Background(), connectionKey{}, s.newConnection(conn))
 }
 
-// Evict implements admission.Link.
-func (c *connection) Evict(cause error) {
-	c.frontend.LogWarning("closing the connection of a stalled client", c.RemoteAddr(), cause)
-	c.Reset()
+func (s *Server) newHTTPContext(ctx context.Context, accepted *frontend.Connection) (context.Context, *serving.Connection) {
+	conn := s.newConnection(accepted)
+	return context.WithValue(ctx, connectionKey{}, conn), &conn.Connection
 }
 
 type connectionKey struct{}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,6 +15,7 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/lockservice"
 	"steadykv/internal/requestid"
+	"steadykv/internal/serving"
 )
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
@@ -63,7 +63,7 @@ type method struct {
 	unaryHandler          grpc.MethodHandler
 	stream                grpc.StreamDesc
 	routing               methodRouting
-	counters              methodCounters
+	counters              serving.MethodCounters
 	// mayWait is set for a method that can wait for other clients.
 	mayWait bool
 }
@@ -106,17 +106,6 @@ func convertLockMethods(lockMethods []lockservice.Method) (methods []*method) {
 	return methods
 }
 
-func (m *method) getLabels() []string {
-	kind := "unary"
-	switch {
-	case m.stream.ClientStreams:
-		kind = "bidi_stream"
-	case m.stream.ServerStreams:
-		kind = "server_stream"
-	}
-	return []string{kind, m.serviceName, m.stream.StreamName}
-}
-
 // describeServices returns the services with every handler behind the dispatcher.
 func (s *Server) describeServices(from origin) map[string]*grpc.ServiceDesc {
 	descriptions := make(map[string]*grpc.ServiceDesc)
@@ -156,7 +145,7 @@ type call struct {
 	session grpcserver.Session
 	// isLocalWatch is set until moveStream takes a watch from this member's hub, and mustRelay if it uses a relay for that.
 	isLocalWatch, mustRelay atomic.Bool
-	// startTime is the result of methodCounters.start.
+	// startTime is the result of serving.MethodCounters.Start.
 	startTime time.Time
 }
 
@@ -174,7 +163,7 @@ func (c *call) receiveEncoded(message *encodedMessage) (err error) {
 }
 
 func (c *call) countRequest(byteCount int) {
-	c.method.counters.receivedMessages.Add(1)
+	c.method.counters.ReceivedMessages.Add(1)
 	c.server.counters.receivedBytes.Add(uint64(byteCount))
 }
 
@@ -186,7 +175,7 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 	if err != nil {
 		return status.Errorf(codes.Internal, "encode the response: %v", err)
 	}
-	c.method.counters.sentMessages.Add(1)
+	c.method.counters.SentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(body.Len()))
 	if !c.method.stream.ClientStreams {
 		return c.sendCounted(body, retainedBytes)
@@ -198,7 +187,7 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 }
 
 func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grpcserver.Call) error {
-	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.start()}
+	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.Start()}
 	if from == originClient {
 		c.connection = getConnection(c.ctx)
 	}
@@ -219,39 +208,9 @@ func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grp
 func (c *call) finish(err error) error {
 	code := codes.OK
 	if err != nil {
-		code, err = c.convertError(err)
+		c.server.counters.countRedirect(err)
+		code, err = serving.ConvertError(c.Call, c.connection != nil, err)
 	}
-	c.method.counters.finish(c.startTime, code)
+	c.method.counters.Finish(c.startTime, code)
 	return err
-}
-
-// convertError returns the error for the client and the code for the metrics.
-// clientv3 repeats a call that ends in Canceled or DeadlineExceeded while its
-// own context is live, which could apply a write twice, so it gets neither.
-func (c *call) convertError(err error) (codes.Code, error) {
-	c.server.counters.countRedirect(err)
-	converted, isStatus := status.FromError(err)
-	if !isStatus {
-		converted = status.FromContextError(err)
-	}
-	switch code := converted.Code(); {
-	case errors.Is(c.GetCause(), context.Canceled):
-		return codes.Canceled, rpctypes.ErrGRPCTimeout
-	case c.connection != nil && c.HasExpired() && !isClientV3(c.ctx):
-		return codes.DeadlineExceeded, status.FromContextError(context.DeadlineExceeded).Err()
-	case code == codes.Canceled || code == codes.DeadlineExceeded:
-		return codes.Unavailable, rpctypes.ErrGRPCTimeout
-	default:
-		return code, converted.Err()
-	}
-}
-
-// isClientV3 reports whether the caller in ctx is etcd's Go client, which alone sends its API version.
-func isClientV3(ctx context.Context) bool {
-	_, hasVersion := grpcserver.GetMetadata(ctx).Lookup(rpctypes.MetadataClientAPIVersionKey)
-	return hasVersion
-}
-
-func requiresLeader(ctx context.Context) bool {
-	return grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 }

@@ -23,6 +23,8 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
+	"steadykv/internal/version"
 )
 
 const (
@@ -50,18 +52,14 @@ type credentials struct {
 // getCredentials returns the credentials of the original caller of a gRPC,
 // gateway or forwarded call.
 func (s *backend) getCredentials(ctx context.Context) credentials {
-	getFirst := grpcserver.GetMetadata(ctx).Get
-	presented := credentials{Token: getFirst(rpctypes.TokenFieldNameGRPC)}
-	if presented.Token == "" {
-		presented.Token = getFirst(rpctypes.TokenFieldNameSwagger)
-	}
+	presented := credentials{Token: serving.GetToken(ctx)}
 	if !s.config.ClientTLS.RequireClientCert {
 		return presented
 	}
 	if conn := getConnection(ctx); conn != nil {
 		presented.CommonName = conn.GetCommonName()
 	} else {
-		presented.CommonName = getFirst(gateway.CommonNameKey)
+		presented.CommonName = grpcserver.GetMetadata(ctx).Get(gateway.CommonNameKey)
 	}
 	return presented
 }
@@ -88,7 +86,7 @@ func (f *forwarder) getPeer() (uint64, *grpc.ClientConn, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.peers[id] == nil {
-		peer, err := newInternalClient(
+		peer, err := serving.NewInternalClient(codec{},
 			func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) },
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: peerPingInterval, Timeout: peerConnectTimeout}),
 			grpc.WithConnectParams(grpc.ConnectParams{
@@ -160,8 +158,8 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 		// The request has the password itself, so the token's login proof reveals nothing more.
 		ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, c.server.getCredentials(c.ctx).Token))
 	}
-	if isClientV3(c.ctx) {
-		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
+	if serving.IsClientV3(c.ctx) {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.EtcdCluster)
 	}
 	if c.isWatch() {
 		ctx = metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), endsOnCloseKey, "true")

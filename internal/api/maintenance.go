@@ -11,6 +11,7 @@ import (
 	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
+	"steadykv/internal/version"
 )
 
 // maintenanceService leaves Downgrade unimplemented: there is no older version to return to.
@@ -24,8 +25,8 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 	current := s.member.Status()
 	response := &pb.StatusResponse{
 		Header:           s.newHeader(current.Revision),
-		Version:          EtcdVersion,
-		StorageVersion:   etcdClusterVersion,
+		Version:          version.Etcd,
+		StorageVersion:   version.EtcdCluster,
 		Leader:           current.Leader,
 		RaftTerm:         current.Term,
 		RaftIndex:        current.CommitIndex,

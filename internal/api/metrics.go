@@ -3,41 +3,13 @@ package api
 import (
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc/codes"
 
 	"steadykv/internal/member"
+	"steadykv/internal/serving"
+	"steadykv/internal/version"
 )
-
-const codeCount = codes.Unauthenticated + 1
-
-// methodCounters are the gRPC metrics of one method. A call updates them
-// without a label lookup, and a scrape attaches the labels.
-type methodCounters struct {
-	started                        atomic.Uint64
-	handled                        [codeCount]atomic.Uint64
-	receivedMessages, sentMessages atomic.Uint64
-	// latency is nil unless --metrics=extensive.
-	latency prometheus.Observer
-}
-
-// start counts a call and returns the argument for finish.
-func (c *methodCounters) start() (startTime time.Time) {
-	c.started.Add(1)
-	if c.latency != nil {
-		return time.Now()
-	}
-	return time.Time{}
-}
-
-func (c *methodCounters) finish(startTime time.Time, code codes.Code) {
-	c.handled[min(code, codeCount-1)].Add(1)
-	if c.latency != nil {
-		c.latency.Observe(time.Since(startTime).Seconds())
-	}
-}
 
 // serverCounters are the metrics that are not specific to a method.
 type serverCounters struct {
@@ -52,33 +24,22 @@ func (c *serverCounters) countRedirect(err error) {
 	}
 }
 
-var methodLabels = []string{"grpc_type", "grpc_service", "grpc_method"}
-
 // collector exports the metrics of a Server.
 type collector struct {
-	server  *Server
-	latency *prometheus.HistogramVec
+	*serving.MethodCollector
+	server *Server
 }
 
 func newCollector(server *Server) *collector {
-	c := &collector{server: server, latency: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "grpc_server_handling_seconds", Help: "Latency of gRPC calls.",
-		Buckets: append([]float64{.001, .0025}, prometheus.DefBuckets...),
-	}, methodLabels)}
-	if server.config.EnableLatencyHistograms {
-		for _, m := range server.methods {
-			m.counters.latency = c.latency.WithLabelValues(m.getLabels()...)
-		}
+	c := &collector{serving.NewMethodCollector(server.config.EnableLatencyHistograms), server}
+	for _, m := range server.methods {
+		c.AddMethod(m.serviceName, m.stream, &m.counters)
 	}
 	return c
 }
 
-// Describe sends nothing, which makes this an unchecked collector.
-func (c *collector) Describe(chan<- *prometheus.Desc) {}
-
 func (c *collector) Collect(output chan<- prometheus.Metric) {
-	c.latency.Collect(output)
-	c.collectMethods(output)
+	c.MethodCollector.Collect(output)
 	s := c.server
 	for _, metric := range []struct {
 		name, help string
@@ -102,28 +63,6 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	} {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metric.name, metric.help, nil, nil), metric.valueType, float64(metric.value))
 	}
-	version := prometheus.NewDesc("etcd_server_version", "The etcd version whose API is served.", []string{"server_version"}, nil)
-	output <- prometheus.MustNewConstMetric(version, prometheus.GaugeValue, 1, EtcdVersion)
-}
-
-func (c *collector) collectMethods(output chan<- prometheus.Metric) {
-	started := prometheus.NewDesc("grpc_server_started_total", "gRPC calls started.", methodLabels, nil)
-	received := prometheus.NewDesc("grpc_server_msg_received_total", "gRPC messages received.", methodLabels, nil)
-	sent := prometheus.NewDesc("grpc_server_msg_sent_total", "gRPC messages sent.", methodLabels, nil)
-	handled := prometheus.NewDesc("grpc_server_handled_total", "gRPC calls completed, by status code.", append([]string{"grpc_code"}, methodLabels...), nil)
-	emit := func(description *prometheus.Desc, counter *atomic.Uint64, labels []string) {
-		output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counter.Load()), labels...)
-	}
-	for _, m := range c.server.methods {
-		labels := m.getLabels()
-		emit(started, &m.counters.started, labels)
-		emit(received, &m.counters.receivedMessages, labels)
-		emit(sent, &m.counters.sentMessages, labels)
-		for code := range codeCount {
-			// The series that alerts use exist from the start, so that their rates include the first error.
-			if counter := &m.counters.handled[code]; code == codes.OK || code == codes.Unavailable || counter.Load() > 0 {
-				emit(handled, counter, append([]string{code.String()}, labels...))
-			}
-		}
-	}
+	description := prometheus.NewDesc("etcd_server_version", "The etcd version whose API is served.", []string{"server_version"}, nil)
+	output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, version.Etcd)
 }

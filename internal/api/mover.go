@@ -7,6 +7,7 @@ import (
 
 	"steadykv/internal/frontend"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 )
 
 const (
@@ -115,12 +116,12 @@ func (m *mover) endStream(c *call) bool {
 // mustLeaveConnection reports whether the stream is on a drained connection, and its client can
 // resume it on another. The streams of other clients continue there, in spite of the GOAWAY.
 func (c *call) mustLeaveConnection() bool {
-	return c.connection != nil && c.connection.IsDraining() && !c.connection.IsOnTrial() && isClientV3(c.ctx)
+	return c.connection != nil && c.connection.IsDraining() && !c.connection.IsOnTrial() && serving.IsClientV3(c.ctx)
 }
 
 // isMovableWatch reports whether the stream is a watch that its client would resume on another member.
 func (c *call) isMovableWatch(now time.Time) bool {
-	return c.isWatch() && c.connection != nil && isClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSoleEndpoint(now)
+	return c.isWatch() && c.connection != nil && serving.IsClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSoleEndpoint(now)
 }
 
 // drainAllConnections drains the gRPC connections and ends their streams, at

@@ -102,14 +102,14 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	if m == nil || !m.countsAsLoad() {
 		return nil
 	}
-	if conn := getConnection(ctx); !s.overload.shouldShed(time.Now()) || conn != nil && conn.account.IsLight() {
+	if conn := getConnection(ctx); !s.overload.shouldShed(time.Now()) || conn != nil && conn.Account.IsLight() {
 		s.overload.callCount.Add(1)
 		return nil
 	}
 	refused := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
 	err := refused.shed()
 	s.counters.countRedirect(err)
-	m.counters.finish(m.counters.start(), status.Code(err))
+	m.counters.Finish(m.counters.Start(), status.Code(err))
 	return err
 }
 

@@ -3,27 +3,17 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 	"steadykv/internal/wait"
 )
-
-// probeTimeout bounds the linearizable read of a probe.
-const probeTimeout = 3 * time.Second
-
-// probeCheck is one named check of /livez or /readyz. The names are etcd's, except "not_drained" and "history".
-type probeCheck struct {
-	name string
-	run  func(context.Context) error
-}
 
 func (s *Server) registerProbes(mux *http.ServeMux) {
 	if s.config.EnableFaultInjection {
@@ -31,60 +21,18 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 			s.member.ResetRouting(request.URL.Query().Has("disable"))
 		})
 	}
-	isAlive := probeCheck{"serializable_read", s.checkAlive}
-	// This check comes last, because an empty member has complete history until its import starts.
-	hasHistory := probeCheck{"history", func(context.Context) error { return s.member.CheckHistory() }}
-	for name, checks := range map[string][]probeCheck{
-		"livez": {isAlive},
-		"readyz": {
-			{"data_corruption", s.checkCorruption}, isAlive, {"linearizable_read", s.checkServing}, {"non_learner", s.checkVoter},
-			{"not_drained", s.checkDrain}, hasHistory,
-		},
-	} {
-		mux.Handle("GET /"+name, newProbeHandler(checks))
-		for _, check := range checks {
-			mux.Handle("GET /"+name+"/"+check.name, newProbeHandler([]probeCheck{check}))
-		}
-	}
-	mux.HandleFunc("GET /health", s.handleHealth)
-}
-
-// newProbeOnlyHandler returns the endpoints of a connection that otherwise serves gRPC.
-func (s *Server) newProbeOnlyHandler() http.Handler {
-	mux := http.NewServeMux()
-	s.registerProbes(mux)
-	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
-		http.Error(writer, "this HTTP/2 connection serves only gRPC and health probes; use HTTP/1.1", http.StatusUnsupportedMediaType)
+	// The names are etcd's, except "not_drained" and "history".
+	isAlive := serving.ProbeCheck{Name: "serializable_read", Run: s.checkAlive}
+	serving.RegisterProbe(mux, "/livez", []serving.ProbeCheck{isAlive})
+	serving.RegisterProbe(mux, "/readyz", []serving.ProbeCheck{
+		{Name: "data_corruption", Run: s.checkCorruption}, isAlive, {Name: "linearizable_read", Run: s.checkServing},
+		{Name: "non_learner", Run: s.checkVoter}, {Name: "not_drained", Run: s.checkDrain},
+		// This check comes last, because an empty member has complete history until its import starts.
+		{Name: "history", Run: func(context.Context) error { return s.member.CheckHistory() }},
 	})
-	return mux
-}
-
-func newProbeHandler(checks []probeCheck) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		query := request.URL.Query()
-		var report strings.Builder
-		hasFailed := false
-		for _, check := range checks {
-			if slices.Contains(query["exclude"], check.name) {
-				continue
-			}
-			if err := check.run(request.Context()); err != nil {
-				hasFailed = true
-				fmt.Fprintf(&report, "[-]%s failed: %v\n", check.name, err)
-			} else {
-				fmt.Fprintf(&report, "[+]%s ok\n", check.name)
-			}
-		}
-		if hasFailed {
-			http.Error(writer, report.String(), http.StatusServiceUnavailable)
-			return
-		}
-		if !query.Has("verbose") {
-			report.Reset()
-		}
-		writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		fmt.Fprintf(writer, "%sok\n", report.String())
-	}
+	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {
+		serving.WriteHealth(writer, s.findHealthProblem(request))
+	})
 }
 
 // checkAlive passes while the member loads, forms its cluster or catches up,
@@ -103,7 +51,7 @@ func (s *Server) checkCorruption(context.Context) error {
 
 // checkServing passes if clients of this member get answers, from it or through it.
 func (s *Server) checkServing(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, serving.ProbeTimeout)
 	defer cancel()
 	for {
 		// A member refuses reads while its links stall for some milliseconds.
@@ -139,18 +87,6 @@ func (s *Server) checkVoter(context.Context) error {
 		return errors.New("member is a learner")
 	}
 	return nil
-}
-
-func (s *Server) handleHealth(writer http.ResponseWriter, request *http.Request) {
-	type health struct {
-		Health string `json:"health"`
-		Reason string `json:"reason"`
-	}
-	if reason := s.findHealthProblem(request); reason != "" {
-		writeJSON(writer, http.StatusServiceUnavailable, health{"false", reason})
-		return
-	}
-	writeJSON(writer, http.StatusOK, health{Health: "true"})
 }
 
 func (s *Server) findHealthProblem(request *http.Request) string {

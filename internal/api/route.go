@@ -9,6 +9,7 @@ import (
 
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 )
 
 const (
@@ -34,7 +35,7 @@ func (c *call) route() error {
 	s, wait := c.server, routeWait{}
 	for {
 		state := s.routes.state.Load()
-		if s.isLeaderless.Load() && s.member.GetView().Leader == 0 && requiresLeader(c.ctx) {
+		if s.isLeaderless.Load() && s.member.GetView().Leader == 0 && serving.RequiresLeader(c.ctx) {
 			// `no leader` closes a client's watches, so a client first tries its other endpoints.
 			if c.shouldRedirect(infiniteServeCost) {
 				return c.getRedirectError()
@@ -115,7 +116,7 @@ func (c *call) isWatch() bool { return c.method.fullName == pb.Watch_Watch_FullM
 
 // isRetriedByClient reports whether the caller is clientv3, and repeats the call after getRedirectError.
 func (c *call) isRetriedByClient() bool {
-	return c.connection != nil && (c.method.routing == routeAnywhere || c.method.routing == routeBestEffort) && isClientV3(c.ctx)
+	return c.connection != nil && (c.method.routing == routeAnywhere || c.method.routing == routeBestEffort) && serving.IsClientV3(c.ctx)
 }
 
 func (c *call) getRetryTracker() *retryTracker {

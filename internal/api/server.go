@@ -8,25 +8,20 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"math"
-	"net"
 	"net/http"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	_ "google.golang.org/grpc/encoding/gzip" // clients may compress their calls
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"steadykv/internal/admission"
@@ -38,24 +33,8 @@ import (
 	"steadykv/internal/member"
 	"steadykv/internal/requestid"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 	"steadykv/internal/vfs"
-)
-
-// EtcdVersion is the version that Status and /version report. Kubernetes
-// enables features according to it.
-const (
-	EtcdVersion        = "3.7.4"
-	etcdClusterVersion = "3.7.0"
-)
-
-const (
-	// messageOverheadBytes lets a slightly oversized request reach the
-	// dispatcher and get etcd's error instead of gRPC's.
-	messageOverheadBytes = 512 << 10
-	maxHeaderListBytes   = 64 << 10
-	// httpStreamWindowBytes is a small part of net/http's connection window, so that
-	// one stream that is not read does not block the others.
-	httpStreamWindowBytes = 64 << 10
 )
 
 // Options has what a Server needs besides its flags.
@@ -97,7 +76,7 @@ type Server struct {
 	// clientServer serves the gRPC connections of frontend.
 	clientServer *grpcserver.Server
 	forwarder    forwarder
-	pipe         pipe
+	pipe         serving.Pipe
 	gateway      *gateway.Gateway
 	// peerServer serves the calls that other members forward.
 	peerServer *grpcserver.Server
@@ -142,10 +121,10 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
 	}
-	if err := s.pipe.open(); err != nil {
+	if err := s.pipe.Open(codec{}); err != nil {
 		return nil, err
 	}
-	locks, err := lockservice.New(s.pipe.client)
+	locks, err := lockservice.New(s.pipe.Client)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +148,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.clientServer = s.newGRPCServer(originClient)
 	loading, endLoading := context.WithCancel(context.Background())
 	s.endLoading = endLoading
-	s.clientServer.HandleGet(s.newProbeOnlyHandler())
+	s.clientServer.HandleGet(serving.NewProbeOnlyHandler(s.registerProbes))
 	s.frontend = frontend.New(frontend.Config{
 		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
 		ListEndpoints: s.listEndpoints, Started: loading.Done(),
@@ -178,15 +157,18 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err
 	}
-	s.pipe.server = s.newGRPCServer(originGateway)
-	if s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: s.getMaxBodyBytes()}); err != nil {
+	s.pipe.Server = s.newGRPCServer(originGateway)
+	if s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.Client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: serving.GetMaxBodyBytes(settings)}); err != nil {
 		return nil, err
 	}
 	s.peerServer = s.newGRPCServer(originPeer)
 	go s.peerServer.Serve(s.member.ForwardListener())
 	s.httpCallServer = s.newGRPCServer(originClient)
-	s.serveHTTP(s.frontend.GetHTTPListener(), s.routeCalls(s.newClientHandler(options)))
-	s.serveHTTP(s.frontend.GetMetricsListener(), s.newMonitoringHandler(options))
+	s.httpServers = serving.StartHTTP(serving.HTTPConfig{
+		Settings: settings, Logger: s.logger, Frontend: s.frontend, Registry: options.Registry, Gateway: s.gateway,
+		CallServer: s.httpCallServer, NewContext: s.newHTTPContext,
+		RegisterProbes: s.registerProbes, RegisterEndpoints: func(mux *http.ServeMux) { s.registerMemberEndpoints(mux, options) },
+	})
 
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopSupervisor = cancel
@@ -210,15 +192,9 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 }
 
 func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
-	settings := grpcserver.Config{
-		Codec: codec{}, Buffers: messageBuffers,
-		MaxMessageBytes: s.config.MaxRequestBytes + messageOverheadBytes,
-	}
+	settings := serving.NewGRPCConfig(s.config, codec{}, from == originClient)
 	if from == originClient {
-		settings.Admit, settings.MaxConcurrentStreams = s.admitCall, uint32(s.config.MaxConcurrentStreams)
-		settings.GetAccount = s.getCallAccount
-		settings.MinPingInterval = s.config.KeepaliveMinTime
-		settings.KeepaliveInterval, settings.KeepaliveTimeout = s.config.KeepaliveInterval, s.config.KeepaliveTimeout
+		settings.Admit, settings.GetAccount = s.admitCall, s.getCallAccount
 	}
 	server := grpcserver.New(settings)
 	for _, description := range s.describeServices(from) {
@@ -228,37 +204,6 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	return server
 }
 
-func (s *Server) serveHTTP(listener net.Listener, handler http.Handler) {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true) // the frontend has completed TLS
-	server := &http.Server{
-		Protocols:         &protocols,
-		HTTP2:             s.newHTTP2Config(),
-		Handler:           handler,
-		ReadHeaderTimeout: frontend.HandshakeTimeout,
-		IdleTimeout:       10 * time.Minute,
-		MaxHeaderBytes:    maxHeaderListBytes,
-		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, httpConnectionKey{}, s.newConnection(conn.(*frontend.Connection)))
-		},
-	}
-	s.httpServers = append(s.httpServers, server)
-	go func() { _ = server.Serve(listener) }()
-}
-
-func (s *Server) newHTTP2Config() *http.HTTP2Config {
-	settings := &http.HTTP2Config{
-		MaxConcurrentStreams:      int(min(cmp.Or(s.config.MaxConcurrentStreams, math.MaxInt32), math.MaxInt32)),
-		MaxReceiveBufferPerStream: httpStreamWindowBytes,
-	}
-	if s.config.KeepaliveTimeout > 0 {
-		settings.SendPingTimeout, settings.PingTimeout = s.config.KeepaliveInterval, s.config.KeepaliveTimeout
-	}
-	return settings
-}
-
 // Drain moves all clients away and waits until their calls have finished or ctx
 // ends. The member must keep running meanwhile. Only Close may follow.
 func (s *Server) Drain(ctx context.Context) {
@@ -266,25 +211,9 @@ func (s *Server) Drain(ctx context.Context) {
 	s.supervisor.Wait()
 	s.routes.beginStop()
 	s.drainAllConnections(ctx)
-	var servers sync.WaitGroup
-	for _, server := range s.httpServers {
-		servers.Go(func() { _ = server.Shutdown(ctx) })
-	}
-	for _, server := range []*grpcserver.Server{s.clientServer, s.peerServer} {
-		stopped := make(chan struct{})
-		go func() {
-			server.GracefulStop()
-			close(stopped)
-		}()
-		servers.Go(func() {
-			select {
-			case <-stopped:
-			case <-ctx.Done():
-			}
-		})
-	}
+	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer, s.peerServer)
 	s.streams.close()
-	servers.Wait()
+	waitForCalls()
 }
 
 // Close closes all listeners and connections, and waits for the gRPC handlers.
@@ -296,7 +225,7 @@ func (s *Server) Close() {
 	}
 	s.frontend.Close()
 	s.httpCallServer.Stop()
-	s.pipe.close()
+	s.pipe.Close()
 	s.peerServer.Stop()
 	s.forwarder.close()
 	s.routes.close()

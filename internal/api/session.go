@@ -12,6 +12,7 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 	"steadykv/internal/wait"
 )
 
@@ -31,7 +32,7 @@ func (c *call) SendFrom(body io.Reader, byteCount int) error {
 	if err := c.reserveWatchResponse(byteCount); err != nil {
 		return err
 	}
-	c.method.counters.sentMessages.Add(1)
+	c.method.counters.SentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(byteCount))
 	return c.Call.SendFrom(body, byteCount)
 }
@@ -58,7 +59,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 }
 
 // isResumedByCaller reports whether the caller of a stream opens another after errStreamMoved.
-func (c *call) isResumedByCaller() bool { return isClientV3(c.ctx) || c.isForwarded() }
+func (c *call) isResumedByCaller() bool { return serving.IsClientV3(c.ctx) || c.isForwarded() }
 
 // moveStream ends or relays an open stream if another member would serve it better, and
 // reports whether it did. A stream that has nowhere to go stays, as it does on etcd.

@@ -11,6 +11,7 @@ import (
 
 	"steadykv/internal/admission"
 	"steadykv/internal/backup"
+	"steadykv/internal/version"
 )
 
 const (
@@ -74,7 +75,7 @@ func (s *snapshotSender) Write(chunk []byte) (int, error) {
 	}
 	s.hasSent = true
 	s.processor.Release()
-	if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: etcdClusterVersion}); err != nil {
+	if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: version.EtcdCluster}); err != nil {
 		return 0, err
 	}
 	s.stallTimer.Reset(snapshotStallTimeout)

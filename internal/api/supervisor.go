@@ -8,6 +8,7 @@ import (
 
 	"steadykv/internal/frontend"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 )
 
 const (
@@ -78,7 +79,7 @@ func (v *supervisor) reportClients(now time.Time) {
 	s := v.server
 	arrivals := routing.Arrivals{RequestCount: s.counters.shed.Load(), RedirectCount: s.counters.redirected.Load(), ConnectionCount: s.frontend.CountAddedConnections()}
 	for _, m := range s.methods {
-		arrivals.RequestCount += m.counters.receivedMessages.Load()
+		arrivals.RequestCount += m.counters.ReceivedMessages.Load()
 	}
 	links, watchStreamCount := s.frontend.MeasureLinks(now), s.streams.countWatchStreams()
 	s.member.ReportClients(routing.Clients{
@@ -97,6 +98,6 @@ func (v *supervisor) checkLeader(now time.Time) {
 	s.isLeaderless.Store(now.Sub(v.lastLeaderTime) > leaderlessGrace)
 	if now.Sub(v.lastLeaderTime) > leaderlessStreamTimeout && !v.hasEndedStreams {
 		v.hasEndedStreams = true
-		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return requiresLeader(c.ctx) })
+		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return serving.RequiresLeader(c.ctx) })
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
+	"steadykv/internal/serving"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
 )
@@ -106,7 +107,7 @@ func (w *watchSession) sendQueued() error {
 	}
 	// clientv3 gets the revision at which to resume. Other clients do not expect
 	// progress that they did not request: Node's etcd3 throws an uncaught exception.
-	if isClientV3(w.call.Context()) {
+	if serving.IsClientV3(w.call.Context()) {
 		w.stream.Finish()
 		_ = w.sendRemaining()
 	}

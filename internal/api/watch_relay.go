@@ -88,7 +88,7 @@ func (w *relayedWatch) runRelay() error {
 	s := w.call.server
 	ctx := metadata.AppendToOutgoingContext(s.delegateCredentials(w.call.ctx), endsOnCloseKey, "true")
 	if decision, _ := s.member.GetDecision(); canServeLocally(decision.Mode) {
-		return w.relay.Run(ctx, pb.NewWatchClient(s.pipe.client))
+		return w.relay.Run(ctx, pb.NewWatchClient(s.pipe.Client))
 	}
 	peerID, peer, err := s.forwarder.getPeer()
 	if err != nil {

@@ -24,6 +24,8 @@ import (
 	"steadykv/internal/keyrange"
 	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
+	"steadykv/internal/serving"
+	"steadykv/internal/version"
 	"steadykv/internal/watch"
 )
 
@@ -61,14 +63,14 @@ func (s *watchTestStream) checkWatch(keys keyrange.Range) error {
 
 func newWatchFixture(t testing.TB, config watch.Config) *watchFixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, etcdClusterVersion)
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.EtcdCluster)
 	f := &watchFixture{t: t, ctx: ctx, sessions: make(chan *watchTestStream, 1024)}
 	f.store = mvcc.New(mvcc.Config{Values: f})
 	config.Source = f.store
 	f.hub = watch.NewHub(config)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	f.check(err)
-	server := grpcserver.New(grpcserver.Config{Codec: codec{}, Buffers: messageBuffers, MaxMessageBytes: 1 << 20})
+	server := grpcserver.New(grpcserver.Config{Codec: codec{}, Buffers: serving.MessageBuffers, MaxMessageBytes: 1 << 20})
 	description := pb.Watch_ServiceDesc.Streams[0]
 	description.Handler = f.serveWatches
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: pb.Watch_ServiceDesc.ServiceName, Streams: []grpc.StreamDesc{description}}, nil)

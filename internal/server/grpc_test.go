@@ -21,6 +21,7 @@ import (
 	"steadykv/internal/api"
 	"steadykv/internal/member"
 	"steadykv/internal/testhttp2"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -155,7 +156,7 @@ func TestAlarms(t *testing.T) {
 	ctx, client, maintenance := newContext(t), newClient(m), pb.NewMaintenanceClient(m.dial())
 	requireValue(maintenance.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 7, Alarm: pb.AlarmType_NOSPACE}))
 	assertError(t, "put under NOSPACE", getError(client.Put(ctx, "a", "1")), rpctypes.ErrNoSpace)
-	if reported := requireValue(client.Status(ctx, m.clientURL)); reported.Version != api.EtcdVersion || !strings.Contains(strings.Join(reported.Errors, ""), "NOSPACE") {
+	if reported := requireValue(client.Status(ctx, m.clientURL)); reported.Version != version.Etcd || !strings.Contains(strings.Join(reported.Errors, ""), "NOSPACE") {
 		t.Errorf("Status returned %v", reported)
 	}
 	m.assertResponse(http.MethodGet, "/health", "", 503, `{"health":"false","reason":"ALARM NOSPACE"}`)

@@ -19,6 +19,7 @@ import (
 	"steadykv/internal/formation"
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
+	"steadykv/internal/serving"
 	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
@@ -67,7 +68,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	}
 	watchdogCtx, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatchdog()
-	go r.runWatchdog(watchdogCtx)
+	go serving.RunWatchdog(watchdogCtx, logger, r.checkAlive, notify)
 	for {
 		err := r.runMember(ctx)
 		if !member.IsRecoverable(err) {
@@ -78,6 +79,13 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 		if wait.Sleep(ctx, restartDelay) != nil {
 			return nil
 		}
+	}
+}
+
+// checkAlive blocks if the consensus loop is stuck.
+func (r *runner) checkAlive() {
+	if running := r.running.Load(); running != nil {
+		running.Status()
 	}
 }
 

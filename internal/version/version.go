@@ -21,3 +21,10 @@ const (
 
 // ErrUnsupported is wrapped by errors that report a version or command of a later release.
 var ErrUnsupported = errors.New("not supported by release " + Release)
+
+// Etcd and EtcdCluster are the versions that Status and /version report. Kubernetes
+// enables features according to them.
+const (
+	Etcd        = "3.7.4"
+	EtcdCluster = "3.7.0"
+)

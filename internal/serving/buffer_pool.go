@@ -1,4 +1,4 @@
-package api
+package serving
 
 import (
 	"math/bits"
@@ -13,8 +13,8 @@ const (
 	maxBufferExponent = 22
 )
 
-// messageBuffers holds the buffers of gRPC frames and messages.
-var messageBuffers = new(bufferPool)
+// MessageBuffers holds the buffers of gRPC frames and messages.
+var MessageBuffers = new(bufferPool)
 
 // bufferPool is a mem.BufferPool with one size class per power of two. It does
 // not clear a buffer, so every user must overwrite what it gets. gRPC's default

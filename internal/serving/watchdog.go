@@ -1,7 +1,8 @@
-package server
+package serving
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
@@ -11,17 +12,15 @@ import (
 // notificationsPerWatchdogTimeout lets several notifications be late.
 const notificationsPerWatchdogTimeout = 4
 
-// runWatchdog notifies systemd's watchdog, if it is enabled, while the member would pass /livez.
+// RunWatchdog notifies systemd's watchdog, if it is enabled, until ctx ends or checkAlive blocks.
 // A hung disk or a lost quorum does not stop it, because a restart would not help.
-func (r *runner) runWatchdog(ctx context.Context) {
+func RunWatchdog(ctx context.Context, logger *slog.Logger, checkAlive func(), notify func(state string)) {
 	timeout, err := daemon.SdWatchdogEnabled(false)
 	if err != nil {
-		r.apiOptions.Logger.Warn("cannot read the timeout of systemd's watchdog", "error", err)
+		logger.Warn("cannot read the timeout of systemd's watchdog", "error", err)
 	}
 	for timeout > 0 && wait.Sleep(ctx, timeout/notificationsPerWatchdogTimeout) == nil {
-		if running := r.running.Load(); running != nil {
-			running.Status() // It blocks if the consensus loop is stuck.
-		}
-		r.notify(daemon.SdNotifyWatchdog)
+		checkAlive()
+		notify(daemon.SdNotifyWatchdog)
 	}
 }
