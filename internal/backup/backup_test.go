@@ -24,6 +24,7 @@ import (
 	"steadykv/internal/auth"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
+	"steadykv/internal/requestid"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
 )
@@ -287,4 +288,16 @@ func FuzzDecodeEtcdRecords(f *testing.F) {
 			t.Fatalf("decoded the negative revision %d", version.ModRevision)
 		}
 	})
+}
+
+func TestBackupOmitsSessionsOfRequestIDs(t *testing.T) {
+	const secret = 0x0123456789abcdef
+	source := state.NewMachine(state.Config{})
+	defer source.Close()
+	applyCommands(t, source, state.NewOpenSessionCommand(requestid.OpenRequest{Secret: secret, SlotCount: requestid.MinSessionSlots}))
+	capture, err := readBackup(bytes.NewReader(encodeBackup(t, source)), func(mvcc.Version) error { return nil })
+	requireNoError(t, err)
+	if source.CountSessionSlots() == 0 || bytes.Contains(state.AppendCapture(nil, capture), binary.LittleEndian.AppendUint64(nil, secret)) {
+		t.Error("the source has no session, or the backup has its secret")
+	}
 }

@@ -50,6 +50,7 @@ func Write(destination io.Writer, machine *state.Machine) (err error) {
 	capture, view := machine.OpenView()
 	defer view.Close()
 	capture.Auth = capture.Auth.WithoutTokenKey()
+	capture.DropRequestSessions()
 	if capture.CompactRevision, err = view.FindReadableHistoryStart(); err != nil {
 		return err
 	}

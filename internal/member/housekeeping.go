@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/time/rate"
 
@@ -29,7 +28,6 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	var hashCheckedAt time.Duration
 	var hashedRevision int64
 	var backlog backlogSample
-	var trims trimDelay
 	removedCount, discardLog := 0, rate.Sometimes{Interval: time.Minute}
 	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
@@ -54,11 +52,6 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			discardLog.Do(func() { n.logger.Warn("cannot delete the quarantined data", "error", err) })
 		}
 		now, revision := n.getTime(), store.Revision()
-		keptRevision := max(trims.update(now, store.CompactRevision()), 1)
-		if n.machine.CountSessionSlots() == 0 || n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
-			keptRevision = 0
-		}
-		store.DelayTrim(keptRevision)
 		compactor.observe(now, revision)
 		backlog = n.observeBacklog(backlog)
 		if status.Leader != n.identity.ID {

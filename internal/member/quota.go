@@ -31,6 +31,7 @@ type quota struct {
 	// The other fields belong to run.
 	peers    *quotaPeers
 	history  revisionHistory
+	trims    trimDelay
 	hadAlarm bool
 	// compactRevision is that of the last check.
 	compactRevision int64
@@ -89,10 +90,11 @@ func (q *quota) checkUsage(ctx context.Context) {
 	alarmIndex := slices.IndexFunc(alarms, func(alarm state.Alarm) bool { return alarm.Type == pb.AlarmType_NOSPACE })
 	hasAlarm := alarmIndex >= 0
 	q.observeSample(&sample, hasAlarm)
+	level := sample.getLevel(q.toleratedFileBytes.Load())
+	q.delayTrim(sample.compactRevision, level == levelNormal && !hasAlarm)
 	q.freeCompactedHistory(&sample)
 	q.disarmIfSpaceWasAdded(ctx, &sample)
 
-	level := sample.getLevel(q.toleratedFileBytes.Load())
 	if hasAlarm && level == levelFull {
 		q.fullSample, q.alarm = &sample, alarms[alarmIndex]
 	}
@@ -153,6 +155,16 @@ func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	} else if hasAlarm {
 		q.toleratedFileBytes.Store(sample.space.UsedBytes + sample.space.CapacityBytes/toleratedGrowthDivisor)
 	}
+}
+
+// delayTrim keeps compacted history for late copies of writes, but only while the member
+// hasSpace, because no history counts against the quota until the trim.
+func (q *quota) delayTrim(compactRevision int64, hasSpace bool) {
+	keptRevision := max(q.trims.update(q.node.getTime(), compactRevision), 1)
+	if !hasSpace || q.node.machine.CountSessionSlots() == 0 {
+		keptRevision = 0
+	}
+	q.node.machine.Store().DelayTrim(keptRevision)
 }
 
 // freeCompactedHistory starts a pending trim, and ends the reads that delay it beyond the quota.

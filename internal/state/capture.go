@@ -32,6 +32,9 @@ type Metadata struct {
 	requests requestid.Table
 }
 
+// DropRequestSessions removes the sessions of request IDs, with their secrets.
+func (m *Metadata) DropRequestSessions() { m.requests = requestid.Table{} }
+
 // Capture describes the state after one entry. With the keys at Revision, it is
 // the whole state. Later entries do not change it.
 type Capture struct {

@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -16,19 +15,8 @@ import (
 	"steadykv/test/harness"
 )
 
-type bytesCodec struct{}
-
-func (bytesCodec) Name() string                      { return "proto" }
-func (bytesCodec) Marshal(value any) ([]byte, error) { return value.([]byte), nil }
-
-func (bytesCodec) Unmarshal(data []byte, value any) error {
-	*value.(*[]byte) = data
-	return nil
-}
-
-func invokeEncoded(t *testing.T, cluster *harness.Cluster, member *harness.Member, method string, request []byte) (response []byte, err error) {
-	err = cluster.NewClient(member).ActiveConnection().Invoke(harness.NewContext(t), method, request, &response, grpc.ForceCodec(bytesCodec{}), grpc.WaitForReady(true))
-	return response, err
+func invokeEncoded(t *testing.T, cluster *harness.Cluster, member *harness.Member, method string, request []byte) ([]byte, error) {
+	return harness.InvokeEncoded(harness.NewContext(t), cluster.NewClient(member).ActiveConnection(), method, request)
 }
 
 var openRequest = requestid.AppendOpenRequest(nil, requestid.OpenRequest{Secret: 1, SlotCount: requestid.MinSessionSlots})
