@@ -1,9 +1,11 @@
 package testbed
 
 import (
+	"hash/crc32"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"steadykv/internal/bench/latency"
@@ -13,8 +15,12 @@ import (
 const (
 	// maxFrameBytes holds a 64 KiB TCP aggregate with its Ethernet and virtio headers.
 	maxFrameBytes = 65 << 10
-	// maxDelayedFrames bounds a relay's queue. The kernel drops what its TAP device cannot queue beyond that.
-	maxDelayedFrames = 1 << 16
+	// A write runs the receiver's whole network stack, so a relay has several writers, each with its own flows.
+	relayWriterCount = 8
+	// maxDelayedFrames bounds a writer's queue. The kernel drops what the TAP device cannot queue beyond that.
+	maxDelayedFrames = 1 << 15
+	// The IPv4 addresses and the ports follow 10 bytes of virtio, 14 of Ethernet and 12 of IP header.
+	flowOffset, flowBytes = 36, 12
 )
 
 // delayRelay writes each frame that it reads from a TAP device back to that device
@@ -32,26 +38,36 @@ type delayedFrame struct {
 
 // startDelayRelay records in lag by how much each frame is late.
 func startDelayRelay(device *os.File, lag *atomic.Pointer[latency.Histogram]) *delayRelay {
-	r, frames := &delayRelay{device: device}, make(chan delayedFrame, maxDelayedFrames)
+	r := &delayRelay{device: device}
+	var queues [relayWriterCount]chan delayedFrame
+	for i := range queues {
+		queues[i] = make(chan delayedFrame, maxDelayedFrames)
+		r.goroutines.Go(func() { r.writeFrames(queues[i], lag) })
+	}
 	r.goroutines.Go(func() {
-		defer close(frames)
-		for frame := make([]byte, maxFrameBytes); ; {
-			length, err := device.Read(frame)
-			if err != nil {
-				return
-			}
-			frames <- delayedFrame{pool.Clone(frame[:length]), time.Now().Add(time.Duration(r.delay.Load()))}
+		frame := make([]byte, maxFrameBytes)
+		for length, err := device.Read(frame); err == nil; length, err = device.Read(frame) {
+			queue := queues[crc32.ChecksumIEEE(frame[flowOffset:][:flowBytes])%relayWriterCount]
+			queue <- delayedFrame{pool.Clone(frame[:length]), time.Now().Add(time.Duration(r.delay.Load()))}
 		}
-	})
-	r.goroutines.Go(func() {
-		for frame := range frames {
-			time.Sleep(time.Until(frame.dueTime))
-			lag.Load().Record(time.Since(frame.dueTime), nil)
-			_, _ = device.Write(frame.buffer.Data) // This fails only once the device is closed.
-			frame.buffer.Release()
+		for _, queue := range queues {
+			close(queue)
 		}
 	})
 	return r
+}
+
+// writeFrames avoids File.Write, which admits one caller at a time. Its calls fail only once the device is closed.
+func (r *delayRelay) writeFrames(frames <-chan delayedFrame, lag *atomic.Pointer[latency.Histogram]) {
+	device, _ := r.device.SyscallConn()
+	var frame delayedFrame
+	writeFrame := func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), frame.buffer.Data) }
+	for frame = range frames {
+		time.Sleep(time.Until(frame.dueTime))
+		lag.Load().Record(time.Since(frame.dueTime), nil)
+		_ = device.Control(writeFrame)
+		frame.buffer.Release()
+	}
 }
 
 func (r *delayRelay) close() error {
