@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev [-- MEMBER_FLAGS]",
 		Short: "Run a temporary local cluster, one process per member",
-		Long:  "Run a cluster on loopback, one process per member, until Ctrl-C. Its data is then deleted.",
+		Long:  "Run a cluster on loopback, one process per member and a proxy, until Ctrl-C. Its data is then deleted.",
 		RunE: func(command *cobra.Command, memberFlags []string) error {
 			if len(memberFlags) > 0 && command.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q; set the size with --members, and put member flags after --", memberFlags[0])
@@ -61,7 +62,7 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 	defer cluster.Close()
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()
-	if err := cluster.WaitReady(startCtx); err != nil {
+	if err := startDevProxy(startCtx, cluster); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -93,6 +94,21 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 	return errors.New("all members have exited")
 }
 
+// startDevProxy waits for the members, and then for a new proxy.
+func startDevProxy(ctx context.Context, cluster *localcluster.Cluster) error {
+	if err := cluster.WaitReady(ctx); err != nil {
+		return err
+	}
+	proxy, err := cluster.NewProxy(cluster.Endpoints(), "--log-format=console")
+	if err != nil {
+		return err
+	}
+	if err := proxy.Start(); err != nil {
+		return err
+	}
+	return proxy.WaitReady(ctx)
+}
+
 // findLeaderURL returns the leader's endpoint, or the first one if none leads.
 func findLeaderURL(ctx context.Context, endpoints []string) string {
 	flags := clientFlags{endpoints: endpoints}
@@ -106,8 +122,8 @@ func findLeaderURL(ctx context.Context, endpoints []string) string {
 
 func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, leaderURL string) {
 	fmt.Fprintf(output, "A cluster of %d is ready. Ctrl-C stops it and deletes its data.\n\n", len(cluster.Members))
-	for _, member := range cluster.Members {
-		fmt.Fprintf(output, "  %s  %s  pid %d  log %s\n", member.Name, member.ClientURL, member.PID(), member.LogPath)
+	for _, member := range slices.Concat(cluster.Members, cluster.Proxies) {
+		fmt.Fprintf(output, "  %-7s  %s  pid %d  log %s\n", member.Name, member.ClientURL, member.PID(), member.LogPath)
 	}
 	fmt.Fprintf(output, `
 In another terminal, write and read a key (the JSON API uses base64; this is hello=world):
@@ -120,10 +136,14 @@ Or use etcdctl:
   export ETCDCTL_ENDPOINTS=%[2]s
   etcdctl put hello world
 
+The proxy is one endpoint that keeps answering while a member hangs (kill -STOP its pid) or dies:
+
+  ETCDCTL_ENDPOINTS=%[4]s etcdctl get hello
+
 Keep writing, stall the leader's disk for 1 s in every 3 s, and watch the cluster react:
 
   while curl -s %[1]s/v3/kv/put -d '{"key":"aGk="}' > /dev/null; do sleep 0.1; done &
   curl -X PUT %[1]s/debug/faults -d '{"disk":{"stall_duration":1000000000,"stall_period":3000000000}}'
   %[3]s status --endpoints %[1]s --watch
-`, leaderURL, strings.Join(cluster.Endpoints(), ","), cluster.Members[0].Binary)
+`, leaderURL, strings.Join(cluster.Endpoints(), ","), cluster.Members[0].Binary, cluster.Proxies[0].ClientURL)
 }

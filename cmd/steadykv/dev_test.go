@@ -35,6 +35,7 @@ func TestDevRunsItsSuggestedCommandsAndCleansUp(t *testing.T) {
 
 	pattern := regexp.MustCompile(`curl (\S+) -d '(.*)'`)
 	var endpoint, lastResponse string
+	var proxyResponse []byte
 	lines := bufio.NewScanner(reader)
 	for lines.Scan() {
 		if match := pattern.FindStringSubmatch(lines.Text()); match != nil {
@@ -44,12 +45,18 @@ func TestDevRunsItsSuggestedCommandsAndCleansUp(t *testing.T) {
 			}
 			endpoint, lastResponse = match[1], string(response)
 		}
+		if match := regexp.MustCompile(`=(\S+) etcdctl get hello`).FindStringSubmatch(lines.Text()); match != nil {
+			proxyResponse, _ = localcluster.SendRequest(ctx, http.DefaultClient, http.MethodPost, match[1]+"/v3/kv/range", strings.NewReader(`{"key":"aGVsbG8="}`))
+		}
 		if strings.Contains(lines.Text(), "--watch") {
 			cancel()
 		}
 	}
 	if lines.Err() != nil || !strings.Contains(lastResponse, `"value":"d29ybGQ="`) {
 		t.Errorf("dev returned %v, and %s answered %s", lines.Err(), endpoint, lastResponse)
+	}
+	if !strings.Contains(string(proxyResponse), `"value":"d29ybGQ="`) {
+		t.Errorf("the proxy answered %q", proxyResponse)
 	}
 	if remaining, _ := os.ReadDir(directory); len(remaining) > 0 {
 		t.Errorf("dev left %v behind", remaining)

@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(
 		newDevCommand(),
+		newProxyCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
 		newSnapshotCommand(),

@@ -26,10 +26,9 @@ const (
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
 // where the environment has a setting. See journal/runtime-defaults.md. The caller
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
-func tuneRuntime(ctx context.Context) (heapBallast []byte) {
+func tuneRuntime(ctx context.Context, limits admission.Limits, headroomBytes uint64) (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		limits := admission.ReadLimits()
-		heapBallast = make([]byte, computeHeapHeadroom(uint64(limits.TotalBytes))*100/heapGrowthPercent)
+		heapBallast = make([]byte, headroomBytes*100/heapGrowthPercent)
 		debug.SetGCPercent(heapGrowthPercent)
 		// While all budgets are full, garbage must not take the memory of the store, which is outside the heap, or of the kernel.
 		debug.SetMemoryLimit(limits.TotalBytes - limits.StoreBytes - limits.TotalBytes/kernelMemoryDivisor + int64(len(heapBallast)))

@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"runtime"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
+	"steadykv/internal/admission"
 	"steadykv/internal/config"
 	"steadykv/internal/member"
 	"steadykv/internal/server"
@@ -15,14 +17,28 @@ import (
 
 // runServer runs one member in this process until ctx ends.
 func runServer(ctx context.Context, settings *config.Config) error {
+	limits := admission.ReadLimits()
+	defer runtime.KeepAlive(tuneRuntime(ctx, limits, computeHeapHeadroom(uint64(limits.TotalBytes))))
+	return runService(ctx, settings, func(logger *slog.Logger, notify func(state string)) error {
+		logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
+			"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
+		err := server.Run(ctx, settings, logger, notify)
+		if errors.Is(err, member.ErrRemoved) {
+			// The exit status is 0, as in etcd, so that a supervisor does not restart the member.
+			logger.Error("exiting", "reason", err)
+			return nil
+		}
+		return err
+	})
+}
+
+// runService opens the log, locks the pages and calls serve, whose notify sends a state to systemd.
+func runService(ctx context.Context, settings *config.Config, serve func(logger *slog.Logger, notify func(state string)) error) error {
 	logger, flushLog, err := settings.OpenLogger()
 	if err != nil {
 		return err
 	}
 	defer flushLog()
-	defer runtime.KeepAlive(tuneRuntime(ctx))
-	logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
-		"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
 	for _, notice := range settings.Notices {
 		logger.Warn("setting has no effect", "setting", notice.Setting, "reason", notice.Reason)
 	}
@@ -35,11 +51,5 @@ func runServer(ctx context.Context, settings *config.Config) error {
 		}
 	}
 	context.AfterFunc(ctx, func() { notifySystemd(daemon.SdNotifyStopping) })
-	err = server.Run(ctx, settings, logger, notifySystemd)
-	if errors.Is(err, member.ErrRemoved) {
-		// The exit status is 0, as in etcd, so that a supervisor does not restart the member.
-		logger.Error("exiting", "reason", err)
-		return nil
-	}
-	return err
+	return serve(logger, notifySystemd)
 }

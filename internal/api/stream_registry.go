@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/serving"
 )
 
 // errStreamMoved makes a client resume its stream, on another member if it has one.
@@ -84,16 +86,13 @@ func (r *streamRegistry) close() {
 	}
 }
 
-// renewalGracePeriod is how long a shutdown waits for a keepalive stream that its caller does not resume.
-const renewalGracePeriod = time.Second
-
-// endForShutdown ends a stream, and reports whether it has renewalGracePeriod first. Patroni and
+// endForShutdown ends a stream, and reports whether it has serving.RenewalGracePeriod first. Patroni and
 // python-etcd3 open a stream for each renewal, and Patroni demotes PostgreSQL if that fails.
 func (c *call) endForShutdown() (hasGracePeriod bool) {
 	if c.isWatch() || c.isResumedByCaller() {
 		c.Interrupt(errStreamMoved)
 		return false
 	}
-	time.AfterFunc(renewalGracePeriod, func() { c.Interrupt(errStreamMoved) })
+	time.AfterFunc(serving.RenewalGracePeriod, func() { c.Interrupt(errStreamMoved) })
 	return true
 }

@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -20,16 +22,20 @@ type relayedWatch struct {
 	// mutex is held while local handles a request, and while relay replaces it.
 	mutex sync.Mutex
 	local *watchSession
-	relay *watchrelay.Relay
+	relay *watchrelay.Driver
 }
 
 // newRelayedWatch starts with a relay if local is nil.
 func newRelayedWatch(c *call, local *watchSession) *relayedWatch {
 	w := &relayedWatch{call: c, local: local}
 	if local == nil {
-		w.relay = watchrelay.New(watchrelay.Handover{}, w.sendResponse)
+		w.relay = w.newRelay(watchrelay.Handover{})
 	}
 	return w
+}
+
+func (w *relayedWatch) newRelay(handover watchrelay.Handover) *watchrelay.Driver {
+	return watchrelay.NewDriver(watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover}))
 }
 
 func (w *relayedWatch) HandleRequest(data []byte) error {
@@ -42,11 +48,7 @@ func (w *relayedWatch) HandleRequest(data []byte) error {
 		return err
 	}
 	w.mutex.Unlock()
-	request := new(pb.WatchRequest)
-	if err := decodeRequest(data, request); err != nil {
-		return err
-	}
-	return w.relay.Submit(w.call.ctx, request)
+	return w.relay.Submit(data)
 }
 
 func (*relayedWatch) HandleEOF() {}
@@ -58,14 +60,16 @@ func (w *relayedWatch) SendResponses() (bool, error) {
 			return w.local.SendResponses()
 		}
 		local := w.local
-		w.local, w.relay = nil, watchrelay.New(local.stream.Detach(), w.sendResponse)
+		w.local, w.relay = nil, w.newRelay(local.stream.Detach())
 		w.mutex.Unlock()
 		err := local.sendRemaining()
 		if local.close(); err != nil {
+			w.relay.Close()
 			return true, err
 		}
 		w.call.Flush()
 	}
+	defer w.relay.Close()
 	for wait := (routeWait{}); ; {
 		state := w.call.server.routes.state.Load()
 		if err := w.runRelay(); !isUpstreamLoss(err) {
@@ -80,7 +84,7 @@ func (w *relayedWatch) SendResponses() (bool, error) {
 // isUpstreamLoss reports whether another upstream can continue a stream that ended with err.
 func isUpstreamLoss(err error) bool {
 	code := status.Code(err)
-	return code == codes.Unavailable || code == codes.Canceled || errors.Is(err, context.Canceled) || errors.Is(err, watchrelay.ErrRestart)
+	return code == codes.Unavailable || code == codes.Canceled || errors.Is(err, context.Canceled)
 }
 
 // runRelay serves the stream from this member, over the gateway's pipe, or else from a peer.
@@ -88,7 +92,7 @@ func (w *relayedWatch) runRelay() error {
 	s := w.call.server
 	ctx := metadata.AppendToOutgoingContext(s.delegateCredentials(w.call.ctx), endsOnCloseKey, "true")
 	if decision, _ := s.member.GetDecision(); canServeLocally(decision.Mode) {
-		return w.relay.Run(ctx, pb.NewWatchClient(s.pipe.Client))
+		return w.relayFrom(ctx, s.pipe.Client)
 	}
 	peerID, peer, err := s.forwarder.getPeer()
 	if err != nil {
@@ -101,12 +105,42 @@ func (w *relayedWatch) runRelay() error {
 		cancel()
 	}()
 	s.counters.forwarded.Add(1)
-	return w.relay.Run(ctx, pb.NewWatchClient(peer))
+	return w.relayFrom(ctx, peer)
 }
 
-// sendResponse ends the call after an error, because the relay counts response as delivered.
-func (w *relayedWatch) sendResponse(response *pb.WatchResponse) error {
-	err := w.call.SendMsg(response)
+func (w *relayedWatch) relayFrom(ctx context.Context, conn *grpc.ClientConn) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	return w.relay.Run(&relayUpstream{stream: stream})
+}
+
+// relayUpstream is a watchrelay.Upstream on an internal client.
+type relayUpstream struct {
+	stream   grpc.ClientStream
+	response encodedMessage
+}
+
+func (u *relayUpstream) Send(request []byte) {
+	_ = u.stream.SendMsg(&encodedMessage{mem.SliceBuffer(request)})
+}
+
+func (u *relayUpstream) Receive() ([]byte, error) {
+	if u.response.buffer != nil {
+		u.response.buffer.Free()
+	}
+	if err := u.stream.RecvMsg(&u.response); err != nil {
+		return nil, err
+	}
+	return u.response.buffer.ReadOnlyData(), nil
+}
+
+// sendResponse ends the call after an error, because the relay counts the response as delivered.
+func (w *relayedWatch) sendResponse(head, events []byte) error {
+	err := w.call.SendMsg(&borrowedMessage{data: append(head, events...)})
 	if w.call.Flush(); err != nil {
 		w.call.Interrupt(err)
 	}

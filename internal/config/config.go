@@ -1,4 +1,4 @@
-// Package config reads a member's settings from etcd's flags, ETCD_* variables
+// Package config reads a member's or a proxy's settings from etcd's flags, ETCD_* variables
 // or configuration file, and builds its TLS configurations and logger.
 package config
 
@@ -143,8 +143,10 @@ func Load(arguments, environment []string) (*Config, error) {
 }
 
 // WriteUsage describes the flags that have an effect.
-func WriteUsage(output io.Writer) {
-	newParser().flags.VisitAll(func(f *flag.Flag) {
+func WriteUsage(output io.Writer) { newParser().writeUsage(output) }
+
+func (p *parser) writeUsage(output io.Writer) {
+	p.flags.VisitAll(func(f *flag.Flag) {
 		if _, isInert := f.Value.(*inertValue); isInert || f.Usage == "" {
 			return
 		}
@@ -163,7 +165,7 @@ func (p *parser) addNotice(setting, reason string) {
 func (p *parser) parseArguments(arguments []string) error {
 	if err := p.flags.Parse(arguments); err != nil {
 		if name, isUnknown := strings.CutPrefix(err.Error(), "flag provided but not defined: -"); isUnknown {
-			return fmt.Errorf("unknown flag %q; see steadykv --help", "--"+name)
+			return fmt.Errorf("unknown flag %q; see %s --help", "--"+name, p.flags.Name())
 		}
 		// Package flag does not say what a number or a duration should look like.
 		_, suffix, _ := strings.Cut(err.Error(), " for flag -")

@@ -34,6 +34,8 @@ type TLS struct {
 	MinVersion, MaxVersion        uint16
 
 	flagPrefix string
+	// checkLeaf, if not nil, is a further condition for a verified certificate.
+	checkLeaf func(*x509.Certificate) error
 }
 
 func (p *parser) validateTLS() error {
@@ -171,7 +173,7 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 	if t.TrustedCAFile == "" {
 		return LoadedTLS{Server: server, Client: client}, nil
 	}
-	getAuthorities, err := watchFiles([]string{t.TrustedCAFile}, logger, func() (*x509.CertPool, error) { return ReadAuthorities(t.TrustedCAFile) })
+	getAuthorities, err := t.loadAuthorities(logger)
 	if err != nil {
 		return LoadedTLS{}, fmt.Errorf("--%strusted-ca-file: %w", t.flagPrefix, err)
 	}
@@ -194,6 +196,10 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 		return config, nil
 	}
 	return LoadedTLS{Server: server, Client: client, GetAuthorities: getAuthorities}, nil
+}
+
+func (t *TLS) loadAuthorities(logger *slog.Logger) (func() *x509.CertPool, error) {
+	return watchFiles([]string{t.TrustedCAFile}, logger, func() (*x509.CertPool, error) { return ReadAuthorities(t.TrustedCAFile) })
 }
 
 func (t *TLS) loadCertificate(certFile, keyFile string, logger *slog.Logger) (func() *tls.Certificate, error) {
@@ -232,6 +238,11 @@ func (t *TLS) loadVerifier(logger *slog.Logger) (func(tls.ConnectionState) error
 		isValidFor := func(hostname string) bool { return leaf.VerifyHostname(hostname) == nil }
 		if len(t.AllowedHostnames) > 0 && !slices.ContainsFunc(t.AllowedHostnames, isValidFor) {
 			return fmt.Errorf("certificate %q is valid for none of %q", name, t.AllowedHostnames)
+		}
+		if t.checkLeaf != nil {
+			if err := t.checkLeaf(leaf); err != nil {
+				return err
+			}
 		}
 		isRevoked := getRevoked().contains
 		for _, chain := range state.VerifiedChains {

@@ -67,6 +67,8 @@ type Config struct {
 	ListEndpoints func() []string
 	// Started, if not nil, is closed when calls can be answered. gRPC connections are held until then.
 	Started <-chan struct{}
+	// SocketMode, unless 0, replaces the permissions that the umask gives to Unix sockets.
+	SocketMode os.FileMode
 }
 
 // Frontend accepts client connections, completes TLS, and passes each one to

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"math"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -41,12 +42,33 @@ func (l *listener) open(address string) error {
 	if l.socket != nil {
 		l.socket.Close()
 	}
-	socket, err := (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: configureListener}).Listen(l.frontend.ctx, l.network, address)
+	socket, err := (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: l.configureSocket}).Listen(l.frontend.ctx, l.network, address)
+	if mode := l.getFileMode(); err == nil && mode != 0 {
+		if err = os.Chmod(address, mode); err != nil {
+			socket.Close()
+		}
+	}
 	if err == nil {
 		l.socket = socket
 		go l.frontend.acceptConnections(socket, l)
 	}
 	return err
+}
+
+// getFileMode returns 0 unless the socket is a file with a Config.SocketMode.
+func (l *listener) getFileMode() os.FileMode {
+	if l.network != "unix" {
+		return 0
+	}
+	return l.frontend.config.SocketMode
+}
+
+func (l *listener) configureSocket(network, address string, raw syscall.RawConn) error {
+	if mode := l.getFileMode(); mode != 0 {
+		// Linux creates the file with the socket's mode, so nobody else can connect before Chmod.
+		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Fchmod(int(descriptor), uint32(mode)) })
+	}
+	return configureListener(network, address, raw)
 }
 
 func (l *listener) getSocket() net.Listener {

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +49,8 @@ type Config struct {
 type Cluster struct {
 	// Members includes stopped members, so that Members[i].Index is always i.
 	Members []*Member
+	// Proxies has the results of NewProxy.
+	Proxies []*Member
 
 	config           Config
 	token            string
@@ -133,6 +136,22 @@ func (c *Cluster) NewMember() (*Member, error) {
 	return member, nil
 }
 
+// NewProxy appends a stopped `steadykv proxy` for endpoints to Proxies. Its ClientURL does not use TLS.
+func (c *Cluster) NewProxy(endpoints []string, arguments ...string) (*Member, error) {
+	clientURL, err := c.reserveURL(false)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("proxy%d", len(c.Proxies))
+	proxy := &Member{
+		Index: len(c.Proxies), Name: name, Binary: c.config.Binary, LogPath: filepath.Join(c.config.Directory, name+".log"), ClientURL: clientURL,
+		Arguments:   append([]string{"--endpoints=" + strings.Join(endpoints, ",")}, arguments...),
+		Environment: slices.Clone(c.config.Environment), httpClient: c.httpClient, isProxy: true,
+	}
+	c.Proxies = append(c.Proxies, proxy)
+	return proxy, nil
+}
+
 func (c *Cluster) reserveURL(useTLS bool) (string, error) {
 	port, reservation, err := ReservePort()
 	if err != nil {
@@ -197,9 +216,12 @@ func (c *Cluster) Kill() {
 	}
 }
 
-// Close kills all members and releases their ports.
+// Close kills all members and proxies, and releases their ports.
 func (c *Cluster) Close() {
 	c.Kill()
+	for _, proxy := range c.Proxies {
+		proxy.Kill()
+	}
 	for _, reservation := range c.portReservations {
 		reservation.Close()
 	}

@@ -47,6 +47,7 @@ type Member struct {
 	Environment   []string
 
 	httpClient *http.Client
+	isProxy    bool
 
 	mutex   sync.Mutex
 	process *process // The latest start; nil before the first.
@@ -114,8 +115,7 @@ func (m *Member) Start() error {
 }
 
 func (m *Member) buildCommand() *exec.Cmd {
-	commandLine := slices.Concat(m.CommandPrefix, []string{
-		m.Binary,
+	flags := []string{
 		"--name=" + m.Name,
 		"--data-dir=" + m.DataDirectory,
 		"--listen-client-urls=" + m.ClientURL,
@@ -125,7 +125,11 @@ func (m *Member) buildCommand() *exec.Cmd {
 		"--initial-cluster=" + m.InitialCluster,
 		"--initial-cluster-state=" + m.InitialClusterState,
 		"--initial-cluster-token=" + m.InitialClusterToken,
-	}, m.Arguments)
+	}
+	if m.isProxy {
+		flags = []string{"proxy", "--listen-client-urls=" + m.ClientURL}
+	}
+	commandLine := slices.Concat(m.CommandPrefix, []string{m.Binary}, flags, m.Arguments)
 	command := exec.Command(commandLine[0], commandLine[1:]...)
 	inherited := slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "ETCD_") })
 	command.Env = append(inherited, m.Environment...)

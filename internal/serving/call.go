@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,9 @@ import (
 // messageOverheadBytes lets a slightly oversized request reach the
 // dispatcher and get etcd's error instead of gRPC's.
 const messageOverheadBytes = 512 << 10
+
+// RenewalGracePeriod is how long a shutdown waits for a keepalive stream that its caller does not resume.
+const RenewalGracePeriod = time.Second
 
 // NewGRPCConfig returns the configuration of a server. The limits on streams and pings apply only if servesClients.
 func NewGRPCConfig(settings *config.Config, codec encoding.CodecV2, servesClients bool) grpcserver.Config {

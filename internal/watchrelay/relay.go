@@ -1,50 +1,44 @@
-// Package watchrelay serves a client's watch stream from a series of upstream streams.
+// Package watchrelay serves a client's watch or keepalive stream from a series of upstream streams.
 // The client keeps its watch IDs, and sees no gap, duplicate or repeated "created" response.
+// Relay and Renewals have no goroutine or clock; a Driver runs them.
 package watchrelay
 
 import (
-	"context"
-	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
-	// progressInterval keeps the resume revisions of idle watches ahead of compactions.
-	progressInterval = time.Second
-	// maxPendingCreations bounds the create requests that an upstream has not answered.
-	maxPendingCreations = 64
+	// maxPendingRequests bounds the queued requests, and the create requests that an upstream has not answered.
+	maxPendingRequests = 256
 	// maxProgressRequests bounds the client's unanswered progress requests.
 	maxProgressRequests = 16
 	// noWatchID is the watch ID of a rejection, and of progress for a whole stream.
 	noWatchID = -1
 	// reasonDuplicateID is etcd's text.
-	reasonDuplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
+	reasonDuplicateID    = "mvcc: duplicate watch ID provided on the WatchStream"
+	reasonTooManyWatches = "etcdserver: too many requests: watches fill their share of the proxy's memory"
 )
 
-var (
-	// ErrRestart is returned by Run if the same upstream can serve the next call of Run.
-	ErrRestart            = errors.New("a watch must resume at the compact revision")
-	errUnexpectedCreation = errors.New("the upstream answered a create request that was not sent")
-)
+// Budget limits the memory of watches.
+type Budget interface {
+	TryReserve(byteCount int64) bool
+	Release(byteCount int64)
+}
 
-// Relay is the state of one client stream. Only Submit may be concurrent with Run.
-type Relay struct {
-	send     func(*pb.WatchResponse) error
-	requests chan *pb.WatchRequest
-	// watches has the client's IDs as keys. A compacted watch remains until the client cancels it.
-	watches map[int64]*watch
-	nextID  int64
-	// creating, unless nil, is the watch whose "created" response the client awaits.
-	creating      *watch
-	progressCount int
-	// header is that of the latest upstream response.
-	header *pb.ResponseHeader
-	// sentRevision is the highest revision that the client has seen. No progress may be below it.
-	sentRevision int64
+// Config holds the parameters of New.
+type Config struct {
+	// Send passes the concatenation of head and events to the client as one response. It must not retain events.
+	Send     func(head, events []byte) error
+	Handover Handover
+	// Budget, unless nil, pays for the watches that the client creates, until Relay.Close.
+	Budget Budget
+	// GetSeenRevision, unless nil, returns the highest revision that the client has seen in other calls.
+	GetSeenRevision func() int64
 }
 
 // Handover describes the watches that a client has created before a Relay takes its stream.
@@ -57,202 +51,298 @@ type Handover struct {
 	Revision int64
 }
 
-// New returns a Relay that passes the client's responses to send.
-func New(handover Handover, send func(*pb.WatchResponse) error) *Relay {
-	r := &Relay{
-		send: send, requests: make(chan *pb.WatchRequest), watches: make(map[int64]*watch), nextID: handover.NextID,
-		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision,
-	}
-	for _, request := range handover.Watches {
-		r.watches[request.WatchId] = &watch{request: request, id: request.WatchId, nextRevision: request.StartRevision}
-	}
-	return r
+// Relay is the Protocol of a watch stream. It does not decode or copy events.
+type Relay struct {
+	upstreamState
+	config Config
+	// watches has the client's IDs as keys. A compacted watch remains until the client cancels it.
+	watches map[int64]*watch
+	nextID  int64
+	// creating has the watches whose "created" responses the client awaits, in order.
+	creating []*watch
+	// progressCount requests of the client are unanswered. A response below
+	// minProgressRevision was sent before the last of them arrived.
+	progressCount       int
+	minProgressRevision int64
+	// header is that of the latest upstream response.
+	header *pb.ResponseHeader
+	// sentRevision is the highest revision that the client has seen on this stream. No progress may be below it.
+	sentRevision int64
+	// seenRevision is the one that it had seen elsewhere at its last request. After a restore it can be too high.
+	seenRevision int64
 }
 
-// Submit waits until Run takes the client's request, or ctx ends.
-func (r *Relay) Submit(ctx context.Context, request *pb.WatchRequest) error {
-	select {
-	case r.requests <- request:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// upstream is the state of one call of Run.
-type upstream struct {
-	*Relay
-	stream pb.Watch_WatchClient
+// upstreamState is the part of a Relay that Restart replaces.
+type upstreamState struct {
+	requestQueue
 	// unsent and pending await their create requests and their "created" responses, in order.
 	unsent, pending []*watch
 	// active has the upstream's IDs as keys. They differ from the client's, because no request can name ID 0.
 	active map[int64]*watch
-	lastID int64
+	// The upstream's IDs up to lastID were requested, and those up to createdID answered.
+	lastID, createdID int64
+	// The active watches with IDs up to progressID are complete up to progressRevision.
+	progressID, progressRevision int64
 }
 
-// Run serves the client from a new stream of client, until that fails, send fails or ctx ends.
-func (r *Relay) Run(ctx context.Context, client pb.WatchClient) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stream, err := client.Watch(ctx)
+// New returns a Relay that awaits its first Restart.
+func New(config Config) *Relay {
+	handover := config.Handover
+	config.Handover = Handover{}
+	r := &Relay{
+		config: config, watches: make(map[int64]*watch), nextID: handover.NextID,
+		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision,
+	}
+	for _, request := range handover.Watches {
+		w := &watch{request: request, id: request.WatchId, nextRevision: request.StartRevision}
+		r.watches[w.id], r.pending = w, append(r.pending, w)
+	}
+	return r
+}
+
+// Close returns the memory of all watches to the Budget. No other method may follow.
+func (r *Relay) Close() {
+	for _, w := range slices.AppendSeq(r.creating, maps.Values(r.watches)) {
+		r.releaseWatch(w)
+	}
+}
+
+// Restart creates every watch again.
+func (r *Relay) Restart() {
+	for _, w := range r.active {
+		r.applyProgress(w)
+	}
+	r.upstreamState = upstreamState{active: make(map[int64]*watch)}
+	for _, id := range slices.Sorted(maps.Keys(r.watches)) {
+		if w := r.watches[id]; !w.isCompacted {
+			r.unsent = append(r.unsent, w)
+		}
+	}
+	r.unsent = append(r.unsent, r.creating...)
+	r.sendCreations()
+}
+
+func (r *Relay) sendRequest(request *pb.WatchRequest) {
+	request.ProtoReflect().SetUnknown(encodeMinRevision(max(r.sentRevision, r.seenRevision)))
+	r.queueRequest(request)
+}
+
+// RequestProgress advances the idle watches. The client does not get the response.
+func (r *Relay) RequestProgress() {
+	if len(r.active) > 0 && len(r.requests) < 2*maxPendingRequests {
+		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	}
+}
+
+func (r *Relay) sendCreations() {
+	for ; len(r.unsent) > 0 && len(r.pending) < maxPendingRequests; r.lastID++ {
+		w := takeFirst(&r.unsent)
+		r.pending = append(r.pending, w)
+		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.restart(r.lastID + 1)}})
+	}
+}
+
+func takeFirst(queue *[]*watch) (first *watch) {
+	first, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	return first
+}
+
+// cancelUpstream ends the upstream's copy of w, whose later responses are dropped.
+func (r *Relay) cancelUpstream(w *watch) {
+	if r.active[w.upstreamID] == w {
+		delete(r.active, w.upstreamID)
+		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: w.upstreamID}}})
+	}
+}
+
+func (r *Relay) removeWatch(w *watch) {
+	delete(r.watches, w.id)
+	r.releaseWatch(w)
+}
+
+func (r *Relay) releaseWatch(w *watch) {
+	if w.isReserved {
+		r.config.Budget.Release(w.getByteCount())
+	}
+}
+
+func (r *Relay) sendResponse(response *pb.WatchResponse, events []byte) error {
+	head, err := proto.Marshal(response)
 	if err != nil {
 		return err
 	}
-	u := &upstream{Relay: r, stream: stream, active: make(map[int64]*watch)}
-	u.unsent = slices.DeleteFunc(slices.Collect(maps.Values(r.watches)), func(w *watch) bool { return w.isCompacted })
-	if r.creating != nil {
-		u.unsent = append(u.unsent, r.creating)
-	}
-	responses := make(chan *pb.WatchResponse)
-	go func() { cancel(receiveResponses(ctx, stream, responses)) }()
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	for err == nil {
-		u.sendCreations()
-		// A request may name the watch that the previous one creates.
-		var requests <-chan *pb.WatchRequest
-		if len(u.pending) == 0 {
-			requests = r.requests
-		}
-		select {
-		case request := <-requests:
-			err = u.handleRequest(request)
-		case response := <-responses:
-			err = u.handleResponse(response)
-		case <-ticker.C:
-			u.requestProgress()
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		}
-	}
-	return err
+	return r.config.Send(head, events)
 }
 
-func receiveResponses(ctx context.Context, stream pb.Watch_WatchClient, responses chan<- *pb.WatchResponse) error {
-	for {
-		response, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		select {
-		case responses <- response:
-		case <-ctx.Done():
-			return ctx.Err()
+func (r *Relay) sendRejection(reason string) error {
+	return r.sendResponse(&pb.WatchResponse{Header: r.header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}, nil)
+}
+
+// HandleRequest implements Protocol.
+func (r *Relay) HandleRequest(data []byte) (bool, error) {
+	if len(r.pending) >= maxPendingRequests || len(r.requests) >= maxPendingRequests {
+		return false, nil
+	}
+	var request pb.WatchRequest
+	if err := decodeMessage(data, &request); err != nil {
+		return false, err
+	}
+	if r.seenRevision, _ = ReadMinRevision(data); r.config.GetSeenRevision != nil {
+		r.seenRevision = max(r.seenRevision, r.config.GetSeenRevision())
+	}
+	switch cancel := request.GetCancelRequest(); {
+	case request.GetCreateRequest() != nil:
+		return r.createWatch(&watch{request: request.GetCreateRequest()})
+	case len(r.pending) > 0:
+		// The request may concern a watch that an earlier one creates.
+		return false, nil
+	case cancel != nil && r.watches[cancel.WatchId] != nil:
+		return true, r.cancelWatch(r.watches[cancel.WatchId])
+	case request.GetProgressRequest() != nil && len(r.active) > 0:
+		r.progressCount, r.minProgressRevision = min(r.progressCount+1, maxProgressRequests), r.seenRevision
+		r.RequestProgress()
+	}
+	return true, nil
+}
+
+func (r *Relay) createWatch(w *watch) (isHandled bool, err error) {
+	if budget := r.config.Budget; budget != nil {
+		if w.isReserved = budget.TryReserve(w.getByteCount()); !w.isReserved && len(r.creating) > 0 {
+			return false, nil
+		} else if !w.isReserved {
+			return true, r.sendRejection(reasonTooManyWatches)
 		}
 	}
+	r.creating, r.unsent = append(r.creating, w), append(r.unsent, w)
+	r.sendCreations()
+	return true, nil
 }
 
-// sendRequest ignores a failure, which Recv reports with its status.
-func (u *upstream) sendRequest(request *pb.WatchRequest) { _ = u.stream.Send(request) }
-
-func (u *upstream) requestProgress() {
-	u.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+func (r *Relay) cancelWatch(w *watch) error {
+	r.cancelUpstream(w)
+	r.removeWatch(w)
+	header := proto.CloneOf(r.header)
+	header.Revision = max(header.Revision, r.seenRevision)
+	return r.sendResponse(&pb.WatchResponse{Header: header, WatchId: w.id, Canceled: true}, nil)
 }
 
-func (u *upstream) sendCreations() {
-	for ; len(u.unsent) > 0 && len(u.pending) < maxPendingCreations; u.unsent = u.unsent[1:] {
-		u.lastID++
-		u.pending = append(u.pending, u.unsent[0])
-		u.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: u.unsent[0].restart(u.lastID)}})
+// HandleResponse implements Protocol.
+func (r *Relay) HandleResponse(data []byte) error {
+	head, events := splitEvents(data)
+	response := &pb.WatchResponse{}
+	if err := decodeMessage(head, response); err != nil || response.Header == nil {
+		return errUnexpectedResponse
 	}
-}
-
-func (u *upstream) handleRequest(request *pb.WatchRequest) error {
-	switch create, cancel := request.GetCreateRequest(), request.GetCancelRequest(); {
-	case create != nil && create.WatchId != 0 && u.watches[create.WatchId] != nil:
-		return u.send(&pb.WatchResponse{Header: u.header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reasonDuplicateID})
-	case create != nil:
-		u.creating = &watch{request: create}
-		u.unsent = append(u.unsent, u.creating)
-	case cancel != nil && u.watches[cancel.WatchId] != nil:
-		w := u.watches[cancel.WatchId]
-		if delete(u.watches, w.id); u.active[w.upstreamID] == w {
-			delete(u.active, w.upstreamID)
-			u.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: w.upstreamID}}})
-		}
-		return u.send(&pb.WatchResponse{Header: u.header, WatchId: w.id, Canceled: true})
-	case request.GetProgressRequest() != nil && len(u.active) > 0:
-		u.progressCount = min(u.progressCount+1, maxProgressRequests)
-		u.requestProgress()
+	r.header = response.Header
+	switch w := r.active[response.WatchId]; {
+	case response.Created:
+		return r.handleCreation(response)
+	case response.WatchId == noWatchID:
+		return r.handleProgress(response)
+	case w != nil:
+		return r.handleWatchResponse(w, response, events)
 	}
 	return nil
 }
 
-func (u *upstream) handleResponse(response *pb.WatchResponse) error {
-	u.header = response.Header
-	w := u.active[response.WatchId]
-	switch {
-	case response.Created:
-		return u.handleCreation(response)
-	case response.WatchId == noWatchID:
-		return u.handleProgress(response)
-	case w == nil:
-		return nil
+func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events []byte) error {
+	switch r.applyProgress(w); {
 	case response.CompactRevision > w.minStartRevision && response.CompactRevision <= w.nextRevision:
+		// Only the revision by which the watch resumed early is compacted.
 		w.minStartRevision = response.CompactRevision
-		return ErrRestart
+		r.cancelUpstream(w)
+		r.unsent = append(r.unsent, w)
+		r.sendCreations()
+		return nil
 	case response.CompactRevision != 0:
 		w.isCompacted = true
 	case response.Canceled:
-		delete(u.watches, w.id)
-		delete(u.active, w.upstreamID)
-	case len(response.Events) > 0:
-		if !w.filterEvents(response) {
+		delete(r.active, w.upstreamID)
+		r.removeWatch(w)
+	case len(events) > 0:
+		if events = w.filterEvents(events); len(events) == 0 {
 			return nil
 		}
-		u.sentRevision = max(u.sentRevision, response.Events[len(response.Events)-1].Kv.ModRevision)
-	case !w.recordProgress(response.Header.GetRevision()):
+		if r.sentRevision = max(r.sentRevision, w.nextRevision); !response.Fragment {
+			w.recordProgress(w.nextRevision)
+		}
+	case !w.recordProgress(response.Header.Revision):
 		return nil
 	}
 	response.WatchId = w.id
-	return u.send(response)
+	return r.sendResponse(response, events)
 }
 
-func (u *upstream) handleCreation(response *pb.WatchResponse) error {
-	if len(u.pending) == 0 {
-		return errUnexpectedCreation
+func (r *Relay) handleCreation(response *pb.WatchResponse) error {
+	if len(r.pending) == 0 {
+		return errUnexpectedResponse
 	}
-	w := u.pending[0]
-	if u.pending = u.pending[1:]; !response.Canceled {
-		u.active[w.upstreamID] = w
+	w := takeFirst(&r.pending)
+	if r.createdID = w.upstreamID; !response.Canceled {
+		r.active[w.upstreamID] = w
 	}
-	if w != u.creating {
-		if !response.Canceled {
-			return nil
+	if r.sendCreations(); len(r.pending) == 0 {
+		for range r.progressCount {
+			r.RequestProgress()
 		}
-		delete(u.watches, w.id)
-		return u.send(&pb.WatchResponse{Header: response.Header, WatchId: w.id, Canceled: true, CancelReason: response.CancelReason})
 	}
-	if u.creating = nil; !response.Canceled {
-		u.addWatch(w, response.Header.GetRevision())
-		response.WatchId = w.id
+	switch {
+	case len(r.creating) > 0 && r.creating[0] == w:
+		return r.finishCreation(takeFirst(&r.creating), response)
+	case !response.Canceled:
+		return nil
+	case response.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error():
+		// No watch can move, and the client cannot replace the token of an open stream.
+		return rpctypes.ErrGRPCInvalidAuthToken
 	}
-	return u.send(response)
+	r.removeWatch(w)
+	return r.sendResponse(&pb.WatchResponse{Header: response.Header, WatchId: w.id, Canceled: true, CancelReason: response.CancelReason}, nil)
 }
 
-// addWatch assigns the ID that etcd would to w, which was created at revision.
-func (r *Relay) addWatch(w *watch, revision int64) {
-	if w.id = w.request.WatchId; w.id == 0 {
+// finishCreation assigns the ID that etcd would to w, and answers the client.
+func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse) error {
+	switch w.id = w.request.WatchId; {
+	case response.Canceled:
+		r.releaseWatch(w)
+		return r.sendResponse(response, nil)
+	case w.id == 0:
 		for r.watches[r.nextID] != nil {
 			r.nextID++
 		}
 		w.id = r.nextID
 		r.nextID++
+	case r.watches[w.id] != nil:
+		r.cancelUpstream(w)
+		r.releaseWatch(w)
+		return r.sendRejection(reasonDuplicateID)
 	}
 	if w.nextRevision = w.request.StartRevision; w.nextRevision == 0 {
-		w.nextRevision = revision + 1
+		w.nextRevision = response.Header.Revision + 1
 	}
-	r.watches[w.id], r.sentRevision = w, max(r.sentRevision, revision)
+	r.watches[w.id], r.sentRevision, response.WatchId = w, max(r.sentRevision, response.Header.Revision), w.id
+	return r.sendResponse(response, nil)
 }
 
-func (u *upstream) handleProgress(response *pb.WatchResponse) error {
-	revision := response.Header.GetRevision()
-	for _, w := range u.active {
-		w.recordProgress(revision)
-	}
-	if u.progressCount == 0 || len(u.pending) > 0 || revision < u.sentRevision {
+// handleProgress takes constant time, because kube-apiserver requests progress ten times a second.
+func (r *Relay) handleProgress(response *pb.WatchResponse) error {
+	revision := response.Header.Revision
+	r.progressID, r.progressRevision = r.createdID, revision
+	// The progress does not cover a watch that is being resumed.
+	if r.progressCount == 0 || len(r.pending)+len(r.unsent) > len(r.creating) || revision < r.sentRevision {
 		return nil
 	}
-	u.progressCount, u.sentRevision = u.progressCount-1, revision
-	return u.send(response)
+	if revision < r.minProgressRevision {
+		r.minProgressRevision = 0
+		r.RequestProgress()
+		return nil
+	}
+	r.progressCount, r.sentRevision = r.progressCount-1, revision
+	return r.sendResponse(response, nil)
+}
+
+// applyProgress passes the stream's progress on to w, which is active.
+func (r *Relay) applyProgress(w *watch) {
+	if w.upstreamID <= r.progressID {
+		w.recordProgress(r.progressRevision)
+	}
 }

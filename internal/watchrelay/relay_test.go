@@ -8,10 +8,11 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 )
 
 const eventsPerRevision = 3
@@ -20,7 +21,6 @@ var errStreamLost = errors.New("the stream was lost")
 
 // fakeUpstream is a member, and its only stream. Each revision has eventsPerRevision events for every watch.
 type fakeUpstream struct {
-	grpc.ClientStream
 	revision, compactRevision int64
 	// responseLimit is the number of responses after which the stream fails.
 	responseLimit int
@@ -28,12 +28,16 @@ type fakeUpstream struct {
 	responses     chan *pb.WatchResponse
 }
 
-func (f *fakeUpstream) Watch(ctx context.Context, _ ...grpc.CallOption) (pb.Watch_WatchClient, error) {
+func (f *fakeUpstream) open(ctx context.Context) *fakeUpstream {
 	f.ctx, f.responses = ctx, make(chan *pb.WatchResponse, 1<<12)
-	return f, nil
+	return f
 }
 
-func (f *fakeUpstream) Send(request *pb.WatchRequest) error {
+func (f *fakeUpstream) Send(data []byte) {
+	request := new(pb.WatchRequest)
+	if err := proto.Unmarshal(data, request); err != nil {
+		panic(err)
+	}
 	header, create := &pb.ResponseHeader{Revision: f.revision}, request.GetCreateRequest()
 	switch {
 	case request.GetProgressRequest() != nil:
@@ -46,7 +50,6 @@ func (f *fakeUpstream) Send(request *pb.WatchRequest) error {
 		f.responses <- &pb.WatchResponse{Header: header, WatchId: create.WatchId, Created: true}
 		f.replayEvents(header, create)
 	}
-	return nil
 }
 
 func (f *fakeUpstream) replayEvents(header *pb.ResponseHeader, create *pb.WatchCreateRequest) {
@@ -62,16 +65,39 @@ func (f *fakeUpstream) replayEvents(header *pb.ResponseHeader, create *pb.WatchC
 	}
 }
 
-func (f *fakeUpstream) Recv() (*pb.WatchResponse, error) {
+func (f *fakeUpstream) Receive() ([]byte, error) {
 	if f.responseLimit--; f.responseLimit < 0 {
 		return nil, errStreamLost
 	}
 	select {
 	case response := <-f.responses:
-		return response, nil
+		return proto.Marshal(response)
 	case <-f.ctx.Done():
 		return nil, f.ctx.Err()
 	}
+}
+
+func encodeMessage(message proto.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// decodeBefore returns a Config.Send that passes each response to handle.
+func decodeBefore(handle func(*pb.WatchResponse) error) func(head, events []byte) error {
+	return func(head, events []byte) error {
+		response := new(pb.WatchResponse)
+		if err := proto.Unmarshal(slices.Concat(head, events), response); err != nil {
+			return err
+		}
+		return handle(response)
+	}
+}
+
+func newDecodingDriver(handover Handover, handle func(*pb.WatchResponse) error) *Driver {
+	return NewDriver(New(Config{Handover: handover, Send: decodeBefore(handle)}))
 }
 
 func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
@@ -83,7 +109,7 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 			for id := range eventCounts {
 				handover.Watches = append(handover.Watches, &pb.WatchCreateRequest{WatchId: int64(id), StartRevision: 1})
 			}
-			relay := New(handover, func(response *pb.WatchResponse) error {
+			relay := newDecodingDriver(handover, func(response *pb.WatchResponse) error {
 				count := &eventCounts[response.WatchId]
 				if len(response.Events) != 1 || (response.Events[0].Kv.ModRevision-1)*eventsPerRevision+response.Events[0].Kv.Version != *count {
 					return fmt.Errorf("response %v after %d events", response, *count)
@@ -94,7 +120,7 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 			for revision := int64(5); slices.Min(eventCounts) < lastRevision*eventsPerRevision; revision++ {
 				// An upstream may be behind the previous one.
 				upstream := &fakeUpstream{revision: min(revision-random.Int64N(5), lastRevision), responseLimit: random.IntN(50)}
-				if err := relay.Run(t.Context(), upstream); !errors.Is(err, errStreamLost) || revision > 100*lastRevision {
+				if err := relay.Run(upstream.open(t.Context())); !errors.Is(err, errStreamLost) || revision > 100*lastRevision {
 					t.Fatalf("seed %d: Run returned %v with eventCounts=%v", seed, err, eventCounts)
 				}
 			}
@@ -105,7 +131,7 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 func TestClientSeesOneStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var responses []string
-		relay := New(Handover{}, func(r *pb.WatchResponse) error {
+		relay := newDecodingDriver(Handover{}, func(r *pb.WatchResponse) error {
 			responses = append(responses, fmt.Sprintf("id=%d created=%t canceled=%t compact=%d", r.WatchId, r.Created, r.Canceled, r.CompactRevision))
 			return nil
 		})
@@ -113,11 +139,9 @@ func TestClientSeesOneStream(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), 3*progressInterval/2)
 			defer cancel()
-			go func() { _ = relay.Submit(ctx, request) }()
+			time.AfterFunc(time.Millisecond, func() { _ = relay.Submit(encodeMessage(request)) })
 			responses, upstream.responseLimit = nil, 1000
-			for err := ErrRestart; errors.Is(err, ErrRestart); {
-				err = relay.Run(ctx, new(upstream))
-			}
+			_ = relay.Run(upstream.open(ctx))
 			if !slices.Equal(responses, expected) {
 				t.Errorf("request %v got %q, expected %q", request, responses, expected)
 			}

@@ -1,11 +1,10 @@
 package watchrelay
 
 import (
-	"slices"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/wire"
 )
 
 // watch is one of the client's watches, and its position.
@@ -20,6 +19,15 @@ type watch struct {
 	// minStartRevision is a compact revision that an upstream has reported.
 	minStartRevision int64
 	isCompacted      bool
+	// isReserved is set if the Budget pays for the watch.
+	isReserved bool
+}
+
+// watchOverheadBytes is the memory of a watch besides its keys: the structures and two map entries.
+const watchOverheadBytes = 320
+
+func (w *watch) getByteCount() int64 {
+	return int64(watchOverheadBytes + len(w.request.Key) + len(w.request.RangeEnd) + 4*len(w.request.Filters))
 }
 
 // restart returns the request that creates the watch as upstreamID. It resumes one revision
@@ -33,16 +41,14 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 	return request
 }
 
-// filterEvents removes the delivered events from response, and reports whether any remain.
-func (w *watch) filterEvents(response *pb.WatchResponse) bool {
-	response.Events = slices.DeleteFunc(response.Events, func(event *mvccpb.Event) bool { return !w.recordEvent(event.Kv.GetModRevision()) })
-	if len(response.Events) == 0 {
-		return false
+// filterEvents returns the encoded events that are not delivered yet. The last one is at nextRevision.
+func (w *watch) filterEvents(events []byte) (remaining []byte) {
+	for event := range wire.IterateFields(events) {
+		if w.recordEvent(int64(wire.FindField(event.Bytes, keyValueField, modRevisionField).Varint)) && remaining == nil {
+			remaining = events[event.Offset:]
+		}
 	}
-	if !response.Fragment {
-		w.recordProgress(w.nextRevision)
-	}
-	return true
+	return remaining
 }
 
 // recordEvent reports whether the upstream's next event, which is at revision, is new.

@@ -1,0 +1,63 @@
+package watchrelay
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/wire"
+)
+
+// The numbers of the fields that are read without decoding.
+const (
+	leaseIDField     = 2  // of LeaseKeepAliveResponse
+	eventsField      = 11 // of WatchResponse
+	keyValueField    = 2  // of Event
+	modRevisionField = 3  // of KeyValue
+	// minRevisionField extends WatchRequest. Release 0.2.0 and etcd ignore it.
+	minRevisionField = 1000
+)
+
+var errUnexpectedResponse = status.Error(codes.Internal, "steadykv: a member answered a request that was not sent")
+
+// ReadMinRevision reports whether an encoded WatchRequest comes from a Relay, and returns a revision that
+// its client has seen. A member below that revision catches up before it handles the request.
+func ReadMinRevision(request []byte) (minRevision int64, isRelayed bool) {
+	field := wire.FindField(request, minRevisionField)
+	return int64(field.Varint), field.Number != 0
+}
+
+func encodeMinRevision(minRevision int64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(nil, minRevisionField, protowire.VarintType), uint64(minRevision))
+}
+
+// decodeMessage discards unknown fields, so that none is retained or passed on.
+func decodeMessage(data []byte, message proto.Message) error {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, message); err != nil {
+		return status.Errorf(codes.Internal, "grpc: error unmarshalling request: %v", err)
+	}
+	return nil
+}
+
+// splitEvents cuts an encoded WatchResponse before its events, which members encode last.
+func splitEvents(response []byte) (head, events []byte) {
+	if first := wire.FindField(response, eventsField); first.Number != 0 {
+		return response[:first.Offset], response[first.Offset:]
+	}
+	return response, nil
+}
+
+// requestQueue holds the encoded requests for the upstream.
+type requestQueue struct{ requests [][]byte }
+
+func (q *requestQueue) queueRequest(request proto.Message) {
+	data, _ := proto.Marshal(request) // Only a string field can make it fail.
+	q.requests = append(q.requests, data)
+}
+
+// TakeRequests implements Protocol.
+func (q *requestQueue) TakeRequests() (requests [][]byte) {
+	requests, q.requests = q.requests, nil
+	return requests
+}
