@@ -14,9 +14,6 @@ import (
 	"steadykv/internal/admission"
 )
 
-// messagePrefixBytes is the size of the compression flag and the length that precede a message.
-const messagePrefixBytes = 5
-
 // callTransport carries one call.
 type callTransport interface {
 	waitForMessage() (receivedMessage, error)

@@ -7,18 +7,14 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"steadykv/internal/grpcwire"
 )
 
 const (
-	// The initial values of RFC 9113.
-	initialWindowBytes = 65535
-	maxFrameBytes      = 16384
-	headerTableBytes   = 4096
-
 	// streamWindowBytes bounds what a stream receives without a reservation.
 	streamWindowBytes     = 64 << 10
 	connectionWindowBytes = 4 << 20
-	maxHeaderListBytes    = 64 << 10
 	prefaceTimeout        = 30 * time.Second
 )
 
@@ -59,19 +55,18 @@ type Connection struct {
 func newConnection(ctx context.Context, server *Server, transport Transport) *Connection {
 	c := &Connection{
 		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{},
-		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes,
+		sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
 	}
-	c.parser.table.maxBytes = headerTableBytes
 	settings := []http2.Setting{
 		{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
-		{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
+		{ID: http2.SettingMaxHeaderListSize, Val: grpcwire.MaxHeaderListBytes},
 	}
 	if limit := server.config.MaxConcurrentStreams; limit != 0 {
 		// Some clients read the value as a signed integer.
 		settings = append(settings, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: min(limit, math.MaxInt32)})
 	}
-	c.output.addSettings(settings)
-	c.output.addWindowUpdate(0, connectionWindowBytes-initialWindowBytes)
+	c.output.AddSettings(settings)
+	c.output.AddWindowUpdate(0, connectionWindowBytes-grpcwire.InitialWindowBytes)
 	return c
 }
 
@@ -83,7 +78,7 @@ func (c *Connection) GetAuthority() (authority string, hasCall bool) {
 }
 
 func (c *Connection) resetStream(id uint32, code http2.ErrCode) {
-	c.output.addReset(id, code)
+	c.output.AddReset(id, code)
 	if s := c.streams[id]; s != nil {
 		c.removeStream(s)
 	}

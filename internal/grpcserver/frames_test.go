@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
+	"steadykv/internal/grpcwire"
 	"steadykv/internal/testhttp2"
 )
 
@@ -27,7 +28,7 @@ func (e *requestEncoder) encodeBlock(pairs ...string) []byte {
 	if e.block.Reset(); e.encoder == nil {
 		e.encoder = hpack.NewEncoder(&e.block)
 	}
-	for pair := range slices.Chunk(append([]string{":method", "POST", ":path", unaryPath, "content-type", contentType}, pairs...), 2) {
+	for pair := range slices.Chunk(append([]string{":method", "POST", ":path", unaryPath, "content-type", grpcwire.ContentType}, pairs...), 2) {
 		_ = e.encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]})
 	}
 	return e.block.Bytes()
@@ -46,7 +47,7 @@ func TestHeadersMaySpanFramesOfOneByte(t *testing.T) {
 		return call.SendMsg(new([]byte(GetMetadata(call.Context()).Get("token"))))
 	}, nil))
 	writeFragments(c, new(requestEncoder).encodeBlock("token", "secret"), 1)
-	if data := testhttp2.ReadFrame[*http2.DataFrame](t, c).Data()[messagePrefixBytes:]; string(data) != "secret" {
+	if data := testhttp2.ReadFrame[*http2.DataFrame](t, c).Data()[grpcwire.MessagePrefixBytes:]; string(data) != "secret" {
 		t.Errorf("the handler saw the token %q", data)
 	}
 }
@@ -63,7 +64,7 @@ func TestEachCallHasItsOwnMetadata(t *testing.T) {
 	}
 	for i, pair := range calls {
 		_ = c.WriteData(uint32(2*i+1), true, encodeMessage(0))
-		if data := testhttp2.ReadFrame[*http2.DataFrame](t, c).Data()[messagePrefixBytes:]; string(data) != pair[1] {
+		if data := testhttp2.ReadFrame[*http2.DataFrame](t, c).Data()[grpcwire.MessagePrefixBytes:]; string(data) != pair[1] {
 			t.Errorf("call %d has the token %q, expected %q", i, data, pair[1])
 		}
 	}
@@ -71,19 +72,19 @@ func TestEachCallHasItsOwnMetadata(t *testing.T) {
 
 func TestOversizedHeaders(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
-	writeFragments(c, new(requestEncoder).encodeBlock("token", strings.Repeat("~", maxHeaderListBytes)), maxFrameBytes)
+	writeFragments(c, new(requestEncoder).encodeBlock("token", strings.Repeat("~", grpcwire.MaxHeaderListBytes)), grpcwire.MaxFrameBytes)
 	if fields := testhttp2.ReadFrame[*http2.MetaHeadersFrame](t, c).Fields; fields[2].Value != "8" {
 		t.Errorf("trailers are %v, expected grpc-status 8", fields)
 	}
 	c = dialRaw(t, newTestServer(Config{}, echoMessage, nil))
-	writeFragments(c, make([]byte, maxHeaderBlockBytes+1), maxFrameBytes)
+	writeFragments(c, make([]byte, grpcwire.MaxHeaderBlockBytes+1), grpcwire.MaxFrameBytes)
 	testhttp2.ReadFrame[*http2.GoAwayFrame](t, c)
 }
 
 func TestForbiddenFieldsResetTheStream(t *testing.T) {
 	for _, pair := range [][]string{{"Token", "a"}, {"", "a"}, {"token", "a\n"}, {":authority", "late"}} {
 		c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
-		writeFragments(c, new(requestEncoder).encodeBlock(pair...), maxFrameBytes)
+		writeFragments(c, new(requestEncoder).encodeBlock(pair...), grpcwire.MaxFrameBytes)
 		if code := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeProtocol {
 			t.Errorf("field %q: stream was reset with %v, expected %v", pair, code, http2.ErrCodeProtocol)
 		}
@@ -92,20 +93,20 @@ func TestForbiddenFieldsResetTheStream(t *testing.T) {
 
 func TestMalformedFramesEndTheConnection(t *testing.T) {
 	for name, test := range map[string]struct {
-		frame
+		grpcwire.Frame
 		expected http2.ErrCode
 	}{
-		"excess padding":       {frame{kind: http2.FrameData, flags: http2.FlagDataPadded, streamID: 1, payload: []byte{1}}, http2.ErrCodeProtocol},
-		"data without stream":  {frame{kind: http2.FrameData}, http2.ErrCodeProtocol},
-		"stray continuation":   {frame{kind: http2.FrameContinuation, streamID: 1}, http2.ErrCodeProtocol},
-		"empty window update":  {frame{kind: http2.FrameWindowUpdate, payload: make([]byte, 4)}, http2.ErrCodeProtocol},
-		"short window update":  {frame{kind: http2.FrameWindowUpdate}, http2.ErrCodeFrameSize},
-		"short ping":           {frame{kind: http2.FramePing}, http2.ErrCodeFrameSize},
-		"short setting":        {frame{kind: http2.FrameSettings, payload: []byte{1}}, http2.ErrCodeFrameSize},
-		"unknown header index": {frame{kind: http2.FrameHeaders, flags: http2.FlagHeadersEndHeaders, streamID: 1, payload: []byte{0xbe}}, http2.ErrCodeCompression},
+		"excess padding":       {grpcwire.Frame{Kind: http2.FrameData, Flags: http2.FlagDataPadded, StreamID: 1, Payload: []byte{1}}, http2.ErrCodeProtocol},
+		"data without stream":  {grpcwire.Frame{Kind: http2.FrameData}, http2.ErrCodeProtocol},
+		"stray continuation":   {grpcwire.Frame{Kind: http2.FrameContinuation, StreamID: 1}, http2.ErrCodeProtocol},
+		"empty window update":  {grpcwire.Frame{Kind: http2.FrameWindowUpdate, Payload: make([]byte, 4)}, http2.ErrCodeProtocol},
+		"short window update":  {grpcwire.Frame{Kind: http2.FrameWindowUpdate}, http2.ErrCodeFrameSize},
+		"short ping":           {grpcwire.Frame{Kind: http2.FramePing}, http2.ErrCodeFrameSize},
+		"short setting":        {grpcwire.Frame{Kind: http2.FrameSettings, Payload: []byte{1}}, http2.ErrCodeFrameSize},
+		"unknown header index": {grpcwire.Frame{Kind: http2.FrameHeaders, Flags: http2.FlagHeadersEndHeaders, StreamID: 1, Payload: []byte{0xbe}}, http2.ErrCodeCompression},
 	} {
 		c := dialRaw(t, newTestServer(Config{}, echoMessage, nil))
-		_ = c.WriteRawFrame(test.kind, test.flags, test.streamID, test.payload)
+		_ = c.WriteRawFrame(test.Kind, test.Flags, test.StreamID, test.Payload)
 		if code := testhttp2.ReadFrame[*http2.GoAwayFrame](t, c).ErrCode; code != test.expected {
 			t.Errorf("%s: GOAWAY has %v, expected %v", name, code, test.expected)
 		}
@@ -118,7 +119,7 @@ func TestReducedHeaderTableIsConfirmed(t *testing.T) {
 	c.ReadMetaHeaders = nil
 	_ = c.WriteSettings(http2.Setting{ID: http2.SettingHeaderTableSize, Val: 100})
 	testhttp2.WriteRequest(c.Framer, 1, "/unknown")
-	if block := testhttp2.ReadFrame[*http2.HeadersFrame](t, c).HeaderBlockFragment(); block[0] != patternTableSize {
+	if block := testhttp2.ReadFrame[*http2.HeadersFrame](t, c).HeaderBlockFragment(); block[0] != 0x20 {
 		t.Errorf("header block %x does not start with the table size 0", block)
 	}
 }

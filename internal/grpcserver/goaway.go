@@ -82,8 +82,8 @@ func (c *Connection) announceDrain(pingTimeout time.Duration) {
 		c.refuseNewStreams()
 		return
 	}
-	c.output.addGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
-	c.output.addFrame(http2.FramePing, 0, 0, drainPing[:])
+	c.output.AddGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
+	c.output.AddFrame(http2.FramePing, 0, 0, drainPing[:])
 	c.startFlush()
 	time.AfterFunc(pingTimeout, func() {
 		c.mutex.Lock()
@@ -95,7 +95,7 @@ func (c *Connection) announceDrain(pingTimeout time.Duration) {
 func (c *Connection) refuseNewStreams() {
 	if c.drain == drainAnnounced && !c.isClosed {
 		c.drain, c.lastAcceptedID = drainRefusing, c.lastStreamID
-		c.output.addGoAway(c.lastAcceptedID, http2.ErrCodeNo, "")
+		c.output.AddGoAway(c.lastAcceptedID, http2.ErrCodeNo, "")
 		c.startFlush()
 	}
 }
@@ -103,7 +103,7 @@ func (c *Connection) refuseNewStreams() {
 // closeIfDrained lets the client close first, because a close with unread input
 // resets the connection and discards the last responses.
 func (c *Connection) closeIfDrained() {
-	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.buffer == nil && !c.output.isWriting {
+	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.GetLength() == 0 && !c.output.isWriting {
 		c.drain = drainComplete
 		c.scheduleClose()
 	}
@@ -144,7 +144,7 @@ func (c *Connection) handleViolation(err error) {
 		c.lastAcceptedID = c.lastStreamID
 	}
 	c.drain = drainComplete
-	c.output.addGoAway(c.lastAcceptedID, code, reason)
+	c.output.AddGoAway(c.lastAcceptedID, code, reason)
 	c.startFlush()
 	c.mutex.Unlock()
 	time.AfterFunc(errorCloseTimeout, c.Close)

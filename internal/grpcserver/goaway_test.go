@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"steadykv/internal/grpcwire"
 	"steadykv/internal/testhttp2"
 )
 
@@ -66,7 +67,7 @@ func startRecordedConnection(t *testing.T, requestBytes int) (*Connection, *reco
 	c, input := server.AddTransport(t.Context(), transport), bytes.NewBufferString(http2.ClientPreface)
 	framer := http2.NewFramer(input, nil)
 	testhttp2.WriteRequest(framer, 1, unaryPath)
-	for data := range slices.Chunk(encodeMessage(requestBytes), maxFrameBytes) {
+	for data := range slices.Chunk(encodeMessage(requestBytes), grpcwire.MaxFrameBytes) {
 		_ = framer.WriteData(1, false, data)
 		c.Receive(input.Next(input.Len()))
 		synctest.Wait()

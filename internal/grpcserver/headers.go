@@ -21,10 +21,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/admission"
+	"steadykv/internal/grpcwire"
 )
 
 const (
-	contentType = "application/grpc"
 	// maxStatusMessageBytes keeps the trailers within one frame after percent-encoding.
 	maxStatusMessageBytes = 2048
 	// maxAuthorityBytes holds the longest DNS name and a port.
@@ -74,23 +74,23 @@ func (h *requestHeaders) release() {
 }
 
 // addDecodedField is addField after the checks that net/http also makes.
-func (h *requestHeaders) addDecodedField(field headerField) {
-	if h.listBytes += len(field.name) + len(field.value) + fieldOverheadBytes; h.listBytes > maxHeaderListBytes {
+func (h *requestHeaders) addDecodedField(field grpcwire.HeaderField) {
+	if h.listBytes += len(field.Name) + len(field.Value) + grpcwire.FieldOverheadBytes; h.listBytes > grpcwire.MaxHeaderListBytes {
 		return
 	}
 	switch {
-	case !field.isValid:
+	case !field.IsValid:
 		h.violatesHTTP2 = true
-	case field.name[0] != ':':
+	case field.Name[0] != ':':
 		h.pseudoFields = math.MaxUint8
 	default:
-		if index := slices.Index(pseudoFieldNames, string(field.name)); index < 0 || h.pseudoFields&(1<<index) != 0 {
+		if index := slices.Index(pseudoFieldNames, string(field.Name)); index < 0 || h.pseudoFields&(1<<index) != 0 {
 			h.violatesHTTP2 = true
 		} else {
 			h.pseudoFields |= 1 << index
 		}
 	}
-	h.addField(field.name, field.value)
+	h.addField(field.Name, field.Value)
 }
 
 func (h *requestHeaders) addField(name, value []byte) {
@@ -129,7 +129,7 @@ func (h *requestHeaders) addField(name, value []byte) {
 }
 
 func isGRPCContentType(value string) bool {
-	suffix, hasPrefix := strings.CutPrefix(value, contentType)
+	suffix, hasPrefix := strings.CutPrefix(value, grpcwire.ContentType)
 	return hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
 }
 
@@ -162,8 +162,8 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 		h.metadata, transportBytes = Metadata{string(h.encodedMetadata)}, transportBytes+len(h.encodedMetadata)
 	}
 	switch {
-	case h.listBytes > maxHeaderListBytes:
-		return status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", maxHeaderListBytes)
+	case h.listBytes > grpcwire.MaxHeaderListBytes:
+		return status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", grpcwire.MaxHeaderListBytes)
 	case isServedGet:
 	case !h.isGRPC || !h.isPost:
 		return errNotGRPC
@@ -189,36 +189,36 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 }
 
 // handleHeaders starts or refuses the call whose complete header block is in f.
-func (c *Connection) handleHeaders(f frame) error {
+func (c *Connection) handleHeaders(f grpcwire.Frame) error {
 	headers := newRequestHeaders(c.server)
 	defer headers.release()
-	if err := c.parser.table.decodeBlock(f.payload, &headers.scratch, headers.addDecodedField); err != nil {
+	if err := c.parser.table.DecodeBlock(f.Payload, &headers.scratch, headers.addDecodedField); err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if f.streamID%2 == 0 || f.streamID <= c.lastStreamID {
-		return errProtocol
+	if f.StreamID%2 == 0 || f.StreamID <= c.lastStreamID {
+		return grpcwire.ErrProtocol
 	}
 	if c.lastStreamID == 0 {
 		c.authority = string(headers.authority)
 	}
-	c.lastStreamID = f.streamID
+	c.lastStreamID = f.StreamID
 	switch limit := c.server.config.MaxConcurrentStreams; {
 	case c.isClosed:
 		return net.ErrClosed
 	case headers.violatesHTTP2:
-		c.resetStream(f.streamID, http2.ErrCodeProtocol)
+		c.resetStream(f.StreamID, http2.ErrCodeProtocol)
 	case c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit):
-		c.resetStream(f.streamID, http2.ErrCodeRefusedStream)
+		c.resetStream(f.StreamID, http2.ErrCodeRefusedStream)
 	default:
 		c.openStream(f, headers)
 	}
 	return nil
 }
 
-func (c *Connection) openStream(f frame, headers *requestHeaders) {
-	s := &stream{connection: c, id: f.streamID, isRequestComplete: f.endsStream()}
+func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
+	s := &stream{connection: c, id: f.StreamID, isRequestComplete: f.EndsStream()}
 	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
 	if c.parser.metadata = headers.metadata; err != nil {
 		c.refuseCall(f, err)
@@ -234,25 +234,25 @@ func (c *Connection) openStream(f frame, headers *requestHeaders) {
 	c.server.workers.start(&s.call)
 }
 
-func (c *Connection) refuseCall(f frame, err error) {
+func (c *Connection) refuseCall(f grpcwire.Frame, err error) {
 	httpStatus := "200"
 	if errors.Is(err, errNotGRPC) {
 		httpStatus = "415"
 	}
-	c.endResponse(f.streamID, appendStatus(appendResponseHeaders(nil, httpStatus, nil), err), f.endsStream())
+	c.endResponse(f.StreamID, appendStatus(appendResponseHeaders(nil, httpStatus, nil), err), f.EndsStream())
 }
 
 // endResponse sends trailers, and tells a client that is still sending to stop.
 func (c *Connection) endResponse(streamID uint32, trailers []hpack.HeaderField, isRequestComplete bool) {
-	c.output.addHeaders(streamID, http2.FlagHeadersEndStream, trailers)
+	c.output.AddHeaders(streamID, http2.FlagHeadersEndStream, trailers)
 	c.countResponseBytes(0)
 	if !isRequestComplete {
-		c.output.addReset(streamID, http2.ErrCodeNo)
+		c.output.AddReset(streamID, http2.ErrCodeNo)
 	}
 }
 
 func appendResponseHeaders(fields []hpack.HeaderField, httpStatus string, compressor encoding.Compressor) []hpack.HeaderField {
-	fields = append(fields, hpack.HeaderField{Name: ":status", Value: httpStatus}, hpack.HeaderField{Name: "content-type", Value: contentType})
+	fields = append(fields, hpack.HeaderField{Name: ":status", Value: httpStatus}, hpack.HeaderField{Name: "content-type", Value: grpcwire.ContentType})
 	if compressor != nil {
 		fields = append(fields, hpack.HeaderField{Name: "grpc-encoding", Value: compressor.Name()})
 	}

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+
+	"steadykv/internal/grpcwire"
 )
 
 // getPathKey is the metadata key of the path of a GET request. No client can send a second field with that name.
@@ -33,13 +35,13 @@ func (s *stream) sendHTTPResponse(response *bufferedResponse) error {
 	c := s.connection
 	c.mutex.Lock()
 	if s.hasSentHeaders = true; !s.isRemoved {
-		c.output.addHeaders(s.id, 0, []hpack.HeaderField{
+		c.output.AddHeaders(s.id, 0, []hpack.HeaderField{
 			{Name: ":status", Value: strconv.Itoa(cmp.Or(response.statusCode, http.StatusOK))},
 			{Name: "content-type", Value: response.Header().Get("Content-Type")},
 		})
 	}
 	c.mutex.Unlock()
-	return s.sendMessage(outgoingMessage{prefixOffset: messagePrefixBytes, tail: mem.BufferSlice{mem.SliceBuffer(response.Bytes())}})
+	return s.sendMessage(outgoingMessage{prefixOffset: grpcwire.MessagePrefixBytes, tail: mem.BufferSlice{mem.SliceBuffer(response.Bytes())}})
 }
 
 // bufferedResponse is an http.ResponseWriter in memory.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/grpcwire"
 	"steadykv/internal/testhttp2"
 )
 
@@ -54,7 +55,7 @@ func TestReturnOfTheHandlerEndsABlockedSend(t *testing.T) {
 		c := testhttp2.Dial(t, start(t, newTestServer(Config{}, nil, func(call grpc.ServerStream) error {
 			go func() {
 				for range cap(sendResults) {
-					sendResults <- call.SendMsg(new(make([]byte, 2*initialWindowBytes)))
+					sendResults <- call.SendMsg(new(make([]byte, 2*grpcwire.InitialWindowBytes)))
 				}
 			}()
 			<-hasStarted

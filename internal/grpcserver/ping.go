@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"steadykv/internal/grpcwire"
 )
 
 const (
@@ -52,15 +54,15 @@ func (c *Connection) Ping(onAnswer func()) {
 	defer c.mutex.Unlock()
 	if !c.isClosed && len(c.pings.callbacks) < maxOwnerPings {
 		c.pings.callbacks = append(c.pings.callbacks, onAnswer)
-		c.output.addFrame(http2.FramePing, 0, 0, ownerPing[:])
+		c.output.AddFrame(http2.FramePing, 0, 0, ownerPing[:])
 		c.startFlush()
 	}
 }
 
-func (c *Connection) handlePing(f frame) error {
-	p, data := &c.pings, [pingBytes]byte(f.payload)
+func (c *Connection) handlePing(f grpcwire.Frame) error {
+	p, data := &c.pings, [grpcwire.PingBytes]byte(f.Payload)
 	switch {
-	case f.flags.Has(http2.FlagPingAck):
+	case f.Flags.Has(http2.FlagPingAck):
 		if data == drainPing {
 			c.refuseNewStreams()
 		} else if data == ownerPing && len(p.callbacks) > 0 {
@@ -72,7 +74,7 @@ func (c *Connection) handlePing(f frame) error {
 		p.deferralBytes = pingDeferralBytes
 		return nil
 	}
-	c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, f.payload)
+	c.output.AddFrame(http2.FramePing, http2.FlagPingAck, 0, f.Payload)
 	if time.Since(p.lastPingTime) < c.server.config.MinPingInterval {
 		p.strikeCount++
 	}
@@ -88,7 +90,7 @@ func (c *Connection) countResponseBytes(dataBytes int) {
 	p := &c.pings
 	p.strikeCount, p.lastPingTime = 0, time.Time{}
 	if p.deferralBytes > 0 && p.deferralBytes <= dataBytes {
-		c.output.addFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthPing[:])
+		c.output.AddFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthPing[:])
 	}
 	p.deferralBytes = max(0, p.deferralBytes-dataBytes)
 }
@@ -120,7 +122,7 @@ func (c *Connection) checkKeepalive() {
 	case p.idleCheckCount < keepaliveCheckCount:
 		p.timer.Reset(config.KeepaliveInterval / keepaliveCheckCount)
 	case p.idleCheckCount == keepaliveCheckCount:
-		c.output.addFrame(http2.FramePing, 0, 0, keepalivePing[:])
+		c.output.AddFrame(http2.FramePing, 0, 0, keepalivePing[:])
 		c.startFlush()
 		p.timer.Reset(config.KeepaliveTimeout)
 	default:

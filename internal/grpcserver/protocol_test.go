@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 
+	"steadykv/internal/grpcwire"
 	"steadykv/internal/testhttp2"
 )
 
@@ -83,8 +84,8 @@ func TestViolationsResetTheStream(t *testing.T) {
 		"data after the end": {func(c testhttp2.Client) { _, _ = c.WriteData(1, true, nil), c.WriteData(1, true, nil) }, http2.ErrCodeStreamClosed},
 		"window overflow":    {func(c testhttp2.Client) { _ = c.WriteWindowUpdate(1, math.MaxInt32) }, http2.ErrCodeFlowControl},
 		"data beyond the window": {func(c testhttp2.Client) {
-			for range streamWindowBytes/maxFrameBytes + 1 {
-				_ = c.WriteData(1, false, encodeMessage(maxFrameBytes-messagePrefixBytes))
+			for range streamWindowBytes/grpcwire.MaxFrameBytes + 1 {
+				_ = c.WriteData(1, false, encodeMessage(grpcwire.MaxFrameBytes-grpcwire.MessagePrefixBytes))
 			}
 		}, http2.ErrCodeFlowControl},
 	} {
@@ -103,7 +104,7 @@ func TestViolationsEndTheConnection(t *testing.T) {
 		expected http2.ErrCode
 	}{
 		"reused stream":   {func(c testhttp2.Client) { testhttp2.WriteRequest(c.Framer, 1, streamPath) }, http2.ErrCodeProtocol},
-		"large frame":     {func(c testhttp2.Client) { _ = c.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
+		"large frame":     {func(c testhttp2.Client) { _ = c.WriteData(1, false, make([]byte, grpcwire.MaxFrameBytes+1)) }, http2.ErrCodeFrameSize},
 		"window overflow": {func(c testhttp2.Client) { _ = c.WriteWindowUpdate(0, math.MaxInt32) }, http2.ErrCodeFlowControl},
 		"frequent pings": {func(c testhttp2.Client) {
 			for range maxPingStrikes + 2 {
@@ -121,7 +122,9 @@ func TestViolationsEndTheConnection(t *testing.T) {
 }
 
 func TestDeadlineInsideAResponseResetsTheStream(t *testing.T) {
-	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error { return call.SendMsg(new(make([]byte, 2*initialWindowBytes))) }, nil))
+	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error {
+		return call.SendMsg(new(make([]byte, 2*grpcwire.InitialWindowBytes)))
+	}, nil))
 	testhttp2.WriteRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
 	if code := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeCancel {
 		t.Errorf("stream was reset with %v, expected %v", code, http2.ErrCodeCancel)
@@ -193,7 +196,7 @@ func TestClientThatDoesNotReadIsNotRead(t *testing.T) {
 	clientEnd, serverEnd := net.Pipe()
 	server.AddConnection(t.Context(), serverEnd)
 	input := bytes.NewBufferString(http2.ClientPreface)
-	for framer := http2.NewFramer(input, nil); input.Len() < 4*maxOutputBytes; {
+	for framer := http2.NewFramer(input, nil); input.Len() < 4*grpcwire.MaxOutputBytes; {
 		_ = framer.WritePing(false, keepalivePing)
 	}
 	_ = clientEnd.SetDeadline(time.Now().Add(time.Second))
@@ -222,8 +225,8 @@ func FuzzConnection(f *testing.F) {
 			serverEnd.Close()
 		}()
 		reader := http2.NewFramer(nil, clientEnd)
-		reader.SetMaxReadFrameSize(maxFrameBytes)
-		reader.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+		reader.SetMaxReadFrameSize(grpcwire.MaxFrameBytes)
+		reader.ReadMetaHeaders = hpack.NewDecoder(grpcwire.HeaderTableBytes, nil)
 		for {
 			if _, err := reader.ReadFrame(); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 				return

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/grpcwire"
 )
 
 const (
@@ -32,7 +34,7 @@ func getMessageCharge(messageBytes int) int {
 
 // input assembles the messages of a stream from DATA frames.
 type input struct {
-	prefix [messagePrefixBytes]byte
+	prefix [grpcwire.MessagePrefixBytes]byte
 	// isUnreserved is set while partial is the start of a large message without a reservation.
 	isUnreserved bool
 	prefixLength int
@@ -49,18 +51,18 @@ type input struct {
 	err error
 }
 
-func (s *stream) receiveData(f frame) {
+func (s *stream) receiveData(f grpcwire.Frame) {
 	in := &s.input
 	if s.isRequestComplete {
 		s.connection.resetStream(s.id, http2.ErrCodeStreamClosed)
 		return
 	}
-	if in.unacknowledgedBytes += f.paddedBytes; in.unacknowledgedBytes > streamWindowBytes {
+	if in.unacknowledgedBytes += f.PaddedBytes; in.unacknowledgedBytes > streamWindowBytes {
 		s.connection.resetStream(s.id, http2.ErrCodeFlowControl)
 		return
 	}
-	in.addData(f.payload, &s.call)
-	s.isRequestComplete = f.endsStream()
+	in.addData(f.Payload, &s.call)
+	s.isRequestComplete = f.EndsStream()
 	s.acknowledgeData()
 	if len(in.messages) > 0 || in.err != nil || s.isRequestComplete || in.needsReservation() {
 		s.changed.Broadcast()
@@ -115,7 +117,7 @@ func (in *input) getReservationBytes(config *Config) int {
 func (in *input) consume(data []byte, call *Call) ([]byte, error) {
 	config := &call.server.config
 	copied := copy(in.prefix[in.prefixLength:], data)
-	if in.prefixLength, data = in.prefixLength+copied, data[copied:]; in.prefixLength < messagePrefixBytes {
+	if in.prefixLength, data = in.prefixLength+copied, data[copied:]; in.prefixLength < grpcwire.MessagePrefixBytes {
 		return nil, nil
 	}
 	messageBytes := in.getMessageBytes()
@@ -183,7 +185,7 @@ func (s *stream) acknowledgeData() {
 
 func (s *stream) extendWindow(byteCount int) {
 	if !s.isRequestComplete && !s.isRemoved {
-		s.connection.output.addWindowUpdate(s.id, byteCount)
+		s.connection.output.AddWindowUpdate(s.id, byteCount)
 		s.input.unacknowledgedBytes -= byteCount
 		s.connection.startFlush()
 	}

@@ -15,15 +15,16 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/grpcwire"
 	"steadykv/internal/pool"
 )
 
 // messagePartBytes is the memory of SendFrom.
-const messagePartBytes = maxFrameBytes
+const messagePartBytes = grpcwire.MaxFrameBytes
 
 // outgoingMessage is the part of a message that is not in the output yet.
 type outgoingMessage struct {
-	prefix [messagePrefixBytes]byte
+	prefix [grpcwire.MessagePrefixBytes]byte
 	// The unsent bytes are prefix[prefixOffset:], head and tail.
 	prefixOffset int
 	head         []byte
@@ -47,15 +48,15 @@ func (m *outgoingMessage) setPrefix(isCompressed bool, bodyBytes int) error {
 // moveTo adds the next byteCount bytes to o.
 func (m *outgoingMessage) moveTo(o *output, byteCount int) {
 	m.byteCount -= byteCount
-	prefixBytes := min(byteCount, messagePrefixBytes-m.prefixOffset)
-	o.addPayload(m.prefix[m.prefixOffset:][:prefixBytes])
+	prefixBytes := min(byteCount, grpcwire.MessagePrefixBytes-m.prefixOffset)
+	o.AddPayload(m.prefix[m.prefixOffset:][:prefixBytes])
 	m.prefixOffset, byteCount = m.prefixOffset+prefixBytes, byteCount-prefixBytes
 	for byteCount > len(m.head) {
-		o.addPayload(m.head)
+		o.AddPayload(m.head)
 		byteCount -= len(m.head)
 		m.head, m.tail = m.tail[0].ReadOnlyData(), m.tail[1:]
 	}
-	o.addPayload(m.head[:byteCount])
+	o.AddPayload(m.head[:byteCount])
 	m.head = m.head[byteCount:]
 }
 
@@ -88,8 +89,8 @@ func (c *Call) SendFrom(body io.Reader, byteCount int) error {
 	var message outgoingMessage
 	err := message.setPrefix(false, byteCount)
 	buffer, part := pool.Get(messagePartBytes), new(mem.SliceBuffer)
-	for message.tail = (mem.BufferSlice{part}); err == nil && byteCount > 0; message.prefixOffset = messagePrefixBytes {
-		*part = buffer.Data[:min(byteCount, messagePartBytes-messagePrefixBytes+message.prefixOffset)]
+	for message.tail = (mem.BufferSlice{part}); err == nil && byteCount > 0; message.prefixOffset = grpcwire.MessagePrefixBytes {
+		*part = buffer.Data[:min(byteCount, messagePartBytes-grpcwire.MessagePrefixBytes+message.prefixOffset)]
 		byteCount -= len(*part)
 		if _, err = io.ReadFull(body, *part); err == nil {
 			message.isContinued = byteCount > 0
@@ -135,7 +136,7 @@ func compress(compressor encoding.Compressor, data mem.BufferSlice) (mem.BufferS
 
 func (s *stream) sendMessage(message outgoingMessage) error {
 	defer message.tail.Free()
-	message.byteCount = messagePrefixBytes - message.prefixOffset + message.tail.Len()
+	message.byteCount = grpcwire.MessagePrefixBytes - message.prefixOffset + message.tail.Len()
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -148,12 +149,12 @@ func (s *stream) sendMessage(message outgoingMessage) error {
 		}
 		if !s.hasSentHeaders {
 			s.hasSentHeaders = true
-			c.output.addHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.call.compressor))
+			c.output.AddHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.call.compressor))
 		}
 		for message.byteCount > 0 && s.getSendWindow() > 0 && c.canSendData() {
-			frameBytes := min(message.byteCount, maxFrameBytes, s.getSendWindow(), c.sendWindow)
+			frameBytes := min(message.byteCount, grpcwire.MaxFrameBytes, s.getSendWindow(), c.sendWindow)
 			s.sendWindowOffset, c.sendWindow = s.sendWindowOffset-frameBytes, c.sendWindow-frameBytes
-			c.output.startFrame(http2.FrameData, 0, s.id, frameBytes)
+			c.output.StartFrame(http2.FrameData, 0, s.id, frameBytes)
 			message.moveTo(&c.output, frameBytes)
 			s.isInsideMessage = message.byteCount > 0 || message.isContinued
 			c.countResponseBytes(frameBytes)

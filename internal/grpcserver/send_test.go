@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+
+	"steadykv/internal/grpcwire"
 )
 
 type countingListener struct {
@@ -32,7 +34,7 @@ func (c countingConnection) Write(data []byte) (int, error) {
 // The messages fill the client's window many times, and some end exactly at its limit.
 func TestDeferredMessagesShareWrites(t *testing.T) {
 	const messageCount, windowBytes = 10_000, 64 << 10
-	message := bytes.Repeat([]byte{1}, 128-messagePrefixBytes)
+	message := bytes.Repeat([]byte{1}, 128-grpcwire.MessagePrefixBytes)
 	server := newSessionServer(func(call *Call) Session {
 		return testSession{send: func() (bool, error) {
 			for range messageCount {

@@ -20,6 +20,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/grpcwire"
 )
 
 const (
@@ -252,7 +254,7 @@ func TestUnreadStreamBlocksOnlyItsHandler(t *testing.T) {
 	var sentCount atomic.Int64
 	windowFull := make(chan struct{})
 	ctx, client := dialServer(t, newTestServer(Config{}, echoMessage, func(call grpc.ServerStream) error {
-		for call.SendMsg(new(make([]byte, messageBytes-messagePrefixBytes))) == nil {
+		for call.SendMsg(new(make([]byte, messageBytes-grpcwire.MessagePrefixBytes))) == nil {
 			if sentCount.Add(1) == windowBytes/messageBytes {
 				close(windowFull)
 			}

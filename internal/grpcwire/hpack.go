@@ -1,4 +1,4 @@
-package grpcserver
+package grpcwire
 
 import (
 	"bytes"
@@ -15,8 +15,8 @@ import (
 // a string for each entry of a table, which grpc-go fills with its calls' timeouts.
 
 const (
-	// fieldOverheadBytes is added to the lengths of a field's name and value in every limit.
-	fieldOverheadBytes = 32
+	// FieldOverheadBytes is added to the lengths of a field's name and value in every limit.
+	FieldOverheadBytes = 32
 	staticFieldCount   = 61
 
 	// The first byte of each representation has one of these patterns before an integer.
@@ -29,27 +29,28 @@ const (
 	errCompression = http2.ConnectionError(http2.ErrCodeCompression)
 )
 
-// headerField is a decoded field, whose slices are valid until the next one is decoded.
-type headerField struct {
-	name, value []byte
-	// isValid is false if the field has a character that HTTP/2 forbids.
-	isValid bool
+// HeaderField is a decoded field, whose slices are valid until the next one is decoded.
+type HeaderField struct {
+	Name, Value []byte
+	// IsValid is false if the field has a character that HTTP/2 forbids.
+	IsValid bool
 }
 
-var staticFields = func() (fields [staticFieldCount]headerField) {
+var staticFields = func() (fields [staticFieldCount]HeaderField) {
 	for i := range fields {
 		decoded, _ := hpack.NewDecoder(0, nil).DecodeFull([]byte{patternIndexed | byte(i+1)})
-		fields[i] = headerField{[]byte(decoded[0].Name), []byte(decoded[0].Value), true}
+		fields[i] = HeaderField{[]byte(decoded[0].Name), []byte(decoded[0].Value), true}
 	}
 	return fields
 }()
 
-// headerTable is the dynamic table of a connection's requests, in two objects without pointers.
-type headerTable struct {
+// HeaderTable is the dynamic table of a connection's input, in two objects without pointers. The zero value is empty.
+type HeaderTable struct {
 	// data has the name and the value of each of entries, oldest first.
-	data     []byte
-	entries  []tableEntry
-	maxBytes int
+	data    []byte
+	entries []tableEntry
+	// reducedBytes is what the sender has taken from HeaderTableBytes.
+	reducedBytes int
 	// startOffset is the offset of data[0]. Offsets wrap around.
 	startOffset uint16
 }
@@ -59,31 +60,31 @@ type tableEntry struct {
 	isValid                       bool
 }
 
-func (t *headerTable) getField(index int) (headerField, error) {
+func (t *HeaderTable) getField(index int) (HeaderField, error) {
 	switch {
 	case index == 0 || index > staticFieldCount+len(t.entries):
-		return headerField{}, errCompression
+		return HeaderField{}, errCompression
 	case index <= staticFieldCount:
 		return staticFields[index-1], nil
 	}
 	entry := t.entries[staticFieldCount+len(t.entries)-index]
 	data := t.data[entry.offset-t.startOffset:]
-	return headerField{data[:entry.nameBytes], data[entry.nameBytes:][:entry.valueBytes], entry.isValid}, nil
+	return HeaderField{data[:entry.nameBytes], data[entry.nameBytes:][:entry.valueBytes], entry.isValid}, nil
 }
 
 // addField adds field, which must not point into the table.
-func (t *headerTable) addField(field headerField) {
-	freeBytes := t.maxBytes - len(field.name) - len(field.value) - fieldOverheadBytes
+func (t *HeaderTable) addField(field HeaderField) {
+	freeBytes := HeaderTableBytes - t.reducedBytes - len(field.Name) - len(field.Value) - FieldOverheadBytes
 	if t.evictEntries(freeBytes); freeBytes >= 0 {
-		t.entries = append(t.entries, tableEntry{t.startOffset + uint16(len(t.data)), uint16(len(field.name)), uint16(len(field.value)), field.isValid})
-		t.data = append(append(t.data, field.name...), field.value...)
+		t.entries = append(t.entries, tableEntry{t.startOffset + uint16(len(t.data)), uint16(len(field.Name)), uint16(len(field.Value)), field.IsValid})
+		t.data = append(append(t.data, field.Name...), field.Value...)
 	}
 }
 
 // evictEntries removes the oldest entries until the table is empty or has at most maxBytes.
-func (t *headerTable) evictEntries(maxBytes int) {
+func (t *HeaderTable) evictEntries(maxBytes int) {
 	entryCount, byteCount := 0, 0
-	for entryCount < len(t.entries) && len(t.data)-byteCount+(len(t.entries)-entryCount)*fieldOverheadBytes > maxBytes {
+	for entryCount < len(t.entries) && len(t.data)-byteCount+(len(t.entries)-entryCount)*FieldOverheadBytes > maxBytes {
 		byteCount += int(t.entries[entryCount].nameBytes + t.entries[entryCount].valueBytes)
 		entryCount++
 	}
@@ -91,18 +92,18 @@ func (t *headerTable) evictEntries(maxBytes int) {
 	t.startOffset += uint16(byteCount)
 }
 
-// decodeBlock passes each field of a complete header block to emit. It overwrites scratch.
-func (t *headerTable) decodeBlock(block []byte, scratch *bytes.Buffer, emit func(headerField)) (err error) {
+// DecodeBlock passes each field of a complete header block to emit. It overwrites scratch.
+func (t *HeaderTable) DecodeBlock(block []byte, scratch *bytes.Buffer, emit func(HeaderField)) (err error) {
 	for len(block) > 0 && block[0]&^(patternTableSize-1) == patternTableSize {
 		var maxBytes int
-		if maxBytes, block, err = cutInteger(block, patternTableSize-1); err != nil || maxBytes > headerTableBytes {
+		if maxBytes, block, err = cutInteger(block, patternTableSize-1); err != nil || maxBytes > HeaderTableBytes {
 			return errCompression
 		}
-		t.maxBytes = maxBytes
+		t.reducedBytes = HeaderTableBytes - maxBytes
 		t.evictEntries(maxBytes)
 	}
 	for len(block) > 0 {
-		var field headerField
+		var field HeaderField
 		if field, block, err = t.cutField(block, scratch); err != nil {
 			return err
 		}
@@ -111,7 +112,7 @@ func (t *headerTable) decodeBlock(block []byte, scratch *bytes.Buffer, emit func
 	return nil
 }
 
-func (t *headerTable) cutField(block []byte, scratch *bytes.Buffer) (field headerField, rest []byte, err error) {
+func (t *HeaderTable) cutField(block []byte, scratch *bytes.Buffer) (field HeaderField, rest []byte, err error) {
 	indexMask := byte(0x0f)
 	switch first := block[0]; {
 	case first >= patternIndexed:
@@ -132,7 +133,7 @@ func (t *headerTable) cutField(block []byte, scratch *bytes.Buffer) (field heade
 	case index == 0:
 		rest, err = cutString(rest, scratch)
 	default:
-		scratch.Write(field.name)
+		scratch.Write(field.Name)
 	}
 	nameBytes := scratch.Len()
 	if err == nil {
@@ -141,8 +142,8 @@ func (t *headerTable) cutField(block []byte, scratch *bytes.Buffer) (field heade
 	if err != nil {
 		return field, nil, err
 	}
-	field.name, field.value = scratch.Bytes()[:nameBytes], scratch.Bytes()[nameBytes:]
-	if field.isValid = isValidField(field.name, field.value); block[0] >= patternAddsToTable {
+	field.Name, field.Value = scratch.Bytes()[:nameBytes], scratch.Bytes()[nameBytes:]
+	if field.IsValid = isValidField(field.Name, field.Value); block[0] >= patternAddsToTable {
 		t.addField(field)
 	}
 	return field, rest, nil
@@ -184,7 +185,7 @@ func isValidField(name, value []byte) bool {
 	return len(name) > 0 && !slices.ContainsFunc(name, isForbiddenInName) && !slices.ContainsFunc(value, isForbiddenInValue)
 }
 
-// appendField encodes a field as literals, so that responses need no table.
+// appendField encodes a field as literals, so that the sender needs no table.
 func appendField(block []byte, field hpack.HeaderField) []byte {
 	const statusOKIndex, contentTypeIndex, indexMask = 8, 31, 0x0f
 	switch {

@@ -1,4 +1,4 @@
-package grpcserver
+package grpcwire
 
 import (
 	"bytes"
@@ -11,9 +11,9 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-func decodeFields(table *headerTable, block []byte) (fields []hpack.HeaderField, err error) {
-	err = table.decodeBlock(block, new(bytes.Buffer), func(field headerField) {
-		fields = append(fields, hpack.HeaderField{Name: string(field.name), Value: string(field.value)})
+func decodeFields(table *HeaderTable, block []byte) (fields []hpack.HeaderField, err error) {
+	err = table.DecodeBlock(block, new(bytes.Buffer), func(field HeaderField) {
+		fields = append(fields, hpack.HeaderField{Name: string(field.Name), Value: string(field.Value)})
 	})
 	return fields, err
 }
@@ -24,11 +24,11 @@ func isSameField(a, b hpack.HeaderField) bool { return a.Name == b.Name && a.Val
 func TestHeaderTableFollowsTheEncoder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var block bytes.Buffer
-	encoder, table := hpack.NewEncoder(&block), headerTable{maxBytes: headerTableBytes}
+	encoder, table := hpack.NewEncoder(&block), HeaderTable{}
 	for i := range 5000 {
 		block.Reset()
 		for random.IntN(20) == 0 {
-			encoder.SetMaxDynamicTableSize(random.Uint32N(headerTableBytes + 1))
+			encoder.SetMaxDynamicTableSize(random.Uint32N(HeaderTableBytes + 1))
 		}
 		expected := make([]hpack.HeaderField, 1+random.IntN(8))
 		for j := range expected {
@@ -48,7 +48,7 @@ func TestHeaderTableFollowsTheEncoder(t *testing.T) {
 func FuzzHeaderTable(f *testing.F) {
 	f.Add([]byte("\x40\x01a\x01b\x7e\x81\x1f\x82"), []byte("\x3f\x09\xbe\x0f\x2f\x00\x10\x01c\x00"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		reference, table := hpack.NewDecoder(headerTableBytes, nil), headerTable{maxBytes: headerTableBytes}
+		reference, table := hpack.NewDecoder(HeaderTableBytes, nil), HeaderTable{}
 		for _, block := range [][]byte{first, second, first, second} {
 			actual, err := decodeFields(&table, block)
 			expected, referenceErr := reference.DecodeFull(block)
@@ -56,7 +56,7 @@ func FuzzHeaderTable(f *testing.F) {
 			if err != nil || referenceErr != nil {
 				return
 			}
-			if !slices.EqualFunc(actual, expected, isSameField) || len(table.data) > headerTableBytes {
+			if !slices.EqualFunc(actual, expected, isSameField) || len(table.data) > HeaderTableBytes {
 				t.Fatalf("fields are %v with a table of %d bytes, expected %v", actual, len(table.data), expected)
 			}
 		}
