@@ -26,6 +26,10 @@ const ServiceName = "steadykv.Session"
 // OpenMethod opens a session. With auth enabled, any user may call it.
 const OpenMethod = "/" + ServiceName + "/Open"
 
+// ProxyKey is a header field of every call from a proxy, which chooses its members itself and so is not drained.
+// Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
+const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"
+
 // WriteMethods lists the etcd methods that have a counterpart in ServiceName. A Txn must not be read-only.
 var WriteMethods = [...]string{
 	pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,

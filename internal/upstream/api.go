@@ -5,11 +5,15 @@ package upstream
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"net"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"steadykv/internal/grpcclient"
 )
 
 var (
@@ -25,8 +29,12 @@ type Config struct {
 	Endpoints []string
 	// TLS configures the connections to https endpoints. It may be shared among Clusters.
 	TLS *tls.Config
+	// GetAuthorities, unless it is nil, replaces the RootCAs of TLS for each new connection.
+	GetAuthorities func() *x509.CertPool
 	// Dial replaces net.Dialer, unless it is nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// RefreshInterval is the mean period of reading the membership and checking idle connections. 0 means 90 s.
+	RefreshInterval time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -50,12 +58,17 @@ type Request struct {
 	ReserveResponse func(byteCount int) error
 }
 
-// UnreservedResponseBytes is what a call or stream can buffer before its caller reads or reserves it.
-const UnreservedResponseBytes = 256 << 10
+// UnreservedResponseBytes is what a copy or stream can buffer before its caller reads or reserves it.
+// The streams of one connection whose callers read quickly share another 32 MiB.
+const UnreservedResponseBytes = grpcclient.StreamWindowBytes
 
 // Encoded is a message that SendMsg and RecvMsg of a Route's stream do not convert; they
 // also take a proto.Message. After RecvMsg, Data is valid until the next RecvMsg.
-type Encoded struct{ Data []byte }
+type Encoded struct {
+	Data []byte
+	// Reserve is to RecvMsg what Request.ReserveResponse is to Call. After its error, the caller ends the stream's context.
+	Reserve func(byteCount int) error
+}
 
 // Statistics holds the counters of a Cluster, and its current state.
 type Statistics struct {

@@ -1,31 +1,51 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
+	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
-	"strings"
-	"sync/atomic"
+	"sync"
+	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
-
-	"steadykv/internal/pool"
+	"steadykv/internal/hedging"
 )
 
-// Cluster is safe for concurrent use.
+const (
+	defaultRefreshInterval = 90 * time.Second
+	// warningInterval is the shortest time between two warnings in the log.
+	warningInterval = 5 * time.Second
+)
+
+var discardingLogger = slog.New(slog.DiscardHandler)
+
+// Cluster executes the decisions of a hedging.Policy. It is safe for concurrent use, and
+// its only goroutines while it is idle are the readers of its connections.
 type Cluster struct {
-	endpoint  string
-	conn      *grpc.ClientConn
-	callCount atomic.Uint64
+	config Config
+	// requiresTLS is set if any given endpoint uses TLS. No endpoint without it is learned then.
+	requiresTLS bool
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+
+	// mutex guards the fields below. It is released by unlock.
+	mutex  sync.Mutex
+	policy *hedging.Policy
+	// links has the open connections, including those of retired members.
+	links []*link
+	// maintenanceTimer is set for maintenanceTime.
+	maintenanceTimer, refreshTimer *time.Timer
+	maintenanceTime                time.Time
+	// needsToken is set if the membership must be read with a caller's token.
+	needsToken bool
+	sessions   sessions
+	// lastErr is the latest failure of an endpoint.
+	lastErr                       error
+	warningTime, routeFailureTime time.Time
+	unknownOutcomeCount           uint64
 }
 
 // New returns a Cluster that connects in the background.
@@ -33,121 +53,122 @@ func New(config Config) (*Cluster, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no endpoint is given")
 	}
-	c := &Cluster{endpoint: config.Endpoints[rand.IntN(len(config.Endpoints))]}
-	security := insecure.NewCredentials()
-	if strings.HasPrefix(c.endpoint, "https://") || config.TLS != nil && !strings.HasPrefix(c.endpoint, "http://") {
-		security = credentials.NewTLS(config.TLS)
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
-	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(security),
-		grpc.WithStaticStreamWindowSize(UnreservedResponseBytes), grpc.WithStaticConnWindowSize(1 << 30),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32), grpc.WaitForReady(true)),
+	config.Logger, config.RefreshInterval = cmp.Or(config.Logger, discardingLogger), cmp.Or(config.RefreshInterval, defaultRefreshInterval)
+	c := &Cluster{config: config}
+	var urls []string
+	for _, text := range config.Endpoints {
+		parsed, err := parseEndpoint(text, config.TLS != nil)
+		if err != nil {
+			return nil, err
+		}
+		urls, c.requiresTLS = append(urls, parsed.String()), c.requiresTLS || parsed.usesTLS()
 	}
-	if config.Dial != nil {
-		options = append(options, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return config.Dial(ctx, "tcp", address) }))
-	}
-	var err error
-	if c.conn, err = grpc.NewClient("passthrough:///"+strings.TrimPrefix(strings.TrimPrefix(c.endpoint, "http://"), "https://"), options...); err != nil {
-		return nil, err
-	}
-	c.conn.Connect()
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.update(func(now time.Time) {
+		c.policy = hedging.New(urls, rand.Uint64(), now)
+		c.maintenanceTimer, c.refreshTimer = time.AfterFunc(0, c.maintain), time.AfterFunc(c.drawRefreshDelay(), c.refresh)
+	})
 	return c, nil
 }
 
-type codec struct{}
+// update calls change with the mutex.
+func (c *Cluster) update(change func(now time.Time)) {
+	c.mutex.Lock()
+	defer c.unlock()
+	change(time.Now())
+}
 
-func (codec) Name() string { return "proto" }
-
-func (codec) Marshal(message any) (mem.BufferSlice, error) {
-	if encoded, isEncoded := message.(*Encoded); isEncoded {
-		return mem.BufferSlice{mem.Copy(encoded.Data, mem.DefaultBufferPool())}, nil
+func (c *Cluster) unlock() {
+	if wakeTime := c.policy.GetWakeTime(); !wakeTime.Equal(c.maintenanceTime) && !wakeTime.IsZero() && c.ctx.Err() == nil {
+		c.maintenanceTime = wakeTime
+		c.maintenanceTimer.Reset(time.Until(wakeTime))
 	}
-	data, err := proto.Marshal(message.(proto.Message))
-	return mem.BufferSlice{mem.SliceBuffer(data)}, err
+	c.mutex.Unlock()
 }
 
-func (codec) Unmarshal(data mem.BufferSlice, message any) error {
-	switch typed := message.(type) {
-	case *Encoded:
-		typed.Data = data.Materialize()
-	case **pool.Buffer:
-		*typed = pool.Get(data.Len())
-		(*typed).Data = (*typed).Data[:data.Len()]
-		data.CopyTo((*typed).Data)
-	default:
-		return proto.Unmarshal(data.Materialize(), message.(proto.Message))
+func (c *Cluster) maintain() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.maintenanceTime = (time.Time{}); c.ctx.Err() != nil {
+		return
 	}
-	return nil
-}
-
-func (m Metadata) attach(ctx context.Context) context.Context {
-	outgoing := metadata.MD{}
-	if m.Token != "" {
-		outgoing.Set(rpctypes.TokenFieldNameGRPC, m.Token)
+	previousID := c.policy.GetClusterID()
+	plan := c.policy.Maintain(time.Now())
+	if id := c.policy.GetClusterID(); id != previousID && previousID != 0 {
+		c.config.Logger.Warn("the endpoints now belong to another cluster", "previous", fmt.Sprintf("%x", previousID), "cluster", fmt.Sprintf("%x", id))
+		c.sessions.slots, c.sessions.unsupportedTime = hedging.Slots{}, time.Time{}
 	}
-	if m.RequiresLeader {
-		outgoing.Set(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+	for _, e := range plan.Dials {
+		go c.connect(e)
 	}
-	return metadata.NewOutgoingContext(ctx, outgoing)
+	for _, m := range plan.Trials {
+		go c.runTrial(m)
+	}
+	for _, m := range plan.Retired {
+		if m.Err != nil {
+			c.recordError(m.Endpoint, m.Err)
+		}
+		c.findLink(m).retire()
+	}
+	for _, l := range c.links {
+		if len(l.routes) > 0 && c.policy.ShouldMoveStreams(l.member) {
+			l.endRoutes(ErrMoved)
+		}
+	}
 }
 
-// Call returns the encoded response, which the caller releases, or a gRPC status error.
-func (c *Cluster) Call(ctx context.Context, request Request) (response *pool.Buffer, err error) {
-	c.callCount.Add(1)
-	err = c.conn.Invoke(request.Metadata.attach(ctx), request.Method, &Encoded{request.Body}, &response)
-	return response, err
-}
-
-// Route opens streams on one member. It is a grpc.ClientConnInterface.
-type Route struct {
-	cluster  *Cluster
-	metadata Metadata
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-}
-
-// OpenRoute waits until a member is connected or ctx ends. The caller closes the Route.
-func (c *Cluster) OpenRoute(ctx context.Context, caller Metadata) (*Route, error) {
-	r := &Route{cluster: c, metadata: caller}
-	r.ctx, r.cancel = context.WithCancelCause(ctx)
-	return r, nil
-}
-
-// Context ends with that of OpenRoute, or with the cause ErrMoved once the member is silent, slow,
-// draining, removed or disconnected. A stream that cannot move is opened with another context.
-func (r *Route) Context() context.Context { return r.ctx }
-
-// Close ends Context.
-func (r *Route) Close() { r.cancel(nil) }
-
-// ShouldMove reports whether err, which ended a stream of r, concerns only r's member, so that the
-// stream may continue on a new Route. OpenRoute then prefers another member, and paces the attempts.
-func (r *Route) ShouldMove(err error) bool {
-	return errors.Is(context.Cause(r.ctx), ErrMoved) || errors.Is(err, ErrMoved)
-}
-
-// NewStream opens a stream that ends with ctx. It ignores the metadata of ctx, and options.
-func (r *Route) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
-	return r.cluster.conn.NewStream(r.metadata.attach(ctx), description, method)
-}
-
-// Invoke is Cluster.Call for protobuf messages. It is not bound to r's member.
-func (r *Route) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
-	return r.cluster.conn.Invoke(r.metadata.attach(ctx), method, request, response)
+// recordError requires the mutex.
+func (c *Cluster) recordError(e *hedging.Endpoint, err error) {
+	if c.lastErr = fmt.Errorf("%s: %w", e.URL, err); time.Since(c.warningTime) >= warningInterval && c.ctx.Err() == nil {
+		c.warningTime = time.Now()
+		go c.config.Logger.Warn("not using an endpoint", "endpoint", e.URL, "error", err)
+	}
 }
 
 // CheckReady returns nil if a member is connected and answers, and otherwise the reason.
 func (c *Cluster) CheckReady() error {
-	if c.conn.GetState() != connectivity.Ready {
-		return errors.New("no member is connected")
+	c.mutex.Lock()
+	defer c.unlock()
+	switch {
+	case c.ctx.Err() != nil:
+		return ErrClosed
+	case c.policy.IsReady():
+		return nil
+	case c.policy.SelectMember() != nil:
+		return errors.New("no connected member serves calls")
+	case c.lastErr != nil:
+		return fmt.Errorf("no member is connected: %w", c.lastErr)
 	}
-	return nil
+	return errors.New("no member is connected yet")
 }
 
 // GetStatistics returns a copy of the counters.
 func (c *Cluster) GetStatistics() Statistics {
-	return Statistics{Calls: c.callCount.Load(), Endpoints: []string{c.endpoint}}
+	c.mutex.Lock()
+	defer c.unlock()
+	counts := c.policy.Statistics
+	statistics := Statistics{
+		Calls: counts.Calls, HedgedCopies: counts.HedgedCopies, FailoverCopies: counts.FailoverCopies, Dials: counts.Dials, Switches: counts.Switches,
+		UnknownOutcomes: c.unknownOutcomeCount, SessionsOpened: c.sessions.openedCount, HasRequestIDs: c.sessions.unsupportedTime.IsZero(),
+	}
+	for _, m := range c.policy.ListMembers() {
+		statistics.Endpoints = append(statistics.Endpoints, m.Endpoint.URL)
+	}
+	return statistics
 }
 
 // Close ends all calls, routes and connections.
-func (c *Cluster) Close() { c.conn.Close() }
+func (c *Cluster) Close() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.cancel(ErrClosed)
+	c.maintenanceTimer.Stop()
+	c.refreshTimer.Stop()
+	for _, l := range c.links {
+		l.endRoutes(ErrClosed)
+		l.Close(ErrClosed)
+	}
+}

@@ -1,0 +1,329 @@
+package hedging
+
+import "time"
+
+const (
+	// MaxCopies bounds the unanswered copies of one call.
+	MaxCopies = maxMembers + 1
+	// maxErrorCount is the number of errors from members after which a call gives up.
+	maxErrorCount = 3
+	// A call is sent again at once after immediateRetryCount ended copies, and then after doubling delays.
+	immediateRetryCount          = 2
+	minRetryDelay, maxRetryDelay = 10 * time.Millisecond, 320 * time.Millisecond
+	// A late call is examined again after a quarter of its age, within these bounds.
+	minPollInterval, maxPollInterval = time.Millisecond, 250 * time.Millisecond
+)
+
+// Kind says how a call may be repeated.
+type Kind uint8
+
+const (
+	// KindOnce has an effect and no request ID. It is sent again only after a refusal.
+	KindOnce Kind = iota
+	// KindRead has no effect and costs little.
+	KindRead
+	// KindScan has no effect, but may take long on any member. Lateness alone does not copy it.
+	KindScan
+	// KindWrite has a request ID.
+	KindWrite
+	// KindOpen opens a session. It takes as long as a write, and may be repeated like a read.
+	KindOpen
+)
+
+// Outcome is the end of one copy.
+type Outcome uint8
+
+const (
+	// OutcomeAnswer is the result of the call, which may be an error that any member would return.
+	OutcomeAnswer Outcome = iota
+	// OutcomeRedirect had no effect, because of that member or its connection.
+	OutcomeRedirect
+	// OutcomeShed had no effect, for a reason that other members may share: overload, or no leader.
+	OutcomeShed
+	// OutcomeRejection had no effect, because of the request, its token or its session.
+	OutcomeRejection
+	// OutcomeError is a member's error that leaves the effect unknown.
+	OutcomeError
+	// OutcomeLoss is a transport's error that leaves the effect unknown.
+	OutcomeLoss
+)
+
+// Verdict is the state of a call.
+type Verdict uint8
+
+const (
+	// VerdictPending needs further calls of Advance.
+	VerdictPending Verdict = iota
+	// VerdictAnswered follows OutcomeAnswer.
+	VerdictAnswered
+	// VerdictRefused means that every copy was refused. The last refusal may be passed on, or the call repeated under a new ID.
+	VerdictRefused
+	// VerdictUnknown means that a copy may have taken effect, or still may.
+	VerdictUnknown
+)
+
+// sentCopy is an unanswered copy, or the zero value.
+type sentCopy struct {
+	member   *Member
+	sendTime time.Time
+	// isExempt is set if it was sent outside the budget, while another copy was unanswered.
+	isExempt bool
+}
+
+// Call is the state of one call, under one request ID if it has any.
+type Call struct {
+	kind      Kind
+	startTime time.Time
+	// subject is the member on trial, or nil.
+	subject *Member
+	copies  [MaxCopies]sentCopy
+	// sendTime is that of the latest copy.
+	sendTime                         time.Time
+	sentCount, endedCount, shedCount int
+	// errorCount counts OutcomeError and OutcomeRejection.
+	errorCount int
+	// lastMember ended the latest copy with lastOutcome. No member gets another before retryTime.
+	lastMember  *Member
+	lastOutcome Outcome
+	retryTime   time.Time
+	// isUncertain is set once a copy has ended with an unknown effect.
+	isUncertain, isAnswered bool
+	// answerSendTime is when the copy that answered was sent.
+	answerSendTime time.Time
+}
+
+// NewCall starts a call. Advance sends it, and FinishCall must follow.
+func (p *Policy) NewCall(kind Kind, now time.Time) Call {
+	p.Statistics.Calls++
+	p.budget.recordCall()
+	return Call{kind: kind, startTime: now}
+}
+
+// NewTrial is NewCall for a read that goes to m first. m passes unless another member answers clearly sooner, or none does.
+func (p *Policy) NewTrial(m *Member, now time.Time) Call {
+	return Call{kind: KindRead, startTime: now, subject: m}
+}
+
+// CountPendingCopies returns the number of unanswered copies.
+func (c *Call) CountPendingCopies() int { return c.sentCount - c.endedCount }
+
+// MayHaveEffect reports whether a copy is unanswered, or has ended with an unknown effect.
+func (c *Call) MayHaveEffect() bool { return c.isUncertain || c.CountPendingCopies() > 0 }
+
+// Step is what a call needs next.
+type Step struct {
+	Verdict Verdict
+	// Target, unless it is nil, gets a copy now, whose end is reported with CopyIndex.
+	Target    *Member
+	CopyIndex int
+	// AcceptsRedirect tells Target that a healthy member can take the copy instead.
+	AcceptsRedirect bool
+	// Pings is a result of StartPings.
+	Pings []*Member
+	// WakeTime is when to call Advance again, unless a copy ends earlier.
+	WakeTime time.Time
+}
+
+// Advance must follow NewCall and each RecordOutcome.
+func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
+	delay, age := p.getEstimator(c.kind).delay, now.Sub(c.startTime)
+	switch {
+	case c.isAnswered:
+		return Step{Verdict: VerdictAnswered}
+	case c.sentCount == 0:
+		step = p.sendFirstCopy(c, now)
+	case c.CountPendingCopies() == 0:
+		step = p.repeatCall(c, now)
+	case now.Sub(c.sendTime) >= delay:
+		step = p.hedgeCall(c, delay, now)
+		step.Pings = p.StartPings(min(max(delay, age/2), minStallTimeout), now)
+	}
+	if step.WakeTime = c.sendTime.Add(delay); c.CountPendingCopies() == 0 || !now.Before(step.WakeTime) {
+		step.WakeTime = now.Add(min(max(age/4, minPollInterval), maxPollInterval))
+	}
+	return step
+}
+
+func (p *Policy) getEstimator(kind Kind) *delayEstimator {
+	if kind == KindRead {
+		return &p.readDelay
+	}
+	return &p.writeDelay
+}
+
+// addCopy requires fewer than MaxCopies unanswered copies.
+func (c *Call) addCopy(sent sentCopy) Step {
+	index := c.findCopy(nil)
+	c.copies[index], c.sendTime = sent, sent.sendTime
+	c.sentCount++
+	return Step{Target: sent.member, CopyIndex: index}
+}
+
+// findCopy returns the index of the unanswered copy at m, or -1.
+func (c *Call) findCopy(m *Member) int {
+	for index := range c.copies {
+		if c.copies[index].member == m {
+			return index
+		}
+	}
+	return -1
+}
+
+func (p *Policy) sendFirstCopy(c *Call, now time.Time) Step {
+	target := c.subject
+	if target == nil {
+		if target = p.SelectMember(); target == nil {
+			return Step{}
+		}
+		if p.primary != nil && p.primary != target {
+			p.Statistics.Switches++
+		}
+		p.primary = target
+		p.countCallBeforeDial(now)
+	}
+	step := c.addCopy(sentCopy{member: target, sendTime: now})
+	step.AcceptsRedirect = p.HasAlternative(target)
+	return step
+}
+
+// HasAlternative reports whether a member other than m answers, and has failed no trial.
+func (p *Policy) HasAlternative(m *Member) bool {
+	return p.selectMemberWhere(func(other *Member) bool { return other != m && !other.isSilent && other.penalty <= suspectPenalty }) != nil
+}
+
+// repeatCall continues a call whose copies have all ended without an answer.
+func (p *Policy) repeatCall(c *Call, now time.Time) Step {
+	isShed := c.lastOutcome == OutcomeShed && !c.isUncertain
+	target := p.selectMemberWhere(func(m *Member) bool { return m != c.lastMember && !m.isSilent })
+	switch {
+	case c.isUncertain && (c.kind == KindOnce || c.errorCount >= maxErrorCount):
+		return Step{Verdict: VerdictUnknown}
+	case !c.isUncertain && c.lastOutcome == OutcomeRejection, isShed && (c.shedCount > 1 || target == nil || !p.budget.hasCopy()):
+		return Step{Verdict: VerdictRefused}
+	case target == nil:
+		target = p.SelectMember()
+	}
+	if target == nil || now.Before(c.retryTime) {
+		return Step{}
+	}
+	p.countCopy(c, isShed)
+	return c.addCopy(sentCopy{member: target, sendTime: now})
+}
+
+func (p *Policy) countCopy(c *Call, isBudgeted bool) {
+	switch {
+	case c.subject != nil:
+	case isBudgeted:
+		p.budget.chargeCopy()
+		p.Statistics.HedgedCopies++
+	default:
+		p.Statistics.FailoverCopies++
+	}
+}
+
+// hedgeCall continues a call whose unanswered copies are all late.
+func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
+	silenceTimeout := max(delay/2, minDelay)
+	if p.budget.hasDebt() {
+		silenceTimeout = max(2*delay, longSilence)
+	}
+	areAllSilent, minPenalty := true, failedPenalty
+	for _, sent := range c.copies {
+		if sent.member == nil || sent.member.isRetired {
+			continue
+		}
+		if c.kind != KindScan && c.kind != KindOnce && now.Sub(sent.sendTime) >= p.GetStallTimeout() {
+			p.SuspectMember(sent.member, now)
+		}
+		areAllSilent = p.checkSilence(sent.member, silenceTimeout, now) && areAllSilent
+		minPenalty = min(minPenalty, sent.member.penalty)
+	}
+	target := p.selectMemberWhere(func(m *Member) bool { return !m.isSilent && c.findCopy(m) < 0 })
+	switch {
+	case target == nil || c.kind == KindOnce || c.findCopy(nil) < 0 || now.Before(c.retryTime) || c.errorCount >= maxErrorCount:
+		return Step{}
+	case areAllSilent || c.subject != nil:
+	case !p.budget.hasCopy():
+		return Step{}
+	case minPenalty > target.penalty:
+	case c.kind == KindScan || c.sentCount > 1 || target.hasFailed() || now.Before(p.budget.speculationTime):
+		return Step{}
+	default:
+		p.budget.speculationTime = now.Add(delay)
+	}
+	p.countCopy(c, !areAllSilent)
+	return c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllSilent && c.subject == nil})
+}
+
+// RecordOutcome records the end of the copy with index.
+func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Time) {
+	ended := c.copies[index]
+	c.copies[index] = sentCopy{}
+	if c.endedCount++; c.isAnswered {
+		if ended.member == c.subject && outcome == OutcomeAnswer {
+			c.lastMember = ended.member
+		}
+		return
+	}
+	c.lastMember, c.lastOutcome = ended.member, outcome
+	if excess := c.endedCount - immediateRetryCount - 1; excess >= 0 {
+		limit := min(minRetryDelay<<min(excess, 16), maxRetryDelay)
+		c.retryTime = now.Add(limit/2 + p.drawDuration(limit/2))
+	}
+	switch outcome {
+	case OutcomeAnswer:
+		p.recordAnswer(c, ended, now)
+	case OutcomeRedirect:
+		p.SuspectMember(ended.member, now)
+	case OutcomeShed:
+		c.shedCount++
+	case OutcomeRejection:
+		c.errorCount++
+	case OutcomeError:
+		c.isUncertain, c.errorCount = true, c.errorCount+1
+		p.SuspectMember(ended.member, now)
+	case OutcomeLoss:
+		c.isUncertain = true
+	}
+}
+
+func (p *Policy) recordAnswer(c *Call, answered sentCopy, now time.Time) {
+	c.isAnswered, c.answerSendTime = true, answered.sendTime
+	if c.subject == nil && c.kind != KindScan {
+		p.getEstimator(c.kind).recordLatency(answered.sendTime, now)
+	}
+	for _, sent := range c.copies {
+		if sent.isExempt && sent.sendTime.After(answered.sendTime) {
+			p.budget.chargeCopy()
+		}
+	}
+}
+
+// GetGracePeriod returns how long to wait for the copies that a later one has overtaken, before FinishCall.
+// A stall of the whole cluster ends on all members at once, and must not count against the one that came second.
+func (p *Policy) GetGracePeriod(c *Call) time.Duration {
+	for _, sent := range c.copies {
+		if c.isOvertaken(sent) {
+			return max(p.getEstimator(c.kind).delay/2, minDelay)
+		}
+	}
+	return 0
+}
+
+func (c *Call) isOvertaken(sent sentCopy) bool {
+	return sent.member != nil && c.isAnswered && sent.sendTime.Before(c.answerSendTime)
+}
+
+// FinishCall ends c, in any state. The caller cancels its unanswered copies.
+func (p *Policy) FinishCall(c *Call, now time.Time) {
+	if c.subject != nil {
+		// Moving away from an overloaded member would add handshakes and watches to the load.
+		p.finishTrial(c.subject, c.isAnswered && c.lastMember == c.subject || c.shedCount > 0, now)
+		return
+	}
+	for _, sent := range c.copies {
+		if c.isOvertaken(sent) {
+			p.SuspectMember(sent.member, now)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package hedging
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// maxLearnedEndpoints bounds the endpoints that membership lists add.
+	maxLearnedEndpoints = 64
+	// stableDuration is the age of a connection from which its failure does not count as a repeated one.
+	stableDuration = time.Minute
+)
+
+// Endpoint is a URL at which a member may be reached.
+type Endpoint struct {
+	URL string
+
+	// weight is a rendezvous hash. A proxy prefers the lowest, so all proxies together
+	// use the members evenly, and again once a failed one is back.
+	weight uint64
+	// isFallback ranks the endpoint after all others.
+	isFallback bool
+	// isGiven is set for a URL of New, and isAdvertised for one in the membership.
+	isGiven, isAdvertised bool
+	// clusterID is that of the latest connection, or 0 after a failed dial.
+	clusterID uint64
+	// memberID is that of the member that advertises the URL, or 0.
+	memberID uint64
+
+	// dialTime is the start of the dial in progress, or zero.
+	dialTime                  time.Time
+	isConnected, hasConnected bool
+	// The current series of failures began at firstFailureTime. jitter, from 0.5 to 1, scales the backoff.
+	firstFailureTime, lastFailureTime time.Time
+	jitter                            float64
+}
+
+// Advertisement is a voting member, with those of its client URLs that the proxy may use.
+type Advertisement struct {
+	MemberID uint64
+	URLs     []string
+}
+
+func compareRanks(a, b *Endpoint) int {
+	return cmp.Or(compareBools(a.isFallback, b.isFallback), cmp.Compare(a.weight, b.weight))
+}
+
+// backoff bounds the time between attempts to use an endpoint.
+type backoff struct{ minDelay, maxDelay time.Duration }
+
+// getRetryTime waits for about as long as e has been failing.
+func (e *Endpoint) getRetryTime(bounds backoff) time.Time {
+	delay := min(max(e.lastFailureTime.Sub(e.firstFailureTime), bounds.minDelay), bounds.maxDelay)
+	return e.lastFailureTime.Add(time.Duration(e.jitter * float64(delay)))
+}
+
+func (e *Endpoint) hasFailed() bool { return e.jitter != 0 }
+
+func (p *Policy) recordFailure(e *Endpoint, isRepeated bool, now time.Time) {
+	if !isRepeated || !e.hasFailed() {
+		e.firstFailureTime = now
+	}
+	e.lastFailureTime, e.jitter = now, 0.5+p.random.Float64()/2
+}
+
+func (p *Policy) findEndpoint(url string) *Endpoint {
+	if index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return e.URL == url }); index >= 0 {
+		return p.endpoints[index]
+	}
+	return nil
+}
+
+func (p *Policy) addEndpoint(url string) *Endpoint {
+	digest := xxhash.NewWithSeed(p.seed)
+	_, _ = digest.WriteString(url)
+	e := &Endpoint{URL: url, weight: digest.Sum64()}
+	p.endpoints = append(p.endpoints, e)
+	return e
+}
+
+// SetMembership replaces the learned endpoints with those of a linearizable list.
+func (p *Policy) SetMembership(members []Advertisement, now time.Time) {
+	for _, e := range p.endpoints {
+		e.isAdvertised, e.memberID = false, 0
+	}
+	p.learnEndpoints(members)
+	p.endpoints = slices.DeleteFunc(p.endpoints, func(e *Endpoint) bool {
+		return !e.isGiven && !e.isAdvertised && !e.isConnected && e.dialTime.IsZero()
+	})
+	p.wakeAt(now)
+}
+
+// learnEndpoints adds one URL for each member, so that all members have the same chance.
+func (p *Policy) learnEndpoints(members []Advertisement) {
+	for _, member := range members[:min(len(members), maxLearnedEndpoints)] {
+		urls := slices.DeleteFunc(slices.Clone(member.URLs), func(url string) bool {
+			return slices.ContainsFunc(members, func(other Advertisement) bool {
+				return other.MemberID != member.MemberID && slices.Contains(other.URLs, url)
+			})
+		})
+		if len(urls) == 0 {
+			continue
+		}
+		index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return slices.Contains(urls, e.URL) })
+		if index < 0 {
+			index = len(p.endpoints)
+			p.addEndpoint(urls[0])
+		}
+		p.endpoints[index].isAdvertised, p.endpoints[index].memberID = true, member.MemberID
+	}
+	// A sole URL that no member advertises as its own may be a balancer's, which can lead to two members.
+	if first := p.endpoints[0]; p.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
+		p.endpoints = slices.Insert(p.endpoints, 1, &Endpoint{URL: first.URL, weight: first.weight + 1, isGiven: true})
+	}
+}
+
+func (p *Policy) countGivenEndpoints() int {
+	if index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return !e.isGiven }); index >= 0 {
+		return index
+	}
+	return len(p.endpoints)
+}
+
+// rankEndpoints prefers the advertised endpoints, or the given ones while no other seems to be reachable.
+func (p *Policy) rankEndpoints(now time.Time) {
+	isConfined := false
+	for _, e := range p.endpoints[p.countGivenEndpoints():] {
+		if e.hasConnected {
+			isConfined = false
+			break
+		}
+		isConfined = isConfined || p.isDialOverdue(e, now) || !p.isDue(e.getRetryTime(holdDown), now)
+	}
+	for _, e := range p.endpoints {
+		e.isFallback = isConfined && !e.isGiven || !isConfined && !e.isAdvertised
+	}
+}
+
+func (p *Policy) isDialOverdue(e *Endpoint, now time.Time) bool {
+	return !e.dialTime.IsZero() && p.isDue(e.dialTime.Add(dialStagger), now)
+}

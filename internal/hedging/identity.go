@@ -1,0 +1,116 @@
+package hedging
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+var (
+	// ErrForeignCluster is wrapped by the Err of a member of another cluster.
+	ErrForeignCluster = errors.New("the endpoint belongs to another cluster")
+	errDuplicate      = errors.New("the endpoint leads to a member that is connected already")
+)
+
+// Identity is what a new connection reports.
+type Identity struct {
+	ClusterID, MemberID uint64
+	// Members may be stale or empty.
+	Members []Advertisement
+}
+
+// GetClusterID returns the ID of the cluster of all members, or 0 before the first.
+func (p *Policy) GetClusterID() uint64 { return p.clusterID }
+
+// RecordConnection ends a dial. roundTrip is the time that the request for identity took.
+// The member is used only after Maintain has admitted it.
+func (p *Policy) RecordConnection(e *Endpoint, identity Identity, roundTrip time.Duration, now time.Time) *Member {
+	e.dialTime, e.isConnected, e.clusterID = time.Time{}, true, identity.ClusterID
+	m := &Member{Endpoint: e, identity: identity, connectTime: now, pingTime: now, roundTrip: roundTrip}
+	p.arrivals = append(p.arrivals, m)
+	p.wakeAt(now)
+	return m
+}
+
+// RecordDialFailure ends a dial.
+func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
+	e.dialTime, e.clusterID = time.Time{}, 0
+	p.recordFailure(e, true, now)
+	p.wakeAt(now)
+}
+
+// selectCluster returns the cluster to serve, or 0 while too few endpoints have answered.
+//
+// The first is the one that most given endpoints report, so that one wrong endpoint misleads no proxy. It is
+// replaced, as after a restore, only if none of its members answers and a majority of the given endpoints agree.
+func (p *Policy) selectCluster(now time.Time) uint64 {
+	given := p.endpoints[:p.countGivenEndpoints()]
+	var leadingID uint64
+	leadingCount, answerCount, isComplete := 0, 0, true
+	for _, e := range given {
+		if e.clusterID == 0 {
+			isComplete = isComplete && (e.hasFailed() || p.isDialOverdue(e, now))
+			continue
+		}
+		count := 0
+		for _, other := range given {
+			if other.clusterID == e.clusterID {
+				count++
+			}
+		}
+		if answerCount++; count > leadingCount {
+			leadingID, leadingCount = e.clusterID, count
+		}
+	}
+	isUnanimous := leadingCount == answerCount && leadingCount >= targetMembers
+	hasMajority := 2*leadingCount > len(given)
+	isCurrent := func(e *Endpoint) bool { return e.clusterID == p.clusterID }
+	if p.clusterID == 0 && (isComplete || isUnanimous || hasMajority) || hasMajority && !slices.ContainsFunc(p.endpoints, isCurrent) {
+		return leadingID
+	}
+	return p.clusterID
+}
+
+func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
+	if len(p.arrivals) == 0 {
+		return
+	}
+	isFirst := p.clusterID == 0
+	if p.clusterID = p.selectCluster(now); p.clusterID == 0 {
+		return
+	}
+	if isFirst {
+		// The dials may have been slow, but a delay that is too short costs only copies within the budget.
+		distance := min(p.arrivals[0].roundTrip, minDelay)
+		p.readDelay.delay, p.writeDelay.delay = p.readDelay.delay+distance, p.writeDelay.delay+distance
+	}
+	for _, m := range slices.Clone(p.arrivals) {
+		if !p.admitMember(m, now) {
+			plan.Retired = append(plan.Retired, m)
+		}
+	}
+	p.arrivals = nil
+}
+
+func (p *Policy) admitMember(m *Member, now time.Time) bool {
+	switch e := m.Endpoint; {
+	case m.identity.ClusterID != p.clusterID:
+		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x", ErrForeignCluster, m.identity.ClusterID, p.clusterID), now)
+		return false
+	case p.isMemberConnected(m.identity.MemberID):
+		p.RemoveMember(m, errDuplicate, now)
+		return false
+	case e.hasFailed() && p.countUsableMembers() >= targetMembers:
+		p.setPenalty(m, probationPenalty, now)
+	case e.hasFailed() && p.countUsableMembers() > 0:
+		p.setPenalty(m, 1, now)
+	}
+	p.learnEndpoints(m.identity.Members)
+	m.Endpoint.hasConnected, m.identity.Members, p.members = true, nil, append(p.members, m)
+	return true
+}
+
+func (p *Policy) isMemberConnected(id uint64) bool {
+	return slices.ContainsFunc(p.members, func(m *Member) bool { return m.identity.MemberID == id })
+}

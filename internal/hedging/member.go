@@ -1,0 +1,202 @@
+package hedging
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A member's penalty is the number of trials that it must pass to get calls again. One that was
+	// slower than another has suspectPenalty, and each failed trial adds as much.
+	suspectPenalty = 4
+	// probationPenalty is that of an endpoint that returns after a failure. One failed trial ends its probation.
+	probationPenalty = 2 * suspectPenalty
+	// failedPenalty moves a member's streams, and replaces its connection.
+	failedPenalty = 3 * suspectPenalty
+
+	// The mean intervals between trials. They are random, so that they cannot match a periodic fault.
+	trialInterval, failedTrialInterval = 250 * time.Millisecond, 2 * time.Second
+	// longSilence makes a member silent if no call waits for it, or if shorter silences were false alarms.
+	longSilence = 100 * time.Millisecond
+	// minStallTimeout is the lowest result of GetStallTimeout.
+	minStallTimeout = time.Second
+)
+
+// Member is one connection to a member.
+type Member struct {
+	Endpoint *Endpoint
+	// Err says why the member was retired or lost. It is nil for one that was merely surplus.
+	Err error
+
+	identity    Identity
+	connectTime time.Time
+	isRetired   bool
+
+	penalty int
+	// penaltyTime is when penalty was last raised, and trialTime when the next trial is due.
+	penaltyTime, trialTime time.Time
+	isOnTrial              bool
+
+	// pingTime is when the latest ping was sent, and roundTrip how long the latest answer took.
+	pingTime                time.Time
+	roundTrip               time.Duration
+	isPingPending, isSilent bool
+}
+
+// IsSuspect reports whether m has trials to pass.
+func (m *Member) IsSuspect() bool { return m.penalty > 0 }
+
+func (m *Member) hasFailed() bool { return m.penalty >= failedPenalty }
+
+// compareBools orders false before true.
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// compareMembers orders the member that should get calls first.
+func compareMembers(a, b *Member) int {
+	if order := cmp.Or(compareBools(a.isSilent, b.isSilent), cmp.Compare(a.penalty, b.penalty)); order != 0 {
+		return order
+	}
+	if a.penalty > 0 && !a.penaltyTime.Equal(b.penaltyTime) {
+		return a.penaltyTime.Compare(b.penaltyTime)
+	}
+	return compareRanks(a.Endpoint, b.Endpoint)
+}
+
+// selectMemberWhere returns the best member that isEligible accepts, or nil.
+func (p *Policy) selectMemberWhere(isEligible func(*Member) bool) (best *Member) {
+	for _, m := range p.members {
+		if isEligible(m) && (best == nil || compareMembers(m, best) < 0) {
+			best = m
+		}
+	}
+	return best
+}
+
+// SelectMember returns the member for a new call or stream, or nil if none is connected.
+func (p *Policy) SelectMember() *Member {
+	return p.selectMemberWhere(func(*Member) bool { return true })
+}
+
+// ListMembers returns the members in use, starting with the result of SelectMember.
+func (p *Policy) ListMembers() []*Member {
+	return slices.SortedFunc(slices.Values(p.members), compareMembers)
+}
+
+// IsReady reports whether a member is connected and has not failed.
+func (p *Policy) IsReady() bool { return p.countUsableMembers() > 0 }
+
+func (p *Policy) countUsableMembers() (count int) {
+	for _, m := range p.members {
+		if !m.hasFailed() {
+			count++
+		}
+	}
+	return count
+}
+
+// ShouldMoveStreams reports whether the streams at m should continue at the result of SelectMember.
+// A move costs more than a call, so a member that is only suspect keeps them.
+func (p *Policy) ShouldMoveStreams(m *Member) bool {
+	best := p.SelectMember()
+	return m.isRetired || m.hasFailed() && !best.hasFailed() || best.penalty == 0 && compareRanks(best.Endpoint, m.Endpoint) < 0
+}
+
+// SuspectMember keeps calls away from m, if another member is better, until it has passed its trials.
+func (p *Policy) SuspectMember(m *Member, now time.Time) {
+	p.setPenalty(m, max(m.penalty, suspectPenalty), now)
+}
+
+func (p *Policy) setPenalty(m *Member, penalty int, now time.Time) {
+	previous := m.penalty
+	if m.penalty = min(penalty, failedPenalty); penalty >= previous {
+		m.penaltyTime = now
+	}
+	if m.penalty != previous {
+		p.scheduleTrial(m, now)
+	}
+}
+
+func (p *Policy) scheduleTrial(m *Member, now time.Time) {
+	interval := trialInterval
+	if m.hasFailed() {
+		interval = failedTrialInterval
+	}
+	m.trialTime = now.Add(interval/2 + p.drawDuration(interval))
+	p.wakeAt(now)
+}
+
+func (p *Policy) finishTrial(m *Member, hasPassed bool, now time.Time) {
+	if m.isOnTrial = false; hasPassed {
+		p.setPenalty(m, m.penalty-1, now)
+	} else {
+		p.setPenalty(m, m.penalty+suspectPenalty, now)
+	}
+	p.scheduleTrial(m, now)
+}
+
+// GetStallTimeout returns the time without an answer that counts against a member even if no other
+// member is faster, because all connected ones may be hung or cut off. It is the timeout of a trial.
+func (p *Policy) GetStallTimeout() time.Duration {
+	return minStallTimeout + 4*max(p.readDelay.delay, p.writeDelay.delay)
+}
+
+// StartPings returns the members that must be sent a request that needs neither a
+// disk nor a peer, unless a round began within minInterval. RecordPing follows each answer.
+func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members []*Member) {
+	if now.Sub(p.pingTime) < minInterval {
+		return nil
+	}
+	for _, m := range p.members {
+		if !m.isPingPending {
+			m.isPingPending, m.pingTime, members = true, now, append(members, m)
+		}
+	}
+	p.pingTime = now
+	p.wakeAt(now.Add(longSilence))
+	return members
+}
+
+// RecordPing records the answer to a ping.
+func (p *Policy) RecordPing(m *Member, now time.Time) {
+	if m.isSilent && m.hasFailed() {
+		m.trialTime = now.Add(p.drawDuration(trialInterval))
+		p.wakeAt(now)
+	}
+	m.isPingPending, m.isSilent, m.roundTrip = false, false, now.Sub(m.pingTime)
+}
+
+// checkSilence reports whether m has left a ping unanswered for timeout, and for much longer than another
+// member needed. An overloaded cluster and a paused proxy delay all answers, and so make no member silent.
+func (p *Policy) checkSilence(m *Member, timeout time.Duration, now time.Time) bool {
+	elapsed := now.Sub(m.pingTime)
+	isFaster := func(other *Member) bool {
+		return !other.isPingPending && !other.pingTime.Before(m.pingTime) && elapsed >= timeout+2*other.roundTrip
+	}
+	if m.isPingPending && !m.isSilent && slices.ContainsFunc(p.members, isFaster) {
+		m.isSilent = true
+		p.SuspectMember(m, now)
+	}
+	return m.isSilent
+}
+
+func (p *Policy) evaluateMembers(now time.Time, plan *Plan) {
+	for _, m := range p.members {
+		if m.isPingPending && p.isDue(m.pingTime.Add(2*longSilence), now) {
+			p.checkSilence(m, longSilence, now)
+		}
+		if m.isPingPending && p.isDue(m.pingTime.Add(p.GetStallTimeout()), now) {
+			m.isSilent, m.penalty = true, failedPenalty
+		} else if m.penalty > 0 && !m.isOnTrial && p.isDue(m.trialTime, now) {
+			m.isOnTrial, plan.Trials = true, append(plan.Trials, m)
+		}
+	}
+}

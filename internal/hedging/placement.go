@@ -1,0 +1,165 @@
+package hedging
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// targetMembers is the number of connections. A third exists only until it has replaced one.
+	targetMembers, maxMembers = 2, 3
+	// maxDials bounds the dials in progress. One that has taken dialStagger no longer delays the next.
+	maxDials    = 4
+	dialStagger = 500 * time.Millisecond
+	// dialSpread is the period over which proxies that still have a member replace another: 2,000
+	// handshakes a second if 40,000 use five members. A busy proxy dials after callsPerDial calls.
+	dialSpread   = 8 * time.Second
+	callsPerDial = 100
+)
+
+var (
+	// outageBackoff applies while no member answers, and deficitBackoff while only one does.
+	outageBackoff  = backoff{50 * time.Millisecond, 2 * time.Second}
+	deficitBackoff = backoff{250 * time.Millisecond, 2 * time.Minute}
+	// holdDown keeps a failed endpoint from replacing a member that answers.
+	holdDown = backoff{20 * time.Second, 5 * time.Minute}
+
+	errFailed = errors.New("the member is silent, slow or redirects its calls")
+)
+
+type dialState struct {
+	// dueTime is when the planned dial starts, or zero. callCount calls were made since it was planned.
+	dueTime   time.Time
+	callCount int
+	// hasStarted is set once the first connections are complete, which are not delayed.
+	hasStarted bool
+}
+
+// RemoveMember stops using m, whose connection has ended or takes no new calls. A cause counts as a failure of its endpoint.
+func (p *Policy) RemoveMember(m *Member, cause error, now time.Time) {
+	if m.isRetired {
+		return
+	}
+	isRemoved := func(other *Member) bool { return other == m }
+	p.members, p.arrivals = slices.DeleteFunc(p.members, isRemoved), slices.DeleteFunc(p.arrivals, isRemoved)
+	if m.isRetired, m.Err, m.Endpoint.isConnected = true, cause, false; cause != nil {
+		p.recordFailure(m.Endpoint, now.Sub(m.connectTime) < stableDuration, now)
+	}
+	p.wakeAt(now)
+}
+
+// retireSurplus retires a failed member, or else the one with the lowest rank once the others have passed their trials.
+func (p *Policy) retireSurplus(now time.Time, plan *Plan) {
+	p.rankEndpoints(now)
+	for len(p.members) > targetMembers {
+		worst := slices.MaxFunc(p.members, func(a, b *Member) int {
+			if a.hasFailed() && b.hasFailed() {
+				return compareMembers(a, b)
+			}
+			return cmp.Or(compareBools(a.hasFailed(), b.hasFailed()), compareRanks(a.Endpoint, b.Endpoint))
+		})
+		var cause error
+		if worst.hasFailed() {
+			cause = errFailed
+		} else if len(p.members) <= maxMembers && slices.ContainsFunc(p.members, func(m *Member) bool { return m != worst && m.penalty > 0 }) {
+			return
+		}
+		p.RemoveMember(worst, cause, now)
+		plan.Retired = append(plan.Retired, worst)
+		plan.Trials = slices.DeleteFunc(plan.Trials, func(m *Member) bool { return m == worst })
+	}
+}
+
+func (p *Policy) planDials(now time.Time, plan *Plan) {
+	answeringCount := 0
+	for _, m := range p.members {
+		if !m.isSilent || !m.hasFailed() {
+			answeringCount++
+		}
+	}
+	if answeringCount == 0 {
+		parallelCount := 1
+		if p.clusterID == 0 {
+			parallelCount = max(1, targetMembers-len(p.arrivals))
+		}
+		for p.canDial(parallelCount, now) && p.startDial(p.selectEndpoint(outageBackoff, nil, now), now, plan) {
+		}
+		return
+	}
+	if !p.canDial(1, now) {
+		return
+	}
+	var candidate *Endpoint
+	switch {
+	case len(p.members) == maxMembers:
+	case answeringCount < targetMembers:
+		candidate = p.selectEndpoint(deficitBackoff, nil, now)
+	case p.countUsableMembers() < targetMembers:
+		candidate = p.selectEndpoint(holdDown, nil, now)
+	default:
+		worst := slices.MaxFunc(p.members, func(a, b *Member) int { return compareRanks(a.Endpoint, b.Endpoint) })
+		candidate = p.selectEndpoint(holdDown, worst.Endpoint, now)
+	}
+	d := &p.dialing
+	if d.hasStarted = d.hasStarted || candidate == nil || len(p.members) >= targetMembers; candidate == nil {
+		d.dueTime = time.Time{}
+		return
+	}
+	if d.dueTime.IsZero() {
+		d.dueTime, d.callCount = now.Add(p.drawDuration(dialSpread)), 0
+	}
+	if !d.hasStarted || d.callCount >= callsPerDial || p.isDue(d.dueTime, now) {
+		p.startDial(candidate, now, plan)
+	}
+}
+
+func (p *Policy) countCallBeforeDial(now time.Time) {
+	if p.dialing.callCount++; p.dialing.callCount == callsPerDial && !p.dialing.dueTime.IsZero() {
+		p.wakeAt(now)
+	}
+}
+
+// canDial reports whether fewer than parallelCount recent dials are in progress.
+func (p *Policy) canDial(parallelCount int, now time.Time) bool {
+	totalCount, recentCount := 0, 0
+	for _, e := range p.endpoints {
+		if e.dialTime.IsZero() {
+			continue
+		}
+		if totalCount++; !p.isDue(e.dialTime.Add(dialStagger), now) {
+			recentCount++
+		}
+	}
+	return totalCount < maxDials && recentCount < parallelCount
+}
+
+// startDial returns false if e is nil.
+func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
+	if e != nil {
+		e.dialTime, p.dialing.dueTime, plan.Dials = now, time.Time{}, append(plan.Dials, e)
+		p.Statistics.Dials++
+		p.wakeAt(now.Add(dialStagger))
+	}
+	return e != nil
+}
+
+// selectEndpoint returns the best unused endpoint whose backoff has passed, and that outranks rival unless that is nil.
+// Those in their hold-down come last, and take turns.
+func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) (best *Endpoint) {
+	compare := func(a, b *Endpoint) int {
+		isHeldA, isHeldB := now.Before(a.getRetryTime(holdDown)), now.Before(b.getRetryTime(holdDown))
+		if isHeldA && isHeldB {
+			return a.lastFailureTime.Compare(b.lastFailureTime)
+		}
+		return cmp.Or(compareBools(isHeldA, isHeldB), compareRanks(a, b))
+	}
+	for _, e := range p.endpoints {
+		isUsed := e.isConnected || !e.dialTime.IsZero() || e.isAdvertised && p.isMemberConnected(e.memberID)
+		if !isUsed && (rival == nil || compareRanks(e, rival) < 0) && p.isDue(e.getRetryTime(bounds), now) && (best == nil || compare(e, best) < 0) {
+			best = e
+		}
+	}
+	return best
+}

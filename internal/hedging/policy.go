@@ -1,0 +1,102 @@
+// Package hedging has the decisions of a proxy: which members it connects to, which of them gets a
+// call, when a copy follows, and what the answers to the copies mean. It has no clock, goroutine or
+// socket, so that the simulator can run it. See journal/hedging.md.
+package hedging
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Statistics counts the decisions of a Policy. Trials and pings are neither calls nor copies.
+type Statistics struct {
+	// HedgedCopies count against the budget. FailoverCopies were sent because
+	// a member was silent, redirected or failed the call, or lost its connection.
+	Calls, HedgedCopies, FailoverCopies uint64
+	// Dials counts connection attempts, and Switches the changes of the member that gets the calls.
+	Dials, Switches uint64
+}
+
+// Policy is the state of one proxy. It is not safe for concurrent use.
+//
+// Its owner runs each call with Advance, and calls Maintain whenever GetWakeTime has passed.
+type Policy struct {
+	Statistics Statistics
+
+	random *rand.Rand
+	// seed gives each proxy its own order of the endpoints.
+	seed     uint64
+	wakeTime time.Time
+
+	// endpoints starts with the given ones.
+	endpoints []*Endpoint
+	// members are the connections in use, at most maxMembers. arrivals await Maintain.
+	members, arrivals []*Member
+	// clusterID is 0 until the first member is admitted.
+	clusterID uint64
+	dialing   dialState
+
+	// primary got the first copy of the latest call.
+	primary *Member
+	// pingTime is the start of the latest round of pings.
+	pingTime              time.Time
+	readDelay, writeDelay delayEstimator
+	budget                budget
+}
+
+// New returns a Policy for the given URLs. Proxies need different seeds.
+func New(urls []string, seed uint64, now time.Time) *Policy {
+	p := &Policy{
+		random: rand.New(rand.NewPCG(seed, 0)), seed: seed, wakeTime: now,
+		readDelay: delayEstimator{delay: minDelay}, writeDelay: delayEstimator{delay: initialWriteDelay}, budget: budget{credit: initialCredit},
+	}
+	for _, url := range urls {
+		if p.findEndpoint(url) == nil {
+			p.addEndpoint(url).isGiven = true
+		}
+	}
+	return p
+}
+
+// Plan is what the owner of a Policy must do after Maintain.
+type Plan struct {
+	// Each of Dials ends with RecordConnection or RecordDialFailure.
+	Dials []*Endpoint
+	// Retired members get no further calls. Their connections close when the current ones have ended.
+	Retired []*Member
+	// Each of Trials needs a linearizable read, run as the Call of NewTrial.
+	Trials []*Member
+}
+
+// Maintain evaluates the members and the endpoints.
+func (p *Policy) Maintain(now time.Time) (plan Plan) {
+	p.wakeTime = time.Time{}
+	p.admitArrivals(now, &plan)
+	p.evaluateMembers(now, &plan)
+	p.retireSurplus(now, &plan)
+	p.planDials(now, &plan)
+	return plan
+}
+
+// GetWakeTime returns when Maintain must run next, or the zero time. Any other method can change it.
+func (p *Policy) GetWakeTime() time.Time { return p.wakeTime }
+
+func (p *Policy) wakeAt(wakeTime time.Time) {
+	if p.wakeTime.IsZero() || wakeTime.Before(p.wakeTime) {
+		p.wakeTime = wakeTime
+	}
+}
+
+// isDue reports whether dueTime has passed, and otherwise makes Maintain run then.
+func (p *Policy) isDue(dueTime, now time.Time) bool {
+	if now.Before(dueTime) {
+		p.wakeAt(dueTime)
+		return false
+	}
+	return true
+}
+
+// drawDuration returns a random duration below limit.
+func (p *Policy) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(p.random.Int64N(int64(limit)))
+}

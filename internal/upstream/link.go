@@ -1,0 +1,174 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/grpcclient"
+	"steadykv/internal/hedging"
+	"steadykv/internal/requestid"
+)
+
+const (
+	// dialTimeout is gRPC's. A member that paces a fleet's handshakes counts on it.
+	dialTimeout = 20 * time.Second
+	// deadTimeout closes a connection on which nothing is answered.
+	deadTimeout = 20 * time.Second
+	// streamResponseTimeout starts pings if no data follows a stream's request, at most once per streamPingInterval.
+	streamResponseTimeout, streamPingInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	// pingMethod exists on no server, so each answers it without a handler. Servers limit HTTP/2's own pings.
+	pingMethod = "/" + requestid.ServiceName + "/Ping"
+)
+
+var errDead = errors.New("the member has not answered for " + deadTimeout.String())
+
+// link is the connection of a hedging.Member.
+type link struct {
+	*grpcclient.Connection
+	cluster *Cluster
+	member  *hedging.Member
+	// The cluster's mutex guards routes and isRetired.
+	routes    map[*Route]struct{}
+	isRetired bool
+
+	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
+	responseTimer *time.Timer
+	awaitedRead   atomic.Uint64
+}
+
+// findLink requires the mutex. It returns nil only for a retired member.
+func (c *Cluster) findLink(m *hedging.Member) *link {
+	for _, l := range c.links {
+		if l.member == m {
+			return l
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) connect(e *hedging.Endpoint) {
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	// The policy has only URLs that were parsed before.
+	target, _ := parseEndpoint(e.URL, false)
+	var identity hedging.Identity
+	connection, err := c.dial(ctx, target)
+	requestTime := time.Now()
+	if err == nil {
+		identity, err = c.fetchIdentity(ctx, connection, target)
+	}
+	c.update(func(now time.Time) {
+		if err = cmp.Or(err, context.Cause(c.ctx)); err == nil {
+			c.needsToken = c.needsToken || len(identity.Members) == 0
+			c.addLink(connection, c.policy.RecordConnection(e, identity, now.Sub(requestTime), now))
+			return
+		}
+		if connection != nil {
+			connection.Close(err)
+		}
+		c.policy.RecordDialFailure(e, now)
+		c.recordError(e, err)
+	})
+}
+
+func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connection, error) {
+	network, settings := "tcp", grpcclient.Config{Authority: target.address}
+	if target.isUnix() {
+		network, settings.Authority = "unix", target.getHost()
+	}
+	if target.usesTLS() {
+		settings.TLS = cmp.Or(c.config.TLS.Clone(), &tls.Config{})
+		settings.TLS.ServerName, settings.TLS.NextProtos = cmp.Or(settings.TLS.ServerName, target.getHost()), []string{"h2"}
+		if c.config.GetAuthorities != nil {
+			settings.TLS.RootCAs = c.config.GetAuthorities()
+		}
+	}
+	conn, err := c.config.Dial(ctx, network, target.address)
+	if err != nil {
+		return nil, err
+	}
+	return grpcclient.Connect(ctx, conn, settings)
+}
+
+func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) {
+	l := &link{Connection: connection, cluster: c, member: m}
+	l.responseTimer = time.AfterFunc(streamResponseTimeout, l.checkResponse)
+	l.responseTimer.Stop()
+	c.links = append(c.links, l)
+	context.AfterFunc(connection.Context(), func() {
+		c.update(func(now time.Time) {
+			if cause := context.Cause(connection.Context()); !l.isRetired {
+				c.policy.RemoveMember(m, cause, now)
+				c.recordError(m.Endpoint, cause)
+				l.retire()
+			}
+		})
+	})
+}
+
+// retire requires the mutex. The connection stays open for its calls, as long as the member answers.
+func (l *link) retire() {
+	l.isRetired = true
+	l.endRoutes(ErrMoved)
+	l.CloseWhenIdle()
+	l.superviseRetirement(0)
+}
+
+func (l *link) superviseRetirement(previousReadCount uint64) {
+	c, readCount := l.cluster, l.CountReads()
+	if readCount == previousReadCount {
+		l.Close(errDead)
+	}
+	if l.IsClosed() {
+		c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+		return
+	}
+	go l.ping()
+	time.AfterFunc(deadTimeout, func() { c.update(func(time.Time) { l.superviseRetirement(readCount) }) })
+}
+
+func (l *link) endRoutes(cause error) {
+	for r := range l.routes {
+		r.cancel(cause)
+	}
+	l.routes = nil
+}
+
+// startPings requires the mutex.
+func (c *Cluster) startPings(members []*hedging.Member) {
+	for _, m := range members {
+		go c.findLink(m).ping()
+	}
+}
+
+func (l *link) ping() {
+	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
+	defer cancel()
+	response, err := fetchResponse(ctx, l.Connection, pingMethod, nil)
+	response.Release()
+	if _, hasStatus := status.FromError(err); !hasStatus && ctx.Err() != nil {
+		l.Close(errDead)
+		return
+	}
+	l.cluster.update(func(now time.Time) { l.cluster.policy.RecordPing(l.member, now) })
+}
+
+// expectResponse precedes a request on a stream, so that a proxy without calls notices a silent member too.
+func (l *link) expectResponse() {
+	if l.awaitedRead.Swap(l.CountReads()+1) == 0 {
+		l.responseTimer.Reset(streamResponseTimeout)
+	}
+}
+
+func (l *link) checkResponse() {
+	if c := l.cluster; l.awaitedRead.Swap(0) > l.CountReads() {
+		c.update(func(now time.Time) { c.startPings(c.policy.StartPings(streamPingInterval, now)) })
+	}
+}

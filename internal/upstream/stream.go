@@ -1,0 +1,112 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/grpcclient"
+	"steadykv/internal/pool"
+)
+
+// clientStream is a grpcclient.Stream as a grpc.ClientStream.
+type clientStream struct {
+	stream         *grpcclient.Stream
+	link           *link
+	ctx            context.Context
+	received, sent chan struct{}
+	stopClosing    func() bool
+	// borrowed has the data of the last Encoded that was received, or is nil.
+	borrowed *pool.Buffer
+}
+
+// NewStream opens a stream that ends with ctx. It ignores the metadata of ctx, and options.
+func (r *Route) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	if ctx.Err() != nil {
+		return nil, convertContextError(ctx)
+	}
+	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
+	s.stream = r.link.StartStream(newHeader(ctx, method, r.metadata, r.acceptsRedirect), s.received, s.sent)
+	s.stopClosing = context.AfterFunc(ctx, s.stream.Close)
+	return s, nil
+}
+
+func (s *clientStream) Context() context.Context   { return s.ctx }
+func (*clientStream) Header() (metadata.MD, error) { return nil, nil }
+func (*clientStream) Trailer() metadata.MD         { return nil }
+
+func (s *clientStream) CloseSend() error {
+	s.stream.CloseSend()
+	return nil
+}
+
+// encodeRequest takes an *Encoded or a proto.Message.
+func encodeRequest(message any) ([]byte, error) {
+	if encoded, isEncoded := message.(*Encoded); isEncoded {
+		return encoded.Data, nil
+	}
+	data, err := proto.Marshal(message.(proto.Message))
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "steadykv: encode a request: %v", err)
+	}
+	return data, nil
+}
+
+// SendMsg returns io.EOF once the stream has ended. RecvMsg has the reason.
+func (s *clientStream) SendMsg(message any) error {
+	data, err := encodeRequest(message)
+	if err != nil {
+		return err
+	}
+	if s.link.expectResponse(); !s.stream.Send(data) {
+		return io.EOF
+	}
+	for s.stream.IsSending() {
+		<-s.sent
+	}
+	return nil
+}
+
+func (s *clientStream) RecvMsg(message any) error {
+	s.borrowed.Release()
+	s.borrowed = nil
+	encoded, isEncoded := message.(*Encoded)
+	for {
+		switch event := s.stream.Receive(); {
+		case event.Message != nil && isEncoded:
+			s.borrowed, encoded.Data = event.Message, event.Message.Data
+			return nil
+		case event.Message != nil:
+			return decodeResponse(event.Message, message.(proto.Message))
+		case event.Err != nil:
+			s.stopClosing()
+			s.stream.Close()
+			return s.convertError(event.Err)
+		case event.LargeBytes > 0:
+			if isEncoded && encoded.Reserve != nil {
+				if err := encoded.Reserve(event.LargeBytes); err != nil {
+					return err
+				}
+			}
+			s.stream.AcceptMessage(event.LargeBytes)
+		default:
+			<-s.received
+		}
+	}
+}
+
+func (s *clientStream) convertError(err error) error {
+	switch _, hasStatus := status.FromError(err); {
+	case hasStatus || errors.Is(err, io.EOF):
+		return err
+	case s.ctx.Err() != nil:
+		return convertContextError(s.ctx)
+	}
+	return status.Errorf(codes.Unavailable, "steadykv: the proxy lost its stream to a member: %v", err)
+}

@@ -1,0 +1,76 @@
+package upstream
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/upstream"
+	"steadykv/test/harness"
+)
+
+func TestStreamWithoutCallsLeavesAHungMember(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	c := connectClient(t, cluster)
+	route, hung := c.openRoute(""), c.findPrimary(cluster)
+	renewals := requireValue(pb.NewLeaseClient(route).LeaseKeepAlive(route.Context()))
+	c.setFault(hung, holdResponses)
+	harness.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	if _, err := renewals.Recv(); !route.ShouldMove(err) {
+		t.Fatalf("the stream ended with %v, expected a move", err)
+	}
+	route = c.openRoute("")
+	renewals = requireValue(pb.NewLeaseClient(route).LeaseKeepAlive(harness.NewContext(t)))
+	harness.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	requireValue(renewals.Recv())
+	harness.WaitUntil(t, "the hung member is replaced", func() bool {
+		endpoints := c.GetStatistics().Endpoints
+		return len(endpoints) == 2 && !slices.Contains(endpoints, hung.ClientURL)
+	})
+}
+
+func TestLearnedMembersAreUsedOnlyIfReachable(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	config := upstream.Config{Endpoints: cluster.Endpoints()[:1], RefreshInterval: 50 * time.Millisecond}
+	confined, learning := newClient(t, config, cluster.Members[1:]...), newClient(t, config)
+	confined.waitForRequestIDs()
+	learning.waitForConnections(2)
+	cluster.Members[0].Kill()
+	learning.requirePut("key")
+	harness.WaitUntil(t, "the client without a member is not ready", func() bool { return confined.CheckReady() != nil })
+	cluster.StartMembers(cluster.Members[0])
+	confined.requirePut("key")
+}
+
+func TestOnlyAMajorityOfTheEndpointsChangesTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster, foreign := harness.StartCluster(t, harness.Options{MemberCount: 2}), harness.StartCluster(t, harness.Options{})
+	config := upstream.Config{Endpoints: append(foreign.Endpoints(), cluster.Endpoints()...)}
+	var c *client
+	for range 20 {
+		c = newClient(t, config)
+		c.requirePut("key")
+	}
+	c.waitForRequestIDs()
+	route := c.openRoute("")
+	cluster.Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if response, err := pb.NewKVClient(route).Put(ctx, &pb.PutRequest{Key: []byte("key")}); err == nil || readVersion(t, foreign, "key") != 0 {
+		t.Fatalf("the foreign cluster got a put; the last response is %v", response)
+	}
+	for _, member := range cluster.Members {
+		harness.RequireNoError(t, member.Wipe())
+		cluster.DeleteMarkers(member)
+	}
+	cluster.StartMembers(cluster.Members...)
+	c.waitForRequestIDs()
+	if c.requirePut("key"); readVersion(t, cluster, "key") != 1 || c.openRoute("").GetClusterID() == route.GetClusterID() {
+		t.Error("the client does not use the new cluster at the same endpoints")
+	}
+}
