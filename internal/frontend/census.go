@@ -149,13 +149,18 @@ func (c *Census) removeConnection(conn *Connection) {
 }
 
 // connectionCounts has the connections of one key here, and on the serving peer that has the most.
-type connectionCounts struct{ local, peer int }
+type connectionCounts struct {
+	local, peer int
+	// isPartial means that a serving peer has none.
+	isPartial bool
+}
 
 func (c *Census) countLocked(key clientKey) connectionCounts {
 	counts := connectionCounts{local: c.local.getCount(key)}
 	for _, id := range c.servingPeers {
 		if table := c.peers[id]; table != nil && key != 0 {
-			counts.peer = max(counts.peer, table.getCount(key))
+			count := table.getCount(key)
+			counts.peer, counts.isPartial = max(counts.peer, count), counts.isPartial || count == 0
 		}
 	}
 	return counts

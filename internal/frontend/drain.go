@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,16 +16,17 @@ import (
 const (
 	// goAwaysPerSecond spreads a fleet's GOAWAYs, so that those of busy connections do not wait
 	// behind them. They cost the peers nothing, because their clients are connected there already.
-	goAwaysPerSecond = 100000
-	goAwayInterval   = 5 * time.Millisecond
+	goAwaysPerSecond  = 100000
+	goAwayWorkerCount = 4
+	goAwayInterval    = 5 * time.Millisecond
 	// maxBurstConnections is the number of connections whose drain and return burden no CPU or link.
 	maxBurstConnections = 1024
 	// maxAcceptPause bounds the wait of new connections for the delivery of a fleet's GOAWAYs.
 	maxAcceptPause = 5 * time.Second
 	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
 	promptPingTimeout = 25 * time.Millisecond
-	// maxQuietCount bounds the slow calls that keepQuietConnections causes.
-	maxQuietCount = 32
+	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
+	maxDoubtfulCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
 	maxPendingWait = 250 * time.Millisecond
 	// healthCheckDelay exceeds the three checks, 2 s apart, after which HAProxy avoids a server by default.
@@ -124,12 +126,18 @@ func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
 // visitAtRate catches up after a pause of the process, so that throttling does not lower the rate.
 func visitAtRate(ctx context.Context, connections []*Connection, ratePerSecond float64, visit func(*Connection)) {
 	startTime := time.Now()
-	for index, conn := range connections {
-		dueTime := startTime.Add(time.Duration(float64(index-unpacedCount) / ratePerSecond * float64(time.Second)))
-		if delay := time.Until(dueTime); ctx.Err() != nil || delay > 0 && wait.Sleep(ctx, max(delay, goAwayInterval)) != nil {
-			return
-		}
-		visit(conn)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for firstIndex := range min(goAwayWorkerCount, len(connections)) {
+		workers.Go(func() {
+			for index := firstIndex; index < len(connections); index += goAwayWorkerCount {
+				dueTime := startTime.Add(time.Duration(float64(index-unpacedCount) / ratePerSecond * float64(time.Second)))
+				if delay := time.Until(dueTime); ctx.Err() != nil || delay > 0 && wait.Sleep(ctx, max(delay, goAwayInterval)) != nil {
+					return
+				}
+				visit(connections[index])
+			}
+		})
 	}
 }
 
@@ -166,7 +174,15 @@ func (d *drain) drainDirectConnections() {
 	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
 	})
-	selected = keepQuietConnections(selected, busyTime)
+	// A trial would miss a quiet client.
+	selected = removeIfFew(selected, func(conn *Connection) bool {
+		return !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
+	})
+	// Outside a fleet, connections to only some servers are mostly those of separate clients.
+	selected = removeIfFew(selected, func(conn *Connection) bool {
+		counts, _ := d.frontend.census.countSimilar(conn)
+		return counts.isPartial
+	})
 	defer pauseCrowdedListeners(selected)()
 	visitAtRate(d.ctx, sortBusyFirst(selected), goAwaysPerSecond, d.drainDirectConnection)
 	if len(selected) > maxBurstConnections {
@@ -174,16 +190,18 @@ func (d *drain) drainDirectConnections() {
 	}
 }
 
-// keepQuietConnections removes from selected the clients without a stream whose last request was before
-// busyTime, if they are few. A trial would miss them, and their next call shows whether they have an alternative.
-func keepQuietConnections(selected []*Connection, busyTime int64) []*Connection {
-	others := slices.DeleteFunc(slices.Clone(selected), func(conn *Connection) bool {
-		return conn.getClientKind() == ClientRetrying && !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
-	})
-	if len(selected)-len(others) > maxQuietCount {
-		return selected
+// removeIfFew removes from selected the connections that isDoubtful accepts, unless they exceed
+// maxDoubtfulCount. The redirect of their next call shows whether they have an alternative.
+func removeIfFew(selected []*Connection, isDoubtful func(*Connection) bool) []*Connection {
+	var doubtful []*Connection
+	for _, conn := range selected {
+		if conn.getClientKind() == ClientRetrying && isDoubtful(conn) {
+			if doubtful = append(doubtful, conn); len(doubtful) > maxDoubtfulCount {
+				return selected
+			}
+		}
 	}
-	return others
+	return slices.DeleteFunc(selected, func(conn *Connection) bool { return slices.Contains(doubtful, conn) })
 }
 
 // pauseCrowdedListeners keeps the reconnections of a fleet from taking the CPU time and the

@@ -262,6 +262,18 @@ func TestQuietClientStaysUntilItsNextCall(t *testing.T) {
 	f.waitForHeld(1)
 }
 
+func TestClientOfOnlySomeServersStaysUntilItsNextCall(t *testing.T) {
+	f := newDrainFixture(t, false)
+	sole := f.connect(f.drained)
+	f.connect(f.peer)
+	fetchCensus(t, f.drained.census, f.peer.census)
+	f.requireNoError(f.drained.census.UpdatePeer(2, newCensus("").AnswerRequest))
+	f.drained.census.SetServingPeers([]uint64{1, 2})
+	f.drained.StartDrain()
+	time.Sleep(100 * time.Millisecond)
+	f.call(sole, "")
+}
+
 func TestClientOfANameReachesItsNextAddress(t *testing.T) {
 	f := newDrainFixture(t, false)
 	f.drained.timing.indirectInterval, f.drained.timing.refusalDuration = 500*time.Millisecond, time.Hour

@@ -42,7 +42,12 @@ func (t *trial) serve(conn *Connection) {
 	d := t.drain
 	conn.client.trial.Store(t)
 	shortenRetransmissionTimeout(conn.socket.raw)
+	handshakeBytes := conn.socket.writtenBytes.Load()
 	d.frontend.serveGRPC(conn)
+	// The trial counts from the write of the preface, which a starved process delays.
+	for conn.socket.writtenBytes.Load() == handshakeBytes && !conn.IsClosed() {
+		time.Sleep(d.timing.trialDuration / 10)
+	}
 	time.Sleep(d.timing.trialDuration)
 	if t.kind == trialExtended {
 		conn.grpc.Ping(func() { t.finish(conn) })
@@ -63,7 +68,8 @@ func (t *trial) finish(conn *Connection) {
 	conn.grpc.Ping(func() {
 		// The handlers of the calls that crossed the GOAWAY start meanwhile.
 		time.Sleep(t.drain.timing.trialDuration)
-		if t.isClientWaiting(conn) {
+		hasIncompleteRequest := conn.getClientKind() == ClientRetrying && conn.client.lastRequestTime.Load() == 0
+		if hasIncompleteRequest || t.isClientWaiting(conn) {
 			holds.update(t.key, func(address *heldAddress) { address.missTime = time.Now() })
 		}
 		holds.recordTrial(t.key, conn.client.hasStream.Load())
