@@ -20,10 +20,11 @@ import (
 const (
 	fleetWorkerCommandName = "fleet-worker"
 	watchesPerAgent        = 7.5
+	connectionsPerSidecar  = 2
 )
 
 // unusedFleetFlags are shared flags that have no meaning for a fleet.
-var unusedFleetFlags = []string{"single-endpoint", "leases", "renew-interval"}
+var unusedFleetFlags = []string{"single-endpoint", "proxies", "proxy", "proxy-endpoints", "leases", "renew-interval"}
 
 type fleetOptions struct {
 	*options
@@ -61,6 +62,7 @@ and reads. All windows of a server run on one connected fleet.
 	flags, b, p := command.Flags(), &o.benchmark, &o.benchmark.Plan
 	flags.StringVar(&o.shape, "shape", "19000x5", "AGENTSxENDPOINTS: the number of agents before --scale, and the endpoints of each")
 	flags.StringSliceVar(&p.Windows, "windows", []string{scenario.HealthyScenario}, "faults and triggers, one per measurement; the victim is the leader unless the name ends with :follower")
+	flags.BoolVar(&p.UseSidecars, "sidecars", false, "give each agent a proxy with all endpoints, inside its generator process")
 	flags.BoolVar(&p.UseAuth, "auth", false, "enable auth, with a user and a password for each agent")
 	flags.IntVar(&p.SharedKeyCount, "shared-keys", 0, "size of a prefix that every agent watches")
 	flags.DurationVar(&p.UpdateInterval, "update-interval", 20*time.Second, "time between changes of the common key, and of the shared prefix")
@@ -110,6 +112,9 @@ func (o *fleetOptions) resolveShape(command *cobra.Command) error {
 		return errors.New("--endpoints needs --authority")
 	case b.Plan.MachineCount > 1 && (!isExternal || !flags.Changed("coordinator")):
 		return errors.New("--shard-count needs --endpoints and --coordinator")
+	}
+	if b.Plan.UseSidecars {
+		endpointCount = connectionsPerSidecar
 	}
 	if !flags.Changed("agents") {
 		o.workload.AgentCount = agentCount

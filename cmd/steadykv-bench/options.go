@@ -40,6 +40,9 @@ type options struct {
 	network string
 	tlsInfo transport.TLSInfo
 
+	proxyCount int
+	proxy      string
+
 	jsonPath        string
 	outputDirectory string
 	isCompact       bool
@@ -89,6 +92,9 @@ func (o *options) register(flags *pflag.FlagSet) {
 	flags.IntVar(&o.runCount, "runs", o.runCount, "number of repetitions")
 	flags.BoolVar(&o.testbed.HasBaselineFsync, "baseline-fsync", o.testbed.HasBaselineFsync, "add p50 2 ms, p99 8 ms to every member's syncs")
 	flags.BoolVar(&o.useSingleEndpoint, "single-endpoint", false, "send all load to the first member, and make it the victim of each fault")
+	flags.IntVar(&o.proxyCount, "proxies", 0, "number of proxies to start; each client then uses one of them")
+	flags.StringVar(&o.proxy, "proxy", "steadykv", "executable of the proxies, in the form of --server")
+	flags.StringSliceVar(&w.ProxyEndpoints, "proxy-endpoints", nil, "with --endpoints, the http:// URLs of running proxies that carry the load")
 	flags.StringVar(&o.jsonPath, "json", "", `file for all figures as JSON, or "-" for one line on standard output`)
 	flags.StringVar(&o.outputDirectory, "output-dir", o.outputDirectory, "directory for report.md, report.json and plots")
 
@@ -150,6 +156,9 @@ func (o *options) resolveWorkload(command *cobra.Command) error {
 func (o *options) buildTargets(command *cobra.Command) ([]scenario.Target, error) {
 	o.testbed.UseFaults = o.testbed.UseFaults || o.testbed.HasBaselineFsync
 	target := scenario.Target{Label: "cluster", Testbed: o.testbed, Load: o.workload, UseSingleEndpoint: o.useSingleEndpoint}
+	if err := o.resolveProxies(&target); err != nil {
+		return nil, err
+	}
 	if len(o.workload.Endpoints) > 0 {
 		if command.Flags().Changed("server") {
 			return nil, errors.New("--endpoints and --server exclude each other")
@@ -171,6 +180,19 @@ func (o *options) buildTargets(command *cobra.Command) ([]scenario.Target, error
 		targets = append(targets, target)
 	}
 	return targets, nil
+}
+
+func (o *options) resolveProxies(target *scenario.Target) (err error) {
+	switch isExternal := len(o.workload.Endpoints) > 0; {
+	case isExternal && o.proxyCount > 0, !isExternal && len(o.workload.ProxyEndpoints) > 0:
+		return errors.New("use --proxy-endpoints with --endpoints, and --proxies without")
+	case o.useSingleEndpoint && o.proxyCount+len(o.workload.ProxyEndpoints) > 0:
+		return errors.New("--single-endpoint excludes proxies")
+	case o.proxyCount > 0:
+		target.ProxyCount = o.proxyCount
+		target.Proxy, err = testbed.ParseServer(o.proxy, o.proxyCount)
+	}
+	return err
 }
 
 // resolveEndpoints adds the scheme to endpoints that lack one.

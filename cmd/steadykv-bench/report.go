@@ -73,9 +73,9 @@ func (r *report[Result]) describeWorkload() string {
 	if w.Values.IsRandom {
 		values = "random"
 	}
-	return fmt.Sprintf("%d keys, %s values of %d bytes, %.0f writes/s, %.0f reads/s, %d+%d watches, %d leases; baseline fsync: %t; single endpoint: %t; %d CPUs\n",
+	return fmt.Sprintf("%d keys, %s values of %d bytes, %.0f writes/s, %.0f reads/s, %d+%d watches, %d leases; baseline fsync: %t; single endpoint: %t; %d proxies; %d CPUs\n",
 		w.KeyCount, values, w.Values.MeanBytes, w.WriteRate, w.ReadRate, w.WatchCount, w.WideWatchCount, w.LeaseCount,
-		r.HasBaselineFsync, r.options.useSingleEndpoint, r.CPUCount)
+		r.HasBaselineFsync, r.options.useSingleEndpoint, r.options.proxyCount+len(w.ProxyEndpoints), r.CPUCount)
 }
 
 func (r *report[Result]) add(result Result) error {

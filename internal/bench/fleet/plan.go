@@ -36,6 +36,8 @@ type Plan struct {
 	// Workload is the total of all workers. Its LeaseCount is ignored, because each agent has one lease.
 	Workload          load.Config
 	EndpointsPerAgent int
+	// UseSidecars gives each agent a proxy with all endpoints. EndpointsPerAgent then counts its connections.
+	UseSidecars bool
 	// UseAuth gives each agent a user and a password.
 	UseAuth bool
 	// SharedKeyCount, if positive, is the size of a prefix that every agent watches.

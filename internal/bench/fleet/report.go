@@ -47,10 +47,11 @@ func FormatRows(results []Result) string {
 
 // buildRun returns the figures that scenario.FormatRow prints.
 func (r *WindowResult) buildRun(server string) scenario.Run {
-	return scenario.Run{Server: server, Fault: r.Name, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, RelayLag: r.RelayLag, Result: &load.Result{
+	return scenario.Run{Server: server, Fault: r.Name, Victims: r.Victims, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, RelayLag: r.RelayLag, Result: &load.Result{
 		Writes: r.Writes, Reads: r.Reads, Lists: r.Lists, WorstSecondP99: r.WorstSecondP99, LostLeases: r.LostLeases, WrongAnswers: r.WrongAnswers,
 		HungWatchStreams: r.HungWatchStreams, WatchStreamRestarts: r.WatchStreamRestarts, KeepAliveStreamRestarts: r.KeepAliveStreamRestarts,
 		LeaderChanges: r.LeaderChanges, RecoveryLeaderChanges: r.RecoveryLeaderChanges, StealShare: r.Generator.StealShare,
+		LongestCommitGap: r.LongestCommitGap, Proxies: r.Proxies,
 	}}
 }
 
@@ -74,6 +75,9 @@ func (r *WindowResult) printFigures(output io.Writer) {
 	p.PrintLine("p99 by second", "%s", scenario.FormatEach(r.EchoSeconds, getP99))
 	p.PrintLine("streams", "%d watch and %d keepalive stream restarts; %d watches resynchronized", r.WatchStreamRestarts, r.KeepAliveStreamRestarts, r.WatchResyncs)
 	p.PrintLine("reaction", "%s", r.Reaction)
+	if r.Proxies.Calls > 0 {
+		p.PrintLine("sidecars", "%s", r.Proxies)
+	}
 	for i, m := range r.Members {
 		p.PrintLine(fmt.Sprintf("member %d", i), "%.2f cores; RSS %s; allocates %s/s; %d collections; %d goroutines",
 			m.Cores, load.FormatBytes(m.MaxResidentBytes), load.FormatBytes(m.AllocatedBytesPerSecond), m.CollectionCount, m.MaxGoroutineCount)

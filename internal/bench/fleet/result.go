@@ -75,6 +75,10 @@ type WindowResult struct {
 	WrongAnswers            int64                `json:"wrong_answers"`
 	Errors                  map[string]int64     `json:"errors,omitempty"`
 
+	// LongestCommitGap is the least of the workers' figures, each of which bounds the cluster's.
+	LongestCommitGap latency.Milliseconds `json:"longest_commit_gap_ms"`
+	Proxies          load.ProxyCounters   `json:"proxies,omitzero"`
+
 	Members   []MemberUsage  `json:"members"`
 	Generator GeneratorUsage `json:"generator"`
 	// Taints names the reasons why the latencies may not be the server's.
@@ -99,12 +103,14 @@ func (r *WindowResult) addReports(reports []*workerReport) {
 	var writes, reads, lists, scheduleLags [][]latency.Counts
 	var deliveries, renewals, common, shared []latency.Counts
 	g := &r.Generator
-	r.Errors = map[string]int64{}
+	r.Errors, r.LongestCommitGap = map[string]int64{}, reports[0].Result.LongestCommitGap
 	for _, report := range reports {
 		h, counts, usage := report.Histograms, report.Result, report.Usage
 		writes, reads, lists, scheduleLags = append(writes, h.Writes), append(reads, h.Reads), append(lists, h.Lists), append(scheduleLags, h.ScheduleLag)
 		deliveries, renewals = append(deliveries, h.WatchDelivery), append(renewals, h.Renewals)
 		common, shared = append(common, report.Broadcasts[0]), append(shared, report.Broadcasts[1:]...)
+		r.LongestCommitGap = min(r.LongestCommitGap, counts.LongestCommitGap)
+		r.Proxies.Add(counts.Proxies, 1)
 		r.HungWatchStreams += counts.HungWatchStreams
 		r.LostLeases += counts.LostLeases
 		r.WatchStreamRestarts += counts.WatchStreamRestarts

@@ -129,13 +129,15 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 	firstIndex, agentCount := w.Plan.getShare(w.Plan.Workload.AgentCount, w.WorkerIndex)
 	_, watchCount := w.Plan.getShare(w.Plan.Workload.WatchCount, w.WorkerIndex)
 	return w.generator.StartAgents(ctx, load.AgentConfig{
-		Count: agentCount, WatchCount: watchCount, Broadcasts: w.broadcasts,
+		Count: agentCount, WatchCount: watchCount, Broadcasts: w.broadcasts, UseSidecars: w.Plan.UseSidecars,
 		ConfigureClient: func(i int, config *clientv3.Config) (err error) {
 			user, password := formatCredentials(firstIndex + i)
 			if w.Plan.UseAuth {
 				config.Username, config.Password = user, password
 			}
-			config.Endpoints = selectEndpoints(w.Endpoints, w.Plan.EndpointsPerAgent, firstIndex+i)
+			if config.Endpoints = w.Endpoints; !w.Plan.UseSidecars {
+				config.Endpoints = selectEndpoints(w.Endpoints, w.Plan.EndpointsPerAgent, firstIndex+i)
+			}
 			config.TLS, err = w.authority.IssueTLSConfig(user)
 			return err
 		},

@@ -21,6 +21,8 @@ type AgentConfig struct {
 	WatchCount int
 	// Broadcasts are watched by every agent.
 	Broadcasts []*Broadcast
+	// UseSidecars gives each agent a proxy of its own, in this process.
+	UseSidecars bool
 	// ConfigureClient sets the endpoints and the credentials of one agent.
 	ConfigureClient func(agentIndex int, config *clientv3.Config) error
 }
@@ -63,6 +65,11 @@ func (g *Generator) StartAgents(ctx context.Context, config AgentConfig) error {
 		a.config.Context, a.config.DialTimeout = g.backgroundContext, attemptTimeout
 		if err := config.ConfigureClient(i, &a.config); err != nil {
 			return err
+		}
+		if config.UseSidecars {
+			if err := g.proxies.addSidecar(&a.config); err != nil {
+				return err
+			}
 		}
 		return a.connect(ctx)
 	})

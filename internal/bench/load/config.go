@@ -27,6 +27,8 @@ type Config struct {
 	// SingleEndpoint, if set, is the only endpoint that carries load.
 	SingleEndpoint string      `json:"single_endpoint,omitempty"`
 	TLS            *tls.Config `json:"-"`
+	// ProxyEndpoints, if any, carry the load in place of the members. Each client uses one of them.
+	ProxyEndpoints []string `json:"-"`
 	// Prefix contains every key that the generator writes, except compactionKey.
 	Prefix string `json:"prefix"`
 	Seed   uint64 `json:"seed"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,7 @@ type Generator struct {
 	agents        []*clientv3.Client
 	watchStreams  []*watchStream
 	leaseRenewers []*leaseRenewer
+	proxies       proxySet
 	// fleet is empty unless StartAgents was called.
 	fleet []*agent
 	// placements has one element for each of allClients.
@@ -97,6 +99,7 @@ func newGenerator(config Config) (*Generator, error) {
 		monitor:         newMonitor(len(config.Endpoints)),
 		compressibility: compressibility,
 		startTime:       time.Now(),
+		proxies:         proxySet{processes: map[string]ProxyCounters{}},
 		valueBuffers:    sync.Pool{New: func() any { return new([]byte) }},
 	}
 	g.backgroundContext, g.cancelBackground = context.WithCancel(context.Background())
@@ -105,13 +108,17 @@ func newGenerator(config Config) (*Generator, error) {
 
 func (g *Generator) prepare(ctx context.Context) error {
 	for i, endpoint := range g.config.Endpoints {
-		clients, err := g.addClients(1, []string{endpoint})
+		clients, err := g.addClients(1, [][]string{{endpoint}})
 		if err != nil {
 			return err
 		}
 		g.startBackground(func(ctx context.Context) { g.monitor.pollStatus(ctx, i, clients[0]) })
 	}
-	clients, err := g.addClients(g.config.ClientCount+g.config.AgentCount+g.config.WideWatchCount, g.GetLoadEndpoints())
+	endpointLists := [][]string{g.GetLoadEndpoints()}
+	if len(g.config.ProxyEndpoints) > 0 {
+		endpointLists = slices.Collect(slices.Chunk(g.config.ProxyEndpoints, 1))
+	}
+	clients, err := g.addClients(g.config.ClientCount+g.config.AgentCount+g.config.WideWatchCount, endpointLists)
 	if err != nil {
 		return err
 	}
@@ -135,10 +142,10 @@ func (g *Generator) prepare(ctx context.Context) error {
 
 // addClients connects at once, so that later streams spread over all endpoints
 // instead of taking the first connection that is ready.
-func (g *Generator) addClients(count int, endpoints []string) ([]*clientv3.Client, error) {
-	for range count {
+func (g *Generator) addClients(count int, endpointLists [][]string) ([]*clientv3.Client, error) {
+	for i := range count {
 		placement := new(clientPlacement)
-		client, err := NewClient(endpoints, g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver()))
+		client, err := NewClient(endpointLists[i%len(endpointLists)], g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver()))
 		if err != nil {
 			return nil, err
 		}
@@ -164,6 +171,7 @@ func (g *Generator) Close() {
 	for _, client := range g.allClients {
 		client.Close()
 	}
+	g.proxies.close()
 }
 
 // GetConfig returns the workload.
@@ -177,6 +185,9 @@ func (g *Generator) GetMonitor() *Monitor { return g.monitor }
 
 // GetLoadEndpoints returns the endpoints that carry the load.
 func (g *Generator) GetLoadEndpoints() []string {
+	if len(g.config.ProxyEndpoints) > 0 {
+		return g.config.ProxyEndpoints
+	}
 	if g.config.SingleEndpoint != "" {
 		return []string{g.config.SingleEndpoint}
 	}

@@ -78,6 +78,7 @@ func (m *measurement) closeCommitGap(offset time.Duration) {
 
 // checkpoint holds the cumulative figures at one instant.
 type checkpoint struct {
+	proxies                                                    ProxyCounters
 	time                                                       time.Time
 	usages                                                     []MemberUsage
 	generatorCPU                                               time.Duration
@@ -99,6 +100,7 @@ func (g *Generator) takeCheckpoint() checkpoint {
 		lostLeases:              g.counters.lostLeases.Load(),
 		keepAliveStreamRestarts: g.counters.keepAliveStreamRestarts.Load(),
 		usages:                  g.config.GetUsage(),
+		proxies:                 g.proxies.readCounters(g.config.ProxyEndpoints),
 	}
 	c.term, c.leaderChanges = g.monitor.getHistory()
 	return c

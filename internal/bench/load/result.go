@@ -60,6 +60,10 @@ type Result struct {
 	DiskBytesPerUserByte float64                 `json:"disk_bytes_per_user_byte"`
 	Compressibility      payload.Compressibility `json:"compressibility"`
 
+	Proxies ProxyCounters `json:"proxies,omitzero"`
+	// ProxyCPUPerWrite includes the cost of the reads, watches and renewals.
+	ProxyCPUPerWrite latency.Milliseconds `json:"proxy_cpu_per_write_ms,omitzero"`
+
 	GeneratorCores float64 `json:"generator_cores"`
 	// StealShare is the fraction of this machine's CPU time that its hypervisor withheld.
 	StealShare float64 `json:"machine_steal_share"`
@@ -149,7 +153,10 @@ func (r *Result) addCounters(start, end, verified checkpoint, meanValueBytes int
 		r.PeakResidentBytes = max(r.PeakResidentBytes, usage.PeakResidentBytes)
 		writtenBytes += usage.WrittenBytes - start.usages[i].WrittenBytes
 	}
+	r.Proxies = end.proxies
+	r.Proxies.Add(start.proxies, -1)
 	if r.CommitRate > 0 {
+		r.ProxyCPUPerWrite = latency.Milliseconds(1000 * r.Proxies.CPUSeconds / (r.CommitRate * r.Seconds))
 		r.CPUPerWrite = latency.Milliseconds(1000 * r.ServerCores / r.CommitRate)
 		r.DiskBytesPerUserByte = float64(writtenBytes) / float64(len(end.usages)) / (r.CommitRate * r.Seconds * float64(meanValueBytes))
 	}
@@ -199,6 +206,9 @@ func (r *Result) Print(output io.Writer) {
 	p.PrintLine("streams", "%d watch stream restarts; %d watches resynchronized; %d leases lost", r.WatchStreamRestarts, r.WatchResyncs, r.LostLeases)
 	p.PrintLine("leadership", "%d leader changes; %d term changes; %d leader changes in recovery", len(r.LeaderChanges), r.TermChanges, r.RecoveryLeaderChanges)
 	p.PrintLine("server CPU", "%.3f ms per write; %.2f cores, by member %.2f", float64(r.CPUPerWrite), r.ServerCores, r.MemberCores)
+	if r.Proxies.Calls > 0 {
+		p.PrintLine("proxies", "%.3f ms of CPU per write; %s", float64(r.ProxyCPUPerWrite), r.Proxies)
+	}
 	p.PrintLine("largest member", "peak RSS %s; data directory %s", FormatBytes(r.PeakResidentBytes), FormatBytes(r.DirectoryBytes))
 	if r.DiskBytesPerUserByte > 0 {
 		p.PrintLine("disk", "%.2f bytes written per user byte on each member", r.DiskBytesPerUserByte)

@@ -38,6 +38,8 @@ type Reaction struct {
 	// InitialWatchStreams and FinalWatchStreams have each member's count before the fault and after the cooldown.
 	InitialWatchStreams []int64 `json:"initial_watch_streams"`
 	FinalWatchStreams   []int64 `json:"final_watch_streams"`
+	// RequestBytes has what each member received from clients.
+	RequestBytes []int64 `json:"request_bytes"`
 }
 
 // formatDelay returns "-" for a reaction that did not occur.
@@ -48,17 +50,30 @@ func formatDelay(delay latency.Milliseconds) string {
 	return fmt.Sprintf("%.0f", float64(delay))
 }
 
-// formatSpread returns the least and the greatest count of watch streams, in percent of the mean.
-func (r Reaction) formatSpread() string {
+func (r Reaction) formatSpread() string { return formatSpread(r.FinalWatchStreams) }
+
+// formatSpread returns the least and the greatest of counts, in percent of the mean.
+func formatSpread(counts []int64) string {
 	var total int64
-	for _, count := range r.FinalWatchStreams {
+	for _, count := range counts {
 		total += count
 	}
 	if total == 0 {
 		return "-"
 	}
-	factor := 100 * int64(len(r.FinalWatchStreams))
-	return fmt.Sprintf("%d-%d%%", factor*slices.Min(r.FinalWatchStreams)/total, factor*slices.Max(r.FinalWatchStreams)/total)
+	factor := 100 * int64(len(counts))
+	return fmt.Sprintf("%d-%d%%", factor*slices.Min(counts)/total, factor*slices.Max(counts)/total)
+}
+
+// formatLoadSpread is formatSpread for the request bytes of the members other than victims.
+func (r Reaction) formatLoadSpread(victims []int) string {
+	var healthy []int64
+	for index, byteCount := range r.RequestBytes {
+		if !slices.Contains(victims, index) {
+			healthy = append(healthy, byteCount)
+		}
+	}
+	return formatSpread(healthy)
 }
 
 func (r Reaction) String() string {
@@ -136,6 +151,7 @@ func (r *Reaction) addMetrics(initial, final []string, victims []int) {
 		}
 		r.RedirectedCalls += getIncrease(initial[i], final[i], "steadykv_client_redirected_total")
 		r.ForwardedCalls += getIncrease(initial[i], final[i], "steadykv_client_forwarded_total")
+		r.RequestBytes = append(r.RequestBytes, getIncrease(initial[i], final[i], "etcd_network_client_grpc_received_bytes_total"))
 		r.InitialWatchStreams = append(r.InitialWatchStreams, int64(load.ParseMetric(initial[i], streamsMetric)))
 		r.FinalWatchStreams = append(r.FinalWatchStreams, int64(load.ParseMetric(final[i], streamsMetric)))
 	}

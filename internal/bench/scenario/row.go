@@ -29,6 +29,12 @@ func FormatRow(run Run) string {
 	row := fmt.Sprintf("%s %s %s %d %d %d/%d %d+%d %s %s %d/%d %s %.0f%%", name, r.Writes.P99, r.WorstSecondP99, r.CountFailedCalls(), r.LostLeases,
 		r.HungWatchStreams, r.WatchStreamRestarts+r.KeepAliveStreamRestarts, len(r.LeaderChanges), r.RecoveryLeaderChanges,
 		formatDelay(reaction.HandoffDelay), formatDelay(reaction.DrainDelay), reaction.VictimDrains, reaction.HealthyDrains, reaction.formatSpread(), 100*r.StealShare)
+	if r.Proxies.Calls > 0 {
+		row += fmt.Sprintf(" gap=%s copies=%.1f%% load=%s", formatDelay(r.LongestCommitGap), r.Proxies.GetCopyPercentage(), reaction.formatLoadSpread(run.Victims))
+	}
+	if r.ProxyCPUPerWrite > 0 {
+		row += fmt.Sprintf(" cpu=%.3f", float64(r.ProxyCPUPerWrite))
+	}
 	if repeated := run.RepeatedWrites; repeated != nil {
 		row += fmt.Sprintf(" repeated-p99=%s", repeated.P99)
 	}

@@ -37,6 +37,9 @@ type Target struct {
 	Load    load.Config
 	// UseSingleEndpoint sends all load to member 0, which is then every fault's victim.
 	UseSingleEndpoint bool
+	// ProxyCount processes of Proxy carry the load to a cluster that the session starts.
+	ProxyCount int
+	Proxy      testbed.Server
 	// Preload, if set, writes further data before the baseline fsync latency applies.
 	Preload func(context.Context, *Session) error
 }
@@ -80,6 +83,9 @@ func RunSession(ctx context.Context, target Target, run func(context.Context, *S
 		})()
 		s.injector, config.Endpoints, config.GetUsage = s.testbed, s.testbed.Cluster.Endpoints(), s.getUsage
 		fmt.Fprintf(config.Progress, "endpoints: %v\n", config.Endpoints)
+		if config.ProxyEndpoints, err = s.testbed.StartProxies(ctx, target.Proxy, target.ProxyCount); err != nil {
+			return err
+		}
 	}
 	if target.UseSingleEndpoint {
 		config.SingleEndpoint = config.Endpoints[0]
