@@ -60,7 +60,7 @@ func (c *call) serveUnary() (err error) {
 		response, err = c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
 	}
 	if err == nil {
-		err = c.sendResponse(response, memory.scratch.GetByteCount())
+		err = c.convertLateError(c.sendResponse(response, memory.scratch.GetByteCount()))
 	}
 	if err == nil {
 		memory.scratch.Release()

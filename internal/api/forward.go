@@ -201,13 +201,15 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 			return errStreamMoved
 		} else if isUpstreamLoss(err) && !hasSent && c.isRange() {
 			return member.ErrRedirect
+		} else if err != nil && c.hasRequestID {
+			return convertForwardError(upstream, err)
 		} else if err != nil {
 			return err
 		}
 		err := c.SendMsg(&response)
 		response.buffer.Free()
 		if err != nil || c.method.unaryHandler != nil {
-			return err
+			return c.convertLateError(err)
 		}
 	}
 }

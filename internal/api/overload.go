@@ -46,6 +46,7 @@ type overloadGuard struct {
 	pacedUntil         atomic.Int64
 	startTime          time.Time
 	watchStreamLimiter *rate.Limiter
+	copies             copyFilter
 }
 
 func newOverloadGuard(monitor *processors.Monitor) *overloadGuard {
@@ -101,6 +102,9 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	m := s.methodsByName[fullMethodName]
 	if m == nil || !m.countsAsLoad() {
 		return nil
+	}
+	if fullMethodName != m.fullName && s.overload.copies.isFutile(md, time.Since(s.overload.startTime)) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	if conn := getConnection(ctx); !s.overload.shouldShed(time.Now()) || conn != nil && conn.Account.IsLight() {
 		s.overload.callCount.Add(1)

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
@@ -9,6 +11,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv/internal/grpcserver"
+	"steadykv/internal/member"
 	"steadykv/internal/requestid"
 	"steadykv/internal/state"
 	"steadykv/internal/version"
@@ -43,6 +47,28 @@ func (c *call) getCalledMethod() string {
 	return c.method.fullName
 }
 
+// isProxyWithAlternative reports whether the caller is a proxy that would take a redirect to a healthy member.
+func (c *call) isProxyWithAlternative() bool {
+	return c.isRedirectable() && grpcserver.GetMetadata(c.ctx).Get(requestid.ProxyKey) == requestid.ProxyWithAlternative
+}
+
+// convertLateError keeps an error that follows the commit of a write with an ID from looking like a refusal.
+func (c *call) convertLateError(err error) error {
+	if c.hasRequestID && (requestid.IsRefusal(status.Code(err)) || errors.Is(err, member.ErrRedirect) || errors.Is(err, errNeedsPeer)) {
+		return status.Errorf(codes.Unavailable, "steadykv: the request was committed, but has no response: %v", err)
+	}
+	return err
+}
+
+// convertForwardError does the same for an error that grpc-go has made itself, such as ResourceExhausted
+// for a reset stream. A peer's refusal arrives in trailers, which have at least its content type.
+func convertForwardError(upstream grpc.ClientStream, err error) error {
+	if requestid.IsRefusal(status.Code(err)) && len(upstream.Trailer()) == 0 {
+		return status.Errorf(codes.Unavailable, "steadykv: the forwarded call has no answer: %v", err)
+	}
+	return err
+}
+
 // getIdentifiedWrite returns nil unless the call of ctx has a request ID.
 func getIdentifiedWrite(ctx context.Context) *identifiedWrite {
 	if memory, hasMemory := ctx.Value(callMemoryKey{}).(*callMemory); hasMemory && memory.call.hasRequestID {
@@ -69,17 +95,19 @@ func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, erro
 	if reader.Err() != nil {
 		return nil, errMalformedSessionRequest
 	}
+	startTime := time.Since(c.server.overload.startTime)
 	response, err := c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
 	switch {
 	case err == nil:
+		c.server.overload.copies.recordWrite(startTime, time.Since(c.server.overload.startTime))
 		message := response.(proto.Message)
 		data := requestid.AppendOutcome(memory.scratch.AllocateBytes(1 + proto.Size(message))[:0], nil)
 		data, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, message)
 		return &borrowedMessage{data: data}, err
 	case write.isRecorded && write.outcome != nil:
 		return &borrowedMessage{data: requestid.AppendOutcome(nil, write.outcome)}, nil
-	case write.isRecorded && requestid.IsRefusal(status.Code(err)):
-		return nil, status.Errorf(codes.Unavailable, "steadykv: the request was committed, but has no response: %v", err)
+	case write.isRecorded:
+		return nil, c.convertLateError(err)
 	}
 	return nil, err
 }

@@ -116,7 +116,11 @@ func (c *call) isWatch() bool { return c.method.fullName == pb.Watch_Watch_FullM
 
 // isRetriedByClient reports whether the caller is clientv3, and repeats the call after getRedirectError.
 func (c *call) isRetriedByClient() bool {
-	return c.connection != nil && (c.method.routing == routeAnywhere || c.method.routing == routeBestEffort) && serving.IsClientV3(c.ctx)
+	return c.isRedirectable() && serving.IsClientV3(c.ctx)
+}
+
+func (c *call) isRedirectable() bool {
+	return c.connection != nil && (c.method.routing == routeAnywhere || c.method.routing == routeBestEffort)
 }
 
 func (c *call) getRetryTracker() *retryTracker {
@@ -126,11 +130,14 @@ func (c *call) getRetryTracker() *retryTracker {
 
 // canRedirect reports whether the caller repeats a redirected call, and may have another endpoint.
 func (c *call) canRedirect(now time.Time) bool {
-	return c.isRetriedByClient() && !c.getRetryTracker().isSoleEndpoint(now)
+	return c.isProxyWithAlternative() || c.isRetriedByClient() && !c.getRetryTracker().isSoleEndpoint(now)
 }
 
 // shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
 func (c *call) shouldRedirect(serveCost time.Duration) bool {
+	if c.isProxyWithAlternative() {
+		return true
+	}
 	// After a trial, a client without an alternative could return only at the next one.
 	if !c.isRetriedByClient() || c.connection.HasWaitedInHold() || c.connection.IsOnTrial() && c.method.stream.ClientStreams {
 		return false

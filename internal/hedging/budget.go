@@ -19,21 +19,35 @@ const (
 	minCredit = -4 * copyCost
 )
 
-// delayEstimator follows a high quantile of the latency of the copies that answered a call.
+// delayEstimator says when a call is late. Its samples are the latencies of the copies that answered.
 type delayEstimator struct {
-	delay time.Duration
-	// sampleTime is the end of the latest sample. Samples do not overlap, so that a stall counts once however many calls it holds.
-	sampleTime time.Time
+	// quantile follows the healthy latency slowly.
+	quantile time.Duration
+	// recent has the last two samples, by which a proxy that makes few calls notices an overload and its end.
+	recent [2]time.Duration
+	// isSampling is set while the call of the next sample runs. One at a time makes a stall count once, however many calls it holds.
+	isSampling bool
 }
 
-func (e *delayEstimator) recordLatency(sendTime, now time.Time) {
-	if sendTime.Before(e.sampleTime) {
-		return
+func (e *delayEstimator) getRecentLatency() time.Duration { return min(e.recent[0], e.recent[1]) }
+
+func (e *delayEstimator) isOverloaded() bool { return e.getRecentLatency() > e.quantile }
+
+func (e *delayEstimator) getDelay() time.Duration {
+	factor := time.Duration(2)
+	if e.isOverloaded() {
+		factor = 3
 	}
-	if e.sampleTime = now; now.Sub(sendTime) > e.delay {
-		e.delay = min(e.delay+e.delay/raiseDivisor, maxDelay)
-	} else {
-		e.delay = max(e.delay-e.delay/decayDivisor, minDelay)
+	return min(max(e.quantile, factor*e.getRecentLatency()), maxDelay)
+}
+
+func (e *delayEstimator) recordLatency(latency time.Duration) {
+	switch e.recent = [2]time.Duration{latency, e.recent[0]}; {
+	case e.isOverloaded():
+	case latency > e.quantile:
+		e.quantile = min(e.quantile+e.quantile/raiseDivisor, maxDelay)
+	default:
+		e.quantile = max(e.quantile-e.quantile/decayDivisor, minDelay)
 	}
 }
 

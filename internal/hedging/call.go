@@ -88,15 +88,20 @@ type Call struct {
 	retryTime   time.Time
 	// isUncertain is set once a copy has ended with an unknown effect.
 	isUncertain, isAnswered bool
-	// answerSendTime is when the copy that answered was sent.
+	// The copy that answered was sent at answerSendTime, and took answerLatency.
 	answerSendTime time.Time
+	answerLatency  time.Duration
+	isSample       bool
 }
 
 // NewCall starts a call. Advance sends it, and FinishCall must follow.
 func (p *Policy) NewCall(kind Kind, now time.Time) Call {
 	p.Statistics.Calls++
 	p.budget.recordCall()
-	return Call{kind: kind, startTime: now}
+	estimator := p.getEstimator(kind)
+	isSample := kind != KindScan && !estimator.isSampling
+	estimator.isSampling = estimator.isSampling || isSample
+	return Call{kind: kind, startTime: now, isSample: isSample}
 }
 
 // NewTrial is NewCall for a read that goes to m first. m passes unless another member answers clearly sooner, or none does.
@@ -118,6 +123,8 @@ type Step struct {
 	CopyIndex int
 	// AcceptsRedirect tells Target that a healthy member can take the copy instead.
 	AcceptsRedirect bool
+	// LateAfter is 0 unless the only reason for the copy is that the call has taken this long. Target may refuse it if it is as slow.
+	LateAfter time.Duration
 	// Pings is a result of StartPings.
 	Pings []*Member
 	// WakeTime is when to call Advance again, unless a copy ends earlier.
@@ -126,7 +133,7 @@ type Step struct {
 
 // Advance must follow NewCall and each RecordOutcome.
 func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
-	delay, age := p.getEstimator(c.kind).delay, now.Sub(c.startTime)
+	delay, age := p.getEstimator(c.kind).getDelay(), now.Sub(c.startTime)
 	switch {
 	case c.isAnswered:
 		return Step{Verdict: VerdictAnswered}
@@ -135,8 +142,9 @@ func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 	case c.CountPendingCopies() == 0:
 		step = p.repeatCall(c, now)
 	case now.Sub(c.sendTime) >= delay:
-		step = p.hedgeCall(c, delay, now)
-		step.Pings = p.StartPings(min(max(delay, age/2), minStallTimeout), now)
+		if step = p.hedgeCall(c, delay, now); c.subject == nil {
+			step.Pings = p.StartPings(min(max(delay, age*3/4), minStallTimeout), now)
+		}
 	}
 	if step.WakeTime = c.sendTime.Add(delay); c.CountPendingCopies() == 0 || !now.Before(step.WakeTime) {
 		step.WakeTime = now.Add(min(max(age/4, minPollInterval), maxPollInterval))
@@ -182,12 +190,12 @@ func (p *Policy) sendFirstCopy(c *Call, now time.Time) Step {
 		p.countCallBeforeDial(now)
 	}
 	step := c.addCopy(sentCopy{member: target, sendTime: now})
-	step.AcceptsRedirect = p.HasAlternative(target)
+	step.AcceptsRedirect = p.hasAlternative(target)
 	return step
 }
 
-// HasAlternative reports whether a member other than m answers, and has failed no trial.
-func (p *Policy) HasAlternative(m *Member) bool {
+// hasAlternative reports whether a member other than m answers, and has failed no trial.
+func (p *Policy) hasAlternative(m *Member) bool {
 	return p.selectMemberWhere(func(other *Member) bool { return other != m && !other.isSilent && other.penalty <= suspectPenalty }) != nil
 }
 
@@ -239,6 +247,7 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 		minPenalty = min(minPenalty, sent.member.penalty)
 	}
 	target := p.selectMemberWhere(func(m *Member) bool { return !m.isSilent && c.findCopy(m) < 0 })
+	var lateAfter time.Duration
 	switch {
 	case target == nil || c.kind == KindOnce || c.findCopy(nil) < 0 || now.Before(c.retryTime) || c.errorCount >= maxErrorCount:
 		return Step{}
@@ -249,10 +258,12 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 	case c.kind == KindScan || c.sentCount > 1 || target.hasFailed() || now.Before(p.budget.speculationTime):
 		return Step{}
 	default:
-		p.budget.speculationTime = now.Add(delay)
+		p.budget.speculationTime, lateAfter = now.Add(delay), delay
 	}
 	p.countCopy(c, !areAllSilent)
-	return c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllSilent && c.subject == nil})
+	step := c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllSilent && c.subject == nil})
+	step.LateAfter = lateAfter
+	return step
 }
 
 // RecordOutcome records the end of the copy with index.
@@ -288,10 +299,7 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 }
 
 func (p *Policy) recordAnswer(c *Call, answered sentCopy, now time.Time) {
-	c.isAnswered, c.answerSendTime = true, answered.sendTime
-	if c.subject == nil && c.kind != KindScan {
-		p.getEstimator(c.kind).recordLatency(answered.sendTime, now)
-	}
+	c.isAnswered, c.answerSendTime, c.answerLatency = true, answered.sendTime, now.Sub(answered.sendTime)
 	for _, sent := range c.copies {
 		if sent.isExempt && sent.sendTime.After(answered.sendTime) {
 			p.budget.chargeCopy()
@@ -304,7 +312,7 @@ func (p *Policy) recordAnswer(c *Call, answered sentCopy, now time.Time) {
 func (p *Policy) GetGracePeriod(c *Call) time.Duration {
 	for _, sent := range c.copies {
 		if c.isOvertaken(sent) {
-			return max(p.getEstimator(c.kind).delay/2, minDelay)
+			return max(p.getEstimator(c.kind).getDelay()/2, min(c.answerLatency, maxDelay), p.writeDelay.getRecentLatency(), minDelay)
 		}
 	}
 	return 0
@@ -320,6 +328,11 @@ func (p *Policy) FinishCall(c *Call, now time.Time) {
 		// Moving away from an overloaded member would add handshakes and watches to the load.
 		p.finishTrial(c.subject, c.isAnswered && c.lastMember == c.subject || c.shedCount > 0, now)
 		return
+	}
+	if estimator := p.getEstimator(c.kind); c.isSample {
+		if estimator.isSampling = false; c.isAnswered {
+			estimator.recordLatency(c.answerLatency)
+		}
 	}
 	for _, sent := range c.copies {
 		if c.isOvertaken(sent) {

@@ -27,7 +27,7 @@ func (p *Policy) GetClusterID() uint64 { return p.clusterID }
 // The member is used only after Maintain has admitted it.
 func (p *Policy) RecordConnection(e *Endpoint, identity Identity, roundTrip time.Duration, now time.Time) *Member {
 	e.dialTime, e.isConnected, e.clusterID = time.Time{}, true, identity.ClusterID
-	m := &Member{Endpoint: e, identity: identity, connectTime: now, pingTime: now, roundTrip: roundTrip}
+	m := &Member{Endpoint: e, identity: identity, connectTime: now, pingTime: now, roundTrip: roundTrip, minRoundTrip: roundTrip}
 	p.arrivals = append(p.arrivals, m)
 	p.wakeAt(now)
 	return m
@@ -83,7 +83,7 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	if isFirst {
 		// The dials may have been slow, but a delay that is too short costs only copies within the budget.
 		distance := min(p.arrivals[0].roundTrip, minDelay)
-		p.readDelay.delay, p.writeDelay.delay = p.readDelay.delay+distance, p.writeDelay.delay+distance
+		p.readDelay.quantile, p.writeDelay.quantile = p.readDelay.quantile+distance, p.writeDelay.quantile+distance
 	}
 	for _, m := range slices.Clone(p.arrivals) {
 		if !p.admitMember(m, now) {

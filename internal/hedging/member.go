@@ -19,6 +19,8 @@ const (
 	trialInterval, failedTrialInterval = 250 * time.Millisecond, 2 * time.Second
 	// longSilence makes a member silent if no call waits for it, or if shorter silences were false alarms.
 	longSilence = 100 * time.Millisecond
+	// queueingFactor is by how much the queueing delays of two equally loaded members commonly differ.
+	queueingFactor = 16
 	// minStallTimeout is the lowest result of GetStallTimeout.
 	minStallTimeout = time.Second
 )
@@ -40,7 +42,7 @@ type Member struct {
 
 	// pingTime is when the latest ping was sent, and roundTrip how long the latest answer took.
 	pingTime                time.Time
-	roundTrip               time.Duration
+	roundTrip, minRoundTrip time.Duration
 	isPingPending, isSilent bool
 }
 
@@ -146,7 +148,7 @@ func (p *Policy) finishTrial(m *Member, hasPassed bool, now time.Time) {
 // GetStallTimeout returns the time without an answer that counts against a member even if no other
 // member is faster, because all connected ones may be hung or cut off. It is the timeout of a trial.
 func (p *Policy) GetStallTimeout() time.Duration {
-	return minStallTimeout + 4*max(p.readDelay.delay, p.writeDelay.delay)
+	return minStallTimeout + 4*max(p.readDelay.getDelay(), p.writeDelay.getDelay())
 }
 
 // StartPings returns the members that must be sent a request that needs neither a
@@ -172,6 +174,7 @@ func (p *Policy) RecordPing(m *Member, now time.Time) {
 		p.wakeAt(now)
 	}
 	m.isPingPending, m.isSilent, m.roundTrip = false, false, now.Sub(m.pingTime)
+	m.minRoundTrip = min(m.minRoundTrip, m.roundTrip)
 }
 
 // checkSilence reports whether m has left a ping unanswered for timeout, and for much longer than another
@@ -179,7 +182,8 @@ func (p *Policy) RecordPing(m *Member, now time.Time) {
 func (p *Policy) checkSilence(m *Member, timeout time.Duration, now time.Time) bool {
 	elapsed := now.Sub(m.pingTime)
 	isFaster := func(other *Member) bool {
-		return !other.isPingPending && !other.pingTime.Before(m.pingTime) && elapsed >= timeout+2*other.roundTrip
+		margin := other.roundTrip + queueingFactor*(other.roundTrip-other.minRoundTrip)
+		return !other.isPingPending && !other.pingTime.Before(m.pingTime) && elapsed >= timeout+margin
 	}
 	if m.isPingPending && !m.isSilent && slices.ContainsFunc(p.members, isFaster) {
 		m.isSilent = true
@@ -188,14 +192,22 @@ func (p *Policy) checkSilence(m *Member, timeout time.Duration, now time.Time) b
 	return m.isSilent
 }
 
-func (p *Policy) evaluateMembers(now time.Time, plan *Plan) {
+func (p *Policy) checkPings(now time.Time) {
 	for _, m := range p.members {
 		if m.isPingPending && p.isDue(m.pingTime.Add(2*longSilence), now) {
 			p.checkSilence(m, longSilence, now)
 		}
 		if m.isPingPending && p.isDue(m.pingTime.Add(p.GetStallTimeout()), now) {
 			m.isSilent, m.penalty = true, failedPenalty
-		} else if m.penalty > 0 && !m.isOnTrial && p.isDue(m.trialTime, now) {
+		}
+	}
+}
+
+func (p *Policy) planTrials(now time.Time, plan *Plan) {
+	for _, m := range p.members {
+		// A member with a fluctuating fault would pass a trial before each replacement.
+		isBeingReplaced := m.hasFailed() && (!p.dialing.dueTime.IsZero() || len(plan.Dials) > 0) && p.hasAlternative(m)
+		if m.penalty > 0 && !m.isOnTrial && !isBeingReplaced && p.isDue(m.trialTime, now) {
 			m.isOnTrial, plan.Trials = true, append(plan.Trials, m)
 		}
 	}

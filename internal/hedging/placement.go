@@ -68,7 +68,6 @@ func (p *Policy) retireSurplus(now time.Time, plan *Plan) {
 		}
 		p.RemoveMember(worst, cause, now)
 		plan.Retired = append(plan.Retired, worst)
-		plan.Trials = slices.DeleteFunc(plan.Trials, func(m *Member) bool { return m == worst })
 	}
 }
 

@@ -48,7 +48,7 @@ type Policy struct {
 func New(urls []string, seed uint64, now time.Time) *Policy {
 	p := &Policy{
 		random: rand.New(rand.NewPCG(seed, 0)), seed: seed, wakeTime: now,
-		readDelay: delayEstimator{delay: minDelay}, writeDelay: delayEstimator{delay: initialWriteDelay}, budget: budget{credit: initialCredit},
+		readDelay: delayEstimator{quantile: minDelay}, writeDelay: delayEstimator{quantile: initialWriteDelay}, budget: budget{credit: initialCredit},
 	}
 	for _, url := range urls {
 		if p.findEndpoint(url) == nil {
@@ -72,9 +72,10 @@ type Plan struct {
 func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	p.wakeTime = time.Time{}
 	p.admitArrivals(now, &plan)
-	p.evaluateMembers(now, &plan)
+	p.checkPings(now)
 	p.retireSurplus(now, &plan)
 	p.planDials(now, &plan)
+	p.planTrials(now, &plan)
 	return plan
 }
 

@@ -26,9 +26,13 @@ const ServiceName = "steadykv.Session"
 // OpenMethod opens a session. With auth enabled, any user may call it.
 const OpenMethod = "/" + ServiceName + "/Open"
 
-// ProxyKey is a header field of every call from a proxy, which chooses its members itself and so is not drained.
+// ProxyKey is a header field of every call from a proxy, which chooses its members itself.
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"
+
+// LateAfterKey marks a copy of a write that is merely late at another member. Its value is the
+// proxy's limit in microseconds. A member whose own writes take longer refuses the copy.
+const LateAfterKey = "steadykv-late-after"
 
 // WriteMethods lists the etcd methods that have a counterpart in ServiceName. A Txn must not be read-only.
 var WriteMethods = [...]string{
@@ -50,8 +54,8 @@ var (
 	ErrSlotReused = status.Error(codes.FailedPrecondition, "steadykv: the slot of this request ID holds another write")
 )
 
-// IsRefusal reports whether a member's error for a copy proves that the copy has no effect. A
-// redirect does too. The other errors of a member, and those of a transport, leave that unknown.
+// IsRefusal reports whether a member's error for a copy proves that the copy has no effect. A redirect
+// does too. A member's other errors leave that unknown, as does any error that a gRPC library makes, whatever its code.
 func IsRefusal(code codes.Code) bool {
 	switch code {
 	case codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.ResourceExhausted,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -52,18 +53,21 @@ func (m Metadata) validate() error {
 	return nil
 }
 
-func newHeader(ctx context.Context, method string, caller Metadata, acceptsRedirect bool) grpcclient.Header {
-	leaderValue, proxyValue := "", requestid.ProxyWithoutAlternative
+func newHeader(ctx context.Context, method string, caller Metadata, acceptsRedirect bool, lateAfter time.Duration) grpcclient.Header {
+	leaderValue, proxyValue, lateValue := "", requestid.ProxyWithoutAlternative, ""
 	if caller.RequiresLeader {
 		leaderValue = rpctypes.MetadataHasLeader
 	}
 	if acceptsRedirect {
 		proxyValue = requestid.ProxyWithAlternative
 	}
+	if lateAfter > 0 {
+		lateValue = strconv.FormatInt(lateAfter.Microseconds(), 10)
+	}
 	deadline, _ := ctx.Deadline()
 	return grpcclient.Header{Method: method, Deadline: deadline, Metadata: [...]hpack.HeaderField{
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
-		{Name: requestid.ProxyKey, Value: proxyValue},
+		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue},
 	}}
 }
 
@@ -180,7 +184,7 @@ func (x *execution) sendCopy(ctx context.Context, target *link, step hedging.Ste
 	if x.id != (requestid.ID{}) {
 		preamble = requestid.AppendID(preamble, x.id)
 	}
-	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, step.AcceptsRedirect), preamble, x.Body, x.changed)
+	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, step.AcceptsRedirect, step.LateAfter), preamble, x.Body, x.changed)
 }
 
 // collectOutcomes records the copies that have ended, up to the first answer. Its error is that of ReserveResponse.

@@ -47,7 +47,7 @@ func decodeResponse(response *pool.Buffer, message proto.Message) error {
 
 // fetchResponse returns the first response to a call without a caller.
 func fetchResponse(ctx context.Context, connection *grpcclient.Connection, method string, request []byte) (*pool.Buffer, error) {
-	header, changed := newHeader(context.Background(), method, Metadata{}, false), make(chan struct{}, 1)
+	header, changed := newHeader(context.Background(), method, Metadata{}, false, 0), make(chan struct{}, 1)
 	var stream *grpcclient.Stream
 	if method == pb.Watch_Watch_FullMethodName {
 		stream = connection.StartStream(header, changed, nil)

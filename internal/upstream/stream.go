@@ -32,7 +32,7 @@ func (r *Route) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string
 		return nil, convertContextError(ctx)
 	}
 	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
-	s.stream = r.link.StartStream(newHeader(ctx, method, r.metadata, r.acceptsRedirect), s.received, s.sent)
+	s.stream = r.link.StartStream(newHeader(ctx, method, r.metadata, r.acceptsRedirect, 0), s.received, s.sent)
 	s.stopClosing = context.AfterFunc(ctx, s.stream.Close)
 	return s, nil
 }
