@@ -41,7 +41,9 @@ func (t *trial) abort() { t.drain.holds.expectConnection(t.key, trialNone) }
 func (t *trial) serve(conn *Connection) {
 	d := t.drain
 	conn.client.trial.Store(t)
+	// The client sends its calls here until the GOAWAY arrives, and a lossy handshake leaves a timeout of seconds.
 	shortenRetransmissionTimeout(conn.socket.raw)
+	limitRetransmissionBackoff(conn.socket.raw)
 	handshakeBytes := conn.socket.writtenBytes.Load()
 	d.frontend.serveGRPC(conn)
 	// The trial counts from the write of the preface, which a starved process delays.

@@ -150,7 +150,11 @@ func TestWatchResumesAfterItsGoAwayWasLost(t *testing.T) {
 		ctx, victim, writer := harness.NewContext(t), cluster.ListOthers(leader)[0], cluster.NewClient(leader)
 		var watches []clientv3.WatchChan
 		for cluster.ReadMetric(victim, "etcd_debugging_mvcc_watch_stream_total") < 4 {
-			watch := cluster.NewClient().Watch(ctx, "key", clientv3.WithCreatedNotify())
+			// The harness's clients send keepalive pings.
+			client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints()})
+			harness.RequireNoError(t, err)
+			t.Cleanup(func() { client.Close() })
+			watch := client.Watch(ctx, "key", clientv3.WithCreatedNotify())
 			<-watch
 			watches = append(watches, watch)
 		}
