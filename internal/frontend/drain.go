@@ -68,7 +68,7 @@ var defaultDrainTiming = drainTiming{
 // A direct client that is presumed or proven to have another endpoint gets a GOAWAY, and its
 // next connection is held (hold.go). An indirect one gets a GOAWAY and is never held, because a
 // balancer or dialer takes an accepted connection for a working one. All others are served.
-// See journal/client-drain.md.
+// See journal/selective-drain.md.
 type drain struct {
 	frontend *Frontend
 	timing   drainTiming
