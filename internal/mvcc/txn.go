@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/vfs"
 	"steadykv/internal/wire"
 )
 
@@ -17,6 +19,12 @@ const maxKeptLockWork = 384
 
 // maxTxnDepth is protobuf's own limit on nesting, so no request exceeds it.
 const maxTxnDepth = 10000
+
+// The applier repeats a failed read for about 30 s. The member then stops, and its restart replays the entry.
+const (
+	maxCompareRetries = 600
+	compareRetryDelay = 50 * time.Millisecond
+)
 
 // ApplyOptions is the context of one ApplyTxn.
 type ApplyOptions struct {
@@ -268,7 +276,13 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 
 // compareValue evaluates compare for the only element of items. The caller holds no lock.
 func (t *transaction) compareValue(items []item, compare *comparison) (holds bool, err error) {
-	if err = t.fetchValues(items); err == nil {
+	err = t.fetchValues(items)
+	// PrepareTxn leaves values beyond the memory limit on the disk, and an entry that has begun cannot be repeated.
+	for i := 0; i < maxCompareRetries && t.mode == modeApply && vfs.IsTransient(err); i++ {
+		time.Sleep(compareRetryDelay)
+		err = t.fetchValues(items)
+	}
+	if err == nil {
 		value, err := items[0].decodeValue(&byteBuffer{})
 		return compare.accepts(bytes.Compare(value, compare.value)), err
 	}
