@@ -107,3 +107,17 @@ func TestWatchesBeyondMaxWatcherBytesAreRejected(t *testing.T) {
 	stream.Create(newRequest(string(make([]byte, 200)), 0))
 	expectResponses(t, stream, "1@1 created")
 }
+
+func TestStreamThatLeaksWatchesLeavesMemoryForOthers(t *testing.T) {
+	const maxWatchCount = 1000
+	_, leaking := newTestStream(Config{MaxWatcherBytes: maxWatchCount * (watcherOverheadBytes + 1)})
+	for range maxWatchCount {
+		leaking.Create(newRequest("a", 0))
+	}
+	if count := leaking.hub.Stats().Watchers; count < maxWatchCount*3/4 {
+		t.Errorf("a sole stream has %d watches, expected three quarters of %d", count, maxWatchCount)
+	}
+	other := leaking.hub.NewStream(nil)
+	other.Create(newRequest("a", 0))
+	expectResponses(t, other, "0@1 created")
+}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -36,6 +37,8 @@ type Stream struct {
 	firstMatch, lastMatch int32
 
 	wake wakeState
+	// watcherBytes is the stream's part of Hub.watcherBytes.
+	watcherBytes atomic.Int64
 	// reader belongs to the consumer. It is set while the first response is partial.
 	reader *EventReader
 
@@ -113,7 +116,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		return
 	}
 	h := s.hub
-	if h.watcherBytes.Load()+getWatcherBytes(keys) > int64(h.config.MaxWatcherBytes) {
+	if !s.canAddWatcher(getWatcherBytes(keys)) {
 		s.Reject(reasonTooManyWatches)
 		return
 	}
@@ -142,7 +145,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 	w := s.allocateWatcher(id, request)
 	s.watchers.add(h, w)
 	s.activeCount++
-	h.watcherBytes.Add(getWatcherBytes(keys))
+	s.addWatcherBytes(getWatcherBytes(keys))
 	h.watcherCount.Add(1)
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision})
 	s.progress.observeCreation(w, revision)

@@ -19,6 +19,19 @@ func getWatcherBytes(keys keyrange.Range) int64 {
 	return int64(watcherOverheadBytes + len(keys.Key) + len(keys.End))
 }
 
+// canAddWatcher keeps the last quarter of Config.MaxWatcherBytes for streams that hold less than is
+// free. A rejection ends a watch for good, so one client's leak must not cause those of others.
+func (s *Stream) canAddWatcher(byteCount int64) bool {
+	limitBytes := int64(s.hub.config.MaxWatcherBytes)
+	freeBytes := limitBytes - s.hub.watcherBytes.Load() - byteCount
+	return freeBytes >= min(limitBytes/4, s.watcherBytes.Load())
+}
+
+func (s *Stream) addWatcherBytes(byteCount int64) {
+	s.watcherBytes.Add(byteCount)
+	s.hub.watcherBytes.Add(byteCount)
+}
+
 type watcherState uint8
 
 const (
@@ -107,7 +120,7 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 // releaseWatcher frees the row of w, which is in no index, set or queue. The caller holds mutex.
 func (s *Stream) releaseWatcher(w *watcher) {
 	h, row := s.hub, w.row
-	h.watcherBytes.Add(-getWatcherBytes(h.buckets.getRange(w.bucket)))
+	s.addWatcherBytes(-getWatcherBytes(h.buckets.getRange(w.bucket)))
 	h.buckets.release(w.bucket)
 	h.watchers.get(row).generation.Add(1)
 	*w = watcher{row: poisonID, streamIndex: poisonID, bucket: poisonID, previous: poisonID, next: poisonID, nextInSlot: poisonID}
