@@ -64,7 +64,7 @@ func (s *backend) getCredentials(ctx context.Context) credentials {
 	return presented
 }
 
-// forwarder holds one gRPC connection to each peer that was a forwarding target.
+// forwarder holds the gRPC connections to each peer that was a forwarding target.
 type forwarder struct {
 	member *member.Member
 	// recallLimiter paces the ends of forwarded streams once the member serves again.
@@ -73,33 +73,43 @@ type forwarder struct {
 	recallMutex   sync.Mutex
 
 	mutex sync.Mutex
-	peers map[uint64]*grpc.ClientConn
+	peers map[peerKey]*grpc.ClientConn
+}
+
+// peerKey gives watches their own connection, with small windows, because each slow client's stream fills its window.
+type peerKey struct {
+	id           uint64
+	isForWatches bool
 }
 
 // getPeer returns the best peer that serves clients itself, and a connection to it. Peers
 // with complete history rank first.
-func (f *forwarder) getPeer() (uint64, *grpc.ClientConn, error) {
+func (f *forwarder) getPeer(isForWatches bool) (uint64, *grpc.ClientConn, error) {
 	id := f.member.SelectForwardTarget(false)
 	if id == 0 {
 		return 0, nil, member.ErrRedirect
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.peers[id] == nil {
-		peer, err := serving.NewInternalClient(codec{},
-			func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) },
+	key := peerKey{id, isForWatches}
+	if f.peers[key] == nil {
+		options := []grpc.DialOption{
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: peerPingInterval, Timeout: peerConnectTimeout}),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				MinConnectTimeout: peerConnectTimeout,
 				Backoff:           backoff.Config{BaseDelay: peerRedialDelay, MaxDelay: peerRedialDelay, Multiplier: 1},
 			}),
-		)
+		}
+		if isForWatches {
+			options = append(options, grpc.WithStaticStreamWindowSize(gateway.WindowBytes))
+		}
+		peer, err := serving.NewInternalClient(codec{}, func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) }, options...)
 		if err != nil {
 			return 0, nil, err
 		}
-		f.peers[id] = peer
+		f.peers[key] = peer
 	}
-	return id, f.peers[id], nil
+	return id, f.peers[key], nil
 }
 
 func (f *forwarder) close() {
@@ -133,7 +143,7 @@ func (c *call) forward() error {
 	if c.isForwarded() {
 		return member.ErrRedirect
 	}
-	peerID, peer, err := c.server.forwarder.getPeer()
+	peerID, peer, err := c.server.forwarder.getPeer(c.isWatch())
 	switch {
 	case err != nil:
 	case c.method.fullName == pb.Lease_LeaseKeepAlive_FullMethodName:
@@ -162,7 +172,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.EtcdCluster)
 	}
 	if c.isWatch() {
-		ctx = metadata.AppendToOutgoingContext(context.WithoutCancel(ctx), endsOnCloseKey, "true")
+		ctx = markForwardedWatch(context.WithoutCancel(ctx))
 	}
 	var cancel context.CancelFunc
 	if c.method.unaryHandler != nil {
@@ -189,6 +199,9 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 			time.AfterFunc(forwardProgressTimeout, cancel)
 			_ = shared.CloseSend()
 		}()
+		reserving := &reservingStream{ClientStream: upstream, ctx: ctx, call: c}
+		defer reserving.releaseResponse()
+		upstream = reserving
 	} else {
 		// RecvMsg reports a failure of SendMsg with its status.
 		_ = upstream.SendMsg(&c.request)

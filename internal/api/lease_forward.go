@@ -69,7 +69,7 @@ func (k *keepAliveSession) routeRenewals(ids []int64) error {
 // forwardRenewals returns, with an error, those of ids that the peer has not answered.
 func (k *keepAliveSession) forwardRenewals(ids []int64) (unansweredIDs []int64, err error) {
 	s := k.call.server
-	_, peer, err := s.forwarder.getPeer()
+	_, peer, err := s.forwarder.getPeer(false)
 	if err != nil {
 		return ids, err
 	}

@@ -135,7 +135,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 			s.methodsByName[requestid.FormatWriteMethod(m.fullName)] = m
 		}
 	}
-	s.forwarder.member, s.forwarder.peers = s.member, make(map[uint64]*grpc.ClientConn)
+	s.forwarder.member, s.forwarder.peers = s.member, make(map[peerKey]*grpc.ClientConn)
 	s.forwarder.recallLimiter = rate.NewLimiter(routing.ClusterMoveRate, routing.MoveBurst)
 	descriptors, err := admission.ReadDescriptors()
 	if err != nil {

@@ -32,6 +32,9 @@ func (c *call) SendFrom(body io.Reader, byteCount int) error {
 	if err := c.reserveWatchResponse(byteCount); err != nil {
 		return err
 	}
+	if err := c.announceResponse(byteCount); err != nil {
+		return err
+	}
 	c.method.counters.SentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(byteCount))
 	return c.Call.SendFrom(body, byteCount)

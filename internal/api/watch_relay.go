@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/watchrelay"
@@ -90,11 +89,11 @@ func isUpstreamLoss(err error) bool {
 // runRelay serves the stream from this member, over the gateway's pipe, or else from a peer.
 func (w *relayedWatch) runRelay() error {
 	s := w.call.server
-	ctx := metadata.AppendToOutgoingContext(s.delegateCredentials(w.call.ctx), endsOnCloseKey, "true")
+	ctx := markForwardedWatch(s.delegateCredentials(w.call.ctx))
 	if decision, _ := s.member.GetDecision(); canServeLocally(decision.Mode) {
 		return w.relayFrom(ctx, s.pipe.Client)
 	}
-	peerID, peer, err := s.forwarder.getPeer()
+	peerID, peer, err := s.forwarder.getPeer(true)
 	if err != nil {
 		return err
 	}
@@ -115,7 +114,9 @@ func (w *relayedWatch) relayFrom(ctx context.Context, conn *grpc.ClientConn) err
 	if err != nil {
 		return err
 	}
-	return w.relay.Run(&relayUpstream{stream: stream})
+	reserving := &reservingStream{ClientStream: stream, ctx: ctx, call: w.call}
+	defer reserving.releaseResponse()
+	return w.relay.Run(&relayUpstream{stream: reserving})
 }
 
 // relayUpstream is a watchrelay.Upstream on an internal client.
