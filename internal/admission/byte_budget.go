@@ -75,9 +75,9 @@ func (b *ByteBudget) Release(byteCount int64) {
 	}
 }
 
-// IsExhausted reports whether a reservation waits or the limit is exceeded.
-func (b *ByteBudget) IsExhausted() bool {
-	return b.waitingCount.Load() > 0 || b.usedBytes.Load() > b.limitBytes
+// IsExhausted reports whether a reservation waits or the limit is exceeded by over toleratedBytes.
+func (b *ByteBudget) IsExhausted(toleratedBytes int64) bool {
+	return b.waitingCount.Load() > 0 || b.usedBytes.Load() > b.limitBytes+toleratedBytes
 }
 
 // GetLimitBytes returns the limit.

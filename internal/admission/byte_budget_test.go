@@ -23,7 +23,7 @@ func TestByteBudgetGrantsInOrder(t *testing.T) {
 				t.Errorf("%d bytes are used after a release of %d, expected %d", actual, step.releasedBytes, step.expectedBytes)
 			}
 		}
-		if budget.IsExhausted() {
+		if budget.IsExhausted(0) {
 			t.Error("the budget is exhausted without a waiting reservation")
 		}
 		if budget.TryReserve(691) || !budget.TryReserve(690) {

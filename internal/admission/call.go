@@ -71,16 +71,35 @@ func (c *Call) charge(byteCount int64) error {
 	if c.isClosed {
 		return context.Canceled
 	}
-	clients := c.account.clients
-	limitBytes, minShareBytes := clients.connectionLimitBytes, int64(baseShareBytes)
-	if c.class == CallWorking {
-		minShareBytes = max(minShareBytes, limitBytes/workingShareDivisor/max(workingShareDivisor, clients.workingAccountCount.Load()))
-	}
-	if !fitsFairShare(c.account.callBytes[c.class].Load()+byteCount, minShareBytes, limitBytes-clients.GetConnectionBytes()-byteCount, limitBytes) {
+	if !c.account.canCharge(c.class, byteCount) {
 		return c.countRefusal()
 	}
 	c.addCharge(byteCount)
 	return nil
+}
+
+// AdjustCharge adds deltaBytes, which may be negative, and reports whether they fit. A failure refuses nothing.
+func (c *Call) AdjustCharge(deltaBytes int) bool {
+	if c.account == nil {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed || deltaBytes > 0 && !c.account.canCharge(c.class, int64(deltaBytes)) {
+		return false
+	}
+	c.addCharge(int64(deltaBytes))
+	return true
+}
+
+// canCharge reports whether the calls of class stay within their fair share with byteCount more.
+func (a *Account) canCharge(class CallClass, byteCount int64) bool {
+	clients := a.clients
+	limitBytes, minShareBytes := clients.connectionLimitBytes, int64(baseShareBytes)
+	if class == CallWorking {
+		minShareBytes = max(minShareBytes, limitBytes/workingShareDivisor/max(workingShareDivisor, clients.workingAccountCount.Load()))
+	}
+	return fitsFairShare(a.callBytes[class].Load()+byteCount, minShareBytes, limitBytes-clients.GetConnectionBytes()-byteCount, limitBytes)
 }
 
 func (c *Call) addCharge(byteCount int64) {
@@ -104,6 +123,19 @@ func (c *Call) countRefusal() error {
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }
 
+// ExpectRequest counts a working call as waiting for its client, until FinishBody or ReserveBody.
+func (c *Call) ExpectRequest() {
+	if c.account == nil || c.class != CallWorking || !c.account.HasManyCalls() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isReceiving && !c.isClosed {
+		c.isReceiving = true
+		c.account.startTransfer(bodiesIndex)
+	}
+}
+
 // ReserveBody reserves all memory of a large request, and expects its bytes until FinishBody.
 // Unless mayWait, it refuses the call instead of waiting. The previous request must be released.
 func (c *Call) ReserveBody(ctx context.Context, byteCount int, mayWait bool) (err error) {
@@ -113,6 +145,7 @@ func (c *Call) ReserveBody(ctx context.Context, byteCount int, mayWait bool) (er
 	if c.class != CallWorking {
 		return c.chargeBody(retainedBodyCopies * int64(byteCount))
 	}
+	c.FinishBody() // The client now waits for the member.
 	bodies := c.account.clients.Bodies
 	reserved, isReserved := bodies.TryReserve(c.account, int64(byteCount))
 	if !isReserved {
@@ -152,7 +185,7 @@ func (c *Call) CountReceived(byteCount int) {
 	}
 }
 
-// FinishBody records that the reserved request, if any, is complete.
+// FinishBody records that the expected or reserved request, if any, is complete.
 func (c *Call) FinishBody() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -178,8 +211,8 @@ func (c *Call) release(chargedBytes int64) {
 	if c.account == nil || c.isClosed {
 		return
 	}
+	c.stopReceiving()
 	if c.addCharge(-chargedBytes); c.body != nil {
-		c.stopReceiving()
 		c.body.Release()
 		c.body = nil
 	}

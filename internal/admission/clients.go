@@ -12,6 +12,8 @@ const (
 	// limit divided by workingShareDivisor, at which the harmonic sum over connections that arrive in turn fits the last quarter.
 	baseShareBytes      = 64 << 10
 	workingShareDivisor = 16
+	// contendedShareDivisor divides the rest of a budget's third quarter.
+	contendedShareDivisor = 16
 	// applierBudgetBytes is the cost of the transactions that one member may have in
 	// flight. The applier processes applierBytesPerMicrosecond of it.
 	applierBudgetBytes         = 256 << 20
@@ -103,12 +105,15 @@ type Account struct {
 	heldBytes [budgetCount][sizeClassCount]atomic.Int64
 	// transfers has the elements bodiesIndex and responsesIndex.
 	transfers [2]transfer
-	// receivedBytes counts the bytes of reserved bodies.
+	// receivedBytes counts the bytes of requests.
 	receivedBytes atomic.Int64
 }
 
 // Initialize must precede any use of a. Without a link, a has no transfers.
 func (a *Account) Initialize(clients *Clients, link Link) { a.clients, a.link = clients, link }
+
+// HasManyCalls reports whether the working calls of a exceed the share that each connection has.
+func (a *Account) HasManyCalls() bool { return a.callBytes[CallWorking].Load() > baseShareBytes }
 
 // IsLight reports whether a has less than a quarter of the calls of the mean connection
 // that has any. An overload is then caused by others, and shedding their calls ends it.
@@ -118,8 +123,8 @@ func (a *Account) IsLight() bool {
 }
 
 // fitsFairShare reports whether a connection may hold heldBytes of a budget, which leaves freeBytes of
-// limitBytes. It may hold as much as it leaves of the first three quarters. Connections that never release
-// would thus halve the rest one after another, so the last quarter is for those within minShareBytes.
+// limitBytes. The first half is for any connection. Of the third quarter, each gets only a small part of what
+// is left, because connections that arrive in turn may never release. The last is for those within minShareBytes.
 func fitsFairShare(heldBytes, minShareBytes, freeBytes, limitBytes int64) bool {
-	return heldBytes <= freeBytes-limitBytes/4 || heldBytes <= minShareBytes && freeBytes >= 0
+	return freeBytes >= limitBytes/2 || heldBytes <= (freeBytes-limitBytes/4)/contendedShareDivisor || heldBytes <= minShareBytes && freeBytes >= 0
 }

@@ -160,3 +160,20 @@ func TestOnlyConnectionsFarBelowTheMeanAreLight(t *testing.T) {
 		t.Error("expected the connection with 1 call to be light, and not the one with 100")
 	}
 }
+
+func TestBurstOfCallsFitsBesideConnectionsThatNeverRelease(t *testing.T) {
+	const lightCount, greedyCount, burstCount = 50, 20, 40
+	clients := newTestClients()
+	for range lightCount {
+		_ = new(Call).Open(&newTestConnection(clients).Account, CallWorking, 0)
+	}
+	for i := range greedyCount + 1 {
+		conn, callCount := newTestConnection(clients), 0
+		for new(Call).Open(&conn.Account, CallWorking, 0) == nil {
+			callCount++
+		}
+		if callCount < burstCount {
+			t.Fatalf("connection %d opened %d calls, expected at least %d", i, callCount, burstCount)
+		}
+	}
+}

@@ -86,6 +86,12 @@ func (b *progressBatch) runChecks() {
 	}
 }
 
+// blocksOthers reports whether a holds memory that others wait for, or more calls than it could now open.
+func (a *Account) blocksOthers() bool {
+	c := a.clients
+	return c.Bodies.isBlockedBy(a) || c.Decoded.isBlockedBy(a) || c.Responses.isBlockedBy(a) || a.HasManyCalls() && !a.canCharge(CallWorking, 0)
+}
+
 func (c progressCheck) evictIfStalled() {
 	a, t := c.account, &c.account.transfers[c.budgetIndex]
 	progressBytes := a.getTransferredBytes(c.budgetIndex) - c.startOffset
@@ -93,7 +99,7 @@ func (c progressCheck) evictIfStalled() {
 	t.isMonitored.Store(false)
 	switch {
 	case t.messageCount.Load() == 0:
-	case isStalled && (a.clients.Bodies.isBlockedBy(a) || a.clients.Decoded.isBlockedBy(a) || a.clients.Responses.isBlockedBy(a)):
+	case isStalled && a.blocksOthers():
 		subject := [...]string{bodiesIndex: "sent", responsesIndex: "read"}[c.budgetIndex]
 		a.link.Evict(fmt.Errorf("it %s %d bytes in %v while others waited for its memory; see --max-inflight-bytes and --max-inflight-response-bytes",
 			subject, progressBytes, progressInterval))

@@ -120,8 +120,9 @@ func (b *SizedBudget) GetUsedBytes() (usedBytes int64) {
 
 // isBlockedBy reports whether account holds memory that another reservation waits for.
 func (b *SizedBudget) isBlockedBy(account *Account) bool {
-	for class := range sizeClassCount {
-		if account.heldBytes[b.index][class].Load() > 0 && b.classes[max(class, classMedium)].IsExhausted() {
+	// One large reservation may exceed its class.
+	for class, toleratedBytes := range [sizeClassCount]int64{classLarge: account.clients.maxResponseBytes} {
+		if account.heldBytes[b.index][class].Load() > 0 && b.classes[max(class, classMedium)].IsExhausted(toleratedBytes) {
 			return true
 		}
 	}

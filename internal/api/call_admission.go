@@ -283,7 +283,7 @@ func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
 	if c.method.unaryHandler != nil {
 		a.setWorking(false)
 		a.processor.Release()
-		holdsBudget = reservedBytes+byteCount+a.decoded.GetByteCount() > admission.IncludedResponseBytes
+		holdsBudget = reservedBytes+byteCount+a.decoded.GetByteCount() > admission.IncludedResponseBytes || a.account.HasManyCalls()
 	}
 	if c.connection != nil && holdsBudget {
 		a.account.StartSend()

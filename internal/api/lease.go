@@ -25,6 +25,9 @@ const (
 	listedLeaseBytes = 128
 	// maxPendingRenewals bounds the unanswered renewals of one stream. Beyond it the stream is not read.
 	maxPendingRenewals = 16384
+	// Each complete group of unanswered renewals is charged to the connection. If that fails, the stream is not read either.
+	renewalGroupSize  = 16
+	renewalGroupBytes = renewalGroupSize * 128
 )
 
 type leaseService struct {
@@ -154,11 +157,20 @@ func (k *keepAliveSession) renewLease(id int64) error {
 func (k *keepAliveSession) reserveRenewal() bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	for k.pendingCount == maxPendingRenewals && !k.isFinished {
+	for !k.isFinished && (k.pendingCount == maxPendingRenewals || !k.addPending(1)) {
 		k.hasRoom.Wait()
 	}
-	k.pendingCount++
 	return !k.isFinished
+}
+
+// addPending changes pendingCount by delta, unless the connection's share has no room. The caller holds mutex.
+func (k *keepAliveSession) addPending(delta int) (isAdded bool) {
+	groupDelta := (k.pendingCount+delta)/renewalGroupSize - k.pendingCount/renewalGroupSize
+	if groupDelta != 0 && !k.call.AdjustCharge(groupDelta*renewalGroupBytes) {
+		return false
+	}
+	k.pendingCount += delta
+	return true
 }
 
 func (k *keepAliveSession) recordAnswer(answer renewal, err error) {
@@ -192,7 +204,9 @@ func (k *keepAliveSession) SendResponses() (bool, error) {
 	err := cmp.Or(cause, k.sendAnswers(k.sent))
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.pendingCount -= len(k.sent)
+	if k.addPending(-len(k.sent)); cap(k.sent) > renewalGroupSize {
+		k.sent = nil // It is no longer charged.
+	}
 	k.isFinished = err != nil || k.hasEOF && k.pendingCount == 0
 	k.hasRoom.Signal()
 	return k.isFinished, err

@@ -105,6 +105,7 @@ func (s *httpStream) waitForMessage() (receivedMessage, error) {
 			}
 			s.input.isUnreserved = false
 		}
+		s.call.memory.ExpectRequest()
 		length, err := s.body.Read(s.readBuffer[:])
 		s.input.addData(s.readBuffer[:length], &s.call)
 		if s.isRequestComplete = errors.Is(err, io.EOF); err != nil && !s.isRequestComplete {

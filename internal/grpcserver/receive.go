@@ -129,6 +129,7 @@ func (in *input) consume(data []byte, call *Call) ([]byte, error) {
 			return nil, err
 		}
 		if len(data) >= messageBytes && mem.IsBelowBufferPoolingThreshold(messageBytes) {
+			call.memory.CountReceived(messageBytes)
 			in.addMessage(mem.SliceBuffer(append(make([]byte, 0, messageBytes), data[:messageBytes]...)))
 			return data[messageBytes:], nil
 		}
@@ -224,6 +225,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 		if received, isReady, err := s.takeMessage(); isReady || err != nil {
 			return received, err
 		}
+		s.call.memory.ExpectRequest()
 		if err := s.waitForChange(); err != nil {
 			return receivedMessage{}, err
 		}
@@ -234,7 +236,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 // Its memory is counted until the next Receive or the end of the call.
 func (c *Call) Receive() (mem.Buffer, error) {
 	received, err := c.transport.waitForMessage()
-	if err != nil {
+	if c.memory.FinishBody(); err != nil {
 		return nil, err
 	}
 	return c.decompress(received)
@@ -310,6 +312,9 @@ func (c *Call) reserveDecompressed(byteCount int, isLarge bool) error {
 	}
 	return err
 }
+
+// AdjustCharge is admission.Call.AdjustCharge for the handler's own memory.
+func (c *Call) AdjustCharge(deltaBytes int) bool { return c.memory.AdjustCharge(deltaBytes) }
 
 // IsCompressed reports whether Compress copies a response.
 func (c *Call) IsCompressed() bool { return c.compressor != nil }

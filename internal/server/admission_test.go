@@ -171,3 +171,24 @@ func TestGatewayReservesLargeWatchResponses(t *testing.T) {
 	readers.Wait()
 	m.waitForNoResponseBytes()
 }
+
+func TestUnansweredRenewalsAreCharged(t *testing.T) {
+	t.Parallel()
+	const renewalCount, idleBytes = 16_000, 200 << 10
+	m := startCluster(t, 1)[0]
+	request := testhttp2.AddMessagePrefix([]byte{8, 1}) // ID 1
+	client := m.dialFrames()
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	testhttp2.WriteRequest(client.Framer, 1, pb.Lease_LeaseKeepAlive_FullMethodName)
+	for range renewalCount / 4000 {
+		for range 2 {
+			_ = client.WriteData(1, false, bytes.Repeat(request, 2000))
+		}
+		for testhttp2.ReadFrame[*http2.WindowUpdateFrame](t, client).StreamID != 1 {
+			continue
+		}
+	}
+	waitUntil(t, "the renewals are charged", func() bool { return m.getCounter(connectionBytesGauge) > renewalCount*100 })
+	client.Conn.Close()
+	waitUntil(t, "no renewal is charged", func() bool { return m.getCounter(connectionBytesGauge) < idleBytes })
+}
