@@ -51,7 +51,8 @@ Wrong guesses:
 4. *A stop may wait 5 s for a ping.* Clients with one endpoint wait for the restart. With 1 s, their failed calls in a rolling restart fell from 28 to 0.
 
 Left: under 30% loss on the client port, a clientv3 with one endpoint that shares its address with clients of all endpoints is
-disconnected with them, and failed 17 calls in 20 s (etcd: 0).
+disconnected with them, and failed 17, 39 and 221 calls in runs of 20 s (etcd: 0). With loss on all links, one lost its lease.
+Probably a retransmitted preface arrives together with the GOAWAY, so that the trial misses it.
 
 ## A fleet
 
