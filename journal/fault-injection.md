@@ -20,7 +20,7 @@ A healthy link has no rule, so it costs nothing. A TCP proxy was not tried: it w
 
 The first result looked like the server's, because the same relay carried that load at a delay of 2 ms (p99 22 ms). But at 30 ms three of the leader's four
 links had left TCP, and the TAP device cut their UDP aggregates into 90,000 frames a second. Since then a row reports the relay's own lateness.
-That showed the next limit: with 4,000 agents, one writer was 0.8 to 1.3 s late at p99 in a row with a drain. A relay now has eight writers, divided by flow.
+That showed the next limit: with 4,000 agents, one writer was 0.8 to 1.3 s late at p99 in a row with a drain. A relay now has eight writers, divided by flow. With 19,000 agents it was still 55 ms late.
 
 ## A really slow disk
 
@@ -35,7 +35,7 @@ A row leaves hold-downs in the members, connection backoff in the clients, and a
 - Waiting was not an option: hold-downs double up to minutes. The members have a reset request, only with `--unsafe-fault-injection`.
 - Each stream returns to its first member: an interceptor reopens it until the balancer picks that one. This takes under a second at the reference load.
 - Wrong guess: that all clients could return at once after one reset. With 19,000 agents the series hung for over 90 s, probably because the handshakes
-  caused another drain. Now 256 clients of a process return at a time, and the reset repeats meanwhile: 3 to 5 s with 4,000 agents.
+  caused another drain. Now 256 clients of a process return at a time, and the reset repeats meanwhile: 3 to 5 s with 4,000 agents, and 12 s with 19,000.
 
 The same request can turn the policy off, which gives "doing nothing" on the same cluster in the next row.
 
