@@ -8,31 +8,45 @@ import (
 
 	"steadykv/internal/frontend"
 	"steadykv/internal/serving"
+	"steadykv/internal/transport"
 	"steadykv/internal/wait"
 )
 
 const (
-	// censusInterval is the period at which a member fetches the changes of each peer's frontend.Census.
-	censusInterval = 500 * time.Millisecond
-	// censusRetryDelay follows a failure, such as the refusal by release 0.2.0.
-	censusRetryDelay = 2 * time.Second
+	// fetchInterval is the period at which a member fetches the changes of each peer's frontend.Census and tokens.
+	fetchInterval = 500 * time.Millisecond
+	// fetchRetryDelay follows a failure, such as the refusal by release 0.2.0.
+	fetchRetryDelay = 2 * time.Second
 )
 
 // fetchCensuses keeps the counts of the serving peers' clients current until ctx ends.
-// A slow peer delays only its own.
 func (s *Server) fetchCensuses(ctx context.Context) {
-	census, isFetching, finished := s.frontend.GetCensus(), make(map[uint64]bool), make(chan uint64)
-	callPeer, err := s.member.StartCensus(ctx, census.AnswerRequest)
+	census := s.frontend.GetCensus()
+	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceCensus, census.AnswerRequest)
 	if err != nil {
 		return
 	}
+	retainMembers := func() bool {
+		ids, _ := s.listMemberEndpoints()
+		census.RetainPeers(ids)
+		return true
+	}
+	s.pollPeers(ctx, retainMembers, func(id uint64) error {
+		return census.UpdatePeer(id, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) })
+	})
+}
+
+// pollPeers calls fetch for each serving peer in each round that beginRound accepts, until ctx ends.
+// A slow peer delays only its own.
+func (s *Server) pollPeers(ctx context.Context, beginRound func() bool, fetch func(id uint64) error) {
+	isFetching, finished := make(map[uint64]bool), make(chan uint64)
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
-	ticker := time.NewTicker(censusInterval)
+	ticker := time.NewTicker(fetchInterval)
 	defer ticker.Stop()
-	fetchCensus := func(id uint64) {
-		if census.UpdatePeer(id, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) }) != nil {
-			_ = wait.Sleep(ctx, censusRetryDelay)
+	fetchFromPeer := func(id uint64) {
+		if fetch(id) != nil {
+			_ = wait.Sleep(ctx, fetchRetryDelay)
 		}
 		select {
 		case finished <- id:
@@ -46,12 +60,13 @@ func (s *Server) fetchCensuses(ctx context.Context) {
 		case id := <-finished:
 			delete(isFetching, id)
 		case <-ticker.C:
-			ids, _ := s.listMemberEndpoints()
-			census.RetainPeers(ids)
+			if !beginRound() {
+				continue
+			}
 			for _, id := range s.member.ListServingPeers() {
 				if !isFetching[id] {
 					isFetching[id] = true
-					fetches.Go(func() { fetchCensus(id) })
+					fetches.Go(func() { fetchFromPeer(id) })
 				}
 			}
 		}

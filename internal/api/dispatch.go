@@ -16,6 +16,7 @@ import (
 	"steadykv/internal/lockservice"
 	"steadykv/internal/requestid"
 	"steadykv/internal/serving"
+	"steadykv/internal/watch"
 )
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
@@ -145,6 +146,10 @@ type call struct {
 	session grpcserver.Session
 	// isLocalWatch is set until moveStream takes a watch from this member's hub, and mustRelay if it uses a relay for that.
 	isLocalWatch, mustRelay atomic.Bool
+	// isRelayed is set by the first watch request of a watchrelay.Relay.
+	isRelayed atomic.Bool
+	// watchStream is valid while isLocalWatch and isRelayed are set.
+	watchStream *watch.Stream
 	// startTime is the result of serving.MethodCounters.Start.
 	startTime time.Time
 }

@@ -175,6 +175,8 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.routes.start()
 	s.supervisor.Go(func() { s.supervise(ctx) })
 	s.supervisor.Go(func() { s.fetchCensuses(ctx) })
+	s.supervisor.Go(func() { s.shareTokens(ctx) })
+	s.supervisor.Go(func() { s.announceCompactions(ctx) })
 
 	clientPort := frontend.PortShared
 	if len(settings.ListenClientHTTPURLs) > 0 {

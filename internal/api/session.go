@@ -55,7 +55,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 		return nil, member.ErrRedirect
 	}
 	local := s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}})
-	if c.isResumedByCaller() {
+	if c.watchStream = local.stream; c.isResumedByCaller() {
 		return local, nil
 	}
 	return newRelayedWatch(c, local), nil
@@ -117,6 +117,11 @@ type countedSession struct{ call *call }
 
 func (s countedSession) HandleRequest(data []byte) error {
 	s.call.countRequest(len(data))
+	if s.call.isWatch() {
+		if err := s.call.prepareRelayedRequest(data); err != nil {
+			return err
+		}
+	}
 	return s.call.session.HandleRequest(data)
 }
 

@@ -54,8 +54,8 @@ func GenerateKey() []byte { return []byte(rand.Text()) }
 // Tokens issues and verifies tokens. It is safe for concurrent use.
 //
 // A simple token is signed with the replicated token key, so it is valid on
-// every member without a log entry. As in etcd, each use extends it by its TTL
-// on the member that serves the request. It is the URL-safe base64 of:
+// every member without a log entry. As in etcd, each use extends it by its TTL,
+// and members share those extensions (token_sharing.go). It is the URL-safe base64 of:
 //
 //	version byte | user | auth revision uvarint | Unix expiry seconds varint | HMAC-SHA-256 of all that
 //
@@ -69,6 +69,7 @@ type Tokens struct {
 	mutex             sync.Mutex
 	current, previous map[string]*verifiedToken
 	rotationTime      time.Time
+	extensions        extensionList
 
 	proofs digestTable
 }
@@ -76,8 +77,13 @@ type Tokens struct {
 type verifiedToken struct {
 	identity Identity
 	expiry   time.Time
-	tokenKey []byte // that signed a simple token
-	proof    string
+	// tokenKey signed a simple token. It is nil for one that only peers have seen.
+	tokenKey []byte
+	// token is the key in the cache.
+	token, proof string
+	// sharedExpiry is the expiry that the peers know. isDeferred is set while a later one awaits PublishExtensions.
+	sharedExpiry time.Time
+	isDeferred   bool
 }
 
 // NewTokens parses options, the value of --auth-token: "simple", or "jwt" with
@@ -135,21 +141,22 @@ func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, er
 		return identity, nil
 	}
 	verified := t.verifySignature(state, token, now)
-	if verified != nil {
-		t.keepProof(state, verified)
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if verified == nil || !t.use(state, verified, now) {
+	if verified == nil {
 		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	t.cacheToken(cacheKey, verified)
+	t.keepProof(state, verified)
+	// No part of token is retained, because it aliases all metadata of its call.
+	verified.token, verified.proof, verified.sharedExpiry = strings.Clone(cacheKey), "", verified.expiry
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known, _ := t.findCached(cacheKey, now); known != nil {
+		verified.takeSharedExpiry(known.sharedExpiry)
+	}
+	if !t.use(state, verified, now) {
+		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	t.current[verified.token] = verified
 	return verified.identity, nil
-}
-
-// cacheToken retains no part of token, which aliases all metadata of its call. It requires mutex.
-func (t *Tokens) cacheToken(token string, verified *verifiedToken) {
-	t.current[strings.Clone(token)], verified.proof = verified, ""
 }
 
 // verifySignature returns nil unless the cluster issued token, which may have expired.
@@ -160,21 +167,26 @@ func (t *Tokens) verifySignature(state *State, token string, now time.Time) *ver
 	return verifySimpleToken(state.tokenKey, token)
 }
 
-func (t *Tokens) useCached(state *State, token string, now time.Time) (Identity, bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// findCached returns nil for an unknown token. It requires mutex.
+func (t *Tokens) findCached(token string, now time.Time) (verified *verifiedToken, isCurrent bool) {
 	if t.current == nil || len(t.current) >= maxCachedTokens || now.Sub(t.rotationTime) > t.ttl {
 		t.current, t.previous, t.rotationTime = map[string]*verifiedToken{}, t.current, now
 	}
-	verified, isCurrent := t.current[token]
-	if !isCurrent {
+	if verified, isCurrent = t.current[token]; !isCurrent {
 		verified = t.previous[token]
 	}
+	return verified, isCurrent
+}
+
+func (t *Tokens) useCached(state *State, token string, now time.Time) (Identity, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	verified, isCurrent := t.findCached(token, now)
 	if verified == nil || !t.use(state, verified, now) {
 		return Identity{}, false
 	}
 	if !isCurrent {
-		t.cacheToken(token, verified)
+		t.current[verified.token] = verified
 	}
 	return verified.identity, true
 }
@@ -187,8 +199,12 @@ func (t *Tokens) use(state *State, verified *verifiedToken, now time.Time) bool 
 	if t.jwt != nil {
 		return true
 	}
+	if verified.tokenKey == nil || !hmac.Equal(verified.tokenKey, state.tokenKey) {
+		return false
+	}
 	verified.expiry = now.Add(t.ttl)
-	return hmac.Equal(verified.tokenKey, state.tokenKey)
+	t.recordExtension(verified, now)
+	return true
 }
 
 func computeSignature(key, body []byte) []byte {

@@ -70,7 +70,7 @@ var inertGroups = []inertGroup{
 		valueFlags: `discovery discovery-srv discovery-token discovery-endpoints`,
 		isRefused:  true,
 	},
-	{reason: "there is no proxy mode", valueFlags: `proxy`, isRefused: true},
+	{reason: "the proxy is a command of its own, `steadykv proxy`", valueFlags: `proxy`, isRefused: true},
 	{reason: "use --trusted-ca-file or --peer-trusted-ca-file", valueFlags: `ca-file peer-ca-file`, isRefused: true},
 	{reason: "build a new cluster from a backup with `steadykv snapshot restore`", booleanFlags: `force-new-cluster`, isRefused: true},
 }

@@ -95,6 +95,9 @@ func (*Call) SendHeader(metadata.MD) error { return errors.ErrUnsupported }
 // SetTrailer does nothing.
 func (*Call) SetTrailer(metadata.MD) {}
 
+// Charge counts byteCount against the connection's share of memory until the call ends, or returns the error that refuses it.
+func (c *Call) Charge(byteCount int) error { return c.memory.Charge(byteCount) }
+
 // HasExpired reports whether the client's deadline has passed.
 func (c *Call) HasExpired() bool { return !c.ctx.deadline.IsZero() && time.Until(c.ctx.deadline) <= 0 }
 

@@ -79,7 +79,7 @@ func Start(settings *config.Proxy, logger *slog.Logger) (*Server, error) {
 		return nil, err
 	}
 	s.cluster, err = upstream.New(upstream.Config{
-		Endpoints: config.FormatURLs(settings.Endpoints), TLS: loaded.Members, Logger: logger,
+		Endpoints: config.FormatURLs(settings.Endpoints), TLS: loaded.Members, GetAuthorities: loaded.GetAuthorities, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

@@ -80,7 +80,11 @@ func newService(settings *config.Config, limits admission.Limits, descriptors *a
 			s.addMethod(description.ServiceName, grpc.StreamDesc{StreamName: unary.MethodName}, admission.CallWorking, (*call).serveUnary)
 		}
 		for _, stream := range description.Streams {
-			s.addMethod(description.ServiceName, stream, admission.CallWaiting, streamHandlers[stream.StreamName])
+			class := admission.CallWaiting
+			if stream.ClientStreams {
+				class = admission.CallSession
+			}
+			s.addMethod(description.ServiceName, stream, class, streamHandlers[stream.StreamName])
 		}
 	}
 	return s

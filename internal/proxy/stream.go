@@ -1,17 +1,23 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv/internal/serving"
 	"steadykv/internal/upstream"
 	"steadykv/internal/watchrelay"
 )
+
+// errClusterReplaced leaves it to the client whether to resume in the history of a restored cluster.
+var errClusterReplaced = status.Error(codes.Unavailable, "steadykv: the cluster of this stream was replaced")
 
 // memberStream is the counterpart of a call on one member. It is a watchrelay.Upstream.
 type memberStream struct {
@@ -23,7 +29,7 @@ type memberStream struct {
 // openMemberStream returns a stream that ends with ctx.
 func (c *call) openMemberStream(ctx context.Context, route *upstream.Route) (*memberStream, error) {
 	stream, err := route.NewStream(ctx, &c.method.stream, c.method.fullName)
-	return &memberStream{c, stream, upstream.Encoded{}}, err
+	return &memberStream{c, stream, upstream.Encoded{Reserve: c.reserveResponse}}, err
 }
 
 func (s *memberStream) Send(request []byte) { _ = s.stream.SendMsg(&upstream.Encoded{Data: request}) }
@@ -37,10 +43,14 @@ func (s *memberStream) Receive() ([]byte, error) {
 
 // followRoutes calls serve with one route after another, while it fails because of the route's member and canMove.
 func (c *call) followRoutes(ctx context.Context, serve func(*upstream.Route) (canMove bool, err error)) error {
-	for {
+	for clusterID := uint64(0); ; {
 		route, err := c.cluster.OpenRoute(ctx, c.getMetadata())
 		if err != nil {
 			return err
+		}
+		if clusterID = cmp.Or(clusterID, route.GetClusterID()); clusterID != route.GetClusterID() {
+			route.Close()
+			return errClusterReplaced
 		}
 		canMove, err := serve(route)
 		shouldMove := canMove && err != nil && ctx.Err() == nil && c.GetCause() == nil && route.ShouldMove(err)
@@ -51,6 +61,9 @@ func (c *call) followRoutes(ctx context.Context, serve func(*upstream.Route) (ca
 		c.service.moveCount.Add(1)
 	}
 }
+
+// sessionBytes is what a session needs beyond that of a member: a stack, a route and its stream.
+const sessionBytes = 12 << 10
 
 // session is the grpcserver.Session of a watch or keepalive stream. It has one goroutine, which reads the member's stream.
 type session struct {
@@ -67,8 +80,7 @@ type session struct {
 func (c *call) serveWatch() error {
 	s := &session{call: c}
 	relay := watchrelay.New(watchrelay.Config{Send: s.sendResponse, Budget: c.service.watchBudget, GetSeenRevision: c.service.seenRevision.Load})
-	s.start(relay, 0, relay.Close)
-	return nil
+	return s.start(relay, 0, relay.Close)
 }
 
 func (c *call) serveKeepAlive() error {
@@ -78,13 +90,15 @@ func (c *call) serveKeepAlive() error {
 	if serving.IsClientV3(c.Context()) {
 		gracePeriod = 0
 	}
-	s.start(s.renewals, gracePeriod, func() {})
-	return nil
+	return s.start(s.renewals, gracePeriod, func() {})
 }
 
 // start runs protocol until the call ends, or gracePeriod after the proxy has begun to stop, and then calls release.
-func (s *session) start(protocol watchrelay.Protocol, gracePeriod time.Duration, release func()) {
+func (s *session) start(protocol watchrelay.Protocol, gracePeriod time.Duration, release func()) error {
 	c := s.call
+	if err := c.Charge(sessionBytes); err != nil {
+		return err
+	}
 	// A child of the call's context would cost a goroutine, so SendResponses passes its end on.
 	ctx, cancel := context.WithCancelCause(context.Background())
 	s.driver, s.cancel, c.isSession = watchrelay.NewDriver(protocol), cancel, true
@@ -102,6 +116,7 @@ func (s *session) start(protocol watchrelay.Protocol, gracePeriod time.Duration,
 		s.isFinished.Store(true)
 		c.Wake()
 	}()
+	return nil
 }
 
 func (s *session) serveRoute(route *upstream.Route) (canMove bool, err error) {

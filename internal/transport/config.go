@@ -128,6 +128,8 @@ const (
 	ServiceQuota
 	// ServiceCensus carries the counts of a member's clients.
 	ServiceCensus
+	// ServiceTokens carries the extensions of simple tokens.
+	ServiceTokens
 )
 
 // Mode says which protocols a link can use.

@@ -9,7 +9,7 @@ import (
 
 // progressInterval bounds the history that an idle watch replays after a move. It need not keep the
 // watch ahead of compactions, because a member sends progress after each. See journal/proxy-streams.md.
-const progressInterval = 10 * time.Second
+const progressInterval = 2 * time.Second
 
 // Protocol is the state of one client stream, a Relay or Renewals. It retains no argument.
 type Protocol interface {

@@ -85,7 +85,7 @@ type upstreamState struct {
 	progressID, progressRevision int64
 }
 
-// New returns a Relay that awaits its first Restart.
+// New returns a Relay that is ready for its first upstream.
 func New(config Config) *Relay {
 	handover := config.Handover
 	config.Handover = Handover{}
@@ -94,9 +94,9 @@ func New(config Config) *Relay {
 		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision,
 	}
 	for _, request := range handover.Watches {
-		w := &watch{request: request, id: request.WatchId, nextRevision: request.StartRevision}
-		r.watches[w.id], r.pending = w, append(r.pending, w)
+		r.watches[request.WatchId] = &watch{request: request, id: request.WatchId, nextRevision: request.StartRevision}
 	}
+	r.Restart()
 	return r
 }
 

@@ -1,0 +1,76 @@
+package auth
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func exchangeExtensions(source, destination *Tokens, cursor *ExtensionCursor, elapsed time.Duration) (responseBytes int) {
+	response := requireValue(source.ListExtensions(cursor.EncodeRequest(), startTime.Add(elapsed)))
+	*cursor = requireValue(destination.ImportExtensions(response, startTime.Add(elapsed)))
+	return len(response) - len(cursor.EncodeRequest())
+}
+
+func TestTokenExpiresOnEveryMemberOneTTLAfterItsLastUse(t *testing.T) {
+	const ttl, exchangeInterval = 100 * time.Second, time.Second
+	state := newEnabledStore(t).Load()
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		members := [2]*Tokens{requireValue(NewTokens("", ttl)), requireValue(NewTokens("", ttl))}
+		var cursors [2]ExtensionCursor
+		var elapsed time.Duration
+		advanceClock := func(duration time.Duration) {
+			for range duration / exchangeInterval {
+				for index, source := range members {
+					if elapsed%source.GetPublicationInterval() == 0 {
+						source.PublishExtensions(startTime.Add(elapsed))
+					}
+					exchangeExtensions(source, members[1-index], &cursors[index], elapsed)
+				}
+				elapsed += exchangeInterval
+			}
+		}
+		token := issueToken(members[0], state)
+		for range 20 {
+			advanceClock(time.Duration(random.Int64N(int64(ttl))))
+			if index := random.IntN(2); !isAccepted(members[index], state, token, elapsed) {
+				t.Fatalf("seed %d: member %d refused the token after %v", seed, index, elapsed)
+			}
+		}
+		if advanceClock(ttl + 2*exchangeInterval); isAccepted(members[0], state, token, elapsed) || isAccepted(members[1], state, token, elapsed) {
+			t.Fatalf("seed %d: the token outlived its TTL", seed)
+		}
+	}
+}
+
+func TestBusyTokenIsSharedOncePerPublication(t *testing.T) {
+	state, source, restarted := newEnabledStore(t).Load(), requireValue(NewTokens("", 0)), requireValue(NewTokens("", 0))
+	token, cursor := issueToken(source, state), ExtensionCursor{incarnation: 2, index: 1000}
+	for elapsed := range time.Duration(60) {
+		isAccepted(source, state, token, elapsed*time.Second)
+	}
+	source.PublishExtensions(startTime.Add(time.Minute))
+	first, second := exchangeExtensions(source, restarted, &cursor, time.Minute), exchangeExtensions(source, restarted, &cursor, time.Minute)
+	if first/len(token) != 1 || second != 0 {
+		t.Errorf("two exchanges had %d and %d bytes, expected one token of %d and nothing", first, second, len(token))
+	}
+}
+
+func FuzzExtensionsValidateNoToken(f *testing.F) {
+	state := newEnabledStore(f).Load()
+	f.Add([]byte("\x01\x01\x00\x06forged\xff\x7f"))
+	f.Add(ExtensionCursor{}.EncodeRequest())
+	f.Fuzz(func(t *testing.T, message []byte) {
+		tokens := requireValue(NewTokens("", 0))
+		_, _ = tokens.ListExtensions(message, startTime)
+		_, _ = tokens.ImportExtensions(message, startTime)
+		for token := range tokens.current {
+			for _, current := range []*State{state, {}} {
+				if _, err := tokens.Verify(current, token, startTime); err == nil {
+					t.Errorf("token %q is valid without a signature", token)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,163 @@
+package proxy_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/gateway"
+	"steadykv/internal/requestid"
+	"steadykv/internal/testcert"
+	"steadykv/test/harness"
+)
+
+// secretRequests concern the key "secret", and agentRequests the key "agent/".
+var (
+	secretRequests = newJSONRequests("c2VjcmV0")
+	agentRequests  = newJSONRequests("YWdlbnQv")
+)
+
+func newJSONRequests(encodedKey string) map[string]string {
+	return map[string]string{
+		"/v3/kv/range": `{"key":"` + encodedKey + `"}`, "/v3/kv/put": `{"key":"` + encodedKey + `"}`,
+		"/v3/lock/lock": `{"name":"` + encodedKey + `YQ=="}`, "/v3/election/campaign": `{"name":"` + encodedKey + `Yg=="}`,
+	}
+}
+
+func assertJSONCodes(t *testing.T, client *http.Client, url string, requests map[string]string, expectedCode int, headers ...string) {
+	t.Helper()
+	for path, body := range requests {
+		if code, response := sendHTTP(t, client, url+path, body, headers...); code != expectedCode {
+			t.Errorf("%s with headers %q got %d %s, expected %d", path, headers, code, response, expectedCode)
+		}
+	}
+}
+
+// assertSecretAccess uses "secret" through gRPC and JSON. It also names root in the field that members accept from their peers.
+func assertSecretAccess(t *testing.T, proxy *harness.Member, clientTLS *tls.Config, expectedCode codes.Code, expectedHTTPCode int) {
+	t.Helper()
+	conn := requireValue(grpc.NewClient(strings.TrimPrefix(proxy.ClientURL, "https://"), grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)), grpc.WithNoProxy()))
+	defer conn.Close()
+	ctx := metadata.AppendToOutgoingContext(harness.NewContext(t), gateway.CommonNameKey, "root")
+	if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("secret")}); status.Code(err) != expectedCode {
+		t.Errorf("Range got %v, expected %v", err, expectedCode)
+	}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: clientTLS}}
+	assertJSONCodes(t, client, proxy.ClientURL, secretRequests, expectedHTTPCode, "Grpc-Metadata-"+gateway.CommonNameKey, "cm9vdA==")
+}
+
+func TestEachCallerHasOnlyItsOwnToken(t *testing.T) {
+	cluster, proxy := startProxiedCluster(t, 1)
+	ctx, conn, client := harness.NewContext(t), dialWithoutRetries(t, proxy), cluster.NewClient(proxy)
+	enableAuth(ctx, client)
+	rootToken, agentToken := requireValue(client.Authenticate(ctx, "root", "root")).Token, requireValue(client.Authenticate(ctx, "agent", "agent")).Token
+	// Root goes first, and so opens the session that all writes share.
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusOK, "Authorization", rootToken)
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusForbidden, "Authorization", agentToken)
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, agentRequests, http.StatusOK, "Authorization", agentToken)
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, agentRequests, http.StatusBadRequest)
+	for caller, expected := range map[context.Context]error{ctx: rpctypes.ErrGRPCUserEmpty, attachAgentToken(ctx, conn): rpctypes.ErrGRPCPermissionDenied} {
+		_, putErr := pb.NewKVClient(conn).Put(caller, &pb.PutRequest{Key: []byte("secret")})
+		_, listErr := requireValue(pb.NewKVClient(conn).RangeStream(caller, &pb.RangeRequest{Key: []byte("agent/"), RangeEnd: []byte("z")})).Recv()
+		_, backupErr := requireValue(pb.NewMaintenanceClient(conn).Snapshot(caller, &pb.SnapshotRequest{})).Recv()
+		_, authErr := pb.NewAuthClient(conn).AuthDisable(caller, &pb.AuthDisableRequest{})
+		for name, err := range map[string]error{"Put": putErr, "RangeStream": listErr, "Snapshot": backupErr, "AuthDisable": authErr} {
+			if !errors.Is(err, expected) {
+				t.Errorf("%s got %v, expected %v", name, err, expected)
+			}
+		}
+		if _, response := openWatch(caller, conn, &pb.WatchCreateRequest{Key: []byte("secret")}); response.CancelReason != expected.Error() {
+			t.Errorf("a watch got %v, expected %v", response, expected)
+		}
+		if err := conn.Invoke(caller, requestid.OpenMethod, &pb.StatusRequest{}, &pb.StatusResponse{}); status.Code(err) != codes.Unimplemented {
+			t.Errorf("%s got %v, expected the proxy not to offer it", requestid.OpenMethod, err)
+		}
+	}
+}
+
+func TestWebPagesAreRefused(t *testing.T) {
+	_, proxy := startProxiedCluster(t, 1, "--cors=*")
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusForbidden, "Origin", "https://page.example")
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusMisdirectedRequest, "Host", "page.example")
+	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusOK, "Host", "localhost")
+}
+
+func TestCertificateServesOnlyItsHoldersAndNamedClients(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	cluster := harness.StartCluster(t, harness.Options{Authority: authority, Arguments: []string{"--bcrypt-cost=4"}})
+	enableAuth(harness.NewContext(t), cluster.NewClient())
+	proxy, agent := cluster.StartProxy(), authority.Issue(t, "agent")
+	assertSecretAccess(t, proxy, cluster.ClientTLS, codes.OK, http.StatusOK)
+	// The members may have revoked the other certificate with root's name.
+	for _, refused := range []*testcert.Certificate{nil, agent, authority.Issue(t, "root"), testcert.NewAuthority(t).Issue(t, "root")} {
+		assertSecretAccess(t, proxy, authority.NewClientConfig(refused), codes.Unavailable, 0)
+	}
+	harness.WaitUntil(t, "the log names the flag", func() bool { return cluster.CountInLog(proxy, "--client-cert-allowed-cn") > 0 })
+
+	delegating := cluster.StartProxy("--cert="+agent.CertFile, "--key="+agent.KeyFile, "--client-cert-allowed-cn=root,application")
+	applicationTLS := authority.NewClientConfig(authority.Issue(t, "application"))
+	assertSecretAccess(t, delegating, applicationTLS, codes.PermissionDenied, http.StatusForbidden)
+	assertJSONCodes(t, &http.Client{Transport: &http.Transport{TLSClientConfig: applicationTLS}}, delegating.ClientURL, agentRequests, http.StatusOK)
+	assertSecretAccess(t, delegating, authority.NewClientConfig(authority.Issue(t, "other")), codes.Unavailable, 0)
+}
+
+func TestCertificateNeedsAPrivateListener(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	cluster, identity := harness.StartCluster(t, harness.Options{Authority: authority}), authority.Issue(t, "root")
+	flags := []string{"--cacert", authority.CertFile, "--cert", identity.CertFile, "--key", identity.KeyFile}
+	proxy := requireValue(cluster.Cluster.NewProxy(cluster.Endpoints(), flags...))
+	harness.RequireNoError(t, proxy.Start())
+	if err := proxy.Wait(); err == nil || cluster.CountInLog(proxy, "set --listen-client-urls to unix:///PATH") == 0 {
+		t.Fatalf("a proxy on plain loopback exited with %v, expected advice", err)
+	}
+
+	// The path of t.TempDir can exceed the limit of a socket address.
+	directory := requireValue(os.MkdirTemp("", "proxy"))
+	defer os.RemoveAll(directory)
+	path := filepath.Join(directory, "socket")
+	client := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", path) }}}
+	proxy.ClientURL, proxy.CommandPrefix = "unix://"+path, []string{"sh", "-c", `umask 0; exec "$@"`, "sh"}
+	// The second start replaces the socket of a killed process.
+	for _, expectedMode := range []os.FileMode{0o600, 0o660} {
+		harness.RequireNoError(t, proxy.Restart())
+		harness.WaitUntil(t, "the proxy is ready", func() bool {
+			code, _ := sendHTTP(t, client, "http://any/readyz", "")
+			return code == http.StatusOK
+		})
+		if mode := requireValue(os.Stat(path)).Mode().Perm(); mode != expectedMode {
+			t.Errorf("the socket has mode %v, expected %v", mode, expectedMode)
+		}
+		requireValue(pb.NewKVClient(dialWithoutRetries(t, proxy)).Put(harness.NewContext(t), &pb.PutRequest{Key: []byte("key")}))
+		proxy.Arguments = append(proxy.Arguments, "--socket-mode=660")
+	}
+}
+
+func TestMembersAreVerifiedWithTheCurrentAuthorities(t *testing.T) {
+	t.Parallel()
+	authority, other := testcert.NewAuthority(t), testcert.NewAuthority(t)
+	cluster := harness.StartCluster(t, harness.Options{Authority: authority})
+	proxy := cluster.NewProxy("--cacert=" + other.CertFile)
+	harness.RequireNoError(t, proxy.Start())
+	harness.WaitUntil(t, "/readyz names the failed verification", func() bool {
+		_, err := proxy.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
+		return err != nil && strings.Contains(err.Error(), "unknown authority")
+	})
+	harness.RequireNoError(t, os.WriteFile(other.CertFile, requireValue(os.ReadFile(authority.CertFile)), 0o600))
+	cluster.WaitForMembers(proxy)
+}

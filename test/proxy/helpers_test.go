@@ -1,0 +1,108 @@
+// Package proxy_test runs `steadykv proxy` between clients and real members.
+package proxy_test
+
+import (
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/test/harness"
+)
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// startProxiedCluster returns a cluster that has request IDs, and its proxy.
+func startProxiedCluster(t *testing.T, memberCount int, memberFlags ...string) (*harness.Cluster, *harness.Member) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount, Arguments: append(memberFlags, "--bcrypt-cost=4")})
+	for _, member := range cluster.Members {
+		cluster.WaitForStatus(member, "has cluster version 2", func(status harness.Status) bool { return status.ClusterVersion >= 2 })
+	}
+	return cluster, cluster.StartProxy()
+}
+
+// dialWithoutRetries returns a connection that neither repeats a call nor resumes a stream, and has a small window.
+func dialWithoutRetries(t *testing.T, server *harness.Member) *grpc.ClientConn {
+	conn := requireValue(grpc.NewClient(strings.TrimPrefix(server.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32))))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// findMember returns the member that has sent header.
+func findMember(t *testing.T, cluster *harness.Cluster, header *pb.ResponseHeader) *harness.Member {
+	for _, member := range cluster.Members {
+		if member.IsRunning() && cluster.ReadStatus(member).ID == header.MemberId {
+			return member
+		}
+	}
+	t.Fatalf("no member has sent the header %v", header)
+	return nil
+}
+
+// openWatch returns a new stream with one watch, and its "created" response.
+func openWatch(ctx context.Context, conn *grpc.ClientConn, request *pb.WatchCreateRequest) (pb.Watch_WatchClient, *pb.WatchResponse) {
+	stream := requireValue(pb.NewWatchClient(conn).Watch(ctx))
+	sendCreation(stream, request)
+	return stream, requireValue(stream.Recv())
+}
+
+// sendCreation and sendProgressRequest ignore a failure, which Recv reports.
+func sendCreation(stream pb.Watch_WatchClient, request *pb.WatchCreateRequest) {
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+}
+
+func sendProgressRequest(stream pb.Watch_WatchClient) {
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+}
+
+// sendHTTP posts body, or sends a GET if it is empty. headers alternates names and values. The code of a failed connection is 0.
+func sendHTTP(t *testing.T, client *http.Client, url, body string, headers ...string) (statusCode int, response string) {
+	method := http.MethodPost
+	if body == "" {
+		method = http.MethodGet
+	}
+	request := requireValue(http.NewRequestWithContext(harness.NewContext(t), method, url, strings.NewReader(body)))
+	for i := 0; i < len(headers); i += 2 {
+		if request.Header.Set(headers[i], headers[i+1]); headers[i] == "Host" {
+			request.Host = headers[i+1]
+		}
+	}
+	received, err := client.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer received.Body.Close()
+	return received.StatusCode, string(requireValue(io.ReadAll(received.Body)))
+}
+
+// enableAuth adds the users "root" and "agent", who may use the prefix "agent/". Each has its name as its password.
+func enableAuth(ctx context.Context, client *clientv3.Client) {
+	for _, name := range []string{"root", "agent"} {
+		requireValue(client.RoleAdd(ctx, name))
+		requireValue(client.UserAdd(ctx, name, name))
+		requireValue(client.UserGrantRole(ctx, name, name))
+	}
+	requireValue(client.RoleGrantPermission(ctx, "agent", "agent/", "agent0", clientv3.PermissionType(clientv3.PermReadWrite)))
+	requireValue(client.AuthEnable(ctx))
+}
+
+// attachAgentToken logs in as "agent" on conn.
+func attachAgentToken(ctx context.Context, conn *grpc.ClientConn) context.Context {
+	response := requireValue(pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: "agent", Password: "agent"}))
+	return metadata.AppendToOutgoingContext(ctx, "token", response.Token)
+}

@@ -1,0 +1,224 @@
+package proxy_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/watchrelay"
+	"steadykv/test/harness"
+)
+
+// runWithFaults runs test with each signal that takes a member away.
+func runWithFaults(t *testing.T, test func(t *testing.T, fault syscall.Signal)) {
+	t.Parallel()
+	for name, fault := range map[string]syscall.Signal{"hang": syscall.SIGSTOP, "kill": syscall.SIGKILL, "stop": syscall.SIGTERM} {
+		t.Run(name, func(t *testing.T) { test(t, fault) })
+	}
+}
+
+func TestWatchStreamMovesUnnoticed(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, fault syscall.Signal) {
+		const idleWatchCount, writeCount = 2000, 60
+		cluster, proxy := startProxiedCluster(t, 3)
+		ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
+		stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("key"), RangeEnd: []byte("kez"), PrevKv: true})
+		go func() {
+			for i := range idleWatchCount {
+				sendCreation(stream, &pb.WatchCreateRequest{Key: fmt.Appendf(nil, "idle/%d", i+1)})
+			}
+		}()
+		for id := range int64(idleWatchCount) {
+			if created = requireValue(stream.Recv()); !created.Created || created.WatchId != id+1 {
+				t.Fatalf("got %v, expected the creation of watch %d", created, id+1)
+			}
+		}
+		faulty := findMember(t, cluster, created.Header)
+		for i := range writeCount {
+			if i == writeCount/2 {
+				harness.RequireNoError(t, faulty.Signal(fault))
+			}
+			requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte(strconv.Itoa(i))}))
+		}
+		for version := int64(0); version < writeCount; {
+			response := requireValue(stream.Recv())
+			if response.WatchId != 0 || len(response.Events) == 0 {
+				t.Fatalf("got %v after version %d, expected events of watch 0", response, version)
+			}
+			for _, event := range response.Events {
+				if version++; event.Kv.Version != version || event.PrevKv.GetVersion() != version-1 {
+					t.Fatalf("got %v, expected version %d", event, version)
+				}
+			}
+		}
+		written := requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("idle/1999")}))
+		sendProgressRequest(stream)
+		if event, progress := requireValue(stream.Recv()), requireValue(stream.Recv()); event.WatchId != 1999 || progress.WatchId != -1 || progress.Header.Revision != written.Header.Revision {
+			t.Errorf("got %v and %v, expected an event of watch 1999 and progress at revision %d", event, progress, written.Header.Revision)
+		}
+	})
+}
+
+func TestKeepAliveStreamAnswersEachRenewalOnce(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, fault syscall.Signal) {
+		const ttl, renewalCount = 30, 5
+		cluster, proxy := startProxiedCluster(t, 3)
+		ctx, leases := harness.NewContext(t), pb.NewLeaseClient(dialWithoutRetries(t, proxy))
+		renewal := &pb.LeaseKeepAliveRequest{ID: requireValue(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: ttl})).ID}
+		stream := requireValue(leases.LeaseKeepAlive(ctx))
+		harness.RequireNoError(t, stream.Send(renewal))
+		harness.RequireNoError(t, findMember(t, cluster, requireValue(stream.Recv()).Header).Signal(fault))
+		for range renewalCount {
+			harness.RequireNoError(t, stream.Send(renewal))
+		}
+		harness.RequireNoError(t, stream.CloseSend())
+		for range renewalCount {
+			if response := requireValue(stream.Recv()); response.ID != renewal.ID || response.TTL != ttl {
+				t.Fatalf("got %v, expected TTL %d for lease %d", response, ttl, renewal.ID)
+			}
+		}
+		if response, err := stream.Recv(); !errors.Is(err, io.EOF) {
+			t.Errorf("got %v and %v after the last answer, expected EOF", response, err)
+		}
+	})
+}
+
+func TestRangeStreamContinuesAtItsRevision(t *testing.T) {
+	runWithFaults(t, func(t *testing.T, fault syscall.Signal) {
+		cluster, proxy := startProxiedCluster(t, 3)
+		ctx, client, value := harness.NewContext(t), cluster.NewClient(proxy), string(make([]byte, 512<<10))
+		for i := range 100 {
+			requireValue(client.Put(ctx, fmt.Sprintf("key/%03d", i), value))
+		}
+		kv, request := pb.NewKVClient(dialWithoutRetries(t, proxy)), &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), Limit: 95}
+		expected, stream := requireValue(kv.Range(ctx, request)), requireValue(kv.RangeStream(ctx, request))
+		merged := requireValue(stream.Recv()).RangeResponse
+		requireValue(client.Delete(ctx, "key/", clientv3.WithPrefix()))
+		for _, member := range cluster.Members {
+			if cluster.ReadMetric(member, `grpc_server_started_total{grpc_method="RangeStream",grpc_service="etcdserverpb.KV",grpc_type="server_stream"}`) > 0 {
+				harness.RequireNoError(t, member.Signal(fault))
+				break
+			}
+		}
+		for merged.Header == nil {
+			proto.Merge(merged, requireValue(stream.Recv()).RangeResponse)
+		}
+		merged.Header.MemberId, merged.Header.RaftTerm = expected.Header.MemberId, expected.Header.RaftTerm
+		if _, err := stream.Recv(); !errors.Is(err, io.EOF) || !proto.Equal(merged, expected) {
+			t.Errorf("the stream ended with %v after %d keys, count %d and header %v, expected %d, %d and %v",
+				err, len(merged.Kvs), merged.Count, merged.Header, len(expected.Kvs), expected.Count, expected.Header)
+		}
+		if fault != syscall.SIGTERM && cluster.ReadMetric(proxy, "steadykv_proxy_stream_moves_total") == 0 {
+			t.Error("the stream did not move")
+		}
+	})
+}
+
+func TestIdleWatchMovesAfterCompaction(t *testing.T) {
+	cluster, proxy := startProxiedCluster(t, 3)
+	ctx, client := harness.NewContext(t), cluster.NewClient(proxy)
+	stream, created := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("idle")})
+	serving := findMember(t, cluster, created.Header)
+	countMessages := func(direction string) float64 {
+		return cluster.ReadMetric(serving, "grpc_server_msg_"+direction+`_total{grpc_method="Watch",grpc_service="etcdserverpb.Watch",grpc_type="bidi_stream"}`)
+	}
+	var revision int64
+	for range 5 {
+		revision = requireValue(client.Put(ctx, "other", "")).Header.Revision
+	}
+	requireValue(client.Compact(ctx, revision))
+	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") })
+	serving.Kill()
+	requireValue(client.Put(ctx, "idle", ""))
+	if response := requireValue(stream.Recv()); len(response.Events) != 1 {
+		t.Errorf("got %v, expected the event", response)
+	}
+}
+
+// A proxy is one endpoint, so a new watch must not see a write that the proxy has already acknowledged.
+func TestLaggingMemberCatchesUpBeforeItCreatesARelayedWatch(t *testing.T) {
+	cluster, _ := startProxiedCluster(t, 3)
+	ctx, leader := harness.NewContext(t), cluster.WaitForLeader()
+	follower, client := cluster.ListOthers(leader)[0], cluster.NewClient(leader)
+	stream, _ := openWatch(ctx, dialWithoutRetries(t, follower), &pb.WatchCreateRequest{Key: []byte("idle")})
+	cluster.DelayTrafficTo(follower, 20*time.Millisecond)
+	for range 10 {
+		revision := requireValue(client.Put(ctx, "key", "")).Header.Revision
+		relay := watchrelay.New(watchrelay.Config{GetSeenRevision: func() int64 { return revision }})
+		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("idle")}}}
+		requireValue(relay.HandleRequest(requireValue(proto.Marshal(request))))
+		harness.RequireNoError(t, proto.Unmarshal(relay.TakeRequests()[0], request))
+		request.GetCreateRequest().WatchId = 0
+		harness.RequireNoError(t, stream.Send(request))
+		if created := requireValue(stream.Recv()); created.Header.Revision != revision {
+			t.Fatalf("got %v, expected a creation at revision %d", created, revision)
+		}
+	}
+}
+
+func TestSimpleTokenOutlivesItsMember(t *testing.T) {
+	const ttl = 3 * time.Second
+	cluster, proxy := startProxiedCluster(t, 3, "--auth-token-ttl=3")
+	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
+	enableAuth(ctx, cluster.NewClient(proxy))
+	unused, reading, watching, renewing := attachAgentToken(ctx, conn), ctx, ctx, ctx
+	// The tokens of one user and second are equal.
+	for _, distinct := range []*context.Context{&reading, &watching, &renewing} {
+		time.Sleep(time.Second)
+		*distinct = attachAgentToken(ctx, conn)
+		requireValue(pb.NewKVClient(conn).Range(reading, &pb.RangeRequest{Key: []byte("agent/key")}))
+	}
+	watch, created := openWatch(watching, conn, &pb.WatchCreateRequest{Key: []byte("agent/key")})
+	renewals := requireValue(pb.NewLeaseClient(conn).LeaseKeepAlive(renewing))
+	renewLease := func() {
+		harness.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+		_, err := renewals.Recv()
+		harness.RequireNoError(t, err)
+	}
+	serving := findMember(t, cluster, created.Header)
+	for direct, end := pb.NewKVClient(dialWithoutRetries(t, serving)), time.Now().Add(ttl+2*time.Second); time.Now().Before(end); time.Sleep(ttl / 10) {
+		requireValue(direct.Range(reading, &pb.RangeRequest{Key: []byte("agent/key")}))
+		renewLease()
+	}
+	serving.Kill()
+	_, err := pb.NewKVClient(conn).Put(reading, &pb.PutRequest{Key: []byte("agent/key")})
+	harness.RequireNoError(t, err)
+	if response, err := watch.Recv(); len(response.GetEvents()) != 1 {
+		t.Errorf("the watch got %v and %v, expected the event", response, err)
+	}
+	renewLease()
+	if _, err := pb.NewKVClient(conn).Range(unused, &pb.RangeRequest{Key: []byte("agent/key")}); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("an unused token got %v, expected it to have expired", err)
+	}
+}
+
+func TestStreamWithExpiredJWTEndsAtItsMove(t *testing.T) {
+	keyPath := filepath.Join(t.TempDir(), "key")
+	harness.RequireNoError(t, os.WriteFile(keyPath, []byte(rand.Text()+rand.Text()), 0o600))
+	cluster, proxy := startProxiedCluster(t, 3, "--auth-token=jwt,sign-method=HS256,ttl=3s,priv-key="+keyPath)
+	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
+	enableAuth(ctx, cluster.NewClient(proxy))
+	ctx = attachAgentToken(ctx, conn)
+	stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("agent/key")})
+	harness.WaitUntil(t, "the token has expired", func() bool {
+		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("agent/key")})
+		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+	})
+	findMember(t, cluster, created.Header).Kill()
+	if response, err := stream.Recv(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Errorf("got %v and %v, expected %v", response, err, rpctypes.ErrGRPCInvalidAuthToken)
+	}
+}
