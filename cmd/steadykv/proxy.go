@@ -12,6 +12,7 @@ import (
 
 	"steadykv/internal/admission"
 	"steadykv/internal/config"
+	"steadykv/internal/processors"
 	"steadykv/internal/proxy"
 )
 
@@ -52,7 +53,7 @@ func newProxyCommand() *cobra.Command {
 func runProxy(ctx context.Context, settings *config.Proxy) error {
 	limits := admission.ReadLimits()
 	limits.StoreBytes = 0
-	defer runtime.KeepAlive(tuneRuntime(ctx, limits, min(computeHeapHeadroom(uint64(limits.TotalBytes)), maxProxyHeadroomBytes)))
+	defer runtime.KeepAlive(tuneRuntime(ctx, limits, min(computeHeapHeadroom(uint64(limits.TotalBytes)), maxProxyHeadroomBytes), processors.ProxyMinCount))
 	return runService(ctx, &settings.Config, func(logger *slog.Logger, notify func(state string)) error {
 		return proxy.Run(ctx, settings, logger, notify)
 	})

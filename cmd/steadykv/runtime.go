@@ -26,7 +26,7 @@ const (
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
 // where the environment has a setting. See journal/runtime-defaults.md. The caller
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
-func tuneRuntime(ctx context.Context, limits admission.Limits, headroomBytes uint64) (heapBallast []byte) {
+func tuneRuntime(ctx context.Context, limits admission.Limits, headroomBytes uint64, minProcessors int) (heapBallast []byte) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		heapBallast = make([]byte, headroomBytes*100/heapGrowthPercent)
 		debug.SetGCPercent(heapGrowthPercent)
@@ -34,7 +34,7 @@ func tuneRuntime(ctx context.Context, limits admission.Limits, headroomBytes uin
 		debug.SetMemoryLimit(limits.TotalBytes - limits.StoreBytes - limits.TotalBytes/kernelMemoryDivisor + int64(len(heapBallast)))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		processors.Start(ctx)
+		processors.Start(ctx, minProcessors)
 	}
 	return heapBallast
 }

@@ -11,6 +11,7 @@ import (
 	"steadykv/internal/admission"
 	"steadykv/internal/config"
 	"steadykv/internal/member"
+	"steadykv/internal/processors"
 	"steadykv/internal/server"
 	"steadykv/internal/version"
 )
@@ -18,7 +19,7 @@ import (
 // runServer runs one member in this process until ctx ends.
 func runServer(ctx context.Context, settings *config.Config) error {
 	limits := admission.ReadLimits()
-	defer runtime.KeepAlive(tuneRuntime(ctx, limits, computeHeapHeadroom(uint64(limits.TotalBytes))))
+	defer runtime.KeepAlive(tuneRuntime(ctx, limits, computeHeapHeadroom(uint64(limits.TotalBytes)), processors.MemberMinCount))
 	return runService(ctx, settings, func(logger *slog.Logger, notify func(state string)) error {
 		logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
 			"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))

@@ -104,12 +104,24 @@ func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, erro
 		data := requestid.AppendOutcome(memory.scratch.AllocateBytes(1 + proto.Size(message))[:0], nil)
 		data, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, message)
 		return &borrowedMessage{data: data}, err
+	case !write.isRecorded && status.Code(err) == codes.Internal && c.isMalformed():
+		// No copy of this request can be applied.
+		return &borrowedMessage{data: requestid.AppendOutcome(nil, err)}, nil
 	case write.isRecorded && write.outcome != nil:
 		return &borrowedMessage{data: requestid.AppendOutcome(nil, write.outcome)}, nil
 	case write.isRecorded:
 		return nil, c.convertLateError(err)
 	}
 	return nil, err
+}
+
+// isMalformed decodes the request of a unary call again, without calling its handler.
+func (c *call) isMalformed() (isMalformed bool) {
+	_, _ = c.method.unaryHandler(c.method.service, c.ctx, func(message any) error {
+		isMalformed = decodeRequest(c.getRequest(), message) != nil
+		return errMalformedSessionRequest
+	}, nil)
+	return isMalformed
 }
 
 // describeSessionService has the method that opens a session. The writes use the etcd methods.

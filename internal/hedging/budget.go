@@ -6,15 +6,15 @@ const (
 	// minDelay is the shortest time after which a call is late or a member silent. Scheduling can take that long.
 	minDelay = 5 * time.Millisecond
 	maxDelay = time.Second
-	// initialWriteDelay serves a proxy that has made few writes. A healthy fsync is shorter.
-	initialWriteDelay = 10 * time.Millisecond
+	// initialWriteDelay serves a proxy that has made few writes. A healthy commit is shorter.
+	initialWriteDelay = 13 * time.Millisecond
 	// A late sample raises the delay by 1/raiseDivisor, and any other lowers it by 1/decayDivisor, so about 2% are late.
-	raiseDivisor, decayDivisor = 4, 200
+	raiseDivisor, decayDivisor = 8, 400
 
 	// copyCost is the number of calls that earn one copy.
 	copyCost = 25
 	// initialCredit lets a new proxy mask a fault, and maxCredit a busy one copy all its calls in flight.
-	initialCredit, maxCredit = 2 * copyCost, 1024 * copyCost
+	initialCredit, maxCredit = 3 * copyCost, 1024 * copyCost
 	// minCredit bounds the debt from exempt copies that were not needed.
 	minCredit = -4 * copyCost
 )
@@ -31,14 +31,13 @@ type delayEstimator struct {
 
 func (e *delayEstimator) getRecentLatency() time.Duration { return min(e.recent[0], e.recent[1]) }
 
-func (e *delayEstimator) isOverloaded() bool { return e.getRecentLatency() > e.quantile }
+func (e *delayEstimator) isOverloaded() bool { return e.getRecentLatency() > 2*e.quantile }
 
 func (e *delayEstimator) getDelay() time.Duration {
-	factor := time.Duration(2)
 	if e.isOverloaded() {
-		factor = 3
+		return min(3*e.getRecentLatency(), maxDelay)
 	}
-	return min(max(e.quantile, factor*e.getRecentLatency()), maxDelay)
+	return e.quantile
 }
 
 func (e *delayEstimator) recordLatency(latency time.Duration) {
@@ -46,6 +45,9 @@ func (e *delayEstimator) recordLatency(latency time.Duration) {
 	case e.isOverloaded():
 	case latency > e.quantile:
 		e.quantile = min(e.quantile+e.quantile/raiseDivisor, maxDelay)
+	case e.quantile > 2*initialWriteDelay && 3*max(e.recent[0], e.recent[1]) < e.quantile:
+		// A slow period has ended.
+		e.quantile -= e.quantile / raiseDivisor
 	default:
 		e.quantile = max(e.quantile-e.quantile/decayDivisor, minDelay)
 	}

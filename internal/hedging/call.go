@@ -10,7 +10,7 @@ const (
 	// A call is sent again at once after immediateRetryCount ended copies, and then after doubling delays.
 	immediateRetryCount          = 2
 	minRetryDelay, maxRetryDelay = 10 * time.Millisecond, 320 * time.Millisecond
-	// A late call is examined again after a quarter of its age, within these bounds.
+	// A late call is examined again after an eighth of its age, within these bounds.
 	minPollInterval, maxPollInterval = time.Millisecond, 250 * time.Millisecond
 )
 
@@ -147,7 +147,7 @@ func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 		}
 	}
 	if step.WakeTime = c.sendTime.Add(delay); c.CountPendingCopies() == 0 || !now.Before(step.WakeTime) {
-		step.WakeTime = now.Add(min(max(age/4, minPollInterval), maxPollInterval))
+		step.WakeTime = now.Add(min(max(age/8, minPollInterval), maxPollInterval))
 	}
 	return step
 }
@@ -157,6 +157,11 @@ func (p *Policy) getEstimator(kind Kind) *delayEstimator {
 		return &p.readDelay
 	}
 	return &p.writeDelay
+}
+
+// getTolerance returns by how much a healthy member may be slower than another. Trials need the writes' view of an overload.
+func (p *Policy) getTolerance(kind Kind) time.Duration {
+	return max(p.getEstimator(kind).getDelay()/3, p.writeDelay.getDelay()/3, minDelay)
 }
 
 // addCopy requires fewer than MaxCopies unanswered copies.
@@ -231,7 +236,7 @@ func (p *Policy) countCopy(c *Call, isBudgeted bool) {
 
 // hedgeCall continues a call whose unanswered copies are all late.
 func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
-	silenceTimeout := max(delay/2, minDelay)
+	silenceTimeout := p.getTolerance(c.kind)
 	if p.budget.hasDebt() {
 		silenceTimeout = max(2*delay, longSilence)
 	}
@@ -312,7 +317,7 @@ func (p *Policy) recordAnswer(c *Call, answered sentCopy, now time.Time) {
 func (p *Policy) GetGracePeriod(c *Call) time.Duration {
 	for _, sent := range c.copies {
 		if c.isOvertaken(sent) {
-			return max(p.getEstimator(c.kind).getDelay()/2, min(c.answerLatency, maxDelay), p.writeDelay.getRecentLatency(), minDelay)
+			return max(min(c.answerLatency, maxDelay)/2, p.getTolerance(c.kind))
 		}
 	}
 	return 0

@@ -146,11 +146,11 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	}
 }
 
-// runCall draws the commit latency once for all copies: p50 is 3 ms and p99 9.6 ms.
+// runCall draws the commit latency once for all copies: p50 is 7.5 ms and p99 13.4 ms, as in the benchmark.
 func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 	commitLatency, isFinished, generation := time.Millisecond, false, 0
 	if c.subject == nil {
-		commitLatency = time.Duration(3e6 * math.Exp(p.model.random.NormFloat64()/2))
+		commitLatency = time.Duration(7.5e6 * math.Exp(p.model.random.NormFloat64()/4))
 	}
 	var advance func()
 	advance = func() {
@@ -197,7 +197,7 @@ func (w *model) drawOutcome(c *Call, step Step, commitLatency time.Duration) (Ou
 	case fault.isRedirecting && step.AcceptsRedirect:
 		return OutcomeRedirect, roundTrip
 	default:
-		return OutcomeAnswer, roundTrip + fault.callDelay + max(commitLatency-w.now.Sub(c.startTime), min(commitLatency, 3*time.Millisecond))
+		return OutcomeAnswer, roundTrip + fault.callDelay + max(commitLatency-w.now.Sub(c.startTime), min(commitLatency, 8*time.Millisecond))
 	}
 }
 

@@ -16,8 +16,10 @@ import (
 
 const (
 	samplePeriod = 50 * time.Millisecond
-	// minCount leaves two processors for requests beside one long computation.
-	minCount = 3
+	// MemberMinCount leaves two processors for requests beside one long computation.
+	MemberMinCount = 3
+	// ProxyMinCount avoids most wake-ups. A proxy only copies bytes.
+	ProxyMinCount = 1
 	// initialCount applies for the first window, in which the server sizes its semaphores.
 	initialCount = 8
 	// maxCount is beyond what the sequential consensus loop and applier can feed.
@@ -30,7 +32,7 @@ const (
 
 // policy selects the processor count from recent samples.
 type policy struct {
-	count, limit int
+	count, minCount, limit int
 	// demands holds the count that each sample of the window calls for.
 	demands     [windowLength]int
 	sampleCount int
@@ -44,17 +46,17 @@ func (p *policy) selectCount(s Sample) int {
 	}
 	p.demands[p.sampleCount%windowLength] = demand
 	p.sampleCount++
-	p.count = min(max(slices.Max(p.demands[:]), minCount), maxCount, p.limit)
+	p.count = min(max(slices.Max(p.demands[:]), p.minCount), maxCount, p.limit)
 	return p.count
 }
 
-// Start adjusts GOMAXPROCS, up to its current value, until ctx ends.
-func Start(ctx context.Context) {
+// Start adjusts GOMAXPROCS, from minCount to its current value, until ctx ends.
+func Start(ctx context.Context, minCount int) {
 	limit := runtime.GOMAXPROCS(0)
 	if limit <= minCount {
 		return
 	}
-	p := &policy{count: min(limit, initialCount), limit: limit}
+	p := &policy{count: min(limit, initialCount), minCount: minCount, limit: limit}
 	p.demands[windowLength-1] = p.count
 	runtime.GOMAXPROCS(p.count)
 	go p.run(ctx)

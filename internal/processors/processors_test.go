@@ -3,15 +3,15 @@ package processors
 import "testing"
 
 func TestSelectCount(t *testing.T) {
-	p := policy{count: initialCount, limit: 12}
+	p := policy{count: initialCount, minCount: MemberMinCount, limit: 12}
 	for i, step := range []struct {
 		sample                     Sample
 		repeatCount, expectedCount int
 	}{
-		{Sample{CoreCount: 0.1}, 1, minCount},
+		{Sample{CoreCount: 0.1}, 1, MemberMinCount},
 		{Sample{CoreCount: 3}, 1, 5},
 		{Sample{CoreCount: 0.1}, windowLength - 1, 5},
-		{Sample{CoreCount: 0.1}, 1, minCount},
+		{Sample{CoreCount: 0.1}, 1, MemberMinCount},
 		{Sample{CoreCount: 0.1, IsCongested: true}, 1, 12},
 	} {
 		for range step.repeatCount {
@@ -24,7 +24,7 @@ func TestSelectCount(t *testing.T) {
 }
 
 func TestSelectCountStaysBelowMaximum(t *testing.T) {
-	p := policy{count: initialCount, limit: 128}
+	p := policy{count: initialCount, minCount: MemberMinCount, limit: 128}
 	if count := p.selectCount(Sample{CoreCount: 100}); count != maxCount {
 		t.Fatalf("selected %d processors, expected %d", count, maxCount)
 	}

@@ -227,7 +227,7 @@ func (x *execution) endCopy(index int, err error) hedging.Outcome {
 		err = errResponseCount
 		fallthrough
 	default:
-		if outcome, x.err = classifyError(x.kind, err), err; outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
+		if outcome, x.err = ClassifyError(x.kind, err), err; outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
 			x.err = rpctypes.ErrGRPCTimeout
 		}
 	}

@@ -119,8 +119,8 @@ func isRedirect(err error) bool {
 	return errors.Is(err, grpcclient.ErrUnsent) || errors.Is(err, replica.ErrRedirect) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
 }
 
-// classifyError returns the meaning of the error that ended a copy.
-func classifyError(kind hedging.Kind, err error) hedging.Outcome {
+// ClassifyError returns the meaning of the error that ended a copy.
+func ClassifyError(kind hedging.Kind, err error) hedging.Outcome {
 	switch converted, hasStatus := status.FromError(err); {
 	case isRedirect(err):
 		return hedging.OutcomeRedirect

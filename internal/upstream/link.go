@@ -160,9 +160,9 @@ func (l *link) ping() {
 	l.cluster.update(func(now time.Time) { l.cluster.policy.RecordPing(l.member, now) })
 }
 
-// expectResponse precedes a request on a stream, so that a proxy without calls notices a silent member too.
+// expectResponse says that a stream awaits data, so that a proxy without calls notices a silent member too.
 func (l *link) expectResponse() {
-	if l.awaitedRead.Swap(l.CountReads()+1) == 0 {
+	if l.awaitedRead.CompareAndSwap(0, l.CountReads()+1) {
 		l.responseTimer.Reset(streamResponseTimeout)
 	}
 }

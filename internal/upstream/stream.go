@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -22,17 +23,20 @@ type clientStream struct {
 	ctx            context.Context
 	received, sent chan struct{}
 	stopClosing    func() bool
+	// awaitsData is set for a stream with one request, which is never idle.
+	awaitsData bool
 	// borrowed has the data of the last Encoded that was received, or is nil.
 	borrowed *pool.Buffer
 }
 
 // NewStream opens a stream that ends with ctx. It ignores the metadata of ctx, and options.
-func (r *Route) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (r *Route) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	if ctx.Err() != nil {
 		return nil, convertContextError(ctx)
 	}
 	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
 	s.stream = r.link.StartStream(newHeader(ctx, method, r.metadata, r.acceptsRedirect, 0), s.received, s.sent)
+	s.awaitsData = !description.ClientStreams
 	s.stopClosing = context.AfterFunc(ctx, s.stream.Close)
 	return s, nil
 }
@@ -95,6 +99,12 @@ func (s *clientStream) RecvMsg(message any) error {
 				}
 			}
 			s.stream.AcceptMessage(event.LargeBytes)
+		case s.awaitsData:
+			select {
+			case <-s.received:
+			case <-time.After(streamResponseTimeout):
+				s.link.expectResponse()
+			}
 		default:
 			<-s.received
 		}

@@ -11,8 +11,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv/internal/requestid"
 	"steadykv/internal/testcert"
 	"steadykv/internal/upstream"
 	"steadykv/test/harness"
@@ -157,6 +160,29 @@ func TestRefusedCopyDoesNotHideAnAppliedOne(t *testing.T) {
 	})
 	requireError(t, "the put of a deleted user", err, rpctypes.ErrGRPCTimeout)
 	requireError(t, "the route of a closed connection", context.Cause(root.Context()), upstream.ErrMoved)
+}
+
+func TestEvictedSessionIsReplacedAndMalformedWriteIsAnswered(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, harness.Options{}), harness.NewContext(t)
+	c := connectClient(t, cluster)
+	c.waitForRequestIDs()
+	var openers sync.WaitGroup
+	for secret := range uint64(requestid.DefaultMaxSlots / requestid.MaxSessionSlots) {
+		body := requestid.AppendOpenRequest(nil, requestid.OpenRequest{Secret: secret, SlotCount: requestid.MaxSessionSlots})
+		openers.Go(func() { requireValue(c.Call(ctx, upstream.Request{Method: requestid.OpenMethod, Body: body})) })
+	}
+	openers.Wait()
+	// An alarm must not keep a proxy from deleting keys.
+	maintenance, alarm := pb.NewMaintenanceClient(c.openRoute("")), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: 1}
+	requireValue(maintenance.Alarm(ctx, alarm))
+	response := requireValue(pb.NewKVClient(c.openRoute("")).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("session")}))
+	if response.Deleted != 1 || c.GetStatistics().SessionsOpened != 2 {
+		t.Errorf("deleted %d keys with %+v, expected 1 key and 2 sessions", response.Deleted, c.GetStatistics())
+	}
+	if _, err := c.Call(ctx, upstream.Request{Method: pb.KV_Put_FullMethodName, Body: []byte{0x0a}}); status.Code(err) != codes.Internal {
+		t.Errorf("a malformed put returned %v, expected Internal", err)
+	}
 }
 
 func TestRiseOfTheClusterVersionIsNoticed(t *testing.T) {
