@@ -94,12 +94,12 @@ func (c *Call) AdjustCharge(deltaBytes int) bool {
 
 // canCharge reports whether the calls of class stay within their fair share with byteCount more.
 func (a *Account) canCharge(class CallClass, byteCount int64) bool {
-	clients := a.clients
-	limitBytes, minShareBytes := clients.connectionLimitBytes, int64(baseShareBytes)
+	limitBytes, minShareBytes := a.clients.connectionLimitBytes, int64(baseShareBytes)
+	freeBytes := limitBytes - a.clients.GetConnectionBytes() - byteCount
 	if class == CallWorking {
-		minShareBytes = max(minShareBytes, limitBytes/workingShareDivisor/max(workingShareDivisor, clients.workingAccountCount.Load()))
+		minShareBytes = max(minShareBytes, freeBytes/workingShareDivisor)
 	}
-	return fitsFairShare(a.callBytes[class].Load()+byteCount, minShareBytes, limitBytes-clients.GetConnectionBytes()-byteCount, limitBytes)
+	return fitsFairShare(a.callBytes[class].Load()+byteCount, minShareBytes, freeBytes, limitBytes)
 }
 
 func (c *Call) addCharge(byteCount int64) {

@@ -8,10 +8,10 @@ import (
 const (
 	// connectionBytes is the memory of an idle TLS connection without its streams.
 	connectionBytes = 8 << 10
-	// baseShareBytes is the lowest minShareBytes of fitsFairShare. For working calls, that is also an equal part of the
-	// limit divided by workingShareDivisor, at which the harmonic sum over connections that arrive in turn fits the last quarter.
+	// baseShareBytes is the lowest minShareBytes of fitsFairShare. For working calls, that is
+	// also the free memory divided by workingShareDivisor.
 	baseShareBytes      = 64 << 10
-	workingShareDivisor = 16
+	workingShareDivisor = 64
 	// contendedShareDivisor divides the rest of a budget's third quarter.
 	contendedShareDivisor = 16
 	// applierBudgetBytes is the cost of the transactions that one member may have in

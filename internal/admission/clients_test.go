@@ -162,7 +162,7 @@ func TestOnlyConnectionsFarBelowTheMeanAreLight(t *testing.T) {
 }
 
 func TestBurstOfCallsFitsBesideConnectionsThatNeverRelease(t *testing.T) {
-	const lightCount, greedyCount, burstCount = 50, 20, 40
+	const lightCount, greedyCount, burstCount = 150, 50, 20
 	clients := newTestClients()
 	for range lightCount {
 		_ = new(Call).Open(&newTestConnection(clients).Account, CallWorking, 0)
