@@ -173,6 +173,9 @@ func TestCallInTransitDuringADrainIsServed(t *testing.T) {
 	c := dialRaw(t, server)
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, c)
 	go server.GracefulStop()
+	if data := testhttp2.ReadFrame[*http2.GoAwayFrame](t, c).DebugData(); string(data) != "graceful_stop" {
+		t.Errorf("GOAWAY has the debug data %q, expected %q", data, "graceful_stop")
+	}
 	ping := testhttp2.ReadFrame[*http2.PingFrame](t, c).Data
 	testhttp2.WriteRequest(c.Framer, 1, unaryPath)
 	_ = c.WritePing(true, ping)

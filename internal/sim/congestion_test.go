@@ -25,11 +25,12 @@ func TestCongestedLeaderOutlastsShortPause(t *testing.T) {
 				leader.pausedUntil = s.now + test.silence
 				leader.clockGaps = append(leader.clockGaps, clockGap{s.now, leader.pausedUntil})
 				follower := s.findFollower().process
-				// The leader hands off when it resumes.
 				s.runFor(test.silence - time.Millisecond)
 				if hasElected := follower.replica.GetTerm() != term; hasElected != test.isElectionExpected {
 					s.fail("scenario", "hasElected=%t after %v of silence, expected %t", hasElected, test.silence, test.isElectionExpected)
 				}
+				// The leader may hand off when it resumes, because only it has paused.
+				s.limitElections(1, func() { s.limitTimeouts(0, func() { s.runFor(time.Second) }) })
 			})
 		})
 	}

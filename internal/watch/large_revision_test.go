@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // writeLargeRevision returns a stream whose one watch has a large revision queued, at revision 2.
@@ -25,6 +27,24 @@ func TestLargeRevisionSurvivesCompaction(t *testing.T) {
 	source.compact(source.Revision())
 	if count := countEvents(receiveAll(t, stream)); count != 13 || source.retainedRevision != source.Revision()+1 {
 		t.Errorf("eventCount=%d retainedRevision=%d, expected 13 events and no retained revision", count, source.retainedRevision)
+	}
+}
+
+func TestLargeRevisionReachesNarrowWatchWithoutReplay(t *testing.T) {
+	source, wide := newTestStream(Config{MaxStepChanges: 2})
+	narrow := wide.hub.NewStream(nil)
+	wide.Create(newWideRequest(0))
+	narrow.Create(newRequest("l", 0))
+	source.write(nil, strings.Split("abcdefghijkl", "")...)
+	source.write(testValue, "l")
+	for wide.hub.Dispatch() {
+	}
+	eventCount := 0
+	for response := new(pb.WatchResponse); receiveNext(t, narrow, response); {
+		eventCount += len(response.Events)
+	}
+	if eventCount != 2 {
+		t.Errorf("eventCount=%d while the wide watch is unread, expected 2", eventCount)
 	}
 }
 
