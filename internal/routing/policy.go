@@ -244,7 +244,7 @@ func (p *Policy) updateDrain(s *Signals, budget budget) {
 // its members, so nearly every stream must move once before a recovered member has its share.
 func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 	ownCount := s.Clients.WatchStreamCount
-	totalCount, lowestCount, isReachable := ownCount, ownCount, false
+	totalCount, lowestCount, reachableCount := ownCount, ownCount, 0
 	isQuiet := p.mode == ModeServe && !s.Self.Report.IsCPUCongested
 	servingCount := s.countPeers(func(peer *health.MemberStatus) bool {
 		report := &peer.Report
@@ -252,9 +252,8 @@ func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 			return false
 		}
 		isQuiet = isQuiet && Mode(report.Mode) == ModeServe && !report.IsCPUCongested
-		if totalCount += report.Clients.StreamCount; report.Clients.StreamCount < lowestCount {
-			lowestCount = report.Clients.StreamCount
-			isReachable = peer.Verdict.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount
+		if peer.Verdict.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount {
+			totalCount, lowestCount, reachableCount = totalCount+report.Clients.StreamCount, min(lowestCount, report.Clients.StreamCount), reachableCount+1
 		}
 		return true
 	})
@@ -262,11 +261,12 @@ func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 		p.rebalanceUntil = s.Now + rebalanceTimeout
 	}
 	p.servingPeerCount = servingCount
-	mean := float64(totalCount) / float64(servingCount+1)
-	if float64(lowestCount) >= min(balancedShare*mean, math.Floor(mean)) {
+	mean := float64(totalCount) / float64(reachableCount+1)
+	isBalanced := float64(lowestCount) >= min(balancedShare*mean, math.Floor(mean))
+	if isBalanced && reachableCount == servingCount {
 		p.rebalanceUntil = s.Now
 	}
-	if s.Now >= p.rebalanceUntil || !isQuiet || !isReachable || float64(ownCount) <= mean {
+	if s.Now >= p.rebalanceUntil || !isQuiet || isBalanced || float64(ownCount) <= mean {
 		return 0
 	}
 	return min(math.Ceil(float64(s.Clients.MovableStreamCount)/turnoverPeriod.Seconds()), ClusterMoveRate/float64(2*servingCount))

@@ -260,12 +260,18 @@ func TestHandoffRules(t *testing.T) {
 }
 
 func TestRebalanceRules(t *testing.T) {
+	removeStreams := func(peer *health.MemberStatus) { peer.Report.Clients.StreamCount = 0 }
+	removeConnections := func(peer *health.MemberStatus) { peer.Report.Clients.ConnectionCount = 0 }
 	// recoverPeer lets a peer return without streams, and then applies change.
 	recoverPeer := func(change func(*Signals)) []phase {
-		return []phase{runTick(stopOnePeer), runTick(func(s *Signals) { s.Peers[0].Report.Clients.StreamCount = 0 }, change)}
+		return []phase{runTick(stopOnePeer), runTick(changePeers(1, removeStreams), change)}
 	}
 	checkProperty(t, func(output Output) bool { return output.Decision.RebalanceRate > 0 }, map[bool]map[string][]phase{
-		true: {"recovery": recoverPeer(func(*Signals) {})},
+		true: {
+			"recovery":            recoverPeer(func(*Signals) {}),
+			"no client uses peer": {runTick(stopOnePeer), runTick(changePeers(2, removeStreams), changePeers(1, removeConnections))},
+			"clients return late": {runTick(stopOnePeer), runFor(2*time.Minute, changePeers(1, removeStreams), changePeers(1, removeConnections)), runTick(changePeers(1, removeStreams))},
+		},
 		false: {
 			"lag": recoverPeer(setLag(40 * millisecond)), "congestion": recoverPeer(congestCPU),
 			"few streams":       recoverPeer(func(s *Signals) { s.Clients.WatchStreamCount = 70 }),
