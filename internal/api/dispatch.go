@@ -17,6 +17,7 @@ import (
 	"steadykv/internal/requestid"
 	"steadykv/internal/serving"
 	"steadykv/internal/watch"
+	"steadykv/internal/watchrelay"
 )
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,
@@ -172,7 +173,12 @@ func (c *call) countRequest(byteCount int) {
 	c.server.counters.receivedBytes.Add(uint64(byteCount))
 }
 
-func (c *call) SendMsg(message any) error { return c.sendResponse(message, 0) }
+func (c *call) SendMsg(message any) error {
+	if response, isBorrowed := message.(*borrowedMessage); isBorrowed && c.isRelayed.Load() {
+		response.data = watchrelay.AppendStreamCount(response.data, c.server.streams.countWatchStreams())
+	}
+	return c.sendResponse(message, 0)
+}
 
 // sendResponse sends message, which holds retainedBytes of pooled memory until then.
 func (c *call) sendResponse(message any, retainedBytes int) error {

@@ -34,7 +34,7 @@ func (c *call) announceResponse(byteCount int) error {
 	if byteCount <= gateway.WindowBytes || !c.isForwarded() || grpcserver.GetMetadata(c.ctx).Get(announcesSizesKey) == "" {
 		return nil
 	}
-	return c.SendMsg(&borrowedMessage{data: binary.BigEndian.AppendUint32([]byte{announcementTag}, uint32(byteCount))})
+	return c.sendResponse(&borrowedMessage{data: binary.BigEndian.AppendUint32([]byte{announcementTag}, uint32(byteCount))}, 0)
 }
 
 // reservingStream is the upstream of a forwarded or relayed watch stream. It holds the

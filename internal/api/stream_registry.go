@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -19,7 +20,7 @@ var errStreamMoved = status.Error(codes.Unavailable, "steadykv: resume the strea
 type streamRegistry struct {
 	mutex      sync.Mutex
 	streams    map[*call]struct{}
-	watchCount int
+	watchCount atomic.Int64
 	isClosed   bool
 }
 
@@ -34,7 +35,7 @@ func (r *streamRegistry) add(c *call) bool {
 		r.streams = make(map[*call]struct{})
 	}
 	if r.streams[c] = (struct{}{}); c.isWatch() {
-		r.watchCount++
+		r.watchCount.Add(1)
 	}
 	return true
 }
@@ -43,7 +44,7 @@ func (r *streamRegistry) remove(c *call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if _, isOpen := r.streams[c]; isOpen && c.isWatch() {
-		r.watchCount--
+		r.watchCount.Add(-1)
 	}
 	delete(r.streams, c)
 }
@@ -55,11 +56,7 @@ func (r *streamRegistry) contains(c *call) bool {
 	return isOpen
 }
 
-func (r *streamRegistry) countWatchStreams() int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.watchCount
-}
+func (r *streamRegistry) countWatchStreams() int { return int(r.watchCount.Load()) }
 
 // list returns the streams that isSelected accepts, in random order.
 func (r *streamRegistry) list(isSelected func(*call) bool) []*call {

@@ -7,10 +7,6 @@ import (
 	"time"
 )
 
-// progressInterval bounds the history that an idle watch replays after a move. It need not keep the
-// watch ahead of compactions, because a member sends progress after each. See journal/proxy-streams.md.
-const progressInterval = 2 * time.Second
-
 // Protocol is the state of one client stream, a Relay or Renewals. It retains no argument.
 type Protocol interface {
 	// Restart replaces the queued requests with those that start a new upstream stream.
@@ -19,8 +15,6 @@ type Protocol interface {
 	HandleRequest(data []byte) (isHandled bool, err error)
 	// HandleResponse takes a response of the latest upstream stream. An error ends the client's stream.
 	HandleResponse(data []byte) error
-	// RequestProgress is called every progressInterval.
-	RequestProgress()
 	// TakeRequests removes and returns the requests that are queued for the upstream.
 	TakeRequests() [][]byte
 }
@@ -87,12 +81,15 @@ func (d *Driver) Run(upstream Upstream) error {
 	d.Update(func() {
 		d.current = l
 		d.protocol.Restart()
-		// The jitter separates the streams that moved together.
-		l.progressTimer = time.AfterFunc(progressInterval/2+rand.N(progressInterval/2), func() { d.requestProgress(l) })
+		if relay, isRelay := d.protocol.(*Relay); isRelay {
+			// The jitter separates the streams that moved together.
+			l.progressTimer = time.AfterFunc(minProgressInterval/2+rand.N(relay.getProgressInterval()), func() { d.requestProgress(l, relay) })
+		}
 	})
 	defer d.Update(func() {
-		d.current = nil
-		l.progressTimer.Stop()
+		if d.current = nil; l.progressTimer != nil {
+			l.progressTimer.Stop()
+		}
 	})
 	for {
 		response, err := upstream.Receive()
@@ -105,12 +102,12 @@ func (d *Driver) Run(upstream Upstream) error {
 	}
 }
 
-func (d *Driver) requestProgress(l *link) {
+func (d *Driver) requestProgress(l *link, relay *Relay) {
 	d.mutex.Lock()
 	defer d.unlock()
 	if d.current == l {
-		d.protocol.RequestProgress()
-		l.progressTimer.Reset(progressInterval)
+		relay.RequestProgress()
+		l.progressTimer.Reset(relay.getProgressInterval())
 	}
 }
 

@@ -1,6 +1,8 @@
 package watchrelay
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,6 +19,8 @@ const (
 	modRevisionField = 3  // of KeyValue
 	// minRevisionField extends WatchRequest. Release 0.2.0 and etcd ignore it.
 	minRevisionField = 1000
+	// streamCountField extends the WatchResponses without events that a Relay gets.
+	streamCountField = 1000
 )
 
 var errUnexpectedResponse = status.Error(codes.Internal, "steadykv: a member answered a request that was not sent")
@@ -28,8 +32,16 @@ func ReadMinRevision(request []byte) (minRevision int64, isRelayed bool) {
 	return int64(field.Varint), field.Number != 0
 }
 
-func encodeMinRevision(minRevision int64) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(nil, minRevisionField, protowire.VarintType), uint64(minRevision))
+func appendVarintField(message []byte, number protowire.Number, value int64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(message, number, protowire.VarintType), uint64(value))
+}
+
+// AppendStreamCount tells a Relay, in an encoded WatchResponse, how many watch streams its member has.
+func AppendStreamCount(response []byte, streamCount int) []byte {
+	if _, events := splitEvents(response); len(events) > 0 {
+		return response
+	}
+	return appendVarintField(slices.Clip(response), streamCountField, int64(streamCount))
 }
 
 // decodeMessage discards unknown fields, so that none is retained or passed on.

@@ -6,13 +6,21 @@ package watchrelay
 import (
 	"maps"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv/internal/wire"
 )
 
 const (
+	// Progress requests advance idle watches and reveal a silent member. All relays of a member send it about
+	// progressRequestRate of them per second. See journal/proxy-streams.md.
+	progressRequestRate = 2000
+	minProgressInterval = time.Second
+	maxProgressInterval = 10 * time.Second
 	// maxPendingRequests bounds the queued requests, and the create requests that an upstream has not answered.
 	maxPendingRequests = 256
 	// maxProgressRequests bounds the client's unanswered progress requests.
@@ -64,6 +72,8 @@ type Relay struct {
 	// minProgressRevision was sent before the last of them arrived.
 	progressCount       int
 	minProgressRevision int64
+	// streamCount is the number of watch streams that the latest upstream member has reported.
+	streamCount uint32
 	// header is that of the latest upstream response.
 	header *pb.ResponseHeader
 	// sentRevision is the highest revision that the client has seen on this stream. No progress may be below it.
@@ -123,7 +133,7 @@ func (r *Relay) Restart() {
 }
 
 func (r *Relay) sendRequest(request *pb.WatchRequest) {
-	request.ProtoReflect().SetUnknown(encodeMinRevision(max(r.sentRevision, r.seenRevision)))
+	request.ProtoReflect().SetUnknown(appendVarintField(nil, minRevisionField, max(r.sentRevision, r.seenRevision)))
 	r.queueRequest(request)
 }
 
@@ -132,6 +142,10 @@ func (r *Relay) RequestProgress() {
 	if len(r.active) > 0 && len(r.requests) < 2*maxPendingRequests {
 		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	}
+}
+
+func (r *Relay) getProgressInterval() time.Duration {
+	return min(max(time.Duration(r.streamCount)*time.Second/progressRequestRate, minProgressInterval), maxProgressInterval)
 }
 
 func (r *Relay) sendCreations() {
@@ -233,7 +247,9 @@ func (r *Relay) HandleResponse(data []byte) error {
 	if err := decodeMessage(head, response); err != nil || response.Header == nil {
 		return errUnexpectedResponse
 	}
-	r.header = response.Header
+	if r.header = response.Header; len(events) == 0 {
+		r.streamCount = uint32(wire.FindField(head, streamCountField).Varint)
+	}
 	switch w := r.active[response.WatchId]; {
 	case response.Created:
 		return r.handleCreation(response)
@@ -247,9 +263,9 @@ func (r *Relay) HandleResponse(data []byte) error {
 
 func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events []byte) error {
 	switch r.applyProgress(w); {
-	case response.CompactRevision > w.minStartRevision && response.CompactRevision <= w.nextRevision:
-		// Only the revision by which the watch resumed early is compacted.
-		w.minStartRevision = response.CompactRevision
+	case response.Canceled && w.startsEarly && response.CompactRevision <= w.nextRevision:
+		// The revision by which the watch resumed early may be the only one that is compacted or has a lost value.
+		w.minStartRevision = w.nextRevision
 		r.cancelUpstream(w)
 		r.unsent = append(r.unsent, w)
 		r.sendCreations()

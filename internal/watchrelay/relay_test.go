@@ -137,7 +137,7 @@ func TestClientSeesOneStream(t *testing.T) {
 		})
 		assertResponses := func(upstream fakeUpstream, request *pb.WatchRequest, expected ...string) {
 			t.Helper()
-			ctx, cancel := context.WithTimeout(t.Context(), 3*progressInterval/2)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*minProgressInterval)
 			defer cancel()
 			time.AfterFunc(time.Millisecond, func() { _ = relay.Submit(encodeMessage(request)) })
 			responses, upstream.responseLimit = nil, 1000

@@ -74,6 +74,3 @@ func (r *Renewals) HandleResponse(data []byte) error {
 	}
 	return r.checkFinished()
 }
-
-// RequestProgress does nothing.
-func (*Renewals) RequestProgress() {}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -164,5 +165,29 @@ func BenchmarkResponseAmong300000Watches(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestLostValueBeforeTheResumeRevisionCancelsNothing(t *testing.T) {
+	r := newSteppedRelay(t, 1)
+	r.Restart()
+	// The first copy starts at revision 5, which the client does not need, and the second at 6.
+	for index := range 2 {
+		r.respond(9, &pb.WatchResponse{WatchId: int64(index + 1), Created: true})
+		if r.respond(9, &pb.WatchResponse{WatchId: int64(index + 1), Canceled: true, CancelReason: "lost"}); len(r.responses) != index {
+			t.Fatalf("got %v after cancellation %d, expected %d responses", r.responses, index+1, index)
+		}
+	}
+}
+
+func TestMemberWithManyStreamsSlowsProgressRequests(t *testing.T) {
+	r := newSteppedRelay(t, 1)
+	progress := encodeMessage(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 5}, WatchId: noWatchID})
+	for streamCount, expected := range map[int]time.Duration{100: time.Second, 8000: 4 * time.Second, 1 << 30: maxProgressInterval} {
+		for _, response := range [][]byte{progress, newEventResponse(5, 1)} {
+			if err := r.HandleResponse(AppendStreamCount(response, streamCount)); err != nil || r.getProgressInterval() != expected {
+				t.Errorf("%d streams gave %v and the interval %v, expected %v", streamCount, err, r.getProgressInterval(), expected)
+			}
+		}
 	}
 }

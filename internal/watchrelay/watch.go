@@ -16,9 +16,11 @@ type watch struct {
 	// deliveredCount events of nextRevision were delivered in fragments, and the
 	// current upstream has sent receivedCount.
 	deliveredCount, receivedCount int
-	// minStartRevision is a compact revision that an upstream has reported.
+	// minStartRevision follows a revision that an upstream could not serve.
 	minStartRevision int64
-	isCompacted      bool
+	// startsEarly is set while the upstream's copy starts at nextRevision-1.
+	startsEarly bool
+	isCompacted bool
 	// isReserved is set if the Budget pays for the watch.
 	isReserved bool
 }
@@ -37,6 +39,7 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 	request.WatchId, w.upstreamID, w.receivedCount = upstreamID, upstreamID, 0
 	if w.nextRevision != 0 {
 		request.StartRevision = max(w.nextRevision-1, w.minStartRevision, 1)
+		w.startsEarly = request.StartRevision < w.nextRevision
 	}
 	return request
 }
@@ -67,7 +70,7 @@ func (w *watch) recordEvent(revision int64) bool {
 // recordProgress marks the revisions up to revision as delivered. It returns false if a later one already is.
 func (w *watch) recordProgress(revision int64) bool {
 	if revision >= w.nextRevision {
-		w.nextRevision, w.deliveredCount, w.receivedCount = revision+1, 0, 0
+		w.nextRevision, w.deliveredCount, w.receivedCount, w.startsEarly = revision+1, 0, 0, false
 	}
 	return revision == w.nextRevision-1
 }

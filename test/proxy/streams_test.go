@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -163,8 +164,8 @@ func TestLaggingMemberCatchesUpBeforeItCreatesARelayedWatch(t *testing.T) {
 		harness.RequireNoError(t, proto.Unmarshal(relay.TakeRequests()[0], request))
 		request.GetCreateRequest().WatchId = 0
 		harness.RequireNoError(t, stream.Send(request))
-		if created := requireValue(stream.Recv()); created.Header.Revision != revision {
-			t.Fatalf("got %v, expected a creation at revision %d", created, revision)
+		if created := requireValue(stream.Recv()); created.Header.Revision != revision || !bytes.Equal(created.ProtoReflect().GetUnknown(), watchrelay.AppendStreamCount(nil, 1)) {
+			t.Fatalf("got %v, expected a creation at revision %d with a stream count of 1", created, revision)
 		}
 	}
 }

@@ -1,0 +1,53 @@
+# Streams and tokens behind the proxy
+
+The figures are from one run each, on a 32-vCPU machine with a load average of about 100.
+
+## Forwarding events
+
+The members' relay decoded and encoded every event, visited every watch for each progress response, and created one watch per
+round trip. It also restarted the whole stream for each watch that resumed at the compact revision, and sent requests from the
+goroutine that handles responses, although a member stops reading while its responses are unread. All this was found by reading;
+its tests had three watches and an unbounded fake. The relay now decodes only the fields before the events, and applies a stream's
+progress to a watch when it next needs that watch. Among 300,000 watches an 8 KB event takes 0.74 µs and progress 0.41 µs
+(`BenchmarkResponseAmong300000Watches`). The old relay was not measured.
+
+## Progress requests
+
+The plan was one request per second, to keep idle watches ahead of compactions. With 8,000 TLS connections that each sent one per
+second, a request cost the member 74-76 µs. That is 3 cores for 40,000 sidecars.
+
+| Option | Requests/s for 40,000 sidecars | Result |
+|---|---|---|
+| Every second | 40,000 | Too expensive |
+| Every 10 s, and members send progress after each compaction | 4,000 | Built first. It overlooked that an unanswered request is the only sign of a hung member for a client that only watches. |
+| The same push; the member reports its number of streams, and relays share 2,000 requests/s | 10,000 | Chosen. The interval is 1 s up to 2,000 streams per member, and 4 s at 8,000. |
+
+Release 0.2.0 neither pushes nor reports, and so gets one request per second.
+
+## One endpoint, two members
+
+A client takes the proxy for one member, so a watch or a progress request after a write must not be behind that write. With 20 ms of
+delay to the watch's member, the first attempt was. Skipping events up to the highest revision that the proxy has seen would lose
+events after a restore, and waiting for that revision would hang. So a request names the revision, and a member below it makes a
+linearizable read first. A wrong revision costs one read.
+
+`RangeStream` names its revision only in its last chunk, so the proxy chooses one with a read of the first key, and can then continue
+after the last key on any member.
+
+## Simple tokens
+
+A token that was used on one member for a TTL was invalid on the others. Earlier tests used tokens well within their TTL.
+
+- Asking peers about an expired token fails, because the peer that knows is the one that hangs.
+- A log entry per extension costs the applier, and needs a cluster version.
+- Sharing only at every quarter of the TTL is late for a token that is used just before it expires.
+
+Each member therefore lists its extensions for peers to poll: at once if they know less than half a TTL, and otherwise at the next
+quarter. A busy token costs four list entries per TTL. Durations count from the poll's start, so neither clocks nor delays prolong a
+token. An open keepalive stream or relayed watch counts as use, since it may have to open again elsewhere.
+
+## Who may use the proxy's certificate
+
+Accepting any certificate of the callers' authority turns every user into the proxy's. Requiring the same common name still admits a
+certificate that the members have revoked, or whose authority they do not trust. Passing the caller's name to members would let every
+sidecar impersonate anyone. So by default a caller presents the proxy's own key or can write to its socket, and all else is an explicit flag.
