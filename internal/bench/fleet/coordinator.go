@@ -32,7 +32,7 @@ type Benchmark struct {
 	MeasureIdleMemory bool
 	// ProfileDirectory, if set, receives profiles of each member and window.
 	ProfileDirectory string
-	// If StartTime is set, window n is measured from StartTime+n*WindowInterval.
+	// If StartTime is set, each window is measured from the next StartTime+n*WindowInterval at which the fleet is ready.
 	StartTime      time.Time
 	WindowInterval time.Duration
 	// Markers is described in scenario.Matrix.
@@ -208,15 +208,19 @@ func (c *coordinator) measureMemoryChange(ctx context.Context, stepName string) 
 }
 
 // scheduleWindow returns the start of the measurement, at the start of its warm-up.
-func (c *coordinator) scheduleWindow(ctx context.Context, index int, warmup time.Duration) (time.Time, error) {
+func (c *coordinator) scheduleWindow(ctx context.Context, warmup time.Duration) (time.Time, error) {
 	earliest := time.Now().Add(max(warmup, releaseDelay))
 	if c.StartTime.IsZero() {
 		return earliest, nil
 	}
-	startTime := c.StartTime.Add(time.Duration(index) * c.WindowInterval)
+	startTime := c.StartTime
+	for startTime.Before(earliest) && c.WindowInterval > 0 {
+		startTime = startTime.Add(c.WindowInterval)
+	}
 	if startTime.Before(earliest) {
 		return startTime, fmt.Errorf("the fleet is ready %s too late for the agreed start time", earliest.Sub(startTime).Round(time.Millisecond))
 	}
+	c.logf("the window starts %s after the first agreed start time", startTime.Sub(c.StartTime))
 	return startTime, wait.Sleep(ctx, startTime.Sub(earliest))
 }
 
@@ -234,7 +238,7 @@ func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowR
 		return nil, err
 	}
 	phase := c.session.NewPhase(current.name, c.Plan.Timing)
-	if phase.StartTime, err = c.scheduleWindow(ctx, index, phase.Warmup); err != nil {
+	if phase.StartTime, err = c.scheduleWindow(ctx, phase.Warmup); err != nil {
 		return nil, err
 	}
 	if err := c.workers.releaseWorkers(release{Time: phase.StartTime}); err != nil {
