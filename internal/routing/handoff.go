@@ -18,6 +18,8 @@ const (
 	retryInterval = time.Second
 	// handoffBufferFill is the Report.BufferFill that overrides the hold-down.
 	handoffBufferFill = 0.5
+	// saturationKinds has the bits of getFaultKinds for loss, slow links and slow client connections.
+	saturationKinds = 1<<2 | 1<<3 | 1<<5
 )
 
 // Handoff is a decision to give up leadership.
@@ -54,6 +56,9 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	}
 	if s.Now < p.slow.symptomUntil {
 		reason = reason.AddSlowness(slowness)
+	}
+	if p.surges.isSurging && last.FaultKinds&saturationKinds != 0 { // Each leader may notice another symptom first.
+		last.FaultKinds |= getFaultKinds(reason) & saturationKinds
 	}
 	kinds, age, holdDown := getFaultKinds(reason), s.Now-last.Time, p.config.HoldDown<<min(last.RepeatCount, maxDoublings)
 	isRetry, isRepeatedFault := last.Term == report.Term, kinds&^last.FaultKinds == 0

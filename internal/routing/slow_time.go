@@ -113,7 +113,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	if s.Clients.SlowShare >= minSlowShare+peersShare && (isSeveral || s.Self.Verdict.HasLoss()) {
 		slowShare = min(2*s.Clients.SlowShare, 1) // Connections with little traffic show a fault late.
 	}
-	hasQueue := delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
+	hasQueue := commitDelay > 0 || delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
 	// A fault that precedes a rise of the load remains a fault.
 	t.isLoad = t.throughput.update(elapsed, s.CommittedBytes, hasQueue) && !t.isSlow()
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.

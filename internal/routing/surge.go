@@ -11,6 +11,8 @@ const (
 	minSurgeRate = 1000
 	// minSurgeByteRate is minSurgeRate writes of 4 KiB.
 	minSurgeByteRate = minSurgeRate << 12
+	// minSaturatedShare is the share of the time with a queue from which the gaps show no spare capacity.
+	minSaturatedShare = 0.3
 	// surgeHoldTime covers the retransmissions that follow a surge. A symptom that
 	// continues from then is its backlog, until maxBacklogDuration after the surge.
 	surgeHoldTime      = 5 * time.Second
@@ -56,15 +58,24 @@ func (d *surgeDetector) update(now time.Duration, arrivals Arrivals, hasSymptom 
 type throughput struct {
 	committedBytes uint64
 	// The rates are in bytes per second.
-	recentRate, unqueuedRate float64
+	recentRate, unqueuedRate, saturatedRate float64
+	// saturatedShare is the recent share of the time in which load caused a queue.
+	saturatedShare float64
 }
 
 // update reports whether the rate of committed bytes is a surge over the rate without a queue.
 func (t *throughput) update(elapsed time.Duration, committedBytes uint64, hasQueue bool) bool {
 	rate := float64(committedBytes-t.committedBytes) / elapsed.Seconds()
 	t.committedBytes, t.recentRate = committedBytes, rate+(t.recentRate-rate)*getDecay(elapsed, recentRatePeriod)
-	if !hasQueue {
+	switch isSaturated := t.saturatedShare >= minSaturatedShare; {
+	case isSaturated && t.recentRate < t.saturatedRate/2: // The load has ended, or the link has become slow.
+		t.unqueuedRate, t.saturatedShare = t.recentRate, 0
+	case !isSaturated && !hasQueue:
 		t.unqueuedRate = rate + (t.unqueuedRate-rate)*getDecay(elapsed, recentRatePeriod)
 	}
-	return t.recentRate > t.unqueuedRate+minSurgeByteRate
+	isLoad, decay := t.recentRate > t.unqueuedRate+minSurgeByteRate, getDecay(elapsed, slowTimePeriod)
+	if t.saturatedShare *= decay; isLoad && hasQueue {
+		t.saturatedShare, t.saturatedRate = t.saturatedShare+1-decay, rate+(t.saturatedRate-rate)*decay
+	}
+	return isLoad
 }

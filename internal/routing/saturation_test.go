@@ -1,0 +1,61 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"steadykv/internal/health"
+)
+
+// saturateLeader runs a bulk load whose queue on the leader's interface empties briefly twice a second.
+func (c *cluster) saturateLeader(duration time.Duration) {
+	c.byteRate *= 8
+	for range duration / (500 * millisecond) {
+		c.setFault(1, fault{sendDelay: 16 * millisecond, clientDelay: 16 * millisecond})
+		c.run(350 * millisecond)
+		c.setFault(1, fault{})
+		c.run(150 * millisecond)
+	}
+	c.byteRate /= 8
+}
+
+func TestBulkLoadWithAFluctuatingQueueMovesNothing(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.saturateLeader(time.Minute)
+	c.run(10 * time.Second)
+	c.expectHandoffs(0)
+	c.expectNoMove()
+}
+
+func TestFaultAfterABulkLoadCausesAHandoff(t *testing.T) {
+	for _, gap := range []time.Duration{0, time.Second} {
+		c := newCluster(t, 1, 5, 0)
+		c.byteRate = 0
+		c.run(3 * time.Second)
+		c.byteRate = 20e6
+		c.saturateLeader(10 * time.Second)
+		c.run(gap)
+		c.setFault(1, delayAllTraffic(70*millisecond))
+		c.run(time.Second)
+		c.expectHandoffs(1)
+	}
+}
+
+func TestSymptomsOfASaturatedInterfaceShareAHoldDownInASurge(t *testing.T) {
+	addHandoff := func(code health.Code) func(*Signals) {
+		return func(s *Signals) {
+			s.LastHandoff = health.HandoffRecord{Term: 1, FaultKinds: getFaultKinds(health.Verdict{}.AddSlowness(health.Slowness{Code: code})), Time: time.Hour}
+		}
+	}
+	checkProperty(t, func(output Output) bool { return len(output.Handoff.Successors) > 0 }, map[bool]map[string][]phase{
+		true: {
+			"loss after delay, no surge": {runTick(becomeLeader, addLoss, addHandoff(health.CodeLinkDelay))},
+			"loss after a disk fault":    {runTick(), runTick(becomeLeader, addRequests, addLoss, addHandoff(health.CodeDiskFull))},
+			"disk fault after delay":     {runTick(), runTick(becomeLeader, addRequests, addCode(health.CodeDiskFull), addHandoff(health.CodeLinkDelay))},
+		},
+		false: {
+			"loss after delay":        {runTick(), runTick(becomeLeader, addRequests, addLoss, addHandoff(health.CodeLinkDelay))},
+			"loss after slow clients": {runTick(), runTick(becomeLeader, addRequests, addLoss, addHandoff(health.CodeClientLinks))},
+		},
+	})
+}
