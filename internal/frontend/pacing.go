@@ -112,10 +112,11 @@ type disconnectionQueue struct {
 	connections []*Connection
 }
 
+// handleDisconnection omits TLS's closing alert, which the client's closed socket would answer with a reset.
 func (f *Frontend) handleDisconnection(conn *Connection) {
 	// A drain has been paced already, and its connection has no streams left.
 	if conn.IsDraining() {
-		conn.grpc.Close()
+		conn.CloseSocket()
 		return
 	}
 	q := &f.disconnections
@@ -125,7 +126,7 @@ func (f *Frontend) handleDisconnection(conn *Connection) {
 		go func() {
 			for next := conn; next != nil; next = q.removeFirst() {
 				q.pacer.waitForTurn(f.ctx)
-				next.grpc.Close()
+				next.CloseSocket()
 			}
 		}()
 	}
