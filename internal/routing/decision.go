@@ -51,8 +51,10 @@ type Decision struct {
 	// is then served slowly, forwarded or held, whatever Mode is.
 	MayRedirect bool
 	// IsDrained means that the member fails readiness, takes no client that has an
-	// alternative, and sends GOAWAY to those that it has, at MoveRate.
+	// alternative, and sends GOAWAY to those that it has, once MoveRate is positive.
 	IsDrained bool
+	// GoAwayRate is the number of GOAWAYs per second. It is constant during a drain.
+	GoAwayRate float64
 	// HasNoState means that the member replaces its state or was removed. All streams end at once.
 	HasNoState bool
 	// MustPaceArrivals means that new connections and watch streams must wait their turn.

@@ -31,6 +31,11 @@ const (
 	// A drain lasts for drainHoldDowns times Config.HoldDown, doubled for up to maxDrainDoublings recent drains.
 	drainHoldDowns    = 3
 	maxDrainDoublings = 3
+	// A drained connection costs about 20 packets, so urgentGoAwayRate can overflow the interface and delay
+	// calls by seconds. That is worth it only from a pause or a clients' round trip of urgentDelay.
+	gradualGoAwayRate = 10_000
+	urgentGoAwayRate  = 100_000
+	urgentDelay       = 2 * slowDelay
 	// While a recovered member has less than balancedShare of the mean number of streams, the others
 	// end each of theirs once per turnoverPeriod. rebalanceTimeout covers gRPC's longest reconnect backoff.
 	balancedShare    = 0.9
@@ -76,12 +81,13 @@ type Policy struct {
 
 	updatedAt, quorumAt, availableAt time.Duration
 	// Each of these ends a period that a symptom, or the leadership, started.
-	lagUntil                                                                       [ModeUnavailable + 1]time.Duration
-	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
+	lagUntil                                                                                    [ModeUnavailable + 1]time.Duration
+	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, urgentUntil, drainPermittedUntil time.Duration
 
 	requestsDrain, isDrained bool
 	// drainChangedAt is when isDrained last changed.
 	drainChangedAt, drainDuration time.Duration
+	goAwayRate                    float64
 
 	handoffRetryCount int
 	servingPeerCount  int
@@ -129,7 +135,7 @@ func (p *Policy) Update(s *Signals) Output {
 
 	decision := Decision{
 		Mode: p.mode, Cause: cause, MayRedirect: budget.mayRedirect, IsDrained: p.isDrained, HasNoState: s.IsImporting || s.IsRemoved,
-		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s),
+		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
 	}
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || p.isDrained && budget.mayDrain {
 		decision.MoveRate = budget.moveRate
@@ -223,8 +229,11 @@ func (p *Policy) updateDrain(s *Signals, budget budget) {
 	if budget.mayStayDrained || !s.HasQuorum {
 		p.drainPermittedUntil = s.Now + recoveryDelay
 	}
+	if max(s.Pause, s.Clients.RoundTrip) >= urgentDelay || s.Clients.SlowShare >= minSlowShare {
+		p.urgentUntil = s.Now + recoveryDelay
+	}
 	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
-		p.isDrained, p.drainChangedAt = false, s.Now
+		p.isDrained, p.drainChangedAt, p.goAwayRate = false, s.Now, 0
 	}
 	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime
 	if p.requestsDrain && !p.isDrained && budget.mayDrain {
@@ -235,6 +244,9 @@ func (p *Policy) updateDrain(s *Signals, budget budget) {
 		}
 		if p.slow.getCode() != health.CodeCPUStarved { // A link that is too slow looks healthy without clients.
 			minimum *= 2
+		}
+		if p.goAwayRate = gradualGoAwayRate; s.Now < p.urgentUntil {
+			p.goAwayRate = urgentGoAwayRate
 		}
 		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)
 	}

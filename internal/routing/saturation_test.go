@@ -59,3 +59,18 @@ func TestSymptomsOfASaturatedInterfaceShareAHoldDownInASurge(t *testing.T) {
 		},
 	})
 }
+
+func TestOnlyASevereFaultDrainsAtTheUrgentRate(t *testing.T) {
+	for expected, faults := range map[float64][]fault{
+		gradualGoAwayRate: {delayAllTraffic(40 * millisecond), stopPeriodically(40*millisecond, 80*millisecond)},
+		urgentGoAwayRate:  {delayAllTraffic(70 * millisecond), throttling, stopPeriodically(time.Second, 3*time.Second), clientLoss},
+	} {
+		for _, slow := range faults {
+			c := newCluster(t, 1, 5, 0)
+			c.setFault(1, slow)
+			if c.run(3 * time.Second); c.getDecision(1).GoAwayRate != expected {
+				t.Errorf("fault=%+v: decision=%+v, expected GoAwayRate=%v", slow, c.getDecision(1), expected)
+			}
+		}
+	}
+}
