@@ -1,0 +1,62 @@
+# A proxy's choice of members and copies
+
+## Problem
+
+A proxy must mask one faulty member, with two connections and copies of at most 5% of its calls. It has two shapes: one
+proxy with thousands of calls a second, and 40,000 sidecars with a call every 2.7 s each. A sidecar has almost no samples,
+and whatever it does on weak evidence happens 40,000 times.
+
+## Design
+
+`internal/hedging` decides, `internal/upstream` executes, and `internal/grpcclient` carries the calls.
+
+| Question | Answer |
+|---|---|
+| Which two members? | The first two in a random order of the proxy's own. That is even without coordination, and even again after a recovery. |
+| When is a call late? | After about the 98th percentile, starting at 13 ms for writes. After two samples above twice that, at three times the lesser one. |
+| Who gets a copy? | One late call at a time, and no scan. If its copy wins clearly, the member is suspect, and all its late calls are copied. 25 calls earn a copy. |
+| What is silent? | A member that leaves a ping unanswered which the other answered promptly. Only late calls and streams cause pings. Copies of its calls are charged only if they lose. |
+| When is a member replaced? | A suspect one gets trials, which are hedged reads. Four passes clear it; two failures move its streams and replace it within 8 s, or after 100 calls. |
+| When does it return? | After as long as it has been failing, from 10 s to 5 minutes, as a third connection that must first pass eight trials. |
+| Redirects | A header says whether the proxy has a healthy alternative, so the member need not guess. A drain sends a proxy no GOAWAY, except behind a balancer: its trials are redirected, and it leaves. |
+| Which cluster? | The one that two given endpoints report, or most if they disagree. It changes, as after a restore, only if none of the old members answers and a majority of the given endpoints agree. |
+| Auth | A session is opened, and the membership read, with the token of a call in progress. Without one, the cluster ID comes from a refused watch. |
+
+A ping is a call of a method that does not exist. HTTP/2's PING would not do: etcd and steadykv close a connection
+after three without a response in between, and the second member gets no calls.
+
+## What a model of 1,000 sidecars refuted
+
+`model_test.go` runs the policy against members that are only latencies.
+
+| First guess | Result | Change |
+|---|---|---|
+| Take as a sample the first call that starts after the last sample and ends | That is the fastest of many. A busy proxy spent its whole budget (4.0%), and had none for a lagging member: worst second 302 ms | Choose the sample at its start: 1.8%, 16 ms |
+| A slow quantile suffices | When all members slowed to 70 ms, sidecars copied 23% of their calls, ran 4.6 trials per call and dialed 93 times a second | The last two samples set the delay and the tolerances, and the other member's queueing extends the silence: 0.07 trials per call, no dial |
+| A budget for each proxy protects the cluster | Every sidecar has saved two copies, and spends them in the first 5 s of an overload | The copy names its delay, and a member that is as slow refuses it before reading it: 0.4% of the calls are executed twice |
+| Twice the recent latency is a good delay | Only if p50 is far below p99. With the benchmark's 7.5 and 13 ms, a member with 15-20 ms of delay gave a p99 of 26 ms | The quantile alone: 17-23 ms |
+| A failed member should keep its trials | One that pauses for 1 s in 3 passed one before each replacement: 19,500 trials a minute | No trial while a replacement is planned: 3,500 |
+
+Still weak: a sidecar whose two members hang together waits 1 s. If both are cut off from the quorum but answer pings, it
+waits up to 12 s, because it cannot tell that from a lost quorum, in which fast dials would be a storm.
+
+## Refusals
+
+Three errors could look like a refusal after a commit: grpc-go's `ResourceExhausted` or `PermissionDenied` for a reset
+stream of a forwarded call, a response that exceeds 2 GiB when it is sent, and the proxy's own lack of memory for a response.
+All are now `Unavailable`. `grpcclient` returns a status only if the server sent it.
+
+## grpc-go or an own client
+
+Commit 31ceb14 has grpc-go, with one connection and no request IDs. Puts of 4 KB without TLS, two alternating runs each on a busy
+VM; the generator's own cost is subtracted.
+
+| | grpc-go | `grpcclient`, with hedging |
+|---|---|---|
+| CPU per put, one each millisecond | 482, 538 µs | 333, 325 µs |
+| The same, five at a time | 186, 191 µs | 116, 130 µs |
+| Allocations per put | 90 | 3 |
+| An idle connection | 38 KB, 5 goroutines | 9 KB, 1 goroutine |
+
+Most of the rest is waking threads. The whole proxy needs 0.128 ms per write at 7,500 writes/s with three processors, 0.110 with
+two and 0.081 with one, so it keeps one until that is 70% busy.
