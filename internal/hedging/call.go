@@ -10,6 +10,8 @@ const (
 	// A call is sent again at once after immediateRetryCount ended copies, and then after doubling delays.
 	immediateRetryCount          = 2
 	minRetryDelay, maxRetryDelay = 10 * time.Millisecond, 320 * time.Millisecond
+	// maxLightShedCount is the number of times that a call with IsLight is shed before it gives up, within about 0.3 s.
+	maxLightShedCount = 8
 	// A late call is examined again after an eighth of its age, within these bounds.
 	minPollInterval, maxPollInterval = time.Millisecond, 250 * time.Millisecond
 )
@@ -72,6 +74,10 @@ type sentCopy struct {
 
 // Call is the state of one call, under one request ID if it has any.
 type Call struct {
+	// IsLight is set by the owner if the caller has far fewer calls than the proxy's others. A member does not shed
+	// such a client's calls, but sees only the proxy's connection. So they are repeated, outside the budget.
+	IsLight bool
+
 	kind      Kind
 	startTime time.Time
 	// subject is the member on trial, or nil.
@@ -208,10 +214,11 @@ func (p *Policy) hasAlternative(m *Member) bool {
 func (p *Policy) repeatCall(c *Call, now time.Time) Step {
 	isShed := c.lastOutcome == OutcomeShed && !c.isUncertain
 	target := p.selectMemberWhere(func(m *Member) bool { return m != c.lastMember && !m.isSilent })
+	mayRepeatShed := c.shedCount == 1 && target != nil && p.budget.hasCopy() || c.IsLight && c.shedCount < maxLightShedCount
 	switch {
 	case c.isUncertain && (c.kind == KindOnce || c.errorCount >= maxErrorCount):
 		return Step{Verdict: VerdictUnknown}
-	case !c.isUncertain && c.lastOutcome == OutcomeRejection, isShed && (c.shedCount > 1 || target == nil || !p.budget.hasCopy()):
+	case !c.isUncertain && c.lastOutcome == OutcomeRejection, isShed && !mayRepeatShed:
 		return Step{Verdict: VerdictRefused}
 	case target == nil:
 		target = p.SelectMember()
@@ -219,7 +226,7 @@ func (p *Policy) repeatCall(c *Call, now time.Time) Step {
 	if target == nil || now.Before(c.retryTime) {
 		return Step{}
 	}
-	p.countCopy(c, isShed)
+	p.countCopy(c, isShed && !c.IsLight)
 	return c.addCopy(sentCopy{member: target, sendTime: now})
 }
 

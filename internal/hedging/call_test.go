@@ -74,6 +74,22 @@ func TestCallAtASilentMemberNeedsNoBudget(t *testing.T) {
 	}
 }
 
+func TestShedCallsAreRepeatedOnlyWithinTheBudgetOrForALightCaller(t *testing.T) {
+	for isLight, expected := range map[bool]int{false: 1, true: maxLightShedCount} {
+		p, now := newConnectedPolicy(), startTime
+		c := p.NewCall(KindWrite, now)
+		p.budget.credit, c.IsLight = 0, isLight
+		for step := p.Advance(&c, now); step.Verdict != VerdictRefused; step = p.Advance(&c, now) {
+			if now = step.WakeTime; step.Target != nil {
+				p.RecordOutcome(&c, step.CopyIndex, OutcomeShed, now)
+			}
+		}
+		if c.sentCount != expected {
+			t.Errorf("sent %d copies with isLight=%v, expected %d", c.sentCount, isLight, expected)
+		}
+	}
+}
+
 func TestSlotsNeverRepeatAnIDOrShareASlot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var slots Slots

@@ -52,6 +52,8 @@ type Request struct {
 	Metadata Metadata
 	// Body is the encoded request. It is not used after Call has returned.
 	Body []byte
+	// IsLight is hedging.Call.IsLight.
+	IsLight bool
 	// ReserveResponse, if not nil, runs on the caller's goroutine before a response that exceeds
 	// UnreservedResponseBytes is buffered. It may block, and its error ends the call. The sum of
 	// its arguments covers what the call holds.

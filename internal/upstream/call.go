@@ -148,6 +148,7 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 		x.state = c.policy.NewTrial(x.subject, startTime)
 	} else {
 		x.state = c.policy.NewCall(x.kind, startTime)
+		x.state.IsLight = x.IsLight
 	}
 	for now := startTime; ; now = time.Now() {
 		step := c.policy.Advance(&x.state, now)

@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"errors"
-	"iter"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,6 +13,7 @@ import (
 	"steadykv/internal/hedging"
 	"steadykv/internal/replica"
 	"steadykv/internal/requestid"
+	"steadykv/internal/wire"
 )
 
 // The numbers of fields of RangeRequest, Compare, TxnRequest, RequestOp and AlarmRequest.
@@ -22,8 +22,6 @@ const (
 	compareField, successField, failureField = 1, 2, 3
 	requestRangeField                        = 1
 	alarmActionField                         = 1
-	// malformedField is no valid number.
-	malformedField = 0
 )
 
 // readKinds has the methods that never have an effect. A repeated Authenticate only makes a token that nobody gets.
@@ -59,21 +57,19 @@ func classifyRequest(method string, body []byte) hedging.Kind {
 	return readKinds[method]
 }
 
-// classifyTxn returns KindWrite unless every operation is a Range, which implies mvcc.IsReadOnly.
+// classifyTxn returns KindWrite unless every operation is a Range, which implies mvcc.IsReadOnly or a malformed request.
 func classifyTxn(body []byte) hedging.Kind {
 	isScan := false
-	for number, value := range iterateFields(body) {
-		switch number {
-		case malformedField:
-			return hedging.KindWrite
+	for field := range wire.IterateFields(body) {
+		switch field.Number {
 		case compareField:
-			isScan = isScan || hasField(value, compareRangeEndField)
+			isScan = isScan || hasField(field.Bytes, compareRangeEndField)
 		case successField, failureField:
-			for operation, request := range iterateFields(value) {
-				if operation != requestRangeField {
+			for operation := range wire.IterateFields(field.Bytes) {
+				if operation.Number != requestRangeField {
 					return hedging.KindWrite
 				}
-				isScan = isScan || hasField(request, rangeEndField)
+				isScan = isScan || hasField(operation.Bytes, rangeEndField)
 			}
 		}
 	}
@@ -83,35 +79,8 @@ func classifyTxn(body []byte) hedging.Kind {
 	return hedging.KindRead
 }
 
-// iterateFields yields the number of each field of message, with its value if that is
-// length-delimited. It ends with malformedField if message is malformed.
-func iterateFields(message []byte) iter.Seq2[protowire.Number, []byte] {
-	return func(yield func(protowire.Number, []byte) bool) {
-		for len(message) > 0 {
-			number, kind, length := protowire.ConsumeField(message)
-			if length < 0 {
-				yield(malformedField, nil)
-				return
-			}
-			var value []byte
-			if _, _, tagLength := protowire.ConsumeTag(message); kind == protowire.BytesType {
-				value, _ = protowire.ConsumeBytes(message[tagLength:])
-			}
-			if message = message[length:]; !yield(number, value) {
-				return
-			}
-		}
-	}
-}
-
-// hasField is true for a malformed message too.
-func hasField(message []byte, expected protowire.Number) bool {
-	for number := range iterateFields(message) {
-		if number == expected || number == malformedField {
-			return true
-		}
-	}
-	return false
+func hasField(message []byte, number protowire.Number) bool {
+	return wire.FindField(message, number).Number != 0
 }
 
 // isRedirect reports whether err says that a member did not take a call that another one may.
