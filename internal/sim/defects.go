@@ -7,9 +7,11 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/hedging"
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/requestid"
 	"steadykv/internal/state"
 	"steadykv/internal/vfs"
 	"steadykv/internal/watch"
@@ -53,7 +55,23 @@ const (
 	defectClaimNamedGeneration
 	// defectKeepMarkerBesideToken ignores the revocation of the marker at a clean stop.
 	defectKeepMarkerBesideToken
+	// defectPassFirstRefusal gives a proxy's client the refusal of one copy.
+	defectPassFirstRefusal
+	// defectNewIDAfterFirstRefusal repeats a write in a new session once one copy finds the old one evicted.
+	defectNewIDAfterFirstRefusal
+	// defectLossIsRefusal takes a lost connection as proof that a copy had no effect.
+	defectLossIsRefusal
+	// defectReuseSequence gives the ID of an unanswered write to the next one, without a digest.
+	defectReuseSequence
+	// defectMoveWatchWithoutRevision creates a proxy's watches at the member's current revision.
+	defectMoveWatchWithoutRevision
+	// defectKeepOldRenewalAnswers passes on the answers of a member that a keepalive stream has left.
+	defectKeepOldRenewalAnswers
 )
+
+func (d defect) needsProxies() bool {
+	return defectPassFirstRefusal <= d && d <= defectKeepOldRenewalAnswers
+}
 
 type unsyncedFS struct{ vfs.FS }
 
@@ -126,4 +144,34 @@ func (s gapAsCompactedSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Eve
 		err = rpctypes.ErrGRPCCompacted
 	}
 	return events, nextRevision, err
+}
+
+func (c *proxyCall) plantVerdictDefect(verdict hedging.Verdict) hedging.Verdict {
+	isRefusal := c.options.defect == defectPassFirstRefusal && errors.Is(c.lastErr, replica.ErrRedirect) ||
+		c.options.defect == defectNewIDAfterFirstRefusal && errors.Is(c.lastErr, requestid.ErrUnknownSession)
+	if isRefusal {
+		return hedging.VerdictRefused
+	}
+	return verdict
+}
+
+func (x *proxy) plantOutcomeDefect(outcome hedging.Outcome) hedging.Outcome {
+	if x.options.defect == defectLossIsRefusal && outcome == hedging.OutcomeLoss {
+		return hedging.OutcomeRejection
+	}
+	return outcome
+}
+
+func (x *proxy) plantDigestDefect(digest uint64) uint64 {
+	if x.options.defect == defectReuseSequence {
+		return 0
+	}
+	return digest
+}
+
+func (x *proxy) plantSequenceDefect(id requestid.ID, verdict hedging.Verdict) requestid.ID {
+	if x.options.defect == defectReuseSequence && verdict != hedging.VerdictAnswered {
+		id.Sequence--
+	}
+	return id
 }

@@ -61,7 +61,7 @@ func (s *simulation) keepLeaseAlive(client *leaseClient) {
 
 func (p *process) submitRenewal(client *leaseClient) {
 	submittedAt, existed, isRenewal := p.now, p.oracle.model.leases[client.id], p.drawBool(0.85)
-	done := newCallback(p, func(answer replica.Answer, err error) {
+	checkAnswer := func(answer replica.Answer, err error) {
 		switch {
 		case err != nil:
 		case answer.TTL == 0:
@@ -76,7 +76,12 @@ func (p *process) submitRenewal(client *leaseClient) {
 			client.renewedAt = max(client.renewedAt, submittedAt)
 			p.checkExpiry(client)
 		}
-	})
+	}
+	if x := p.chooseProxy(); x != nil && isRenewal {
+		x.renewals.submitRenewal(client.id, checkAnswer)
+		return
+	}
+	done := newCallback(p, checkAnswer)
 	switch {
 	case p.options.defect == defectRenewLocally:
 		granted, _ := p.machine.Leases().Get(client.id)

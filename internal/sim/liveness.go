@@ -69,10 +69,11 @@ func (s *simulation) checkMajorityLiveness() {
 	isMinorityObsolete := func() bool {
 		return len(isFaulty) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), lacksMajority)
 	}
+	isExempt := func() bool { return s.acceptDisksIfSafe() || isMinorityObsolete() || s.waitsForLostValue(isFaulty) }
 	for range 2 {
 		start := s.now
 		s.runUntil("majority liveness", progressTimeout, func() string {
-			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || s.acceptDisksIfSafe() || isMinorityObsolete() || s.waitsForLostValue(isFaulty) {
+			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || isExempt() {
 				return ""
 			}
 			return "no write or no read has succeeded"
@@ -84,6 +85,7 @@ func (s *simulation) checkMajorityLiveness() {
 		}
 		s.runFor(steadyPeriod)
 	}
+	s.checkProxyLiveness(isExempt)
 }
 
 func listPermanentFaults() []fault {

@@ -119,8 +119,12 @@ func (p *process) commitEntry(entry *raft.Entry) {
 	case appended.configuration != nil:
 		o.configuration = appended.configuration
 	case result.Sequence != 0:
-		for _, command := range splitBatch(header, entry.Data) {
-			p.commitCommand(appended, header.Incarnation, command)
+		for i, command := range splitBatch(header, entry.Data) {
+			if request := p.workload.identified[string(command)]; request != nil {
+				p.commitCopy(request, result.Results[i])
+			} else {
+				p.commitCommand(appended, header.Incarnation, command)
+			}
 		}
 	case entry.Type == raft.EntryCommand:
 		p.count("duplicate batch dropped")

@@ -286,6 +286,7 @@ func (p *process) runHousekeeping() {
 	p.counters["checkpoint"] += int(stats.CheckpointCount - p.stats.CheckpointCount)
 	p.counters["relocated bytes"] += int(stats.RelocatedBytes - p.stats.RelocatedBytes)
 	p.stats = stats
+	p.delayTrim()
 	p.checkValueDamage()
 	p.reportClients()
 	p.maintenance.wake()

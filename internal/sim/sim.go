@@ -72,6 +72,9 @@ type simulation struct {
 // Run simulates the cluster, workload and faults that seed selects.
 func Run(seed uint64, options Options) Result {
 	return runScenario(seed, options, func(s *simulation) {
+		if options.defect == 0 && seed%4 >= 2 || options.defect.needsProxies() {
+			s.configureProxies()
+		}
 		s.foundCluster()
 		s.startWorkload()
 		s.startFaults()

@@ -87,6 +87,9 @@ func listRequiredCounters() []string {
 		"read answered", "historical read", "read needs a peer", "compaction", "checkpoint", "relocated bytes",
 		"batch damaged in transit", "catch-up message damaged in transit",
 		"watch event", "watch compacted", "watch history from a peer",
+		"proxied write acknowledged", "proxied write with unknown outcome", "write repeated in a new session", "proxy trial",
+		"copy answered from its slot", "copy answered from compacted history", "watch stream moved", "watch fragment", "renewal relayed",
+		"copy refused: steadykv: unknown session", "copy refused: steadykv: the slot of this request ID holds another write",
 		"renewal acknowledged", "renewal of an ended lease", "lease expired",
 		"elected after election_timeout", "elected after handoff", "elected after quorum_lost", "synced entries overwritten",
 		"start with a disk that is verified", "start with a disk that is unverified", "start with a disk that is stale",
@@ -145,6 +148,12 @@ func TestChecksFindPlantedDefects(t *testing.T) {
 		{"abandon import", defectAbandonImport, "full liveness"},
 		{"claim named generation", defectClaimNamedGeneration, "replaced disk is not trusted"},
 		{"keep marker beside token", defectKeepMarkerBesideToken, "one proof per disk"},
+		{"pass first refusal", defectPassFirstRefusal, "refusal has no effect"},
+		{"new ID after first refusal", defectNewIDAfterFirstRefusal, "exactly once"},
+		{"loss is refusal", defectLossIsRefusal, "refusal has no effect"},
+		{"reuse sequence", defectReuseSequence, "equal state"},
+		{"move watch without revision", defectMoveWatchWithoutRevision, "complete watches"},
+		{"keep old renewal answers", defectKeepOldRenewalAnswers, "streams continue"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			isFound, otherProperties := false, map[string]int{}

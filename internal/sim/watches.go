@@ -26,6 +26,8 @@ type watchClient struct {
 	// server is nil while there is no stream.
 	server *process
 	stream *watch.Stream
+	// relay is set for the client of a proxy, which then owns server and stream.
+	relay *watchRelay
 }
 
 type clientWatch struct {
@@ -39,10 +41,14 @@ type clientWatch struct {
 	compactedStart int64
 }
 
-func (s *simulation) startWatchClient() {
+// startWatchClient starts a client of x, or of the members if x is nil.
+func (s *simulation) startWatchClient(x *proxy) {
 	client := &watchClient{simulation: s}
 	for i := range client.watches {
 		client.watches[i] = s.drawWatch()
+	}
+	if x != nil {
+		x.startWatchRelay(client)
 	}
 	s.workload.watchers = append(s.workload.watchers, client)
 	s.repeat(choose[time.Duration](s, 10, 40, 200)*time.Millisecond, func() bool {
@@ -66,6 +72,10 @@ func (s *simulation) drawWatch() clientWatch {
 }
 
 func (c *watchClient) poll() {
+	if c.relay != nil {
+		c.relay.poll()
+		return
+	}
 	if c.server == nil || !c.server.isRunning() {
 		c.connect()
 		return
@@ -114,12 +124,18 @@ func (c *watchClient) connect() {
 func (c *watchClient) create(index int, startRevision int64) {
 	w := &c.watches[index]
 	w.isCreated, w.compactedStart = false, 0
+	request := &pb.WatchCreateRequest{
+		WatchId: int64(index + 1), Key: w.start, RangeEnd: w.end, StartRevision: startRevision, PrevKv: w.needsPrevious, ProgressNotify: true,
+	}
+	if c.relay != nil {
+		request.Fragment = c.drawBool(0.5)
+		c.relay.submitRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+		return
+	}
 	if startRevision == c.server.machine.Store().CompactRevision() {
 		w.compactedStart = startRevision
 	}
-	c.stream.Create(&pb.WatchCreateRequest{
-		WatchId: int64(index + 1), Key: w.start, RangeEnd: w.end, StartRevision: startRevision, PrevKv: w.needsPrevious, ProgressNotify: true,
-	})
+	c.stream.Create(request)
 	c.server.dispatcher.wake()
 }
 
@@ -148,7 +164,11 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 		}
 		c.count("watch compacted")
 		w.isCreated = false
-		c.stream.Cancel(response.WatchId)
+		if c.relay != nil {
+			c.relay.submitRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: response.WatchId}}})
+		} else {
+			c.stream.Cancel(response.WatchId)
+		}
 	case response.Created:
 		if w.isCreated = true; w.nextRevision == 0 {
 			w.nextRevision = response.Header.Revision + 1

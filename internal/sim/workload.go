@@ -29,6 +29,9 @@ type workload struct {
 	writes   map[string]*write
 	leases   []*leaseClient
 	watchers []*watchClient
+	// proxies, if any, take half of the writes and renewals. identified has their writes by their commands.
+	proxies    []*proxy
+	identified map[string]*identifiedWrite
 	// lastWriteAt and lastReadAt are the latest start times of requests that succeeded.
 	lastWriteAt, lastReadAt time.Duration
 }
@@ -51,7 +54,7 @@ type write struct {
 }
 
 func (s *simulation) startWorkload() {
-	s.workload.writes = map[string]*write{}
+	s.workload.writes, s.workload.identified = map[string]*write{}, map[string]*identifiedWrite{}
 	s.repeatRequest(s.parameters.requestInterval, func(p *process) {
 		// A burst makes batches of several commands.
 		for range choose(s, 1, 1, 1, 1, 1, 3) {
@@ -64,8 +67,19 @@ func (s *simulation) startWorkload() {
 	s.repeatRequest(time.Second, func(p *process) { p.replica.Propose(state.NewHashCheckCommand(), func(state.Result, error) {}) })
 	s.repeatRequest(leaseInterval, (*process).submitGrant)
 	for range watchClientCount {
-		s.startWatchClient()
+		s.startWatchClient(nil)
 	}
+	for _, x := range s.workload.proxies {
+		x.start()
+	}
+}
+
+// chooseProxy returns nil for a request that goes directly to a member.
+func (s *simulation) chooseProxy() *proxy {
+	if len(s.workload.proxies) == 0 || s.drawBool(0.5) {
+		return nil
+	}
+	return choose(s, s.workload.proxies...)
 }
 
 // repeatRequest calls submit on random members until the workload stops.
@@ -198,7 +212,12 @@ func (p *process) submitWrite(request *write) {
 		p.count("write refused for a value")
 		return
 	}
-	p.workload.writes[string(request.command)], request.submittedAt, request.proposer = request, p.now, p.incarnation
+	p.workload.writes[string(request.command)], request.submittedAt = request, p.now
+	if x := p.chooseProxy(); x != nil {
+		x.submitWrite(request)
+		return
+	}
+	request.proposer = p.incarnation
 	p.replica.Propose(request.command, newCallback(p, func(result state.Result, err error) { p.finishWrite(request, result, err) }))
 }
 
@@ -239,11 +258,15 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 		p.count("write refused")
 		request.isRefused = true
 		p.checkRefusal(request)
-		return
 	case err != nil:
 		p.count("write with unknown outcome")
-		return
-	case !request.isApplied:
+	case p.checkAnswer(request, result):
+		p.acknowledgeWrite(request)
+	}
+}
+
+func (p *process) checkAnswer(request *write, result state.Result) (isReadable bool) {
+	if !request.isApplied {
 		p.fail("linearizable writes", "member %d acknowledged the write submitted at %v, which no member has applied", p.id, request.submittedAt)
 	}
 	actual, expected := outcome{err: result.Err, revision: result.Revision}, request.expected
@@ -251,7 +274,7 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 		response, err := result.Txn.Response()
 		if status.Code(err) == codes.Unavailable || p.isLocalReadFailure(err) {
 			p.count("write with unreadable response")
-			return
+			return false
 		}
 		actual.err, actual.succeeded, actual.keyValues = err, response.GetSucceeded(), listKeyValues(response)
 	}
@@ -259,10 +282,14 @@ func (p *process) finishWrite(request *write, result state.Result, err error) {
 		!slices.EqualFunc(actual.keyValues, expected.keyValues, isSameKeyValue) {
 		p.fail("linearizable writes", "member %d answered %v, expected %v", p.id, actual, expected)
 	}
-	p.count("write acknowledged")
-	request.acknowledgedAt = p.now
-	p.workload.lastWriteAt = max(p.workload.lastWriteAt, request.submittedAt)
-	if request.onSuccess != nil && actual.err == nil {
+	return true
+}
+
+func (s *simulation) acknowledgeWrite(request *write) {
+	s.count("write acknowledged")
+	request.acknowledgedAt = s.now
+	s.workload.lastWriteAt = max(s.workload.lastWriteAt, request.submittedAt)
+	if request.onSuccess != nil && request.expected.err == nil {
 		request.onSuccess()
 	}
 }
