@@ -37,10 +37,10 @@ const (
 )
 
 func TestRandomFaults(t *testing.T) {
-	for _, voterCount := range []int{3, 5} {
-		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+	for name, shape := range map[string]struct{ voterCount, proxyCount int }{"3": {3, 0}, "5": {5, 0}, "proxies": {5, 2}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, voterCount)
+			r := newRun(t, shape.voterCount, shape.proxyCount)
 			for deadline := time.Now().Add(*durationFlag); ; {
 				r.runWindow()
 				if time.Now().After(deadline) {
@@ -50,6 +50,9 @@ func TestRandomFaults(t *testing.T) {
 				r.load.Resume(r.listMembers()...)
 			}
 			r.summarize(r.load.Finish(r.listMembers()...))
+			if len(r.proxies) > 0 {
+				r.requireProxyActivity()
+			}
 			t.Logf("seed %d: no violation in %d windows: %v", *seedFlag, r.windowCount, r.totals)
 		})
 	}
@@ -57,7 +60,7 @@ func TestRandomFaults(t *testing.T) {
 
 // Few seeds reach this state, in which every member runs and the operator is still needed.
 func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
-	r := newRun(t, 3)
+	r := newRun(t, 3, 0)
 	copied := r.targets[0]
 	r.reboot(copied)
 	r.cluster.CopyData(copied.Member)
@@ -82,6 +85,7 @@ type run struct {
 	// targets has the members that belong to the cluster or are being added.
 	targets     []*target
 	replacement *replacement
+	proxies     []*harness.Member
 
 	windowCount int
 	// damageable members may lose their data in this window. They are a minority,
@@ -108,14 +112,17 @@ type target struct {
 	wasRebooted, wasDamaged, mayBeOld bool
 }
 
-func newRun(t *testing.T, voterCount int) *run {
-	r := &run{t: t, voterCount: voterCount, random: rand.New(rand.NewPCG(*seedFlag, uint64(voterCount))), totals: map[string]int{}}
+func newRun(t *testing.T, voterCount, proxyCount int) *run {
+	r := &run{t: t, voterCount: voterCount, random: rand.New(rand.NewPCG(*seedFlag, uint64(voterCount+proxyCount))), totals: map[string]int{}}
 	r.cluster = harness.StartCluster(t, harness.NewFaultOptions(voterCount))
 	for _, member := range r.cluster.Members {
 		r.targets = append(r.targets, &target{Member: member, id: r.cluster.GetMemberID(member)})
 	}
+	for range proxyCount {
+		r.proxies = append(r.proxies, r.cluster.StartProxy())
+	}
 	t.Cleanup(r.reportFailure)
-	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount})
+	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount, Proxies: r.proxies})
 	r.load.Fill(100, 32<<10)
 	return r
 }
@@ -168,6 +175,9 @@ func (r *run) runWindow() {
 			r.injectDiskErrors()
 		}
 		r.runStep()
+		if len(r.proxies) > 0 {
+			r.injectProxyFault()
+		}
 		time.Sleep(time.Duration(r.random.Int64N(int64(maxPause >> r.random.IntN(3)))))
 		r.detectExits()
 	}

@@ -19,7 +19,7 @@ import (
 
 var (
 	seedCount      = flag.Uint64("seeds", 4, "number of random sequences for etcd 3.7, with seeds from 1")
-	olderSeedCount = flag.Uint64("older-seeds", 1, "the same for each older release")
+	olderSeedCount = flag.Uint64("older-seeds", 1, "the same for each older release, and through a proxy")
 	stepCount      = flag.Int("steps", 3000, "requests in each random sequence")
 )
 
@@ -35,7 +35,7 @@ func TestRandomSequencesMatchEtcd(t *testing.T) { runForEachRelease(t, compareRa
 
 func compareRandomSequences(t *testing.T, release harness.EtcdRelease) {
 	count := *seedCount
-	if release != harness.Etcd37 {
+	if release != harness.Etcd37 || usesProxy(t) {
 		count = *olderSeedCount
 	}
 	for i := range count {

@@ -21,7 +21,7 @@ type fixture struct {
 func startFixture(t *testing.T, arguments ...string) *fixture {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: arguments})
-	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
+	follower := selectServers(t, cluster, cluster.ListOthers(cluster.WaitForLeader())...)[0]
 	return &fixture{Cluster: cluster, t: t, follower: follower, client: cluster.NewClient(follower)}
 }
 

@@ -36,7 +36,8 @@ func runOnBothServers(t *testing.T, test func(*lockFixture)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{UseEtcd: useEtcd, Arguments: []string{"--bcrypt-cost=4"}})
-			f := &lockFixture{t, harness.NewContext(t), cluster.Members[0], cluster.NewClient(), dialMember(t, cluster.Members[0])}
+			server := selectServers(t, cluster, cluster.Members...)[0]
+			f := &lockFixture{t, harness.NewContext(t), server, cluster.NewClient(server), dialMember(t, server)}
 			for id := range int64(3) {
 				f.requireSuccess(pb.NewLeaseClient(f.conn).LeaseGrant(f.ctx, &pb.LeaseGrantRequest{ID: id + 1, TTL: 600}))
 			}

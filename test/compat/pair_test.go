@@ -37,6 +37,9 @@ type serverPair struct {
 func runForEachRelease(t *testing.T, test func(*testing.T, harness.EtcdRelease)) {
 	t.Parallel()
 	for _, release := range []harness.EtcdRelease{harness.Etcd35, harness.Etcd36, harness.Etcd37} {
+		if usesProxy(t) && release != harness.Etcd37 {
+			continue
+		}
 		t.Run("etcd="+string(release), func(t *testing.T) {
 			t.Parallel()
 			test(t, release)
@@ -50,7 +53,7 @@ func startServerPair(t *testing.T, release harness.EtcdRelease) *serverPair {
 
 func connectServerPair(t *testing.T, release harness.EtcdRelease, etcd, cluster *harness.Cluster) *serverPair {
 	pair := &serverPair{t: t, release: release, etcd: dialMember(t, etcd.Members[0])}
-	for _, member := range cluster.Members {
+	for _, member := range selectServers(t, cluster, cluster.Members...) {
 		pair.members = append(pair.members, dialMember(t, member))
 	}
 	return pair

@@ -40,6 +40,25 @@ func reserveLoopbackPort(t *testing.T) int {
 	return port
 }
 
+// startComponent runs a program until the test ends. The context ends when the program exits.
+func startComponent(t *testing.T, name string, arguments ...string) context.Context {
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	harness.RequireNoError(t, err)
+	defer logFile.Close()
+	command := exec.CommandContext(t.Context(), harness.FindProgram(t, name, installationHint), arguments...)
+	command.Stdout, command.Stderr = logFile, logFile
+	harness.RequireNoError(t, command.Start())
+	running, reportExit := context.WithCancelCause(context.Background())
+	go func() { reportExit(errors.Join(errors.New(name+" exited"), command.Wait())) }()
+	t.Cleanup(func() {
+		<-running.Done() // The end of the test's context has killed it.
+		if log, _ := os.ReadFile(logFile.Name()); t.Failed() {
+			t.Logf("end of the log of %s:\n%s", name, log[max(0, len(log)-logTailBytes):])
+		}
+	})
+	return running
+}
+
 // startAPIServer starts an API server on the given etcd endpoints and waits until it is ready.
 func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []string) *apiServer {
 	port, identity := reserveLoopbackPort(t), authority.Issue(t, "kube-apiserver", "127.0.0.1")
@@ -47,13 +66,9 @@ func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []s
 		t: t, url: fmt.Sprint("https://127.0.0.1:", port), token: rand.Text(), directory: t.TempDir(), authority: authority,
 		client: &http.Client{Transport: &http.Transport{TLSClientConfig: authority.NewClientConfig(nil), ForceAttemptHTTP2: true}},
 	}
-	tokenPath, logPath := filepath.Join(s.directory, "tokens.csv"), filepath.Join(s.directory, "log")
+	tokenPath := filepath.Join(s.directory, "tokens.csv")
 	harness.RequireNoError(t, os.WriteFile(tokenPath, []byte(s.token+",admin,admin,system:masters\n"), 0o600))
-	logFile, err := os.Create(logPath)
-	harness.RequireNoError(t, err)
-	defer logFile.Close()
-
-	command := exec.CommandContext(t.Context(), harness.FindProgram(t, "kube-apiserver", installationHint),
+	running := startComponent(t, "kube-apiserver",
 		"--etcd-servers="+strings.Join(endpoints, ","),
 		"--etcd-cafile="+authority.CertFile, "--etcd-certfile="+identity.CertFile, "--etcd-keyfile="+identity.KeyFile,
 		"--etcd-compaction-interval=5s",
@@ -62,16 +77,6 @@ func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []s
 		"--tls-cert-file="+identity.CertFile, "--tls-private-key-file="+identity.KeyFile,
 		"--token-auth-file="+tokenPath, "--authorization-mode=RBAC", "--service-cluster-ip-range=10.96.0.0/24",
 		"--service-account-issuer="+s.url, "--service-account-key-file="+identity.CertFile, "--service-account-signing-key-file="+identity.KeyFile)
-	command.Stdout, command.Stderr = logFile, logFile
-	harness.RequireNoError(t, command.Start())
-	running, reportExit := context.WithCancelCause(context.Background())
-	go func() { reportExit(errors.Join(errors.New("kube-apiserver exited"), command.Wait())) }()
-	t.Cleanup(func() {
-		<-running.Done() // The end of the test's context has killed it.
-		if log, _ := os.ReadFile(logPath); t.Failed() {
-			t.Logf("end of the log of kube-apiserver:\n%s", log[max(0, len(log)-logTailBytes):])
-		}
-	})
 	harness.WaitUntil(t, "kube-apiserver is ready", func() bool {
 		harness.RequireNoError(t, context.Cause(running))
 		_, err := s.request(t.Context(), http.MethodGet, "/readyz", nil)

@@ -94,14 +94,17 @@ func TestControlPlaneFailsNoRequestWhileLeaderDiskStalls(t *testing.T) {
 		return errors.Is(err, rpctypes.ErrCompacted)
 	})
 	load.stop()
-	for _, server := range []*apiServer{external, stacked} {
-		metrics, err := server.request(t.Context(), http.MethodGet, "/metrics", nil)
-		harness.RequireNoError(t, err)
-		if failures := storeFailurePattern.FindAll(metrics, -1); failures != nil {
-			t.Errorf("the API server at %s reports failures: %s", server.url, failures)
-		}
-		if !cachedListPattern.Match(metrics) {
-			t.Errorf("the API server at %s served no consistent list from its cache", server.url)
-		}
+	external.checkStoreMetrics()
+	stacked.checkStoreMetrics()
+}
+
+func (s *apiServer) checkStoreMetrics() {
+	metrics, err := s.request(s.t.Context(), http.MethodGet, "/metrics", nil)
+	harness.RequireNoError(s.t, err)
+	if failures := storeFailurePattern.FindAll(metrics, -1); failures != nil {
+		s.t.Errorf("the API server at %s reports failures: %s", s.url, failures)
+	}
+	if !cachedListPattern.Match(metrics) {
+		s.t.Errorf("the API server at %s served no consistent list from its cache", s.url)
 	}
 }

@@ -33,7 +33,10 @@ func adaptCase[Test testing.TB, Store storage.Interface](run func(context.Contex
 
 func runCases(t *testing.T, cases map[string]storageCase) {
 	for _, name := range slices.Sorted(maps.Keys(cases)) {
-		t.Run(name, func(t *testing.T) { cases[name](t.Context(), t, startStore(t)) })
+		t.Run(name, func(t *testing.T) { cases[name](t.Context(), t, startStore(t, false)) })
+		if *isFullProxyRun || slices.Contains(defaultProxyCases, name) {
+			t.Run(name+"ThroughProxy", func(t *testing.T) { cases[name](t.Context(), t, startStore(t, true)) })
+		}
 	}
 }
 

@@ -49,11 +49,14 @@ type testStore struct {
 	transformer       replaceableTransformer
 }
 
-// startStore connects to a follower of three members, so that every call involves the peers.
-func startStore(t *testing.T) *testStore {
+// startStore connects to a proxy or a follower of three members, so that every call involves the peers.
+func startStore(t *testing.T, usesProxy bool) *testStore {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, UseEtcd: *useEtcd, Arguments: []string{"--watch-progress-notify-interval=1s"}})
-	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
-	client, err := etcdkubernetes.New(clientv3.Config{Endpoints: []string{follower.ClientURL}, Logger: zap.NewNop()})
+	server := cluster.ListOthers(cluster.WaitForLeader())[0]
+	if usesProxy {
+		server = cluster.StartProxy()
+	}
+	client, err := etcdkubernetes.New(clientv3.Config{Endpoints: []string{server.ClientURL}, Logger: zap.NewNop()})
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 

@@ -46,6 +46,9 @@ type Options struct {
 	WatchGroupCount int
 	// HeldTTL is the TTL of the lease that is renewed throughout.
 	HeldTTL time.Duration
+	// Proxies, if any, replace the members as the endpoints of the client that has them all.
+	// That client then also takes locks.
+	Proxies []*harness.Member
 	// SelectMembers returns the members of the first window. The default is all.
 	SelectMembers func(*harness.Cluster) []*harness.Member
 }
@@ -67,6 +70,7 @@ type Workload struct {
 	pinned                        map[*harness.Member]*pinnedClient
 	watchGroups                   []*watchGroup
 	writeCount                    atomic.Int64
+	locks                         lockState
 
 	// mutex guards record and all that it points to.
 	mutex  sync.Mutex
@@ -110,7 +114,15 @@ func (w *Workload) Resume(members ...*harness.Member) {
 			}
 		})
 	}
-	w.shared, w.pinned = w.newClient(members...), map[*harness.Member]*pinnedClient{}
+	w.pinned = map[*harness.Member]*pinnedClient{}
+	if len(w.options.Proxies) == 0 {
+		w.shared = w.newClient(members...)
+	} else {
+		w.shared = w.newClient(w.options.Proxies...)
+		for range lockWorkerCount {
+			repeat(2*requestInterval, (*worker).cycleLock, w.shared)
+		}
+	}
 	for range sharedWorkerCount {
 		repeat(requestInterval, (*worker).sendRandomRequest, w.shared)
 		if !w.options.RequiresEveryWrite {
@@ -235,7 +247,7 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 	}
 	w.stopRequests()
 	w.requestWorkers.Wait()
-	collectErr := w.collectFinalState(members)
+	collectErr := errors.Join(w.checkLockLeases(), w.collectFinalState(members))
 	w.closeClients()
 	finished := w.record
 	var err error
