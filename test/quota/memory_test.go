@@ -104,12 +104,9 @@ func TestMemberWithDataBeyondItsMemoryServesAllValues(t *testing.T) {
 		f.WaitForStatus(small, "serves", func(status harness.Status) bool { return status.Mode == "serve" })
 		f.client = f.NewClient(small)
 		f.requireWrites(func(ctx context.Context, client *clientv3.Client, index int64) error {
-			// Short operands make the applier load the value without replicating it again.
-			key, expected := fmt.Sprint(fillPrefix, index), fmt.Sprint(index, "/", value)
-			response, err := client.Txn(ctx).
-				If(clientv3.Compare(clientv3.Value(key), ">", expected[:64]), clientv3.Compare(clientv3.Value(key), "<", fmt.Sprint(index, "0"))).
-				Then(clientv3.OpGet(key), clientv3.OpPut("compared", "")).Commit()
-			if err == nil && (!response.Succeeded || string(response.Responses[0].GetResponseRange().Kvs[0].Value) != expected) {
+			isEqual := clientv3.Compare(clientv3.Value(fmt.Sprint(fillPrefix, index)), "=", fmt.Sprint(index, "/", value))
+			response, err := client.Txn(ctx).If(isEqual).Then(clientv3.OpPut("compared", "")).Commit()
+			if err == nil && !response.Succeeded {
 				return fmt.Errorf("key %d has a wrong value", index)
 			}
 			return err
