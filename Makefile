@@ -11,7 +11,9 @@ build:
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
 	go test ./...
-	cd test && go test -count=1 -timeout 30m ./...
+	cd test && go test -count=1 -timeout 30m -skip '^TestRandomMixesOfAbusiveClients' ./...
+# This one saturates the processors and forbids an election, so it runs alone.
+	cd test && go test -count=1 ./abuse
 
 # Builds one archive for each of ARCHITECTURES, and SHA256SUMS, in OUTPUT_DIRECTORY.
 release:

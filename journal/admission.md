@@ -54,8 +54,25 @@ shares a process with the abusive clients. Its p99 is the highest of puts, gets 
 Only four cases ran on the old code. No row had a failed request, a dead member, an election or a lost lease.
 
 The six mixes of `test/abuse` at `-scale 1` had no outage either, and peaked at 1.69 GB. **They miss the goal of 100 ms**: renewals had a p99 of
-57-299 ms, and three mixes refused 2, 16 and 19 of the bystander's 2,400 requests. Six of the heaviest cases at once reached 1.94 GB and refused 186. The
-probable cause is that calls which never end are not taken back, so a connection is then sure of only 16 MiB divided by the number of busy connections.
+57-299 ms, and three mixes refused 2, 16 and 19 of the bystander's 2,400 requests. Six of the heaviest cases at once reached 1.94 GB and refused 186.
+
+A build whose errors named their source found the cause. The bystander was refused at 12 calls while 60 MB were free: the first connections had taken
+three quarters of the budget, and the rest gave each 16 MiB divided by the number of busy connections, light ones included. Now each takes only
+a sixteenth of what is left of the third quarter. That alone ended the refusals in five of six mixes; in the other, 190 JSON requests left 8 calls. So the
+minimum share is now 1/64 of the free memory. With both, one run of 10 s each, at a load average of 84 to 98, refused nothing:
+
+| Case | Bystander p99, ms | Generator lag p99, ms |
+|---|---|---|
+| txn-gets | 97 | 13 |
+| contenders | 49 | 3 |
+| stalled-readers | 69 | 2 |
+| slow-watchers | 75 | 27 |
+| filters+stalled-senders+large-puts+txn-gets | **147** | 20 |
+| observers+json-puts+gzip-requests+lists | 87 | 5 |
+| backups+headers-only+sorts+resets | 29 | 7 |
+| stalled-readers+range-streams+large-deletes | **188** | 92 |
+
+These latencies are not comparable with those of 4 s, in which a case's first burst weighs more. No change aimed at them.
 
 At 10,000 writes/s on three members, alternately, CPU per write was 0.395, 0.375 and 0.398 ms before the budgets and 0.386, 0.392 and 0.398 ms
 with them. The p99 was 6.6, 8.0 and 4.9 ms, and 7.0, 4.5 and 5.6 ms.
@@ -69,7 +86,12 @@ with them. The p99 was 6.6, 8.0 and 4.9 ms, and 7.0, 4.5 and 5.6 ms.
 4. "A connection may hold what it leaves free" leaves 1/(n+1) only if holders release. Connections that arrive in turn leave 1/2^n, so the last quarter is set aside.
 5. With every budget full, garbage took RSS to 2.07 GB of 2.15. With a soft limit on the heap and fixes 2 to 4, the same mix took 1.94 GB.
 
+## Forwarded watches
+
+grpc-go receives a message whole without revealing its size, and an idle stream cannot hold a reservation for one. The serving member
+therefore announces each response above 64 KiB in a message of its own. Fragments were not tried: a relay would have to join them.
+
 ## Not covered
 
-A forwarding member receives each watch response whole. Unanswered renewals, a blocked connection's output, the
+A blocked connection's output, the window of a forwarded watch stream, the
 kernel's socket buffers and HTTP requests other than the gateway's have no budget.
