@@ -128,6 +128,9 @@ func (p *Policy) Update(s *Signals) Output {
 	if s.Now >= p.pauseUntil { // The requests that arrived during a pause are no surge.
 		own.isSurging = p.surges.update(s.Now, s.Clients.Arrivals, own.hasSymptom)
 	}
+	if p.requestsDrain && !p.isDrained && s.Now >= p.slow.clientSymptomUntil { // The symptom has ended while the budget deferred the drain.
+		p.slow.clientTime = 0
+	}
 	budget := computeBudget(s, own)
 	if p.updateDrain(s, budget); p.isDrained && p.mode == ModeServe {
 		p.mode, cause = ModeRedirectCalls, CauseDrained

@@ -74,3 +74,14 @@ func TestOnlyASevereFaultDrainsAtTheUrgentRate(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainThatASurgeDeferredEndsWithItsSymptom(t *testing.T) {
+	addSlowPeer := changePeers(1, func(peer *health.MemberStatus) { peer.Report.Mode = uint8(ModeRedirectCalls) })
+	runSurge := func(symptomDuration time.Duration) []phase {
+		return []phase{runTick(), runFor(symptomDuration, addRequests, addSlowPeer, addLossyClient, addLossyClient), runFor(2*time.Second, addRequests, addSlowPeer)}
+	}
+	checkProperty(t, func(output Output) bool { return output.Decision.IsDrained }, map[bool]map[string][]phase{
+		true:  {"lasting symptom": runSurge(maxBacklogDuration + time.Second)},
+		false: {"past symptom": runSurge(surgeHoldTime - time.Second)},
+	})
+}

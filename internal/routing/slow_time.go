@@ -45,8 +45,8 @@ type slowTime struct {
 	sums [len(slowCodes)]time.Duration
 	// linkDelay is the current round trip beyond the member's distance, and backlog the current queue on its links.
 	linkDelay, backlog time.Duration
-	// symptomUntil is recoveryDelay after the last addition to total.
-	symptomUntil time.Duration
+	// These are recoveryDelay after the last addition to total and to clientTime.
+	symptomUntil, clientSymptomUntil time.Duration
 	// resumedAt is the end of the last pause. Until silenceUntil, a backlog may be a delay that the peers have not measured yet.
 	resumedAt, silenceUntil time.Duration
 	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
@@ -147,7 +147,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	if hasLed { // The fault has already delayed the calls to every member.
 		addition *= 2
 	}
-	t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime)
+	if t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime); addition > 0 {
+		t.clientSymptomUntil = s.Now + recoveryDelay
+	}
 
 	peersShare = getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.SlowShare })
 	if t.threshold = minSlowTime + scaleDuration(peerFactor*slowTimePeriod, peersShare); t.total <= t.threshold {
