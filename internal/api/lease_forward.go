@@ -2,9 +2,13 @@ package api
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/member"
 )
 
 // renewalForwardTimeout is the time after which forwarded renewals are repeated, perhaps on another peer.
@@ -37,68 +41,125 @@ func (k *keepAliveSession) routeDeferred() {
 	}
 }
 
+// renewalSet holds unanswered renewals, so that each gets one answer although two routes may deliver it.
+type renewalSet struct {
+	// datagramCount is the number of them that renewByDatagram awaits.
+	datagramCount atomic.Int64
+
+	mutex sync.Mutex
+	// counts is by lease ID.
+	counts map[int64]int
+}
+
+// takeRenewal returns false if all renewals of id are answered.
+func (s *renewalSet) takeRenewal(id int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counts[id]--
+	return s.counts[id] >= 0
+}
+
+func (s *renewalSet) listIDs() (ids []int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, count := range s.counts {
+		for range count {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // routeRenewals forwards the renewals of ids or, once the member serves again, repeats them.
 // The stream ends only if neither is possible and its client can go elsewhere.
 func (k *keepAliveSession) routeRenewals(ids []int64) error {
-	c, s := k.call, k.call.server
+	c, s, unanswered := k.call, k.call.server, &renewalSet{counts: make(map[int64]int)}
+	for _, id := range ids {
+		unanswered.counts[id]++
+	}
 	for wait := (routeWait{}); ; {
 		state := s.routes.state.Load()
 		decision, _ := s.member.GetDecision()
 		if !canServeLocally(decision.Mode) {
-			var err error
-			if ids, err = k.forwardRenewals(ids); !isUpstreamLoss(err) {
+			if err := k.forwardRenewals(unanswered); !isUpstreamLoss(err) {
 				return err
 			}
+			k.renewByDatagram(unanswered)
 			if decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
 				return c.getRedirectError()
 			}
 		} else if !wait.startTime.IsZero() {
-			for _, id := range ids {
-				if err := k.renewLease(id); err != nil {
-					return err
-				}
-			}
-			return nil
+			return k.repeatRenewals(unanswered)
 		}
-		if err := wait.waitForChange(c, state); err != nil {
+		if err := wait.waitForChange(c, state); len(unanswered.listIDs()) == 0 {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
 }
 
-// forwardRenewals returns, with an error, those of ids that the peer has not answered.
-func (k *keepAliveSession) forwardRenewals(ids []int64) (unansweredIDs []int64, err error) {
+func (k *keepAliveSession) repeatRenewals(unanswered *renewalSet) error {
+	for _, id := range unanswered.listIDs() {
+		if !unanswered.takeRenewal(id) {
+			continue
+		}
+		if err := k.renewLease(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forwardRenewals returns an error unless the peer has answered all.
+func (k *keepAliveSession) forwardRenewals(unanswered *renewalSet) error {
 	s := k.call.server
 	_, peer, err := s.forwarder.getPeer(false)
 	if err != nil {
-		return ids, err
+		return err
 	}
 	ctx, cancel := context.WithCancel(s.delegateCredentials(k.call.ctx))
 	defer cancel()
 	defer time.AfterFunc(renewalForwardTimeout, cancel).Stop()
 	upstream, err := pb.NewLeaseClient(peer).LeaseKeepAlive(ctx)
 	if err != nil {
-		return ids, err
+		return err
 	}
 	s.counters.forwarded.Add(1)
 	// The peer reads maxPendingRenewals requests without sending, and Recv reports a failure of Send.
-	pendingCounts := make(map[int64]int)
+	ids := unanswered.listIDs()
 	for _, id := range ids {
-		pendingCounts[id]++
 		_ = upstream.Send(&pb.LeaseKeepAliveRequest{ID: id})
 	}
 	for range ids {
-		var response *pb.LeaseKeepAliveResponse
-		if response, err = upstream.Recv(); err != nil {
-			break
+		response, err := upstream.Recv()
+		if err != nil {
+			return err
 		}
-		pendingCounts[response.ID]--
-		k.recordAnswer(renewal{id: response.ID, ttl: response.TTL}, nil)
-	}
-	for id, count := range pendingCounts {
-		for range count {
-			unansweredIDs = append(unansweredIDs, id)
+		if unanswered.takeRenewal(response.ID) {
+			k.recordAnswer(renewal{id: response.ID, ttl: response.TTL}, nil)
 		}
 	}
-	return unansweredIDs, err
+	return nil
+}
+
+// renewByDatagram sends the renewals to the leader, and does not block. One packet passes a
+// saturated link long before a forwarding connection opens. As in etcd, the permissions are
+// those of the member's own state, which must not be that of an old or empty disk.
+func (k *keepAliveSession) renewByDatagram(unanswered *renewalSet) {
+	s := k.call.server
+	if !s.routes.hasServed.Load() || unanswered.datagramCount.Load() > 0 {
+		return
+	}
+	for _, id := range unanswered.listIDs() {
+		if k.access.checkLocally(func(c *caller) error { return c.checkLeaseWrite(id) }, s.authorizer.tokens.HasFixedExpiry()) != nil {
+			continue
+		}
+		unanswered.datagramCount.Add(1)
+		s.member.RenewLeaseByDatagram(id, func(answer member.LeaseAnswer, err error) {
+			if unanswered.datagramCount.Add(-1); err == nil && unanswered.takeRenewal(id) {
+				k.recordAnswer(renewal{id: id, ttl: answer.TTL}, nil)
+			}
+		})
+	}
 }

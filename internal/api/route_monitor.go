@@ -51,6 +51,8 @@ type routeMonitor struct {
 	// outageCount counts the returns to ModeServe after wasBlocked, which belongs to run.
 	outageCount atomic.Uint64
 	wasBlocked  bool
+	// hasServed means that the member's state was current at some time since its start.
+	hasServed atomic.Bool
 	// stopping is canceled by beginStop, when the member drains for its shutdown.
 	stopping        context.Context
 	beginStop, stop context.CancelFunc
@@ -102,6 +104,9 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 		mode: decision.Mode, mayRedirect: decision.MayRedirect, hasNoState: decision.HasNoState,
 		isLeaderless: m.isLeaderless.Load(), isStopping: m.stopping.Err() != nil,
 	}}
+	if canServeLocally(decision.Mode) {
+		m.hasServed.Store(true)
+	}
 	if decision.Mode == routing.ModeServe {
 		m.serveDuration.Store(0)
 	} else {

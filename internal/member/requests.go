@@ -109,6 +109,15 @@ func (m *Member) RenewLease(id int64, done func(LeaseAnswer, error)) {
 	}
 }
 
+// RenewLeaseByDatagram is described in package replica.
+func (m *Member) RenewLeaseByDatagram(id int64, done func(LeaseAnswer, error)) {
+	if n := m.node.Load(); n != nil {
+		n.replica.RenewLeaseByDatagram(id, done)
+	} else {
+		done(LeaseAnswer{}, ErrRedirect)
+	}
+}
+
 // GetLeaseRemaining asks the leader about the lease with id. It implies WaitLinearizable.
 func (m *Member) GetLeaseRemaining(ctx context.Context, id int64) (LeaseAnswer, error) {
 	_, answer, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.GetLeaseRemaining(id, c.onAnswer) })

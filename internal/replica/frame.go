@@ -125,14 +125,17 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 	return nil
 }
 
+func (r *Replica) sendDatagram(to uint64, frame []byte) {
+	hop := r.getNextHop(to)
+	if hop != to {
+		frame = r.newRelayRequest(to, true, frame)
+	}
+	r.config.Network.SendDatagram(hop, frame)
+}
+
 func (r *Replica) sendRaftMessage(message *raft.Message) {
 	if message.IsDatagram() {
-		frame := sealFrame(raft.AppendMessage(r.outbox.newFrame(frameRaft, message.GetSizeBound()), message))
-		hop := r.getNextHop(message.To)
-		if hop != message.To {
-			frame = r.newRelayRequest(message.To, true, frame)
-		}
-		r.config.Network.SendDatagram(hop, frame)
+		r.sendDatagram(message.To, sealFrame(raft.AppendMessage(r.outbox.newFrame(frameRaft, message.GetSizeBound()), message)))
 		return
 	}
 	parts := raft.AppendMessageParts(r.outbox.parts, r.outbox.newFrame(frameRaft, message.GetHeaderSizeBound()), message)

@@ -123,6 +123,11 @@ func (r *Replica) RenewLease(id int64, done func(Answer, error)) {
 	r.submitQuery(query{kind: queryRenewLease, leaseID: id, done: done})
 }
 
+// RenewLeaseByDatagram is RenewLease in every serving mode. It does not wait behind sequenced messages.
+func (r *Replica) RenewLeaseByDatagram(id int64, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, done: done})
+}
+
 // GetLeaseRemaining asks the leader for the remaining time of the lease with id.
 // The local state machine is as recent as after Read when done is called.
 func (r *Replica) GetLeaseRemaining(id int64, done func(Answer, error)) {

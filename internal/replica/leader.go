@@ -217,5 +217,10 @@ func (r *Replica) sendAnswer(to uint64, response queryResponse) {
 		r.handleAnswer(response)
 		return
 	}
-	r.outbox.add(r, to, sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response)))
+	frame := sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response))
+	r.outbox.add(r, to, frame)
+	// A renewal does not need the entries that a slow link has yet to deliver.
+	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && r.getUnacknowledgedAge(to) >= resendInterval {
+		r.sendDatagram(to, frame)
+	}
 }

@@ -9,8 +9,12 @@ import (
 	"steadykv/internal/routing"
 )
 
-// maxQueryBatchLength bounds the lease queries in one message.
-const maxQueryBatchLength = 4096
+const (
+	// maxQueryBatchLength bounds the lease queries in one message.
+	maxQueryBatchLength = 4096
+	// maxDatagramRenewals and their answers fit in a datagram, also through a relay.
+	maxDatagramRenewals = 128
+)
 
 // Answer is the result of a lease query. Both fields are 0 for an unknown lease.
 type Answer struct {
@@ -31,11 +35,13 @@ const (
 // query is a request that the leader answers without a command entry. Every
 // query is idempotent, so it can be sent any number of times.
 type query struct {
-	kind    queryKind
-	leaseID int64
-	change  *raft.Change
-	done    func(Answer, error)
-	answer  Answer
+	kind queryKind
+	// usesDatagrams is set by RenewLeaseByDatagram.
+	usesDatagrams bool
+	leaseID       int64
+	change        *raft.Change
+	done          func(Answer, error)
+	answer        Answer
 }
 
 // queryBatch is queries of one kind that arrived before the batch was first
@@ -66,13 +72,23 @@ func (r *Replica) acceptQueries(requests []query) {
 	var open [queryChange + 1]*queryBatch
 	for _, request := range requests {
 		current := open[request.kind]
-		if current == nil || request.kind == queryChange || len(current.requests) == maxQueryBatchLength {
+		if current == nil || !current.canInclude(request) {
 			current = r.queries.addBatch(r.now)
 			open[request.kind] = current
 		}
 		current.requests = append(current.requests, request)
 	}
 }
+
+func (b *queryBatch) canInclude(request query) bool {
+	maxLength := maxQueryBatchLength
+	if request.usesDatagrams {
+		maxLength = maxDatagramRenewals
+	}
+	return request.kind != queryChange && request.usesDatagrams == b.usesDatagrams() && len(b.requests) < maxLength
+}
+
+func (b *queryBatch) usesDatagrams() bool { return b.requests[0].usesDatagrams }
 
 func (r *Replica) sendQueries() {
 	if r.serving.mode == routing.ModeUnavailable {
@@ -84,14 +100,21 @@ func (r *Replica) sendQueries() {
 		return
 	}
 	for _, pending := range r.queries.pending {
-		if pending.isSent && !r.needsResend(pending.sentAt) {
+		mayBeLost := pending.usesDatagrams() && r.now-pending.sentAt >= resendInterval
+		if pending.isSent && !mayBeLost && !r.needsResend(pending.sentAt) {
 			continue
 		}
 		pending.isSent, pending.sentAt = true, r.now
-		if request := pending.buildRequest(); r.isLeader() {
+		request := pending.buildRequest()
+		if r.isLeader() {
 			r.enqueueQuery(r.id, request)
+			continue
+		}
+		frame := sealFrame(appendQueryRequest(r.outbox.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request))
+		if pending.usesDatagrams() {
+			r.sendDatagram(r.status.Leader, frame)
 		} else {
-			r.outbox.add(r, r.status.Leader, sealFrame(appendQueryRequest(r.outbox.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request)))
+			r.outbox.add(r, r.status.Leader, frame)
 		}
 	}
 }
@@ -151,7 +174,9 @@ func (r *Replica) failQueries(cutoff time.Duration, err error) {
 // redirectQueries sends clients elsewhere. A membership change that was sent
 // may take effect, so it stays until it is answered or the Replica stops.
 func (r *Replica) redirectQueries() {
-	r.failQueriesIf(func(pending *queryBatch) bool { return !pending.isSent || pending.requests[0].kind != queryChange }, ErrRedirect)
+	r.failQueriesIf(func(pending *queryBatch) bool {
+		return !pending.usesDatagrams() && (!pending.isSent || pending.requests[0].kind != queryChange)
+	}, ErrRedirect)
 	if r.stopError != nil {
 		r.failQueries(math.MaxInt64, r.stopError)
 	}
