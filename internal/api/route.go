@@ -32,6 +32,9 @@ const (
 // route redirects, serves or forwards the call, and waits while it can do none of these.
 // A handler or peer that returns member.ErrRedirect has changed and sent nothing.
 func (c *call) route() error {
+	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Refuse) {
+		return nil
+	}
 	s, wait := c.server, routeWait{}
 	for {
 		state := s.routes.state.Load()

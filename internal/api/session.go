@@ -91,6 +91,7 @@ func (c *call) serveLongLived() error {
 	if !utf8.ValidString(grpcserver.GetMetadata(c.ctx).Get(rpctypes.MetadataClientAPIVersionKey)) {
 		return rpctypes.ErrGRPCInvalidClientAPIVersion
 	}
+	c.startTime = time.Now() // endForShutdown needs it without latency metrics too.
 	// Registering before the mode is read leaves no gap in which a change is missed.
 	if !c.server.streams.add(c) || c.mustLeaveConnection() {
 		return errStreamMoved

@@ -83,13 +83,13 @@ func (r *streamRegistry) close() {
 	}
 }
 
-// endForShutdown ends a stream, and reports whether it has serving.RenewalGracePeriod first. Patroni and
+// endForShutdown ends a stream, and reports whether it may first reach the age of serving.RenewalGracePeriod. Patroni and
 // python-etcd3 open a stream for each renewal, and Patroni demotes PostgreSQL if that fails.
 func (c *call) endForShutdown() (hasGracePeriod bool) {
 	if c.isWatch() || c.isResumedByCaller() {
 		c.Interrupt(errStreamMoved)
 		return false
 	}
-	time.AfterFunc(serving.RenewalGracePeriod, func() { c.Interrupt(errStreamMoved) })
+	time.AfterFunc(serving.RenewalGracePeriod-time.Since(c.startTime), func() { c.Interrupt(errStreamMoved) })
 	return true
 }

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/frontend"
+	"steadykv/internal/raft"
 	"steadykv/internal/routing"
 	"steadykv/internal/serving"
 )
@@ -58,6 +60,7 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	if peers := s.member.ListServingPeers(); len(peers) > 0 || !decision.IsDrained {
 		s.frontend.GetCensus().SetServingPeers(peers)
 	}
+	s.frontend.SetCheckTurn(s.selectCheckTurn(decision))
 	switch {
 	case decision.IsDrained && decision.MoveRate > 0 && v.drainTime.IsZero():
 		v.drainTime = now
@@ -73,6 +76,18 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 		s.overload.startPacing(now)
 	}
 	v.mover.moveStreams(now, decision, s.frontend.CountDrainedConnections())
+}
+
+// selectCheckTurn returns zeros unless the member serves normally.
+func (s *Server) selectCheckTurn(decision routing.Decision) (index, memberCount int) {
+	if decision.Mode != routing.ModeServe {
+		return 0, 0
+	}
+	configuration, id := s.member.GetConfiguration(), s.member.GetView().ID
+	if configuration == nil {
+		return 0, 0
+	}
+	return slices.IndexFunc(configuration.Members, func(known raft.Member) bool { return known.ID == id }), len(configuration.Members)
 }
 
 func (v *supervisor) reportClients(now time.Time) {

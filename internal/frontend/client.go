@@ -21,8 +21,9 @@ const (
 
 // client is the evidence about whether a connection's client has another endpoint.
 type client struct {
-	keys clientKeys
-	kind atomic.Uint32
+	keys  clientKeys
+	kind  atomic.Uint32
+	check endpointCheck
 	// trial is set from the start of a trial until the connection passes it.
 	trial atomic.Pointer[trial]
 	// hasReturnedRequest is set by a request that an earlier trial redirected.
@@ -95,23 +96,32 @@ func (c *Connection) RecordRedirect(request []byte) {
 		t.recordRedirect(awaited.hash)
 		return
 	}
-	// The first ping waits for the delivery of the redirect, from which the client's backoff counts.
-	c.grpc.Ping(func() {
-		time.Sleep(d.timing.retryDelay)
-		c.grpc.Ping(func() {
-			if c.client.redirect.CompareAndSwap(awaited, nil) {
-				d.drainProvenConnection(c)
-			}
-		})
+	c.waitForRetry(func() {
+		if c.client.redirect.CompareAndSwap(awaited, nil) {
+			d.drainProvenConnection(c)
+		}
 	})
 }
 
-// HasAlternative reports whether the client is presumed to have a connection to a peer that
-// serves now: one such peer has connections for most of those with its address and certificate.
+// waitForRetry calls finish once a call that fails now would have arrived again. It does not block.
+func (c *Connection) waitForRetry(finish func()) {
+	// The first ping waits for the delivery of the failure, from which the client's backoff counts.
+	c.grpc.Ping(func() {
+		time.Sleep(c.frontend.timing.retryDelay)
+		c.grpc.Ping(finish)
+	})
+}
+
+// HasAlternative reports whether the client is presumed to have a connection to a peer that serves now.
 func (c *Connection) HasAlternative() bool {
-	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSoleEndpoint.Load() {
+	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSoleEndpoint.Load() || c.client.check.hasReturned.Load() {
 		return false
 	}
+	return c.hasMatchingConnections()
+}
+
+// hasMatchingConnections reports whether a serving peer has connections for most of those with the address and certificate of c.
+func (c *Connection) hasMatchingConnections() bool {
 	counts, _ := c.frontend.census.countSimilar(c)
 	return 2*counts.peer > counts.local
 }

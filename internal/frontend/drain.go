@@ -23,8 +23,9 @@ const (
 	maxBurstConnections = 1024
 	// maxAcceptPause bounds the wait of new connections for the delivery of a fleet's GOAWAYs.
 	maxAcceptPause = 5 * time.Second
-	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
-	promptPingTimeout = 25 * time.Millisecond
+	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a link that is only delayed,
+	// or during a short pause. The final GOAWAY fails one that is too large for its client to repeat.
+	promptPingTimeout = 500 * time.Millisecond
 	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
 	maxDoubtfulCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
@@ -177,6 +178,10 @@ func (d *drain) drainDirectConnections() {
 	// A trial would miss a quiet client.
 	selected = removeIfFew(selected, func(conn *Connection) bool {
 		return !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
+	})
+	// A reconnection over a lossy link can outlast a lease.
+	selected = removeIfFew(selected, func(conn *Connection) bool {
+		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime && !conn.client.check.hasLeft.Load()
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
 	selected = removeIfFew(selected, func(conn *Connection) bool {

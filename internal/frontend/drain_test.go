@@ -36,17 +36,32 @@ type testConnectionKey struct{}
 
 // testServer is a Frontend whose health service treats every client as a ClientRetrying.
 type testServer struct {
-	grpc_health_v1.UnimplementedHealthServer
 	*Frontend
 	address   string
 	callCount atomic.Int64
 }
 
-// Check records a redirect for the service "redirect", unless it awaited that request's return.
+func (s *testServer) handleCheck(_ any, stream grpc.ServerStream) error {
+	var request grpc_health_v1.HealthCheckRequest
+	if err := stream.RecvMsg(&request); err != nil {
+		return err
+	}
+	response, err := s.answerCheck(stream.(*grpcserver.Call), &request)
+	if err != nil {
+		return err
+	}
+	return stream.SendMsg(response)
+}
+
+// answerCheck takes the services that start with "read" for reads.
+// It records a redirect for the service "redirect", unless it awaited that request's return.
 // On trial, it fails the services that start with "retry" as a drained member does.
-func (s *testServer) Check(ctx context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	conn := ctx.Value(testConnectionKey{}).(*Connection)
+func (s *testServer) answerCheck(call *grpcserver.Call, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	conn := call.Context().Value(testConnectionKey{}).(*Connection)
 	conn.SetClientKind(ClientRetrying)
+	if strings.HasPrefix(request.Service, "read") && conn.CheckEndpoints([]byte(request.Service), call.Refuse) {
+		return nil, errors.New("refused")
+	}
 	isReturn := conn.client.redirect.Load() != nil
 	if conn.RecordRequest(time.Now(), []byte(request.Service)); request.Service == "redirect" && !isReturn {
 		conn.RecordRedirect([]byte(request.Service))
@@ -79,7 +94,9 @@ func newDrainFixture(t *testing.T, usesTLS bool) *drainFixture {
 	for _, s := range []*testServer{f.drained, f.peer} {
 		s.Frontend = newTestFrontend(t, 1000)
 		s.config.GRPCServer = grpcserver.New(grpcserver.Config{Codec: encoding.GetCodecV2("proto"), Buffers: mem.DefaultBufferPool(), MaxMessageBytes: 1 << 20})
-		grpc_health_v1.RegisterHealthServer(s.config.GRPCServer, s)
+		s.config.GRPCServer.RegisterService(&grpc.ServiceDesc{
+			ServiceName: grpc_health_v1.Health_ServiceDesc.ServiceName, Streams: []grpc.StreamDesc{{StreamName: "Check", Handler: s.handleCheck}},
+		}, nil)
 		s.config.NewContext = func(conn *Connection) context.Context {
 			return context.WithValue(context.Background(), testConnectionKey{}, conn)
 		}

@@ -80,6 +80,8 @@ type Frontend struct {
 	metricsQueue *connectionQueue
 	listeners    []*listener
 	census       *Census
+	checkTurn    checkTurn
+	checkLimiter *rate.Limiter
 	// drain is nil except between StartDrain and EndDrain.
 	drain        atomic.Pointer[drain]
 	drainMutex   sync.Mutex
@@ -110,6 +112,7 @@ func New(config Config) *Frontend {
 		config:         config,
 		monitor:        newLinkMonitor(),
 		census:         newCensus(readNetworkIdentity()),
+		checkLimiter:   rate.NewLimiter(checksPerSecond, unpacedCount),
 		timing:         defaultDrainTiming,
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
@@ -332,9 +335,11 @@ func (f *Frontend) startTLS(conn *Connection, portTLS *tls.Config, hold func() e
 	return err
 }
 
+const protocolPrefixBytes = len("PRI ")
+
 // readPreface reads until the protocol is known and returns the bytes that it consumed.
 func readPreface(reader io.Reader) (prefix []byte, isHTTP2 bool, err error) {
-	prefix = make([]byte, len("PRI "))
+	prefix = make([]byte, protocolPrefixBytes)
 	_, err = io.ReadFull(reader, prefix)
 	return prefix, strings.HasPrefix(http2.ClientPreface, string(prefix)), err
 }

@@ -193,6 +193,9 @@ func (d *drain) holdConnection(conn *Connection) (*trial, error) {
 	case stopWatching() != nil || isHeld && next == nil:
 		d.holds.expectConnection(key, trialNone)
 		return nil, errHoldExpired
+	case isProxyInput(conn.socket.readAhead):
+		d.holds.expectConnection(key, held.lastTrial)
+		return nil, nil
 	case isHeld:
 		return next, nil
 	}

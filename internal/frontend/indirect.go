@@ -16,7 +16,7 @@ import (
 func (d *drain) isIndirect(conn *Connection) bool {
 	authority, _ := conn.grpc.GetAuthority()
 	// Old releases of clientv3 name no endpoint, or their first one on every connection.
-	if authority == "" || strings.HasPrefix(authority, "#") || d.isEndpointOfOneServer(authority) || conn.IsDraining() {
+	if authority == "" || strings.HasPrefix(authority, "#") || isEndpointOfOneServer(d.endpoints, authority) || conn.IsDraining() {
 		return false
 	}
 	byCertificate, byAuthority := d.frontend.census.countSimilar(conn)
@@ -36,9 +36,9 @@ func isName(authority string) bool {
 }
 
 // isEndpointOfOneServer is false for the endpoint of a balancer that several servers advertise.
-func (d *drain) isEndpointOfOneServer(authority string) bool {
-	index := slices.Index(d.endpoints, authority)
-	return index >= 0 && !slices.Contains(d.endpoints[index+1:], authority)
+func isEndpointOfOneServer(endpoints []string, authority string) bool {
+	index := slices.Index(endpoints, authority)
+	return index >= 0 && !slices.Contains(endpoints[index+1:], authority)
 }
 
 // drainIndirectConnections drains them in rounds. A client that would only return stays, because

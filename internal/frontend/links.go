@@ -44,6 +44,8 @@ type Links struct {
 // linkSample is what TCP_INFO says about one connection. The counts wrap around.
 type linkSample struct {
 	segmentCount, lossCount uint32
+	acknowledgedBytes       int64
+	minRoundTrip            time.Duration
 	// isStalled means that sent data is overdue for an acknowledgement.
 	isStalled bool
 	// isDelayed means that the smoothed round trip is far above the minimum.

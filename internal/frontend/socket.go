@@ -1,9 +1,9 @@
 package frontend
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"slices"
@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"steadykv/internal/admission"
 )
@@ -47,10 +49,13 @@ func newSocket(conn net.Conn, budget *admission.Budget) (*socket, error) {
 	return s, err
 }
 
+// extensionEncryptThenMAC is offered by OpenSSL, which HAProxy and nginx use, and never by Go.
+const extensionEncryptThenMAC = 22
+
 // handleClientHello holds a client that offers only HTTP/2, as gRPC libraries do and probes do not.
 func (s *socket) handleClientHello(hello *tls.ClientHelloInfo) error {
 	s.offersHTTP1 = slices.Contains(hello.SupportedProtos, protocolHTTP1)
-	if s.offersHTTP1 || !slices.Contains(hello.SupportedProtos, protocolHTTP2) {
+	if s.offersHTTP1 || !slices.Contains(hello.SupportedProtos, protocolHTTP2) || slices.Contains(hello.Extensions, extensionEncryptThenMAC) {
 		return nil
 	}
 	s.handshake.releaseSlot()
@@ -73,16 +78,34 @@ func (s *socket) Close() error {
 // maxPrefaceBytes exceeds what a gRPC library sends before the server's preface.
 const maxPrefaceBytes = 160
 
+// isProxyInput reports whether input, which follows the bytes of readPreface, is not grpc-go's. Other
+// HTTP/2 clients disable server push, or send a call without waiting. A proxy has then assigned a call to the connection.
+func isProxyInput(input []byte) bool {
+	if len(input) >= maxPrefaceBytes {
+		return true
+	}
+	frames := http2.NewFramer(nil, bytes.NewReader(bytes.TrimPrefix(input, []byte(http2.ClientPreface[protocolPrefixBytes:]))))
+	frames.SetMaxReadFrameSize(maxPrefaceBytes)
+	frame, _ := frames.ReadFrame() // An incomplete frame shows nothing yet.
+	settings, isSettings := frame.(*http2.SettingsFrame)
+	if !isSettings {
+		return false
+	}
+	_, hasPushSetting := settings.Value(http2.SettingEnablePush)
+	return hasPushSetting
+}
+
 // watchInput reads ahead until stop is called. ended is closed if the client closes the
-// connection, for which stop returns an error, or sends a call, as a proxy does without waiting.
+// connection, for which stop returns an error, or its input satisfies isProxyInput.
 func (s *socket) watchInput() (ended <-chan struct{}, stop func() error) {
 	finished := make(chan struct{})
 	var readErr error
 	go func() {
 		defer close(finished)
 		buffer, length := make([]byte, maxPrefaceBytes), 0
-		if length, readErr = io.ReadFull(s.Conn, buffer); length > 0 {
-			s.readAhead = buffer[:length]
+		for readErr == nil && (s.readAhead == nil || !isProxyInput(s.readAhead)) {
+			length, readErr = s.Conn.Read(buffer)
+			s.readAhead = append(s.readAhead, buffer[:length]...)
 		}
 	}()
 	return finished, func() error {

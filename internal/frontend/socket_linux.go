@@ -56,10 +56,12 @@ func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 		roundTrip := time.Duration(info.Rtt) * time.Microsecond
 		minRoundTrip := time.Duration(info.Min_rtt) * time.Microsecond
 		sample = linkSample{
-			segmentCount: info.Data_segs_in + info.Data_segs_out,
-			lossCount:    info.Total_retrans + info.Rcv_ooopack,
-			isStalled:    info.Unacked > 0 && (info.Retransmits > 0 || silence > maxAddedDelay+2*minRoundTrip),
-			isDelayed:    roundTrip > maxAddedDelay+2*minRoundTrip,
+			segmentCount:      info.Data_segs_in + info.Data_segs_out,
+			lossCount:         info.Total_retrans + info.Rcv_ooopack,
+			acknowledgedBytes: int64(info.Bytes_acked),
+			minRoundTrip:      minRoundTrip,
+			isStalled:         info.Unacked > 0 && (info.Retransmits > 0 || silence > maxAddedDelay+2*minRoundTrip),
+			isDelayed:         roundTrip > maxAddedDelay+2*minRoundTrip,
 		}
 	})
 	return sample, ok && err == nil

@@ -51,6 +51,12 @@ func (t *trial) serve(conn *Connection) {
 		time.Sleep(d.timing.trialDuration / 10)
 	}
 	time.Sleep(d.timing.trialDuration)
+	// A preface that is overdue was lost, and its retransmission would arrive together with the GOAWAY.
+	if sample, _ := readLinkSample(conn.socket.raw); sample.minRoundTrip < d.timing.trialDuration && sample.acknowledgedBytes <= handshakeBytes {
+		for ok := true; ok && sample.acknowledgedBytes <= handshakeBytes && d.ctx.Err() == nil; time.Sleep(d.timing.trialDuration) {
+			sample, ok = readLinkSample(conn.socket.raw)
+		}
+	}
 	if t.kind == trialExtended {
 		conn.grpc.Ping(func() { t.finish(conn) })
 	} else {

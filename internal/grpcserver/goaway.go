@@ -100,6 +100,17 @@ func (c *Connection) refuseNewStreams() {
 	}
 }
 
+// Refuse ends a call of a Connection with REFUSED_STREAM, which tells the client that it had no effect.
+// Nothing may have been sent, and the handler's result is discarded.
+func (c *Call) Refuse() {
+	s := c.transport.(*stream)
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if !s.isRemoved {
+		s.connection.resetStream(s.id, http2.ErrCodeRefusedStream)
+	}
+}
+
 // closeIfDrained lets the client close first, because a close with unread input
 // resets the connection and discards the last responses.
 func (c *Connection) closeIfDrained() {

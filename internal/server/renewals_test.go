@@ -1,12 +1,14 @@
 package server
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv/internal/api"
+	"steadykv/internal/serving"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -31,4 +33,28 @@ func TestRenewalSucceedsWhileForwardingTimesOut(t *testing.T) {
 			t.Fatalf("response %v and error %v, expected ID %d and TTL %d", response, err, id, expectedTTL)
 		}
 	}
+}
+
+// The listeners are closed during a stop, so its duration is an outage for clients with one endpoint.
+func TestStopGivesAnOldKeepAliveStreamNoGracePeriod(t *testing.T) {
+	t.Parallel()
+	m := startCluster(t, 1)[0]
+	ctx, client := newContext(t), pb.NewLeaseClient(m.dial())
+	renewLease := func(stream pb.Lease_LeaseKeepAliveClient) error {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports a failure.
+		return getError(stream.Recv())
+	}
+	old := requireValue(client.LeaseKeepAlive(ctx))
+	assertError(t, "renewal on the old stream", renewLease(old), nil)
+	time.Sleep(serving.RenewalGracePeriod)
+	recent := requireValue(client.LeaseKeepAlive(ctx))
+	assertError(t, "renewal on the recent stream", renewLease(recent), nil)
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	stopping.Go(func() { assertError(t, "result of Run", m.stop(), nil) })
+	if response, err := old.Recv(); err == nil {
+		t.Errorf("response %v, expected the end of the old stream", response)
+	}
+	time.Sleep(50 * time.Millisecond)
+	assertError(t, "renewal after the end of the old stream", renewLease(recent), nil)
 }

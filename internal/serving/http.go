@@ -131,6 +131,7 @@ func (c *HTTPConfig) newClientHandler() http.HandlerFunc {
 
 func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Request) {
 	conn := GetHTTPConnection(request)
+	conn.RecordGatewayCall(time.Now())
 	c.Gateway.ServeRequest(writer, request, gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName()})
 }
 
