@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -29,10 +30,15 @@ func runInNamespaces(t *testing.T, run func(*harness.Cluster)) {
 
 // startOneEndpointClients starts clientv3 directly on members[0], and behind each front end of members.
 func startOneEndpointClients(t *testing.T, members []*harness.Member) *benchclients.Set {
-	set, err := benchclients.Start(harness.NewContext(t), benchclients.Config{
-		Endpoints: harness.ListEndpoints(members), ClientCount: 1, CallInterval: 20 * time.Millisecond, CallTimeout: 20 * time.Second,
-		Kinds: []benchclients.Kind{benchclients.SingleEndpoint, benchclients.HAProxyTCP, benchclients.HAProxyHTTP2, benchclients.DNSName},
-	})
+	kinds := []benchclients.Kind{benchclients.SingleEndpoint, benchclients.HAProxyTCP, benchclients.HAProxyHTTP2, benchclients.DNSName}
+	return startClients(t, benchclients.Config{Kinds: kinds}, members)
+}
+
+// startClients starts one client of each of config.Kinds, on members[0].
+func startClients(t *testing.T, config benchclients.Config, members []*harness.Member) *benchclients.Set {
+	config.Endpoints, config.ClientCount = harness.ListEndpoints(members), 1
+	config.CallInterval, config.CallTimeout = cmp.Or(config.CallInterval, 20*time.Millisecond), cmp.Or(config.CallTimeout, 20*time.Second)
+	set, err := benchclients.Start(harness.NewContext(t), config)
 	if errors.Is(err, errors.ErrUnsupported) {
 		harness.SkipOutsideCI(t, err.Error())
 	}
@@ -52,7 +58,7 @@ func requireNoFailure(t *testing.T, set *benchclients.Set) {
 	results, err := set.Stop(harness.NewContext(t))
 	harness.RequireNoError(t, err)
 	for _, result := range results {
-		if result.FailedCalls > 0 || result.LostLeases > 0 || result.EndedWatches > 0 {
+		if result.FailedCalls > 0 || result.LostLeases > 0 || result.EndedWatches > 0 || result.FailedRenewals > 0 || result.WrongEvents > 0 {
 			t.Errorf("%+v, expected no failure", result)
 		}
 	}
@@ -65,6 +71,17 @@ func waitForDrain(t *testing.T, cluster *harness.Cluster, victim *harness.Member
 		metrics, err := localcluster.SendRequest(t.Context(), http.DefaultClient, http.MethodGet, cluster.GetMonitoringURL(victim)+"/metrics", nil)
 		return err == nil && strings.Contains(string(metrics), "\nsteadykv_client_drains_total 1\n")
 	})
+}
+
+func newDelayFault() harness.Fault {
+	const delay = 100 * time.Millisecond
+	return harness.Fault{Link: transport.LinkFault{Delay: delay}, Network: harness.NetworkFault{PeerDelayIn: delay, ClientDelayIn: delay, ClientDelayOut: delay}}
+}
+
+func endHoldDown(cluster *harness.Cluster, victim *harness.Member) {
+	if response, err := http.Post(cluster.GetMonitoringURL(victim)+"/debug/reset-routing", "", nil); err == nil {
+		response.Body.Close()
+	}
 }
 
 // isInRotation reports whether memberID answers one of client's next MemberList calls, which a slow member does not redirect.
@@ -92,7 +109,6 @@ func TestRollingRestartFailsNoCallOfClientsWithOneEndpoint(t *testing.T) {
 
 func TestDrainSuitsEveryClientOnOneAddress(t *testing.T) {
 	runInNamespaces(t, func(cluster *harness.Cluster) {
-		const delay = 100 * time.Millisecond
 		victim := cluster.ListOthers(cluster.WaitForLeader())[0]
 		ctx, victimID := harness.NewContext(t), cluster.GetMemberID(victim)
 		set := startOneEndpointClients(t, slices.Insert(cluster.ListOthers(victim), 0, victim))
@@ -109,9 +125,7 @@ func TestDrainSuitsEveryClientOnOneAddress(t *testing.T) {
 		})
 		time.Sleep(censusDelay)
 
-		cluster.SetFault(victim, harness.Fault{
-			Link: transport.LinkFault{Delay: delay}, Network: harness.NetworkFault{PeerDelayIn: delay, ClientDelayIn: delay, ClientDelayOut: delay},
-		})
+		cluster.SetFault(victim, newDelayFault())
 		waitForDrain(t, cluster, victim, func() {})
 		// The second client connects during the drain.
 		for _, client := range []*clientv3.Client{direct, cluster.NewClient()} {
@@ -133,10 +147,7 @@ func TestDrainSuitsEveryClientOnOneAddress(t *testing.T) {
 
 		cluster.SetFault(victim, harness.Fault{})
 		harness.WaitUntil(t, "the client returns", func() bool {
-			// This ends the hold-down.
-			if response, err := http.Post(cluster.GetMonitoringURL(victim)+"/debug/reset-routing", "", nil); err == nil {
-				response.Body.Close()
-			}
+			endHoldDown(cluster, victim)
 			return isInRotation(t, direct, victimID)
 		})
 	})

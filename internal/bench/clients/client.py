@@ -1,7 +1,8 @@
 """Runs one client of package clients until standard input ends.
 
 Arguments: KIND ADDRESS,... PREFIX CALL_INTERVAL CALL_TIMEOUT LEASE_TTL, with times in seconds.
-Each line of output is one event: "ready", "succeeded", "failed MESSAGE" or "watch_ended MESSAGE".
+Calls and renewals begin after a line of input. Each line of output is one event: "ready", "succeeded",
+"failed MESSAGE", "renewal_failed MESSAGE", "watch_event VERSION" or "watch_ended MESSAGE".
 """
 
 import itertools
@@ -12,13 +13,12 @@ import threading
 import time
 
 REOPEN_DELAY = 0.5
-PATRONI_RETRY_TIMEOUT = 10
 STOP_TIMEOUT = 120
 MAX_MESSAGE_LENGTH = 200
 
 kind, addresses, prefix = sys.argv[1], sys.argv[2].split(","), sys.argv[3]
 call_interval, call_timeout, lease_ttl = map(float, sys.argv[4:])
-stop_event = threading.Event()
+begin_event, stop_event = threading.Event(), threading.Event()
 
 
 def report_event(event, error=None):
@@ -50,7 +50,7 @@ def run_patroni():
 
     store = Etcd3({
         "hosts": addresses, "namespace": prefix, "scope": "cluster", "name": "primary",
-        "ttl": int(lease_ttl), "loop_wait": lease_ttl / 3, "retry_timeout": PATRONI_RETRY_TIMEOUT,
+        "ttl": int(lease_ttl), "loop_wait": lease_ttl / 3, "retry_timeout": 2 * call_timeout,
     })
     store._client.set_base_uri("http://" + addresses[0])  # Patroni chooses its first member at random.
     if not store.attempt_to_acquire_leader():
@@ -63,6 +63,7 @@ def run_patroni():
         store.touch_member({"xlog_location": log_position})
 
     report_event("ready")
+    begin_event.wait()
     for log_position in itertools.count(1):
         record_call(run_cycle, log_position)
         if stop_event.wait(call_interval):
@@ -80,25 +81,29 @@ def run_etcd3():
     def renew_lease():
         while True:
             try:
-                lease.refresh()
-            except Exception:
+                if (ttl := lease.refresh()[0].TTL) != lease_ttl:
+                    raise RuntimeError(f"the TTL is {ttl}, expected {lease_ttl}")
+            except Exception as error:
+                report_event("renewal_failed", error)
                 time.sleep(REOPEN_DELAY)
             else:
                 time.sleep(lease_ttl / 3)
 
-    def watch_key():
+    def watch_key(events):
         while True:
             try:
-                for _ in client.watch(key)[0]:
-                    pass
+                for event in events or client.watch(key)[0]:
+                    report_event(f"watch_event {event.version}")
                 raise EOFError()
             except Exception as error:
                 report_event("watch_ended", error)
+                events = None
                 time.sleep(REOPEN_DELAY)
 
-    start_thread(renew_lease)
-    start_thread(watch_key)
+    start_thread(watch_key, client.watch(key)[0])
     report_event("ready")
+    begin_event.wait()
+    start_thread(renew_lease)
     threads, start_time = [], time.monotonic()
     for index in itertools.count():
         if stop_event.wait(start_time + index * call_interval - time.monotonic()):
@@ -110,6 +115,8 @@ def run_etcd3():
 
 
 def wait_for_end_of_input():
+    sys.stdin.readline()
+    begin_event.set()
     sys.stdin.read()
     stop_event.set()
     time.sleep(STOP_TIMEOUT)

@@ -55,10 +55,12 @@ type Config struct {
 	ClientCount int
 	// CallInterval is the time between the calls of one client: 100 ms.
 	CallInterval time.Duration
-	// CallTimeout is 5 s. Patroni has its own default of 10 s.
+	// CallTimeout is 5 s. Patroni's retry_timeout is twice that.
 	CallTimeout time.Duration
 	// LeaseTTL is 30 s. A lease is renewed after a third of it.
 	LeaseTTL time.Duration
+	// DefersCalls delays the calls and renewals until Set.BeginCalls.
+	DefersCalls bool
 }
 
 // Set is a number of running clients of each kind.
@@ -67,6 +69,9 @@ type Set struct {
 	// observer has all endpoints, and reads the leases' keys.
 	observer *clientv3.Client
 	groups   []*group
+	// BeginCalls ends deferral. It may be called repeatedly.
+	BeginCalls context.CancelFunc
+	deferral   context.Context
 }
 
 // group holds the clients of one kind.
@@ -85,6 +90,9 @@ func Start(ctx context.Context, config Config) (s *Set, err error) {
 	config.ClientCount, config.CallInterval = cmp.Or(config.ClientCount, len(config.Endpoints)), cmp.Or(config.CallInterval, 100*time.Millisecond)
 	config.CallTimeout, config.LeaseTTL = cmp.Or(config.CallTimeout, 5*time.Second), cmp.Or(config.LeaseTTL, 30*time.Second)
 	s = &Set{config: config}
+	if s.deferral, s.BeginCalls = context.WithCancel(context.Background()); !config.DefersCalls {
+		s.BeginCalls()
+	}
 	if s.observer, err = load.NewClient(config.Endpoints, nil); err != nil {
 		return nil, err
 	}
@@ -119,7 +127,7 @@ func (s *Set) startGroup(ctx context.Context, g *group, kind Kind) (err error) {
 	}
 	for i := range s.config.ClientCount {
 		first := i % len(addresses)
-		stop, err := startClient(ctx, kind, client{s.config, &g.recorder, slices.Concat(addresses[first:], addresses[:first]), fmt.Sprintf("%s%d/", g.prefix, i)})
+		stop, err := startClient(ctx, kind, client{s.config, s.deferral, &g.recorder, slices.Concat(addresses[first:], addresses[:first]), fmt.Sprintf("%s%d/", g.prefix, i)})
 		if err != nil {
 			return err
 		}
@@ -134,6 +142,7 @@ func (s *Set) startGroup(ctx context.Context, g *group, kind Kind) (err error) {
 // client holds the parameters of one client.
 type client struct {
 	config   Config
+	deferral context.Context
 	recorder *recorder
 	// addresses holds HOST:PORT of the client's first member, and then of the others.
 	addresses []string
@@ -202,6 +211,7 @@ func (s *Set) Stop(ctx context.Context) ([]Result, error) {
 
 // Close waits for the calls in flight, and ends the clients. It may be called repeatedly.
 func (s *Set) Close() error {
+	s.BeginCalls()
 	var stops errgroup.Group
 	for _, g := range s.groups {
 		for _, stop := range g.stopClients {

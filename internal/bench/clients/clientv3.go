@@ -46,9 +46,12 @@ func (l clientv3Library) renewLease(ctx context.Context, id int64, _ time.Durati
 	return err
 }
 
-func (l clientv3Library) watchKey(ctx context.Context, key string) (err error) {
+func (l clientv3Library) watchKey(ctx context.Context, key string, watch *watchRecorder) (err error) {
 	for response := range l.client.Watch(ctx, key) {
 		err = response.Err()
+		for _, event := range response.Events {
+			watch.recordEvent(event.Kv.Version)
+		}
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package clients
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,6 +25,7 @@ type jsonMessage struct {
 	Key           []byte       `json:"key,omitempty"`
 	Value         []byte       `json:"value,omitempty"`
 	Lease         int64        `json:"lease,omitempty,string"`
+	Version       int64        `json:"version,omitempty,string"`
 	ID            int64        `json:"ID,omitempty,string"`
 	TTL           int64        `json:"TTL,omitempty,string"`
 	CreateRequest *jsonMessage `json:"create_request,omitempty"`
@@ -74,7 +74,7 @@ func (l jsonLibrary) renewLease(ctx context.Context, id int64, interval time.Dur
 	return err
 }
 
-func (l jsonLibrary) watchKey(ctx context.Context, key string) error {
+func (l jsonLibrary) watchKey(ctx context.Context, key string, watch *watchRecorder) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.baseURL+"watch", jsonMessage{CreateRequest: &jsonMessage{Key: []byte(key)}}.newReader())
 	if err != nil {
 		return err
@@ -84,8 +84,17 @@ func (l jsonLibrary) watchKey(ctx context.Context, key string) error {
 		return err
 	}
 	defer response.Body.Close()
-	_, err = io.Copy(io.Discard, response.Body)
-	return cmp.Or(err, fmt.Errorf("end of a response with status %s", response.Status))
+	for decoder := json.NewDecoder(response.Body); ; {
+		var message struct {
+			Result struct{ Events []struct{ KV jsonMessage } }
+		}
+		if err := decoder.Decode(&message); err != nil {
+			return fmt.Errorf("end of a response with status %s: %w", response.Status, err)
+		}
+		for _, event := range message.Result.Events {
+			watch.recordEvent(event.KV.Version)
+		}
+	}
 }
 
 func (l jsonLibrary) close() { l.client.CloseIdleConnections() }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -67,7 +68,8 @@ func (c client) startPython(ctx context.Context, kind Kind) (stop func() error, 
 	defer cancel()
 	select {
 	case <-ready:
-		return func() error { input.Close(); return <-exited }, nil
+		stopBeginning := context.AfterFunc(c.deferral, func() { fmt.Fprintln(input) })
+		return func() error { stopBeginning(); input.Close(); return <-exited }, nil
 	case err := <-exited:
 		return nil, errors.Join(errors.New("the client exited before it had its lease"), err)
 	case <-ctx.Done():
@@ -76,15 +78,22 @@ func (c client) startPython(ctx context.Context, kind Kind) (stop func() error, 
 }
 
 func (c client) recordEvents(lines *bufio.Scanner, ready chan<- struct{}) {
+	watch := watchRecorder{recorder: c.recorder}
 	for lines.Scan() {
-		switch event, message, _ := strings.Cut(lines.Text(), " "); event {
+		switch event, message, _ := strings.Cut(strings.TrimSpace(lines.Text()), " "); event {
 		case "ready":
 			close(ready)
 		case "succeeded":
 			c.recorder.recordCall(nil)
 		case "failed":
 			c.recorder.recordCall(errors.New(message))
+		case "renewal_failed":
+			c.recorder.recordRenewalFailure(errors.New(message))
+		case "watch_event":
+			version, _ := strconv.ParseInt(message, 10, 64) // The result 0 is a wrong version.
+			watch.recordEvent(version)
 		case "watch_ended":
+			watch.lastVersion = 0
 			c.recorder.recordWatchEnd(errors.New(message))
 		}
 	}

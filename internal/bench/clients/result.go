@@ -21,7 +21,12 @@ type Result struct {
 	LostLeases  int64 `json:"lost_leases"`
 	// EndedWatches counts the ends that the application sees. It then creates the watch again.
 	EndedWatches int64 `json:"ended_watches"`
-	// Errors counts the failed calls and the ended watches by message.
+	// FailedRenewals is the same for renewals.
+	FailedRenewals int64 `json:"failed_renewals"`
+	// Events counts the events of the watches, of which WrongEvents follow a gap or are duplicates.
+	Events      int64 `json:"events"`
+	WrongEvents int64 `json:"wrong_events"`
+	// Errors counts the failed calls and renewals and the ended watches by message.
 	Errors map[string]int64 `json:"errors,omitempty"`
 }
 
@@ -45,6 +50,29 @@ func (r *recorder) recordWatchEnd(err error) {
 	defer r.mutex.Unlock()
 	r.result.EndedWatches++
 	r.countMessage(fmt.Sprint("watch: ", err))
+}
+
+func (r *recorder) recordRenewalFailure(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.result.FailedRenewals++
+	r.countMessage(fmt.Sprint("renewal: ", err))
+}
+
+// watchRecorder checks the events of one watch on one key.
+type watchRecorder struct {
+	recorder    *recorder
+	lastVersion int64
+}
+
+func (w *watchRecorder) recordEvent(version int64) {
+	r := w.recorder
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.result.Events++; version == 0 || w.lastVersion != 0 && version != w.lastVersion+1 {
+		r.result.WrongEvents++
+	}
+	w.lastVersion = version
 }
 
 func (r *recorder) countMessage(message string) {

@@ -17,15 +17,20 @@ import (
 type roundRobinLibrary struct{ connection *grpc.ClientConn }
 
 func newRoundRobinLibrary(addresses []string) (library, error) {
+	connection, err := DialRoundRobin(addresses)
+	return roundRobinLibrary{connection}, err
+}
+
+// DialRoundRobin returns the connection of a RoundRobin client. addresses holds HOST:PORT of each member.
+func DialRoundRobin(addresses []string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	var state resolver.State
 	for _, address := range addresses {
 		state.Addresses = append(state.Addresses, resolver.Address{Addr: address})
 	}
 	members := manual.NewBuilderWithScheme("members")
 	members.InitialState(state)
-	connection, err := grpc.NewClient("members:///cluster", grpc.WithResolvers(members), grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "round_robin"}`))
-	return roundRobinLibrary{connection}, err
+	return grpc.NewClient("members:///cluster", append(options, grpc.WithResolvers(members), grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy": "round_robin"}`))...)
 }
 
 func (l roundRobinLibrary) putKey(ctx context.Context, key, value string, leaseID int64) error {
@@ -56,7 +61,7 @@ func (l roundRobinLibrary) renewLease(ctx context.Context, id int64, interval ti
 	return err
 }
 
-func (l roundRobinLibrary) watchKey(ctx context.Context, key string) error {
+func (l roundRobinLibrary) watchKey(ctx context.Context, key string, watch *watchRecorder) error {
 	stream, err := pb.NewWatchClient(l.connection).Watch(ctx)
 	if err != nil {
 		return err
@@ -64,7 +69,11 @@ func (l roundRobinLibrary) watchKey(ctx context.Context, key string) error {
 	// Recv returns the cause of a failure.
 	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}})
 	for err == nil {
-		_, err = stream.Recv()
+		var response *pb.WatchResponse
+		response, err = stream.Recv()
+		for _, event := range response.GetEvents() {
+			watch.recordEvent(event.Kv.Version)
+		}
 	}
 	return err
 }

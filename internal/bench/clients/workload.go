@@ -20,7 +20,7 @@ type library interface {
 	grantLease(ctx context.Context, ttlSeconds int64) (id int64, err error)
 	// renewLease and watchKey return at the first error that the application sees.
 	renewLease(ctx context.Context, id int64, interval time.Duration) error
-	watchKey(ctx context.Context, key string) error
+	watchKey(ctx context.Context, key string, watch *watchRecorder) error
 	close()
 }
 
@@ -40,18 +40,21 @@ func (c client) startWorkload(ctx context.Context, library library) (stop func()
 	var goroutines sync.WaitGroup
 	key := c.prefix + "value"
 	goroutines.Go(func() {
-		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reopenDelay) {
-			_ = library.renewLease(ctx, leaseID, c.config.LeaseTTL/3) // Set.Stop finds a lost lease.
+		for <-c.deferral.Done(); ctx.Err() == nil; _ = wait.Sleep(ctx, reopenDelay) {
+			if err := library.renewLease(ctx, leaseID, c.config.LeaseTTL/3); ctx.Err() == nil {
+				c.recorder.recordRenewalFailure(err)
+			}
 		}
 	})
 	goroutines.Go(func() {
 		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, reopenDelay) {
-			if err := library.watchKey(ctx, key); ctx.Err() == nil {
+			if err := library.watchKey(ctx, key, &watchRecorder{recorder: c.recorder}); ctx.Err() == nil {
 				c.recorder.recordWatchEnd(err)
 			}
 		}
 	})
 	goroutines.Go(func() {
+		<-c.deferral.Done()
 		for index, startTime := 0, time.Now(); wait.Sleep(ctx, time.Duration(index)*c.config.CallInterval-time.Since(startTime)) == nil; index++ {
 			goroutines.Go(func() { c.recorder.recordCall(c.sendCall(library, key, index)) })
 		}
