@@ -116,7 +116,7 @@ func (m *mover) endStream(c *call) bool {
 // mustLeaveConnection reports whether the stream is on a drained connection, and its client can
 // resume it on another. The streams of other clients continue there, in spite of the GOAWAY.
 func (c *call) mustLeaveConnection() bool {
-	return c.connection != nil && c.connection.IsDraining() && !c.connection.IsOnTrial() && serving.IsClientV3(c.ctx)
+	return c.connection != nil && c.connection.IsDraining() && !c.connection.MustKeepStream(c.isWatch()) && serving.IsClientV3(c.ctx)
 }
 
 // isMovableWatch reports whether the stream is a watch that its client would resume on another member.

@@ -64,7 +64,7 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	switch {
 	case decision.IsDrained && decision.MoveRate > 0 && v.drainTime.IsZero():
 		v.drainTime = now
-		s.frontend.StartDrain()
+		s.frontend.StartDrain(decision.GoAwayRate)
 		s.counters.drains.Add(1)
 		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections())
 	case !decision.IsDrained && !v.drainTime.IsZero():

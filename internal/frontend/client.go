@@ -126,9 +126,15 @@ func (c *Connection) hasMatchingConnections() bool {
 	return 2*counts.peer > counts.local
 }
 
-// IsOnTrial reports whether a drain has admitted the connection for a moment. A stream that
-// starts on it must stay, because its client would have used any other endpoint earlier.
+// IsOnTrial reports whether a drain has admitted the connection for a moment.
 func (c *Connection) IsOnTrial() bool { return c.client.trial.Load() != nil }
+
+// MustKeepStream reports whether a stream that crossed the GOAWAY of a trial stays. A client without
+// an alternative opens a watch again in time for the extended trial, but a keepalive stream too late.
+func (c *Connection) MustKeepStream(isWatch bool) bool {
+	t := c.client.trial.Load()
+	return t != nil && (!isWatch || t.hasSurplus)
+}
 
 // HasWaitedInHold reports whether a redirected call has waited for this connection, which
 // shows that the client had no other endpoint.

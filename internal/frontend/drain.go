@@ -14,18 +14,14 @@ import (
 )
 
 const (
-	// goAwaysPerSecond spreads a fleet's GOAWAYs, so that those of busy connections do not wait
-	// behind them. They cost the peers nothing, because their clients are connected there already.
-	goAwaysPerSecond  = 100000
 	goAwayWorkerCount = 4
 	goAwayInterval    = 5 * time.Millisecond
 	// maxBurstConnections is the number of connections whose drain and return burden no CPU or link.
 	maxBurstConnections = 1024
 	// maxAcceptPause bounds the wait of new connections for the delivery of a fleet's GOAWAYs.
 	maxAcceptPause = 5 * time.Second
-	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a link that is only delayed,
-	// or during a short pause. The final GOAWAY fails one that is too large for its client to repeat.
-	promptPingTimeout = 500 * time.Millisecond
+	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
+	promptPingTimeout = 25 * time.Millisecond
 	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
 	maxDoubtfulCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
@@ -73,6 +69,8 @@ var defaultDrainTiming = drainTiming{
 type drain struct {
 	frontend *Frontend
 	timing   drainTiming
+	// goAwayRate, per second, spreads a fleet's GOAWAYs, so that those of busy connections do not wait behind them.
+	goAwayRate float64
 	// ctx ends with the drain.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -85,8 +83,11 @@ type drain struct {
 
 // StartDrain moves away the clients that have an alternative, until EndDrain. It does
 // not block. Only one goroutine may call these two, alternately.
-func (f *Frontend) StartDrain() {
-	d := &drain{frontend: f, timing: f.timing, endpoints: f.config.ListEndpoints(), extraPackets: rate.NewLimiter(trialsPerSecond, unpacedCount)}
+func (f *Frontend) StartDrain(goAwayRate float64) {
+	d := &drain{
+		frontend: f, timing: f.timing, goAwayRate: goAwayRate, endpoints: f.config.ListEndpoints(),
+		extraPackets: rate.NewLimiter(trialsPerSecond, unpacedCount),
+	}
 	d.holds.initialize()
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
 	f.drain.Store(d)
@@ -189,7 +190,7 @@ func (d *drain) drainDirectConnections() {
 		return counts.isPartial
 	})
 	defer pauseCrowdedListeners(selected)()
-	visitAtRate(d.ctx, sortBusyFirst(selected), goAwaysPerSecond, d.drainDirectConnection)
+	visitAtRate(d.ctx, sortBusyFirst(selected), d.goAwayRate, d.drainDirectConnection)
 	if len(selected) > maxBurstConnections {
 		waitForDelivery(d.ctx, selected)
 	}
@@ -231,13 +232,13 @@ func (d *drain) drainDirectConnection(conn *Connection) {
 		return
 	}
 	d.holds.expectConnection(d.computeAddressKey(conn), trialNone)
-	// A fleet gets one packet for each connection, and TCP's usual backoff. More would congest a slow link.
+	// A fleet gets one packet for each connection. More would congest a slow link.
 	var pingTimeout time.Duration
 	if d.extraPackets.Allow() {
 		pingTimeout = promptPingTimeout
 		shortenRetransmissionTimeout(conn.socket.raw)
-		limitRetransmissionBackoff(conn.socket.raw)
 	}
+	limitRetransmissionBackoff(conn.socket.raw)
 	if conn.getClientKind() == ClientRetrying {
 		conn.grpc.DrainPromptly(pingTimeout)
 	} else {

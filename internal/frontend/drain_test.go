@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -168,7 +169,7 @@ func (f *drainFixture) callUntilServed(client grpc_health_v1.HealthClient, s *te
 
 func (f *drainFixture) startDrain() {
 	fetchCensus(f.t, f.drained.census, f.peer.census)
-	f.drained.StartDrain()
+	f.drained.StartDrain(math.Inf(1))
 }
 
 func (f *drainFixture) waitForHeld(count int) {
@@ -286,7 +287,7 @@ func TestClientOfOnlySomeServersStaysUntilItsNextCall(t *testing.T) {
 	fetchCensus(t, f.drained.census, f.peer.census)
 	f.requireNoError(f.drained.census.UpdatePeer(2, newCensus("").AnswerRequest))
 	f.drained.census.SetServingPeers([]uint64{1, 2})
-	f.drained.StartDrain()
+	f.drained.StartDrain(math.Inf(1))
 	time.Sleep(100 * time.Millisecond)
 	f.call(sole, "")
 }

@@ -214,7 +214,7 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
 	d.holds.update(key, func(address *heldAddress) {
 		hasSurplus := address.hasIndirectClients || address.countAway() > counts.peer
-		if hasSurplus {
+		if next.hasSurplus = hasSurplus; hasSurplus {
 			duration, limiter = d.timing.surplusHold, d.holds.surplusTrials
 		}
 		switch recentTime := startTime.Add(-d.timing.firstHold); {

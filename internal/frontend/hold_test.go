@@ -18,17 +18,22 @@ const (
 	proxySettings  = "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x02\x00\x00\x00\x00"
 )
 
-// drainRawClient returns a client that has its first GOAWAY, so the next connection is expected.
-func (f *drainFixture) drainRawClient() testhttp2.Client {
+// connectRawClient returns both ends of a connection that is presumed to have an alternative.
+func (f *drainFixture) connectRawClient() (testhttp2.Client, *Connection) {
 	f.connect(f.peer)
 	client := testhttp2.Dial(f.t, f.drained.address)
 	testhttp2.ReadFrame[*http2.SettingsFrame](f.t, client)
 	conn := f.drained.ListConnections()[0]
 	conn.SetClientKind(ClientRetrying)
 	conn.RecordRequest(time.Now(), nil)
+	return client, conn
+}
+
+// drainRawClient makes a drain expect one connection.
+func (f *drainFixture) drainRawClient() {
+	client, _ := f.connectRawClient()
 	f.startDrain()
 	testhttp2.ReadFrame[*http2.GoAwayFrame](f.t, client)
-	return client
 }
 
 // HAProxy sends its call only after the server's preface.
@@ -64,14 +69,4 @@ func FuzzIsProxyInput(f *testing.F) {
 			t.Errorf("isProxyInput(%q) is %v", input, isProxyInput(input))
 		}
 	})
-}
-
-// grpc-go cannot repeat a request above 256 KB that the final GOAWAY excludes.
-func TestFinalGoAwayWaitsForCallsOnADelayedLink(t *testing.T) {
-	const roundTrip = 400 * time.Millisecond
-	f, startTime := newDrainFixture(t, false), time.Now()
-	testhttp2.ReadFrame[*http2.GoAwayFrame](t, f.drainRawClient())
-	if elapsed := time.Since(startTime); elapsed < roundTrip {
-		t.Errorf("the final GOAWAY came after %v without an answer to the ping, expected at least %v", elapsed, roundTrip)
-	}
 }

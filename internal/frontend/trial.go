@@ -33,6 +33,8 @@ type trial struct {
 	kind  trialKind
 	// acceptsAnyCall takes a call for a waiting one, although a busy client sends one by chance.
 	acceptsAnyCall bool
+	// hasSurplus means that the address probably has a client without an alternative.
+	hasSurplus bool
 }
 
 // abort follows a failed handshake, after which the client connects again.

@@ -14,6 +14,8 @@ const drainReason = "graceful_stop"
 const (
 	// drainPingTimeout bounds the wait for the calls that a client sent before it saw the first GOAWAY.
 	drainPingTimeout = 5 * time.Second
+	// maxDeliveryWait exceeds the round trip of a link that is delayed, but neither lossy nor saturated.
+	maxDeliveryWait = 500 * time.Millisecond
 	// maxReplayedBytes is the size of the buffer from which grpc-go repeats a request.
 	maxReplayedBytes = 256 << 10
 	// recentCallCount is the number of calls for which a large request predicts another.
@@ -85,7 +87,17 @@ func (c *Connection) announceDrain(pingTimeout time.Duration) {
 	c.output.AddGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
 	c.output.AddFrame(http2.FramePing, 0, 0, drainPing[:])
 	c.startFlush()
+	c.scheduleRefusal(pingTimeout, time.Now().Add(maxDeliveryWait))
+}
+
+// scheduleRefusal waits for pingTimeout, and again until deadline while the first GOAWAY may be in
+// transit. Until it arrives the client starts calls, which may be too large to repeat.
+func (c *Connection) scheduleRefusal(pingTimeout time.Duration, deadline time.Time) {
 	time.AfterFunc(pingTimeout, func() {
+		if time.Now().Before(deadline) && c.transport.HasUndeliveredData() {
+			c.scheduleRefusal(pingTimeout, deadline)
+			return
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.refuseNewStreams()

@@ -73,6 +73,10 @@ func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 			}
 			return conn.Close()
 		})
+		var watches []clientv3.WatchChan
+		for _, member := range cluster.Members {
+			watches = append(watches, cluster.NewClient(member).Watch(ctx, "key"))
+		}
 		health := grpc_health_v1.NewHealthClient(dialRoundRobin(t, []*harness.Member{victim}))
 		waitForReadiness(t, victim, health, true)
 		time.Sleep(censusDelay)
@@ -84,6 +88,18 @@ func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 		waitForDrain(t, cluster, victim, func() {})
 		waitForReadiness(t, victim, health, false)
 		waitForCalls(t, set, 100)
+		_, err = sole.Put(ctx, "key", "")
+		harness.RequireNoError(t, err)
+		for index, watch := range watches {
+			response := <-watch
+			for response.IsProgressNotify() {
+				response = <-watch
+			}
+			if len(response.Events) != 1 {
+				t.Errorf("the watch on member %d got %+v, expected one event", index, response)
+			}
+		}
+		waitForReadiness(t, victim, health, false)
 		stopLoad()
 		harness.RequireNoError(t, callers.Wait())
 		if requireNoFailure(t, set); dialCount.Load() != 1 {
