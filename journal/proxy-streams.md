@@ -24,6 +24,12 @@ second, a request cost the member 74-76 µs. That is 3 cores for 40,000 sidecars
 
 Release 0.2.0 neither pushes nor reports, and so gets one request per second.
 
+## Unnoticed hangs
+
+Tests without other traffic found two. A member that hung in the middle of a `RangeStream` owed no answer to a request, so the stream
+waited for the whole test. And any data on the connection counted as the answer to a renewal, so a renewal within 100 ms of an answered
+one went unnoticed, and its lease expired. clientv3 hides that by renewing again. Both kinds of stream now ping while they await data.
+
 ## One endpoint, two members
 
 A client takes the proxy for one member, so a watch or a progress request after a write must not be behind that write. With 20 ms of

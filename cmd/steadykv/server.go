@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"sync"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
@@ -51,6 +52,8 @@ func runService(ctx context.Context, settings *config.Config, serve func(logger 
 			logger.Warn("cannot notify systemd", "state", state, "error", err)
 		}
 	}
-	context.AfterFunc(ctx, func() { notifySystemd(daemon.SdNotifyStopping) })
+	notifyStopping := sync.OnceFunc(func() { notifySystemd(daemon.SdNotifyStopping) })
+	context.AfterFunc(ctx, notifyStopping)
+	defer notifyStopping()
 	return serve(logger, notifySystemd)
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -14,6 +16,7 @@ import (
 
 	"steadykv/internal/grpcclient"
 	"steadykv/internal/pool"
+	"steadykv/internal/wait"
 )
 
 // clientStream is a grpcclient.Stream as a grpc.ClientStream.
@@ -25,6 +28,9 @@ type clientStream struct {
 	stopClosing    func() bool
 	// awaitsData is set for a stream with one request, which is never idle.
 	awaitsData bool
+	// Each request of a keepalive stream has one response, of which unansweredCount are missing.
+	isKeepAlive     bool
+	unansweredCount atomic.Int64
 	// borrowed has the data of the last Encoded that was received, or is nil.
 	borrowed *pool.Buffer
 }
@@ -36,7 +42,7 @@ func (r *Route) NewStream(ctx context.Context, description *grpc.StreamDesc, met
 	}
 	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
 	s.stream = r.link.StartStream(newHeader(ctx, method, r.metadata, r.acceptsRedirect, 0), s.received, s.sent)
-	s.awaitsData = !description.ClientStreams
+	s.awaitsData, s.isKeepAlive = !description.ClientStreams, method == pb.Lease_LeaseKeepAlive_FullMethodName
 	s.stopClosing = context.AfterFunc(ctx, s.stream.Close)
 	return s, nil
 }
@@ -68,6 +74,10 @@ func (s *clientStream) SendMsg(message any) error {
 	if err != nil {
 		return err
 	}
+	if s.isKeepAlive && s.unansweredCount.Add(1) == 1 {
+		// Other data satisfies expectResponse too, so RecvMsg repeats it until the answer arrives.
+		wait.Notify(s.received)
+	}
 	if s.link.expectResponse(); !s.stream.Send(data) {
 		return io.EOF
 	}
@@ -82,7 +92,11 @@ func (s *clientStream) RecvMsg(message any) error {
 	s.borrowed = nil
 	encoded, isEncoded := message.(*Encoded)
 	for {
-		switch event := s.stream.Receive(); {
+		event := s.stream.Receive()
+		if s.isKeepAlive && event.Message != nil {
+			s.unansweredCount.Add(-1)
+		}
+		switch {
 		case event.Message != nil && isEncoded:
 			s.borrowed, encoded.Data = event.Message, event.Message.Data
 			return nil
@@ -99,7 +113,7 @@ func (s *clientStream) RecvMsg(message any) error {
 				}
 			}
 			s.stream.AcceptMessage(event.LargeBytes)
-		case s.awaitsData:
+		case s.awaitsData || s.unansweredCount.Load() > 0:
 			select {
 			case <-s.received:
 			case <-time.After(streamResponseTimeout):
