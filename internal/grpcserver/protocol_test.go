@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcwire"
 	"steadykv/internal/testhttp2"
@@ -122,12 +124,15 @@ func TestViolationsEndTheConnection(t *testing.T) {
 }
 
 func TestDeadlineInsideAResponseResetsTheStream(t *testing.T) {
-	c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error {
-		return call.SendMsg(new(make([]byte, 2*grpcwire.InitialWindowBytes)))
-	}, nil))
-	testhttp2.WriteRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
-	if code := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeCancel {
-		t.Errorf("stream was reset with %v, expected %v", code, http2.ErrCodeCancel)
+	// For clientv3, a handler reports the deadline as Unavailable.
+	for _, result := range []codes.Code{codes.DeadlineExceeded, codes.Unavailable} {
+		c := dialRaw(t, newTestServer(Config{}, func(call grpc.ServerStream) error {
+			return status.Errorf(result, "%v", call.SendMsg(new(make([]byte, 2*grpcwire.InitialWindowBytes))))
+		}, nil))
+		testhttp2.WriteRequest(c.Framer, 1, unaryPath, "grpc-timeout", "10m")
+		if code := testhttp2.ReadFrame[*http2.RSTStreamFrame](t, c).ErrCode; code != http2.ErrCodeCancel {
+			t.Errorf("after result=%v the stream was reset with %v, expected %v", result, code, http2.ErrCodeCancel)
+		}
 	}
 }
 

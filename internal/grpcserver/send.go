@@ -214,7 +214,7 @@ func (s *stream) sendStatus(result error) {
 	defer c.mutex.Unlock()
 	switch {
 	case s.isRemoved:
-	case s.isInsideMessage && status.Code(result) == codes.Unavailable:
+	case s.isInsideMessage && status.Code(result) == codes.Unavailable && !s.call.HasExpired():
 		c.resetStream(s.id, http2.ErrCodeInternal) // clientv3 reopens a watch stream after this code.
 	case s.isInsideMessage:
 		// The deadline has passed, which clients report as such only for this code.
