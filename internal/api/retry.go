@@ -20,8 +20,10 @@ const (
 	maxRetryInterval = time.Second
 	// maxTrackedRequests bounds the sample of a retryTracker.
 	maxTrackedRequests = 256
-	// soleEndpointDuration is how long a connection is served after it was classified as its client's only one.
-	soleEndpointDuration = time.Minute
+	// A connection that was classified as its client's only one is served for maxRetryInterval. Requests
+	// also return by chance, so only consecutive classifications multiply that time, up to maxSoleDuration.
+	soleDurationFactor = 8
+	maxSoleDuration    = time.Minute
 	// infiniteServeCost is the cost of an answer that the member cannot give.
 	infiniteServeCost time.Duration = math.MaxInt64
 )
@@ -31,10 +33,12 @@ const (
 type retryTracker struct {
 	mutex sync.Mutex
 	// requests were redirected within maxRetryInterval before sweepTime, or later.
-	requests    map[uint64]trackedRequest
-	sweepTime   time.Time
-	soleUntil   time.Time
-	outageCount uint64
+	requests  map[uint64]trackedRequest
+	sweepTime time.Time
+	soleUntil time.Time
+	// soleDuration is that of the last classification, or 0 if a request has not returned since.
+	soleDuration time.Duration
+	outageCount  uint64
 }
 
 // resetAfterOutage discards the evidence if outageCount has grown, because without a
@@ -43,7 +47,7 @@ func (t *retryTracker) resetAfterOutage(outageCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if outageCount > t.outageCount {
-		t.requests, t.soleUntil, t.outageCount = nil, time.Time{}, outageCount
+		t.requests, t.soleUntil, t.soleDuration, t.outageCount = nil, time.Time{}, 0, outageCount
 	}
 }
 
@@ -118,7 +122,8 @@ func (t *retryTracker) shouldRedirect(key uint64, arrived attempt, serveCost tim
 	}
 	// Requests from the first half of this one's attempts have had time to return.
 	if tracked.returnCount >= minReturnCount && t.haveMostReturned(now.Add(-elapsed/2)) {
-		t.soleUntil, t.requests = now.Add(soleEndpointDuration), nil
+		t.soleDuration = min(max(soleDurationFactor*t.soleDuration, maxRetryInterval), maxSoleDuration)
+		t.soleUntil, t.requests = now.Add(t.soleDuration), nil
 		return false
 	}
 	if tracked.returnCount >= evaluatedReturnCount {
@@ -133,7 +138,11 @@ func (t *retryTracker) removeExpired(now time.Time) {
 	}
 	if now.Sub(t.sweepTime) >= minRetryInterval {
 		t.sweepTime = now
+		trackedCount := len(t.requests)
 		maps.DeleteFunc(t.requests, func(_ uint64, tracked trackedRequest) bool { return now.Sub(tracked.last.time) > maxRetryInterval })
+		if len(t.requests) < trackedCount {
+			t.soleDuration = 0
+		}
 	}
 }
 

@@ -22,7 +22,8 @@ type retryOutcome struct {
 	arrivalCount, servedCount int
 	// maxDelayMillis is the longest time from a call's start to its last arrival.
 	maxDelayMillis int
-	isSole         bool
+	// soleMillis is the time for which the connection was classified as its client's only one.
+	soleMillis int
 }
 
 func (s retryScenario) simulate() (outcome retryOutcome) {
@@ -39,6 +40,9 @@ func (s retryScenario) simulate() (outcome retryOutcome) {
 				started.key = 0
 			}
 			arrivals[millis] = append(arrivals[millis], started)
+		}
+		if tracker.isSoleEndpoint(time.UnixMilli(int64(millis))) {
+			outcome.soleMillis++
 		}
 		for _, c := range arrivals[millis] {
 			if random.IntN(s.endpointCount) != 0 {
@@ -60,7 +64,6 @@ func (s retryScenario) simulate() (outcome retryOutcome) {
 			arrivals[retryMillis] = append(arrivals[retryMillis], c)
 		}
 	}
-	outcome.isSole = tracker.isSoleEndpoint(time.UnixMilli(durationMillis))
 	return outcome
 }
 
@@ -81,9 +84,21 @@ func TestRedirectsCostNoMoreThanAnAnswer(t *testing.T) {
 	for _, endpointCount := range []int{1, 2, 5} {
 		t.Run(fmt.Sprint(endpointCount), func(t *testing.T) {
 			s := retryScenario{endpointCount: endpointCount, periodMillis: 5, roundTripMillis: 70, hasDeadline: true, serveCost: 70 * time.Millisecond}
-			if outcome := s.simulate(); outcome.maxDelayMillis > 2*s.roundTripMillis || outcome.isSole && endpointCount > 1 {
+			if outcome := s.simulate(); outcome.maxDelayMillis > 2*s.roundTripMillis || outcome.soleMillis > 0 && endpointCount > 1 {
 				t.Errorf("%+v, expected at most one redirect of each call", outcome)
 			}
 		})
+	}
+}
+
+// Over a slow link, two returns end the redirects of a call. A client with few calls has no others to contradict them.
+func TestReturnsByChanceDoNotKeepAClientOnASlowMember(t *testing.T) {
+	s := retryScenario{roundTripMillis: 200, hasDeadline: true, serveCost: 400 * time.Millisecond}
+	for _, s.endpointCount = range []int{1, 3, 5} {
+		for s.periodMillis = 50; s.periodMillis <= 150; s.periodMillis += 10 {
+			if outcome := s.simulate(); s.endpointCount == 1 && outcome.soleMillis < 18000 || s.endpointCount > 1 && outcome.soleMillis > 4000 {
+				t.Errorf("%+v: %+v", s, outcome)
+			}
+		}
 	}
 }
