@@ -28,7 +28,6 @@ const (
 	CodeReceiveBacklog      // only from release 0.2.0
 	CodeBufferFilling       // only as a handoff reason: unsynced entries accumulate
 	CodeSendDelay           // only from release 0.2.0
-	CodeClientLinks         // only as a handoff reason: the member drains because of its client links
 	codeCount
 )
 
@@ -69,7 +68,6 @@ var codeDetails = [codeCount]struct {
 	CodeSendBacklog:    {"send_backlog", "slow_time", unitSeconds, 1},
 	CodeReceiveBacklog: {"receive_backlog", "unacknowledged", unitSeconds, 1},
 	CodeBufferFilling:  {"buffer_filling", "fill", unitShare, 1},
-	CodeClientLinks:    {"client_links", "slow_time", unitSeconds, 1},
 	CodeSendDelay:      {"send_delay", "overdue", unitSeconds, 1},
 }
 

@@ -18,8 +18,8 @@ const (
 	retryInterval = time.Second
 	// handoffBufferFill is the Report.BufferFill that overrides the hold-down.
 	handoffBufferFill = 0.5
-	// saturationKinds has the bits of getFaultKinds for loss, slow links and slow client connections.
-	saturationKinds = 1<<2 | 1<<3 | 1<<5
+	// saturationKinds has the bits of getFaultKinds for loss and slow links.
+	saturationKinds = 1<<2 | 1<<3
 )
 
 // Handoff is a decision to give up leadership.
@@ -36,7 +36,7 @@ type Handoff struct {
 func getFaultKinds(verdict health.Verdict) (kinds uint8) {
 	for bit, hasKind := range [...]bool{
 		verdict.HasDiskFault(), verdict.Has(health.CodeCPUStarved), verdict.HasLoss(), verdict.HasSlowLinks(),
-		verdict.Has(health.CodeIsolated) || verdict.Has(health.CodeSendBlocked), verdict.Has(health.CodeClientLinks),
+		verdict.Has(health.CodeIsolated) || verdict.Has(health.CodeSendBlocked),
 	} {
 		if hasKind {
 			kinds |= 1 << bit
@@ -50,9 +50,6 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentVerdict
 	if p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
 		reason = health.Verdict{}
-	}
-	if p.requestsDrain && slowness.Code == health.CodeHealthy {
-		slowness.Code = health.CodeClientLinks
 	}
 	if s.Now < p.slow.symptomUntil {
 		reason = reason.AddSlowness(slowness)

@@ -139,7 +139,7 @@ func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
 }
 
 func TestEachConditionHasAFaultKind(t *testing.T) {
-	for code := health.CodeIsolated; code <= health.CodeClientLinks; code++ {
+	for code := health.CodeIsolated; code <= health.CodeSendDelay; code++ {
 		if getFaultKinds(health.Verdict{}.AddSlowness(health.Slowness{Code: code})) == 0 && code != health.CodeBufferFilling {
 			t.Errorf("%v has no fault kind, so it causes no handoff", code)
 		}

@@ -61,20 +61,24 @@ func TestSlowMemberDrainsOnceAndReturnsAfterItsRecovery(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(t, id, 5, 0)
-				start := c.now
+				start, isHandoffExpected := c.now, id == 1 && slow.slowClientShare == 0
 				c.setFault(id, slow)
 				// A member that runs for one tick between pauses needs three of them.
 				if c.run(max(timeout, slow.stopDuration+100*millisecond)); slow.stopPeriod == 500*millisecond {
 					c.run(2 * slow.stopPeriod)
 				}
-				if decision := c.getDecision(id); !decision.IsDrained || decision.MoveRate == 0 || decision.Mode == ModeServe || c.leaderID == id {
+				if decision := c.getDecision(id); !decision.IsDrained || decision.MoveRate == 0 || decision.Mode == ModeServe || (c.leaderID != 1) != isHandoffExpected {
 					t.Errorf("member %d has the decision %+v after %v, and the leader is %d", id, decision, c.now-start, c.leaderID)
 				}
 				c.run(50 * time.Second)
 				c.setFault(id, fault{})
 				c.run(25 * time.Second)
 				c.expectDrains(int(2-id), int(id-1))
-				c.expectHandoffs(int(2 - id))
+				if isHandoffExpected {
+					c.expectHandoffs(1)
+				} else {
+					c.expectHandoffs(0)
+				}
 				if decision := c.getDecision(id); decision.IsDrained || decision.Mode != ModeServe {
 					t.Errorf("decision=%+v after the recovery", decision)
 				}

@@ -222,8 +222,12 @@ func TestDrainRules(t *testing.T) {
 func TestSlownessRules(t *testing.T) {
 	delay := setRoundTrip(50 * millisecond)
 	checkProperty(t, func(output Output) bool { return output.Slowness.Code != health.CodeHealthy }, map[bool]map[string][]phase{
-		true: {"follower during a catch-up": {runTick(), runTick(stopOnePeer), runFor(time.Second, delay)}},
+		true: {
+			"follower during a catch-up": {runTick(), runTick(stopOnePeer), runFor(time.Second, delay)},
+			"280 ms of a CPU quota":      {runTick(setPause(40 * millisecond)), runFor(30*millisecond, setPause(80*millisecond))},
+		},
 		false: {
+			"pause that may be shared": {runTick(setPause(80 * millisecond)), runFor(50 * millisecond), runTick(setPause(time.Second)), runTick()},
 			"leader during a catch-up": {runTick(), runTick(stopOnePeer), runFor(time.Second, delay, becomeLeader)},
 			"peers report a pause":     {runTick(setPause(180*millisecond), delay), runFor(20*millisecond, delay), runFor(50 * millisecond)},
 			"sole member":              {runFor(time.Second, setPause(time.Second), func(s *Signals) { s.Peers = nil })},

@@ -54,8 +54,8 @@ func TestSymptomsOfASaturatedInterfaceShareAHoldDownInASurge(t *testing.T) {
 			"disk fault after delay":     {runTick(), runTick(becomeLeader, addRequests, addCode(health.CodeDiskFull), addHandoff(health.CodeLinkDelay))},
 		},
 		false: {
-			"loss after delay":        {runTick(), runTick(becomeLeader, addRequests, addLoss, addHandoff(health.CodeLinkDelay))},
-			"loss after slow clients": {runTick(), runTick(becomeLeader, addRequests, addLoss, addHandoff(health.CodeClientLinks))},
+			"loss after delay": {runTick(), runTick(becomeLeader, addRequests, addLoss, addHandoff(health.CodeLinkDelay))},
+			"delay after loss": {runTick(), runTick(becomeLeader, addRequests, addCode(health.CodeLinkDelay), addHandoff(health.CodeSendLoss))},
 		},
 	})
 }

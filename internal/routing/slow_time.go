@@ -60,7 +60,7 @@ type slowTime struct {
 // slowCodes labels slowTime.sums. Slow client connections are no reason to decline leadership.
 var slowCodes = [...]health.Code{health.CodeCPUStarved, health.CodeLinkDelay, health.CodeSendBacklog, health.CodeHealthy}
 
-func (t *slowTime) isSlow() bool { return t.confirmedTime >= confirmationTime }
+func (t *slowTime) isSlow() bool { return t.total > t.threshold && t.confirmedTime >= confirmationTime }
 
 // getCode returns the cause with the largest part of total.
 func (t *slowTime) getCode() health.Code {
@@ -152,7 +152,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	}
 
 	peersShare = getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.SlowShare })
-	if t.threshold = minSlowTime + scaleDuration(peerFactor*slowTimePeriod, peersShare); t.total <= t.threshold {
+	t.threshold = minSlowTime + scaleDuration(peerFactor*slowTimePeriod, peersShare)
+	// A throttled process has one tick between two pauses, so the confirmation starts a pause early.
+	if t.total+min(t.sums[0], minSlowTime/2) <= t.threshold {
 		t.confirmedTime = 0
 	} else if isInformed {
 		t.confirmedTime += min(elapsed, health.DefaultProbeInterval)
