@@ -165,7 +165,7 @@ func sortBusyFirst(connections []*Connection) []*Connection {
 // It selects all before the first GOAWAY, which changes the counts.
 func (d *drain) drainDirectConnections() {
 	balancers := make(map[netip.Addr]bool)
-	busyTime := max(0, int64(time.Since(clockOrigin)-d.timing.busyDuration))
+	busyTime := max(0, int64(d.frontend.monitor.getPunctualTime().Sub(clockOrigin)-d.timing.busyDuration))
 	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
 		if d.isIndirect(conn) {
 			balancers[conn.getSource()] = true
@@ -182,7 +182,7 @@ func (d *drain) drainDirectConnections() {
 	})
 	// A reconnection over a lossy link can outlast a lease.
 	selected = removeIfFew(selected, func(conn *Connection) bool {
-		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime && !conn.client.check.hasLeft.Load()
+		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
 	selected = removeIfFew(selected, func(conn *Connection) bool {
@@ -196,12 +196,12 @@ func (d *drain) drainDirectConnections() {
 	}
 }
 
-// removeIfFew removes from selected the connections that isDoubtful accepts, unless they exceed
+// removeIfFew removes from selected the unchecked connections that isDoubtful accepts, unless they exceed
 // maxDoubtfulCount. The redirect of their next call shows whether they have an alternative.
 func removeIfFew(selected []*Connection, isDoubtful func(*Connection) bool) []*Connection {
 	var doubtful []*Connection
 	for _, conn := range selected {
-		if conn.getClientKind() == ClientRetrying && isDoubtful(conn) {
+		if conn.getClientKind() == ClientRetrying && !conn.client.check.hasLeft.Load() && isDoubtful(conn) {
 			if doubtful = append(doubtful, conn); len(doubtful) > maxDoubtfulCount {
 				return selected
 			}

@@ -31,7 +31,11 @@ import (
 	"steadykv/internal/testhttp2"
 )
 
-const drainTestTimeout = 30 * time.Second
+const (
+	drainTestTimeout = 30 * time.Second
+	// lateService has a handler that starts late, as in a starved process.
+	lateService = "retry late"
+)
 
 type testConnectionKey struct{}
 
@@ -59,6 +63,9 @@ func (s *testServer) handleCheck(_ any, stream grpc.ServerStream) error {
 // On trial, it fails the services that start with "retry" as a drained member does.
 func (s *testServer) answerCheck(call *grpcserver.Call, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	conn := call.Context().Value(testConnectionKey{}).(*Connection)
+	if request.Service == lateService {
+		time.Sleep(10 * s.timing.trialDuration)
+	}
 	conn.SetClientKind(ClientRetrying)
 	if strings.HasPrefix(request.Service, "read") && conn.CheckEndpoints([]byte(request.Service), call.Refuse) {
 		return nil, errors.New("refused")

@@ -140,6 +140,17 @@ type linkMonitor struct {
 	pings  []*pingSample
 	// roundTrip is the last result of measureRoundTrip.
 	roundTrip time.Duration
+	// sampleTime is that of the last sample, and punctualTime that of the last one that followed no pause of the process.
+	sampleTime   time.Time
+	punctualTime atomic.Pointer[time.Time]
+}
+
+// getPunctualTime returns the last time at which the process is known to have read its requests promptly.
+func (m *linkMonitor) getPunctualTime() time.Time {
+	if punctualTime := m.punctualTime.Load(); punctualTime != nil {
+		return *punctualTime
+	}
+	return time.Now()
 }
 
 func newLinkMonitor() *linkMonitor {
@@ -216,6 +227,10 @@ func (m *linkMonitor) measureRoundTrip(now time.Time) (median time.Duration) {
 // goroutine may call it, every SampleInterval.
 func (f *Frontend) MeasureLinks(now time.Time) Links {
 	m := f.monitor
+	if m.sampleTime.IsZero() || (now.Sub(m.sampleTime)-SampleInterval).Abs() < SampleInterval/2 {
+		m.punctualTime.Store(&now)
+	}
+	m.sampleTime = now
 	m.sampleLinks(now)
 	m.roundTrip = m.measureRoundTrip(now)
 	links := Links{SampledCount: len(m.links), SlowShare: computeSlowShare(m.links), RoundTrip: m.roundTrip}

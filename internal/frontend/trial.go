@@ -67,7 +67,11 @@ func (t *trial) serve(conn *Connection) {
 }
 
 func (t *trial) finish(conn *Connection) {
-	holds := &t.drain.holds
+	holds, timing := &t.drain.holds, &t.drain.timing
+	// The handler of a call that has arrived can be late. The bound counts wake-ups, so that a pause does not exhaust it.
+	for count := timing.retryDelay / timing.trialDuration; count > 0 && !t.acceptsAnyCall && hasUndecidedCall(conn); count-- {
+		time.Sleep(timing.trialDuration)
+	}
 	if _, hasCall := conn.grpc.GetAuthority(); hasCall && t.acceptsAnyCall || t.isClientWaiting(conn) || t.drain.ctx.Err() != nil {
 		conn.client.trial.Store(nil)
 		conn.client.redirect.Store(nil)
@@ -85,6 +89,13 @@ func (t *trial) finish(conn *Connection) {
 		holds.recordTrial(t.key, conn.client.hasStream.Load())
 	})
 	conn.drain()
+}
+
+// hasUndecidedCall reports whether conn has a call that may still be redirected.
+func hasUndecidedCall(conn *Connection) bool {
+	_, hasCall := conn.grpc.GetAuthority()
+	client := &conn.client
+	return hasCall && conn.getClientKind() != ClientOther && client.redirect.Load() == nil && !client.hasStream.Load() && !client.hasReturnedRequest.Load()
 }
 
 func (t *trial) isClientWaiting(conn *Connection) bool {
