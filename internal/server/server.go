@@ -34,8 +34,8 @@ const (
 	restartDelay = time.Second
 	// progressInterval is the period of the messages that keep systemd waiting for readiness.
 	progressInterval = 5 * time.Second
-	// historyPollInterval is the period at which a member that is not ready checks its backfill.
-	historyPollInterval = 100 * time.Millisecond
+	// readinessPollInterval is the period at which a member that is not ready checks its leader and its backfill.
+	readinessPollInterval = 20 * time.Millisecond
 )
 
 // runner holds what outlives a restart of the member.
@@ -159,21 +159,23 @@ func (r *runner) runMember(ctx context.Context) error {
 	return running.Err()
 }
 
-// reportReadiness returns once the member serves and has its history, fails or must stop. Until
+// reportReadiness returns once the member serves with a leader and its history, fails or must stop. Until
 // then it extends systemd's start timeout, which would otherwise interrupt a catch-up.
 func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for {
+		// A founder's mode is ModeServe during the first election, so the leader is read before the mode.
+		hasLeader := running.GetView().Leader != 0
 		decision, changed := running.GetDecision()
-		if decision.Mode != routing.ModeUnavailable && running.CheckHistory() == nil {
+		if hasLeader && decision.Mode != routing.ModeUnavailable && running.CheckHistory() == nil {
 			r.apiOptions.Logger.Info("ready to serve client requests", "client_urls", r.memberConfig.ClientURLs)
 			r.notify(daemon.SdNotifyReady + "\nSTATUS=serving")
 			return
 		}
 		select {
 		case <-changed:
-		case <-time.After(historyPollInterval):
+		case <-time.After(readinessPollInterval):
 		case <-ticker.C:
 			status := running.Status()
 			r.notify("EXTEND_TIMEOUT_USEC=30000000\nSTATUS=" + status.Phase + " " + status.ModeReason + " " + status.CatchUp)
