@@ -136,11 +136,12 @@ func (p *Policy) Update(s *Signals) Output {
 		p.mode, cause = ModeRedirectCalls, CauseDrained
 	}
 
+	isDraining := p.isDrained && budget.mayDrain
 	decision := Decision{
-		Mode: p.mode, Cause: cause, MayRedirect: budget.mayRedirect, IsDrained: p.isDrained, HasNoState: s.IsImporting || s.IsRemoved,
+		Mode: p.mode, Cause: cause, MayRedirect: budget.mayRedirect || isDraining, IsDrained: p.isDrained, HasNoState: s.IsImporting || s.IsRemoved,
 		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
 	}
-	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || p.isDrained && budget.mayDrain {
+	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
 	}
 	slowness := health.Slowness{Share: float64(p.slow.total) / float64(slowTimePeriod), Time: p.slow.total, Threshold: p.slow.threshold}
@@ -278,7 +279,7 @@ func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 	p.servingPeerCount = servingCount
 	mean := float64(totalCount) / float64(reachableCount+1)
 	isBalanced := float64(lowestCount) >= min(balancedShare*mean, math.Floor(mean))
-	if isBalanced && reachableCount == servingCount {
+	if isBalanced && reachableCount == servingCount || ownCount == 0 {
 		p.rebalanceUntil = s.Now
 	}
 	if s.Now >= p.rebalanceUntil || !isQuiet || isBalanced || float64(ownCount) <= mean {

@@ -165,11 +165,12 @@ func TestSecondMemberRedirectsOnlyWithASymptom(t *testing.T) {
 	checkProperty(t, func(output Output) bool { return output.Decision.MayRedirect }, map[bool]map[string][]phase{
 		true: {
 			"import": {runTick(addSlowPeer, startImport)}, "lag": {runTick(addSlowPeer, setLag(time.Second), func(s *Signals) { s.Self.Report.AppliedIndex = 1 })},
-			"stall": {runTick(addSlowPeer, stallCommits)}, "loss": {runTick(addSlowPeer, addLoss)}, "slow": {repeatedPauses, runTick(addSlowPeer)},
+			"stall": {runTick(addSlowPeer, stallCommits)}, "loss": {runTick(addSlowPeer, addLoss)}, "slow": {runTick(setPause(400 * millisecond)), runFor(100*millisecond, addSlowPeer)},
 			"no quorum": {runTick(addSlowPeer, congestCPU, loseQuorum)}, "forwarding": {runTick(addSlowPeer, congestCPU, setFill(0.8))},
 			"outbound partition": {runTick(addSlowPeer, congestCPU, addCode(health.CodeSendBlocked))},
+			"drained":            {repeatedPauses, runFor(time.Second, addSlowPeer, congestCPU)},
 		},
-		false: {"past pauses": {repeatedPauses, runFor(time.Second, addSlowPeer)}, "short pause": {runTick(addSlowPeer, setPause(50*millisecond))}},
+		false: {"past pause": {runTick(setPause(400 * millisecond)), runFor(time.Second, addSlowPeer)}, "short pause": {runTick(addSlowPeer, setPause(50*millisecond))}},
 	})
 }
 
@@ -278,14 +279,15 @@ func TestRebalanceRules(t *testing.T) {
 		},
 		false: {
 			"lag": recoverPeer(setLag(40 * millisecond)), "congestion": recoverPeer(congestCPU),
-			"few streams":       recoverPeer(func(s *Signals) { s.Clients.WatchStreamCount = 70 }),
-			"peer stops":        recoverPeer(func(s *Signals) { s.Peers[0].Report.IsServing = false }),
-			"peer drains":       recoverPeer(func(s *Signals) { s.Peers[0].Report.RequestsDrain = true }),
-			"peer has no count": recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.IsKnown = false }),
-			"peer is lossy":     recoverPeer(func(s *Signals) { s.Peers[0].Verdict = lossyPeer.Verdict }),
-			"clients back off":  recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.ConnectionCount = 400 }),
-			"another peer lags": recoverPeer(func(s *Signals) { s.Peers[1].Report.Mode = uint8(ModeRedirectCalls) }),
-			"another is busy":   recoverPeer(func(s *Signals) { s.Peers[1].Report.IsCPUCongested = true }),
+			"streams after the start": {runTick(func(s *Signals) { s.Clients.WatchStreamCount = 0 }, changePeers(4, removeConnections)), runTick(changePeers(1, removeStreams))},
+			"few streams":             recoverPeer(func(s *Signals) { s.Clients.WatchStreamCount = 70 }),
+			"peer stops":              recoverPeer(func(s *Signals) { s.Peers[0].Report.IsServing = false }),
+			"peer drains":             recoverPeer(func(s *Signals) { s.Peers[0].Report.RequestsDrain = true }),
+			"peer has no count":       recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.IsKnown = false }),
+			"peer is lossy":           recoverPeer(func(s *Signals) { s.Peers[0].Verdict = lossyPeer.Verdict }),
+			"clients back off":        recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.ConnectionCount = 400 }),
+			"another peer lags":       recoverPeer(func(s *Signals) { s.Peers[1].Report.Mode = uint8(ModeRedirectCalls) }),
+			"another is busy":         recoverPeer(func(s *Signals) { s.Peers[1].Report.IsCPUCongested = true }),
 		},
 	})
 }
