@@ -83,11 +83,15 @@ func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
 // sendCounted sends a response, and counts the memory that was not reserved while the client is slow to take it.
 func (c *call) sendCounted(response mem.BufferSlice) error {
 	heldBytes := c.countMemory(response.Len())
+	var unreservedBytes int64
 	if c.method.stream.ServerStreams {
-		// The member fills the stream's window meanwhile.
-		heldBytes += upstream.UnreservedResponseBytes
+		// The member fills the stream's window meanwhile. A larger response is in
+		// c.reserved, which belongs to the goroutine that reads the member's stream.
+		unreservedBytes = upstream.UnreservedResponseBytes + min(heldBytes, upstream.UnreservedResponseBytes)
+	} else {
+		unreservedBytes = heldBytes - c.reserved.GetByteCount()
 	}
-	if unreservedBytes := heldBytes - c.reserved.GetByteCount(); unreservedBytes > admission.IncludedResponseBytes {
+	if unreservedBytes > admission.IncludedResponseBytes {
 		unreserved := c.service.clients.Responses.Add(c.account, unreservedBytes)
 		defer unreserved.Release()
 	}
@@ -98,7 +102,7 @@ func (c *call) sendCounted(response mem.BufferSlice) error {
 	if c.gatewayRequest != nil && !c.method.stream.ServerStreams {
 		c.gatewayRequest.TakeReservation(&c.reserved)
 	}
-	if c.hasSocket && heldBytes > admission.IncludedResponseBytes {
+	if c.hasSocket && max(heldBytes, unreservedBytes) > admission.IncludedResponseBytes {
 		c.account.StartSend()
 		defer c.account.FinishSend()
 	}

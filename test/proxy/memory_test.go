@@ -78,3 +78,33 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 		})
 	}
 }
+
+// The proxy answers a cancellation itself, while it may be reserving memory for an event.
+func TestCancellationsAreAnsweredBetweenLargeEvents(t *testing.T) {
+	const roundCount = 20
+	cluster, proxy := startProxiedCluster(t, 1)
+	ctx, client, value := harness.NewContext(t), cluster.NewClient(), harness.NewRandomValue(512<<10)
+	stream, _ := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("key")})
+	const cancelCount = 200
+	for round := range int64(roundCount) {
+		for range cancelCount {
+			sendCreation(stream, &pb.WatchCreateRequest{Key: []byte("idle")})
+		}
+		for range cancelCount {
+			requireValue(stream.Recv())
+		}
+		requireValue(client.Put(ctx, "key", value))
+		for index := range int64(cancelCount) {
+			harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: round*cancelCount + index + 1}}}))
+		}
+		eventCount := 0
+		for range cancelCount + 1 {
+			if response := requireValue(stream.Recv()); !response.Canceled && string(response.Events[0].Kv.Value) == value {
+				eventCount++
+			}
+		}
+		if eventCount != 1 {
+			t.Fatalf("round %d had %d events, expected 1", round, eventCount)
+		}
+	}
+}
