@@ -244,13 +244,17 @@ func TestTrialsTellAWaitingClientFromBusyOnesOnItsAddress(t *testing.T) {
 			f := newDrainFixture(t, true)
 			timing := &f.drained.timing
 			timing.minHold, timing.firstHold, timing.trialDuration = time.Second, 1500*time.Millisecond, 400*time.Millisecond
-			for range 4 {
-				go f.callWithRetries(f.connect(f.drained, f.peer))
-			}
 			sole := f.connect(f.drained)
-			go f.callWithRetries(sole)
+			clients := []grpc_health_v1.HealthClient{sole}
+			for range 4 {
+				clients = append(clients, f.connect(f.drained, f.peer))
+			}
 			if !hasSurplus {
 				f.connect(f.peer)
+			}
+			// connect would take these calls for its client's, and return before that is connected.
+			for _, client := range clients {
+				go f.callWithRetries(client)
 			}
 			f.startDrain()
 			// All five are drained and fail a first trial, and the busy four also its follow-up.

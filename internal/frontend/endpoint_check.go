@@ -52,7 +52,7 @@ func (f *Frontend) SetCheckTurn(index, serverCount int) {
 
 func (t *checkTurn) includesTime(now time.Time) bool {
 	serverCount := t.serverCount.Load()
-	return serverCount > 0 && now.UnixNano()/int64(checkTurnDuration/2)%(2*serverCount) == 2*t.index.Load()
+	return serverCount > 0 && now.UnixNano()/int64(checkTurnDuration/2)%(2*serverCount) == 2*t.index.Load() //nolint:forbidigo // Servers share no other clock. After a step, clientv3 repeats a read that two refuse.
 }
 
 // CheckEndpoints takes the request of each read. It returns true if it has called refuse, which must send REFUSED_STREAM.
