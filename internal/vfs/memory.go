@@ -499,7 +499,8 @@ func (f *memoryFile) Truncate(size int64) error {
 		if err := f.memory.runHook(OperationTruncate, f.path); err != nil {
 			return err
 		}
-		f.inode.data, f.inode.durable = f.inode.data[:size], f.inode.durable[:size]
+		// After a failed sync, the durable contents may be shorter than size.
+		f.inode.data, f.inode.durable = f.inode.data[:size], f.inode.durable[:min(size, int64(len(f.inode.durable)))]
 		return nil
 	})
 }

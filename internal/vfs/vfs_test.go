@@ -152,6 +152,22 @@ func TestPowerLossKeepsSyncedDataAndTearsTheRest(t *testing.T) {
 	}
 }
 
+func TestMemoryTruncatesWithinWritesThatAFailedSyncDropped(t *testing.T) {
+	memory := NewMemory()
+	requireNoError(t, memory.MakeDirectory("/d"))
+	file := openFile(t, memory, "/d/file", Create)
+	writeFilled(t, file, 1, 2*SectorBytes, 0)
+	memory.SetHook(func(Operation, string) error { return syscall.EIO })
+	if err := file.Sync(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Sync returned %v, expected EIO", err)
+	}
+	memory.SetHook(nil)
+	requireNoError(t, file.Truncate(SectorBytes))
+	if size, err := file.Size(); size != SectorBytes || err != nil {
+		t.Fatalf("Size returned %d, %v, expected %d", size, err, SectorBytes)
+	}
+}
+
 func TestVolatileDropsUnsyncedWrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	file := openFile(t, Volatile{OS{}}, path, Create)
