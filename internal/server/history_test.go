@@ -44,12 +44,12 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	const versionCount, valueBytes = 128, 256 << 10
 	members := startCluster(t, 3, "--max-log-bytes=65536")
 	leader, followers := findLeader(members)
-	ctx, writer, receiver := newContext(t), newClient(leader), followers[0]
+	writer, receiver := newClient(leader), followers[0]
 	values := map[int64]string{}
 	for range versionCount {
 		value := make([]byte, valueBytes)
 		rand.Read(value)
-		values[requireValue(writer.Put(ctx, "a", string(value))).Header.Revision] = string(value)
+		values[requireValue(writer.Put(newContext(t), "a", string(value))).Header.Revision] = string(value)
 	}
 	startWithoutHistory(receiver, []*testMember{leader, followers[1]})
 
@@ -62,30 +62,30 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	}
 	assertForwarded("Range", func() {
 		for revision, expected := range values {
-			if string(requireValue(client.Get(ctx, "a", clientv3.WithRev(revision))).Kvs[0].Value) != expected {
+			if string(requireValue(client.Get(newContext(t), "a", clientv3.WithRev(revision))).Kvs[0].Value) != expected {
 				t.Errorf("Range returned a wrong value at revision %d", revision)
 			}
 		}
 	})
 	assertForwarded("RangeStream", func() {
-		stream := requireValue(pb.NewKVClient(receiver.dial()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Revision: 2}))
+		stream := requireValue(pb.NewKVClient(receiver.dial()).RangeStream(newContext(t), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Revision: 2}))
 		if string(requireValue(stream.Recv()).RangeResponse.Kvs[0].Value) != values[2] {
 			t.Error("RangeStream returned a wrong value")
 		}
 	})
 	assertForwarded("Txn", func() {
-		response := requireValue(client.Txn(ctx).Then(clientv3.OpPut("b", ""), clientv3.OpGet("a", clientv3.WithRev(2))).Commit())
+		response := requireValue(client.Txn(newContext(t)).Then(clientv3.OpPut("b", ""), clientv3.OpGet("a", clientv3.WithRev(2))).Commit())
 		if response.Header.Revision != versionCount+2 || string(response.Responses[1].GetResponseRange().Kvs[0].Value) != values[2] {
 			t.Errorf("Txn returned a wrong value, or revision %d, expected %d", response.Header.Revision, versionCount+2)
 		}
 	})
-	receiveRevisions(t, client.Watch(ctx, "a", clientv3.WithRev(2)), 2, versionCount+1)
+	receiveRevisions(t, client.Watch(newContext(t), "a", clientv3.WithRev(2)), 2, versionCount+1)
 	assertForwarded("Snapshot", func() {
 		path := filepath.Join(t.TempDir(), "backup")
-		if err := os.WriteFile(path, requireValue(io.ReadAll(requireValue(client.SnapshotWithVersion(ctx)).Snapshot)), 0o600); err != nil {
+		if err := os.WriteFile(path, requireValue(io.ReadAll(requireValue(client.SnapshotWithVersion(newContext(t))).Snapshot)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if summary := requireValue(backup.Inspect(ctx, backup.Source{Path: path})); summary.VersionCount != versionCount+1 {
+		if summary := requireValue(backup.Inspect(newContext(t), backup.Source{Path: path})); summary.VersionCount != versionCount+1 {
 			t.Errorf("the backup has %d versions, expected %d", summary.VersionCount, versionCount+1)
 		}
 	})
