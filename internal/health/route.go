@@ -10,6 +10,16 @@ func (m *Monitor) GetRoundTrip(id uint64) time.Duration {
 	return 0
 }
 
+// IsSilentFor reports whether the latest probe of the peer id says that it does not hear this member.
+func (m *Monitor) IsSilentFor(id uint64) bool {
+	p := m.findPeer(id)
+	if p == nil {
+		return false
+	}
+	l := p.row.findLink(m.config.ID)
+	return l != nil && l.isSilent
+}
+
 // GetIncarnation returns the incarnation in the latest probe of the peer id, or 0.
 func (m *Monitor) GetIncarnation(id uint64) uint64 {
 	if p := m.findPeer(id); p != nil {

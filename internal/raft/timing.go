@@ -59,11 +59,15 @@ type Probe struct {
 	From, Incarnation uint64
 	// RoundTrip is the latest measurement of the link, or 0.
 	RoundTrip time.Duration
+	// IsOneWay says that the sender does not hear this member. RoundTrip then repeats
+	// the delay of the last probe that it read, which may include a pause.
+	IsOneWay bool
 }
 
 // peerLink is what a peer's latest Probe said.
 type peerLink struct {
 	roundTrip time.Duration
+	isOneWay  bool
 	// probeTime is on the connectedClock.
 	probeTime time.Duration
 }
@@ -73,20 +77,27 @@ func (c *Core) ObserveProbe(now time.Duration, probe Probe) {
 	c.advanceClock(now)
 	c.detector.observeContact(c.clock)
 	if peer := c.findPeer(probe.From); peer != nil {
-		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), c.detector.connected.now}
+		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), probe.IsOneWay, c.detector.connected.now}
 	}
 	// A probe replaces lost heartbeats only briefly, because its sender may no longer lead.
 	c.detector.observeProcess(c.clock, probe.Incarnation, c.clock-c.election.leaderContactTime < c.config.ElectionTimeout/2)
 }
 
 // updateRoundTrip finds the round trip to a majority that excludes this
-// member, or to all the voters that it hears if those are fewer.
+// member, or to all the voters that it hears if those are fewer. One-way links count only if
+// no quorum exists without them, because a sudden delay makes every link one-way for a while.
 func (c *Core) updateRoundTrip() {
-	roundTrips := make([]time.Duration, 1, maxMembers+1)
+	roundTrips, twoWayRoundTrips := make([]time.Duration, 1, maxMembers+1), make([]time.Duration, 1, maxMembers+1)
 	for _, peer := range c.peers {
 		if peer.isVoter && c.detector.connected.now-peer.link.probeTime <= c.config.ElectionTimeout {
 			roundTrips = append(roundTrips, peer.link.roundTrip)
+			if !peer.link.isOneWay {
+				twoWayRoundTrips = append(twoWayRoundTrips, peer.link.roundTrip)
+			}
 		}
+	}
+	if len(twoWayRoundTrips) > c.members.voterCount/2 {
+		roundTrips = twoWayRoundTrips
 	}
 	slices.Sort(roundTrips)
 	c.roundTrip = roundTrips[min(c.members.voterCount/2+1, len(roundTrips)-1)]

@@ -214,7 +214,9 @@ func (m *outgoingMessage) send(r *Replica) {
 func (r *Replica) receiveProbe(from uint64, payload []byte) error {
 	err := r.monitor.HandleProbe(r.now, from, payload)
 	if err == nil {
-		r.core.ObserveProbe(r.now, raft.Probe{From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from)})
+		r.core.ObserveProbe(r.now, raft.Probe{
+			From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from), IsOneWay: r.monitor.IsSilentFor(from),
+		})
 	}
 	return err
 }

@@ -215,3 +215,27 @@ func TestSilenceTimeoutFollowsGrowingPauses(t *testing.T) {
 		})
 	})
 }
+
+// The last probe that the isolated member read had waited for the end of its pause. Each of its later probes echoes that one.
+func TestDelayedProbeBeforeOneWayIsolationDelaysNoElection(t *testing.T) {
+	runWithDefaultTimeouts(t, func(_ *testing.T, s *simulation) {
+		isolated := s.findFollower()
+		isolated.pauseFor(5 * time.Second)
+		s.runFor(100 * time.Millisecond)
+		for _, h := range s.hosts {
+			h.getLink(isolated.id).blockedUntil = s.now + time.Hour
+		}
+		s.runFor(6 * time.Second)
+		leader := s.findLeader()
+		for _, h := range s.hosts {
+			if h != isolated && h != leader.host {
+				h.getLink(leader.id).blockedUntil, leader.getLink(h.id).blockedUntil = s.now+30*time.Second, s.now+30*time.Second
+			}
+		}
+		if len(s.listMembers()) == 3 {
+			s.runFor(30 * time.Second) // The others have no quorum until the links return.
+		}
+		survivor := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h != isolated && h != leader.host })]
+		survivor.measureCommit(time.Second)
+	})
+}
