@@ -75,8 +75,9 @@ type drain struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// endpoints is the result of Config.ListEndpoints.
-	endpoints []string
-	holds     holdTable
+	endpoints  []string
+	holds      holdTable
+	dependents dependentTable
 	// extraPackets limits the connections that get two GOAWAYs and faster retransmissions.
 	extraPackets *rate.Limiter
 }
@@ -228,7 +229,7 @@ func pauseCrowdedListeners(connections []*Connection) (resume func()) {
 }
 
 func (d *drain) drainDirectConnection(conn *Connection) {
-	if conn.IsClosed() || !conn.markDraining() {
+	if d.recordAlternative(conn); conn.IsClosed() || !conn.markDraining() {
 		return
 	}
 	d.holds.expectConnection(d.computeAddressKey(conn), trialNone)

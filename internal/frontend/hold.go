@@ -137,9 +137,7 @@ func (t *holdTable) recordTrial(key clientKey, isStranded bool) {
 		address.strandedCount++
 	}
 	if address.strandedCount == minStrandedCount {
-		close(address.released)
-		address.released = make(chan struct{})
-		clear(address.expectedCounts[:])
+		address.releaseConnections()
 	}
 	if address.strandedCount == minStrandedCount || address.trialCount == minStrandedCount*strandedRatio {
 		address.trialCount, address.strandedCount = 0, 0
