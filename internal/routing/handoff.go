@@ -66,7 +66,8 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	case report.BufferFill >= handoffBufferFill && s.IsDiskBehindQuorum:
 		reason = health.Verdict{Code: health.CodeBufferFilling, Value: report.BufferFill, Threshold: handoffBufferFill}
 		maxSuccessorFill, isRepeatedFault = report.BufferFill/2, false
-	case kinds == 0, !isRetry && isRepeatedFault && age < holdDown:
+	case kinds == 0, !isRetry && isRepeatedFault && age < holdDown && !p.isDrained:
+		// A drain does not help while every write passes through its member, and has a budget of its own.
 		return Handoff{}
 	case !isRetry && isRepeatedFault && reason.Code == health.CodeSendBacklog && age-s.Self.Verdict.Duration < holdDown:
 		// The backlog has followed the leadership here, so the load exceeds every member's links.

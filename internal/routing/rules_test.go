@@ -248,13 +248,16 @@ func TestHandoffRules(t *testing.T) {
 	}
 	checkProperty(t, func(output Output) bool { return len(output.Handoff.Successors) > 0 }, map[bool]map[string][]phase{
 		true: {
+			"drain in the hold-down": {repeatedPauses, runTick(becomeLeader, func(s *Signals) {
+				s.LastHandoff = health.HandoffRecord{Term: 1, FaultKinds: 1 << 1, Time: time.Hour}
+			})},
 			"disk fault under load": {runTick(becomeLeader, addLoad, addCode(health.CodeDiskFull))},
 			"another kind of fault": {runTick(becomeLeader, addLoss, func(s *Signals) { s.LastHandoff = health.HandoffRecord{Term: 1, Time: time.Hour} })},
 			"new backlog":           addBacklog(1, time.Second), "retry for a backlog": addBacklog(2, time.Minute),
 		},
 		false: {
 			"past pauses": {repeatedPauses, runFor(time.Second), runTick(becomeLeader)},
-			"drain in the hold-down": {repeatedPauses, runTick(becomeLeader, func(s *Signals) {
+			"pause in the hold-down": {runTick(setPause(300 * millisecond)), runFor(100 * millisecond), runTick(becomeLeader, func(s *Signals) {
 				s.LastHandoff = health.HandoffRecord{Term: 1, FaultKinds: 1 << 1, Time: time.Hour}
 			})},
 			"briefly slow clients":      {runFor(400*millisecond, addLossyClient, addLossyClient), runTick(becomeLeader)},

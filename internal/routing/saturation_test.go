@@ -85,3 +85,14 @@ func TestDrainThatASurgeDeferredEndsWithItsSymptom(t *testing.T) {
 		false: {"past symptom": runSurge(surgeHoldTime - time.Second)},
 	})
 }
+
+func TestDrainedLeaderHandsOffDuringTheHoldDown(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(1, fault{sendDelay: 20 * millisecond})
+	c.run(time.Second)
+	c.setFault(1, fault{})
+	c.expectHandoffs(1)
+	c.setFault(c.leaderID, delayAllTraffic(30*millisecond))
+	c.run(time.Second)
+	c.expectHandoffs(2)
+}
