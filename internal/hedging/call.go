@@ -214,7 +214,8 @@ func (p *Policy) hasAlternative(m *Member) bool {
 func (p *Policy) repeatCall(c *Call, now time.Time) Step {
 	isShed := c.lastOutcome == OutcomeShed && !c.isUncertain
 	target := p.selectMemberWhere(func(m *Member) bool { return m != c.lastMember && !m.isSilent })
-	mayRepeatShed := c.shedCount == 1 && target != nil && p.budget.hasCopy() || c.IsLight && c.shedCount < maxLightShedCount
+	mayRepeatShed := c.shedCount == 1 && target != nil && p.budget.hasCopy() && !now.Before(p.budget.speculationTime) ||
+		c.IsLight && c.shedCount < maxLightShedCount
 	switch {
 	case c.isUncertain && (c.kind == KindOnce || c.errorCount >= maxErrorCount):
 		return Step{Verdict: VerdictUnknown}
@@ -226,7 +227,9 @@ func (p *Policy) repeatCall(c *Call, now time.Time) Step {
 	if target == nil || now.Before(c.retryTime) {
 		return Step{}
 	}
-	p.countCopy(c, isShed && !c.IsLight)
+	if p.countCopy(c, isShed && !c.IsLight); isShed {
+		p.budget.speculationTime = now.Add(p.getEstimator(c.kind).getDelay())
+	}
 	return c.addCopy(sentCopy{member: target, sendTime: now})
 }
 

@@ -90,6 +90,19 @@ func TestShedCallsAreRepeatedOnlyWithinTheBudgetOrForALightCaller(t *testing.T) 
 	}
 }
 
+func TestBurstOfShedCallsGetsOneCopy(t *testing.T) {
+	p := newConnectedPolicy()
+	for range 1000 {
+		c := p.NewCall(KindWrite, startTime)
+		for step := p.Advance(&c, startTime); step.Target != nil; step = p.Advance(&c, startTime) {
+			p.RecordOutcome(&c, step.CopyIndex, OutcomeShed, startTime)
+		}
+	}
+	if p.Statistics.HedgedCopies != 1 {
+		t.Errorf("sent %d copies, expected 1", p.Statistics.HedgedCopies)
+	}
+}
+
 func TestSlotsNeverRepeatAnIDOrShareASlot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var slots Slots
