@@ -60,3 +60,22 @@ VM; the generator's own cost is subtracted.
 
 Most of the rest is waking threads. The whole proxy needs 0.128 ms per write at 7,500 writes/s with three processors, 0.110 with
 two and 0.081 with one, so it keeps one until that is 70% busy.
+
+With that rule it needs 0.11 ms at 7,500 writes/s and 0.24 ms at 1,000, and adds 0.8-1.0 ms at p50, on a machine where a TCP echo takes
+0.74 ms. That misses the goals of 0.1 and 0.5 ms. System calls are 38% of the profile. Yielding before a write, so that calls share it, gained nothing (0.107-0.111 ms).
+
+## Real members
+
+One short run each, at 1,500 writes/s on a busy machine. No call failed, and no lease or stream was lost.
+
+| Proxies | Fault | Write p99 | Worst second | Copies |
+|---|---|---|---|---|
+| 4,000 sidecars, 15 s | None | 14 ms | 28 ms | 0.7% |
+| | Follower hangs | 21 ms | 26 ms | 1.9% |
+| 10-20 proxies, 6 s | Follower killed, hung, paused, throttled, delayed, capped, or with 30% or 100% loss | 14-16 ms | 14-24 ms | 0.2-0.7% |
+| | Leader killed or hung | 60-71 ms | 110-120 ms | 0.7-0.9% |
+
+Three members with one processor each were offered 70,000 writes/s. Sending each shed call to the other member, within the budget, made
+5.9% copies; one at a time makes 0.6-1.0%. They then completed 36,200 and 31,300 writes/s, against 39,500 and 35,900 through proxies
+that never copy. So few copies cannot cost that much themselves. The members' load was less even (63-136% against 87-115%), so
+either suspicion moves calls off a saturated member, or the machine's noise did. That is not resolved.
