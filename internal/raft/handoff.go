@@ -23,6 +23,9 @@ type handoffState struct {
 	successors []uint64
 	startTime  time.Duration
 	reason     LeaderChangeReason
+	// commitIndex was first seen at commitTime.
+	commitIndex uint64
+	commitTime  time.Duration
 }
 
 func (h *handoffState) isActive() bool { return len(h.successors) > 0 }
@@ -54,7 +57,7 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 	}
 	c.leader.handoff = handoffState{
 		successors: successors[:min(len(successors), maxHandoffAttempts)],
-		startTime:  c.clock, reason: reason,
+		startTime:  c.clock, reason: reason, commitIndex: c.log.commitIndex, commitTime: c.clock,
 	}
 	c.config.Logger.Info("handing off leadership", "term", c.term, "successor", formatID(successors[0]),
 		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.log.commitIndex, "unsynced_bytes", c.log.getUnsyncedBytes())
@@ -86,6 +89,14 @@ func (c *Core) sendHandoff() {
 // last one, a requested handoff ends and a self-demotion resigns.
 func (c *Core) tickHandoff() {
 	handoff := &c.leader.handoff
+	if c.log.commitIndex > handoff.commitIndex {
+		handoff.commitIndex, handoff.commitTime = c.log.commitIndex, c.clock
+	}
+	// A successor that needs this leader's vote needs its whole log. While that
+	// is still committing, the entries of a resumed leader would only wait behind it.
+	if len(handoff.successors) == 1 && handoff.reason == ReasonHandoff {
+		handoff.startTime = max(handoff.startTime, handoff.commitTime)
+	}
 	if successor := c.findPeer(handoff.successors[0]); c.clock-handoff.startTime >= c.getTimeout(0.5) || !c.canSucceed(successor) {
 		handoff.successors, handoff.startTime = handoff.successors[1:], c.clock
 	}

@@ -239,3 +239,20 @@ func TestDelayedProbeBeforeOneWayIsolationDelaysNoElection(t *testing.T) {
 		survivor.measureCommit(time.Second)
 	})
 }
+
+// Beside a member that is down, the successor needs the leader's vote, and thus its whole log.
+func TestHandoffOutlastsTheReplicationOfABacklog(t *testing.T) {
+	t.Parallel()
+	runSeeded(t, *firstSeed, 3, func(p *parameters) {
+		p.raft, p.routing, p.requestTimeout = raft.Config{MaxInflightBytes: 2048, MaxAppendBytes: 1024}, routing.Config{}, 0
+		p.maxValueBytes, p.requestInterval = 1500, 4*time.Millisecond
+	}, func(s *simulation) {
+		s.findFollower().crashPermanently()
+		leader := s.findLeader()
+		successor := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.process != nil && h.process != leader })]
+		s.delayAllLinks(100 * time.Millisecond)
+		s.runFor(300 * time.Millisecond)
+		leader.replica.HandOff(successor.id, "the scenario asked for it")
+		s.waitUntil("the successor leads", func() bool { return s.findLeader() == successor.process })
+	})
+}
