@@ -31,12 +31,14 @@ func runDuringIsolation(t *testing.T, config benchclients.Config, isolationDurat
 	cluster.SetFault(follower, harness.NewIsolation())
 	cluster.WaitForStatus(follower, "is unavailable", func(status harness.Status) bool { return status.Mode == "unavailable" })
 	set.BeginCalls()
+	// The puts count towards isolationDuration, because a keepalive stream ends after a wait of 7 s, as in etcd.
+	isolationEnd := time.Now().Add(isolationDuration)
 	writer := cluster.NewClient(peers...)
 	for range 16 {
 		_, err := writer.Put(ctx, "large", harness.NewRandomValue(256<<10))
 		harness.RequireNoError(t, err)
 	}
-	time.Sleep(isolationDuration)
+	time.Sleep(time.Until(isolationEnd))
 	cluster.SetFault(follower, harness.Fault{})
 	cluster.WaitForMembers(follower)
 	// The calls must also succeed on the recovered member.
