@@ -68,6 +68,9 @@ type Relay struct {
 	nextID  int64
 	// creating has the watches whose "created" responses the client awaits, in order.
 	creating []*watch
+	// fragmented is the watch whose last fragment the client awaits, or nil. It must get
+	// no other response meanwhile, because clientv3 discards either that or the fragments.
+	fragmented *watch
 	// progressCount requests of the client are unanswered. A response below
 	// minProgressRevision was sent before the last of them arrived.
 	progressCount       int
@@ -87,12 +90,18 @@ type upstreamState struct {
 	requestQueue
 	// unsent and pending await their create requests and their "created" responses, in order.
 	unsent, pending []*watch
+	// deferred are created after the last fragment of Relay.fragmented.
+	deferred []*watch
 	// active has the upstream's IDs as keys. They differ from the client's, because no request can name ID 0.
 	active map[int64]*watch
 	// The upstream's IDs up to lastID were requested, and those up to createdID answered.
 	lastID, createdID int64
 	// The active watches with IDs up to progressID are complete up to progressRevision.
 	progressID, progressRevision int64
+	// unansweredCount progress requests have no response. earlyCount of them
+	// precede the latest "created" response, which has createdRevision.
+	unansweredCount, earlyCount int
+	createdRevision             int64
 }
 
 // New returns a Relay that is ready for its first upstream.
@@ -128,7 +137,9 @@ func (r *Relay) Restart() {
 			r.unsent = append(r.unsent, w)
 		}
 	}
-	r.unsent = append(r.unsent, r.creating...)
+	if r.unsent = append(r.unsent, r.creating...); r.fragmented != nil {
+		r.unsent, r.deferred = []*watch{r.fragmented}, slices.DeleteFunc(r.unsent, func(w *watch) bool { return w == r.fragmented })
+	}
 	r.sendCreations()
 }
 
@@ -140,6 +151,7 @@ func (r *Relay) sendRequest(request *pb.WatchRequest) {
 // RequestProgress advances the idle watches. The client does not get the response.
 func (r *Relay) RequestProgress() {
 	if len(r.active) > 0 && len(r.requests) < 2*maxPendingRequests {
+		r.unansweredCount = min(r.unansweredCount+1, maxPendingRequests)
 		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	}
 }
@@ -181,6 +193,10 @@ func (r *Relay) releaseWatch(w *watch) {
 }
 
 func (r *Relay) sendResponse(response *pb.WatchResponse, events []byte) error {
+	if r.fragmented != nil && !response.Fragment {
+		r.fragmented, r.unsent, r.deferred = nil, append(r.unsent, r.deferred...), nil
+		r.sendCreations()
+	}
 	head, err := proto.Marshal(response)
 	if err != nil {
 		return err
@@ -194,7 +210,7 @@ func (r *Relay) sendRejection(reason string) error {
 
 // HandleRequest implements Protocol.
 func (r *Relay) HandleRequest(data []byte) (bool, error) {
-	if len(r.pending) >= maxPendingRequests || len(r.requests) >= maxPendingRequests {
+	if len(r.pending) >= maxPendingRequests || len(r.requests) >= maxPendingRequests || r.fragmented != nil {
 		return false, nil
 	}
 	var request pb.WatchRequest
@@ -279,10 +295,12 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 		if events = w.filterEvents(events); len(events) == 0 {
 			return nil
 		}
-		if r.sentRevision = max(r.sentRevision, w.nextRevision); !response.Fragment {
+		if r.sentRevision = max(r.sentRevision, w.nextRevision); response.Fragment {
+			r.fragmented = w
+		} else {
 			w.recordProgress(w.nextRevision)
 		}
-	case !w.recordProgress(response.Header.Revision):
+	case !w.recordProgress(response.Header.Revision) || r.fragmented != nil:
 		return nil
 	}
 	response.WatchId = w.id
@@ -294,6 +312,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 		return errUnexpectedResponse
 	}
 	w := takeFirst(&r.pending)
+	r.earlyCount, r.createdRevision = r.unansweredCount, response.Header.Revision
 	if r.createdID = w.upstreamID; !response.Canceled {
 		r.active[w.upstreamID] = w
 	}
@@ -342,9 +361,16 @@ func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse) error {
 // handleProgress takes constant time, because kube-apiserver requests progress ten times a second.
 func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 	revision := response.Header.Revision
+	// etcd, which reports no stream count, lets a "created" response overtake progress that does not cover its watch.
+	if r.unansweredCount = max(r.unansweredCount-1, 0); r.streamCount == 0 && r.earlyCount > 0 && revision <= r.createdRevision {
+		if r.earlyCount--; r.progressCount > 0 {
+			r.RequestProgress()
+		}
+		return nil
+	}
 	r.progressID, r.progressRevision = r.createdID, revision
 	// The progress does not cover a watch that is being resumed.
-	if r.progressCount == 0 || len(r.pending)+len(r.unsent) > len(r.creating) || revision < r.sentRevision {
+	if r.progressCount == 0 || len(r.pending)+len(r.unsent) > len(r.creating) || r.fragmented != nil || revision < r.sentRevision {
 		return nil
 	}
 	if revision < r.minProgressRevision {

@@ -109,7 +109,13 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 			for id := range eventCounts {
 				handover.Watches = append(handover.Watches, &pb.WatchCreateRequest{WatchId: int64(id), StartRevision: 1})
 			}
+			var previous *pb.WatchResponse
 			relay := newDecodingDriver(handover, func(response *pb.WatchResponse) error {
+				// clientv3 discards such a response.
+				if previous.GetFragment() && previous.WatchId != response.WatchId {
+					return fmt.Errorf("response %v follows the fragment %v", response, previous)
+				}
+				previous = response
 				count := &eventCounts[response.WatchId]
 				if len(response.Events) != 1 || (response.Events[0].Kv.ModRevision-1)*eventsPerRevision+response.Events[0].Kv.Version != *count {
 					return fmt.Errorf("response %v after %d events", response, *count)
