@@ -105,13 +105,6 @@ func (p *Policy) countUsableMembers() (count int) {
 	return count
 }
 
-// ShouldMoveStreams reports whether the streams at m should continue at the result of SelectMember.
-// A move costs more than a call, so a member that is only suspect keeps them.
-func (p *Policy) ShouldMoveStreams(m *Member) bool {
-	best := p.SelectMember()
-	return m.isRetired || m.hasFailed() && !best.hasFailed() || best.penalty == 0 && compareRanks(best.Endpoint, m.Endpoint) < 0
-}
-
 // SuspectMember keeps calls away from m, if another member is better, until it has passed its trials.
 func (p *Policy) SuspectMember(m *Member, now time.Time) {
 	p.setPenalty(m, max(m.penalty, suspectPenalty), now)

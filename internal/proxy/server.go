@@ -22,6 +22,7 @@ import (
 	"steadykv/internal/serving"
 	"steadykv/internal/upstream"
 	"steadykv/internal/version"
+	"steadykv/internal/watchrelay"
 )
 
 const (
@@ -80,6 +81,7 @@ func Start(settings *config.Proxy, logger *slog.Logger) (*Server, error) {
 	}
 	s.cluster, err = upstream.New(upstream.Config{
 		Endpoints: config.FormatURLs(settings.Endpoints), TLS: loaded.Members, GetAuthorities: loaded.GetAuthorities, Logger: logger,
+		CountWatches: func() int { return watchrelay.EstimateWatchCount(s.watchBudget.GetUsedBytes()) },
 	})
 	if err != nil {
 		return nil, err

@@ -69,6 +69,8 @@ const sessionBytes = 12 << 10
 type session struct {
 	call   *call
 	driver *watchrelay.Driver
+	// route is the latest, and belongs to the session's goroutine.
+	route *upstream.Route
 	// renewals is nil for a watch stream.
 	renewals *watchrelay.Renewals
 	cancel   context.CancelCauseFunc
@@ -79,7 +81,10 @@ type session struct {
 
 func (c *call) serveWatch() error {
 	s := &session{call: c}
-	relay := watchrelay.New(watchrelay.Config{Send: s.sendResponse, Budget: c.service.watchBudget, GetSeenRevision: c.service.seenRevision.Load})
+	relay := watchrelay.New(watchrelay.Config{
+		Send: s.sendResponse, Budget: c.service.watchBudget, GetSeenRevision: c.service.seenRevision.Load,
+		SetIdleTimeout: func(timeout time.Duration) { s.route.SetIdleTimeout(timeout) },
+	})
 	return s.start(relay, 0, relay.Close)
 }
 
@@ -121,7 +126,7 @@ func (s *session) start(protocol watchrelay.Protocol, gracePeriod time.Duration,
 
 func (s *session) serveRoute(route *upstream.Route) (canMove bool, err error) {
 	stream, err := s.call.openMemberStream(route.Context(), route)
-	if err == nil {
+	if s.route = route; err == nil {
 		err = s.driver.Run(stream)
 	}
 	return !errors.Is(err, watchrelay.ErrFinished), err

@@ -35,6 +35,8 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// RefreshInterval is the mean period of reading the membership and checking idle connections. 0 means 90 s.
 	RefreshInterval time.Duration
+	// CountWatches, unless it is nil, estimates the watches on all routes, which a move creates again.
+	CountWatches func() int
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -114,8 +114,8 @@ func (c *Cluster) maintain() {
 		c.findLink(m).retire()
 	}
 	for _, l := range c.links {
-		if len(l.routes) > 0 && c.policy.ShouldMoveStreams(l.member) {
-			l.endRoutes(ErrMoved)
+		if len(l.routes) > 0 {
+			l.moveRoutes(time.Now())
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 	// deadTimeout closes a connection on which nothing is answered.
 	deadTimeout = 20 * time.Second
 	// streamResponseTimeout starts pings if no data follows a stream's request, at most once per streamPingInterval.
-	streamResponseTimeout, streamPingInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	streamResponseTimeout, streamPingInterval = 25 * time.Millisecond, 100 * time.Millisecond
 	// pingMethod exists on no server, so each answers it without a handler. Servers limit HTTP/2's own pings.
 	pingMethod = "/" + requestid.ServiceName + "/Ping"
 )
@@ -34,9 +34,15 @@ type link struct {
 	*grpcclient.Connection
 	cluster *Cluster
 	member  *hedging.Member
-	// The cluster's mutex guards routes and isRetired.
+	// The cluster's mutex guards the fields up to idleReadCount.
 	routes    map[*Route]struct{}
 	isRetired bool
+	// hasMovableRoutes is false only if all routes have a JWT.
+	hasMovableRoutes bool
+	// idleReadCount is the result of CountReads when idleTimer last fired. That runs while idleTimeout is not 0.
+	idleReadCount uint64
+	idleTimer     *time.Timer
+	idleTimeout   atomic.Int64
 
 	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
 	responseTimer *time.Timer
@@ -101,6 +107,8 @@ func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) 
 	l := &link{Connection: connection, cluster: c, member: m}
 	l.responseTimer = time.AfterFunc(streamResponseTimeout, l.checkResponse)
 	l.responseTimer.Stop()
+	l.idleTimer = time.AfterFunc(maxIdleTimeout, l.checkIdle)
+	l.idleTimer.Stop()
 	c.links = append(c.links, l)
 	context.AfterFunc(connection.Context(), func() {
 		c.update(func(now time.Time) {
@@ -162,7 +170,7 @@ func (l *link) ping() {
 
 // expectResponse says that a stream awaits data, so that a proxy without calls notices a silent member too.
 func (l *link) expectResponse() {
-	if l.awaitedRead.CompareAndSwap(0, l.CountReads()+1) {
+	if nextRead := l.CountReads() + 1; l.awaitedRead.Swap(nextRead) != nextRead {
 		l.responseTimer.Reset(streamResponseTimeout)
 	}
 }

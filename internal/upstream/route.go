@@ -53,7 +53,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 	if r.link.routes == nil {
 		r.link.routes = make(map[*Route]struct{})
 	}
-	r.link.routes[r] = struct{}{}
+	r.link.routes[r], r.link.hasMovableRoutes = struct{}{}, r.link.hasMovableRoutes || !caller.hasJWT()
 	c.offerToken(caller.Token)
 	return r, nil
 }

@@ -116,7 +116,7 @@ func (s *clientStream) RecvMsg(message any) error {
 		case s.awaitsData || s.unansweredCount.Load() > 0:
 			select {
 			case <-s.received:
-			case <-time.After(streamResponseTimeout):
+			case <-time.After(streamPingInterval):
 				s.link.expectResponse()
 			}
 		default:

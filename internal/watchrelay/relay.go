@@ -21,8 +21,10 @@ const (
 	progressRequestRate = 2000
 	minProgressInterval = time.Second
 	maxProgressInterval = 10 * time.Second
-	// maxPendingRequests bounds the queued requests, and the create requests that an upstream has not answered.
+	// A client waits while maxPendingRequests requests are queued, or create requests are unanswered.
 	maxPendingRequests = 256
+	// maxPendingCreations watches resume in one round trip.
+	maxPendingCreations = 4096
 	// maxProgressRequests bounds the client's unanswered progress requests.
 	maxProgressRequests = 16
 	// noWatchID is the watch ID of a rejection, and of progress for a whole stream.
@@ -47,6 +49,8 @@ type Config struct {
 	Budget Budget
 	// GetSeenRevision, unless nil, returns the highest revision that the client has seen in other calls.
 	GetSeenRevision func() int64
+	// SetIdleTimeout, unless nil, learns how often each stream of the upstream member may probe it.
+	SetIdleTimeout func(time.Duration)
 }
 
 // Handover describes the watches that a client has created before a Relay takes its stream.
@@ -157,11 +161,15 @@ func (r *Relay) RequestProgress() {
 }
 
 func (r *Relay) getProgressInterval() time.Duration {
-	return min(max(time.Duration(r.streamCount)*time.Second/progressRequestRate, minProgressInterval), maxProgressInterval)
+	return min(max(r.getProbeInterval(), minProgressInterval), maxProgressInterval)
+}
+
+func (r *Relay) getProbeInterval() time.Duration {
+	return time.Duration(r.streamCount) * time.Second / progressRequestRate
 }
 
 func (r *Relay) sendCreations() {
-	for ; len(r.unsent) > 0 && len(r.pending) < maxPendingRequests; r.lastID++ {
+	for ; len(r.unsent) > 0 && len(r.pending) < maxPendingCreations; r.lastID++ {
 		w := takeFirst(&r.unsent)
 		r.pending = append(r.pending, w)
 		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: w.restart(r.lastID + 1)}})
@@ -264,7 +272,9 @@ func (r *Relay) HandleResponse(data []byte) error {
 		return errUnexpectedResponse
 	}
 	if r.header = response.Header; len(events) == 0 {
-		r.streamCount = uint32(wire.FindField(head, streamCountField).Varint)
+		if r.streamCount = uint32(wire.FindField(head, streamCountField).Varint); r.streamCount > 0 && r.config.SetIdleTimeout != nil {
+			r.config.SetIdleTimeout(r.getProbeInterval())
+		}
 	}
 	switch w := r.active[response.WatchId]; {
 	case response.Created:

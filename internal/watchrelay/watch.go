@@ -28,6 +28,9 @@ type watch struct {
 // watchOverheadBytes is the memory of a watch besides its keys: the structures and two map entries.
 const watchOverheadBytes = 320
 
+// EstimateWatchCount returns an upper bound of the watches that hold byteCount bytes of a Budget.
+func EstimateWatchCount(byteCount int64) int { return int(byteCount / watchOverheadBytes) }
+
 func (w *watch) getByteCount() int64 {
 	return int64(watchOverheadBytes + len(w.request.Key) + len(w.request.RangeEnd) + 4*len(w.request.Filters))
 }

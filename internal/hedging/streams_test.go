@@ -1,0 +1,33 @@
+package hedging
+
+import (
+	"testing"
+	"time"
+)
+
+// measureStreamMove returns how long after a round of pings, which only the other member answers, the streams leave.
+func measureStreamMove(isSuspect bool, moveDuration time.Duration) time.Duration {
+	w := newModel(1, never, allURLs...)
+	w.runFor(time.Second)
+	p, now := w.proxies[0], w.now
+	hung, other := p.ListMembers()[0], p.ListMembers()[1]
+	p.StartPings(0, now)
+	if p.RecordPing(other, now); isSuspect {
+		p.SuspectMember(hung, now)
+	}
+	for p.Maintain(now); !p.CheckStreamSilence(hung, moveDuration, now) && !p.ShouldMoveStreams(hung); p.Maintain(now) {
+		now = p.GetWakeTime()
+	}
+	return now.Sub(w.now)
+}
+
+func TestStreamsLeaveASilentMemberWithItsCalls(t *testing.T) {
+	for _, test := range []struct {
+		isSuspect              bool
+		moveDuration, expected time.Duration
+	}{{true, time.Millisecond, initialWriteDelay}, {false, time.Millisecond, longSilence}, {true, 600 * time.Millisecond, 600 * time.Millisecond}} {
+		if delay := measureStreamMove(test.isSuspect, test.moveDuration); delay.Truncate(time.Millisecond) != test.expected {
+			t.Errorf("%+v: the streams moved after %v", test, delay)
+		}
+	}
+}

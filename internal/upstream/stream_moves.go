@@ -1,0 +1,66 @@
+package upstream
+
+import (
+	"strings"
+	"time"
+)
+
+const (
+	// A member opens a stream, and creates a watch, in about these times.
+	streamMoveDuration, watchMoveDuration = 50 * time.Microsecond, 5 * time.Microsecond
+	// minIdleTimeout bounds the pings of a proxy whose clients only watch. From
+	// maxIdleTimeout on, their progress requests reveal a silent member as soon.
+	minIdleTimeout, maxIdleTimeout = 50 * time.Millisecond, 500 * time.Millisecond
+	// jwtPrefix is the encoding of the `{"` and the letter with which a JWT's header begins.
+	jwtPrefix = "eyJ"
+)
+
+// hasJWT reports whether the token may have expired while its stream was open, so that a move would end the stream.
+func (m Metadata) hasJWT() bool {
+	return strings.HasPrefix(strings.TrimPrefix(m.Token, "Bearer "), jwtPrefix) && strings.Count(m.Token, ".") >= 2
+}
+
+// moveRoutes ends the routes that should leave the member. It requires the mutex.
+func (l *link) moveRoutes(now time.Time) {
+	c, moveDuration := l.cluster, time.Duration(len(l.routes))*streamMoveDuration
+	if c.config.CountWatches != nil {
+		moveDuration += time.Duration(c.config.CountWatches()) * watchMoveDuration
+	}
+	if c.policy.MustMoveStreams(l.member) {
+		l.endRoutes(ErrMoved)
+	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
+		l.hasMovableRoutes = false
+		for r := range l.routes {
+			if !r.metadata.hasJWT() {
+				r.cancel(ErrMoved)
+				delete(l.routes, r)
+			}
+		}
+	}
+}
+
+// SetIdleTimeout makes the proxy ping r's member whenever it has sent nothing for timeout, as long as it has a route.
+func (r *Route) SetIdleTimeout(timeout time.Duration) {
+	if timeout = max(timeout, minIdleTimeout); timeout >= maxIdleTimeout {
+		timeout = 0
+	}
+	if r.link.idleTimeout.Swap(int64(timeout)) == 0 && timeout > 0 {
+		r.link.idleTimer.Reset(timeout)
+	}
+}
+
+func (l *link) checkIdle() {
+	c := l.cluster
+	c.update(func(now time.Time) {
+		timeout, readCount := time.Duration(l.idleTimeout.Load()), l.CountReads()
+		if timeout == 0 || len(l.routes) == 0 {
+			l.idleTimeout.Store(0)
+			return
+		}
+		if readCount == l.idleReadCount {
+			c.startPings(c.policy.StartPings(timeout, now))
+		}
+		l.idleReadCount = readCount
+		l.idleTimer.Reset(timeout)
+	})
+}
