@@ -81,7 +81,7 @@ and reads. All windows of a server run on one connected fleet.
 	flags.StringVar(&b.CoordinatorAddress, "coordinator", "127.0.0.1:0", "HOST:PORT of machine 0, where the generators exchange start times and histograms")
 	flags.StringSliceVar(&b.EchoAddresses, "echo-addresses", nil, "HOST:PORT of a TCP echo server beside each running member")
 	flags.Int64Var(&o.startUnixSeconds, "start-at", 0, "Unix time at which the first window starts, to align it with an external fault")
-	flags.DurationVar(&b.WindowInterval, "run-interval", 0, "with --start-at, the time between the starts of consecutive windows")
+	flags.DurationVar(&b.WindowInterval, "run-interval", 0, "with --start-at, the period of the windows' starts; a late window waits for the next one")
 	o.registerCompact(flags)
 	o.register(flags)
 	for name, usage := range map[string]string{"agents": "number of agents, in place of that of --shape", "watches": "narrow watches of all agents (default 7.5 for each)"} {

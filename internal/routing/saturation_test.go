@@ -32,8 +32,11 @@ func TestFaultAfterABulkLoadCausesAHandoff(t *testing.T) {
 		c := newCluster(t, 1, 5, 0)
 		c.byteRate = 0
 		c.run(3 * time.Second)
-		c.byteRate = 20e6
-		c.saturateLeader(10 * time.Second)
+		c.byteRate = 160e6
+		c.setFault(1, fault{sendDelay: 16 * millisecond})
+		c.run(10 * time.Second)
+		c.byteRate = 40e6
+		c.setFault(1, fault{})
 		c.run(gap)
 		c.setFault(1, delayAllTraffic(70*millisecond))
 		c.run(time.Second)
