@@ -12,6 +12,7 @@ This run put CI and a shortened long check (12,000 simulator seeds) on a 32-core
 | A founder sent `READY=1` before it had a peer or a leader. | `/readyz` failed just after it. | Readiness needs a leader: `server.TestFounderIsReadyOnlyWithALeader`. | A founder's mode is `serve` during the first election, so calls wait and succeed. |
 | An election waited for 20 s. | One seed in 12,000. | One-way links stay out of the round trip while a quorum exists without them: `sim.TestDelayedProbeBeforeOneWayIsolationDelaysNoElection`. | It needs a pause or clock jump during the last probe before a one-way cut. The peer then echoes that probe for good, which defeats the minimum of two samples. |
 | A leader with slow links never completed a handoff while the third member could not vote. | One seed in 12,000. | The last attempt lasts while the backlog commits: `sim.TestHandoffOutlastsTheReplicationOfABacklog`. | With two healthy followers, the successor needs neither the leader's vote nor its whole log. |
+| After a restart, a delete of long keys and a disarm, `NOSPACE` came back at a third of the quota. | `test/quota` on 2 cores. | A trim causes a checkpoint when the files exceed their quota: `storage.TestTrimmedKeysLeaveTheCheckpointOfAFullDisk`. | Only garbage in segments caused a checkpoint. Whether the keys were still in segments depended on the time of the last checkpoint. |
 
 The first fix of the election ignored every one-way link. `sim.TestLongRoundTripsElectAndCommit` then failed in 8 of 8 runs at 2 s:
 a sudden delay makes all links look one-way for a second, and the timeouts must grow during that second.

@@ -182,6 +182,10 @@ func (s *Storage) getReclaimCause() checkpointCause {
 	if m.relocator != nil || !m.hasTransferred && m.trimmedRevision == s.machine.Store().Stats().TrimmedRevision {
 		return causeNone
 	}
+	// Trimmed keys are garbage in the checkpoint itself, which the estimate can miss. It must not cause NOSPACE.
+	if m.space.exceedsUsable {
+		return causeGarbage
+	}
 	requiredBytes := s.getMinReclaimBytes()
 	if s.config.Now()-m.checkpointTime < garbageInterval {
 		requiredBytes = max(requiredBytes, garbageFactor*s.checkpointBytes.Load(), s.log.GetUsage().SegmentBytes/garbageDivisor)

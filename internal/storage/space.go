@@ -47,9 +47,9 @@ func (s *Storage) GetSpace() Space {
 
 // spaceState is the result of the last measureSpace.
 type spaceState struct {
-	measuredAt                         time.Duration
-	usedBytes                          int64
-	isShort, needsRelease, isInReserve bool
+	measuredAt                                        time.Duration
+	usedBytes                                         int64
+	isShort, needsRelease, isInReserve, exceedsUsable bool
 }
 
 // measureSpace keeps the previous result after an error.
@@ -74,6 +74,7 @@ func (s *Storage) measureSpace() {
 	s.settledBytes.Store(space.SettledBytes)
 	m.space.usedBytes, m.space.isInReserve = space.UsedBytes, fileSystem.AvailableBytes < capacityBytes/reserveDivisor
 	m.space.isShort = float64(space.UsedBytes) > shortSpaceShare*float64(capacityBytes)
+	m.space.exceedsUsable = space.UsedBytes > space.GetUsableBytes()
 	m.space.needsRelease = fileSystem.AvailableBytes < capacityBytes/releaseDivisor
 }
 
