@@ -225,10 +225,16 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 		case held.lastTrial == trialRegular && address.redirectTime.After(recentTime):
 			duration, next.kind = 0, trialFollowUp
 		}
-		next.acceptsAnyCall = next.kind == trialExtended || address.countAway() > maxVerifiedCount
+		next.acceptsAnyCall = next.kind == trialExtended && hasSurplus || address.countAway() > maxVerifiedCount
 	})
 	if !d.waitWhileHeld(key, held, duration-time.Since(startTime)) {
 		return nil, false
+	}
+	// A starved process would send the GOAWAY seconds after the preface.
+	for !next.hasSurplus && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {
+		if !d.waitWhileHeld(key, held, d.timing.surplusHold) {
+			return nil, false
+		}
 	}
 	delay, hasTurn := d.holds.reserveTurn(limiter, d.timing.maxHold-time.Since(startTime))
 	if !hasTurn {

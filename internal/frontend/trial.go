@@ -69,7 +69,7 @@ func (t *trial) serve(conn *Connection) {
 func (t *trial) finish(conn *Connection) {
 	holds, timing := &t.drain.holds, &t.drain.timing
 	// The handler of a call that has arrived can be late. The bound counts wake-ups, so that a pause does not exhaust it.
-	for count := timing.retryDelay / timing.trialDuration; count > 0 && !t.acceptsAnyCall && hasUndecidedCall(conn); count-- {
+	for count := timing.retryDelay / timing.trialDuration; count > 0 && t.hasSurplus && !t.acceptsAnyCall && hasUndecidedCall(conn); count-- {
 		time.Sleep(timing.trialDuration)
 	}
 	if _, hasCall := conn.grpc.GetAuthority(); hasCall && t.acceptsAnyCall || t.isClientWaiting(conn) || t.drain.ctx.Err() != nil {
@@ -83,12 +83,17 @@ func (t *trial) finish(conn *Connection) {
 		// The handlers of the calls that crossed the GOAWAY start meanwhile.
 		time.Sleep(t.drain.timing.trialDuration)
 		hasIncompleteRequest := conn.getClientKind() == ClientRetrying && conn.client.lastRequestTime.Load() == 0
-		if hasIncompleteRequest || t.isClientWaiting(conn) {
+		if hasIncompleteRequest && t.hasSurplus || t.isClientWaiting(conn) {
 			holds.update(t.key, func(address *heldAddress) { address.missTime = time.Now() })
 		}
 		holds.recordTrial(t.key, conn.client.hasStream.Load())
 	})
-	conn.drain()
+	// The calls of a busy client can saturate the link, and would time out behind the usual ping.
+	if conn.markDraining(); t.hasSurplus {
+		conn.grpc.Drain()
+	} else {
+		conn.grpc.DrainPromptly(promptPingTimeout)
+	}
 }
 
 // hasUndecidedCall reports whether conn has a call that may still be redirected.
@@ -100,12 +105,12 @@ func hasUndecidedCall(conn *Connection) bool {
 
 func (t *trial) isClientWaiting(conn *Connection) bool {
 	if _, hasCall := conn.grpc.GetAuthority(); !hasCall || conn.getClientKind() != ClientRetrying {
-		return hasCall
+		return hasCall && (t.hasSurplus || conn.getClientKind() == ClientOther)
 	}
 	client := &conn.client
 	// A call that was not redirected cannot be verified.
 	isUnverified := client.lastRequestTime.Load() != 0 && client.redirect.Load() == nil
-	return isUnverified || client.hasStream.Load() || client.hasReturnedRequest.Load() || t.drain.isIndirect(conn)
+	return isUnverified && t.hasSurplus || client.hasStream.Load() || client.hasReturnedRequest.Load() || t.drain.isIndirect(conn)
 }
 
 func (t *trial) recordRequest(conn *Connection, hash uint64) {
