@@ -49,6 +49,7 @@ type node struct {
 	dispatchNeeded      chan struct{}
 	failedProposalCount atomic.Uint64
 	isCPUCongested      atomic.Bool
+	starvation          starvationGate
 	observations        observations
 	catchUp             catchUp
 	quota               *quota
@@ -140,6 +141,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 			timerDeadline = deadline
 			batchTimer.Reset(deadline - n.getTime())
 		}
+		n.suspendWhileStarved()
 		waitStart, isTick := n.getTime(), false
 		select {
 		case <-batchTimer.C:
@@ -164,6 +166,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 func (n *node) runApplier(ctx context.Context) error {
 	var dispatchedAt time.Time
 	for ctx.Err() == nil {
+		n.starvation.waitUntilOpen(ctx)
 		startedAt := time.Now()
 		entry, outcome, err := n.replica.ApplyNext()
 		if errors.Is(err, state.ErrValueNeeded) {
@@ -199,7 +202,7 @@ func (n *node) requestDispatch() { wait.Notify(n.dispatchNeeded) }
 
 func (n *node) runDispatcher(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if !n.hub.Dispatch() {
+		if n.starvation.waitUntilOpen(ctx); !n.hub.Dispatch() {
 			waitForSignal(ctx, n.dispatchNeeded)
 		}
 	}

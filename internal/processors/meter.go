@@ -18,6 +18,7 @@ type Sample struct {
 	// CoreCount is the CPU time divided by the elapsed time.
 	CoreCount   float64
 	IsCongested bool
+	Duration    time.Duration
 	// HasIdleProcessor refers to the end of the sample.
 	HasIdleProcessor bool
 }
@@ -53,6 +54,7 @@ func (m *Meter) TakeSample() Sample {
 	return Sample{
 		// The kernel accounts CPU time in ticks, which a short sample would magnify.
 		CoreCount:        float64(end.cpuTime-start.cpuTime) / float64(max(end.time.Sub(start.time), samplePeriod)),
+		Duration:         end.time.Sub(start.time),
 		HasIdleProcessor: runningCount+runnableCount < processorCount,
 		IsCongested:      float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
 	}

@@ -44,6 +44,10 @@ func (p *policy) selectCount(s Sample) int {
 	if s.IsCongested {
 		demand = p.limit
 	}
+	// The process was throttled. Each running thread overdraws a CPU quota by a kernel tick, which lengthens the next pause.
+	if s.Duration > samplePeriod*3/2 && s.CoreCount < 1 {
+		demand = 1
+	}
 	p.demands[p.sampleCount%windowLength] = demand
 	p.sampleCount++
 	p.count = min(max(slices.Max(p.demands[:]), p.minCount), maxCount, p.limit)

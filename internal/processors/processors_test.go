@@ -12,6 +12,7 @@ func TestSelectCount(t *testing.T) {
 		{Sample{CoreCount: 3}, 1, 5},
 		{Sample{CoreCount: 0.1}, windowLength - 1, 5},
 		{Sample{CoreCount: 0.1}, 1, MemberMinCount},
+		{Sample{CoreCount: 0.1, IsCongested: true, Duration: 2 * samplePeriod}, 1, MemberMinCount},
 		{Sample{CoreCount: 0.1, IsCongested: true}, 1, 12},
 	} {
 		for range step.repeatCount {
