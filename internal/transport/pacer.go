@@ -10,6 +10,8 @@ const (
 	minBackgroundRate     = 2 << 20
 	initialBackgroundRate = 32 << 20
 	minPacerInterval      = 5 * time.Millisecond
+	// minQueuedSamples consecutive long round trips tell a queue from jitter.
+	minQueuedSamples = 4
 )
 
 // tcpSample is the part of the kernel's connection state that the pacer uses.
@@ -23,9 +25,10 @@ type tcpSample struct {
 // backgroundPacer gives a TCP connection low priority, in the manner of LEDBAT
 // (RFC 6817): it lowers the kernel's pacing rate while the path has a queue.
 type backgroundPacer struct {
-	rate       float64 // bytes per second
-	previous   tcpSample
-	lastUpdate time.Time
+	rate              float64 // bytes per second
+	previous          tcpSample
+	lastUpdate        time.Time
+	queuedSampleCount int
 }
 
 func (p *backgroundPacer) updateSocket(socket *peerSocket, l *link) {
@@ -54,8 +57,12 @@ func (p *backgroundPacer) updateRate(elapsed time.Duration, sample tcpSample) {
 	case p.rate == 0:
 		p.rate = initialBackgroundRate
 	case sample.roundTrip > sample.minRoundTrip+sample.minRoundTrip/4+backgroundQueueDelay:
-		p.rate = max(p.rate*0.9, minBackgroundRate)
-	case throughput > p.rate/2:
-		p.rate *= 1.05
+		if p.queuedSampleCount++; p.queuedSampleCount >= minQueuedSamples {
+			p.rate = max(p.rate*0.9, minBackgroundRate)
+		}
+	default:
+		if p.queuedSampleCount = 0; throughput > p.rate/2 {
+			p.rate *= 1.05
+		}
 	}
 }
