@@ -32,10 +32,14 @@ const (
 	drainHoldDowns    = 3
 	maxDrainDoublings = 3
 	// A drained connection costs about 20 packets, so urgentGoAwayRate can overflow the interface and delay
-	// calls by seconds. That is worth it only from a pause or a clients' round trip of urgentDelay.
-	gradualGoAwayRate = 10_000
-	urgentGoAwayRate  = 100_000
-	urgentDelay       = 2 * slowDelay
+	// calls by seconds. That is worth it from a severeTime of urgentSevereTime. A second drain leaves
+	// clients with two endpoints on a member that it slows, and needs secondDrainSevereTime.
+	gradualGoAwayRate     = 10_000
+	urgentGoAwayRate      = 100_000
+	urgentSevereTime      = 125 * time.Millisecond
+	secondDrainSevereTime = 300 * time.Millisecond
+	severeDelay           = 2 * slowDelay
+	severeTimePeriod      = 500 * time.Millisecond
 	// While a recovered member has less than balancedShare of the mean number of streams, the others
 	// end each of theirs once per turnoverPeriod. rebalanceTimeout covers gRPC's longest reconnect backoff.
 	balancedShare    = 0.9
@@ -81,10 +85,12 @@ type Policy struct {
 
 	updatedAt, quorumAt, availableAt time.Duration
 	// Each of these ends a period that a symptom, or the leadership, started.
-	lagUntil                                                                                    [ModeUnavailable + 1]time.Duration
-	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, urgentUntil, drainPermittedUntil time.Duration
+	lagUntil                                                                       [ModeUnavailable + 1]time.Duration
+	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
 
 	requestsDrain, isDrained bool
+	// severeTime sums the time in which clients lose packets, or are delayed by severeDelay.
+	severeTime time.Duration
 	// drainChangedAt is when isDrained last changed.
 	drainChangedAt, drainDuration time.Duration
 	goAwayRate                    float64
@@ -132,7 +138,7 @@ func (p *Policy) Update(s *Signals) Output {
 		p.slow.clientTime = 0
 	}
 	budget := computeBudget(s, own)
-	if p.updateDrain(s, budget); p.isDrained && p.mode == ModeServe {
+	if p.updateDrain(s, elapsed, budget); p.isDrained && p.mode == ModeServe {
 		p.mode, cause = ModeRedirectCalls, CauseDrained
 	}
 
@@ -228,18 +234,21 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients
 // after a hold-down, once no symptom that it can measure without them remains.
-func (p *Policy) updateDrain(s *Signals, budget budget) {
+func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 	// Without a quorum, the peers may only seem to be absent.
 	if budget.mayStayDrained || !s.HasQuorum {
 		p.drainPermittedUntil = s.Now + recoveryDelay
 	}
-	if max(s.Pause, s.Clients.RoundTrip) >= urgentDelay || s.Clients.SlowShare >= minSlowShare {
-		p.urgentUntil = s.Now + recoveryDelay
+	if p.severeTime = scaleDuration(p.severeTime, getDecay(elapsed, severeTimePeriod)); s.Pause >= severeDelay {
+		p.severeTime += s.Pause
+	} else if s.Clients.RoundTrip >= severeDelay || s.Clients.SlowShare >= minSlowShare {
+		p.severeTime += elapsed
 	}
 	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
 		p.isDrained, p.drainChangedAt, p.goAwayRate = false, s.Now, 0
 	}
-	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime
+	isSecondDrain := s.Clients.ConnectionCount > MoveBurst && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.RequestsDrain }) > 0
+	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime && (!isSecondDrain || p.severeTime >= secondDrainSevereTime)
 	if p.requestsDrain && !p.isDrained && budget.mayDrain {
 		minimum := drainHoldDowns * p.config.HoldDown
 		maximum := minimum << maxDrainDoublings
@@ -249,7 +258,7 @@ func (p *Policy) updateDrain(s *Signals, budget budget) {
 		if p.slow.getCode() != health.CodeCPUStarved { // A link that is too slow looks healthy without clients.
 			minimum *= 2
 		}
-		if p.goAwayRate = gradualGoAwayRate; s.Now < p.urgentUntil {
+		if p.goAwayRate = gradualGoAwayRate; p.severeTime >= urgentSevereTime {
 			p.goAwayRate = urgentGoAwayRate
 		}
 		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)

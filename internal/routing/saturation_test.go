@@ -99,3 +99,17 @@ func TestDrainedLeaderHandsOffDuringTheHoldDown(t *testing.T) {
 	c.run(time.Second)
 	c.expectHandoffs(2)
 }
+
+func TestOccasionalLongPausesDrainGraduallyAndOnlyOneMember(t *testing.T) {
+	c, steal := newCluster(t, 1, 5, 0), stopPeriodically(70*millisecond, 700*millisecond)
+	c.setFault(2, steal)
+	if c.run(20 * time.Second); c.getDecision(2).GoAwayRate != gradualGoAwayRate {
+		t.Errorf("decision=%+v, expected a gradual drain", c.getDecision(2))
+	}
+	c.setFault(3, steal)
+	c.run(20 * time.Second)
+	c.expectDrains(0, 1)
+	c.setFault(3, throttling)
+	c.run(time.Second)
+	c.expectDrains(0, 1, 1)
+}
