@@ -152,6 +152,12 @@ func (r *watchRelay) deliverResponse(head, events []byte) error {
 			event.PrevKv = c.oracle.model.getVersion(string(event.Kv.Key), event.Kv.ModRevision-1)
 		}
 	}
+	// clientv3 drops such a response, or the fragments.
+	for id, fragments := range r.fragments {
+		if len(fragments) > 0 && int64(id) != response.WatchId {
+			c.fail("complete watches", "the response %v interrupts the fragments of watch %d", response, id)
+		}
+	}
 	fragments := &r.fragments[max(response.WatchId, 0)]
 	if *fragments = append(*fragments, response.Events...); response.Fragment {
 		c.count("watch fragment")
