@@ -1,6 +1,8 @@
 VERSION ?= $(shell sed -n 's/^var Release = "\(.*\)"/\1/p' internal/version/version.go)
 ARCHITECTURES ?= amd64 arm64
 OUTPUT_DIRECTORY ?= dist
+# Each multi-process test runs a cluster. Go's default, one package and one test of each per core, starves them on a large machine.
+TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? cores : 6)))
 
 .PHONY: build test release
 
@@ -11,7 +13,7 @@ build:
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
 	go test ./...
-	cd test && go test -count=1 -timeout 30m -skip '^TestRandomMixesOfAbusiveClients' ./...
+	cd test && go test -count=1 -timeout 30m -p $(TEST_JOBS) -parallel $(TEST_JOBS) -skip '^TestRandomMixesOfAbusiveClients' ./...
 # This one saturates the processors and forbids an election, so it runs alone.
 	cd test && go test -count=1 ./abuse
 
