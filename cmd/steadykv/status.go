@@ -20,6 +20,7 @@ import (
 	"steadykv/internal/member"
 	"steadykv/internal/raft"
 	"steadykv/internal/transport"
+	"steadykv/internal/version"
 )
 
 const (
@@ -130,8 +131,9 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 			reason = fmt.Sprintf("%s handed off %v ago: %s", status.Name, status.LastHandoff.Age.Round(time.Second), status.LastHandoff.Reason)
 		}
 	}
+	// Release 0.2.0 reports no cluster version.
 	fmt.Fprintf(output, "cluster %x  version %d  term %d  revision %d  leader %s\nlast leader change: %s\n",
-		view.ClusterID, view.ClusterVersion, view.Term, view.Revision, escapeText(leader), escapeText(reason))
+		view.ClusterID, max(view.ClusterVersion, version.Cluster1), view.Term, view.Revision, escapeText(leader), escapeText(reason))
 	for _, alarm := range view.Alarms {
 		fmt.Fprintf(output, "alarm: %s\n", escapeText(alarm))
 	}

@@ -97,6 +97,7 @@ func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
 		load.WaitForWrites(progressWrites)
 	}
 	load.WaitForWrites(progressWrites)
+	u.waitForStatusOutput("version 1 ")
 	// The leader is the fourth, so that each release leads members of the other.
 	order := append(u.ListOthers(u.WaitForLeader()), u.WaitForLeader())
 	order[3], order[4] = order[4], order[3]
