@@ -213,13 +213,19 @@ func TestStreamWithExpiredJWTEndsAtItsMove(t *testing.T) {
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
 	enableAuth(ctx, cluster.NewClient(proxy))
 	ctx = attachAgentToken(ctx, conn)
-	stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("agent/key")})
+	stream, _ := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("agent/key")})
 	harness.WaitUntil(t, "the token has expired", func() bool {
 		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("agent/key")})
 		return errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
 	})
-	findMember(t, cluster, created.Header).Kill()
-	if response, err := stream.Recv(); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+	// The stream may have moved by itself, before or after the expiry.
+	sendProgressRequest(stream)
+	response, err := stream.Recv()
+	if err == nil {
+		findMember(t, cluster, response.Header).Kill()
+		response, err = stream.Recv()
+	}
+	if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		t.Errorf("got %v and %v, expected %v", response, err, rpctypes.ErrGRPCInvalidAuthToken)
 	}
 }
