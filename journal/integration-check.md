@@ -13,6 +13,8 @@ This run put CI and a shortened long check (12,000 simulator seeds) on a 32-core
 | An election waited for 20 s. | One seed in 12,000. | One-way links stay out of the round trip while a quorum exists without them: `sim.TestDelayedProbeBeforeOneWayIsolationDelaysNoElection`. | It needs a pause or clock jump during the last probe before a one-way cut. The peer then echoes that probe for good, which defeats the minimum of two samples. |
 | A leader with slow links never completed a handoff while the third member could not vote. | One seed in 12,000. | The last attempt lasts while the backlog commits: `sim.TestHandoffOutlastsTheReplicationOfABacklog`. | With two healthy followers, the successor needs neither the leader's vote nor its whole log. |
 | After a restart, a delete of long keys and a disarm, `NOSPACE` came back at a third of the quota. | `test/quota` on 2 cores. | A trim causes a checkpoint when the files exceed their quota: `storage.TestTrimmedKeysLeaveTheCheckpointOfAFullDisk`. | Only garbage in segments caused a checkpoint. Whether the keys were still in segments depended on the time of the last checkpoint. |
+| A proxy chose a foreign cluster, one of three endpoints, and wrote to it. | `test/upstream` under load. | Dials that could change the choice are awaited for 5 s: `hedging.TestSlowMajorityOutvotesAFastForeignEndpoint`. | The other two dials must take over 0.5 s. |
+| `steadykv status` showed cluster version 0. | `test/upgrade` under load. | It shows 1. | The test's leader was of the new release, unless an election intervened. |
 
 The first fix of the election ignored every one-way link. `sim.TestLongRoundTripsElectAndCommit` then failed in 8 of 8 runs at 2 s:
 a sudden delay makes all links look one-way for a second, and the timeouts must grow during that second.
@@ -21,6 +23,7 @@ a sudden delay makes all links look one-way for a second, and the timeouts must 
 
 - The memory file system panicked when the simulator shortened a segment after a failed sync (one seed). The first guess, unsynced writes, was wrong.
 - The client tests added the duration of 16 large puts to a 3 s isolation. Under load it reached 8.4 s, and a keepalive stream ends after 7 s by design.
+- The test of an expired JWT killed the member that had created the stream. A move before the expiry is the presumed cause of its one failure.
 - The history test had one 30 s timeout for all its transfers, which take up to 25 s with the race detector.
 - Two planted defects took 42 s on 2 cores, because only seeds 143 and 154 find them. The search now starts there.
 - CI did not install nftables, so a new machine skipped the tests of network faults.

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// minorityDelay is how long a dial delays the first choice of a cluster, if the dials in progress could change it.
+const minorityDelay = 5 * time.Second
+
 var (
 	// ErrForeignCluster is wrapped by the Err of a member of another cluster.
 	ErrForeignCluster = errors.New("the endpoint belongs to another cluster")
@@ -47,10 +50,13 @@ func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
 func (p *Policy) selectCluster(now time.Time) uint64 {
 	given := p.endpoints[:p.countGivenEndpoints()]
 	var leadingID uint64
-	leadingCount, answerCount, isComplete := 0, 0, true
+	leadingCount, answerCount, awaitedCount, isComplete := 0, 0, 0, true
 	for _, e := range given {
 		if e.clusterID == 0 {
 			isComplete = isComplete && (e.hasFailed() || p.isDialOverdue(e, now))
+			if p.clusterID == 0 && !e.hasFailed() && !p.isDue(e.dialTime.Add(minorityDelay), now) {
+				awaitedCount++
+			}
 			continue
 		}
 		count := 0
@@ -63,6 +69,7 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 			leadingID, leadingCount = e.clusterID, count
 		}
 	}
+	isComplete = isComplete && (awaitedCount == 0 || answerCount+awaitedCount <= 2*leadingCount)
 	isUnanimous := leadingCount == answerCount && leadingCount >= targetMembers
 	hasMajority := 2*leadingCount > len(given)
 	isCurrent := func(e *Endpoint) bool { return e.clusterID == p.clusterID }
