@@ -28,7 +28,9 @@ func (c *call) readResponses(ctx context.Context, route *upstream.Route, request
 	if err != nil {
 		return err
 	}
-	for stream.Send(request); err == nil; {
+	stream.Send(request)
+	// grpc-go starts the handler only after the end of the requests.
+	for err = stream.stream.CloseSend(); err == nil; {
 		var response []byte
 		if response, err = stream.Receive(); err == nil {
 			err = handle(response)

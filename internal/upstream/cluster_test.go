@@ -1,0 +1,120 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// fakeMember answers MemberList, and any other method with Unimplemented unless isHung.
+type fakeMember struct {
+	pb.UnimplementedClusterServer
+	listed     *pb.Member
+	membership *atomic.Pointer[[]*fakeMember]
+	server     *grpc.Server
+	isHung     atomic.Bool
+}
+
+func (m *fakeMember) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	response := &pb.MemberListResponse{Header: &pb.ResponseHeader{ClusterId: 1, MemberId: m.listed.ID}}
+	for _, other := range *m.membership.Load() {
+		response.Members = append(response.Members, other.listed)
+	}
+	return response, nil
+}
+
+// startFakeCluster returns a Cluster that is connected to the first two of three members. The third has not joined.
+func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
+	var membership atomic.Pointer[[]*fakeMember]
+	for id := range uint64(3) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := &fakeMember{listed: &pb.Member{ID: id + 1, ClientURLs: []string{"http://" + listener.Addr().String()}}, membership: &membership}
+		m.server = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			if m.isHung.Load() {
+				<-stream.Context().Done()
+			}
+			return status.Error(codes.Unimplemented, "unknown method")
+		}))
+		pb.RegisterClusterServer(m.server, m)
+		go func() { _ = m.server.Serve(listener) }()
+		t.Cleanup(m.server.Stop)
+		members = append(members, m)
+	}
+	membership.Store(new(members[:2]))
+	cluster, err := New(Config{Endpoints: slices.Concat(members[0].listed.ClientURLs, members[1].listed.ClientURLs), RefreshInterval: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Close)
+	waitUntil(t, "two members are connected", func() bool { return len(cluster.GetStatistics().Endpoints) == 2 })
+	return cluster, members
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func openRoute(t *testing.T, cluster *Cluster, token string) *Route {
+	route, err := cluster.OpenRoute(t.Context(), Metadata{Token: token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return route
+}
+
+func TestIdleRouteLeavesAHungMember(t *testing.T) {
+	t.Parallel()
+	cluster, members := startFakeCluster(t)
+	route := openRoute(t, cluster, "")
+	for _, m := range members {
+		m.isHung.Store(m.listed.ClientURLs[0] == route.link.member.Endpoint.URL)
+	}
+	route.SetIdleTimeout(time.Millisecond)
+	waitUntil(t, "the route has moved", func() bool { return errors.Is(context.Cause(route.Context()), ErrMoved) })
+}
+
+func TestRouteWithJWTOutlastsAShortSilence(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startFakeCluster(t)
+	withSimpleToken, withJWT := openRoute(t, cluster, "token.1"), openRoute(t, cluster, "eyJhbGciOiJIUzI1NiJ9.e30.c2lnbmF0dXJl")
+	cluster.update(func(now time.Time) {
+		for _, m := range cluster.policy.StartPings(0, now) {
+			if m != withJWT.link.member {
+				cluster.policy.RecordPing(m, now)
+			}
+		}
+		withJWT.link.moveRoutes(now.Add(300 * time.Millisecond))
+		if simpleErr, jwtErr := withSimpleToken.Context().Err(), withJWT.Context().Err(); simpleErr == nil || jwtErr != nil {
+			t.Errorf("simpleErr=%v and jwtErr=%v, expected only the first route to end", simpleErr, jwtErr)
+		}
+	})
+}
+
+func TestReplacementOfALostMemberIsFoundBeforeTheNextRefresh(t *testing.T) {
+	t.Parallel()
+	cluster, members := startFakeCluster(t)
+	members[0].membership.Store(new(members[1:]))
+	members[0].server.Stop()
+	waitUntil(t, "the new member is connected", func() bool {
+		// Calls shorten the delay of a dial.
+		_, _ = cluster.Call(t.Context(), Request{Method: pb.KV_Range_FullMethodName})
+		return slices.Contains(cluster.GetStatistics().Endpoints, members[2].listed.ClientURLs[0])
+	})
+}
