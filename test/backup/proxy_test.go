@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"steadykv/test/harness"
 )
 
@@ -51,6 +53,11 @@ func TestProxyAppliesNoWriteTwiceAcrossARestore(t *testing.T) {
 	cluster.StartMembers(proxy)
 	direct, proxied := cluster.NewClient(), cluster.NewClient(proxy)
 	putKey(t, proxied, "before")
+	watch, err := pb.NewWatchClient(proxied.ActiveConnection()).Watch(harness.NewContext(t))
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("after")}}}))
+	_, err = watch.Recv()
+	harness.RequireNoError(t, err)
 
 	isDiscarding.Store(true)
 	ctx, outcome := harness.NewContext(t), make(chan error, 1)
@@ -68,6 +75,9 @@ func TestProxyAppliesNoWriteTwiceAcrossARestore(t *testing.T) {
 		t.Errorf("the write returned %v, expected an unknown outcome", err)
 	}
 	putKey(t, proxied, "after")
+	if response, err := watch.Recv(); err == nil || !strings.Contains(err.Error(), "was replaced") {
+		t.Errorf("the watch got %v and %v, expected it not to continue in the restored history", response, err)
+	}
 	if keys := readKeys(t, proxied, 0).Kvs; len(keys) != 3 || keys[2].Version != 1 {
 		t.Errorf("keys=%v, expected three, and version 1 of the repeated write", keys)
 	}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/gateway"
+	"steadykv/internal/localcluster"
 	"steadykv/internal/requestid"
 	"steadykv/internal/testcert"
 	"steadykv/test/harness"
@@ -40,9 +44,10 @@ func newJSONRequests(encodedKey string) map[string]string {
 
 func assertJSONCodes(t *testing.T, client *http.Client, url string, requests map[string]string, expectedCode int, headers ...string) {
 	t.Helper()
-	for path, body := range requests {
-		if code, response := sendHTTP(t, client, url+path, body, headers...); code != expectedCode {
-			t.Errorf("%s with headers %q got %d %s, expected %d", path, headers, code, response, expectedCode)
+	// A lock that is wrongly permitted would wait for its holder, so the shorter paths of KV go first.
+	for _, path := range slices.SortedFunc(maps.Keys(requests), func(a, b string) int { return len(a) - len(b) }) {
+		if code, response := sendHTTP(t, client, url+path, requests[path], headers...); code != expectedCode {
+			t.Fatalf("%s with headers %q got %d %s, expected %d", path, headers, code, response, expectedCode)
 		}
 	}
 }
@@ -70,12 +75,18 @@ func TestEachCallerHasOnlyItsOwnToken(t *testing.T) {
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusForbidden, "Authorization", agentToken)
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, agentRequests, http.StatusOK, "Authorization", agentToken)
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, agentRequests, http.StatusBadRequest)
+	for _, request := range []map[string]string{{"/v3/lease/grant": `{"ID":1,"TTL":600}`}, {"/v3/kv/put": `{"key":"c2VjcmV0","lease":1}`}} {
+		assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, request, http.StatusOK, "Authorization", rootToken)
+	}
 	for caller, expected := range map[context.Context]error{ctx: rpctypes.ErrGRPCUserEmpty, attachAgentToken(ctx, conn): rpctypes.ErrGRPCPermissionDenied} {
 		_, putErr := pb.NewKVClient(conn).Put(caller, &pb.PutRequest{Key: []byte("secret")})
 		_, listErr := requireValue(pb.NewKVClient(conn).RangeStream(caller, &pb.RangeRequest{Key: []byte("agent/"), RangeEnd: []byte("z")})).Recv()
 		_, backupErr := requireValue(pb.NewMaintenanceClient(conn).Snapshot(caller, &pb.SnapshotRequest{})).Recv()
 		_, authErr := pb.NewAuthClient(conn).AuthDisable(caller, &pb.AuthDisableRequest{})
-		for name, err := range map[string]error{"Put": putErr, "RangeStream": listErr, "Snapshot": backupErr, "AuthDisable": authErr} {
+		renewals := requireValue(pb.NewLeaseClient(conn).LeaseKeepAlive(caller))
+		_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports a failure.
+		_, renewalErr := renewals.Recv()
+		for name, err := range map[string]error{"Put": putErr, "LeaseKeepAlive": renewalErr, "RangeStream": listErr, "Snapshot": backupErr, "AuthDisable": authErr} {
 			if !errors.Is(err, expected) {
 				t.Errorf("%s got %v, expected %v", name, err, expected)
 			}
@@ -114,6 +125,28 @@ func TestCertificateServesOnlyItsHoldersAndNamedClients(t *testing.T) {
 	assertSecretAccess(t, delegating, applicationTLS, codes.PermissionDenied, http.StatusForbidden)
 	assertJSONCodes(t, &http.Client{Transport: &http.Transport{TLSClientConfig: applicationTLS}}, delegating.ClientURL, agentRequests, http.StatusOK)
 	assertSecretAccess(t, delegating, authority.NewClientConfig(authority.Issue(t, "other")), codes.Unavailable, 0)
+}
+
+func TestRevokedCertificateAndMetricsURLGiveNoAccess(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	cluster, identity := harness.StartCluster(t, harness.Options{Authority: authority}), authority.Issue(t, "root")
+	port, reservation, err := localcluster.ReservePort()
+	harness.RequireNoError(t, err)
+	defer reservation.Close()
+	metrics := &harness.Member{ClientURL: fmt.Sprint("http://127.0.0.1:", port)}
+	proxy := cluster.NewProxy("--cert="+identity.CertFile, "--key="+identity.KeyFile,
+		"--client-crl-file="+authority.WriteRevocationList(t, identity), "--listen-metrics-urls="+metrics.ClientURL)
+	harness.RequireNoError(t, proxy.Start())
+	harness.WaitUntil(t, "the proxy is ready", func() bool {
+		code, _ := sendHTTP(t, http.DefaultClient, metrics.ClientURL+"/readyz", "")
+		return code == http.StatusOK
+	})
+	assertSecretAccess(t, proxy, authority.NewClientConfig(identity), codes.Unavailable, 0)
+	assertJSONCodes(t, http.DefaultClient, metrics.ClientURL, secretRequests, http.StatusNotFound)
+	if response, err := pb.NewKVClient(dialWithoutRetries(t, metrics)).Range(harness.NewContext(t), &pb.RangeRequest{Key: []byte("secret")}); err == nil {
+		t.Errorf("Range on the metrics URL got %v, expected an error", response)
+	}
 }
 
 func TestCertificateNeedsAPrivateListener(t *testing.T) {

@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -38,21 +39,35 @@ func TestProbesFollowTheQuorum(t *testing.T) {
 	assertGet(t, proxy.ClientURL+"/health", http.StatusOK, `"health":"true"`)
 	assertGet(t, proxy.ClientURL+"/version", http.StatusOK, `"etcdserver":"3.`)
 	health := grpc_health_v1.NewHealthClient(dialWithoutRetries(t, proxy))
-	harness.WaitUntil(t, "the health service reports SERVING", func() bool {
-		return requireValue(health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})).Status == grpc_health_v1.HealthCheckResponse_SERVING
-	})
+	waitForHealth := func(expected grpc_health_v1.HealthCheckResponse_ServingStatus) {
+		harness.WaitUntil(t, "the health service reports "+expected.String(), func() bool {
+			return requireValue(health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})).Status == expected
+		})
+	}
+	waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
 	cluster.Members[0].Kill()
 	assertGet(t, proxy.ClientURL+"/readyz", http.StatusServiceUnavailable, "[-]linearizable_read")
 	assertGet(t, proxy.ClientURL+"/health", http.StatusServiceUnavailable, `"health":"false"`)
 	assertGet(t, proxy.ClientURL+"/livez", http.StatusOK, "ok")
+	waitForHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	cluster.StartMembers(cluster.Members[0])
 	cluster.WaitForMembers(proxy)
 }
 
 func TestEtcdctlWorks(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 1)
+	assertEtcdctlWorks(t, cluster, proxy)
+}
+
+func TestEtcdctlWorksWithEtcdAsTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{UseEtcd: true})
+	assertEtcdctlWorks(t, cluster, cluster.StartProxy())
+}
+
+func assertEtcdctlWorks(t *testing.T, cluster *harness.Cluster, proxy *harness.Member) {
 	for _, test := range [][2]string{
-		{"put key value", "OK"}, {"get key", "value"}, {"lease grant 60", "granted"}, {"lock name echo locked", "locked"},
+		{"put key value", "OK"}, {"get key", "value"}, {"get --prefix --stream k", "value"}, {"lease grant 60", "granted"}, {"lock name echo locked", "locked"},
 		{"member list", cluster.Members[0].ClientURL}, {"endpoint status", proxy.ClientURL}, {"endpoint health -w json", `"health":true`},
 		{"compact 2", "compacted"}, {"auth status", "false"}, {"snapshot save " + filepath.Join(t.TempDir(), "backup"), "saved"},
 	} {
@@ -82,13 +97,23 @@ func TestAdvertisedURLKeepsDiscoveringClientsOnTheProxy(t *testing.T) {
 	}
 }
 
-// startLock requests the lock "lock", and returns once it has contenderCount contenders. The channel receives the HTTP status.
-func startLock(t *testing.T, client *clientv3.Client, proxy *harness.Member, contenderCount int64) (clientv3.LeaseID, <-chan int) {
-	ctx, result := harness.NewContext(t), make(chan int, 1)
+// lockResult is the answer to a JSON request for a lock.
+type lockResult struct {
+	statusCode int
+	Header     struct {
+		Revision int64 `json:"revision,string"`
+	} `json:"header"`
+}
+
+// startLock requests the lock "lock", and returns once it has contenderCount contenders. The channel receives the answer.
+func startLock(t *testing.T, client *clientv3.Client, proxy *harness.Member, contenderCount int64) (clientv3.LeaseID, <-chan lockResult) {
+	ctx, result := harness.NewContext(t), make(chan lockResult, 1)
 	lease := requireValue(client.Grant(ctx, 600)).ID
 	go func() {
-		code, _ := sendHTTP(t, http.DefaultClient, proxy.ClientURL+"/v3/lock/lock", fmt.Sprintf(`{"name":"bG9jaw==","lease":"%d"}`, lease))
-		result <- code
+		code, body := sendHTTP(t, http.DefaultClient, proxy.ClientURL+"/v3/lock/lock", fmt.Sprintf(`{"name":"bG9jaw==","lease":"%d"}`, lease))
+		answer := lockResult{statusCode: code}
+		_ = json.Unmarshal([]byte(body), &answer) // An error leaves revision 0.
+		result <- answer
 	}()
 	harness.WaitUntil(t, "the contender has its key", func() bool { return countContenders(ctx, client) == contenderCount })
 	return lease, result
@@ -109,9 +134,9 @@ func TestLockHasOneHolderWhileEachMemberHangs(t *testing.T) {
 		if count := countContenders(ctx, client); count != 2 || len(result) > 0 {
 			t.Fatalf("the lock has %d contenders and %d more holders, expected 2 and 0", count, len(result))
 		}
-		requireValue(client.Revoke(ctx, holder))
-		if code := <-result; code != http.StatusOK {
-			t.Fatalf("the waiter got %d", code)
+		releaseRevision := requireValue(client.Revoke(ctx, holder)).Header.Revision
+		if answer := <-result; answer.statusCode != http.StatusOK || answer.Header.Revision < releaseRevision {
+			t.Fatalf("the waiter got %+v, expected the lock from revision %d", answer, releaseRevision)
 		}
 		harness.RequireNoError(t, member.Resume())
 		cluster.WaitForMembers(member)
@@ -140,7 +165,7 @@ func TestStopFinishesCallsAndEndsStreams(t *testing.T) {
 	}
 	harness.RequireNoError(t, unread.RecvMsg(&pb.RangeResponse{}))
 	harness.RequireNoError(t, proxy.Wait())
-	if code, count := <-waiting, countContenders(ctx, direct); code != http.StatusServiceUnavailable || count != 1 {
+	if code, count := (<-waiting).statusCode, countContenders(ctx, direct); code != http.StatusServiceUnavailable || count != 1 {
 		t.Errorf("the waiter got %d and %d keys remain, expected 503 and the holder's", code, count)
 	}
 }
