@@ -40,3 +40,11 @@ for example when its proxy is killed. No request ID covers that, so the workload
 With the records of all 2^21 slots allocated, a member grew from 33 to 131 MiB, and peaked at 344 MiB with checkpoints (27 MB each) and at 370 MiB in a
 catch-up (1.2 s). No copy was applied again after that and a restart of all members. This memory is in no budget: sessions end only by eviction, so
 counting it against the quota could raise an alarm that no deletion clears. A session allocates records only up to its highest used slot.
+
+## Open
+
+8,000 further seeds of commit 7aa4524 had three failures.
+
+- 6119: after a move to a lagging member, progress overtook the last fragment of a response. The relay has since learned to hold other responses during fragments.
+- 4507: for 10 s after the faults, a proxy without calls kept its stream on an unavailable member that answered pings.
+- 6951: if a lost value follows the first fragment of a revision, a member ends the stream instead of canceling the watch, so the proxy moves it without end.
