@@ -33,9 +33,10 @@ var (
 // The keys are those of clientv3's concurrency package: each contender has the
 // key NAME/LEASE, and the one with the lowest create revision is the holder.
 type lockCall struct {
-	ctx    context.Context
-	conn   *grpc.ClientConn
-	schema lockSchema
+	ctx      context.Context
+	conn     grpc.ClientConnInterface
+	attempts *attemptTable
+	schema   lockSchema
 	// send sends a response with values as its fields.
 	send func(values ...protoreflect.Value) error
 }
@@ -169,7 +170,7 @@ func (c lockCall) followLeader(query *pb.RangeRequest, sendLeader func(*pb.Respo
 
 // acquire creates the caller's key, or updates its value, and waits until no
 // older contender is left. If the wait fails, it deletes the key.
-func (c lockCall) acquire(name []byte, lease int64, value []byte) (*pb.ResponseHeader, contender, error) {
+func (c lockCall) acquire(name []byte, lease int64, value []byte) (_ *pb.ResponseHeader, _ contender, err error) {
 	if lease == 0 {
 		granted, err := pb.NewLeaseClient(c.conn).LeaseGrant(c.ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
@@ -178,6 +179,11 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte) (*pb.ResponseH
 		lease = granted.ID
 	}
 	self := contender{key: fmt.Appendf(nil, "%s/%x", name, lease), lease: lease}
+	if err := c.attempts.startAttempt(c.ctx, self.key); err != nil {
+		return nil, self, err
+	}
+	var deleteKey func()
+	defer func() { c.attempts.finishAttempt(self.key, err == nil, deleteKey) }()
 	get := newRangeOperation(&pb.RangeRequest{Key: self.key, KeysOnly: true})
 	response, err := pb.NewKVClient(c.conn).Txn(c.ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
@@ -192,7 +198,7 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte) (*pb.ResponseH
 	if err != nil {
 		// If this fails too, the key remains until its lease ends.
 		c.ctx = context.WithoutCancel(c.ctx)
-		_, _ = c.runIfPresent(self, self.newDelete())
+		deleteKey = func() { _, _ = c.runIfPresent(self, self.newDelete()) }
 	}
 	return header, self, err
 }

@@ -17,14 +17,15 @@ import (
 
 // Service is a client of the server on which its methods are registered.
 type Service struct {
-	conn   *grpc.ClientConn
-	schema lockSchema
+	conn     *grpc.ClientConn
+	schema   lockSchema
+	attempts attemptTable
 }
 
 // New returns a Service that makes its calls on conn.
 func New(conn *grpc.ClientConn) (*Service, error) {
 	schema, err := newLockSchema()
-	return &Service{conn, schema}, err
+	return &Service{conn: conn, schema: schema}, err
 }
 
 // Method is one gRPC method. A unary one has a stream handler too.
@@ -43,7 +44,7 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 				return err
 			}
 			return m.serve(lockCall{
-				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema,
+				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, attempts: &s.attempts,
 				send: func(values ...protoreflect.Value) error {
 					return stream.SendMsg(s.schema.newMessage(m.response, values...))
 				},
