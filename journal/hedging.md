@@ -15,8 +15,8 @@ and whatever it does on weak evidence happens 40,000 times.
 | Which two members? | The first two in a random order of the proxy's own. That is even without coordination, and even again after a recovery. |
 | When is a call late? | After about the 98th percentile, starting at 13 ms for writes. After two samples above twice that, at three times the lesser one. |
 | Who gets a copy? | One late call at a time, and no scan. If its copy wins clearly, the member is suspect, and all its late calls are copied. 25 calls earn a copy. |
-| What is silent? | A member that leaves a ping unanswered which the other answered promptly. Only late calls and streams cause pings. Copies of its calls are charged only if they lose. |
-| When is a member replaced? | A suspect one gets trials, which are hedged reads. Four passes clear it; two failures move its streams and replace it within 8 s, or after 100 calls. |
+| What is silent? | A member that leaves a ping unanswered which the other answered promptly. Only late calls and late or idle streams cause pings. Copies of its calls are charged only if they lose. |
+| When is a member replaced? | A suspect one gets trials, which are hedged reads. Four passes clear it; two failures move its remaining streams and replace it within 8 s, or after 100 calls. |
 | When does it return? | After as long as it has been failing, from 10 s to 5 minutes, as a third connection that must first pass eight trials. |
 | Redirects | A header says whether the proxy has a healthy alternative, so the member need not guess. A drain sends a proxy no GOAWAY, except behind a balancer: its trials are redirected, and it leaves. |
 | Which cluster? | The one that two given endpoints report, or most if they disagree. It changes, as after a restore, only if none of the old members answers and a majority of the given endpoints agree. |

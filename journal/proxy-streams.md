@@ -30,6 +30,40 @@ Tests without other traffic found two. A member that hung in the middle of a `Ra
 waited for the whole test. And any data on the connection counted as the answer to a renewal, so a renewal within 100 ms of an answered
 one went unnoticed, and its lease expired. clientv3 hides that by renewing again. Both kinds of stream now ping while they await data.
 
+## When streams leave a silent member
+
+Streams first stayed until their member had failed two trials, because a move costs more than a copy. But that cost is known: about
+5 µs per watch at a member's rate limit. They now leave once the silence has lasted as long as the move would take, and as long as a
+call would wait. A connection with watches that reads nothing is pinged, at a rate that the member's stream count bounds. Faster progress requests
+would have cost that rate on busy connections too. A follower was paused, three times for each row, at a load average of about 600:
+
+| After the pause | Before | After |
+|---|---|---|
+| A read, then a progress request, as kube-apiserver does | 520-589 ms | 32-50 ms (the read: 7-12) |
+| A write, until its event | 454-677 ms | 30-37 ms (the write: 16-20) |
+| A progress request alone | 686-917 ms | 128-202 ms |
+| An event, with no request | 1,353-1,678 ms (9 ms in one run) | 153-302 ms |
+
+The first version needed 165-227 ms in the first row, because it did not check again when the margin for queueing ended.
+A stream with a JWT is exempt, since any move ends it once the token has expired.
+
+## Lost events that no test saw
+
+clientv3 joins a response's fragments, and meanwhile drops the responses of other watches; a cancellation makes it drop the fragments.
+The relay answered cancel requests itself, at any time, and after a move resumed all watches at once. Its tests counted events per watch,
+and so passed. Buffering the fragments would need a whole revision's memory. Instead, requests wait for the last fragment, and after a move
+the other watches do.
+
+etcd sends creations and progress from different queues. Progress that is overtaken by a creation does not cover that watch, and would skip its history.
+This was found by reasoning about etcd, and reproduced only with a scripted upstream.
+
+## A lock's retry
+
+A failed `Lock` deletes its key, and a retry with the same lease has the same key. If the deletion is slower, as after a proxy's backoff, the retry
+holds a lock without a key. Writing the key in every attempt and deleting by modification revision would work across servers, but adds revisions and
+events that etcd does not make. A proxy is its client's only endpoint, so calls with one key coordinate in the process instead. A deletion
+that has timed out can still be applied later.
+
 ## One endpoint, two members
 
 A client takes the proxy for one member, so a watch or a progress request after a write must not be behind that write. With 20 ms of
