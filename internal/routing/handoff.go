@@ -60,14 +60,16 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	kinds, age, holdDown := getFaultKinds(reason), s.Now-last.Time, p.config.HoldDown<<min(last.RepeatCount, maxDoublings)
 	isRetry, isRepeatedFault := last.Term == report.Term, kinds&^last.FaultKinds == 0
 	maxSuccessorFill := handoffBufferFill / 2
+	// A drain does not help while every write passes through its member, and has a budget of its own. But pauses
+	// that follow the leadership drain each leader in turn, and the handoffs would keep every lease from expiring.
+	ignoresHoldDown := p.isDrained && (!p.isDrainedAsLeader || reason.Code != health.CodeCPUStarved)
 	switch {
 	case isRetry && age < retryInterval<<min(p.handoffRetryCount, maxDoublings):
 		return Handoff{}
 	case report.BufferFill >= handoffBufferFill && s.IsDiskBehindQuorum:
 		reason = health.Verdict{Code: health.CodeBufferFilling, Value: report.BufferFill, Threshold: handoffBufferFill}
 		maxSuccessorFill, isRepeatedFault = report.BufferFill/2, false
-	case kinds == 0, !isRetry && isRepeatedFault && age < holdDown && !p.isDrained:
-		// A drain does not help while every write passes through its member, and has a budget of its own.
+	case kinds == 0, !isRetry && isRepeatedFault && age < holdDown && !ignoresHoldDown:
 		return Handoff{}
 	case !isRetry && isRepeatedFault && reason.Code == health.CodeSendBacklog && age-s.Self.Verdict.Duration < holdDown:
 		// The backlog has followed the leadership here, so the load exceeds every member's links.

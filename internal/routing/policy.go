@@ -91,6 +91,8 @@ type Policy struct {
 	requestsDrain, isDrained bool
 	// severeTime sums the time in which clients lose packets, or are delayed by severeDelay.
 	severeTime time.Duration
+	// isDrainedAsLeader says that the member led when its latest drain began.
+	isDrainedAsLeader bool
 	// drainChangedAt is when isDrained last changed.
 	drainChangedAt, drainDuration time.Duration
 	goAwayRate                    float64
@@ -262,6 +264,7 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 			p.goAwayRate = urgentGoAwayRate
 		}
 		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)
+		p.isDrainedAsLeader = s.Self.Report.LeaderID == s.Self.ID
 	}
 }
 
