@@ -47,4 +47,4 @@ counting it against the quota could raise an alarm that no deletion clears. A se
 
 - 6119: after a move to a lagging member, progress overtook the last fragment of a response. The relay has since learned to hold other responses during fragments.
 - 4507: for 10 s after the faults, a proxy without calls kept its stream on an unavailable member that answered pings.
-- 6951: if a lost value follows the first fragment of a revision, a member ends the stream instead of canceling the watch, so the proxy moves it without end.
+- 6951: if a lost value follows the first fragment of a revision, a member ends the stream instead of canceling the watch, so the proxy moves it without end. A member now reads all fragments before it sends the first.

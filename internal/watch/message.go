@@ -199,7 +199,10 @@ func (r *EventReader) startMessage(allowsFragments bool) error {
 		}
 		return consumedCount
 	})
-	r.endOffset, r.isFragment = end.offset, !isEnd
+	if r.endOffset, r.isFragment = end.offset, !isEnd; err == nil && r.isFragment && r.position.offset == 0 {
+		// After the first fragment, a lost value could no longer cancel just this watch.
+		_, err = r.stream.consumeEvents(&end, func(data []byte) int { return len(data) })
+	}
 	return err
 }
 
