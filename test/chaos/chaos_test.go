@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"steadykv/internal/api"
+	"steadykv/internal/routing"
 	"steadykv/test/harness"
 	"steadykv/test/history"
 	"steadykv/test/workload"
@@ -248,6 +249,10 @@ func (r *run) recoverCluster() {
 		}
 		return !slices.ContainsFunc(r.targets, func(current *target) bool {
 			status := r.cluster.ReadStatus(current.Member)
+			if status.ModeReason == routing.CauseDrained {
+				// Only the hold-down of a drain remains, and that can exceed harness.Timeout.
+				r.sendRequest(current, http.MethodPost, "/debug/reset-routing", nil)
+			}
 			isRestarting := strings.Contains(strings.Join(status.Errors, ""), "the member is restarting")
 			return !current.isHealthy() || isRestarting || status.IsLearner || status.DiskStatus != "verified" || status.Mode != "serve"
 		})
