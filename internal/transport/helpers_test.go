@@ -81,7 +81,8 @@ func startMember(t testing.TB, config Config) *testMember {
 	if config.ServerTLS != nil {
 		scheme = "https://"
 	}
-	if config.ListenURLs == nil {
+	needsFreePort := config.ListenURLs == nil
+	if needsFreePort {
 		config.ListenURLs = []string{scheme + "127.0.0.1:0"}
 	}
 	if config.ClusterID == 0 {
@@ -94,6 +95,11 @@ func startMember(t testing.TB, config Config) *testMember {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { transport.Close() })
+	if needsFreePort && !config.DisableUDP && len(transport.udpSockets) == 0 {
+		t.Logf("%v is free for TCP, but not for UDP", transport.Addresses())
+		config.ListenURLs = nil
+		return startMember(t, config)
+	}
 	return &testMember{transport, events, config.ID, scheme + transport.Addresses()[0].String()}
 }
 
