@@ -3,6 +3,8 @@ ARCHITECTURES ?= amd64 arm64
 OUTPUT_DIRECTORY ?= dist
 # Each multi-process test runs a cluster. Go's default, one package and one test of each per core, starves them on a large machine.
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? cores : 6)))
+# A member drains only if its peers are faster, so these tests must not share saturated processors.
+DRAIN_TESTS = ^TestDrain|^TestWatchResumesAfterItsGoAwayWasLost
 
 .PHONY: build test release
 
@@ -13,7 +15,8 @@ build:
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
 	go test ./...
-	cd test && go test -count=1 -timeout 30m -p $(TEST_JOBS) -parallel $(TEST_JOBS) -skip '^TestRandomMixesOfAbusiveClients' ./...
+	cd test && go test -count=1 -timeout 30m -p $(TEST_JOBS) -parallel $(TEST_JOBS) -skip '^TestRandomMixesOfAbusiveClients|$(DRAIN_TESTS)' ./...
+	cd test && go test -count=1 -run '$(DRAIN_TESTS)' ./clients
 # This one saturates the processors and forbids an election, so it runs alone.
 	cd test && go test -count=1 ./abuse
 
