@@ -107,8 +107,9 @@ func TestLostValueCancelsOnlyTheWatchesThatNeedIt(t *testing.T) {
 func TestLostValueInALaterFragmentCancelsTheWatchBeforeTheFirst(t *testing.T) {
 	store := newFaultyStore(t)
 	store.putKeys(t, "a", "b", "c", "d", "e", "f")
+	store.putKeys(t, "f")
 	store.log[bytes.Index(store.log, []byte("f@2"))] ^= 1
 	stream := NewHub(Config{Source: store, MaxStepChanges: 1, MaxFragmentBytes: 1}).NewStream(nil)
 	stream.Create(&pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: 2, Fragment: true})
-	expectResponses(t, stream, "0@2 created", fmt.Sprintf("0@1 canceled(%v)", &mvcc.ValueError{Key: []byte("f"), Revision: 2, IsLost: true}))
+	expectResponses(t, stream, "0@3 created", fmt.Sprintf("0@1 canceled(%v)", &mvcc.ValueError{Key: []byte("f"), Revision: 2, SupersededAt: 3, IsLost: true}))
 }
