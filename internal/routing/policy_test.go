@@ -121,6 +121,10 @@ func TestSharedSlownessMovesNothing(t *testing.T) {
 				c.setFault(m.id, shared)
 			}
 			c.run(30 * time.Second)
+			for _, m := range c.members {
+				c.setFault(m.id, fault{})
+			}
+			c.run(3 * time.Second)
 			c.expectHandoffs(0)
 			c.expectNoMove()
 		})
