@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv/internal/processors"
 	"steadykv/internal/replica"
 	"steadykv/internal/wait"
 )
@@ -24,7 +25,7 @@ type starvationGate struct {
 	checkedAt, priorityUntil time.Duration
 }
 
-// suspendWhileStarved runs after each step of the consensus loop. sleep lasts for a tick, and returns the time.
+// suspendWhileStarved runs after each step of the consensus loop. sleep lasts for about a tick, and returns the time.
 func (g *starvationGate) suspendWhileStarved(now time.Duration, isDrainedFollower bool, sleep func() time.Duration) {
 	if !isDrainedFollower {
 		g.priorityUntil = now + drainPriorityDuration
@@ -48,7 +49,10 @@ func (g *starvationGate) waitUntilOpen(ctx context.Context) {
 func (n *node) suspendWhileStarved() {
 	decision, _ := n.replica.GetDecision()
 	n.starvation.suspendWhileStarved(n.getTime(), decision.IsDrained && n.replica.GetLeader() != n.identity.ID, func() time.Duration {
-		time.Sleep(replica.TickInterval)
+		// A process that runs for less than a tick between two stops can have CPU time left too.
+		if time.Sleep(replica.TickInterval / 5); !processors.IsIdle() {
+			time.Sleep(replica.TickInterval)
+		}
 		return n.getTime()
 	})
 }

@@ -13,6 +13,11 @@ const (
 	maxDelayedShare    = 0.1
 )
 
+const (
+	runningMetric  = "/sched/goroutines/running:goroutines"
+	runnableMetric = "/sched/goroutines/runnable:goroutines"
+)
+
 // Sample describes the process between two calls of Meter.TakeSample.
 type Sample struct {
 	// CoreCount is the CPU time divided by the elapsed time.
@@ -39,8 +44,8 @@ type Meter struct {
 // NewMeter returns a Meter whose first sample starts now.
 func NewMeter() *Meter {
 	m := &Meter{samples: []metrics.Sample{
-		{Name: "/sched/latencies:seconds"}, {Name: "/sched/goroutines/running:goroutines"},
-		{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"},
+		{Name: "/sched/latencies:seconds"}, {Name: runningMetric},
+		{Name: runnableMetric}, {Name: "/sched/gomaxprocs:threads"},
 	}}
 	m.previous = m.readCounters()
 	return m
@@ -58,6 +63,13 @@ func (m *Meter) TakeSample() Sample {
 		HasIdleProcessor: runningCount+runnableCount < processorCount,
 		IsCongested:      float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
 	}
+}
+
+// IsIdle reports whether no goroutine but the caller is running or runnable.
+func IsIdle() bool {
+	samples := []metrics.Sample{{Name: runningMetric}, {Name: runnableMetric}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() <= 1
 }
 
 func (m *Meter) readCounters() counters {
