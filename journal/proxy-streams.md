@@ -47,6 +47,9 @@ would have cost that rate on busy connections too. A follower was paused, three 
 The first version needed 165-227 ms in the first row, because it did not check again when the margin for queueing ended.
 A stream with a JWT is exempt, since any move ends it once the token has expired.
 
+The member of one stream with 300,000 watches was killed during 30,000 writes. Each event arrived once, and the latest was 2.6 s late
+(one run, load average 100). At a load average of 450-650 that was 11.7 s with 256 creations in flight, and 6.6 s with today's 4,096.
+
 ## Lost events that no test saw
 
 clientv3 joins a response's fragments, and meanwhile drops the responses of other watches; a cancellation makes it drop the fragments.
