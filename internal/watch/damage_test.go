@@ -113,3 +113,16 @@ func TestLostValueInALaterFragmentCancelsTheWatchBeforeTheFirst(t *testing.T) {
 	stream.Create(&pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: 2, Fragment: true})
 	expectResponses(t, stream, "0@3 created", fmt.Sprintf("0@1 canceled(%v)", &mvcc.ValueError{Key: []byte("f"), Revision: 2, SupersededAt: 3, IsLost: true}))
 }
+
+func TestUnloadedResponseDeliversTheRevisionsBeforeALostValue(t *testing.T) {
+	store := newFaultyStore(t)
+	stream := NewHub(Config{Source: store}).NewStream(nil)
+	stream.Create(newRequest("a", 0))
+	for range 3 {
+		store.putKeys(t, "a")
+	}
+	runSteps(t, stream.hub)
+	stream.unloadQueue()
+	store.log[bytes.Index(store.log, []byte("a@3"))] ^= 1
+	expectResponses(t, stream, "0@1 created", "0@2 PUT:a@2", fmt.Sprintf("0@2 canceled(%v)", &mvcc.ValueError{Key: []byte("a"), Revision: 3, SupersededAt: 4, IsLost: true}))
+}

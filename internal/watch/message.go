@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/mvcc"
 	"steadykv/internal/pool"
 )
 
@@ -43,6 +42,8 @@ type EventReader struct {
 	// endOffset is the end of the current message.
 	endOffset  int
 	isFragment bool
+	// remainderRevision, unless 0, is the last revision of the response, of which only the start is read.
+	remainderRevision int64
 }
 
 // eventPosition is an offset in the encoded events of a response, with the last
@@ -114,8 +115,12 @@ func (s *Stream) consumeEvents(position *eventPosition, consume func(data []byte
 func (s *Stream) finishResponse() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response := s.popResponse()
-	response.releaseEvents(s.hub)
+	if head := &s.queue.getResponses()[0]; s.reader.remainderRevision != 0 {
+		head.firstRevision, head.revision, head.isPartial = head.revision+1, s.reader.remainderRevision, false
+	} else {
+		response := s.popResponse()
+		response.releaseEvents(s.hub)
+	}
 	s.reader = nil
 	s.publishQueue(wakeImmediate)
 	s.scheduleReplay()
@@ -143,7 +148,7 @@ func (s *Stream) NextMessage(fillHeader func(*pb.ResponseHeader), isBlocked func
 		}
 		switch err := s.reader.startMessage(response.watcher.allowsFragments); {
 		case err != nil:
-			if s.reader.position.offset > 0 || !s.endUnreadable(response.watcher, err) {
+			if s.reader.position.offset > 0 || !s.handleUnreadable(response.watcher, err) {
 				return Message{}, newUnreadableError(err.Error())
 			}
 		case s.reader.Len() == 0: // The watch's filter accepts no event of a large revision.
@@ -206,16 +211,21 @@ func (r *EventReader) startMessage(allowsFragments bool) error {
 	return err
 }
 
-// endUnreadable ends w in place of the first response, if cause means that no member can send that.
-func (s *Stream) endUnreadable(w *watcher, cause error) (hasEnded bool) {
-	unreadable, isValueError := errors.AsType[*mvcc.ValueError](cause)
-	isLost := isValueError && unreadable.IsLost
+// handleUnreadable acts if cause means that no member can send the first response. It limits
+// that response to the revisions before a lost value, or else ends w in its place.
+func (s *Stream) handleUnreadable(w *watcher, cause error) (isHandled bool) {
+	lost, isLost := errors.AsType[lostEventError](cause)
 	if !isLost && !errors.Is(cause, rpctypes.ErrGRPCCompacted) {
 		return false
 	}
 	s.lockWithHub()
 	defer s.unlockWithHub()
 	responses := s.queue.getResponses()
+	if head := &responses[0]; isLost && lost.revision > head.firstRevision {
+		s.reader = &EventReader{stream: s, remainderRevision: max(s.reader.remainderRevision, head.revision)}
+		head.revision = lost.revision - 1
+		return true
+	}
 	ending := queuedResponse{kind: kindCompacted, watchID: w.id, revision: s.hub.config.Source.CompactRevision()}
 	if isLost {
 		ending = queuedResponse{kind: kindCanceled, watchID: w.id, revision: responses[0].firstRevision - 1, reason: cause.Error()}

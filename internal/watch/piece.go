@@ -30,6 +30,12 @@ type piece struct {
 	next pieceKey
 }
 
+// lostEventError means that an event at revision needs a value that no member has.
+type lostEventError struct {
+	error
+	revision int64
+}
+
 // pieceCache shares pieces among streams. A sender holds none while it waits for its client.
 type pieceCache struct {
 	reads             stepSemaphore
@@ -111,7 +117,7 @@ func (h *Hub) readPiece(key pieceKey) (*piece, error) {
 			continue
 		}
 		if cause := lost.findCause(event, &key.filter); cause != nil {
-			return nil, cause
+			return nil, lostEventError{cause, event.Kv.ModRevision}
 		}
 		byteCount += len(storage.batch.getEncoded(h, i, &key.filter).buffer.Data)
 	}
