@@ -35,3 +35,12 @@ loss. With 3,000 users, in one run on a busy machine, the rolling restart had a 
 
 **The queue.** For logins without a proof, concurrent ones with the same password share a computation, clients with an earlier token go
 first, a caller that would time out goes last, and waiting logins do not count against `--max-inflight-requests`. Their gains were not measured separately.
+
+## Three alternating runs against etcd
+
+At 715faa9: `operations --operations login-rolling` with 300 users, five members on tmpfs, on a busy machine. Neither server lost a lease.
+
+| Server | Longest delay of a renewal, ms | Bystander p99, ms | Failed writes |
+|---|---|---|---|
+| steadykv | 666, 677, 675 | 6, 6, 5 | 0, 0, 0 |
+| etcd 3.7.4 | 1,291, 1,475, 1,365 | 229, 221, 291 | 1, 8, 0 |

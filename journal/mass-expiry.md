@@ -88,3 +88,12 @@ Timers as rows without pointers would save 2 ms of CPU per collection at the ref
 | | 0.2.0 | 192 | 15 | 7 | 8 |
 
 An earlier run of the new code, at a load average of 61, was worse: 4,435 with a write p99 of 44 for the expiry, 443 for the delete and 797 for the revocation.
+
+## Three alternating runs against etcd
+
+At 715faa9: `operations --operations event-expiry --keys 20000` with a tenth of the reference load beside it, five members on tmpfs, on a busy machine.
+
+| Server | A million Events expire, ms | Others' write p99, ms | Lost leases |
+|---|---|---|---|
+| steadykv | 2,434, 2,905, 3,204 | 15, 23, 26 | 0, 0, 0 |
+| etcd 3.7.4 | 18,533, 21,870, 23,355 | 1,245, 1,753, 1,671 | 0, 237, 291 |
