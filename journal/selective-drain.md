@@ -52,7 +52,7 @@ Wrong guesses:
 
 Left: under 30% loss on the client port, a clientv3 with one endpoint that shares its address with clients of all endpoints is
 disconnected with them, and failed 17, 39 and 221 calls in runs of 20 s (etcd: 0). With loss on all links, one lost its lease.
-Probably a retransmitted preface arrives together with the GOAWAY, so that the trial misses it.
+Probably a retransmitted preface arrives together with the GOAWAY, so that the trial misses it. [other-clients.md](other-clients.md) has the fix.
 
 ## A fleet
 
