@@ -71,4 +71,4 @@ Under `loss-client-port`, a connection either recovers or stalls for many second
 (etcd: 0 and 352), and those behind HAProxy over TCP none (etcd: 73 and 38). The run in which one of the latter lost its lease is unexplained.
 It may have got its GOAWAY before HAProxy's check had failed, and returned to the member.
 
-At 1 Mbit/s, every call that stays on the member fails, as on etcd. The drain often began only after 8-16 s there.
+At 1 Mbit/s, every call that stays on the member fails, as on etcd. In all six runs the drain began only after 13-17 s.
