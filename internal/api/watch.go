@@ -16,6 +16,7 @@ import (
 
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/keyrange"
+	"steadykv/internal/member"
 	"steadykv/internal/serving"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
@@ -240,7 +241,15 @@ func (w *watchSession) HandleEOF() {
 func (w *watchSession) createWatch(request *pb.WatchCreateRequest) {
 	w.authMutex.Lock()
 	defer w.authMutex.Unlock()
-	if err := w.authorizer.checkWatch(watch.GetRange(request)); err != nil {
+	if w.call.GetCause() != nil {
+		// The client would match this watch's response to a request that was left unanswered.
+		return
+	}
+	if err := w.authorizer.checkWatch(watch.GetRange(request)); errors.Is(err, member.ErrRedirect) {
+		// The member could not confirm a denial. A client repeats a stream, but not a rejected watch.
+		w.call.Interrupt(errStreamMoved)
+		return
+	} else if err != nil {
 		w.stream.Reject(err.Error())
 		return
 	}

@@ -55,6 +55,9 @@ func (s *watchTestStream) hasAuthChanged() bool { return s.hasChanged.Swap(false
 func (s *watchTestStream) recheckWatch(keys keyrange.Range) error { return s.checkWatch(keys) }
 
 func (s *watchTestStream) checkWatch(keys keyrange.Range) error {
+	if string(keys.Key) == "unconfirmed" {
+		return member.ErrRedirect
+	}
 	if key := s.deniedKey.Load(); key != nil && keys.Contains([]byte(*key)) {
 		return rpctypes.ErrGRPCPermissionDenied
 	}
@@ -273,6 +276,15 @@ func TestWatchSendsProgressBeforeUnavailable(t *testing.T) {
 	}
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("err=%v, expected Unavailable", err)
+	}
+}
+
+func TestUnconfirmedDenialEndsTheStreamAndRejectsNoWatch(t *testing.T) {
+	f := newWatchFixture(t, watch.Config{})
+	stream := f.openStream()
+	f.check(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("unconfirmed")}}}))
+	if response, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("response=%v and err=%v, expected Unavailable", response, err)
 	}
 }
 
