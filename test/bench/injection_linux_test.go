@@ -80,6 +80,7 @@ func TestPausesRepeatUntilTheFaultEnds(t *testing.T) {
 		})
 	}
 	cluster.SetFault(member, harness.Fault{Process: harness.ProcessFault{PauseDuration: time.Hour}})
+	harness.WaitUntil(t, "the long pause begins", func() bool { return strings.Contains(readProcessFile(t, member, "status"), "(stopped)") })
 	requireNoAnswer(t, member)
 	cluster.SetFault(member, harness.Fault{})
 	cluster.WaitForMembers(member)
