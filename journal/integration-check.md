@@ -16,6 +16,10 @@ This run put CI and a shortened long check (12,000 simulator seeds) on a 32-core
 | A proxy chose a foreign cluster, one of three endpoints, and wrote to it. | `test/upstream` under load. | Dials that could change the choice are awaited for 5 s: `hedging.TestSlowMajorityOutvotesAFastForeignEndpoint`. | The other two dials must take over 0.5 s. |
 | `steadykv status` showed cluster version 0. | `test/upgrade` under load. | It shows 1. | The test's leader was of the new release, unless an election intervened. |
 | No lease expired while pauses followed the leadership. | `sim.TestLeasesExpireWhileEveryLeaderPausesRepeatedly`. | A leader that drained for its own pauses keeps the hold-down. Before, each handed off after 2 to 4 s. | The exemption for drained leaders was minutes old, and tested only in `routing`. |
+| A watch was rejected for good with "there is no connection available". | `test/proxy` under load. | A denial that the member cannot confirm ends the stream: `api.TestUnconfirmedDenialEndsTheStreamAndRejectsNoWatch`. | The member must refuse the confirming read. |
+
+The quota needed three steps. A checkpoint after every trim filled a disk once, presumably because the first compaction leaves tombstones of the
+same size. With only smaller checkpoints, 1 of 18 runs still raised the alarm, so the files no longer count as full between the trim and its checkpoint.
 
 The first fix of the election ignored every one-way link. `sim.TestLongRoundTripsElectAndCommit` then failed in 8 of 8 runs at 2 s:
 a sudden delay makes all links look one-way for a second, and the timeouts must grow during that second.
@@ -30,3 +34,8 @@ a sudden delay makes all links look one-way for a second, and the timeouts must 
 - The history test had one 30 s timeout for all its transfers, which take up to 25 s with the race detector.
 - Two planted defects took 42 s on 2 cores, because only seeds 143 and 154 find them. The search now starts there.
 - CI did not install nftables, so a new machine skipped the tests of network faults.
+
+## Open
+
+- Seed 1799600009877: a watch is canceled up to one unloaded response before a lost value. The header has the right revision, so a resumed watch has no gap.
+- The tests and the model check need about 34 minutes of CPU time, so they cannot finish in 15 minutes on 2 cores.

@@ -123,6 +123,10 @@ func (s *Storage) stepMaintenance() (bool, error) {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
 	store := s.machine.Store()
+	if s.maintenance.space.exceedsUsable && store.Stats().TrimmedRevision < store.CompactRevision() {
+		// The files must not count as full between the trim and the checkpoint that frees them.
+		s.settledBytes.Store(min(s.settledBytes.Load(), s.GetSpace().GetUsableBytes()))
+	}
 	if store.TrimStep() || store.DefragmentStep() {
 		return true, nil
 	}
@@ -183,7 +187,8 @@ func (s *Storage) getReclaimCause() checkpointCause {
 		return causeNone
 	}
 	// Trimmed keys are garbage in the checkpoint itself, which the estimate can miss. It must not cause NOSPACE.
-	if m.space.exceedsUsable {
+	// A checkpoint that would be no smaller might not fit beside the last one.
+	if m.space.exceedsUsable && s.machine.Store().Stats().GetTotalUsage().IndexBytes < s.checkpointBytes.Load() {
 		return causeGarbage
 	}
 	requiredBytes := s.getMinReclaimBytes()

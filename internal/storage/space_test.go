@@ -20,6 +20,13 @@ func TestTrimmedKeysLeaveTheCheckpointOfAFullDisk(t *testing.T) {
 	f.now += time.Second
 	f.maintainUntilIdle()
 	f.commitOperations(f.newCompaction())
+	var err error
+	for store := f.storage.Machine().Store(); err == nil && store.Stats().TrimmedRevision < store.CompactRevision(); {
+		_, err = f.storage.Maintain()
+	}
+	if space := f.storage.GetSpace(); err != nil || space.SettledBytes > space.GetUsableBytes() {
+		t.Errorf("space=%+v and err=%v after the trim, expected SettledBytes within the usable bytes", space, err)
+	}
 	f.maintainUntilIdle()
 	if space := f.storage.GetSpace(); space.SettledBytes > space.CapacityBytes/2 {
 		t.Errorf("space=%+v, expected at most half of the capacity in use", space)
