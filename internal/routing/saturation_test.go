@@ -113,3 +113,13 @@ func TestOccasionalLongPausesDrainGraduallyAndOnlyOneMember(t *testing.T) {
 	c.run(time.Second)
 	c.expectDrains(0, 1, 1)
 }
+
+func TestPeerThatKeepsReturningHidesNoSlowLeader(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(2, stopPeriodically(time.Second, 3*time.Second))
+	c.run(20 * time.Second)
+	c.expectHandoffs(0)
+	c.setFault(1, fault{sendDelay: 40 * millisecond, queueDelay: time.Second})
+	c.run(catchUpPeriod + time.Second)
+	c.expectHandoffs(1)
+}

@@ -94,7 +94,8 @@ func getExcess(delay, expected, tolerance time.Duration) time.Duration {
 func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	delays, factor := &s.Delays, time.Duration(1)
 	heardCount := s.countPeers(func(*health.MemberStatus) bool { return true })
-	if heardCount > t.heardCount && heardCount <= t.maxHeardCount {
+	// A peer that stops periodically must not excuse the leader's links all the time.
+	if heardCount > t.heardCount && heardCount <= t.maxHeardCount && (t.catchUpUntil == 0 || s.Now >= t.catchUpUntil+catchUpPeriod) {
 		t.catchUpUntil = s.Now + catchUpPeriod
 	}
 	t.heardCount, t.maxHeardCount = heardCount, max(heardCount, t.maxHeardCount)
