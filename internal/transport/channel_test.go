@@ -23,6 +23,8 @@ type linkModel struct {
 	maxPacketBytes        int
 	// isOrdered keeps jitter from reordering packets, so that it adds more delay at higher rates.
 	isOrdered bool
+	// tcpBytesPerSecond, if not 0, models a TCP congestion window that is too small for the path.
+	tcpBytesPerSecond int
 }
 
 type simulatedEvent struct {
@@ -40,6 +42,7 @@ type simulatedEnd struct {
 	timerDue      time.Duration
 	isInBurst     bool
 	linkIdleAt    time.Duration
+	tcpIdleAt     time.Duration
 	lastFrameDue  time.Duration
 	lastPacketDue time.Duration
 	heldFrames    []func() // TCP data that waits for isTCPUp
@@ -110,8 +113,12 @@ func (s *simulation) sendMessage(end *simulatedEnd, message []byte) {
 
 func (s *simulation) flushEnd(end *simulatedEnd) {
 	c := end.channel
-	for c.hasFrame() {
+	for c.hasFrame() && s.now >= end.tcpIdleAt {
 		f := c.takeFrame(s.now)
+		if rate := s.model.tcpBytesPerSecond; rate > 0 {
+			end.tcpIdleAt = s.now + time.Duration(f.length)*time.Second/time.Duration(rate)
+			s.schedule(end.tcpIdleAt, func() { s.flushEnd(end) })
+		}
 		payload := bytes.Join(c.queue.appendRange(nil, f.offset, f.length), nil)
 		end.heldFrames = append(end.heldFrames, func() {
 			s.receivePayload(end.peer, f.offset, payload)

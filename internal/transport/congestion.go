@@ -125,7 +125,7 @@ func (c *congestionController) addSample(now, sentAt, sample, limit time.Duratio
 		c.roundStart = now
 		c.adjustWindow(now, limit, roundTrip)
 		c.window = min(max(c.window, minWindowBytes), maxWindowBytes)
-		c.roundEnd, c.peakInFlight, c.isLimited = 0, 0, false
+		c.startRound(c.roundStart) // adjustWindow may have postponed roundStart.
 	}
 }
 
@@ -169,14 +169,13 @@ func (c *congestionController) reduceForDelay(limit time.Duration, roundTrip *ro
 	switch {
 	case c.previousMinimum == 0:
 		c.unreducedWindow, c.uselessReductions = c.window, 0
-	case c.roundMinimum > c.previousMinimum-c.previousMinimum/16:
+	case !hasFallen(c.previousMinimum, c.roundMinimum):
 		c.uselessReductions++
 	default:
 		c.unreducedWindow, c.uselessReductions = c.window, 0
 	}
 	if c.uselessReductions >= maxUselessReductions {
-		roundTrip.base = min(c.roundMinimum, c.previousMinimum)
-		c.window, c.previousMinimum = max(c.unreducedWindow, roundTrip.getInitialWindow()), 0
+		c.raiseBase(min(c.roundMinimum, c.previousMinimum), roundTrip)
 		return
 	}
 	factor := min(max(float64(limit)/float64(c.roundMinimum), 0.5), 0.8)
@@ -187,6 +186,45 @@ func (c *congestionController) reduceForDelay(limit time.Duration, roundTrip *ro
 	}
 	c.window = reduced
 	c.previousMinimum = c.roundMinimum
+}
+
+// hasFallen reports whether the round trip current is significantly below previous.
+func hasFallen(previous, current time.Duration) bool { return current <= previous-previous/16 }
+
+// raiseBase adopts base as the round trip with empty queues, and undoes the useless reductions.
+func (c *congestionController) raiseBase(base time.Duration, roundTrip *roundTripEstimator) {
+	if roundTrip.base = base; c.previousMinimum != 0 {
+		c.window = c.unreducedWindow
+	}
+	c.window, c.previousMinimum = max(c.window, roundTrip.getInitialWindow()), 0
+}
+
+// flight is the data that was acknowledged between the transmission of a packet and its own acknowledgement.
+type flight struct {
+	byteCount int
+	duration  time.Duration // from that transmission to the last of those acknowledgements
+}
+
+// detectLongerPath raises the base without reductions, each of which takes two round trips, if
+// they would be useless. sample is the round trip of a packet, which waited at most preceding.duration
+// for the sender's own data. That is most of sample behind the sender's own queue, where
+// acknowledgements are evenly spaced, and little of it on a long path, where they arrive in a burst.
+func (c *congestionController) detectLongerPath(now, sample time.Duration, preceding flight, roundTrip *roundTripEstimator) {
+	previous := c.previousMinimum
+	if c.roundEnd != 0 {
+		previous = c.roundMinimum
+	}
+	isPersistent := roundTrip.isLongQueue(previous) && !hasFallen(max(previous, c.previousMinimum), sample)
+	// The window for the new base assumes initialRate.
+	hasCapacity := float64(preceding.byteCount) >= max(preceding.duration.Seconds()*initialRate, minPacingBurstBytes)
+	if isPersistent && hasCapacity && !hasFallen(sample, sample-preceding.duration/2) {
+		c.raiseBase(min(previous, sample), roundTrip)
+		c.startRound(now)
+	}
+}
+
+func (c *congestionController) startRound(start time.Duration) {
+	c.roundStart, c.roundEnd, c.peakInFlight, c.isLimited = start, 0, 0, false
 }
 
 func (c *congestionController) getPacingInterval(size int, roundTrip *roundTripEstimator) time.Duration {

@@ -131,11 +131,13 @@ func (c *channel) evaluatePath(now time.Duration) {
 }
 
 // handleTCPPong returns to TCP after a quiet period, provided that the
-// connection has left its retransmission backoff and no backlog remains.
+// connection has left its retransmission backoff and no backlog remains. TCP restarts
+// with a small window, so it would stall for many round trips with much data in flight.
 func (c *channel) handleTCPPong(now time.Duration) {
 	c.observeTCPDelay(now, c.tcpRoundTrip)
 	limit := c.getDeliveryLimit()
-	if c.path.isDegraded && c.path.isQuiet && c.tcpRoundTrip < limit && c.queue.getOldestAge(now) < limit {
+	hasBacklog := c.queue.getOldestAge(now) >= limit || c.queue.getSize() > initialWindowBytes
+	if c.path.isDegraded && c.path.isQuiet && c.tcpRoundTrip < limit && !hasBacklog {
 		c.switchToTCP(now)
 	}
 }

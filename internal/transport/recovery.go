@@ -65,6 +65,8 @@ type sentPacket struct {
 	sentAt  time.Duration
 	segment *segment // nil unless the packet has kindData
 	state   packetState
+	// acknowledgedBytes is lossDetector.acknowledgedBytes at sentAt.
+	acknowledgedBytes uint32
 }
 
 // udpProgress counts the outcomes of UDP packets.
@@ -82,6 +84,10 @@ type lossDetector struct {
 	cursor        uint64 // no packet below it is in flight
 	largest       uint64 // the largest acknowledged number
 	largestSentAt time.Duration
+
+	// acknowledgedBytes sums the payloads of acknowledged packets, and wraps around. It last grew at acknowledgedAt.
+	acknowledgedBytes uint32
+	acknowledgedAt    time.Duration
 
 	inFlightBytes    int
 	lostSegments     pool.Queue[*segment] // awaiting retransmission, oldest loss first
@@ -141,7 +147,7 @@ func (d *lossDetector) recordSend(now time.Duration, data *segment) uint64 {
 		}
 		d.discardPackets(d.firstNumber + 1)
 	}
-	d.packets.Push(sentPacket{sentAt: now, segment: data})
+	d.packets.Push(sentPacket{sentAt: now, segment: data, acknowledgedBytes: d.acknowledgedBytes})
 	d.sentCount++
 	if data != nil {
 		data.copiesInFlight++
@@ -206,6 +212,7 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		d.roundTrip.addSample(now - d.largestSentAt - p.delay)
 	}
 	var newestData *sentPacket
+	previousBytes := d.acknowledgedBytes
 	for number := max(d.firstNumber, p.getBitmapStart()); number <= p.largest; number++ {
 		sent := d.getPacket(number)
 		if sent.state == stateAcknowledged || !p.acknowledges(number) {
@@ -217,6 +224,7 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 				d.progress.deliveredBytes += uint64(sent.segment.length)
 			}
 			sent.segment.isFinished, newestData = true, sent
+			d.acknowledgedBytes += uint32(sent.segment.length)
 		}
 		if sent.state == stateInFlight {
 			d.resolvePacket(number, stateAcknowledged)
@@ -229,7 +237,11 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		d.reorderingWindow = min(max(d.reorderingWindow, lateness), d.roundTrip.smoothed)
 	}
 	if newestData != nil {
-		d.congestion.addSample(now, newestData.sentAt, now-newestData.sentAt-p.delay, d.getDelayLimit(), &d.roundTrip)
+		sample := now - newestData.sentAt - p.delay
+		preceding := flight{int(previousBytes - newestData.acknowledgedBytes), d.acknowledgedAt - newestData.sentAt}
+		d.acknowledgedAt = now
+		d.congestion.detectLongerPath(now, sample, preceding, &d.roundTrip)
+		d.congestion.addSample(now, newestData.sentAt, sample, d.getDelayLimit(), &d.roundTrip)
 	}
 	d.detectLosses(now)
 	d.discardPackets(min(d.cursor, p.getBitmapStart()))
