@@ -73,12 +73,14 @@ type proposals struct {
 	inbox        *inbox
 }
 
-// getQueueDelay returns how long pending has waited under the current leader. An election is not overload.
+// getQueueDelay returns how long pending has waited under the current leader. An election is not overload,
+// and neither is the time in which congestion windows grow if all members are far apart.
 func (r *Replica) getQueueDelay(pending *batch) time.Duration {
 	if r.status.Leader == 0 {
 		return 0
 	}
-	return r.now - max(pending.createdAt, r.leaderChangedAt)
+	growthTime := min(r.serving.signals.GetWindowGrowthTime(), maxQueueAge)
+	return r.now - max(pending.createdAt, r.leaderChangedAt) - growthTime
 }
 
 // decayRecentBytes runs at each tick.

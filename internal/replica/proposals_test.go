@@ -124,6 +124,25 @@ func TestWindowOpensForLoadThatStartsDuringSlowSyncs(t *testing.T) {
 	}
 }
 
+func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]time.Duration{0: time.Second, 250 * time.Millisecond: 2500 * time.Millisecond, time.Second: 2500 * time.Millisecond} {
+		r := newFollower(t, discardNetwork{})
+		r.serving.mode, r.status.Leader, r.resendsAll, r.serving.signals.Delays.BestRoundTrip = routing.ModeServe, 2, false, roundTrip
+		r.acceptProposals([]proposal{{make(state.Command, minSentBytes), func(state.Result, error) {}}})
+		var firstError error
+		for ; ; r.now += TickInterval {
+			r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) { firstError = err }}})
+			r.sendProposals()
+			if r.expireRequests(); firstError != nil {
+				break
+			}
+		}
+		if !errors.Is(firstError, rpctypes.ErrGRPCRequestTooManyRequests) || r.now != expected+TickInterval {
+			t.Errorf("roundTrip=%v: error %q at %v, expected the first shed write just after %v", roundTrip, firstError, r.now, expected)
+		}
+	}
+}
+
 func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false

@@ -53,3 +53,8 @@ func (s *Signals) countPeers(isCounted func(*health.MemberStatus) bool) (count i
 	}
 	return count
 }
+
+// GetWindowGrowthTime returns the backlog that growing congestion windows would cause on any member's links.
+func (s *Signals) GetWindowGrowthTime() time.Duration {
+	return windowGrowthRoundTrips * s.Delays.BestRoundTrip
+}
