@@ -240,7 +240,9 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		sample := now - newestData.sentAt - p.delay
 		preceding := flight{int(previousBytes - newestData.acknowledgedBytes), d.acknowledgedAt - newestData.sentAt}
 		d.acknowledgedAt = now
-		d.congestion.detectLongerPath(now, sample, preceding, &d.roundTrip)
+		if !d.isLossy() { // Loss causes gaps between acknowledgements too.
+			d.congestion.detectLongerPath(now, sample, preceding, &d.roundTrip)
+		}
 		d.congestion.addSample(now, newestData.sentAt, sample, d.getDelayLimit(), &d.roundTrip)
 	}
 	d.detectLosses(now)
