@@ -44,6 +44,33 @@ func TestFaultAfterABulkLoadCausesAHandoff(t *testing.T) {
 	}
 }
 
+func TestSaturationEndsWithTheLoad(t *testing.T) {
+	for _, leaderID := range []uint64{1, 2} {
+		c := newCluster(t, 1, 5, 0)
+		c.byteRate *= 3
+		c.setFault(1, fault{sendDelay: 200 * millisecond})
+		c.run(time.Second)
+		monitor := c.members[0].monitor
+		if verdict := monitor.GetVerdict(); verdict.HasSlowLinks() {
+			t.Fatalf("verdict=%v, expected the delay to be attributed to the load", verdict)
+		}
+		c.term, c.leaderID, c.byteRate = c.term+1, leaderID, c.byteRate/6
+		c.run(time.Second)
+		if verdict := monitor.GetVerdict(); !verdict.HasSlowLinks() {
+			t.Errorf("verdict=%v under leader %d after the load, expected slow links", verdict, leaderID)
+		}
+	}
+}
+
+func TestBacklogFromARiseOfTheLoadLeavesTheLeaderHealthy(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.byteRate *= 3
+	c.setFault(1, fault{sendLimit: true})
+	c.run(time.Minute)
+	c.expectHandoffs(0)
+	c.expectNoAlarm(0)
+}
+
 func TestSymptomsOfASaturatedInterfaceShareAHoldDownInASurge(t *testing.T) {
 	addHandoff := func(code health.Code) func(*Signals) {
 		return func(s *Signals) {

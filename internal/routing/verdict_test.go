@@ -249,6 +249,7 @@ func TestBacklogThatFollowsLeadershipCausesOneHandoff(t *testing.T) {
 		c.run(100 * time.Millisecond)
 	}
 	c.expectHandoffs(1)
+	c.expectNoMove()
 }
 
 func TestRelayIsSelectedOnlyForCutLink(t *testing.T) {

@@ -11,10 +11,14 @@ func TestCongestedLeaderOutlastsShortPause(t *testing.T) {
 	for name, test := range map[string]struct {
 		isCongested, isElectionExpected bool
 		silence                         time.Duration
+		// A leader that is still in office after a pause of over 200 ms is slow, and hands off.
+		maxHandoffCount int
 	}{
-		"short":           {false, true, 500 * time.Millisecond},
-		"short congested": {true, false, 500 * time.Millisecond},
-		"long congested":  {true, true, time.Second},
+		"150 ms":           {false, true, 150 * time.Millisecond, 0},
+		"150 ms congested": {true, false, 150 * time.Millisecond, 0},
+		"short":            {false, true, 500 * time.Millisecond, 0},
+		"short congested":  {true, false, 500 * time.Millisecond, 1},
+		"long congested":   {true, true, time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScripted(t, 5, func(s *simulation) {
@@ -29,8 +33,7 @@ func TestCongestedLeaderOutlastsShortPause(t *testing.T) {
 				if hasElected := follower.replica.GetTerm() != term; hasElected != test.isElectionExpected {
 					s.fail("scenario", "hasElected=%t after %v of silence, expected %t", hasElected, test.silence, test.isElectionExpected)
 				}
-				// The leader may hand off when it resumes, because only it has paused.
-				s.limitElections(1, func() { s.limitTimeouts(0, func() { s.runFor(time.Second) }) })
+				s.limitElections(test.maxHandoffCount, func() { s.limitTimeouts(0, func() { s.runFor(time.Second) }) })
 			})
 		})
 	}
