@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -27,10 +28,10 @@ func TestForwardedWatchResponsesAreReserved(t *testing.T) {
 		puts = append(puts, clientv3.OpPut(fmt.Sprint("list/", i), strings.Repeat("v", valueBytes)))
 	}
 	ctx := newContext(t)
-	create := &pb.WatchCreateRequest{Key: listRequest.Key, RangeEnd: listRequest.RangeEnd, StartRevision: requireValue(writer.Txn(ctx).Then(puts...).Commit()).Header.Revision}
-	request := testhttp2.AddMessagePrefix(requireValue(proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})))
 	// The member forwards the streams of clientv3, and relays the others.
 	for _, isClientV3 := range []bool{false, true} {
+		create := &pb.WatchCreateRequest{Key: listRequest.Key, RangeEnd: listRequest.RangeEnd, StartRevision: requireValue(writer.Get(ctx, "key")).Header.Revision + 1}
+		request := testhttp2.AddMessagePrefix(requireValue(proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})))
 		var fields []string
 		if isClientV3 {
 			ctx, fields = markAsClientV3(ctx), []string{rpctypes.MetadataClientAPIVersionKey, "3.7"}
@@ -39,9 +40,13 @@ func TestForwardedWatchResponsesAreReserved(t *testing.T) {
 		for streamID := uint32(1); streamID < 20; streamID += 2 {
 			testhttp2.WriteRequest(stalled.Framer, streamID, pb.Watch_Watch_FullMethodName, fields...)
 			_ = stalled.WriteData(streamID, false, request)
+			// A stream whose "created" response waited for the connection's window would reserve nothing.
+			testhttp2.ReadFrame[*http2.DataFrame](t, stalled)
 		}
+		requireValue(writer.Txn(ctx).Then(puts...).Commit())
 		waitUntil(t, "a response is held", func() bool { return hung.getCounter(responseBytesGauge) > revisionBytes })
-		stream := requireValue(pb.NewWatchClient(hung.dial()).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		conn := hung.dial()
+		stream := requireValue(pb.NewWatchClient(conn).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 		createWatch(t, stream, create)
 		if usedBytes := hung.getCounter(responseBytesGauge); usedBytes > responseLimitBytes {
 			t.Errorf("isClientV3=%t: %.0f bytes are held, expected at most %d", isClientV3, usedBytes, responseLimitBytes)
@@ -50,5 +55,6 @@ func TestForwardedWatchResponsesAreReserved(t *testing.T) {
 			t.Errorf("isClientV3=%t: eventCount=%d, expected %d", isClientV3, eventCount, keyCount)
 		}
 		hung.waitForNoResponseBytes()
+		conn.Close()
 	}
 }
