@@ -28,7 +28,7 @@ it by a kernel tick. GOAWAYs then queue behind replication. At 15,000 writes/s, 
 - The first version resumed only after a punctual sleep of 10 ms. A member stopped for 195 of 200 ms has none, and 10-29 calls failed in each of four runs.
   It now also resumes when idle, and none failed.
 
-Unsolved: under 5% at 7,500 writes/s, 700-15,000 calls fail and streams stall for over 5 s. At 15,000, the member's first reaction took 6 s.
+Continued in [cpu-starvation.md](cpu-starvation.md): under 5% at 7,500 writes/s, 700-15,000 calls fail and streams stall for over 5 s. At 15,000, the member's first reaction took 6 s.
 
 ## Sweeps
 

@@ -151,7 +151,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.clientServer.HandleGet(serving.NewProbeOnlyHandler(s.registerProbes))
 	s.frontend = frontend.New(frontend.Config{
 		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
-		ListEndpoints: s.listEndpoints, Started: loading.Done(),
+		ListEndpoints: s.listEndpoints, Started: loading.Done(), PriorityGate: s.member.GetPriorityGate(),
 		GRPCServer: s.clientServer, NewContext: s.newConnectionContext,
 	})
 	if err := options.Registry.Register(newCollector(s)); err != nil {

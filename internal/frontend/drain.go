@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -80,6 +81,8 @@ type drain struct {
 	dependents dependentTable
 	// extraPackets limits the connections that get two GOAWAYs and faster retransmissions.
 	extraPackets *rate.Limiter
+	// hasSentGoAways exempts the pollers from Config.PriorityGate, because the remaining clients leave only after a redirect or a ping.
+	hasSentGoAways atomic.Bool
 }
 
 // StartDrain moves away the clients that have an alternative, until EndDrain. It does
@@ -92,11 +95,12 @@ func (f *Frontend) StartDrain(goAwayRate float64) {
 	d.holds.initialize()
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
 	f.drain.Store(d)
+	isStarved := f.config.PriorityGate.WasLateWithin(d.timing.busyDuration)
 	go func() {
 		// The previous drain may still have to reopen a listener.
 		f.drainMutex.Lock()
 		defer f.drainMutex.Unlock()
-		d.drainDirectConnections()
+		d.drainDirectConnections(isStarved)
 		d.drainIndirectConnections()
 	}()
 }
@@ -163,8 +167,45 @@ func sortBusyFirst(connections []*Connection) []*Connection {
 }
 
 // drainDirectConnections drains the direct connections that are presumed to have an alternative.
-// It selects all before the first GOAWAY, which changes the counts.
-func (d *drain) drainDirectConnections() {
+func (d *drain) drainDirectConnections(isStarved bool) {
+	gate := d.frontend.config.PriorityGate
+	if isStarved {
+		gate.AddHold()
+	}
+	selected := sortBusyFirst(d.selectDirectConnections())
+	defer pauseCrowdedListeners(selected)()
+	remaining := selected
+	if isStarved {
+		busiest := selected[:min(len(selected), unpacedCount)]
+		d.writeFinalGoAways(busiest)
+		gate.ReleaseHold()
+		remaining = selected[len(busiest):]
+	}
+	visitAtRate(d.ctx, remaining, d.goAwayRate, d.drainDirectConnection)
+	d.hasSentGoAways.Store(true)
+	if len(selected) > maxBurstConnections {
+		waitForDelivery(d.ctx, selected)
+	}
+}
+
+// writeFinalGoAways omits the first GOAWAY and its ping, so the clients repeat their unread calls elsewhere.
+func (d *drain) writeFinalGoAways(connections []*Connection) {
+	previousBytes := make([]int64, len(connections))
+	for index, conn := range connections {
+		previousBytes[index] = conn.GetWrittenBytes()
+		d.sendGoAway(conn, 0)
+	}
+	// A client may not read. The bound counts wake-ups, so that a pause does not exhaust it.
+	remainingCount := int(promptPingTimeout / goAwayInterval)
+	for index, conn := range connections {
+		for ; remainingCount > 0 && conn.GetWrittenBytes() == previousBytes[index] && !conn.IsClosed(); remainingCount-- {
+			time.Sleep(goAwayInterval)
+		}
+	}
+}
+
+// selectDirectConnections must precede the first GOAWAY, which changes the counts.
+func (d *drain) selectDirectConnections() []*Connection {
 	balancers := make(map[netip.Addr]bool)
 	busyTime := max(0, int64(d.frontend.monitor.getPunctualTime().Sub(clockOrigin)-d.timing.busyDuration))
 	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
@@ -186,15 +227,10 @@ func (d *drain) drainDirectConnections() {
 		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
-	selected = removeIfFew(selected, func(conn *Connection) bool {
+	return removeIfFew(selected, func(conn *Connection) bool {
 		counts, _ := d.frontend.census.countSimilar(conn)
 		return counts.isPartial
 	})
-	defer pauseCrowdedListeners(selected)()
-	visitAtRate(d.ctx, sortBusyFirst(selected), d.goAwayRate, d.drainDirectConnection)
-	if len(selected) > maxBurstConnections {
-		waitForDelivery(d.ctx, selected)
-	}
 }
 
 // removeIfFew removes from selected the unchecked connections that isDoubtful accepts, unless they exceed
@@ -228,7 +264,9 @@ func pauseCrowdedListeners(connections []*Connection) (resume func()) {
 	}
 }
 
-func (d *drain) drainDirectConnection(conn *Connection) {
+func (d *drain) drainDirectConnection(conn *Connection) { d.sendGoAway(conn, promptPingTimeout) }
+
+func (d *drain) sendGoAway(conn *Connection, maxPingTimeout time.Duration) {
 	if d.recordAlternative(conn); conn.IsClosed() || !conn.markDraining() {
 		return
 	}
@@ -236,7 +274,7 @@ func (d *drain) drainDirectConnection(conn *Connection) {
 	// A fleet gets one packet for each connection. More would congest a slow link.
 	var pingTimeout time.Duration
 	if d.extraPackets.Allow() {
-		pingTimeout = promptPingTimeout
+		pingTimeout = maxPingTimeout
 		shortenRetransmissionTimeout(conn.socket.raw)
 	}
 	limitRetransmissionBackoff(conn.socket.raw)

@@ -26,6 +26,7 @@ import (
 	"steadykv/internal/admission"
 	"steadykv/internal/config"
 	"steadykv/internal/grpcserver"
+	"steadykv/internal/processors"
 )
 
 const (
@@ -59,6 +60,8 @@ type Config struct {
 	Descriptors admission.Descriptors
 	// IsCongested reports whether the CPU has no headroom.
 	IsCongested func() bool
+	// PriorityGate, if not nil, delays reading and accepting while it is closed.
+	PriorityGate *processors.Gate
 	// GRPCServer serves the gRPC connections. Close stops it.
 	GRPCServer *grpcserver.Server
 	// NewContext returns the context whose values the calls of a gRPC connection have.
@@ -108,6 +111,9 @@ type Frontend struct {
 
 // New returns a Frontend without listeners.
 func New(config Config) *Frontend {
+	if config.PriorityGate == nil {
+		config.PriorityGate = new(processors.Gate)
+	}
 	f := &Frontend{
 		config:         config,
 		monitor:        newLinkMonitor(),
@@ -217,6 +223,9 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 		if owner.tls == nil {
 			pacer.waitForTurn(f.ctx)
 		}
+		if owner.kind != PortMetrics {
+			f.waitForPriorityGate()
+		}
 		owner.waitWhilePaused()
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -250,6 +259,8 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 		}()
 	}
 }
+
+func (f *Frontend) waitForPriorityGate() { f.config.PriorityGate.WaitUntilOpen(f.ctx.Done()) }
 
 // LogWarning logs a problem with the client at address, at a limited rate.
 func (f *Frontend) LogWarning(message string, address net.Addr, err error) {

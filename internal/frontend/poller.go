@@ -110,6 +110,9 @@ func (p *poller) run() {
 			conn.polled.writeUnsent()
 		}
 		if ready&readable != 0 {
+			if d := conn.frontend.drain.Load(); d == nil || !d.hasSentGoAways.Load() {
+				conn.frontend.waitForPriorityGate()
+			}
 			conn.readInput(buffers)
 		}
 	})

@@ -28,12 +28,13 @@ var (
 
 // Member is one running member. Its methods are safe for concurrent use.
 type Member struct {
-	config     Config
-	transport  *transport.Transport
-	collector  *collector
-	cpuMonitor *processors.Monitor
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
+	config       Config
+	transport    *transport.Transport
+	collector    *collector
+	cpuMonitor   *processors.Monitor
+	priorityGate processors.Gate
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
 	// diskCtx ends with the error of a failed write or sync.
 	diskCtx  context.Context
 	failDisk context.CancelCauseFunc
@@ -58,7 +59,7 @@ func Start(config Config) (*Member, error) {
 	var err error
 	m.transport, err = transport.New(transport.Config{
 		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS, GetAuthorities: config.GetPeerAuthorities,
-		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer,
+		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer, WaitForTurn: m.priorityGate.WaitUntilOpen,
 	})
 	if err != nil {
 		return nil, err

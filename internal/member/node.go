@@ -49,7 +49,7 @@ type node struct {
 	dispatchNeeded      chan struct{}
 	failedProposalCount atomic.Uint64
 	isCPUCongested      atomic.Bool
-	starvation          starvationGate
+	starvation          starvation
 	observations        observations
 	catchUp             catchUp
 	quota               *quota
@@ -130,6 +130,7 @@ func (n *node) closeStorage() error {
 func (n *node) runConsensus(ctx context.Context) error {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
+	defer n.priorityGate.OpenUntil(time.Time{})
 	tickerStart := n.getTime()
 	batchTimer := time.NewTimer(0)
 	defer batchTimer.Stop()
@@ -157,7 +158,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 			n.replica.ReportLateness(lateness)
 		}
 		// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
-		if isTick && n.isCPUCongested.Load() {
+		if isTick && (n.isCPUCongested.Load() || n.priorityGate.IsClosed()) {
 			n.transport.ReceivePending()
 		}
 	}
@@ -166,7 +167,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 func (n *node) runApplier(ctx context.Context) error {
 	var dispatchedAt time.Time
 	for ctx.Err() == nil {
-		n.starvation.waitUntilOpen(ctx)
+		n.priorityGate.WaitUntilOpen(ctx.Done())
 		startedAt := time.Now()
 		entry, outcome, err := n.replica.ApplyNext()
 		if errors.Is(err, state.ErrValueNeeded) {
@@ -202,7 +203,7 @@ func (n *node) requestDispatch() { wait.Notify(n.dispatchNeeded) }
 
 func (n *node) runDispatcher(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if n.starvation.waitUntilOpen(ctx); !n.hub.Dispatch() {
+		if n.priorityGate.WaitUntilOpen(ctx.Done()); !n.hub.Dispatch() {
 			waitForSignal(ctx, n.dispatchNeeded)
 		}
 	}
@@ -224,6 +225,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 // runLogWriter is the group commit: each sync covers all that was appended before its write.
 func (n *node) runLogWriter(ctx context.Context) error {
 	for ctx.Err() == nil {
+		n.priorityGate.WaitUntilOpen(ctx.Done())
 		hasBatch, err := n.storage.WriteBatch()
 		if err != nil && !vfs.IsTransient(err) {
 			return err

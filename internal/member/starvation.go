@@ -1,13 +1,10 @@
 package member
 
 import (
-	"context"
-	"sync/atomic"
 	"time"
 
 	"steadykv/internal/processors"
 	"steadykv/internal/replica"
-	"steadykv/internal/wait"
 )
 
 const (
@@ -15,44 +12,44 @@ const (
 	drainPriorityDuration = 15 * time.Second
 	// maxUnstarvedGap is the longest time between two wake-ups, a tick apart, of a process that has CPU time left.
 	maxUnstarvedGap = 4 * replica.TickInterval
+	// gateTimeout exceeds two periods of a CPU quota. The backlog of a shorter pause costs less than waiting for the gate.
+	gateTimeout = 250 * time.Millisecond
 )
 
-// starvationGate suspends the replication of a follower that starts a drain while it is starved
-// of CPU time. Its backlog would otherwise delay the GOAWAYs by seconds; see journal/routing-review.md.
-type starvationGate struct {
-	isClosed atomic.Bool
-	// These belong to the consensus loop.
+// GetPriorityGate returns the gate that is closed while the consensus loop is late.
+func (m *Member) GetPriorityGate() *processors.Gate { return &m.priorityGate }
+
+// starvation decides when a consensus loop that was late reopens the priority gate. The backlog of requests
+// and replication would otherwise delay the routing decision and its GOAWAYs by seconds; see journal/cpu-starvation.md.
+type starvation struct {
 	checkedAt, priorityUntil time.Duration
 }
 
-// suspendWhileStarved runs after each step of the consensus loop. sleep lasts for about a tick, and returns the time.
-func (g *starvationGate) suspendWhileStarved(now time.Duration, isDrainedFollower bool, sleep func() time.Duration) {
+// suspendWhileStarved runs after each step of the consensus loop. sleep closes the gate, lasts for about a tick,
+// and returns the time. The result is the time until which the gate is open.
+func (s *starvation) suspendWhileStarved(now time.Duration, isConfirming, isDrainedFollower bool, sleep func() time.Duration) time.Duration {
 	if !isDrainedFollower {
-		g.priorityUntil = now + drainPriorityDuration
+		s.priorityUntil = now + drainPriorityDuration
 	}
-	for isDrainedFollower && now < g.priorityUntil && now-g.checkedAt > maxUnstarvedGap {
-		g.isClosed.Store(true)
-		g.checkedAt, now = now, sleep()
+	for isDrainedFollower && now < s.priorityUntil && now-s.checkedAt > maxUnstarvedGap {
+		s.checkedAt, now = now, sleep()
 	}
-	if g.checkedAt = now; g.isClosed.Load() {
-		g.isClosed.Store(false)
+	if !isConfirming || now-s.checkedAt <= gateTimeout {
+		s.checkedAt = now
 	}
-}
-
-// waitUntilOpen suspends the applier and the dispatcher together with the consensus loop.
-func (g *starvationGate) waitUntilOpen(ctx context.Context) {
-	for g.isClosed.Load() && ctx.Err() == nil {
-		_ = wait.Sleep(ctx, replica.TickInterval)
-	}
+	return s.checkedAt + gateTimeout
 }
 
 func (n *node) suspendWhileStarved() {
 	decision, _ := n.replica.GetDecision()
-	n.starvation.suspendWhileStarved(n.getTime(), decision.IsDrained && n.replica.GetLeader() != n.identity.ID, func() time.Duration {
+	isDrainedFollower := decision.IsDrained && n.replica.GetLeader() != n.identity.ID
+	openUntil := n.starvation.suspendWhileStarved(n.getTime(), n.replica.IsConfirmingSlowness(), isDrainedFollower, func() time.Duration {
+		n.priorityGate.OpenUntil(time.Now())
 		// A process that runs for less than a tick between two stops can have CPU time left too.
 		if time.Sleep(replica.TickInterval / 5); !processors.IsIdle() {
 			time.Sleep(replica.TickInterval)
 		}
 		return n.getTime()
 	})
+	n.priorityGate.OpenUntil(n.startedAt.Add(openUntil))
 }

@@ -9,7 +9,7 @@ import (
 
 func TestReplicationIsSuspendedOnlyWhileANewDrainIsStarved(t *testing.T) {
 	const pause = 100 * time.Millisecond
-	var gate starvationGate
+	var state starvation
 	var now time.Duration
 	for i, step := range []struct {
 		gap               time.Duration
@@ -26,10 +26,7 @@ func TestReplicationIsSuspendedOnlyWhileANewDrainIsStarved(t *testing.T) {
 	} {
 		now += step.gap
 		sleepCount := 0
-		gate.suspendWhileStarved(now, step.isDrainedFollower, func() time.Duration {
-			if !gate.isClosed.Load() {
-				t.Errorf("step %d: the gate is open during a sleep", i)
-			}
+		openUntil := state.suspendWhileStarved(now, false, step.isDrainedFollower, func() time.Duration {
 			if sleepCount++; sleepCount <= step.lateCount {
 				now += pause
 			} else {
@@ -37,8 +34,28 @@ func TestReplicationIsSuspendedOnlyWhileANewDrainIsStarved(t *testing.T) {
 			}
 			return now
 		})
-		if sleepCount != step.expectedSleepCount || gate.isClosed.Load() {
-			t.Errorf("step %d: sleepCount=%d, expected %d; isClosed=%t", i, sleepCount, step.expectedSleepCount, gate.isClosed.Load())
+		if sleepCount != step.expectedSleepCount || now > openUntil {
+			t.Errorf("step %d: sleepCount=%d, expected %d; isClosed=%t", i, sleepCount, step.expectedSleepCount, now > openUntil)
+		}
+	}
+}
+
+func TestGateStaysClosedFromAPauseUntilSlownessIsConfirmed(t *testing.T) {
+	var state starvation
+	var now time.Duration
+	for i, step := range []struct {
+		gap                            time.Duration
+		isConfirming, expectedIsClosed bool
+	}{
+		{replica.TickInterval, true, false},
+		{time.Second, false, false},
+		{time.Second, true, true},
+		{replica.TickInterval, true, true},
+		{replica.TickInterval, false, false},
+	} {
+		now += step.gap
+		if isClosed := now > state.suspendWhileStarved(now, step.isConfirming, false, nil); isClosed != step.expectedIsClosed {
+			t.Errorf("step %d: isClosed=%t, expected %t", i, isClosed, step.expectedIsClosed)
 		}
 	}
 }

@@ -36,6 +36,7 @@ type policy struct {
 	// demands holds the count that each sample of the window calls for.
 	demands     [windowLength]int
 	sampleCount int
+	wasLate     bool
 }
 
 func (p *policy) selectCount(s Sample) int {
@@ -45,11 +46,17 @@ func (p *policy) selectCount(s Sample) int {
 		demand = p.limit
 	}
 	// The process was throttled. Each running thread overdraws a CPU quota by a kernel tick, which lengthens the next pause.
-	if s.Duration > samplePeriod*3/2 && s.CoreCount < 1 {
+	// A scheduling delay is counted when it ends, so the pause makes the next sample look congested too.
+	isLate := s.Duration > samplePeriod*3/2
+	if (isLate || p.wasLate) && s.CoreCount < 1 {
 		demand = 1
 	}
-	p.demands[p.sampleCount%windowLength] = demand
-	p.sampleCount++
+	p.wasLate = isLate
+	// The window is a duration, so a long sample fills several of its entries.
+	for range min(max(int(s.Duration/samplePeriod), 1), windowLength) {
+		p.demands[p.sampleCount%windowLength] = demand
+		p.sampleCount++
+	}
 	p.count = min(max(slices.Max(p.demands[:]), p.minCount), maxCount, p.limit)
 	return p.count
 }

@@ -13,7 +13,10 @@ func TestSelectCount(t *testing.T) {
 		{Sample{CoreCount: 0.1}, windowLength - 1, 5},
 		{Sample{CoreCount: 0.1}, 1, MemberMinCount},
 		{Sample{CoreCount: 0.1, IsCongested: true, Duration: 2 * samplePeriod}, 1, MemberMinCount},
+		{Sample{CoreCount: 0.1, IsCongested: true}, 1, MemberMinCount},
 		{Sample{CoreCount: 0.1, IsCongested: true}, 1, 12},
+		{Sample{CoreCount: 0.1, IsCongested: true, Duration: windowLength * samplePeriod}, 1, MemberMinCount},
+		{Sample{CoreCount: 2, IsCongested: true}, 1, 12},
 	} {
 		for range step.repeatCount {
 			p.selectCount(step.sample)

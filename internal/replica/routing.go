@@ -38,6 +38,9 @@ func (r *Replica) GetDecision() (routing.Decision, <-chan struct{}) {
 	return current.decision, current.changed
 }
 
+// IsConfirmingSlowness returns routing.Output.IsConfirming of the last tick. Only the caller of Step may use it.
+func (r *Replica) IsConfirmingSlowness() bool { return r.serving.output.IsConfirming }
+
 // ReportLateness reports that the caller of Step was woken lateness after its timer was due.
 func (r *Replica) ReportLateness(lateness time.Duration) { r.serving.lateness.Add(int64(lateness)) }
 

@@ -72,6 +72,8 @@ type Output struct {
 	// Slowness and RequestsDrain go into the next probe.
 	Slowness      health.Slowness
 	RequestsDrain bool
+	// IsConfirming means that the member drains within a few ticks, unless the peers' probes show that they are slow too.
+	IsConfirming bool
 }
 
 // Policy is one member's routing state. All times are those of Signals.Now.
@@ -156,7 +158,8 @@ func (p *Policy) Update(s *Signals) Output {
 	if p.slow.isSlow() {
 		slowness.Code = p.slow.getCode()
 	}
-	return Output{decision, p.decideHandoff(s, slowness), slowness, p.requestsDrain}
+	isConfirming := !p.isDrained && p.slow.isUnconfirmed() && p.slow.clientTime >= drainClientTime && s.QuorumSilence <= MaxQuorumSilence
+	return Output{decision, p.decideHandoff(s, slowness), slowness, p.requestsDrain, isConfirming}
 }
 
 // updateSymptoms extends the period of each symptom that s shows.

@@ -62,6 +62,8 @@ var slowCodes = [...]health.Code{health.CodeCPUStarved, health.CodeLinkDelay, he
 
 func (t *slowTime) isSlow() bool { return t.total > t.threshold && t.confirmedTime >= confirmationTime }
 
+func (t *slowTime) isUnconfirmed() bool { return t.total > t.threshold && !t.isSlow() }
+
 // getCode returns the cause with the largest part of total.
 func (t *slowTime) getCode() health.Code {
 	largest := 0

@@ -44,6 +44,9 @@ func (r *receiver) run() {
 		return r.receiveBatch(descriptor)
 	}
 	for r.transport.ctx.Err() == nil {
+		if waitForTurn := r.transport.config.WaitForTurn; waitForTurn != nil {
+			waitForTurn(r.transport.ctx.Done())
+		}
 		_ = r.socket.raw.Read(tryReceive) // It fails only after Close.
 	}
 }
