@@ -17,6 +17,9 @@ const (
 )
 
 const (
+	// roundTripPeriod is half the span of a link's recent minimum round trip. It covers
+	// the time from the first slow sample to the routing policy's decision.
+	roundTripPeriod = 300 * time.Millisecond
 	// diskPeriod is half the span over which the longest and the slow syncs are kept.
 	diskPeriod = 5 * time.Second
 	// syncMeanWeight is the inverse weight of a sample in the mean sync duration.
@@ -76,18 +79,26 @@ func (w *sequenceWindow) countLoss() (loss [windowCount]lossCount) {
 	return loss
 }
 
-// roundTripMeter keeps the last two samples of a link, and the lowest of all.
+// roundTripMeter keeps the last two samples of a link, the lowest recent one and the lowest of all.
 type roundTripMeter struct {
 	hasSample               bool
 	current, previous, base time.Duration
+	periodStart             time.Duration
+	// Index 0 is the current roundTripPeriod, and index 1 the previous one.
+	minimums [2]time.Duration
 }
 
-func (r *roundTripMeter) add(sample time.Duration) {
+func (r *roundTripMeter) add(now, sample time.Duration) {
 	if !r.hasSample {
-		r.current, r.base = sample, sample
+		*r = roundTripMeter{hasSample: true, current: sample, base: sample, periodStart: now, minimums: [2]time.Duration{sample, sample}}
 	}
-	*r = roundTripMeter{true, sample, r.current, min(r.base, sample)}
+	if now-r.periodStart >= roundTripPeriod {
+		r.periodStart, r.minimums = now, [2]time.Duration{sample, r.minimums[0]}
+	}
+	r.current, r.previous, r.base, r.minimums[0] = sample, r.current, min(r.base, sample), min(r.minimums[0], sample)
 }
+
+func (r *roundTripMeter) getRecentMinimum() time.Duration { return min(r.minimums[0], r.minimums[1]) }
 
 // get ignores a single sample that scheduling delay inflated.
 func (r *roundTripMeter) get() time.Duration { return min(r.current, r.previous) }

@@ -294,7 +294,7 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 	}
 	p.hasProbe, p.incarnation, p.heardAt, p.pausedFor, p.sentAt = true, decoded.incarnation, now, 0, decoded.sentAt
 	if decoded.echoIncarnation == m.config.Incarnation {
-		p.roundTrip.add(max(now-decoded.echoTime, 0))
+		p.roundTrip.add(now, max(now-decoded.echoTime, 0))
 	}
 	p.row, decoded.row = decoded.row, p.row
 	if decoded.handoff.Term > m.lastHandoff.Term {

@@ -2,7 +2,15 @@ package health
 
 import "time"
 
-// GetRoundTrip returns the recent minimum round trip to the peer id, or 0.
+// GetRecentMinRoundTrip returns the lowest round trip to the peer id in the last one to two roundTripPeriods, or 0.
+func (m *Monitor) GetRecentMinRoundTrip(id uint64) time.Duration {
+	if p := m.findPeer(id); p != nil {
+		return p.roundTrip.getRecentMinimum()
+	}
+	return 0
+}
+
+// GetRoundTrip returns the current round trip to the peer id, or 0.
 func (m *Monitor) GetRoundTrip(id uint64) time.Duration {
 	if p := m.findPeer(id); p != nil {
 		return p.roundTrip.get()

@@ -52,8 +52,10 @@ func (r *Replica) isDiverting() bool {
 	return r.links.isCommitPathStalled && (r.serving.mode == routing.ModeRedirectCalls && r.serving.reason != routing.CauseLoss || r.serving.mode == routing.ModeRedirectAll)
 }
 
+// isStalled does not use the current round trip, which rises with the fault. That would
+// release the waiting writes into the slow link before the policy can redirect them.
 func (r *Replica) isStalled(peer uint64) bool {
-	return r.getUnacknowledgedAge(peer) > minStallAge+2*r.monitor.GetRoundTrip(r.getNextHop(peer))
+	return r.getUnacknowledgedAge(peer) > minStallAge+2*r.monitor.GetRecentMinRoundTrip(r.getNextHop(peer))
 }
 
 // getUnacknowledgedAge refers to the link that carries the messages for peer.
