@@ -14,7 +14,7 @@ import (
 // from which its link counts as stalled.
 const minStallAge = 30 * time.Millisecond
 
-// links is the state of the peer links as of the last tick.
+// links is the state of the peer links as of the last tick or change of leader.
 type links struct {
 	// relays has an element for each peer whose direct link is cut while
 	// another peer reaches both ends.
@@ -27,23 +27,28 @@ type links struct {
 type relay struct{ destination, hop uint64 }
 
 func (r *Replica) updateLinks() {
-	stalledCount := 0
 	for _, member := range r.peers.Members {
 		if member.ID == r.id {
 			continue
 		}
 		r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
 		r.setNextHop(member.ID, cmp.Or(r.monitor.GetRelay(member.ID), member.ID))
-		if !member.IsLearner && r.isStalled(member.ID) {
+	}
+	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool { return r.peers.FindMember(route.destination) == nil })
+	r.links.isCommitPathStalled = r.detectCommitPathStall()
+}
+
+func (r *Replica) detectCommitPathStall() bool {
+	if !r.isLeader() {
+		return r.status.Leader == 0 || r.isStalled(r.status.Leader)
+	}
+	stalledCount := 0
+	for _, member := range r.peers.Members {
+		if member.ID != r.id && !member.IsLearner && r.isStalled(member.ID) {
 			stalledCount++
 		}
 	}
-	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool { return r.peers.FindMember(route.destination) == nil })
-	if r.isLeader() {
-		r.links.isCommitPathStalled = 2*stalledCount >= r.peers.CountVoters()
-	} else {
-		r.links.isCommitPathStalled = r.status.Leader == 0 || r.isStalled(r.status.Leader)
-	}
+	return 2*stalledCount >= r.peers.CountVoters()
 }
 
 // isDiverting reports whether waiting requests would be served sooner elsewhere.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"steadykv/internal/health"
+	"steadykv/internal/pool"
+	"steadykv/internal/raft"
 	"steadykv/internal/routing"
 	"steadykv/internal/state"
 )
@@ -106,5 +108,18 @@ func TestLastingDelayIsNotStall(t *testing.T) {
 		if actual, expected := len(link.follower.proposals.sent), int(maxQueueDelay/TickInterval); actual != expected {
 			t.Fatalf("onsetTime=%v: sentCount=%d after maxQueueDelay, expected %d", onsetTime, actual, expected)
 		}
+	}
+}
+
+func TestLeaderChangeKeepsWritesOutOfStalledLink(t *testing.T) {
+	link := newSlowLink(t, time.Second, getConstantDelay)
+	link.runUntil(t, 100*time.Millisecond)
+	r := link.follower
+	expected := len(r.proposals.sent)
+	heartbeat := raft.Message{Type: raft.MessageHeartbeat, From: 3, To: 1, Term: 2}
+	r.HandleMessage(3, pool.Clone(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &heartbeat))))
+	r.nextTickAt = r.now + TickInterval
+	if r.Step(r.now); r.status.Leader != 3 || len(r.proposals.sent) != expected {
+		t.Errorf("leader=%d and sentCount=%d, expected 3 and %d", r.status.Leader, len(r.proposals.sent), expected)
 	}
 }

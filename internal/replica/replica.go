@@ -253,7 +253,7 @@ func (r *Replica) refreshStatus() {
 	r.published.term.Store(r.status.Term)
 	r.published.leader.Store(r.status.Leader)
 	r.discardObsoleteMessages(previous.Leader)
-	r.links.isCommitPathStalled = r.status.Leader == 0
+	r.links.isCommitPathStalled = r.detectCommitPathStall()
 	r.resendsAll, r.leadership, r.leaderChangedAt = true, leadership{}, r.now
 	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
 		r.counters.lastLeaderTerm = r.status.Term
