@@ -41,3 +41,29 @@ reduce throughput.
   for 5 s after a return; the catch-up still delays the other followers.
 - **The injected delay missed most TCP writes.** Only the first of consecutive writes waited. A client with one endpoint
   behind a 200 ms delay had a median of 14 ms, which is impossible. The delay figures before that fix are too low.
+
+## Writes that entered a slow link
+
+During the work on 0.3.0, the worst second at the reference load rose from 348 to 2,589 ms under `delay:leader`, and from 303 to 4,784 ms under
+`bandwidth:leader`. A write that a member has sent cannot be redirected. Its worst second is low only if it sends less than 50 ms of its writes,
+which is 1% of a second's on five members. Two changes released the writes that it held back:
+
+1. The stall threshold used the current round trip, where 0.2.0 used a minimum over 100-200 ms. That rises with the fault, so the stall ended
+   before the redirect. It now uses a minimum over 300-600 ms.
+2. A change of leader cleared the stall until the next tick. Followers now replace a silent leader after 100 ms, which in one log was 36 ms
+   before it redirected. The stall is now evaluated for the new leader at once.
+
+Worst second in ms, each run, at 3,000 writes/s of 6 KB on busy CPUs:
+
+| Version | `delay:leader` | `bandwidth:leader` |
+|---|---|---|
+| 0.2.0 | 389, 311 | 190, 274 |
+| Before | 1,245, 164 | 4,981, failed |
+| First fix | 1,802, 1,049 | 418, 356 |
+| Both fixes | 131, 139, 143, 128 | 324, 295, 295 |
+
+The writes of the first 40 ms still wait for the slow link, and under the cap some of them can time out.
+No test had counted the writes that are sent between a fault's onset and the redirect.
+
+**A wrong guess.** A cap that TCP and UDP share makes the transport copy its data to TCP, which kept the queue full in a simulated channel.
+But writes timed out without those copies too, so they stay.
