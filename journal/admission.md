@@ -95,3 +95,34 @@ therefore announces each response above 64 KiB in a message of its own. Fragment
 
 A blocked connection's output, the window of a forwarded watch stream, the
 kernel's socket buffers and HTTP requests other than the gateway's have no budget.
+
+## All cases on a quiet machine
+
+`steadykv-bench abuse --duration 8s` at fc9edba, one run on 30 CPUs. Times are in ms. `large-deletes` misses 100 ms; its generator, which also
+receives the 600 copies of each 40 MB revision, was itself 47 ms late. It was not profiled.
+
+| Case | Server | Write p99 | Read p99 | Renewal p99 | Generator lag p99 | Failed requests | Peak memory | Dead members | Term changes | Lost lease | Own attempts, completed/failed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| none | steadykv | 2.72 | 2.24 | 2.18 | 1.18 | 0 | 462.2 MB | 0 | 0 | false | 0/0 |
+| json-lists | steadykv | 14.6 | 15.1 | 12.9 | 1.65 | 0 | 1.14 GB | 0 | 0 | false | 45/0 |
+| json-puts | steadykv | 9.98 | 8.00 | 6.91 | 2.27 | 0 | 915.1 MB | 0 | 0 | false | 1944/0 |
+| large-puts | steadykv | 55.8 | 50.7 | 37.4 | 5.82 | 0 | 921.8 MB | 0 | 0 | false | 6848/64191 |
+| canceled-puts | steadykv | 28.7 | 10.8 | 7.74 | 1.20 | 0 | 960.1 MB | 0 | 0 | false | 5679/4686 |
+| gzip-requests | steadykv | 10.8 | 9.09 | 9.22 | 2.91 | 0 | 770.6 MB | 0 | 0 | false | 0/0 |
+| empty-compares | steadykv | 5.18 | 4.06 | 6.59 | 1.26 | 0 | 651.0 MB | 0 | 0 | false | 0/384 |
+| backups | steadykv | 7.36 | 6.78 | 6.40 | 1.46 | 0 | 742.2 MB | 0 | 0 | false | 137/0 |
+| lists | steadykv | 19.2 | 16.1 | 16.9 | 1.30 | 0 | 1.10 GB | 0 | 0 | false | 125/0 |
+| range-streams | steadykv | 15.4 | 14.1 | 11.4 | 2.62 | 0 | 614.3 MB | 0 | 0 | false | 949/0 |
+| sorts | steadykv | 4.99 | 2.98 | 2.59 | 1.23 | 0 | 531.4 MB | 0 | 0 | false | 0/3611 |
+| filters | steadykv | 4.99 | 3.07 | 3.10 | 1.26 | 0 | 462.4 MB | 0 | 0 | false | 900/0 |
+| txn-gets | steadykv | 53.2 | 65.0 | 14.2 | 2.21 | 0 | 891.3 MB | 0 | 0 | false | 55521/512 |
+| range-compares | steadykv | 53.8 | 52.7 | 15.0 | 1.23 | 0 | 464.1 MB | 0 | 0 | false | 36/236 |
+| observers | steadykv | 3.68 | 3.26 | 2.66 | 1.25 | 0 | 541.4 MB | 0 | 0 | false | 0/0 |
+| contenders | steadykv | 29.2 | 33.8 | 3.81 | 1.22 | 0 | 578.3 MB | 0 | 0 | false | 0/0 |
+| headers-only | steadykv | 3.17 | 2.46 | 2.46 | 1.20 | 0 | 485.4 MB | 0 | 0 | false | 0/4 |
+| stalled-senders | steadykv | 3.33 | 2.75 | 2.66 | 1.25 | 0 | 568.3 MB | 0 | 0 | false | 0/52 |
+| stalled-readers | steadykv | 20.7 | 23.6 | 15.9 | 1.25 | 0 | 715.7 MB | 0 | 0 | false | 0/145 |
+| resets | steadykv | 3.55 | 2.59 | 2.53 | 1.25 | 0 | 496.3 MB | 0 | 0 | false | 0/0 |
+| idle-connections | steadykv | 47.6 | 53.2 | 45.6 | 4.99 | 0 | 464.0 MB | 0 | 0 | false | 0/0 |
+| slow-watchers | steadykv | 77.8 | 79.9 | 87.0 | 27.1 | 0 | 676.2 MB | 0 | 0 | false | 7/0 |
+| large-deletes | steadykv | 122 | 118 | 122 | 47.1 | 0 | 788.8 MB | 0 | 0 | false | 6/0 |

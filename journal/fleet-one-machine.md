@@ -161,3 +161,64 @@ The second is 72,000 writes/s of 256 B for 20 s; its latency was not recorded.
 |---|---|---|---|---|
 | 0.2.0 | 14.3, 24.6, 40.4 | 41, 74, 119 | 0.48, 0.46, 0.57 | 0.160, 0.158, 0.167 |
 | `727cfd4` | 13.8, 13.1, 17.9 | 40, 22, 38 | 0.49, 0.44, 0.58 | 0.151, 0.148, 0.164 |
+
+## With the routing policy and the client budgets
+
+One run each at 5fc507a, on tmpfs as above, beside other tests. `--generator-memory 38` was too little for 40000x2, whose generators then
+collected garbage in every window; that series was not repeated. 19000x5, then 40000x2:
+
+| Server | Window | Write p50 | Write p99 | Worst second p99 | Failed writes | Lost leases | Leader changes | Watch p99 | Common key max | Stream restarts | Trigger | Recovery | Echo p99 | Wrong answers | Tainted |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| steadykv | none | 7.36 | 14.6 | 38.9 | 0 | 0 | 0 | 20.7 | 389 | 0 | 0.00 | 0.00 | 2.75 | 0 | no |
+| steadykv | disk-stall | 7.23 | 13.8 | 94.2 | 0 | 0 | 1 | 17.4 | 397 | 0 | 0.00 | 0.00 | 2.08 | 0 | no |
+| steadykv | loss | 7.17 | 12.5 | 37.9 | 0 | 0 | 1 | 16.9 | 389 | 0 | 0.00 | 0.00 | 2.05 | 0 | no |
+
+| Server | Window | Write p50 | Write p99 | Worst second p99 | Failed writes | Lost leases | Leader changes | Watch p99 | Common key max | Stream restarts | Trigger | Recovery | Echo p99 | Wrong answers | Tainted |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| steadykv | none | 7.42 | 21.5 | 373 | 0 | 0 | 0 | 24.6 | 397 | 0 | 0.00 | 59000 | 2.40 | 0 | 5 generator collections; one-second schedule lag p99 295 ms |
+| steadykv | disk-stall | 7.94 | 18.2 | 199 | 0 | 0 | 1 | 19.7 | 401 | 0 | 0.00 | fail | 2.88 | 0 | 4 generator collections; one-second schedule lag p99 131 ms |
+| steadykv | loss | 7.87 | 40.4 | 252 | 0 | 0 | 1 | 41.5 | 401 | 0 | 0.00 | 59000 | 2.66 | 0 | 4 generator collections; one-second schedule lag p99 201 ms |
+
+The triggers, with `--keys 1000000 --duration 10s`, first ran at that commit beside test suites of equal priority, at a load average of 55 to 140.
+The second series ended early, because the request that injects its loss timed out.
+
+| Server | Window | Write p50 | Write p99 | Worst second p99 | Failed writes | Lost leases | Leader changes | Watch p99 | Common key max | Stream restarts | Trigger | Recovery | Echo p99 | Wrong answers | Tainted |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| steadykv | connect | 20.0 | fail | fail | 39454 | 0 | 0 | 9699 | 8520 | 0 | 13484 | 0.00 | 7.10 | 0 | schedule lag p99 4915 ms; one-second schedule lag p99 5112 ms |
+| steadykv | kill:follower | 9.73 | fail | fail | 1623 | 0 | 0 | 1114 | 365 | 20790 | 0.00 | 3000 | 5.31 | 0 | schedule lag p99 137 ms; one-second schedule lag p99 319 ms |
+| steadykv | rolling-restart | 22.3 | 1098 | 1638 | 0 | 0 | 1 | 1114 | 520 | 64646 | 46451 | fail | 7.36 | 0 | 6 generator collections; schedule lag p99 926 ms; one-second schedule lag p99 1458 ms |
+| steadykv | leader-change | 8.83 | 18.7 | 25.1 | 0 | 0 | 1 | 22.0 | 389 | 0 | 323 | 0.00 | 3.01 | 0 | no |
+| steadykv | loss-spike | 8.83 | 463 | 1540 | 2 | 0 | 0 | 680 | 377 | 0 | 2184 | 816 | 3.20 | 0 | no |
+| steadykv | overload | 108 | 1917 | fail | 3792 | 0 | 0 | 3506 | 3113 | 0 | 5021 | 1979 | 6.91 | 0 | schedule lag p99 75.8 ms; one-second schedule lag p99 101 ms |
+
+| Server | Window | Write p50 | Write p99 | Worst second p99 | Failed writes | Lost leases | Leader changes | Watch p99 | Common key max | Stream restarts | Trigger | Recovery | Echo p99 | Wrong answers | Tainted |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| steadykv | connect | 2294 | fail | fail | 142053 | 0 | 0 | 8651 | 7143 | 0 | 18874 | 8126 | 9.09 | 0 | 5 generator collections; schedule lag p99 5112 ms; one-second schedule lag p99 6226 ms |
+| steadykv | kill:follower | 12.8 | fail | fail | 2081 | 0 | 0 | 459 | 430 | 15901 | 0.00 | 3000 | 6.66 | 0 | schedule lag p99 48.6 ms; one-second schedule lag p99 66.6 ms |
+| steadykv | rolling-restart | 41.0 | 5046 | fail | 8325 | 0 | 1 | 5571 | 11534 | 130627 | 45150 | 3850 | 8.58 | 0 | 5 generator collections; schedule lag p99 1688 ms; one-second schedule lag p99 2294 ms; CPUs 90% busy |
+| steadykv | leader-change | 8.32 | 19.5 | 28.9 | 0 | 0 | 1 | 21.0 | 401 | 0 | 321 | 0.00 | 2.85 | 0 | no |
+
+They were therefore repeated at fc9edba, on 30 CPUs beside a test run on the other two:
+
+| Server | Window | Write p50 | Write p99 | Worst second p99 | Failed writes | Lost leases | Leader changes | Watch p99 | Common key max | Stream restarts | Trigger | Recovery | Echo p99 | Wrong answers | Tainted |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| steadykv | connect | 926 | fail | fail | 79125 | 0 | 0 | 10355 | 8913 | 0 | 16139 | 0.00 | 6.59 | 0 | schedule lag p99 5112 ms; one-second schedule lag p99 5571 ms |
+| steadykv | kill:follower | 7.94 | fail | fail | 1626 | 0 | 0 | 22.5 | 377 | 287 | 0.00 | 1000 | 2.50 | 0 | no |
+| steadykv | rolling-restart | 9.73 | 39.9 | 117 | 0 | 0 | 2 | 47.6 | 385 | 62223 | 37568 | 0.00 | 4.80 | 0 | schedule lag p99 7.30 ms |
+| steadykv | leader-change | 6.98 | 12.3 | 16.9 | 0 | 0 | 1 | 14.1 | 377 | 0 | 327 | 0.00 | 1.73 | 0 | no |
+| steadykv | overload | 19.2 | 147 | 233 | 0 | 0 | 0 | 1851 | 1737 | 0 | 5002 | 0.00 | 5.18 | 0 | schedule lag p99 17.2 ms |
+| steadykv | loss-spike | 7.17 | 442 | 1524 | 3 | 0 | 0 | 664 | 377 | 0 | 2155 | 845 | 1.81 | 0 | no |
+
+| Server | Window | Write p50 | Write p99 | Worst second p99 | Failed writes | Lost leases | Leader changes | Watch p99 | Common key max | Stream restarts | Trigger | Recovery | Echo p99 | Wrong answers | Tainted |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| steadykv | connect | 434 | fail | fail | 49256 | 0 | 0 | 10486 | 8192 | 0 | 12977 | 23.1 | 5.63 | 0 | schedule lag p99 4981 ms; one-second schedule lag p99 5112 ms |
+| steadykv | kill:follower | 7.36 | 190 | fail | 1425 | 0 | 0 | 172 | 397 | 15932 | 0.00 | 2000 | 2.30 | 0 | schedule lag p99 16.9 ms |
+| steadykv | rolling-restart | 8.06 | 45.6 | 2163 | 8 | 0 | 2 | 1016 | 909 | 134016 | 33325 | 0.00 | 4.35 | 0 | no |
+| steadykv | leader-change | 6.72 | 11.5 | 14.6 | 0 | 0 | 1 | 12.4 | 397 | 0 | 317 | 0.00 | 1.62 | 0 | no |
+| steadykv | overload | 12.0 | 65.0 | 90.1 | 0 | 0 | 0 | 119 | 426 | 0 | 5002 | 0.00 | 4.03 | 0 | schedule lag p99 7.04 ms |
+| steadykv | loss-spike | 6.98 | 442 | 1491 | 1 | 0 | 0 | 664 | 397 | 0 | 2154 | 846 | 1.98 | 0 | no |
+
+Beside all these series, a second cluster served 300 writes/s for 30 minutes at 5fc507a: p99 11.4 ms, worst second 37.9 ms, no leader change and no moved stream.
+
+`--shape 40000x2 --sidecars --keys 400000` at 5fc507a **collapsed without a fault**: 404,547 calls failed, 2,036 leases expired, and copies were 12% of the calls.
+The generators with their sidecars took 18 cores and the members 12, beside other tests, so no processor was idle. Whether saturation was the only cause is unknown.

@@ -36,4 +36,4 @@ kube-apiserver, which is fast but often has a megabyte queued.
 ## Cost
 
 An unloaded response depends on local history. If a compaction or an import removes that inside a message, the stream is reset,
-and its client resumes. The figures for these cases under a memory cap are with those of the other clients' budgets.
+and its client resumes. The figures for these cases under a memory cap are in [admission.md](admission.md).
