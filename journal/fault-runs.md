@@ -1,7 +1,7 @@
 # Fault runs of earlier commits
 
 [docs/faults.md](../docs/faults.md) has the figures of the current code. These runs add repetitions, smaller loads, etcd's figures
-and separate machines. They precede the changes to [watch replay](watch-delivery.md#seeks), to
+and separate machines. Except for [those of release 0.2.0](#release-020), they precede the changes to [watch replay](watch-delivery.md#seeks), to
 [overload](overload.md#twice-the-capacity) and to the [release of disk space](log-as-store.md#deleting-files-stalled-syncs).
 
 ## Reading the tables
@@ -243,3 +243,85 @@ Each further slow measurement then extended the suspension, even on a follower. 
 The rule now needs a handoff from an earlier term, and applies only while the member leads. Four runs of 45 s in a row then had 48, 35, 37 and 36 ms.
 
 The run with 295 ms also had one second with a median of 229 ms, 2 s after a compaction was due. That did not recur, and its cause is not known.
+
+## Release 0.2.0
+
+The runs are of commit `0be5d97`, under the [reference load on one machine](../docs/benchmarks.md#method), and start at the onset of the fault.
+`steadykv-bench faults --help` defines the faults. Times are in milliseconds. A failed request counts as infinitely slow, so "fail" means that
+the quantile is a failed request; the timeout is 5 s.
+
+Loss and partitions are real (nftables in network namespaces), as is the cap (tbf). `delay` is shaped in the process, and disk faults use steadykv's
+delay layer.
+
+### Slow members
+
+Each row is one run of 60 s, and none had a wrong answer, a lost lease or a leader change during recovery.
+The hypervisor withheld at most 1% of the CPU time on average ("steal time"), and up to 4% in 5 s.
+
+    for faults in disk-stall,loss,bandwidth,delay loss-all,disk-hang,fsync-slow,fsync-tail loss-in,loss-out,loss-5,loss-burst; do
+        steadykv-bench faults --cooldown 2s --warmup 10s --compaction-interval 45s --faults $faults
+    done
+
+| Fault | Victim | Write p99 | Failed writes | Leader changes | Worst second | Commit gap | Read p99 | Watch p99 |
+|---|---|---|---|---|---|---|---|---|
+| `disk-stall` | leader | 15 | 0 | 1 | 34 | 11 | 5 | 16 |
+| `disk-stall` | follower | 15 | 0 | 0 | 23 | 18 | 5 | 16 |
+| `loss` | leader | 15 | 0 | 1 | 24 | 13 | 6 | 16 |
+| `loss` | follower | 13 | 0 | 0 | 27 | 8 | 6 | 14 |
+| `bandwidth` | leader | 25 | 0 | 1 | 303 | 53 | 16 | 29 |
+| `bandwidth` | follower | 16 | 0 | 0 | 112 | 14 | 6 | 19 |
+| `delay` | leader | 24 | 0 | 1 | 348 | 194 | 15 | 30 |
+| `delay` | follower | 16 | 0 | 0 | 61 | 13 | 7 | 18 |
+| `loss-all` | leader | 14 | 0 | 1 | 623 | 11 | 6 | 2,589 |
+| `loss-all` | follower | 14 | 0 | 0 | 27 | 17 | 5 | 16 |
+| `disk-hang` | leader | 16 | 0 | 1 | 22 | 14 | 6 | 18 |
+| `disk-hang` | follower | 17 | 0 | 0 | 35 | 19 | 7 | 20 |
+| `fsync-slow` | leader | 20 | 0 | 1 | 30 | 22 | 7 | 22 |
+| `fsync-slow` | follower | 17 | 0 | 0 | 28 | 14 | 6 | 19 |
+| `fsync-tail` | leader | 16 | 0 | 1 | 32 | 26 | 7 | 18 |
+| `fsync-tail` | follower | 15 | 0 | 0 | 30 | 14 | 6 | 17 |
+| `loss-in` | leader | 13 | 0 | 1 | 29 | 18 | 5 | 15 |
+| `loss-in` | follower | 15 | 0 | 0 | 25 | 20 | 6 | 16 |
+| `loss-out` | leader | 16 | 0 | 1 | 36 | 20 | 6 | 17 |
+| `loss-out` | follower | 13 | 0 | 0 | 27 | 9 | 5 | 14 |
+| `loss-5` | leader | 14 | 0 | 1 | 44 | 15 | 7 | 16 |
+| `loss-5` | follower | 13 | 0 | 0 | 24 | 11 | 5 | 14 |
+| `loss-burst` | leader | 14 | 0 | 1 | 27 | 11 | 7 | 15 |
+| `loss-burst` | follower | 15 | 0 | 0 | 21 | 10 | 7 | 17 |
+
+The promise and both goals held in every row; the highest write p99 was 24.6 ms. The figures depend on idle CPUs: an [earlier commit with 7% steal time](#the-series-that-filled-the-disk)
+had two to four times these latencies. Three further goals are missed:
+
+- **A worst second under 100 ms** is missed under `bandwidth`, and under `delay` and `loss-all` on the leader. Detection and the handoff, or the clients' calls, cross the faulty link.
+- **A commit gap under 20 ms** is missed under `bandwidth` and `delay` on the leader, and narrowly in three more rows. The gap is the longest of the run, whatever its cause.
+- **Watch streams moved**: 8 to 79 streams restarted under `bandwidth` and `disk-hang`, and under `delay`, `loss-all` and `fsync-slow` on the leader. No watch was resynchronized.
+
+Loss on a client's own link can stall its connection for seconds, as the watch p99 of `loss-all` shows. Its calls can then time out.
+
+### Crashes, partitions and faults of all members
+
+These rows check the commit gap, whose goal is 400 ms, and the number of leader changes. They last only **15 s**, so an outage of 0.3 s sets their p99.
+Faults of all members must cause no leader change; `all-disks-slow` adds 100 ms to every sync. Each cell has two runs, with at most 1% steal time on average.
+
+    steadykv-bench faults --roles leader --duration 15s --cooldown 3s --warmup 5s --compaction-interval 45s \
+        --faults kill,freeze,isolate,partition-in,partition-out,partition-link,rejoin,all-disks-slow,all-links-loss,cpu-saturation
+
+| Fault | Victim | Write p99 | Failed writes | Leader changes | Worst second | Commit gap | Read p99 | Watch p99 |
+|---|---|---|---|---|---|---|---|---|
+| `kill` | leader | 158; 147 | 753; 484 | 1; 1 | fail; fail | 228; 240 | 103; 115 | 176; 123 |
+| `freeze` | leader | 4,784; 4,522 | 1,593; 602 | 1; 1 | fail; fail | 253; 245 | 4,719; 4,456 | 5,112; 5,112 |
+| `isolate` | leader | 295; 256 | 116; 112 | 1; 1 | 455; 422 | 369; 325 | 231; 203 | 307; 307 |
+| `partition-in` | leader | 106; 96 | 109; 108 | 1; 1 | 254; 231 | 202; 201 | 68; 58 | 479; 508 |
+| `partition-out` | leader | 150; 150 | 101; 113 | 1; 1 | 279; 303 | 229; 226 | 85; 92 | 156; 373 |
+| `partition-link` | leader | 15; 19 | 0; 0 | 0; 0 | 41; 46 | 21; 9 | 8; 11 | 19; 1,655 |
+| `rejoin` | leader | 223; 270 | 0; 0 | 1; 1 | 373; 401 | 308; 357 | 199; 250 | 221; 1,360 |
+| `all-disks-slow` | - | 215; 217 | 0; 0 | 0; 0 | 221; 221 | 107; 103 | 27; 35 | 221; 221 |
+| `all-links-loss` | - | 18; 24 | 0; 0 | 0; 0 | 36; 40 | 11; 14 | 13; 16 | 24; 27 |
+| `cpu-saturation` | - | fail; fail | 23,781; 118,895 | 0; 0 | fail; fail | 50; 197 | 926; 852 | 11,010; 8,651 |
+
+- The second series had no wrong answer, lost lease, resynchronized watch or leader change during recovery. Streams that move to another member can be over 1 s late.
+- `kill`, `isolate` and one-way partitions fail the writes that the victim had accepted.
+- **A frozen member** cannot redirect its clients, which keep sending it a fifth of their calls. It redirects that backlog when it resumes.
+  Calls whose timeout is shorter than the freeze fail.
+- **Under `cpu-saturation` a tenth to a half of the writes failed**, nearly all by timeout. The busy processes also starve the generator.
+- A leader that fails while its CPU is congested is [replaced 400 ms later](../docs/overload.md#peers).

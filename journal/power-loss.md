@@ -1,6 +1,44 @@
 # Power loss on separate machines
 
-[Measurements under faults](../docs/faults.md#power-loss) has the method and the current figures, and [final-check.md](final-check.md#power-loss) the first run.
+[Measurements under faults](../docs/faults.md#power-loss) has the summary, and [final-check.md](final-check.md#power-loss) the first run.
+
+## Method and latest figures
+
+One run at commit `0be5d97`. Five members each had a virtual machine (2 AMD EPYC cores, 8 GiB, Linux 7.3, ext4), and the clients had a sixth with 4 cores.
+Tunnels with a round trip of about 2 ms joined the machines, whose speed varies by up to a factor of 2. A power loss kills the
+processes and drops the unsynced writes in the page cache. It tears no block and keeps direct writes, which the log uses, so it
+cannot reveal a missing sync of the log; the [simulator](../docs/simulator.md) covers both. The restart markers were deleted before each restart, as by a reboot.
+
+The load had 100,000 keys with incompressible values of 4 KB on average. Meanwhile a recorder wrote 1,000 unique keys a second, with values of 500 bytes
+on average, and recorded each outcome. The members had `--segment-bytes 8388608`, to make recycling and cleaning frequent.
+
+    steadykv-bench load --endpoints $ENDPOINTS --scale 0.05 --write-rate 2250 --random-values --list-rate 0 \
+        --wide-watches 1 --compaction-interval 5s --warmup 2s --cooldown 2s --duration 330s
+
+| Power loss on | Restart after | Longest gap in acknowledged writes |
+|---|---|---|
+| The leader | 8 s | 0.29 s |
+| The leader, and a follower 0.6 s later | 8 to 9 s | 0.25 s |
+| Two followers, 0.5 s apart | 8 to 9 s | 0.03 s |
+| All five, five times | 4 s | 5.1, 5.0, 4.8, 4.7 and 4.9 s |
+| All five, five times, with disks capped at 2,000 IOPS and 100 MiB/s | 4 s | 5.0, 5.4, 5.1, 5.2 and 4.9 s |
+| All five, twice, while they refused writes with disks capped at 4.5 MiB/s | 4 s, without the cap | 5.9 and 5.6 s |
+
+**Each member then had all 359,183 acknowledged writes, with their revisions and values, and none of the 35,029 refused with `too many requests`.**
+
+- Of the members' 65 power losses, 7 left a temporary checkpoint file. Opening a directory of 0.9 to 2.4 GB took 0.1 to 1.1 s.
+- Three of the 12 full restarts were followed by a handoff for packet loss, although none was injected.
+- With a restart about every 18 s, three members completed no cleaning for 99 to 127 s. Their directories grew from 1.0 to between 1.9 and 2.4 GB,
+  and were under 1.1 GB again 30 s after the load.
+- Watches were resynchronized 110,108 times, probably because the load retains only 5 to 10 s of history.
+
+The recorded writes include an earlier 60 s of the same load. For 30 s of it, **all disks were capped at 4.5 MiB/s**, half of the offered 9.5 MB/s:
+
+| Subject | Result |
+|---|---|
+| Committed changes | 1,231 a second, against 3,226 before the cap |
+| Latency of the recorder's acknowledged writes | p50 3.0 s, p99 4.9 s |
+| Failed writes of the load and the recorder | 56,338 `too many requests`, 1,437 timeouts |
 
 ## At `0be5d97`
 
