@@ -32,6 +32,8 @@ const (
 	failureDrainTimeout = time.Second
 	// restartDelay paces restarts when a disk keeps failing.
 	restartDelay = time.Second
+	// minListenDuration lets probes and status reach a member that fails at each restart.
+	minListenDuration = restartDelay / 2
 	// progressInterval is the period of the messages that keep systemd waiting for readiness.
 	progressInterval = 5 * time.Second
 	// readinessPollInterval is the period at which a member that is not ready checks its leader and its backfill.
@@ -138,6 +140,7 @@ func (r *runner) runMember(ctx context.Context) error {
 		return err
 	}
 	defer server.Close()
+	listenDeadline := time.Now().Add(minListenDuration)
 
 	r.reportReadiness(ctx, running)
 	timeout := failureDrainTimeout
@@ -152,6 +155,9 @@ func (r *runner) runMember(ctx context.Context) error {
 		r.apiOptions.Logger.Info("stopping: handing off leadership and draining clients")
 		running.Resign(context.Background())
 		timeout = drainTimeout
+	}
+	if member.IsRecoverable(running.Err()) {
+		_ = wait.Sleep(ctx, time.Until(listenDeadline))
 	}
 	drainCtx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
