@@ -132,7 +132,7 @@ func (c *Core) ListMemberVersions() []MemberVersion {
 			versions[index].Release = process.release
 		}
 		if c.role == RoleLeader && configuration.GetVersion() < version.MaxCluster {
-			versions[index].Blocker = c.findRiseBlocker(member)
+			versions[index].Blocker = c.findRiseBlocker(member, version.MaxCluster)
 		}
 	}
 	return versions
@@ -157,8 +157,8 @@ func (c *Core) describeDisk(id uint64) diskReport {
 	return c.trust.getReport()
 }
 
-// findRiseBlocker returns, on a leader, "" if member is ready for version.MaxCluster.
-func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
+// findRiseBlocker returns, on a leader, "" if member is ready for the cluster version target.
+func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlocker {
 	if peer := c.findPeer(member.ID); peer != nil && !c.isActive(peer) {
 		return BlockerSilent
 	}
@@ -167,33 +167,42 @@ func (c *Core) findRiseBlocker(member *Member) RiseBlocker {
 	// A machine that was replaced and keeps running still regards itself as promoted.
 	isLatestIncarnation := member.Incarnation == process.incarnation || member.Incarnation == 0
 	switch {
-	case !process.readsExtension:
+	case !process.readsExtension, process.maxVersion < target && process.release != "" && process.release != version.Release:
 		return BlockerOldRelease
 	case !isPromoted || !isLatestIncarnation || len(disk.generations) == 0:
 		return BlockerNotPromoted
-	case process.maxVersion < version.MaxCluster:
+	case process.maxVersion < target:
 		return BlockerHeld
 	default:
 		return ""
 	}
 }
 
-// raiseVersion appends the entry that raises the cluster version, if every member is
-// ready. The entry names the first generation of each member's disk.
+// raiseVersion appends the entry that raises the cluster version to the highest that every member
+// allows, if all are ready. A rise from version 1 names the first generation of each member's disk.
 func (c *Core) raiseVersion() {
 	current := c.members.getLatest()
 	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
 		return
 	}
+	target := c.config.MaxVersion
 	for index := range current.Members {
-		if c.findRiseBlocker(&current.Members[index]) != "" {
+		target = min(target, c.describeProcess(current.Members[index].ID).maxVersion)
+	}
+	if target <= current.GetVersion() {
+		return
+	}
+	for index := range current.Members {
+		if c.findRiseBlocker(&current.Members[index], target) != "" {
 			return
 		}
 	}
 	next := current.clone()
-	next.Version = version.MaxCluster
-	for index := range next.Members {
-		next.Members[index].Generation = c.describeDisk(next.Members[index].ID).generations[0]
+	next.Version = target
+	if current.GetVersion() < version.Cluster2 {
+		for index := range next.Members {
+			next.Members[index].Generation = c.describeDisk(next.Members[index].ID).generations[0]
+		}
 	}
 	c.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
 	c.appendConfiguration(next)

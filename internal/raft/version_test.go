@@ -100,3 +100,30 @@ func TestMessageOfLaterClusterVersionStopsTheCore(t *testing.T) {
 		c.failf("failure=%v term=%d, expected an unsupported version and term %d", status.Failure, status.Term, term)
 	}
 }
+
+func TestVersionRisesToTheLowestMaximumAndKeepsGenerations(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{FirstGeneration: 7, MaxVersion: version.Cluster1})
+	c.template.MaxVersion = version.Cluster2
+	restart := func(node *testNode) {
+		c.crash(node)
+		c.start(node)
+		c.waitUntilPromoted(node)
+		c.runFor(time.Second)
+	}
+	held := c.nodes[0]
+	restart(held)
+	c.template.MaxVersion = 0
+	restart(c.nodes[1])
+	restart(c.nodes[2])
+	before := c.getLeader().core.Status().CommittedConfiguration
+	if before.GetVersion() != version.Cluster2 {
+		c.failf("the cluster version is %d, expected the held member's maximum of 2", before.GetVersion())
+	}
+	restart(held)
+	after := c.getLeader().core.Status().CommittedConfiguration
+	for index, member := range after.Members {
+		if after.GetVersion() != version.MaxCluster || member.ID != held.id && member.Generation != before.Members[index].Generation {
+			c.failf("the configuration changed from %+v to %+v, expected version %d with the same generations", before, after, version.MaxCluster)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration(t *testing.T) {
 		backup := copied.disk.Clone()
 		s.waitUntil("the entry that raises the cluster version is durable", func() bool {
 			status := copied.process.status
-			return status.Configuration.GetVersion() == version.Cluster2 && copied.synced.lastIndex == status.LastIndex
+			return status.Configuration.GetVersion() == version.MaxCluster && copied.synced.lastIndex == status.LastIndex
 		})
 		s.injectOnEach(1, (*host).injectPowerLoss)
 		s.waitUntil("the rebooted member is promoted", func() bool { return copied.process != nil && copied.process.status.IsPromoted })

@@ -4,7 +4,7 @@ package version
 import "errors"
 
 // Release is the version of this source tree. `make VERSION=` overrides it.
-var Release = "0.3.0-dev"
+var Release = "0.4.0-dev"
 
 // Cluster is a cluster version. It selects the formats of entries and files, the
 // result of applying a command, and the state hash. It only rises.
@@ -15,8 +15,10 @@ const (
 	Cluster1 Cluster = 1
 	// Cluster2 adds disk generations and batch checksums.
 	Cluster2 Cluster = 2
+	// Cluster3 has the corrections that change a format or a command's result. The changelog lists them.
+	Cluster3 Cluster = 3
 	// MaxCluster is the highest version that this release supports.
-	MaxCluster = Cluster2
+	MaxCluster = Cluster3
 )
 
 // ErrUnsupported is wrapped by errors that report a version or command of a later release.

@@ -120,8 +120,8 @@ func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
 	u.requireNoRepair()
 
 	for path, expected := range map[string][]string{
-		"/version": {`"steadykv":"` + version.Release + `"`, `"steadykv_cluster":"2"`},
-		"/metrics": {`steadykv_release{release="` + version.Release + `"} 1`, "steadykv_cluster_version 2"},
+		"/version": {`"steadykv":"` + version.Release + `"`, `"steadykv_cluster":"3"`},
+		"/metrics": {`steadykv_release{release="` + version.Release + `"} 1`, "steadykv_cluster_version 3"},
 	} {
 		for _, text := range expected {
 			if !strings.Contains(string(u.GetHTTP(order[0], path)), text) {
