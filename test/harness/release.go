@@ -7,13 +7,24 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"steadykv/internal/version"
 )
 
-const (
-	// PreviousRelease is the release that this one runs beside.
-	PreviousRelease       = "0.2.0"
-	previousReleaseCommit = "1ec615f"
-)
+// Release is an earlier release that this one runs beside.
+type Release struct {
+	// Name is what the release reports as its version.
+	Name       string
+	MaxCluster version.Cluster
+	build      func() (string, error)
+}
+
+// Releases has every earlier release, oldest first.
+var Releases = []Release{newRelease("0.2.0", "1ec615f", version.Cluster1), newRelease("0.3.0-dev", "04687cf", version.Cluster2)}
+
+func newRelease(name, commit string, maxCluster version.Cluster) Release {
+	return Release{name, maxCluster, sync.OnceValues(func() (string, error) { return buildRelease(name, commit) })}
+}
 
 // buildPreviousReleaseScript publishes the executable by a rename, because test packages run concurrently.
 const buildPreviousReleaseScript = `set -euo pipefail
@@ -25,20 +36,23 @@ git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -x -C "$source
 go build -C "$source_directory" -buildvcs=false -ldflags "-X main.version=$release" ./cmd/steadykv
 mv "$source_directory/steadykv" "$output"`
 
-var buildPreviousRelease = sync.OnceValues(func() (string, error) {
+func buildRelease(name, commit string) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(cacheDirectory, "steadykv-ci", "releases", "steadykv-"+previousReleaseCommit)
+	path := filepath.Join(cacheDirectory, "steadykv-ci", "releases", "steadykv-"+commit)
 	if _, err := os.Stat(path); err == nil {
 		return path, nil
 	}
-	if output, err := exec.Command("bash", "-c", buildPreviousReleaseScript, "bash", previousReleaseCommit, PreviousRelease, path).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build release %s, which needs commit %s in the git history: %w\n%s", PreviousRelease, previousReleaseCommit, err, output)
+	if output, err := exec.Command("bash", "-c", buildPreviousReleaseScript, "bash", commit, name, path).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build release %s, which needs commit %s in the git history: %w\n%s", name, commit, err, output)
 	}
 	return path, nil
-})
+}
 
-// BuildPreviousRelease returns the path of steadykv at PreviousRelease, built from the git history.
-func BuildPreviousRelease(t testing.TB) string { return requireBinary(t, buildPreviousRelease) }
+// Build returns the path of the release's steadykv, built from the git history.
+func (r Release) Build(t testing.TB) string { return requireBinary(t, r.build) }
+
+// BuildPreviousRelease returns the path of release 0.2.0, the last one without cluster versions.
+func BuildPreviousRelease(t testing.TB) string { return Releases[0].Build(t) }

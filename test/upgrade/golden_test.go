@@ -34,9 +34,11 @@ const (
 	rootPassword = "password"
 	// goldenTTL keeps a lease alive for the length of a test.
 	goldenTTL = 100000
+	// bootHashBytes is the length of a marker's first field.
+	bootHashBytes = 8
 )
 
-var shouldRecord = flag.Bool("record", false, "write the archive of the previous release to testdata")
+var shouldRecord = flag.Bool("record", false, "write the archive of the latest earlier release to testdata")
 
 func newRootClient(t *testing.T, member *harness.Member) *clientv3.Client {
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{member.ClientURL}, Username: "root", Password: rootPassword, Logger: zap.NewNop()})
@@ -112,30 +114,72 @@ func requireGolden(t *testing.T, path, actual string) {
 }
 
 // runWithArchives calls test with an unpacked copy of each release's archive, and a stopped cluster of one.
-func runWithArchives(t *testing.T, test func(t *testing.T, root string, cluster *harness.Cluster)) {
-	paths, err := filepath.Glob("testdata/*.zip")
-	if len(paths) == 0 {
-		t.Fatalf("testdata has no archive: %v", err)
+func runWithArchives(t *testing.T, test func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster)) {
+	runWithReleases(t, func(t *testing.T, release harness.Release) {
+		archive, err := zip.OpenReader(filepath.Join("testdata", release.Name+".zip"))
+		harness.RequireNoError(t, err)
+		defer archive.Close()
+		root := t.TempDir()
+		harness.RequireNoError(t, os.CopyFS(root, archive))
+		test(t, release, root, harness.NewCluster(t, harness.Options{}))
+	})
+}
+
+// readSingleFile returns the path and content of the single file in directory.
+func readSingleFile(t *testing.T, directory string) (path string, content []byte) {
+	entries, err := os.ReadDir(directory)
+	if len(entries) != 1 {
+		t.Fatalf("%s has %d files, expected 1: %v", directory, len(entries), err)
 	}
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			harness.RequireNoError(t, err)
-			defer archive.Close()
-			root := t.TempDir()
-			harness.RequireNoError(t, os.CopyFS(root, archive))
-			test(t, root, harness.NewCluster(t, harness.Options{}))
-		})
-	}
+	path = filepath.Join(directory, entries[0].Name())
+	content, err = os.ReadFile(path)
+	harness.RequireNoError(t, err)
+	return path, content
+}
+
+// setBootHash replaces the hash of the boot ID in the archive's marker, and keeps the rest.
+func setBootHash(t *testing.T, root string, bootHash []byte) {
+	path, marker := readSingleFile(t, filepath.Join(root, markersName))
+	copy(marker, bootHash)
+	harness.RequireNoError(t, os.WriteFile(path, marker, 0o600))
+}
+
+// getBootHash returns the hash that release itself writes into a marker on this boot.
+func getBootHash(t *testing.T, release harness.Release) []byte {
+	cluster := harness.NewCluster(t, harness.Options{})
+	member, directory := cluster.Members[0], filepath.Join(t.TempDir(), markersName)
+	member.Binary, member.Arguments = release.Build(t), append(member.Arguments, "--marker-dir="+directory)
+	cluster.StartMembers(member)
+	member.Kill()
+	_, marker := readSingleFile(t, directory)
+	return marker[:bootHashBytes]
+}
+
+func openArchive(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) (*upgrade, *harness.Member) {
+	u, member := &upgrade{Cluster: cluster, t: t}, cluster.Members[0]
+	member.DataDirectory = filepath.Join(root, directoryName)
+	member.Arguments = append(member.Arguments, "--marker-dir="+filepath.Join(root, markersName))
+	u.restartWithBinary(member, member.Binary, formatHoldFlag(release))
+	return u, member
+}
+
+func TestReleasedDirectoriesOpenAfterReboot(t *testing.T) {
+	t.Parallel()
+	runWithArchives(t, func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) {
+		setBootHash(t, root, make([]byte, bootHashBytes))
+		_, member := openArchive(t, release, root, cluster)
+		if cluster.CountInLog(member, `"disk_status":"unverified","applied_index"`) != 1 {
+			t.Error("the marker of another boot did not leave the directory unverified")
+		}
+		requireGolden(t, filepath.Join(root, contentName), describeContent(t, cluster))
+	})
 }
 
 func TestReleasedDirectoriesOpen(t *testing.T) {
 	t.Parallel()
-	runWithArchives(t, func(t *testing.T, root string, cluster *harness.Cluster) {
-		u, member := &upgrade{Cluster: cluster, t: t}, cluster.Members[0]
-		member.DataDirectory = filepath.Join(root, directoryName)
-		member.Arguments = append(member.Arguments, "--marker-dir="+filepath.Join(root, markersName))
-		u.restartWithBinary(member, member.Binary, holdFlag)
+	runWithArchives(t, func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) {
+		setBootHash(t, root, getBootHash(t, release))
+		u, member := openArchive(t, release, root, cluster)
 		if cluster.CountInLog(member, `"disk_status":"verified","applied_index"`) != 1 {
 			t.Error("the release's marker did not verify its directory")
 		}
@@ -151,7 +195,7 @@ func TestReleasedDirectoriesOpen(t *testing.T) {
 
 func TestReleasedBackupsAndDirectoriesRestore(t *testing.T) {
 	t.Parallel()
-	runWithArchives(t, func(t *testing.T, root string, cluster *harness.Cluster) {
+	runWithArchives(t, func(t *testing.T, _ harness.Release, root string, cluster *harness.Cluster) {
 		member, exported := cluster.Members[0], filepath.Join(root, "exported")
 		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "export", filepath.Join(root, directoryName), exported))
 		for _, path := range []string{filepath.Join(root, backupName), exported} {
@@ -204,7 +248,8 @@ func TestRecordPreviousRelease(t *testing.T) {
 	if !*shouldRecord {
 		t.Skip("-record is not set")
 	}
-	u := startPreviousRelease(t, harness.Options{MemberCount: 2, Arguments: []string{"--max-log-bytes=65536", "--segment-bytes=262144", "--bcrypt-cost=4"}})
+	release := harness.Releases[len(harness.Releases)-1]
+	u := startRelease(t, release, harness.Options{MemberCount: 2, Arguments: []string{"--max-log-bytes=65536", "--segment-bytes=262144", "--bcrypt-cost=4"}})
 	member, root, ctx := u.Members[0], t.TempDir(), harness.NewContext(t)
 	client := u.NewClient()
 	held, err := client.Grant(ctx, goldenTTL)
@@ -242,7 +287,7 @@ func TestRecordPreviousRelease(t *testing.T) {
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(root, hashesName), []byte(describeHashes(t, member)), 0o600))
 	member.Kill()
 
-	file, err := os.Create(filepath.Join("testdata", harness.PreviousRelease+".zip"))
+	file, err := os.Create(filepath.Join("testdata", release.Name+".zip"))
 	harness.RequireNoError(t, err)
 	defer file.Close()
 	archive := zip.NewWriter(file)

@@ -20,7 +20,7 @@ import (
 
 const (
 	progressWrites = 40
-	holdFlag       = "--max-cluster-version=1"
+	holdFlag       = "--max-cluster-version="
 )
 
 // upgrade is a cluster that started on the previous release.
@@ -31,18 +31,36 @@ type upgrade struct {
 }
 
 func startPreviousRelease(t *testing.T, options harness.Options) *upgrade {
-	u := &upgrade{t: t, previous: harness.BuildPreviousRelease(t), current: harness.BuildSteadykv(t)}
+	return startRelease(t, harness.Releases[0], options)
+}
+
+func startRelease(t *testing.T, release harness.Release, options harness.Options) *upgrade {
+	u := &upgrade{t: t, previous: release.Build(t), current: harness.BuildSteadykv(t)}
 	options.ConfigureMember = func(member *harness.Member) { member.Binary = u.previous }
 	u.Cluster = harness.StartCluster(t, options)
+	for _, member := range u.Members {
+		// Release 0.2.0 reports no cluster version.
+		u.WaitForStatus(member, "has the release's cluster version", func(status harness.Status) bool {
+			return max(status.ClusterVersion, version.Cluster1) == release.MaxCluster
+		})
+	}
 	return u
 }
+
+func runWithReleases(t *testing.T, test func(t *testing.T, release harness.Release)) {
+	for _, release := range harness.Releases {
+		t.Run(release.Name, func(t *testing.T) { test(t, release) })
+	}
+}
+
+func formatHoldFlag(release harness.Release) string { return fmt.Sprint(holdFlag, release.MaxCluster) }
 
 // stopForBinary stops member gracefully and configures its next start.
 func (u *upgrade) stopForBinary(member *harness.Member, binary string, flags ...string) {
 	u.t.Helper()
 	harness.RequireNoError(u.t, member.Terminate(harness.Timeout))
 	member.Binary = binary
-	member.Arguments = append(slices.DeleteFunc(member.Arguments, func(flag string) bool { return flag == holdFlag }), flags...)
+	member.Arguments = append(slices.DeleteFunc(member.Arguments, func(flag string) bool { return strings.HasPrefix(flag, holdFlag) }), flags...)
 }
 
 func (u *upgrade) restartWithBinary(member *harness.Member, binary string, flags ...string) {
@@ -90,14 +108,18 @@ func readDataFiles(t *testing.T, member *harness.Member) map[string]string {
 }
 
 func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
-	u := startPreviousRelease(t, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
+	runWithReleases(t, checkRollingUpgradeWithRollbackFailsNoWrite)
+}
+
+func checkRollingUpgradeWithRollbackFailsNoWrite(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
 	load := workload.Start(t, u.Cluster, workload.Options{RequiresEveryWrite: true})
 	roll := func(member *harness.Member, binary string) {
 		u.restartWithBinary(member, binary)
 		load.WaitForWrites(progressWrites)
 	}
 	load.WaitForWrites(progressWrites)
-	u.waitForStatusOutput("version 1 ")
+	u.waitForStatusOutput(fmt.Sprintf("version %d ", release.MaxCluster))
 	// The leader is the fourth, so that each release leads members of the other.
 	order := append(u.ListOthers(u.WaitForLeader()), u.WaitForLeader())
 	order[3], order[4] = order[4], order[3]
@@ -106,13 +128,13 @@ func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
 	}
 	// This causes checkpoints and cleaning, which the previous release must read.
 	load.Fill(40, 64<<10)
-	u.waitForStatusOutput(fmt.Sprintf(`(?ms)version 1 .*^%s [^\n]* %s$`, order[0].Name, regexp.QuoteMeta(version.Release)))
+	u.waitForStatusOutput(fmt.Sprintf(`(?ms)version %d .*^%s [^\n]* %s$`, release.MaxCluster, order[0].Name, regexp.QuoteMeta(version.Release)))
 	roll(order[0], u.previous)
 	roll(order[4], u.current)
 	if u.WaitForLeader() == order[0] {
 		roll(order[0], u.previous)
 	}
-	u.waitForStatusOutput("the cluster version stays 1: " + order[0].Name + " runs release " + harness.PreviousRelease)
+	u.waitForStatusOutput(fmt.Sprintf("the cluster version stays %d: %s runs release %s", release.MaxCluster, order[0].Name, release.Name))
 	roll(order[0], u.current)
 	u.waitForRise(u.Members...)
 	load.WaitForWrites(progressWrites)
@@ -132,12 +154,16 @@ func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
 }
 
 func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
-	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	runWithReleases(t, checkHeldClusterReturnsToPreviousRelease)
+}
+
+func checkHeldClusterReturnsToPreviousRelease(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{})
 	for _, member := range u.Members {
-		u.restartWithBinary(member, u.current, holdFlag)
+		u.restartWithBinary(member, u.current, formatHoldFlag(release))
 	}
-	u.waitForStatusOutput("stays 1: member0 has a lower --max-cluster-version")
+	u.waitForStatusOutput(fmt.Sprintf("stays %d: member0 has a lower --max-cluster-version", release.MaxCluster))
 	// An import, a reboot and a crash each write records that a running member does not.
 	load.Fill(40, 64<<10)
 	harness.RequireNoError(t, u.Members[0].Wipe())
@@ -157,7 +183,11 @@ func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
 }
 
 func TestEachReleaseImportsFromTheOther(t *testing.T) {
-	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	runWithReleases(t, checkEachReleaseImportsFromTheOther)
+}
+
+func checkEachReleaseImportsFromTheOther(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{DisablesCompaction: true})
 	replace := func(member *harness.Member, binary string) {
 		load.Fill(10, 64<<10)
@@ -204,8 +234,8 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 	u.stopForBinary(returning, u.previous)
 	before := readDataFiles(t, returning)
 	harness.RequireNoError(t, returning.Start())
-	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, "newer format: version 2") == 0 {
-		t.Fatalf("the previous release did not refuse a directory of version 2: %v", err)
+	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, fmt.Sprint("newer format: version ", version.MaxCluster)) == 0 {
+		t.Fatalf("the previous release did not refuse a directory of version %d: %v", version.MaxCluster, err)
 	}
 	if !maps.Equal(before, readDataFiles(t, returning)) {
 		t.Error("the previous release changed a directory that it refused")
@@ -219,6 +249,30 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 		t.Errorf("the previous release has the status %+v, expected no progress from index %d", status, initial.AppliedIndex)
 	}
 	u.restartWithBinary(returning, u.current)
+	load.Finish()
+	u.requireNoRepair()
+}
+
+func TestReleaseOfVersion2ChangesNothingAfterTheRise(t *testing.T) {
+	u := startRelease(t, harness.Releases[1], harness.NewFaultOptions(3))
+	load := workload.Start(t, u.Cluster, workload.Options{})
+	for _, member := range u.Members {
+		u.restartWithBinary(member, u.current)
+	}
+	u.waitForRise(u.Members...)
+	load.WaitForWrites(progressWrites)
+	returning := u.Members[0]
+	u.stopForBinary(returning, u.previous)
+	before := readDataFiles(t, returning)
+	harness.RequireNoError(t, returning.Start())
+	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, "format version 3 is not supported") == 0 {
+		t.Fatalf("the release did not refuse a directory of version 3: %v", err)
+	}
+	if !maps.Equal(before, readDataFiles(t, returning)) {
+		t.Error("the release changed a directory that it refused")
+	}
+	returning.Binary = u.current
+	u.StartMembers(returning)
 	load.Finish()
 	u.requireNoRepair()
 }
