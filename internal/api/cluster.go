@@ -141,6 +141,7 @@ var membershipErrors = map[error]error{
 	raft.ErrMemberNotFound:   rpctypes.ErrGRPCMemberNotFound,
 	raft.ErrMemberNotLearner: rpctypes.ErrGRPCMemberNotLearner,
 	raft.ErrLearnerNotReady:  rpctypes.ErrGRPCLearnerNotReady,
+	raft.ErrTooManyLearners:  rpctypes.ErrGRPCTooManyLearners,
 }
 
 // changeMembership commits one change and returns the resulting members.

@@ -38,6 +38,8 @@ type Config struct {
 	InitialCluster       []formation.Peer
 	InitialClusterToken  string
 	JoinsExistingCluster bool
+	// MaxLearners is that of replica.Config.
+	MaxLearners int
 
 	// MaxClusterVersion holds the cluster version down.
 	MaxClusterVersion version.Cluster

@@ -75,6 +75,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
 		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
+		MaxLearners: m.config.MaxLearners,
 	}, restored, 0)
 	n.machine.Store().SetPeers(n.newValuePeers())
 	n.hub = watch.NewHub(watch.Config{

@@ -49,6 +49,7 @@ var (
 	ErrMemberNotFound   = errors.New("member not found")
 	ErrMemberNotLearner = errors.New("member is not a learner")
 	ErrLearnerNotReady  = errors.New("learner has not caught up with the leader")
+	ErrTooManyLearners  = errors.New("too many learners")
 	ErrQuorumLoss       = errors.New("change would lose the active quorum")
 	ErrInvalidChange    = errors.New("invalid membership change")
 )

@@ -153,7 +153,7 @@ func (c *Core) appendChange(change Change) error {
 	if c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
 		return ErrBusy
 	}
-	if err := c.checkVoterChange(change, next); err != nil {
+	if err := c.checkVoterChange(change, next, 0); err != nil {
 		if c.clock-c.leader.startTime < c.getTimeout(1) {
 			return ErrBusy
 		}
@@ -182,9 +182,11 @@ func (c *Core) appendResizing(isResizing bool) {
 	c.appendConfiguration(next)
 }
 
-// checkVoterChange refuses a change after which the active voters are no quorum.
-func (c *Core) checkVoterChange(change Change, next *Configuration) error {
-	isReady := func(p *peer) bool { return c.isActive(p) && p.getQuorumStatus() == DiskVerified }
+// checkVoterChange refuses a change after which the active voters that have synced minDurableIndex are no quorum.
+func (c *Core) checkVoterChange(change Change, next *Configuration, minDurableIndex uint64) error {
+	isReady := func(p *peer) bool {
+		return c.isActive(p) && p.getQuorumStatus() == DiskVerified && !p.flags.has(FlagImporting|FlagNeedsSnapshot) && p.durableIndex >= minDurableIndex
+	}
 	if change.Type == ChangePromote {
 		if learner := c.findPeer(change.Member.ID); learner == nil || !isReady(learner) || !learner.isCaughtUp {
 			return fmt.Errorf("%w: %x", ErrLearnerNotReady, change.Member.ID)
@@ -195,7 +197,7 @@ func (c *Core) checkVoterChange(change Change, next *Configuration) error {
 		return nil
 	}
 	activeCount := 0
-	if next.IsVoter(c.config.ID) {
+	if next.IsVoter(c.config.ID) && c.log.disk.durableIndex >= minDurableIndex {
 		activeCount++
 	}
 	for _, peer := range c.peers {

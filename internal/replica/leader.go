@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -26,7 +25,8 @@ type leadership struct {
 	receivedBatches map[uint64]receivedPrefix
 	// queries is in order of arrival, and so of round.
 	queries []leaderQuery
-	changes []leaderQuery
+	// changes has an element for each process that has requested one in this term.
+	changes []leaderChange
 	// keepsLeases is set once an entry of this term is applied and every TTL is restarted.
 	keepsLeases     bool
 	unappliedLeases unappliedLeases
@@ -47,10 +47,8 @@ type leaderQuery struct {
 	from uint64
 	// round is 0 until startRequests.
 	round uint64
-	// index is 0 until round is confirmed or the change is appended.
+	// index is 0 until round is confirmed.
 	index uint64
-	// receivedAt limits how long the leader retries a change.
-	receivedAt time.Duration
 }
 
 func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
@@ -95,13 +93,10 @@ func (r *Replica) receiveQuery(from uint64, payload []byte) error {
 
 func (r *Replica) enqueueQuery(from uint64, request queryRequest) {
 	l := &r.leadership
-	received := leaderQuery{queryRequest: request, from: from, receivedAt: r.now}
-	switch {
-	case len(l.queries)+len(l.changes) >= maxLeaderQueries:
-	case request.kind != queryChange:
-		l.queries = append(l.queries, received)
-	case !slices.ContainsFunc(l.changes, func(other leaderQuery) bool { return other.id == request.id && other.from == from }):
-		l.changes = append(l.changes, received)
+	if request.kind == queryChange {
+		r.enqueueChange(from, request)
+	} else if len(l.queries) < maxLeaderQueries {
+		l.queries = append(l.queries, leaderQuery{queryRequest: request, from: from})
 	}
 }
 
@@ -149,16 +144,14 @@ func (r *Replica) serveAsLeader(isTick bool) {
 
 // advanceChanges appends membership changes, and answers those that are committed.
 func (r *Replica) advanceChanges() {
-	l := &r.leadership
-	remaining := l.changes[:0]
-	for _, pending := range l.changes {
+	for i := range r.leadership.changes {
+		pending := &r.leadership.changes[i]
+		if pending.response != nil || r.now-pending.receivedAt >= r.config.RequestTimeout {
+			continue
+		}
 		var refusal error
 		if pending.index == 0 {
-			if refusal = r.core.ProposeChange(*pending.change); refusal == nil {
-				pending.index = r.core.Status().LastIndex
-			} else if errors.Is(refusal, raft.ErrBusy) || errors.Is(refusal, raft.ErrNotLeader) {
-				refusal = nil
-			}
+			refusal = r.proposeChange(pending)
 		}
 		status := r.core.Status()
 		// A second voter cannot commit its own addition before it is started, and the
@@ -167,14 +160,14 @@ func (r *Replica) advanceChanges() {
 			status.Configuration.IsVoter(pending.change.Member.ID)
 		switch {
 		case refusal != nil || pending.index != 0 && pending.index <= status.CommitIndex:
-			r.sendAnswer(pending.from, queryResponse{id: pending.id, index: pending.index, refusal: refusal})
+			pending.response = &queryResponse{id: pending.id, index: pending.index, refusal: refusal}
 		case addsSecondVoter && pending.index != 0 && pending.index <= status.DurableIndex:
-			r.sendAnswer(pending.from, queryResponse{id: pending.id})
-		case r.now-pending.receivedAt < r.config.RequestTimeout:
-			remaining = append(remaining, pending)
+			pending.response = &queryResponse{id: pending.id}
+		default:
+			continue
 		}
+		r.sendAnswer(pending.from, *pending.response)
 	}
-	l.changes = remaining
 }
 
 // answerConfirmedQueries answers the queries whose round a quorum has confirmed.

@@ -32,8 +32,8 @@ const (
 	queryChange
 )
 
-// query is a request that the leader answers without a command entry. Every
-// query is idempotent, so it can be sent any number of times.
+// query is a request that the leader answers without a command entry. It can be sent any number
+// of times, because it is idempotent or, as a membership change, follows the rules in changes.go.
 type query struct {
 	kind queryKind
 	// usesDatagrams is set by RenewLeaseByDatagram.
@@ -53,6 +53,8 @@ type queryBatch struct {
 	createdAt, sentAt time.Duration
 	// index is what the state machine must reach once the batch is answered.
 	index uint64
+	// attempt is used only for a membership change.
+	attempt changeAttempt
 }
 
 // queries holds this member's unanswered batches, oldest first.
@@ -100,12 +102,16 @@ func (r *Replica) sendQueries() {
 		return
 	}
 	for _, pending := range r.queries.pending {
+		if pending.requests[0].kind == queryChange && !r.prepareChange(pending) {
+			continue
+		}
 		mayBeLost := pending.usesDatagrams() && r.now-pending.sentAt >= resendInterval
 		if pending.isSent && !mayBeLost && !r.needsResend(pending.sentAt) {
 			continue
 		}
 		pending.isSent, pending.sentAt = true, r.now
 		request := pending.buildRequest()
+		request.scope = changeScope{term: pending.attempt.term, incarnation: r.config.Raft.Incarnation}
 		if r.isLeader() {
 			r.enqueueQuery(r.id, request)
 			continue

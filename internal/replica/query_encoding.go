@@ -15,6 +15,7 @@ type queryRequest struct {
 	kind     queryKind
 	leaseIDs []int64
 	change   *raft.Change
+	scope    changeScope
 }
 
 type queryResponse struct {
@@ -29,7 +30,7 @@ type queryResponse struct {
 // refusalCauses is indexed by the cause byte of a response, so only appending to it is compatible.
 var refusalCauses = []error{
 	raft.ErrInvalidChange, raft.ErrMemberExists, raft.ErrPeerURLExists, raft.ErrMemberNotFound,
-	raft.ErrMemberNotLearner, raft.ErrLearnerNotReady, raft.ErrQuorumLoss,
+	raft.ErrMemberNotLearner, raft.ErrLearnerNotReady, raft.ErrQuorumLoss, raft.ErrTooManyLearners,
 }
 
 // remoteRefusal is an error of the leader's core, with its text and cause.
@@ -44,7 +45,12 @@ func (e *remoteRefusal) Unwrap() error { return e.cause }
 // appendQueryRequest appends the payload of a frameQuery:
 //
 //	ID uint64 | kind byte | lease count uvarint | lease IDs uint64 | raft.AppendChange, for queryChange
+//
+// A queryChange has the term and the incarnation of its scope in place of two lease IDs.
 func appendQueryRequest(destination []byte, request queryRequest) []byte {
+	if request.scope.term != 0 {
+		request.leaseIDs = []int64{int64(request.scope.term), int64(request.scope.incarnation)}
+	}
 	destination = append(binary.LittleEndian.AppendUint64(destination, request.id), byte(request.kind))
 	destination = binary.AppendUvarint(destination, uint64(len(request.leaseIDs)))
 	for _, id := range request.leaseIDs {
@@ -72,6 +78,9 @@ func decodeQueryRequest(payload []byte) (queryRequest, error) {
 			return queryRequest{}, err
 		}
 		request.change = &change
+		if len(request.leaseIDs) >= 2 {
+			request.scope = changeScope{term: uint64(request.leaseIDs[0]), incarnation: uint64(request.leaseIDs[1])}
+		}
 	}
 	return request, reader.Finish()
 }

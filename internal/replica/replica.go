@@ -80,6 +80,8 @@ type Config struct {
 	MaxBatchDelay time.Duration
 	// MaxExpiryCost is the number of leases and their keys from which an expiry takes no more leases.
 	MaxExpiryCost int
+	// MaxLearners, unless 0, limits the permanent learners that this member adds as leader.
+	MaxLearners int
 
 	Log     Log
 	Machine *state.Machine
@@ -305,6 +307,7 @@ func (r *Replica) executeOutput() {
 	for _, entry := range output.Committed {
 		r.serving.signals.CommittedBytes += uint64(len(entry.Data))
 	}
+	r.resolveChange(output.Committed)
 	r.applier.enqueue(output.Committed)
 }
 

@@ -102,6 +102,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		ClientURLs:              config.FormatURLs(settings.AdvertiseClientURLs),
 		InitialClusterToken:     settings.InitialClusterToken,
 		JoinsExistingCluster:    settings.JoinsExistingCluster,
+		MaxLearners:             settings.MaxLearners,
 		MaxClusterVersion:       version.Cluster(settings.MaxClusterVersion),
 		HeartbeatInterval:       settings.HeartbeatInterval,
 		ElectionTimeout:         settings.ElectionTimeout,

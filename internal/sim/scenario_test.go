@@ -136,11 +136,15 @@ func TestCutLinkToLeaderIsRelayed(t *testing.T) {
 func TestMemberFollowsLeaderWhoseRemovalIsUncommitted(t *testing.T) {
 	runScripted(t, 3, func(s *simulation) {
 		former, removed := s.findLeader(), s.findFollower()
+		isAnswered := false
+		former.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Answer, error) { isAnswered = true })
+		// The leader appends the removal only while the others answer. The links fail before they receive it.
+		for !isAnswered && !former.status.Configuration.IsRemoved(removed.id) {
+			s.runFor(time.Microsecond)
+		}
 		for _, peer := range s.hosts {
 			s.cutLink(former.host, peer, time.Hour)
 		}
-		isAnswered := false
-		former.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Answer, error) { isAnswered = true })
 		s.waitUntil("the request has timed out and its target leads", func() bool {
 			leader := s.findLeader()
 			if leader != nil && leader != former && leader != removed.process {
