@@ -38,6 +38,9 @@ type Member struct {
 	// diskCtx ends with the error of a failed write or sync.
 	diskCtx  context.Context
 	failDisk context.CancelCauseFunc
+	// readCtx ends when reads of values no longer wait for a slow disk.
+	readCtx     context.Context
+	cancelReads context.CancelFunc
 	// retriedError, unless nil, is that of an operation that is being repeated.
 	retriedError atomic.Pointer[error]
 	// finished is closed when run returns, and stopping by Stop.
@@ -66,6 +69,7 @@ func Start(config Config) (*Member, error) {
 	}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
 	m.diskCtx, m.failDisk = context.WithCancelCause(context.Background())
+	m.readCtx, m.cancelReads = context.WithCancel(m.ctx)
 	m.collector = newCollector(m)
 	config.Registerer.MustRegister(m.collector)
 	go func() {

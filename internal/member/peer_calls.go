@@ -18,7 +18,7 @@ import (
 
 // A peer call is one HTTP request and its response, on a connection to a transport.Service.
 const (
-	// peerCallTimeout bounds one call.
+	// peerCallTimeout bounds the time in which a call makes no progress. Its duration depends on its size and the link.
 	peerCallTimeout = 10 * time.Second
 	// maxPeerRequestBytes holds the ranges of all lagging watches of one stream.
 	maxPeerRequestBytes = 256 << 20
@@ -31,18 +31,17 @@ const (
 
 // servePeerCalls answers the calls of service with handle until the transport closes.
 func (n *node) servePeerCalls(ctx context.Context, service transport.Service, handle func(request []byte) ([]byte, error)) error {
-	server := &http.Server{ReadHeaderTimeout: peerCallTimeout, WriteTimeout: peerCallTimeout}
+	server := &http.Server{ReadHeaderTimeout: peerCallTimeout}
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxPeerRequestBytes))
 		if err == nil {
 			body, err = handle(body)
 		}
+		statusCode := http.StatusOK
 		if err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
+			statusCode, body = http.StatusServiceUnavailable, []byte(err.Error())
 		}
-		writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-		_, _ = writer.Write(body) // The peer repeats a request whose response is lost.
+		_ = writePeerResponse(writer, statusCode, body) // The peer repeats a request whose response is lost.
 	})
 	err := server.Serve(n.transport.Listen(service))
 	// Shutdown waits for the handlers, which must not outlive the store.
@@ -50,10 +49,14 @@ func (n *node) servePeerCalls(ctx context.Context, service transport.Service, ha
 }
 
 // peerClient is the client of servePeerCalls. A URL's host is a member ID.
-type peerClient struct{ *http.Client }
+type peerClient struct {
+	*http.Client
+	// progressTimeout ends a call that has transferred nothing for that long.
+	progressTimeout time.Duration
+}
 
 func (n *node) newPeerClient(service transport.Service, timeout time.Duration) peerClient {
-	return peerClient{&http.Client{Timeout: timeout, Transport: &http.Transport{
+	return peerClient{progressTimeout: timeout, Client: &http.Client{Transport: &http.Transport{
 		IdleConnTimeout: peerCallTimeout, MaxConnsPerHost: maxPeerCallConnections, MaxIdleConnsPerHost: maxPeerCallConnections,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			host, _, _ := net.SplitHostPort(address)
@@ -67,15 +70,24 @@ func (n *node) newPeerClient(service transport.Service, timeout time.Duration) p
 }
 
 func (c peerClient) call(ctx context.Context, peer uint64, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(c.progressTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+replica.FormatID(peer), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	// net/http sends a body of an unknown type apart from its header.
+	if len(body) > peerWriteBytes {
+		request.Body = progressReader{request.Body, timer, c.progressTimeout}
 	}
 	response, err := c.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
+	response.Body = progressReader{response.Body, timer, c.progressTimeout}
 	answer, err := readPeerResponse(response, maxPeerResponseBytes)
 	if err == nil && response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("peer %x answered %q", peer, answer)

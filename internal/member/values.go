@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"steadykv/internal/mvcc"
@@ -11,22 +12,42 @@ import (
 	"steadykv/internal/transport"
 )
 
-// valueFetchTimeout bounds one request for a peer's copies of damaged values.
-const valueFetchTimeout = 3 * time.Second
+const (
+	// valueFetchTimeout bounds the time in which a request for a peer's copies of values makes no progress.
+	// It doubles after each timeout, up to maxValueFetchTimeout, because that peer's disk may be slow and have the only copy.
+	valueFetchTimeout    = 3 * time.Second
+	maxValueFetchTimeout = 8 * valueFetchTimeout
+)
 
 // valuePeers implements mvcc.Peers. Release 0.2.0 refuses its connections, and logs nothing.
 type valuePeers struct {
 	*replica.Replica
 	ctx    context.Context
 	client peerClient
+
+	mutex sync.Mutex
+	// timeouts holds those above valueFetchTimeout, by peer.
+	timeouts map[uint64]time.Duration
 }
 
-func (n *node) newValuePeers() valuePeers {
-	return valuePeers{n.replica, n.ctx, n.newPeerClient(transport.ServiceValues, valueFetchTimeout)}
+func (n *node) newValuePeers() *valuePeers {
+	return &valuePeers{Replica: n.replica, ctx: n.ctx, client: n.newPeerClient(transport.ServiceValues, valueFetchTimeout), timeouts: map[uint64]time.Duration{}}
 }
 
-func (p valuePeers) FetchValues(peer uint64, request []byte) ([]byte, error) {
-	return p.client.call(p.ctx, peer, request)
+func (p *valuePeers) FetchValues(peer uint64, request []byte) ([]byte, error) {
+	client, start := p.client, time.Now()
+	p.mutex.Lock()
+	client.progressTimeout = max(client.progressTimeout, p.timeouts[peer])
+	p.mutex.Unlock()
+	response, err := client.call(p.ctx, peer, request)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if errors.Is(err, context.DeadlineExceeded) {
+		p.timeouts[peer] = min(2*client.progressTimeout, maxValueFetchTimeout)
+	} else if time.Since(start) < p.client.progressTimeout {
+		delete(p.timeouts, peer)
+	}
+	return response, err
 }
 
 // serveValues answers the peers whose copies of values are damaged.

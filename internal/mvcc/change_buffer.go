@@ -48,8 +48,12 @@ func (b *ChangeBuffer) recycle() []byte {
 }
 
 // makeEvents fetches and decompresses the values of the items. The caller holds no lock.
-func (r *changeReader) makeEvents(onLostValue func(*mvccpb.KeyValue, *ValueError)) (events []*mvccpb.Event, err error) {
-	if err = r.fetchAvailableValues(r.items, &r.buffer); err != nil {
+func (r *changeReader) makeEvents(waitsForDisk bool, onLostValue func(*mvccpb.KeyValue, *ValueError)) (events []*mvccpb.Event, err error) {
+	timeouts := sharedReadTimeouts
+	if waitsForDisk {
+		timeouts = clientReadTimeouts
+	}
+	if err = r.fetchValuesWithin(r.items, &r.buffer, timeouts); err != nil {
 		return nil, err
 	}
 	r.keyValues = slices.Grow(r.keyValues, len(r.items))[:len(r.items)]

@@ -50,6 +50,8 @@ type ChangeQuery struct {
 	// IncludesCompacted reads below the compact revision as long as that
 	// history has not been discarded. See RetainHistory.
 	IncludesCompacted bool
+	// WaitsForDisk waits for a slow disk if no peer supplies a value. Otherwise the query fails after FirstReadTimeout.
+	WaitsForDisk bool
 	// OnLostValue, unless nil, keeps a value that is damaged on every member from
 	// failing the query. It receives each such Kv or PrevKv, whose Value is unset.
 	OnLostValue func(*mvccpb.KeyValue, *ValueError)
@@ -85,7 +87,7 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 	reader.lastRevision = min(reader.baseRevision, cmp.Or(query.ToRevision, reader.baseRevision))
 	if err = reader.collect(&query); err == nil {
 		reader.unlock()
-		events, err = reader.makeEvents(query.OnLostValue)
+		events, err = reader.makeEvents(query.WaitsForDisk, query.OnLostValue)
 	}
 	if reader.usedBytes = reader.buffer.totalBytes; err != nil {
 		return nil, query.FromRevision, err

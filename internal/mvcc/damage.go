@@ -51,7 +51,7 @@ func (e *ValueError) Error() string {
 	case e.IsLost:
 		return subject + " is damaged on every member; " + e.describeRemedy()
 	case errors.Is(e.Cause, ErrDamaged):
-		return subject + " is damaged, and no reachable member supplies it; start or upgrade the other members, or " + e.describeRemedy()
+		return subject + " is damaged, and no reachable member supplies it; start or upgrade the other members, and check their links and disks; only if their data is gone, " + e.describeRemedy()
 	}
 	return fmt.Sprintf("read %s: %v", subject, e.Cause)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -160,7 +161,7 @@ func (s *Store) LoadValuesStep() (bool, error) {
 	x.end()
 	scratch, buffer := s.getStepBuffer()
 	defer scratch.Release()
-	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, nil, s.installValueIfFits, func() {
+	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, maintenanceReadTimeouts, nil, s.installValueIfFits, func() {
 		for s.getExcessBytes() > 0 && s.recentValues.Len() > 0 {
 			s.evictOldestRecentValue()
 		}
@@ -195,8 +196,8 @@ func ignoreTrimmedVersion(err error) error {
 // updateVersions fetches the values of items and calls prepare (unless nil) for
 // each with no lock held. Then, under the write lock, it calls update for each
 // version that still exists, and finish. It skips unavailable values.
-func (s *Store) updateVersions(items []item, buffer *byteBuffer, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
-	if err := s.fetchAvailableValues(items, buffer); err != nil {
+func (s *Store) updateVersions(items []item, buffer *byteBuffer, timeouts []time.Duration, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
+	if err := s.fetchValuesWithin(items, buffer, timeouts); err != nil {
 		return err
 	}
 	for i := 0; i < len(items) && prepare != nil; i++ {
@@ -283,7 +284,7 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		*r = next
 		return isDone, nil
 	}
-	return false, ignoreTrimmedVersion(s.updateVersions(items, &x.buffer, func(it *item) (err error) {
+	return false, ignoreTrimmedVersion(s.updateVersions(items, &x.buffer, maintenanceReadTimeouts, func(it *item) (err error) {
 		it.record.address, err = r.write(it.stored)
 		return err
 	}, s.moveValue, func() { *r = next }))

@@ -7,7 +7,7 @@ import (
 	"steadykv/internal/wire"
 )
 
-// A member reads its damaged values from a peer with these messages:
+// A member reads values that are damaged, or that its disk is slow to supply, from a peer with these messages:
 //
 //	request   version byte, then for each value: key as a byte string, change ID,
 //	          4-byte digest
@@ -16,7 +16,7 @@ import (
 const fetchFormatVersion = 1
 
 const (
-	// answerUnknown is for a version that the peer has trimmed or does not have yet.
+	// answerUnknown is for a version that the peer has trimmed, does not have yet or cannot read in time.
 	answerUnknown = iota
 	answerFound
 	answerDamaged
@@ -44,7 +44,7 @@ func (NoPeers) ListPeers() (ids []uint64, isComplete bool) { return nil, true }
 // nil, as at first, such a value is unavailable, and never lost.
 func (s *Store) SetPeers(peers Peers) { s.peers.Store(&peers) }
 
-// requestedValue is a damaged value that no peer has supplied yet.
+// requestedValue is a value that no peer has supplied yet.
 type requestedValue struct {
 	*item
 	// damagedPeerCount counts the peers that gave answerDamaged.
@@ -57,23 +57,32 @@ func (it *item) getFetchBytes() int {
 
 // fetchFromPeers sets the condition of each of damaged, and its stored value if a peer has it.
 func (s *Store) fetchFromPeers(damaged []*item) {
-	requested := make([]requestedValue, len(damaged))
-	for i, it := range damaged {
-		it.record.condition, requested[i].item = conditionDamaged, it
+	for _, it := range damaged {
+		it.record.condition = conditionDamaged
 	}
-	var peerIDs []uint64
-	isComplete := false
-	if peers := s.peers.Load(); peers != nil && *peers != nil {
-		peerIDs, isComplete = (*peers).ListPeers()
-		for _, id := range peerIDs {
-			requested = fetchFromPeer(*peers, id, requested)
-		}
-	}
-	for _, value := range requested {
-		if value.record.condition = conditionUnavailable; isComplete && value.damagedPeerCount == len(peerIDs) {
+	remaining, peerCount, isComplete := s.askPeers(damaged)
+	for _, value := range remaining {
+		if value.record.condition = conditionUnavailable; isComplete && value.damagedPeerCount == peerCount {
 			value.record.condition = conditionLost
 		}
 	}
+}
+
+// askPeers sets the stored value of each of items that a peer has, and returns the others.
+// isComplete says whether the peerCount peers are all the other members.
+func (s *Store) askPeers(items []*item) (remaining []requestedValue, peerCount int, isComplete bool) {
+	remaining = make([]requestedValue, len(items))
+	for i, it := range items {
+		remaining[i].item = it
+	}
+	var peerIDs []uint64
+	if peers := s.peers.Load(); peers != nil && *peers != nil {
+		peerIDs, isComplete = (*peers).ListPeers()
+		for _, id := range peerIDs {
+			remaining = fetchFromPeer(*peers, id, remaining)
+		}
+	}
+	return remaining, len(peerIDs), isComplete
 }
 
 // fetchFromPeer returns the values that peer did not supply. It stops at the first failed request.
@@ -145,9 +154,12 @@ func (s *Store) ServeValues(request []byte) (response []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	damaged, err := s.readLocalValues(items, &byteBuffer{})
+	damaged, delayed, err := s.readLocalValues(items, &byteBuffer{}, lastReadTimeout)
 	if err != nil {
 		return nil, err
+	}
+	for _, it := range delayed {
+		*it = item{}
 	}
 	if len(damaged) > 0 {
 		s.recordConditions(damaged)

@@ -68,7 +68,7 @@ func (s *Store) loadComparedValues(encoded []byte, isOptional func(*item, *compa
 		items, err := s.listUnloadedValues(&compares[i])
 		for len(items) > 0 && err == nil {
 			batch := items[:s.countStepItems(items)]
-			items, err = items[len(batch):], s.updateVersions(batch, &byteBuffer{}, nil, s.installValueIfFits, func() {})
+			items, err = items[len(batch):], s.updateVersions(batch, &byteBuffer{}, clientReadTimeouts, nil, s.installValueIfFits, func() {})
 			for j := 0; j < len(batch) && err == nil; j++ {
 				if it := &batch[j]; it.needsFetch() && (isOptional == nil || !isOptional(it, &compares[i])) {
 					err = s.newValueError(it, ErrDamaged)

@@ -117,6 +117,7 @@ type Store struct {
 	// damagedCount is Stats.DamagedValues. It changes under mutex and is read without it.
 	damagedCount atomic.Int64
 	peers        atomic.Pointer[Peers]
+	timedValues  atomic.Pointer[TimedValues]
 	leaseIndex   leaseIndex
 	// markMutex keeps a TrimStep from starting while the tree has marks. It is locked before mutex.
 	markMutex sync.Mutex

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -154,7 +155,12 @@ func (s *Store) fetchValues(items []item) error {
 // fetchAvailableValues is fetchValues, but skips the damaged values that no peer supplies.
 // buffer receives the values that come from the disk.
 func (s *Store) fetchAvailableValues(items []item, buffer *byteBuffer) error {
-	damaged, err := s.readLocalValues(items, buffer)
+	return s.fetchValuesWithin(items, buffer, clientReadTimeouts)
+}
+
+// fetchValuesWithin is fetchAvailableValues with the given timeouts for the local disk.
+func (s *Store) fetchValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) error {
+	damaged, err := s.readValuesWithin(items, buffer, timeouts)
 	if len(damaged) > 0 {
 		s.fetchFromPeers(damaged)
 		s.recordConditions(damaged)
@@ -163,7 +169,8 @@ func (s *Store) fetchAvailableValues(items []item, buffer *byteBuffer) error {
 }
 
 // readLocalValues sets the stored value of every item but those that it returns.
-func (s *Store) readLocalValues(items []item, buffer *byteBuffer) (damaged []*item, err error) {
+// The disk did not supply the delayed ones within timeout.
+func (s *Store) readLocalValues(items []item, buffer *byteBuffer, timeout time.Duration) (damaged, delayed []*item, err error) {
 	var onDisk []*item
 	for i := range items {
 		if it := &items[i]; it.needsFetch() {
@@ -175,20 +182,26 @@ func (s *Store) readLocalValues(items []item, buffer *byteBuffer) (damaged []*it
 			}
 		}
 	}
+	if len(onDisk) == 0 {
+		return nil, nil, nil
+	}
+	values := s.beginReads(timeout)
 	slices.SortFunc(onDisk, func(a, b *item) int { return cmp.Compare(a.record.address, b.record.address) })
 	for len(onDisk) > 0 {
-		count := s.readSpan(onDisk, buffer)
+		count := s.readSpan(values, onDisk, buffer)
 		for _, it := range onDisk[:count] {
-			if err := s.readValue(it, buffer); err != nil {
-				return nil, err
-			}
-			if it.needsFetch() {
+			switch err := s.readValue(values, it, buffer); {
+			case errors.Is(err, ErrReadTimeout):
+				delayed = append(delayed, it)
+			case err != nil:
+				return nil, nil, err
+			case it.needsFetch():
 				damaged = append(damaged, it)
 			}
 		}
 		onDisk = onDisk[count:]
 	}
-	return damaged, nil
+	return damaged, delayed, nil
 }
 
 // refreshItem updates the item's address and condition, copies its value if it is
@@ -214,7 +227,7 @@ func (s *Store) refreshItem(it *item) bool {
 
 // readSpan tries to read a prefix of items, which are in address order, with
 // one disk read. It returns the length of that prefix.
-func (s *Store) readSpan(items []*item, buffer *byteBuffer) (count int) {
+func (s *Store) readSpan(values ValueReader, items []*item, buffer *byteBuffer) (count int) {
 	start := items[0].record.address
 	end := start
 	for _, it := range items {
@@ -224,13 +237,13 @@ func (s *Store) readSpan(items []*item, buffer *byteBuffer) (count int) {
 		end = max(end, it.record.address+uint64(it.record.length))
 		count++
 	}
-	if count <= 1 || s.config.Values == nil {
+	if count <= 1 || values == nil {
 		return 1
 	}
 	scratch := pool.Get(int(end - start))
 	defer scratch.Release()
 	span := scratch.Data[:end-start]
-	if s.config.Values.ReadValue(start, span) != nil {
+	if values.ReadValue(start, span) != nil {
 		return count
 	}
 	for _, it := range items[:count] {
@@ -243,18 +256,21 @@ func (s *Store) readSpan(items []*item, buffer *byteBuffer) (count int) {
 
 // readValue reads one value if it is still missing, following relocations. If
 // the value is damaged, it only sets the item's condition.
-func (s *Store) readValue(it *item, buffer *byteBuffer) error {
+func (s *Store) readValue(values ValueReader, it *item, buffer *byteBuffer) error {
 	for it.needsFetch() {
 		address, err := it.record.address, ErrDamaged
-		if s.config.Values != nil {
+		if values != nil {
+			buffer.reserve(int(it.record.length))
+			unchanged := *buffer
 			stored := buffer.allocate(int(it.record.length))
-			if err = s.config.Values.ReadValue(address, stored); err == nil {
+			if err = values.ReadValue(address, stored); err == nil {
 				err = verifyStoredValue(stored, it.record.digest)
 			}
 			if err == nil {
 				it.stored = stored
 				return nil
 			}
+			*buffer = unchanged
 		}
 		if !s.refreshItem(it) {
 			return s.explainMissingVersion()
@@ -271,6 +287,8 @@ func (s *Store) classifyReadError(it *item, cause error) error {
 	switch {
 	case s.isDiscarded(it.record.getChangeID()):
 		return s.explainMissingVersion()
+	case errors.Is(cause, ErrReadTimeout):
+		return cause
 	case vfs.IsTransient(cause):
 		return s.newValueError(it, cause)
 	case it.record.condition == conditionIntact:

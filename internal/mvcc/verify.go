@@ -58,7 +58,7 @@ func (v *ValueScanner) Step(s *Store) (isDone bool, err error) {
 	x.end()
 	scratch, buffer := s.getStepBuffer()
 	defer scratch.Release()
-	damaged, err := s.readLocalValues(items, &buffer)
+	damaged, _, err := s.readLocalValues(items, &buffer, noReadTimeout)
 	if err != nil {
 		return false, ignoreTrimmedVersion(err)
 	}

@@ -96,6 +96,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()
 	p.machine.Store().SetPeers(valuePeers{p})
+	p.machine.Store().SetTimedValues(timedValues{p})
 	watchConfig := h.parameters.watch
 	watchConfig.Source, watchConfig.FetchRemote = p.getWatchSource(), p.fetchHistory
 	if p.id%2 == 0 {

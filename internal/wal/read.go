@@ -33,18 +33,9 @@ func (l *Log) ReadValue(address uint64, destination []byte) error {
 		return nil
 	}
 	l.mutex.Lock()
-	if data, ok := l.findBuffered(address); ok {
-		defer l.mutex.Unlock() // The caller of Append may reuse data once it is synced.
-		if len(data) < len(destination) {
-			return fmt.Errorf("read %d bytes at address %#x: the record ends after %d", len(destination), address, len(data))
-		}
-		copy(destination, data)
-		return nil
-	}
-	if offset := address - l.coldValuesAddress; offset < uint64(len(l.coldValues)) {
-		defer l.mutex.Unlock()
-		copy(destination, l.coldValues[offset:])
-		return nil
+	if isBuffered, err := l.copyBuffered(address, destination); isBuffered {
+		l.mutex.Unlock()
+		return err
 	}
 	source := l.table.segments[GetSegmentNumber(address)]
 	if source == nil {
@@ -74,6 +65,29 @@ func (l *Log) ReadValue(address uint64, destination []byte) error {
 		return fmt.Errorf("read %d bytes at address %#x: %w", len(destination), address, err)
 	}
 	return nil
+}
+
+// ReadBufferedValue is ReadValue for a record that is in memory. It does no I/O.
+func (l *Log) ReadBufferedValue(address uint64, destination []byte) (isBuffered bool, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.copyBuffered(address, destination)
+}
+
+// copyBuffered requires mutex, because the caller of Append may reuse its data once that is synced.
+func (l *Log) copyBuffered(address uint64, destination []byte) (isBuffered bool, err error) {
+	if data, ok := l.findBuffered(address); ok {
+		if len(data) < len(destination) {
+			return true, fmt.Errorf("read %d bytes at address %#x: the record ends after %d", len(destination), address, len(data))
+		}
+		copy(destination, data)
+		return true, nil
+	}
+	if offset := address - l.coldValuesAddress; offset < uint64(len(l.coldValues)) {
+		copy(destination, l.coldValues[offset:])
+		return true, nil
+	}
+	return false, nil
 }
 
 // readSegment reads a sealed segment through the page cache, for its readahead.

@@ -103,7 +103,7 @@ func (h *Hub) readPiece(key pieceKey) (*piece, error) {
 		return keys.Contains(changedKey), key.filter.needsPrevious
 	}
 	query.Ranges, query.Sequence, query.MaxBytes = []keyrange.Range{keys}, &p.next.sequence, max(query.MaxBytes/piecesPerStep, 1)
-	query.OnLostValue, query.IncludesCompacted = lost.add, true
+	query.OnLostValue, query.IncludesCompacted, query.WaitsForDisk = lost.add, true, true
 	page, err := h.readChanges(query)
 	if err != nil {
 		return nil, err

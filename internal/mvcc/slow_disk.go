@@ -1,0 +1,64 @@
+package mvcc
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+)
+
+const (
+	// FirstReadTimeout is how long a read of values waits for the local disk before it asks the peers.
+	FirstReadTimeout = 50 * time.Millisecond
+	// lastReadTimeout is the wait for a disk that has the only reachable copy.
+	lastReadTimeout = 10 * time.Second
+	// noReadTimeout is for maintenance, which delays no client and must not load the peers.
+	noReadTimeout = 0
+)
+
+// ErrReadTimeout is the error of a ValueReader that has stopped waiting for the disk. It satisfies vfs.IsTransient.
+var ErrReadTimeout = fmt.Errorf("the local disk is too slow: %w", syscall.ETIMEDOUT)
+
+// A read makes one local attempt for each timeout of such a list, and asks the peers after each.
+var (
+	// clientReadTimeouts also ask the peers again, which may not have applied the revision at first.
+	clientReadTimeouts = []time.Duration{FirstReadTimeout, 4 * FirstReadTimeout, time.Second, lastReadTimeout}
+	// sharedReadTimeouts are for a caller that others wait for, and that can repeat the read elsewhere.
+	sharedReadTimeouts      = clientReadTimeouts[:1]
+	maintenanceReadTimeouts = []time.Duration{noReadTimeout}
+)
+
+// TimedValues reads the same bytes as Config.Values, with a timeout. It is called concurrently.
+type TimedValues interface {
+	// BeginReads returns a reader for one series of reads on one goroutine. Once the series
+	// has waited too long for the disk, those that need the disk fail with ErrReadTimeout.
+	BeginReads(timeout time.Duration) ValueReader
+}
+
+// SetTimedValues makes the reads for clients and the applier fetch values from peers if the local disk is slow.
+func (s *Store) SetTimedValues(values TimedValues) { s.timedValues.Store(&values) }
+
+func (s *Store) beginReads(timeout time.Duration) ValueReader {
+	if values := s.timedValues.Load(); values != nil && timeout != noReadTimeout {
+		return (*values).BeginReads(timeout)
+	}
+	return s.config.Values
+}
+
+// readValuesWithin is readLocalValues that fetches from peers what the disk does not supply in time.
+func (s *Store) readValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) (damaged []*item, err error) {
+	for {
+		damaged, delayed, err := s.readLocalValues(items, buffer, timeouts[0])
+		if err != nil || len(delayed) == 0 {
+			return damaged, err
+		}
+		remaining, peerCount, _ := s.askPeers(delayed)
+		switch timeouts = timeouts[1:]; {
+		case len(remaining) == 0:
+			return damaged, nil
+		case len(timeouts) == 0:
+			return nil, s.newValueError(remaining[0].item, ErrReadTimeout)
+		case peerCount == 0:
+			timeouts = timeouts[len(timeouts)-1:]
+		}
+	}
+}
