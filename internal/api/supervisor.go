@@ -30,6 +30,8 @@ type supervisor struct {
 	lastLeaderTime time.Time
 	// hasEndedStreams is set once the streams that require a leader were ended for its absence.
 	hasEndedStreams bool
+	// lockWaitStartTime is when the member last had a route, or ended the watches of locks.
+	lockWaitStartTime time.Time
 }
 
 // supervise runs a supervisor until ctx ends.
@@ -47,6 +49,7 @@ func (s *Server) supervise(ctx context.Context) {
 		case <-ticker.C:
 			v.reportClients(time.Now())
 			v.checkLeader(time.Now())
+			v.checkLockWatches(time.Now())
 		}
 	}
 }

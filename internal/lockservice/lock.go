@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,10 +34,13 @@ var (
 // The keys are those of clientv3's concurrency package: each contender has the
 // key NAME/LEASE, and the one with the lowest create revision is the holder.
 type lockCall struct {
-	ctx      context.Context
-	conn     grpc.ClientConnInterface
-	attempts *attemptTable
-	schema   lockSchema
+	ctx    context.Context
+	conn   grpc.ClientConnInterface
+	schema lockSchema
+	// deletionSlots has the size maxBackgroundDeletions.
+	deletionSlots *semaphore.Weighted
+	// hasEffect is set once the call may have changed something.
+	hasEffect bool
 	// send sends a response with values as its fields.
 	send func(values ...protoreflect.Value) error
 }
@@ -48,7 +52,7 @@ type contender struct {
 }
 
 func (c lockCall) lock(request lockMessage) error {
-	header, holder, err := c.acquire(request.getField("name").Bytes(), request.getField("lease").Int(), nil)
+	header, holder, err := c.acquire(request.getField("name").Bytes(), request.getField("lease").Int(), nil, false)
 	if err != nil {
 		return err
 	}
@@ -65,7 +69,7 @@ func (c lockCall) unlock(request lockMessage) error {
 
 func (c lockCall) campaign(request lockMessage) error {
 	name := request.getField("name").Bytes()
-	header, leader, err := c.acquire(name, request.getField("lease").Int(), request.getField("value").Bytes())
+	header, leader, err := c.acquire(name, request.getField("lease").Int(), request.getField("value").Bytes(), true)
 	if err != nil {
 		return err
 	}
@@ -88,7 +92,10 @@ func (c lockCall) proclaim(request lockMessage) error {
 	if err != nil {
 		return err
 	}
-	response, err := c.runIfPresent(leader, leader.newPut(request.getField("value").Bytes()))
+	put := leader.newPut(request.getField("value").Bytes())
+	// Without a lease the key would outlive its leader.
+	put.GetRequestPut().IgnoreLease = leader.lease == 0
+	response, err := c.runIfPresent(leader, put)
 	if err != nil {
 		return err
 	}
@@ -168,62 +175,71 @@ func (c lockCall) followLeader(query *pb.RangeRequest, sendLeader func(*pb.Respo
 	return endRevision, err
 }
 
-// acquire creates the caller's key, or updates its value, and waits until no
-// older contender is left. If the wait fails, it deletes the key.
-func (c lockCall) acquire(name []byte, lease int64, value []byte) (_ *pb.ResponseHeader, _ contender, err error) {
+// acquire creates the caller's key, and waits until no older contender is left. It keeps the value of an
+// existing key unless updatesValue. If the wait fails, it deletes the key by the rules in claim.go.
+func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue bool) (*pb.ResponseHeader, contender, error) {
 	if lease == 0 {
 		granted, err := pb.NewLeaseClient(c.conn).LeaseGrant(c.ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
 			return nil, contender{}, err
 		}
-		lease = granted.ID
+		lease, c.hasEffect = granted.ID, true
 	}
 	self := contender{key: fmt.Appendf(nil, "%s/%x", name, lease), lease: lease}
-	if err := c.attempts.startAttempt(c.ctx, self.key); err != nil {
-		return nil, self, err
+	create := self.newTxnIfPresent(self.newPut(value))
+	if updatesValue {
+		create.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
+			Failure: create.Success,
+		}}}}
 	}
-	var deleteKey func()
-	defer func() { c.attempts.finishAttempt(self.key, err == nil, deleteKey) }()
-	get := newRangeOperation(&pb.RangeRequest{Key: self.key, KeysOnly: true})
-	response, err := pb.NewKVClient(c.conn).Txn(c.ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
-		Success: []*pb.RequestOp{get},
-		Failure: []*pb.RequestOp{self.newPut(value), get},
-	})
-	if err != nil {
-		return nil, self, err
+	for {
+		state, isCreated, err := c.runOnKey(name, self, create)
+		if err != nil {
+			return nil, self, err
+		}
+		self.createRevision, c.hasEffect = state.key.CreateRevision, true
+		if !isCreated {
+			if state, err = c.takeOverKey(name, self, state); errors.Is(err, errSessionExpired) {
+				// A failed call has deleted the key first.
+				continue
+			}
+		}
+		if err != nil || state.isOldest {
+			return state.header, self, err
+		}
+		claimRevision := state.key.ModRevision
+		if state, err = c.waitForPredecessors(name, self); err == nil && state.key.ModRevision != claimRevision {
+			state, err = c.rewriteKey(name, self)
+		}
+		if err != nil && !errors.Is(err, errSessionExpired) {
+			c.deleteClaimedKey(self, claimRevision)
+		}
+		return state.header, self, err
 	}
-	self.createRevision = response.Responses[len(response.Responses)-1].GetResponseRange().Kvs[0].CreateRevision
-	header, err := c.waitForPredecessors(name, self)
-	if err != nil {
-		// If this fails too, the key remains until its lease ends.
-		c.ctx = context.WithoutCancel(c.ctx)
-		deleteKey = func() { _, _ = c.runIfPresent(self, self.newDelete()) }
-	}
-	return header, self, err
 }
 
-// waitForPredecessors returns the header of a revision at which self is the oldest contender for name.
-func (c lockCall) waitForPredecessors(name []byte, self contender) (*pb.ResponseHeader, error) {
-	query := newContenderRange(name, pb.RangeRequest_DESCEND)
-	query.MaxCreateRevision = self.createRevision - 1
+// waitForPredecessors returns a state in which self is the oldest contender for name.
+func (c lockCall) waitForPredecessors(name []byte, self contender) (keyState, error) {
 	for {
-		response, err := c.runIfPresent(self, newRangeOperation(query))
+		response, err := c.runIfPresent(self, newRangeOperation(newPredecessorRange(name, self)), self.newGet())
 		if err != nil {
-			return nil, err
+			return keyState{}, err
 		}
 		if !response.Succeeded {
-			return nil, errSessionExpired
+			return keyState{}, errSessionExpired
 		}
 		predecessors := response.Responses[0].GetResponseRange().Kvs
 		if len(predecessors) == 0 {
-			return response.Header, nil
+			return keyState{header: response.Header, key: response.Responses[1].GetResponseRange().Kvs[0], isOldest: true}, nil
 		}
-		err = c.watchKeys(predecessors[0].Key, nil, response.Header.Revision+1, func(event *mvccpb.Event) (bool, error) {
-			return event.Type == mvccpb.Event_DELETE, nil
+		err = c.retryAfterEffect(func() error {
+			return c.watchKeys(predecessors[0].Key, nil, response.Header.Revision+1, func(event *mvccpb.Event) (bool, error) {
+				return event.Type == mvccpb.Event_DELETE, nil
+			})
 		})
 		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			return nil, err
+			return keyState{}, err
 		}
 	}
 }
@@ -247,6 +263,8 @@ func (c lockCall) watchKeys(key, end []byte, startRevision int64, handle func(*m
 			return err
 		case response.CompactRevision != 0:
 			return rpctypes.ErrGRPCCompacted
+		case response.Canceled && response.CancelReason == rpctypes.ErrGRPCRequestTooManyRequests.Error():
+			return rpctypes.ErrGRPCRequestTooManyRequests
 		case response.Canceled:
 			return status.Errorf(codes.Aborted, "steadykv: the watch of %q was canceled: %s", key, response.CancelReason)
 		}
@@ -258,12 +276,29 @@ func (c lockCall) watchKeys(key, end []byte, startRevision int64, handle func(*m
 	}
 }
 
-// runIfPresent runs operation if the key of self still has its create revision.
-func (c lockCall) runIfPresent(self contender, operation *pb.RequestOp) (*pb.TxnResponse, error) {
-	return pb.NewKVClient(c.conn).Txn(c.ctx, &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: self.createRevision}}},
-		Success: []*pb.RequestOp{operation},
+// runIfPresent runs operations if the key of self still has its create revision.
+func (c lockCall) runIfPresent(self contender, operations ...*pb.RequestOp) (*pb.TxnResponse, error) {
+	return c.runTxn(self.newTxnIfPresent(operations...))
+}
+
+func (c lockCall) runTxn(request *pb.TxnRequest) (response *pb.TxnResponse, err error) {
+	err = c.retryAfterEffect(func() error {
+		response, err = pb.NewKVClient(c.conn).Txn(c.ctx, request)
+		return err
 	})
+	return response, err
+}
+
+// newTxnIfPresent runs operations if the key has c.createRevision, which is 0 for an absent key.
+func (c contender) newTxnIfPresent(operations ...*pb.RequestOp) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: c.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: c.createRevision}}},
+		Success: operations,
+	}
+}
+
+func (c contender) newGet() *pb.RequestOp {
+	return newRangeOperation(&pb.RangeRequest{Key: c.key, KeysOnly: true})
 }
 
 func (c contender) newPut(value []byte) *pb.RequestOp {
@@ -276,6 +311,13 @@ func (c contender) newDelete() *pb.RequestOp {
 
 func newRangeOperation(request *pb.RangeRequest) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+// newPredecessorRange selects the newest contender for name that is older than self.
+func newPredecessorRange(name []byte, self contender) *pb.RangeRequest {
+	query := newContenderRange(name, pb.RangeRequest_DESCEND)
+	query.MaxCreateRevision, query.KeysOnly = self.createRevision-1, true
+	return query
 }
 
 // newContenderRange selects the first contender for name, in order of create revision.

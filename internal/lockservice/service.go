@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,15 +19,15 @@ import (
 
 // Service is a client of the server on which its methods are registered.
 type Service struct {
-	conn     *grpc.ClientConn
-	schema   lockSchema
-	attempts attemptTable
+	conn          *grpc.ClientConn
+	schema        lockSchema
+	deletionSlots *semaphore.Weighted
 }
 
 // New returns a Service that makes its calls on conn.
 func New(conn *grpc.ClientConn) (*Service, error) {
 	schema, err := newLockSchema()
-	return &Service{conn: conn, schema: schema}, err
+	return &Service{conn: conn, schema: schema, deletionSlots: semaphore.NewWeighted(maxBackgroundDeletions)}, err
 }
 
 // Method is one gRPC method. A unary one has a stream handler too.
@@ -43,16 +45,24 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 			if err := stream.RecvMsg(request); err != nil {
 				return err
 			}
-			return m.serve(lockCall{
-				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, attempts: &s.attempts,
+			return convertError(m.serve(lockCall{
+				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots,
 				send: func(values ...protoreflect.Value) error {
 					return stream.SendMsg(s.schema.newMessage(m.response, values...))
 				},
-			}, request)
+			}, request))
 		}
 		methods = append(methods, Method{m.serviceName, grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream}})
 	}
 	return methods
+}
+
+// convertError gives an error of another service the code Unknown, as etcd does, unless its code asks for a retry.
+func convertError(err error) error {
+	if status.Code(err) == codes.Unavailable || isOverloadError(err) {
+		return err
+	}
+	return rpctypes.Error(err)
 }
 
 // RegisterJSONHandlers adds the JSON endpoints of both services to mux.

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/grpcserver"
+)
+
+const (
+	// lockCallKey marks the calls that a call of the Lock or Election service makes.
+	lockCallKey = "steadykv-lock-call"
+	// lockRouteTimeout is how long such a call waits on a member that can neither serve nor forward. It outlasts an election.
+	lockRouteTimeout = 3 * time.Second
+)
+
+var errLockWithoutRoute = status.Error(codes.Unavailable, "steadykv: this member reaches no quorum; repeat the call on another member")
+
+// delegateLockCall is delegateCredentials for a call of the Lock or Election service.
+func (s *Server) delegateLockCall(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(s.delegateCredentials(ctx), lockCallKey, "1")
+}
+
+// checkLockWatches ends the watches on which Lock, Campaign and Observe wait, after each lockRouteTimeout without a route.
+func (v *supervisor) checkLockWatches(now time.Time) {
+	s := v.server
+	switch {
+	case !s.routes.state.Load().isBlocked():
+		v.lockWaitStartTime = now
+	case now.Sub(v.lockWaitStartTime) > lockRouteTimeout:
+		v.lockWaitStartTime = now
+		s.streams.end(errLockWithoutRoute, func(c *call) bool {
+			return c.origin == originGateway && grpcserver.GetMetadata(c.ctx).Get(lockCallKey) != ""
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/api"
+)
+
+func TestLockCallsEndOnAnIsolatedMember(t *testing.T) {
+	t.Parallel()
+	leader, followers := findLeader(startCluster(t, 3))
+	ctx, client, isolated := newContext(t), newClient(leader), followers[0]
+	newRequest := func() string {
+		return fmt.Sprintf(`{"name":"bQ==","lease":"%d"}`, requireValue(client.Grant(ctx, 600)).ID)
+	}
+	countKeys := func() int64 { return requireValue(client.Get(ctx, "m/", clientv3.WithPrefix())).Count }
+	leader.assertResponse(http.MethodPost, "/v3/lock/lock", newRequest(), http.StatusOK, "key")
+	var callers sync.WaitGroup
+	for _, path := range []string{"lock/lock", "election/campaign", "election/observe"} {
+		body := newRequest()
+		callers.Go(func() {
+			if _, text := isolated.request(http.MethodPost, "/v3/"+path, body); !strings.Contains(text, `"code":14`) {
+				t.Errorf("%s ended with %q, expected Unavailable", path, text)
+			}
+		})
+	}
+	waitUntil(t, "all three calls wait", func() bool {
+		return isolated.getCounter(`grpc_server_started_total{grpc_method="Watch",grpc_service="etcdserverpb.Watch",grpc_type="bidi_stream"}`) >= 3
+	})
+	isolated.setFaults(blockPeer(0))
+	callers.Wait()
+	isolated.setFaults(api.Faults{})
+	ctx = newContext(t)
+	waitUntil(t, "only the holder has a key", func() bool { return countKeys() == 1 })
+}
