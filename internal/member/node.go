@@ -78,6 +78,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		MaxLearners: m.config.MaxLearners,
 	}, restored, 0)
 	n.machine.Store().SetPeers(n.newValuePeers())
+	n.machine.Store().SetTimedValues(n.newTimedValues())
 	n.hub = watch.NewHub(watch.Config{
 		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
 		MaxTotalBytes: m.config.MaxWatchQueueBytes, MaxWatcherBytes: m.config.MaxWatcherBytes,

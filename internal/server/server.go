@@ -162,6 +162,7 @@ func (r *runner) runMember(ctx context.Context) error {
 	}
 	drainCtx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	context.AfterFunc(drainCtx, running.CancelSlowReads)
 	server.Drain(drainCtx)
 	return running.Err()
 }

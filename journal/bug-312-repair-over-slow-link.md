@@ -1,0 +1,16 @@
+# Bug 312: a damaged value is never repaired if one fetch takes over 3 s
+
+**Found by** the model tester `leads`.
+
+**Symptom.** Over a slow peer link the repair failed for ever, and status advised deleting keys that the peers had.
+
+**Cause.** Every call between members had a timeout for the whole exchange: 3 s for values, and 10 s for history and for the
+server's write. A request was then repeated at the same size.
+
+**Fix.** These timeouts now bound the time without progress, on both sides (`member/peer_call_progress.go`). A peer with a slow disk
+sends nothing at first, so the timeout of a value fetch from that peer doubles up to 24 s. Status advises replacing a value that is
+not known to be lost only if the other members' data is gone.
+
+**Cost.** A call over a very slow link now finishes there, instead of failing and trying the next peer.
+
+**Test.** `TestDamagedValueIsRepairedOverSlowLink` fails at 04687cf. The reproduction holds.

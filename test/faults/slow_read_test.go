@@ -1,0 +1,64 @@
+package faults
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/transport"
+	"steadykv/internal/vfs"
+	"steadykv/test/harness"
+)
+
+// hangDiskAfterRestart returns a member whose old values are only on its disk, which hangs.
+func (c *valueCluster) hangDiskAfterRestart() *harness.Member {
+	member := c.Members[0]
+	member.Kill()
+	c.StartMembers(member)
+	c.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	return member
+}
+
+func TestHungDiskStopsNoReadOrWatch(t *testing.T) {
+	c := startValueCluster(t, 3)
+	member := c.hangDiskAfterRestart()
+	client := c.NewClient(member)
+	live := client.Watch(c.ctx, c.current[0].key, clientv3.WithPrevKV())
+	c.requireAllValues(member)
+	swapped, err := c.swapValue(client, c.current[0])
+	harness.RequireNoError(t, err)
+	if c.requireEvents(live, swapped); c.CountInLog(member, damageMessage) > 0 {
+		t.Error("the member took the hang for damage")
+	}
+}
+
+func TestHungReadDoesNotPreventShutdown(t *testing.T) {
+	c := startValueCluster(t, 1)
+	member := c.hangDiskAfterRestart()
+	client := c.NewClient(member)
+	c.watchHistory(client)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if _, err := client.Get(ctx, c.old[0].key, clientv3.WithRev(c.old[0].revision)); err == nil {
+		t.Fatal("the read did not need the disk")
+	}
+	harness.RequireNoError(t, member.Terminate(time.Minute))
+}
+
+func TestDamagedValueIsRepairedOverSlowLink(t *testing.T) {
+	c := startValueCluster(t, 3)
+	large := c.putValue(c.NewClient(), "large", harness.NewRandomValue(1<<20))
+	c.writeCheckpoints()
+	member := c.ListOthers(c.WaitForLeader())[0]
+	c.putValue(c.NewClient(), large.key, "")
+	c.waitForLogs(member)
+	member.Kill()
+	c.flipByte(member, large)
+	c.StartMembers(member)
+	// One fetch of the value takes 4 s.
+	c.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 256 << 10}})
+	c.NewClient(member).Watch(c.ctx, large.key, clientv3.WithRev(large.revision))
+	c.waitForRepair(member, 1)
+}
