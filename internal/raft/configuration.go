@@ -46,9 +46,11 @@ type Configuration struct {
 	Version version.Cluster
 	// RecoveryEntry is the latest one, or zero. It needs cluster version 2.
 	RecoveryEntry RecoveryEntry
+	// EarlierRecoveries has the former values of RecoveryEntry, oldest first. It needs cluster version 3.
+	EarlierRecoveries []RecoveryEntry
 }
 
-// RecoveryEntry is the first entry of a leader that was elected with old disks. A member has writes that were
+// RecoveryEntry is the first entry of a leader that was elected with accepted disks. A member has writes that were
 // lost if it committed another entry at Index, or an earlier one with a term above PreviousTerm, that of Index-1.
 type RecoveryEntry struct{ Index, Term, PreviousTerm uint64 }
 
@@ -58,6 +60,26 @@ func appendRecoveryEntry(destination []byte, entry RecoveryEntry) []byte {
 
 func readRecoveryEntry(reader *wire.Reader) RecoveryEntry {
 	return RecoveryEntry{reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
+}
+
+func appendRecoveryEntries(destination []byte, entries []RecoveryEntry) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(entries)))
+	for _, entry := range entries {
+		destination = appendRecoveryEntry(destination, entry)
+	}
+	return destination
+}
+
+func readRecoveryEntries(reader *wire.Reader) (entries []RecoveryEntry) {
+	count := reader.Count()
+	if count > maxEarlierRecoveries {
+		reader.Fail(fmt.Sprintf("%d earlier recoveries, expected at most %d", count, maxEarlierRecoveries))
+		return nil
+	}
+	for range count {
+		entries = append(entries, readRecoveryEntry(reader))
+	}
+	return entries
 }
 
 // GetVersion returns the cluster version. The configuration may be nil.
@@ -131,7 +153,9 @@ func (c *Configuration) CountVoters() int {
 //	member: ID uint64 | name | peer URLs | client URLs | is learner bool | incarnation uint64
 //
 // From cluster version 2 on, each member ends with: generation uint64 | is joining bool,
-// and the whole with: recovery index uvarint | recovery term uvarint
+// and the whole with: recovery entry. Version 3 adds: earlier recovery count uvarint | recovery entries
+//
+//	recovery entry: index uvarint | term uvarint | previous term uvarint
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(configuration.GetVersion())), uint64(len(configuration.Members)))
 	for i := range configuration.Members {
@@ -144,6 +168,9 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 	destination = wire.AppendBool(appendIDs(destination, configuration.RemovedIDs), configuration.IsResizing)
 	if configuration.Version >= version.Cluster2 {
 		destination = appendRecoveryEntry(destination, configuration.RecoveryEntry)
+	}
+	if configuration.Version >= version.Cluster3 {
+		destination = appendRecoveryEntries(destination, configuration.EarlierRecoveries)
 	}
 	return destination
 }
@@ -181,6 +208,9 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	configuration.IsResizing = reader.Bool()
 	if configuration.Version >= version.Cluster2 {
 		configuration.RecoveryEntry = readRecoveryEntry(reader)
+	}
+	if configuration.Version >= version.Cluster3 {
+		configuration.EarlierRecoveries = readRecoveryEntries(reader)
 	}
 	return configuration
 }

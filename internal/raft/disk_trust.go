@@ -17,7 +17,9 @@ type diskReport struct {
 }
 
 func newDiskReport(message *Message) diskReport {
-	return diskReport{message.Incarnation, message.DiskStatus, message.Flags, message.Extension.Generations}
+	// With both flags, FlagAccepted is only meant for a release without cluster version 3.
+	flags := message.Flags &^ FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))
+	return diskReport{message.Incarnation, message.DiskStatus, flags, message.Extension.Generations}
 }
 
 func (r diskReport) getNewestGeneration() uint64 {
@@ -44,10 +46,11 @@ func (r diskReport) classifyDisk(namedGeneration uint64) DiskStatus {
 
 // getCountedStatus is classifyDisk, unless the operator has accepted the disk.
 func (r diskReport) getCountedStatus(namedGeneration uint64) DiskStatus {
-	if r.flags.has(FlagAccepted) {
+	status := r.classifyDisk(namedGeneration)
+	if r.flags.has(FlagAccepted) || r.flags.has(FlagUnverifiedAccepted) && status == DiskUnverified {
 		return DiskVerified
 	}
-	return r.classifyDisk(namedGeneration)
+	return status
 }
 
 // isNamedBy reports whether member, which may be nil, records the promotion of this process and disk.
@@ -78,6 +81,8 @@ type diskTrust struct {
 	hasAdopted bool
 	// isAccepted is set while the operator makes the disk count as verified, whatever it is.
 	isAccepted bool
+	// isUnverifiedAccepted is set while the operator makes it count as verified if it is merely unverified.
+	isUnverifiedAccepted bool
 
 	isPromoted bool
 	// promotionIndex is the committed entry that names this process, until it is durable. Otherwise it is 0.
@@ -112,8 +117,12 @@ func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust
 func (t *diskTrust) getReport() diskReport {
 	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.needsGeneration()
 	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
+	flags |= FlagUnverifiedAccepted.selectIf(t.isUnverifiedAccepted && !t.isAccepted && t.status == DiskUnverified)
 	return diskReport{t.incarnation, t.status, flags, t.generations}
 }
+
+// hasAcceptance reports whether the disk counts because of the operator's command.
+func (t *diskTrust) hasAcceptance() bool { return t.getReport().flags.has(acceptanceFlags) }
 
 // prepareGeneration draws the generation of a start without proof, just before a promotion could name it.
 // Drawing at the start would let reboots without a leader push a named generation out of the list.

@@ -109,6 +109,9 @@ func (c *Core) startPoll(isHandoff bool) {
 	if c.election.pollID++; !c.election.isPolling || c.election.isHandoff || c.clock < c.acceptance.deadline {
 		c.election.firstPollID = c.election.pollID
 	}
+	if c.election.previousPollTime, c.election.pollTime = c.election.pollTime, c.clock; !c.election.isPolling {
+		c.election.previousPollTime = c.clock
+	}
 	c.election.isPolling, c.election.isHandoff = true, isHandoff
 	for _, peer := range c.peers {
 		peer.preVote = voteRecord{}
@@ -127,8 +130,9 @@ func (c *Core) sendVoteRequests() {
 		election.nextRequestTime = c.clock + c.config.HeartbeatInterval/4
 	}
 	request := Message{
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID, Extension: Extension{RecoveryEntry: c.getUncommittedRecovery()},
-		Flags: FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2) | FlagCannotCampaign.selectIf(!c.canCampaign()),
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
+		Extension: Extension{RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: election.accessDigest},
+		Flags:     FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2) | FlagCannotCampaign.selectIf(!c.canCampaign()),
 	}
 	for _, peer := range c.peers {
 		request.To = peer.id
@@ -150,7 +154,7 @@ func (c *Core) isAcceptableCandidate(request *Message) bool {
 		// An empty disk cannot prove a removal to the candidate, but need not elect it.
 		return request.Flags.has(FlagTwoVoters) && !c.members.getLatest().IsRemoved(request.From)
 	}
-	return c.log.compareWith(request) >= 0
+	return c.log.compareWith(request) >= 0 && c.hasRequiredLog(LogEnd{request.Index, request.LogTerm})
 }
 
 func (c *Core) handlePreVoteRequest(request *Message) {
@@ -162,11 +166,17 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 	if isHandoff {
 		c.assistSuccessor(request)
 	}
+	hasLeader := !isHandoff && c.hasLiveLeader()
 	if !c.log.disk.isHardStateSynced() {
-		// A response would spread a term that may never become durable. The request is repeated.
+		// The request is repeated. A member whose disk is stalled shows its log meanwhile, so that
+		// no recovery gives up its writes, but does not spread a term that may never become durable.
+		if c.isDiskStalled() {
+			response := c.stampMessage(c.newPreVoteResponse(request, false, hasLeader))
+			response.Term = min(response.Term, request.Term)
+			c.messages = append(c.messages, response)
+		}
 		return
 	}
-	hasLeader := !isHandoff && c.hasLiveLeader()
 	// A grant promises a prompt vote, which needs a working disk.
 	canVote := !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
 	isGranted := !hasLeader && canVote && request.Term >= c.term && c.isAcceptableCandidate(request)
@@ -178,11 +188,16 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 			return
 		}
 	}
-	c.send(Message{
+	c.send(c.newPreVoteResponse(request, isGranted, hasLeader))
+}
+
+func (c *Core) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
+	return Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.getUncommittedRecovery()},
-		Flags: FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
-	})
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(),
+		Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: c.election.accessDigest},
+		Flags:     FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
+	}
 }
 
 func (c *Core) handlePreVoteResponse(response *Message) {
@@ -201,21 +216,21 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	peer.preVote.pollID, peer.preVote.blocksOldDisks = response.Round, c.blocksOldDisks(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
 	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.log.compareWith(response) > 0, response.Extension.Recovery
+	peer.preVote.hasShorterLog = c.log.compareWith(response) < 0
 	c.evaluatePoll(false)
 }
 
 // evaluatePoll reports whether it started a campaign. isFinal says that the poll has timed out.
 func (c *Core) evaluatePoll(isFinal bool) bool {
-	votes := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) {
-		return p.preVote.getCountedStatus(p.namedGeneration), p.preVote.isGranted
-	})
-	hasOldDisks, mayWin := c.inspectPollForOldDisks(isFinal)
-	if !c.hasQuorum(votes) || !c.canCampaign() || !mayWin {
+	getRecord := func(p *peer) *voteRecord { return &p.preVote }
+	isRecovery := !c.hasElectionQuorum(getRecord, false)
+	if !c.canCampaign() || isRecovery && !(c.hasElectionQuorum(getRecord, true) && c.hasLongestLog(isFinal)) {
 		return false
 	}
-	if hasOldDisks {
+	if isRecovery {
 		c.skipTerms()
 	}
+	c.election.isRecovery = isRecovery
 	c.startCampaign(c.election.isHandoff)
 	return true
 }
@@ -292,8 +307,7 @@ func (c *Core) handleVoteResponse(response *Message) {
 }
 
 func (c *Core) evaluateCampaign() {
-	votes := c.countVoters(c.getOwnVoteStatus(), func(p *peer) (DiskStatus, bool) { return p.vote.getCountedStatus(p.namedGeneration), p.vote.isGranted })
-	if c.hasQuorum(votes) {
+	if c.hasElectionQuorum(func(p *peer) *voteRecord { return &p.vote }, c.election.isRecovery) {
 		c.becomeLeader()
 	}
 }

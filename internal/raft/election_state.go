@@ -26,12 +26,19 @@ type electionState struct {
 	recoverySuffix recoverySuffix
 	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
 	commandTime time.Duration
+	requiredLog requiredLog
+	// accessDigest is the argument of SetAccessDigest.
+	accessDigest uint64
 	// reason is what this member announces if it wins.
 	reason LeaderChangeReason
 
 	isPolling bool
 	// The polls from firstPollID to pollID followed each other without a pause.
 	firstPollID, pollID uint64
+	// pollTime and previousPollTime are the start times of the last two consecutive polls.
+	pollTime, previousPollTime time.Duration
+	// isRecovery marks a campaign that counts accepted disks, and has therefore skipped terms.
+	isRecovery bool
 	// campaignCount counts this member's campaigns since it last knew a leader.
 	campaignCount int
 	// isHandoff marks a poll or campaign that the leader asked for. Such a poll
@@ -55,9 +62,9 @@ type voteRecord struct {
 	isAnswered bool
 	isGranted  bool
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the Core methods.
-	hasData, hasLongerLog, blocksOldDisks bool
-	recoveryAction                        RecoveryAction
-	pollID                                uint64
+	hasData, hasLongerLog, hasShorterLog, blocksOldDisks bool
+	recoveryAction                                       RecoveryAction
+	pollID                                               uint64
 }
 
 func newVoteRecord(response *Message) voteRecord {

@@ -23,10 +23,14 @@ type Extension struct {
 	// RecoveryEntry is that of the leader's configuration, in an append with FlagLogStart. In a poll
 	// or its answer, unless zero, it starts a suffix of the sender's log that holds no write.
 	RecoveryEntry RecoveryEntry
+	// EarlierRecoveries is that of the leader's configuration, in an append with FlagLogStart. It is immutable.
+	EarlierRecoveries []RecoveryEntry
+	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its answer.
+	AccessDigest uint64
 }
 
 func (e *Extension) getSizeBound() int {
-	return 4 + 3 + 7*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
+	return 4 + 3 + (9+3*len(e.EarlierRecoveries))*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
 }
 
 // appendExtension appends the following. A reader ignores any later fields.
@@ -34,7 +38,7 @@ func (e *Extension) getSizeBound() int {
 //	length of the rest uint32 | min version byte | max version byte | release |
 //	generation count uvarint | generations uint64 | recovery action byte |
 //	token uvarint | named generation uvarint | foreign generation uvarint |
-//	recovery index uvarint | recovery term uvarint
+//	recovery entry | unless both are zero: access digest uvarint | earlier recovery count uvarint | recovery entries
 func appendExtension(destination []byte, extension *Extension) []byte {
 	start := len(destination) + 4
 	destination = append(destination, 0, 0, 0, 0, byte(extension.MinVersion), byte(extension.MaxVersion))
@@ -42,6 +46,9 @@ func appendExtension(destination []byte, extension *Extension) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(extension.Recovery)), extension.Token)
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, extension.NamedGeneration), extension.ForeignGeneration)
 	destination = appendRecoveryEntry(destination, extension.RecoveryEntry)
+	if extension.AccessDigest != 0 || len(extension.EarlierRecoveries) > 0 {
+		destination = appendRecoveryEntries(binary.AppendUvarint(destination, extension.AccessDigest), extension.EarlierRecoveries)
+	}
 	binary.LittleEndian.PutUint32(destination[start-4:], uint32(len(destination)-start))
 	return destination
 }
@@ -53,6 +60,9 @@ func readExtension(message *wire.Reader) Extension {
 		Release: reader.Text(), Generations: readIDs(reader), Recovery: RecoveryAction(reader.Byte()),
 		Token: reader.Uvarint(), NamedGeneration: reader.Uvarint(), ForeignGeneration: reader.Uvarint(),
 		RecoveryEntry: readRecoveryEntry(reader),
+	}
+	if reader.Remaining() > 0 {
+		extension.AccessDigest, extension.EarlierRecoveries = reader.Uvarint(), readRecoveryEntries(reader)
 	}
 	if reader.Err() != nil || len(extension.Generations) > maxGenerations || extension.Recovery >= recoveryActionCount {
 		message.Fail("invalid extension")

@@ -92,7 +92,8 @@ func (c *Core) followLeader(message *Message) bool {
 	c.detector.observeLeader(c.clock, message.Incarnation)
 	c.detectLostEntries(message.DurableIndex)
 	c.trust.prepareGeneration()
-	c.observeLeader()
+	c.observeLeader(message.Incarnation)
+	c.stall.observeFormerLeader(message)
 	c.election.resetTimer(&c.timing)
 	c.observeCommitIndex(message.CommitIndex)
 	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)
@@ -177,15 +178,23 @@ func (c *Core) rejectAppend(message *Message) {
 		follower.rejection = rejection{message.Epoch, hintIndex, c.log.getTerm(hintIndex)}
 	}
 	c.detectConflict(message.Index, message.LogTerm)
+	for _, entry := range message.Extension.EarlierRecoveries {
+		c.detectAbandonedEntries(entry)
+	}
 	if entry := message.Extension.RecoveryEntry; entry.Index != 0 {
-		c.detectConflict(entry.Index, entry.Term)
-		if c.log.commitIndex < entry.Index && c.log.getTerm(c.log.commitIndex) > entry.PreviousTerm {
-			c.detectConflict(c.log.commitIndex, entry.PreviousTerm)
-		}
+		c.detectAbandonedEntries(entry)
 	}
 	// After a conflict, an import would overwrite the only copy of the lost writes.
 	if message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && follower.conflictIndex == 0 {
 		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
+	}
+}
+
+// detectAbandonedEntries compares the committed log with a recovery entry of the leader's log.
+func (c *Core) detectAbandonedEntries(entry RecoveryEntry) {
+	c.detectConflict(entry.Index, entry.Term)
+	if c.log.commitIndex < entry.Index && c.log.getTerm(c.log.commitIndex) > entry.PreviousTerm {
+		c.detectConflict(c.log.commitIndex, entry.PreviousTerm)
 	}
 }
 

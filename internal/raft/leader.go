@@ -36,7 +36,7 @@ func (c *Core) becomeLeader() {
 	c.role, c.leaderID, c.changeReason, c.recoveryAction = RoleLeader, c.config.ID, c.election.reason, RecoveryNone
 	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
 	c.leader.quorumTime, c.leader.quorumConnectedTime = c.clock, c.detector.connected.now
-	c.observeLeader()
+	c.observeLeader(c.config.Incarnation)
 	for _, peer := range c.peers {
 		peer.resetProgress(&c.log, &c.timing)
 		if vote := peer.vote; vote.isGranted {
@@ -48,7 +48,9 @@ func (c *Core) becomeLeader() {
 	// Winning promotes the winner and its voters. The first entry of a new
 	// cluster gives the state machine the initial configuration.
 	promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale })
-	c.recordRecovery(promoted)
+	if c.election.isRecovery {
+		promoted = c.recordRecovery(promoted)
+	}
 	if promoted != nil {
 		c.appendConfiguration(promoted)
 	} else if c.members.getLatest() == c.config.InitialConfiguration {

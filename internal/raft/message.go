@@ -41,7 +41,8 @@ const (
 	MessageMembershipQuery
 	// MessageRemoved says that the receiver's removal is committed.
 	MessageRemoved
-	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery. Round is its age in nanoseconds.
+	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery. Round is its age
+	// in nanoseconds, and (Index, LogTerm) ends the shortest log that the accepted disk may elect.
 	MessageAcceptDisk
 	// MessageForeignDisk tells the disk whose newest generation is Extension.ForeignGeneration
 	// to become stale and to continue Extension.NamedGeneration. Release 0.2.0 lacks it and the later types.
@@ -58,7 +59,7 @@ const (
 )
 
 // MessageFlags is a set of boolean fields of a Message.
-type MessageFlags uint16
+type MessageFlags uint32
 
 const (
 	// FlagPromoted is the sender's Status.IsPromoted.
@@ -95,6 +96,11 @@ const (
 	FlagHasExtension MessageFlags = 1 << 14
 	// FlagReadsExtension is set by every release after 0.2.0, which ignores it.
 	FlagReadsExtension MessageFlags = 1 << 15
+	// FlagUnverifiedAccepted says that the operator makes the sender's unverified disk count as
+	// verified, unless it is foreign. It overrides FlagAccepted, which is set with it for earlier releases.
+	FlagUnverifiedAccepted MessageFlags = 1 << 16
+
+	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted
 )
 
 func (f MessageFlags) selectIf(condition bool) MessageFlags {

@@ -95,6 +95,8 @@ func (c *Core) stampMessage(message Message) Message {
 	message.Term, message.DiskStatus = c.term, c.trust.status
 	message.Flags |= c.trust.getReport().flags | FlagImporting.selectIf(c.isImporting) |
 		FlagUnhealthy.selectIf(c.isUnhealthy()) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
+	// An earlier release knows only this flag, for which it also skips terms and compares all logs.
+	message.Flags |= FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))
 	c.addExtension(&message)
 	return message
 }

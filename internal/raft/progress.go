@@ -16,6 +16,7 @@ type peer struct {
 	stopAnswer                 stopAnswer
 	issuedToken, redeemedToken tokenReceipt
 	preVote, vote              voteRecord
+	logReport                  logReport
 	// highestDurableIndex is the maximum of durableIndex over the peer's incarnations that counted in this term.
 	highestDurableIndex uint64
 	progress

@@ -11,14 +11,14 @@ import (
 const (
 	// acceptTimeouts is how many election timeouts AcceptUnverifiedDisks stays in effect.
 	acceptTimeouts = 50
-	// compareTimeouts is how many of them unverified disks wait for the longest log to win.
-	compareTimeouts = 10
 	// blockedCommitTimeouts is how many election timeouts a leader waits for one
 	// more disk before it asks for the operator. It outlasts a 1 s disk stall.
 	blockedCommitTimeouts = 10
-	// minSkippedTerms is how many terms an election with old disks skips at least. Those disks
-	// have forgotten terms, and a second leader of one would hide a conflict between logs.
+	// minSkippedTerms is how many terms an election with accepted disks skips at least. Those disks
+	// may have forgotten terms, and a second leader of one would hide a conflict between logs.
 	minSkippedTerms = 1 << 20
+	// maxEarlierRecoveries bounds Configuration.EarlierRecoveries.
+	maxEarlierRecoveries = 64
 )
 
 // RecoveryAction is what would give a quorum to the voters that a member reaches.
@@ -37,8 +37,8 @@ const (
 	RecoveryAcceptOld
 	// RecoveryRestore means that a majority answers, but too few of its disks have data.
 	RecoveryRestore
-	// RecoveryStopMember means that old disks elect this member for its longer log, but that its
-	// entries reach no quorum. Stopping it loses the writes that no other member has.
+	// RecoveryStopMember means that accepted disks elect only this member, for its longer log, but that its
+	// entries reach no quorum. A recovery without it loses the writes that no other member has.
 	RecoveryStopMember
 	recoveryActionCount
 )
@@ -58,10 +58,9 @@ func (a RecoveryAction) isAcceptance() bool {
 // acceptance is the operator's command, which is in effect until deadline.
 type acceptance struct {
 	deadline time.Duration
-	// compareDeadline is the time until which only the longest reachable log may win.
-	compareDeadline time.Duration
-	// forwardedAction is passed on to the peers. It is set only on the member that got the command.
+	// forwardedAction and forwardedLog are passed on to the peers. They are set only on the member that got the command.
 	forwardedAction RecoveryAction
+	forwardedLog    requiredLog
 }
 
 func (c *Core) getRecoveryAction() RecoveryAction {
@@ -101,7 +100,12 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 	answered := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
 	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
 	informedAction, hasLeader, isLongest := RecoveryNone, false, true
+	// If this disk is old and alone has the longest log, it must be accepted too.
+	isOnlyCopyOld := ownStatus >= DiskStale && !c.isImporting
 	for _, peer := range c.peers {
+		if answer := &peer.preVote; answer.isAnswered && (answer.hasLongerLog || !answer.hasShorterLog && getStatus(peer) < DiskStale) {
+			isOnlyCopyOld = false
+		}
 		hasLeader, isLongest = hasLeader || peer.preVote.flags.has(FlagHasLeader), isLongest && !peer.preVote.hasLongerLog
 		if peer.preVote.hasLongerLog && peer.preVote.recoveryAction.NeedsOperator() {
 			informedAction = peer.preVote.recoveryAction
@@ -115,6 +119,8 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 	case c.members.hasQuorum(votes, false), informedAction == RecoveryAcceptOld:
 		// A longer log may show that one of these disks is foreign.
 		return informedAction
+	case c.members.hasAcceptableQuorum(votes) && isOnlyCopyOld:
+		return RecoveryAcceptOld
 	case c.members.hasAcceptableQuorum(votes):
 		return RecoveryAcceptUnverified
 	case hasLeader:
@@ -164,45 +170,53 @@ func (c *Core) hasReplacementQuorum() bool {
 // AcceptUnverifiedDisks is the operator's command. It applies to this member, and to
 // each one that answers its polls in the next 50 election timeouts. It has an effect
 // only if Status.Recovery is RecoveryAcceptUnverified or RecoveryAcceptOld.
-func (c *Core) AcceptUnverifiedDisks() {
+func (c *Core) AcceptUnverifiedDisks() { c.AcceptDisksForLog(LogEnd{}) }
+
+// AcceptDisksForLog is AcceptUnverifiedDisks by an operator who knows of a running voter
+// whose log ends at minLog. The accepted disks elect no shorter one.
+func (c *Core) AcceptDisksForLog(minLog LogEnd) {
 	if action := c.getRecoveryAction(); action.isAcceptance() {
-		c.acceptOwnDisk(action, 0)
+		required := requiredLog{c.findRequiredLog(minLog), c.clock}
+		c.acceptance = acceptance{}
+		c.acceptOwnDisk(action, required)
 		if c.leaderID == 0 || c.role == RoleLeader {
-			c.acceptance.forwardedAction = action
+			c.acceptance.forwardedAction, c.acceptance.forwardedLog = action, required
 		}
 	}
 }
 
 func (c *Core) forwardAcceptance(id, incarnation uint64) {
 	// Release 0.2.0 gets no extension, and accepts only an unverified disk.
-	if action := c.acceptance.forwardedAction; action != RecoveryNone {
-		commandAge := c.clock - c.election.commandTime
-		c.send(Message{Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Round: uint64(commandAge), Extension: Extension{Recovery: action}})
+	action, required := c.acceptance.forwardedAction, c.acceptance.forwardedLog
+	if commandAge := c.clock - required.commandTime; action != RecoveryNone && commandAge < c.getTimeout(acceptTimeouts) {
+		c.send(Message{
+			Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Round: uint64(commandAge),
+			Index: required.end.Index, LogTerm: required.end.Term, Extension: Extension{Recovery: action},
+		})
 	}
 }
 
 func (c *Core) handleAcceptDisk(message *Message) {
 	if c.leaderID == 0 || c.leaderID == message.From {
-		c.acceptOwnDisk(message.Extension.Recovery, time.Duration(min(message.Round, uint64(c.clock))))
+		commandTime := c.clock - time.Duration(min(message.Round, uint64(c.clock)))
+		c.acceptOwnDisk(message.Extension.Recovery, requiredLog{LogEnd{message.Index, message.LogTerm}, commandTime})
 	}
 }
 
-// acceptOwnDisk trusts an unverified disk for good. An old disk counts only until its
-// promotion, and its new generation makes every other disk of this member foreign.
-func (c *Core) acceptOwnDisk(action RecoveryAction, commandAge time.Duration) {
-	c.election.commandTime = max(c.election.commandTime, c.clock-commandAge)
-	if c.clock >= c.acceptance.deadline {
-		c.acceptance.compareDeadline = c.clock + c.getTimeout(compareTimeouts)
-	}
+// acceptOwnDisk lets the disk count until its promotion, and only in this process. The new
+// generation of an old disk makes every other disk of this member foreign.
+func (c *Core) acceptOwnDisk(action RecoveryAction, required requiredLog) {
+	c.election.commandTime = max(c.election.commandTime, required.commandTime)
+	c.election.requiredLog.merge(required, c.getReportLifetime())
 	if c.acceptance.forwardedAction == RecoveryNone {
 		// Two members that both got the command must not extend each other's deadline.
 		c.acceptance.deadline = c.clock + c.getTimeout(acceptTimeouts)
 	}
 	trust, status := &c.trust, c.trust.status
 	switch {
-	case action != RecoveryAcceptOld && status == DiskUnverified:
+	case action != RecoveryAcceptOld && status == DiskUnverified && !trust.isUnverifiedAccepted:
 		trust.prepareGeneration()
-		trust.markVerified()
+		trust.isUnverifiedAccepted = true
 	case action == RecoveryAcceptOld && !trust.isAccepted && c.hasData() && (trust.usesGenerations || status != DiskVerified):
 		trust.isAccepted = true
 		trust.drawGeneration()
@@ -212,14 +226,21 @@ func (c *Core) acceptOwnDisk(action RecoveryAction, commandAge time.Duration) {
 	c.config.Logger.Warn("operator accepted this member's disk", "disk_status", status.String(), "last_index", c.log.getLastIndex())
 }
 
-// tickAcceptance ends the operator's command. An old disk counts for as long as
+// tickAcceptance ends the operator's command. An accepted disk counts for as long as
 // it has a leader, because its promotion can need an import.
 func (c *Core) tickAcceptance() {
 	if c.trust.isAccepted && c.leaderID != 0 {
 		c.acceptance = acceptance{deadline: c.clock + c.getTimeout(acceptTimeouts)}
+	} else if c.trust.hasAcceptance() && c.leaderID != 0 {
+		// A leader may still have to pass the command on.
+		c.acceptance.deadline = c.clock + c.getTimeout(acceptTimeouts)
 	} else if c.clock >= c.acceptance.deadline {
-		c.acceptance, c.trust.isAccepted = acceptance{}, false
+		c.endAcceptance()
 	}
+}
+
+func (c *Core) endAcceptance() {
+	c.acceptance, c.trust.isAccepted, c.trust.isUnverifiedAccepted = acceptance{}, false, false
 }
 
 // observedLog is the end of another member's log, and when that member reported it.
@@ -238,35 +259,49 @@ func (c *Core) blocksOldDisks(message *Message) bool {
 
 // observeLog takes a poll or its answer. The sender need not be in this member's configuration.
 func (c *Core) observeLog(message *Message) {
+	if peer := c.findPeer(message.From); peer != nil {
+		peer.logReport = newLogReport(message, c.clock)
+	}
 	if c.blocksOldDisks(message) {
 		c.election.longerLog = observedLog{message.Index, message.LogTerm, c.clock}
 	}
 }
 
 // knowsLongerLog reports whether a member with a longer log was running at the operator's latest command, or
-// since. Its silence proves nothing: it sends no message while it syncs its vote, however slow its disk is.
+// since. Its silence proves nothing: it may be paused, or have lost its links.
 func (c *Core) knowsLongerLog() bool {
 	other := c.election.longerLog
-	return c.election.commandTime-other.reportTime <= declineTimeouts*c.config.ElectionTimeout &&
+	return c.election.commandTime-other.reportTime <= c.getReportLifetime() &&
 		c.log.compareWith(&Message{Index: other.lastIndex, LogTerm: other.lastTerm}) > 0
 }
 
-// inspectPollForOldDisks reports whether the open poll counts a disk that the operator
-// accepted as old. A majority then need not have every committed entry, so only the longest
-// reachable log may win. Until isFinal, a voter that has not answered may still have a longer one.
-// For a while the same applies after unverified disks were accepted, in case one of them is old.
-func (c *Core) inspectPollForOldDisks(isFinal bool) (hasOldDisks, mayWin bool) {
-	hasOldDisks, isLongest := c.trust.isAccepted, !c.knowsLongerLog()
-	for _, peer := range c.peers {
-		if answer := &peer.preVote; peer.isVoter {
-			hasOldDisks = hasOldDisks || answer.flags.has(FlagAccepted)
-			isLongest = isLongest && (answer.isAnswered || isFinal) && !answer.blocksOldDisks
-		}
-	}
-	return hasOldDisks, isLongest || !hasOldDisks && c.clock >= c.acceptance.compareDeadline
+// hasLongestLog reports whether this member may win with accepted disks. A majority of them need not have every
+// committed entry, so only the longest reachable log may. Until isFinal, a voter that has not answered may still have a longer one.
+func (c *Core) hasLongestLog(isFinal bool) bool {
+	return !c.knowsLongerLog() && c.hasRequiredLog(c.log.getEnd()) && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return p.isVoter && (!p.preVote.isAnswered && !isFinal || p.preVote.blocksOldDisks)
+	})
 }
 
-// skipTerms precedes an election with old disks. The wall clock orders two such elections that
+// hasElectionQuorum reports whether the records that getRecord selects elect this member.
+// Unless isRecovery, they count as if the operator had accepted no disk.
+func (c *Core) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecovery bool) bool {
+	classify := diskReport.classifyDisk
+	if isRecovery {
+		classify = diskReport.getCountedStatus
+	}
+	ownStatus := classify(c.trust.getReport(), c.members.namedGeneration)
+	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) {
+		record := getRecord(p)
+		return classify(record.diskReport, p.namedGeneration), record.isGranted
+	})
+	if isRecovery {
+		return c.hasQuorum(votes)
+	}
+	return !(c.trust.isAccepted && ownStatus >= DiskStale) && c.members.hasQuorum(votes, false)
+}
+
+// skipTerms precedes an election with accepted disks. The wall clock orders two such elections that
 // start from the same copy. Otherwise one member of the first could depose the majority of the second.
 func (c *Core) skipTerms() {
 	clockTerm := uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and the term rises even if this one steps.
@@ -274,7 +309,7 @@ func (c *Core) skipTerms() {
 }
 
 // recoverySuffix describes the entries that this process appended in consecutive terms
-// that it won with old disks. None holds a client's request until the first one commits.
+// that it won with accepted disks. None holds a client's request until the first one commits.
 type recoverySuffix struct {
 	firstEntry RecoveryEntry
 	lastTerm   uint64
@@ -289,15 +324,23 @@ func (c *Core) getUncommittedRecovery() RecoveryEntry {
 	return RecoveryEntry{}
 }
 
-// recordRecovery precedes a new leader's first entry, which is promotion unless that is nil.
-// If old disks elected the leader, it extends recoverySuffix and sets promotion.RecoveryEntry.
-func (c *Core) recordRecovery(promotion *Configuration) {
-	if !c.trust.isAccepted && !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.vote.flags.has(FlagAccepted) }) {
-		return
-	}
+// recordRecovery precedes the first entry of a leader that accepted disks elected. It extends recoverySuffix,
+// and returns that entry's configuration, or nil if it needs none. promotion may be nil.
+func (c *Core) recordRecovery(promotion *Configuration) *Configuration {
 	entry := RecoveryEntry{c.leader.firstIndex, c.term, c.log.getLastTerm()}
 	c.election.recoverySuffix = recoverySuffix{cmp.Or(c.getUncommittedRecovery(), entry), c.term}
-	if promotion != nil && promotion.GetVersion() >= version.Cluster2 {
-		promotion.RecoveryEntry = entry
+	if c.members.getLatest().GetVersion() < version.Cluster2 {
+		return promotion
 	}
+	next := cmp.Or(promotion, c.members.getLatest().clone())
+	if next.GetVersion() >= version.Cluster3 && next.RecoveryEntry.Index != 0 {
+		earlier := append(slices.Clone(next.EarlierRecoveries), next.RecoveryEntry)
+		if len(earlier) > maxEarlierRecoveries {
+			// Repeated elections of one recovery must not displace the oldest ones.
+			earlier = slices.Delete(earlier, maxEarlierRecoveries/2, maxEarlierRecoveries/2+1)
+		}
+		next.EarlierRecoveries = earlier
+	}
+	next.RecoveryEntry = entry
+	return next
 }

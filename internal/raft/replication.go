@@ -22,6 +22,10 @@ func (c *Core) handleResponse(response *Message) {
 		peer.resetIncarnation(&c.log, &c.timing)
 		peer.isProbing, peer.needsProbe = true, true
 	}
+	if response.CommitIndex != 0 {
+		// The answer to a heartbeat of an earlier term has no commit index.
+		c.stall.observeFormerLeader(response)
+	}
 	peer.diskReport = newDiskReport(response)
 	peer.contactTime, peer.round, peer.freeBufferBytes = c.clock, max(peer.round, response.Round), int(response.WindowBytes)
 	peer.commitIndex = max(peer.commitIndex, response.CommitIndex)
@@ -84,7 +88,8 @@ func (c *Core) sendAppend(peer *peer, entries []*Entry) {
 	message.Flags = FlagProbe.selectIf(peer.needsProbe)
 	if peer.sentIndex == c.log.baseIndex {
 		message.Flags |= FlagLogStart
-		message.Extension.RecoveryEntry = c.members.getLatest().RecoveryEntry
+		latest := c.members.getLatest()
+		message.Extension.RecoveryEntry, message.Extension.EarlierRecoveries = latest.RecoveryEntry, latest.EarlierRecoveries
 	}
 	c.send(message)
 	peer.sentIndex += uint64(len(entries))

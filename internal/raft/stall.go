@@ -1,5 +1,7 @@
 package raft
 
+import "slices"
+
 // stalledLeaderCount is the number of consecutive leaders without a commit from
 // which an unverified voter reports NeedsOperator. The last one may have just begun.
 const stalledLeaderCount = 4
@@ -8,17 +10,26 @@ const stalledLeaderCount = 4
 // It spans terms: members whose datagrams pass while their sequenced messages are
 // stuck can win every election in turn, and commit nothing.
 type commitStall struct {
-	// leaderCount counts the terms that had a leader, the last of which is leaderTerm.
+	// leaderCount counts the terms that had a leader, the last of which is lastTerm.
 	leaderCount int
-	leaderTerm  uint64
+	lastTerm    observedTerm
+	// earlierTerms has the former values of lastTerm, oldest first.
+	earlierTerms []observedTerm
 	// hasFailedAsLeader is set once this member has stepped down for lack of progress.
 	hasFailedAsLeader bool
 }
 
 // observeLeader records that the current term has a leader.
-func (c *Core) observeLeader() {
-	if c.stall.leaderTerm != c.term {
-		c.stall.leaderTerm = c.term
+func (c *Core) observeLeader(incarnation uint64) {
+	if c.stall.lastTerm.term != c.term {
+		if MaySpanRecovery(c.stall.lastTerm.term, c.term) {
+			// The former leader's commits may have been given up.
+			c.leaderCommitIndex = 0
+		}
+		if len(c.stall.earlierTerms) < maxStalledTerms {
+			c.stall.earlierTerms = append(c.stall.earlierTerms, c.stall.lastTerm)
+		}
+		c.stall.lastTerm = observedTerm{term: c.term, leaderIncarnation: incarnation}
 		c.stall.leaderCount++
 		if c.election.campaignCount = 0; c.changeReason != ReasonHandoff {
 			c.detector.observeElection(c.clock)
@@ -29,7 +40,7 @@ func (c *Core) observeLeader() {
 // observeCommitIndex ends the stall if index exceeds every commit index known so far.
 func (c *Core) observeCommitIndex(index uint64) {
 	if index > max(c.log.commitIndex, c.leaderCommitIndex) {
-		c.stall = commitStall{leaderTerm: c.stall.leaderTerm}
+		c.stall = commitStall{lastTerm: c.stall.lastTerm}
 	}
 }
 
@@ -40,11 +51,12 @@ func (c *Core) isUnverifiedInStall() bool {
 	return c.stall.leaderCount >= stalledLeaderCount && hasRecentLeader && c.members.isVoter && c.getOwnQuorumStatus() == DiskUnverified
 }
 
-// isStallingRecovery reports whether old disks have elected this member, and a majority does not receive its
+// isStallingRecovery reports whether accepted disks have elected this member or wait for its log, and a majority does not receive its
 // entries. It is then either re-elected after each demotion, or remains leader because the others are no quorum.
 func (c *Core) isStallingRecovery() bool {
+	isReelected := c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedAsLeader
 	if c.getUncommittedRecovery().Index == 0 {
-		return false
+		return isReelected && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) && p.preVote.hasShorterLog })
 	}
 	waitingCount := 0
 	for _, peer := range c.peers {
@@ -53,5 +65,5 @@ func (c *Core) isStallingRecovery() bool {
 			waitingCount++
 		}
 	}
-	return waitingCount > c.members.voterCount/2 || c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedAsLeader
+	return waitingCount > c.members.voterCount/2 || isReelected
 }

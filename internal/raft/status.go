@@ -78,6 +78,12 @@ type Status struct {
 	// Recovery says what would let the voters elect a leader, or let this leader commit. It is also
 	// RecoveryAcceptUnverified on a voter with an unverified disk while one leader after another commits nothing.
 	Recovery RecoveryAction
+	// BlockingMember, unless 0, has the longest log but cannot lead, so the operator's command elects nobody.
+	BlockingMember uint64
+	// WriteEnd is the last entry that can hold an acknowledged write.
+	WriteEnd LogEnd
+	// MayHaveAbandonedEntries is true from a recovery until the leader's log is known to have the committed entries.
+	MayHaveAbandonedEntries bool
 	// IsStopped is true once the process may exit after BeginStop.
 	IsStopped bool
 	// IsRemoved is true once this member knows that its removal is committed.
@@ -117,6 +123,7 @@ func (c *Core) Status() Status {
 
 		IsPromoted: c.trust.isPromoted, DiskStatus: c.trust.status,
 		Recovery: c.getRecoveryAction(), IsStopped: c.isStopped(), IsRemoved: c.isRemoved, Failure: c.failure,
+		BlockingMember: c.findBlockingMember(), WriteEnd: c.getWriteEnd(), MayHaveAbandonedEntries: c.mayHaveAbandonedEntries(),
 
 		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
 		IsImporting: c.isImporting,

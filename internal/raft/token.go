@@ -33,6 +33,14 @@ type stopAnswer struct {
 	isUnhealthy, isDiskStalled bool
 }
 
+// isBetterHolderThan prefers a disk that can sync a token, and then a healthy member.
+func (a stopAnswer) isBetterHolderThan(other stopAnswer) bool {
+	if a.isDiskStalled != other.isDiskStalled {
+		return other.isDiskStalled
+	}
+	return other.isUnhealthy && !a.isUnhealthy
+}
+
 // tokenReceipt lets a holder repeat an answer, to the same process only.
 type tokenReceipt struct{ incarnation, value uint64 }
 
@@ -51,7 +59,7 @@ func (c *Core) BeginStop() {
 	}
 	c.becomeFollower()
 	c.election.heldVote, c.recoveryAction = nil, RecoveryNone
-	c.acceptance, c.trust.isAccepted = acceptance{}, false
+	c.endAcceptance()
 	canUseToken := c.members.isVoter && c.members.voterCount > 2 && c.getOwnVoteStatus() == DiskVerified &&
 		c.members.getCommitted().GetVersion() >= version.Cluster2 && !c.isRemoved && c.failure == nil
 	c.stop = stopState{isAnnounced: true, isActive: true, startTime: c.clock, isDecided: !canUseToken}
@@ -76,7 +84,7 @@ func (c *Core) tickStop() {
 			if !answer.isDiskStalled {
 				workingCount++
 			}
-			if holder == nil || holder.stopAnswer.isUnhealthy && !answer.isUnhealthy {
+			if holder == nil || answer.isBetterHolderThan(holder.stopAnswer) {
 				holder = peer
 			}
 		}

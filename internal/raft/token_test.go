@@ -153,3 +153,17 @@ func TestStopTakesTokenIfQuorumNeedsHungDisk(t *testing.T) {
 	c.start(rebooted)
 	c.waitUntilPromoted(rebooted)
 }
+
+func TestStopPrefersDegradedHolderToHungDisk(t *testing.T) {
+	for hungIndex := range 2 {
+		c, rebooted := newRunningCluster(t, 3, 1, Config{})
+		hung, degraded := c.getOtherNodes(rebooted)[hungIndex], c.getOtherNodes(rebooted)[1-hungIndex]
+		hung.isDiskHung = true
+		degraded.core.SetDegraded(true)
+		c.runWithLoad(200*time.Millisecond, 0)
+		c.stopCleanly(rebooted)
+		c.cutPower(rebooted)
+		c.start(rebooted)
+		c.waitUntilPromoted(rebooted)
+	}
+}

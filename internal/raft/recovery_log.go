@@ -1,0 +1,162 @@
+package raft
+
+import (
+	"cmp"
+	"time"
+)
+
+// LogEnd identifies the last entry of a log.
+type LogEnd struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+}
+
+// Compare orders logs as the election restriction does.
+func (e LogEnd) Compare(other LogEnd) int {
+	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
+}
+
+// trimRecoverySuffix returns e without the entries from first on, which hold no write. first may be zero.
+func (e LogEnd) trimRecoverySuffix(first RecoveryEntry) LogEnd {
+	if first.Index == 0 {
+		return e
+	}
+	return LogEnd{first.Index - 1, first.PreviousTerm}
+}
+
+func (l *raftLog) getEnd() LogEnd { return LogEnd{l.getLastIndex(), l.getLastTerm()} }
+
+// getWriteEnd returns the last entry that can hold an acknowledged write.
+func (c *Core) getWriteEnd() LogEnd {
+	return c.log.getEnd().trimRecoverySuffix(c.findUnacknowledgedSuffix())
+}
+
+// logReport is what a peer's latest poll, or answer to one, said about its log.
+type logReport struct {
+	writeEnd     LogEnd
+	flags        MessageFlags
+	accessDigest uint64
+	time         time.Duration
+}
+
+func newLogReport(message *Message, clock time.Duration) logReport {
+	writeEnd := LogEnd{message.Index, message.LogTerm}.trimRecoverySuffix(message.Extension.RecoveryEntry)
+	return logReport{writeEnd, message.Flags, message.Extension.AccessDigest, clock}
+}
+
+// getReportLifetime returns for how long a report of a log shows that its member is running.
+func (c *Core) getReportLifetime() time.Duration { return declineTimeouts * c.config.ElectionTimeout }
+
+// hasCurrentReport reports whether peer is a voter that has described its log recently, or in the
+// poll from which recoveryAction results.
+func (c *Core) hasCurrentReport(peer *peer) bool {
+	return peer.isVoter && (c.clock-peer.logReport.time <= c.getReportLifetime() ||
+		c.election.isPolling && peer.logReport.time >= max(c.election.previousPollTime, 1))
+}
+
+// findLongestLog returns the running voter with the longest log among those that isIncluded
+// selects, or nil if none has a write end beyond this member's log.
+func (c *Core) findLongestLog(isIncluded func(logReport) bool) (longest *peer) {
+	end := c.log.getEnd()
+	for _, peer := range c.peers {
+		if c.hasCurrentReport(peer) && isIncluded(peer.logReport) && peer.logReport.writeEnd.Compare(end) > 0 {
+			longest, end = peer, peer.logReport.writeEnd
+		}
+	}
+	return longest
+}
+
+// findRequiredLog returns the longest of minLog and the logs of the running voters that can lead.
+func (c *Core) findRequiredLog(minLog LogEnd) LogEnd {
+	var known LogEnd
+	if longest := c.findLongestLog(func(report logReport) bool { return !report.flags.has(FlagImporting) }); longest != nil {
+		known = longest.logReport.writeEnd
+	} else if !c.isImporting {
+		known = c.getWriteEnd()
+	}
+	if known.Compare(minLog) > 0 {
+		return known
+	}
+	return minLog
+}
+
+// requiredLog is the longest log of a running voter at the time of an operator's command.
+type requiredLog struct {
+	end         LogEnd
+	commandTime time.Duration
+}
+
+// merge keeps the longer log of two commands that are at most tolerance apart, and otherwise that of the later one.
+func (r *requiredLog) merge(other requiredLog, tolerance time.Duration) {
+	delay := other.commandTime - r.commandTime
+	if order := other.end.Compare(r.end); delay > tolerance || order > 0 && delay >= -tolerance || order == 0 && delay > 0 {
+		*r = other
+	}
+}
+
+// hasRequiredLog reports whether this member's disk may count for a candidate whose log ends at
+// end. An accepted disk helps to give up no write that a voter had when the command was run.
+func (c *Core) hasRequiredLog(end LogEnd) bool {
+	return !c.trust.hasAcceptance() || end.Compare(c.election.requiredLog.end) >= 0
+}
+
+// findBlockingMember returns the ID of a running voter that has the longest log and cannot lead at present, or 0.
+func (c *Core) findBlockingMember() uint64 {
+	if !c.recoveryAction.isAcceptance() {
+		return 0
+	}
+	if longest := c.findLongestLog(func(logReport) bool { return true }); longest != nil && longest.logReport.flags.has(FlagUnhealthy|FlagImporting) {
+		return longest.id
+	}
+	return 0
+}
+
+// SetAccessDigest sets an opaque digest of the credentials that authorize the operator's
+// command, as of the end of this member's log. It is 0 if the command needs none.
+func (c *Core) SetAccessDigest(digest uint64) { c.election.accessDigest = digest }
+
+// FindNewerCredentials returns the ID of a running voter whose longer log requires other credentials
+// than this member's, or 0. This member then cannot authorize the operator's command.
+func (c *Core) FindNewerCredentials() uint64 {
+	longest := c.findLongestLog(func(logReport) bool { return true })
+	if longest == nil || longest.logReport.accessDigest == 0 || longest.logReport.accessDigest == c.election.accessDigest {
+		return 0
+	}
+	return longest.id
+}
+
+// ListUnreportedVoters returns the IDs of the other voters whose logs this member does not know at present.
+func (c *Core) ListUnreportedVoters() (ids []uint64) {
+	for _, peer := range c.peers {
+		if peer.isVoter && !c.hasCurrentReport(peer) {
+			ids = append(ids, peer.id)
+		}
+	}
+	return ids
+}
+
+// GetEntriesAfter returns the entries after index that are in memory. They are valid until the core changes.
+func (c *Core) GetEntriesAfter(index uint64) []*Entry {
+	return c.log.getEntries(max(index, c.log.baseIndex), c.log.getLastIndex())
+}
+
+// MaySpanRecovery reports whether an election with accepted disks can lie between two terms.
+func MaySpanRecovery(earlierTerm, laterTerm uint64) bool {
+	return laterTerm >= earlierTerm+minSkippedTerms
+}
+
+// mayHaveAbandonedEntries reports whether this follower's committed entries precede an election with
+// accepted disks, and are not known to be in the leader's log.
+func (c *Core) mayHaveAbandonedEntries() bool {
+	return c.role != RoleLeader && c.follower.receivedIndex < c.log.commitIndex && MaySpanRecovery(c.log.getTerm(c.log.commitIndex), c.term)
+}
+
+// HasMatchingPrefix reports whether this leader knows that its log has every entry
+// that the member with id has committed. Otherwise a read index says nothing about that member's state.
+func (c *Core) HasMatchingPrefix(id uint64) bool {
+	if id == c.config.ID || !MaySpanRecovery(0, c.term) {
+		return true
+	}
+	peer := c.findPeer(id)
+	return peer != nil && peer.receivedIndex >= max(peer.commitIndex, 1)
+}

@@ -1,0 +1,83 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// copyScenario has three members. Only current has the entries after commitCount: lagging
+// was down, and restored has an unverified copy of its earlier disk. Both are stopped.
+type copyScenario struct {
+	*testCluster
+	restored, lagging, current *testNode
+	commitCount                int
+}
+
+func newCopyScenario(t *testing.T, seed uint64, config Config) copyScenario {
+	c, lagging := newRunningCluster(t, 3, seed, config)
+	s := copyScenario{c, c.getOtherNodes(lagging)[0], lagging, c.getOtherNodes(lagging)[1], len(c.committed)}
+	restore := c.copyDisks()
+	c.crash(lagging)
+	c.commitCommand()
+	c.runWithLoad(20*time.Millisecond, 0)
+	c.runFor(50 * time.Millisecond)
+	restore(s.restored)
+	c.cutPower(s.restored)
+	c.packets = nil
+	return s
+}
+
+func (s copyScenario) recoverWithoutCurrent() {
+	s.t.Helper()
+	s.current.isPaused = true
+	s.replaceMachine(s.current)
+	s.forgetCommitsAfter(s.commitCount)
+	s.start(s.restored, s.lagging)
+	s.expectNoLeader()
+	s.expectRecovery(RecoveryAcceptUnverified, s.lagging)
+	s.lagging.core.AcceptUnverifiedDisks()
+	s.waitUntilPromoted(s.restored, s.lagging)
+}
+
+func TestRecoveryWithUnverifiedCopyRepeatsNoTerm(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newCopyScenario(t, seed, Config{})
+		s.recoverWithoutCurrent()
+		s.commitCommand()
+		s.expectStopWithLostWrites(s.current)
+	}
+}
+
+func TestRecoveryWaitsForLongestLogOnHungDisk(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newCopyScenario(t, seed, Config{})
+		if seed%2 == 0 {
+			// The first write of the new process never completes.
+			s.crash(s.current)
+			s.start(s.current)
+		}
+		s.current.isDiskHung = true
+		s.start(s.restored, s.lagging)
+		for range 8 {
+			s.runFor(3 * time.Second)
+			s.lagging.core.AcceptUnverifiedDisks()
+		}
+		s.current.isDiskHung = false
+		s.waitUntilPromoted(s.nodes...)
+	}
+}
+
+func TestMemberWithLostWritesStopsAfterSecondRecovery(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 4000})
+	restore, commitCount := c.copyDisks(), len(c.committed)
+	c.runWithLoad(10*time.Millisecond, 100)
+	current, others := c.detachFollower()
+	for range 2 {
+		c.acceptColdCopy(restore, commitCount, others...)
+		c.runWithLoad(300*time.Millisecond, 100)
+		c.runFor(50 * time.Millisecond)
+		restore, commitCount = c.copyDisks(), len(c.committed)
+		c.commitCommand()
+	}
+	c.expectStopWithLostWrites(current)
+}
