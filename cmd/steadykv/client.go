@@ -9,10 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -75,7 +78,12 @@ type endpointStatus struct {
 	Endpoint string         `json:"endpoint"`
 	Status   *member.Status `json:"status,omitempty"`
 	Error    string         `json:"error,omitempty"`
+	// isUnreachable means that no process serves the endpoint, and isRefused that the error is errRefused.
+	isUnreachable, isRefused bool
 }
+
+// errRefused is the answer of a member whose present state forbids the request.
+var errRefused = errors.New("refused")
 
 // requestAll sends one request to each endpoint concurrently.
 func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, method, path string) []endpointStatus {
@@ -83,10 +91,14 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 	var requests sync.WaitGroup
 	for i, endpoint := range f.endpoints {
 		requests.Go(func() {
+			var isConnected atomic.Bool
+			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { isConnected.CompareAndSwap(false, err == nil) }})
 			status, err := f.requestStatus(ctx, client, method, f.completeURL(endpoint)+path)
 			answers[i] = endpointStatus{Endpoint: endpoint, Status: status}
 			if err != nil {
-				answers[i].Error = err.Error()
+				answers[i].Error, answers[i].isRefused = err.Error(), errors.Is(err, errRefused)
+				// A TCP proxy accepts the connection to a stopped member, and then closes it.
+				answers[i].isUnreachable = !isConnected.Load() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 			}
 		})
 	}
@@ -121,6 +133,9 @@ func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, me
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err != nil {
 		return nil, err
+	}
+	if response.StatusCode == http.StatusConflict {
+		return nil, fmt.Errorf("%w: %.200s", errRefused, strings.TrimSpace(string(body)))
 	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s: %.200s", url, response.Status, strings.TrimSpace(string(body)))

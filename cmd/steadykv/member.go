@@ -31,7 +31,9 @@ older copy or was replaced. If status names this command, it lets the running me
 compare their logs and elect a leader. Otherwise it changes nothing.
 
 Start every member that you can, and list them in --endpoints. If a data directory was
-replaced by an older one, acknowledged writes that no running voter has are lost.`,
+replaced by an older one, acknowledged writes that no running voter has are lost. The command
+fails while a running member's log is unknown, or the member with the longest log cannot lead.
+A recovery skips revisions and compacts the history, so every watch ends as compacted.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			flags.user = cmp.Or(flags.user, os.Getenv("ETCDCTL_USER"))
@@ -59,17 +61,24 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 		return err
 	}
 	deadline := time.Now().Add(leaderTimeout)
-	requestUntil := func(method, path string, isDone func([]endpointStatus) bool) []endpointStatus {
-		for {
-			answers := flags.requestAll(ctx, client, method, path)
-			if isDone(answers) || time.Now().After(deadline) || wait.Sleep(ctx, acceptPollInterval) != nil {
-				return answers
+	repeatUntil := func(isDone func() bool) {
+		for !isDone() && time.Now().Before(deadline) {
+			if wait.Sleep(ctx, acceptPollInterval) != nil {
+				return
 			}
 		}
 	}
-	answers := requestUntil(http.MethodPost, api.AcceptUnverifiedDisksPath, func(answers []endpointStatus) bool {
-		return countFailures(answers) == len(answers) || hasQuorum(answers) || slices.ContainsFunc(answers, needsAcceptance)
+	var answers []endpointStatus
+	repeatUntil(func() bool {
+		if answers, err = sendAcceptance(ctx, flags, client); err != nil {
+			return false
+		}
+		hasFailed := countFailures(answers) == len(answers) && !slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.isRefused })
+		return hasFailed || hasQuorum(answers) || slices.ContainsFunc(answers, needsAcceptance)
 	})
+	if err != nil {
+		return fmt.Errorf("no disk was accepted: %w", err)
+	}
 	for _, answer := range answers {
 		result := "did not ask for this command"
 		if needsAcceptance(answer) {
@@ -80,11 +89,34 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 	if failureCount := countFailures(answers); failureCount == len(answers) {
 		return fmt.Errorf("all %d endpoints failed", failureCount)
 	}
-	if answers = requestUntil(http.MethodGet, api.StatusPath, hasQuorum); !hasQuorum(answers) {
-		return fmt.Errorf("no leader within --leader-timeout=%v%s", leaderTimeout, formatStatusErrors(answers))
+	if slices.ContainsFunc(answers, needsAcceptance) {
+		deadline = time.Now().Add(leaderTimeout)
+	}
+	repeatUntil(func() bool {
+		answers = flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+		return hasQuorum(answers)
+	})
+	if !hasQuorum(answers) {
+		return fmt.Errorf("no leader within --leader-timeout=%v; only the running voter with the longest log may win%s", leaderTimeout, formatStatusErrors(answers))
 	}
 	fmt.Fprintln(output, "the cluster has a leader")
 	return nil
+}
+
+// sendAcceptance sends the command with the longest log of the running voters. After an error it has sent nothing.
+func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client) ([]endpointStatus, error) {
+	answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+	if countFailures(answers) == len(answers) {
+		return answers, nil
+	}
+	longest, err := findLongestLog(slices.Concat(answers, findStartingPeers(ctx, client, answers)))
+	if err != nil && hasQuorum(answers) {
+		return answers, nil
+	} else if err != nil {
+		return nil, err
+	}
+	path := fmt.Sprintf("%s?%s=%d&%s=%d", api.AcceptUnverifiedDisksPath, api.MinLogTermParameter, longest.Term, api.MinLogIndexParameter, longest.Index)
+	return flags.requestAll(ctx, client, http.MethodPost, path), nil
 }
 
 func needsAcceptance(answer endpointStatus) bool {

@@ -20,6 +20,7 @@ func TestAcceptUnverifiedDisksReportsItsEffect(t *testing.T) {
 		isSuccess         bool
 	}{
 		{[]member.Status{{}, {Recovery: "accept_old"}, {}, {Leader: 1}}, "1m", ": accepted\nthe cluster has a leader", true},
+		{[]member.Status{{Phase: "loading"}}, "1ms", "is unknown, because it is still loading", false},
 		{[]member.Status{{Leader: 1}}, "1m", "did not ask for this command", true},
 		{[]member.Status{{Recovery: "accept_unverified"}}, "1ms", "no leader within", false},
 		{[]member.Status{{Recovery: "restore", Errors: []string{"snapshot export"}}}, "1ms", "snapshot export", false},

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,6 +14,8 @@ import (
 	"steadykv/internal/auth"
 	"steadykv/internal/gateway"
 	"steadykv/internal/grpcserver"
+	"steadykv/internal/member"
+	"steadykv/internal/raft"
 	"steadykv/internal/serving"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
@@ -22,6 +26,12 @@ const (
 	StatusPath                = "/steadykv/status"
 	AcceptUnverifiedDisksPath = "/steadykv/accept-unverified-disks"
 	FaultsPath                = "/debug/faults"
+)
+
+// The query parameters of AcceptUnverifiedDisksPath, which end the shortest log that may be elected.
+const (
+	MinLogTermParameter  = "min_log_term"
+	MinLogIndexParameter = "min_log_index"
 )
 
 // Faults is the body of PUT /debug/faults. It replaces all injected faults.
@@ -73,19 +83,37 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 		http.Error(writer, status.Convert(err).Message(), runtime.HTTPStatusFromCode(status.Code(err)))
 		return
 	}
+	query := request.URL.Query()
+	term, termErr := strconv.ParseUint(cmp.Or(query.Get(MinLogTermParameter), "0"), 10, 63)
+	index, indexErr := strconv.ParseUint(cmp.Or(query.Get(MinLogIndexParameter), "0"), 10, 63)
+	if err := cmp.Or(termErr, indexErr); err != nil {
+		http.Error(writer, "invalid "+MinLogTermParameter+" or "+MinLogIndexParameter+": "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	if err := s.member.AcceptUnverifiedDisks(raft.LogEnd{Index: index, Term: term}); err != nil {
+		http.Error(writer, err.Error(), http.StatusConflict)
+		return
+	}
 	s.logger.Warn("an operator accepted unverified disks", "address", request.RemoteAddr)
-	s.member.AcceptUnverifiedDisks()
 	serving.WriteJSON(writer, http.StatusOK, s.member.Status())
 }
 
 // authorizeRoot passes if auth is disabled or the caller has the root role,
-// according to this member's own state, because there may be no leader. No token
+// according to this member's own log, because there may be no leader. No token
 // can be issued then, so the request may carry a password as basic authentication.
 func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error {
 	name, password, hasPassword := request.BasicAuth()
-	current := s.member.Machine().Auth()
-	if !hasPassword || !current.IsEnabled() {
-		_, err := s.authorizer.checkLocally(ctx, (*caller).checkRoot)
+	current := s.member.GetLoggedAuth()
+	switch {
+	case current == nil:
+		return member.ErrRedirect
+	case !current.IsEnabled():
+		return nil
+	case !hasPassword:
+		identity, err := s.authorizer.identify(ctx, current)
+		if err == nil {
+			_, err = s.authorizer.checkIdentity(current, identity, (*caller).checkRoot)
+		}
 		return err
 	}
 	user := current.GetUser(name)

@@ -2,8 +2,10 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"steadykv/internal/auth"
 	"steadykv/internal/raft"
 	"steadykv/internal/wait"
 )
@@ -25,11 +27,31 @@ func (n *node) stopConsensus() {
 	}
 }
 
+// AcceptUnverifiedDisks lets a majority that cannot verify its disks elect a leader whose log reaches minLog.
+func (m *Member) AcceptUnverifiedDisks(minLog raft.LogEnd) error {
+	if n := m.node.Load(); n != nil {
+		return n.replica.AcceptDisksForLog(minLog)
+	}
+	return ErrRedirect
+}
+
+// GetLoggedAuth returns the auth state that authorizes AcceptUnverifiedDisks, or nil before the data is loaded.
+func (m *Member) GetLoggedAuth() *auth.State {
+	if n := m.node.Load(); n != nil {
+		return n.replica.GetLoggedAuth()
+	}
+	return nil
+}
+
 // describeRecovery returns the elements of Status.Errors that explain the lack of a quorum.
 func describeRecovery(status raft.Status) (descriptions []string) {
 	const restoreAdvice = "if they are lost for good, run `steadykv snapshot export` on the member with the highest applied index, and restore every member from that file"
 	if status.Leader == 0 && status.DiskStatus == raft.DiskStale {
 		descriptions = append(descriptions, "this member's disk is stale (empty, corrupt or an older copy) and cannot help to elect a leader")
+	}
+	if status.BlockingMember != 0 {
+		descriptions = append(descriptions, fmt.Sprintf("member %x has the longest log, but cannot lead at present; "+
+			"repair its disk or let its import finish, because a recovery without it loses the writes that only it has", status.BlockingMember))
 	}
 	switch status.Recovery {
 	case raft.RecoveryStartMembers:
@@ -44,7 +66,8 @@ func describeRecovery(status raft.Status) (descriptions []string) {
 		return append(descriptions, "no quorum: too few running members have data; start the members that have, or, "+restoreAdvice)
 	case raft.RecoveryStopMember:
 		return append(descriptions, "no quorum: this member has the longest log, but its entries do not reach the others; repair its peer connections, "+
-			"or stop it and run `steadykv status` again, which loses the writes that only this member has")
+			"or stop it, run `steadykv snapshot export` on it and restore every member from that file; "+
+			"otherwise stop it and run `steadykv status` again, which loses the writes that only this member has")
 	default:
 		return descriptions
 	}

@@ -186,10 +186,3 @@ func (n *node) handOff(ctx context.Context, successor uint64, reason string) boo
 	}
 	return false
 }
-
-// AcceptUnverifiedDisks lets a bare majority with unverified disks elect a leader.
-func (m *Member) AcceptUnverifiedDisks() {
-	if n := m.node.Load(); n != nil {
-		n.replica.AcceptUnverifiedDisks()
-	}
-}

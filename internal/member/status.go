@@ -52,6 +52,8 @@ type Status struct {
 	// Recovery says what would restore a quorum: "start_members", "accept_unverified",
 	// "accept_old", "restore" or "stop_member". Errors then names the command.
 	Recovery string `json:"recovery,omitempty"`
+	// LogEnd is the last entry that can hold an acknowledged write. It is zero on a member that cannot be elected.
+	LogEnd raft.LogEnd `json:"log_end,omitzero"`
 	// Errors lists what needs an operator's attention.
 	Errors []string `json:"errors,omitempty"`
 	// Members is in the order of the configuration and includes this member.
@@ -69,6 +71,8 @@ type Handoff struct {
 type MemberStatus struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
+	// ClientURLs is set only while the reporting member needs the operator.
+	ClientURLs []string `json:"client_urls,omitempty"`
 	// Release is empty if the reporting member does not hear from this one. The leader hears from all.
 	Release string `json:"release,omitempty"`
 	// RiseBlocker, which only the leader reports, says why this member holds the cluster version down.
@@ -107,6 +111,9 @@ func (m *Member) Status() Status {
 	quota := n.quota.takeSample()
 	status.QuotaBytes, status.Errors = quota.getReportedBytes(), quota.describeExcess()
 	status.CatchUp = n.describeCatchUp()
+	if core.Configuration.IsVoter(n.identity.ID) && !core.IsImporting {
+		status.LogEnd = core.WriteEnd
+	}
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
@@ -136,6 +143,9 @@ func (n *node) isLearner(status raft.Status) bool {
 
 func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {
 	status := MemberStatus{ID: member.ID, Name: member.Name, Role: "follower"}
+	if current.Raft.Recovery.NeedsOperator() {
+		status.ClientURLs = member.ClientURLs
+	}
 	for _, known := range current.Members {
 		if known.ID == member.ID {
 			status.Health, status.Mode = known, routing.Mode(known.Report.Mode).String()

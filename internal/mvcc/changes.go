@@ -122,7 +122,7 @@ type revisionStart struct {
 func (r *changeReader) collect(query *ChangeQuery) error {
 	isComplete := r.transfer.hasChangesFrom(r.nextRevision)
 	if r.nextRevision < r.baseCompactRevision {
-		if !query.IncludesCompacted || !isComplete {
+		if !query.IncludesCompacted || !isComplete || r.nextRevision < r.retention.bumpedRevision.Load() {
 			return rpctypes.ErrGRPCCompacted
 		}
 		r.baseCompactRevision, r.isPinned = r.nextRevision, true

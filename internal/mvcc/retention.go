@@ -18,6 +18,8 @@ type retention struct {
 	requested atomic.Int64
 	// delayed is the argument of DelayTrim.
 	delayed atomic.Int64
+	// bumpedRevision is the result of the last BumpRevision. No query reads changes below it.
+	bumpedRevision atomic.Int64
 
 	mutex sync.Mutex
 	// pins counts the readers of each revision.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"steadykv/internal/health"
+	"steadykv/internal/raft"
 )
 
 // maxLagSamples covers 5 s at one sample a tick.
@@ -38,4 +39,21 @@ func (m *lagMeter) measureLag(runningTime time.Duration, appliedIndex uint64, pe
 		return 0
 	}
 	return runningTime - m.samples[0].time
+}
+
+// discardAbandonedSamples lowers each sample to what the leader has committed. After a recovery,
+// a higher index can be that of a peer whose writes were given up, which no member will apply.
+func (m *lagMeter) discardAbandonedSamples(status *raft.Status, peers []health.MemberStatus) {
+	if status.Leader == 0 || !raft.MaySpanRecovery(0, status.Term) {
+		return
+	}
+	maxIndex := max(status.CommitIndex, status.LeaderCommitIndex)
+	for i := range peers {
+		if report := &peers[i].Report; peers[i].IsHeard && report.Term >= status.Term && report.IsPromoted {
+			maxIndex = max(maxIndex, report.AppliedIndex)
+		}
+	}
+	for i := range m.samples {
+		m.samples[i].index = min(m.samples[i].index, maxIndex)
+	}
 }

@@ -49,6 +49,8 @@ type leaderQuery struct {
 	round uint64
 	// index is 0 until round is confirmed.
 	index uint64
+	// receivedAt limits how long the query waits for the sender's log to match.
+	receivedAt time.Duration
 }
 
 func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
@@ -96,7 +98,7 @@ func (r *Replica) enqueueQuery(from uint64, request queryRequest) {
 	if request.kind == queryChange {
 		r.enqueueChange(from, request)
 	} else if len(l.queries) < maxLeaderQueries {
-		l.queries = append(l.queries, leaderQuery{queryRequest: request, from: from})
+		l.queries = append(l.queries, leaderQuery{queryRequest: request, from: from, receivedAt: r.now})
 	}
 }
 
@@ -195,6 +197,10 @@ func (r *Replica) answerConfirmedQueries() {
 
 // answerQuery returns false if pending must wait.
 func (r *Replica) answerQuery(pending leaderQuery) bool {
+	if pending.kind != queryRenewLease && !r.core.HasMatchingPrefix(pending.from) {
+		// The sender may have reached the index with entries that a recovery gave up.
+		return r.now-pending.receivedAt >= r.config.RequestTimeout
+	}
 	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index)}, pending.index != 0
 	if isAnswered && pending.kind != queryRead {
 		response.answers, isAnswered = r.answerLeaseQuery(pending)

@@ -124,6 +124,7 @@ type Replica struct {
 	serving     serving
 	importState importState
 	environment Environment
+	loggedAuth  loggedAuth
 	// isPublishing is set while this member's request to publish its name is pending.
 	isPublishing atomic.Bool
 	counters     Counters
@@ -163,6 +164,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
 	r.refreshStatus()
+	r.updateAccessDigest()
 	r.updateRouting()
 	return r
 }
@@ -197,6 +199,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	}
 	r.refreshStatus()
 	if isTick {
+		r.updateAccessDigest()
 		r.updateLinks()
 		r.updateRouting()
 		r.proposals.decayRecentBytes()

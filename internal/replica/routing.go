@@ -86,6 +86,7 @@ func (r *Replica) collectSignals() {
 		r.serving.quorumProbedAt = r.runningTime
 	}
 	s.HasQuorum, s.QuorumSilence, s.LeaderSilence = heardCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
+	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.getUnacknowledgedAge(r.status.Leader)-2*r.monitor.GetRoundTrip(r.status.Leader))
@@ -104,7 +105,7 @@ func (r *Replica) buildReport() health.Report {
 		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex,
 		BufferFill: min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1),
 		Mode:       uint8(r.serving.mode), IsServing: r.serving.mode <= routing.ModeRedirectCalls && !environment.IsStopping,
-		IsPromoted: r.status.IsPromoted, HasCompleteHistory: environment.HasCompleteHistory,
+		IsPromoted: r.status.IsPromoted && !r.status.MayHaveAbandonedEntries, HasCompleteHistory: environment.HasCompleteHistory,
 		RequestsDrain: r.serving.output.RequestsDrain,
 		IsDiskFull:    environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
 		Clients: health.ClientReport{

@@ -106,7 +106,7 @@ func (m *model) addChange(eventType mvccpb.Event_EventType, next *mvccpb.KeyValu
 // publishChanges advances the revision if addChange was called.
 func (m *model) publishChanges() {
 	if len(m.events) > 0 {
-		m.revision = m.events[len(m.events)-1].Kv.ModRevision
+		m.revision = max(m.revision, m.events[len(m.events)-1].Kv.ModRevision)
 	}
 }
 

@@ -117,6 +117,11 @@ func (p *process) commitEntry(entry *raft.Entry) {
 	case err != nil:
 		p.fail("equal state", "the reference cannot apply index %d: %v", entry.Index, err)
 	case appended.configuration != nil:
+		if bump := state.ComputeRecoveryBump(o.configuration, appended.configuration); bump > 0 {
+			p.count("recovery skipped revisions")
+			o.model.revision += bump
+			o.model.compact(o.model.revision)
+		}
 		o.configuration = appended.configuration
 	case result.Sequence != 0:
 		for i, command := range splitBatch(header, entry.Data) {

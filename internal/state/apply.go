@@ -84,7 +84,9 @@ func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Out
 	case raft.EntryCommand:
 		outcome, err = m.applyBatch(entry, localIncarnation)
 	case raft.EntryConfiguration:
-		position.Configuration, err = raft.DecodeConfiguration(entry.Data)
+		if position.Configuration, err = raft.DecodeConfiguration(entry.Data); err == nil {
+			m.applyRecovery(position.Configuration)
+		}
 	}
 	if err != nil {
 		m.failure = fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err)
