@@ -49,6 +49,8 @@ const (
 
 	acceptNoStaleDisk
 	acceptedMajorityElects
+	acceptanceVerifies
+	recoverySkipsNoTerm
 	formerLeaderIsIgnored
 	recoveryEntryWithoutPreviousTerm
 
@@ -72,6 +74,7 @@ var quickCases = []checkCase{
 	{"3 voters, operator with intact disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, operator: acceptUnverified}},
 	{"3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
 	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksLiveness: true}},
+	{"3 voters, operator with an unverified copy", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
 	{"5 voters", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
 	{"2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults}},
 	{"2 voters, 2 elections", findingNone, parameters{voters: 2, elections: 2, entries: 4, faults: 1, kinds: allFaults}},
@@ -177,6 +180,8 @@ var weakenedCases = []checkCase{
 
 	{"the operator accepts no stale disk", findingBlocked, parameters{weakened: acceptNoStaleDisk, voters: 3, elections: 1, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksLiveness: true}},
 	{"a majority of the accepted disks elects without the others", findingLostWrite, parameters{weakened: acceptedMajorityElects, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
+	{"an accepted unverified disk becomes verified", findingLostWrite, parameters{weakened: acceptanceVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
+	{"a recovery skips no term", findingTwoLeaders, parameters{weakened: recoverySkipsNoTerm, voters: 3, elections: 2, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
 	{"accepted disks ignore the whole log of their former leader", findingLostWrite, parameters{weakened: formerLeaderIsIgnored, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: commitAfterCopy}},
 	{"RecoveryEntry lacks the previous term", findingUndetectedLoss, parameters{weakened: recoveryEntryWithoutPreviousTerm, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: []string{
 		"m1.1 is a copy of disk 0 that is behind its marker",

@@ -65,7 +65,7 @@ func (m *model) addCopy(b *member, original *disk) *disk {
 
 func (m *model) visitFaults() {
 	s := m.current
-	if !m.canInjectFault(allFaults) || s.hasOperatorCommand && m.operator == acceptOld {
+	if !m.canInjectFault(allFaults) || s.hasOperatorCommand && m.operator.canLoseWrites() {
 		return
 	}
 	if m.canInjectFault(faultPowerLoss) {

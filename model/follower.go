@@ -14,7 +14,7 @@ func (m *model) visitCandidacies(i, k uint8) {
 		m.next.campaigns[c] = campaign{term: term, baseEntry: d.lastEntry}
 		m.next.campaignCount++
 		m.castVote(b, candidate, c)
-		if m.operator == acceptOld && s.hasOperatorCommand {
+		if s.hasOperatorCommand {
 			b.candidacies |= 1 << c
 		}
 		if m.weakened == ownDiskIsNeverForeign {

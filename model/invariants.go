@@ -19,7 +19,7 @@ func (m *model) checkState(s *state) finding {
 	for later := range s.campaignCount {
 		for earlier := range later {
 			first, second := s.campaigns[earlier], s.campaigns[later]
-			if earlier >= s.firstLiveCampaign && s.hasWon(earlier) && s.hasWon(later) && first.term == second.term {
+			if s.hasWon(earlier) && s.hasWon(later) && first.term == second.term {
 				return findingTwoLeaders
 			}
 			firstEntry, secondEntry := s.getEntry(earlier, first.commitLength), s.getEntry(later, second.commitLength)
@@ -31,7 +31,7 @@ func (m *model) checkState(s *state) finding {
 	switch {
 	case m.checksLiveness && m.hasBlockedSubset(s):
 		return findingBlocked
-	case m.operator == acceptOld && m.hasUndetectedLoss(s):
+	case m.operator.canLoseWrites() && m.hasUndetectedLoss(s):
 		return findingUndetectedLoss
 	case m.checksRecovery && s.faultCount == m.faults && s.isEveryDiskVerified():
 		return findingRecovered

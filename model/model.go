@@ -23,11 +23,15 @@ type operatorMode uint8
 
 const (
 	_ operatorMode = iota
-	// acceptUnverified verifies the unverified disks. The other disks keep running.
+	// acceptUnverified makes each unverified disk count as verified until its promotion. The other disks keep running.
 	acceptUnverified
 	// acceptOld makes each disk count as verified until its promotion. The other disks never return.
 	acceptOld
+	// acceptUnverifiedCopy is acceptUnverified where a disk can be a copy. The other disks never return.
+	acceptUnverifiedCopy
 )
+
+func (o operatorMode) canLoseWrites() bool { return o == acceptOld || o == acceptUnverifiedCopy }
 
 // parameters bounds a search and selects its steps.
 type parameters struct {

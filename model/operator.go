@@ -30,36 +30,40 @@ func (m *model) acceptDisks(reachedDisks *[maxMembers]uint8) {
 	s.hasOperatorCommand = true
 	memberMask := uint8(0)
 	for i := range s.memberCount {
-		b := &s.members[i]
-		b.isReachable = reachedDisks[i] < b.diskCount
-		if m.operator == acceptOld {
-			m.acceptOldDisk(b, reachedDisks[i])
+		b, k := &s.members[i], reachedDisks[i]
+		b.isReachable = k < b.diskCount
+		if m.operator.canLoseWrites() {
+			m.acceptOldDisk(b, k)
+			k = 0
 		}
 		if !b.isReachable {
 			continue
 		}
 		memberMask |= 1 << i
-		if d := &b.disks[reachedDisks[i]]; m.operator == acceptUnverified && d.status == statusUnverified {
+		if d := &b.disks[k]; m.operator != acceptOld && d.status == statusUnverified {
 			m.prepareGeneration(b, d)
-			d.status, d.offeredToken, d.heldTokens, d.hasDrawn = statusVerified, 0, 0, false
+			if d.isAccepted = m.weakened != acceptanceVerifies; !d.isAccepted {
+				d.status, d.offeredToken, d.heldTokens, d.hasDrawn = statusVerified, 0, 0, false
+			}
 			m.startWrite(d)
 		}
 	}
-	if m.operator == acceptOld {
+	if m.operator.canLoseWrites() {
 		s.firstLiveCampaign = s.campaignCount
 		s.forgetLostCommits()
 	}
 	m.emitStep("the operator accepts one disk of each member in the bit mask #", memberMask)
 }
 
-// acceptOldDisk accepts disk k of b, if it exists, and destroys b's other disks and its messages.
+// acceptOldDisk keeps disk k of b, if it exists, accepts it for acceptOld, and destroys b's other disks and its messages.
 func (m *model) acceptOldDisk(b *member, k uint8) {
 	disks := b.disks
 	b.disks, b.diskCount = [maxDisks]disk{}, 0
 	b.votes, b.acknowledgements = [maxCampaigns]diskStatus{}, [maxCampaigns]acknowledgement{}
 	if b.isReachable {
-		d := &b.disks[0]
-		*d, b.diskCount = disks[k], 1
+		b.disks[0], b.diskCount = disks[k], 1
+	}
+	if d := &b.disks[0]; b.isReachable && m.operator == acceptOld {
 		d.generations, d.isAccepted = b.drawGeneration(d.generations), d.status != statusStale || m.weakened != acceptNoStaleDisk
 		d.hasDrawn = true
 		d.sync()

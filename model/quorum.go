@@ -90,6 +90,15 @@ func (s *state) hasReplacedBesideIncomplete(c, lastEntry uint8, statuses *ballot
 // hasElectionQuorum reports whether campaign c has the votes to win.
 func (m *model) hasElectionQuorum(c uint8) bool {
 	s := m.current
+	// A campaign that counts accepted disks skips the terms from before the command.
+	for _, earlier := range s.campaigns[:min(c, s.firstLiveCampaign)] {
+		if s.campaigns[c].usesAcceptance && earlier.term >= s.campaigns[c].term && m.weakened != recoverySkipsNoTerm {
+			return false
+		}
+	}
+	if s.campaigns[c].usesAcceptance && c < s.firstLiveCampaign {
+		return false
+	}
 	var statuses ballots
 	for i := range s.memberCount {
 		b := &s.members[i]

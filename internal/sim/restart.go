@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -119,7 +120,10 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		comparesAllLogs := p.status.Configuration.CountVoters() == 2
 		switch action := p.status.Recovery; {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
-			isRefused = true
+			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
+			if isRefused = true; s.faults.isStopped && !s.faults.changesMembership {
+				p.acceptDisksBesideCopy()
+			}
 		case action == raft.RecoveryAcceptUnverified:
 			s.count("operator accepted disks")
 			p.replica.AcceptUnverifiedDisks()
@@ -133,6 +137,25 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		}
 	}
 	return isRefused
+}
+
+// acceptDisksBesideCopy runs the command as its program does, if a running voter has every committed entry.
+func (p *process) acceptDisksBesideCopy() {
+	var longest raft.LogEnd
+	for _, other := range p.listMembers() {
+		if other != nil && !other.status.IsImporting && other.status.WriteEnd.Compare(longest) > 0 {
+			longest = other.status.WriteEnd
+		}
+	}
+	// An entry can be committed before any member has applied it.
+	for _, entry := range p.oracle.appended {
+		if bits.OnesCount(entry.syncedBy) > p.oracle.configuration.CountVoters()/2 && longest.Compare(raft.LogEnd{Index: entry.index, Term: entry.term}) < 0 {
+			return
+		}
+	}
+	if p.replica.AcceptDisksForLog(longest) == nil {
+		p.count("operator accepted disks beside a copy")
+	}
 }
 
 // isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a

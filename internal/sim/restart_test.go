@@ -77,3 +77,24 @@ func TestOperatorStopsMemberWhoseEntriesReachNoQuorum(t *testing.T) {
 		t.Errorf("the operator stopped %d members, expected 1", count)
 	}
 }
+
+func TestOperatorLosesNoWriteOfMemberWithHungDisk(t *testing.T) {
+	counters := runScripted(t, 3, func(s *simulation) {
+		copied, lagging, current := s.hosts[0], s.hosts[1], s.hosts[2]
+		backup := copied.disk.Clone()
+		lagging.killProcess()
+		lagging.downUntil = s.now + 3*time.Second
+		s.runFor(2 * time.Second)
+		copied.replaceDisk(backup, damage{isLost: true, isUndetected: true})
+		copied.injectPowerLoss()
+		current.stalledUntil = s.now + 10*time.Second
+		for s.now < current.stalledUntil {
+			if s.runFor(500 * time.Millisecond); lagging.process != nil && lagging.process.status.Recovery.NeedsOperator() {
+				lagging.process.acceptDisksBesideCopy()
+			}
+		}
+	})
+	if counters["operator accepted disks beside a copy"] == 0 {
+		t.Errorf("the operator accepted no disk: %v", counters)
+	}
+}
