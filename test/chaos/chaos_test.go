@@ -287,6 +287,7 @@ func (r *run) acceptDisksIfRequired() {
 	}
 	if requestCount >= requiredRequestCount && uncountedCount >= r.voterCount/2 {
 		r.recordStep("accept-unverified-disks")
+		r.load.ExpectRecovery(r.listMembers()...)
 		for _, current := range r.targets {
 			r.sendRequest(current, http.MethodPost, api.AcceptUnverifiedDisksPath, nil)
 		}

@@ -183,8 +183,9 @@ type History struct {
 	// Initial is the whole state at InitialRevision.
 	InitialRevision int64
 	Initial         []KeyValue
-	// Changes[i] is revision InitialRevision+1+i.
+	// Changes[i] is revision InitialRevision+1+i, plus the revisions of the earlier Gaps.
 	Changes     []Change
+	Gaps        []RevisionGap
 	Operations  []*Operation
 	Compactions []Compaction
 	Watches     []*Watch
@@ -196,7 +197,7 @@ type History struct {
 }
 
 // GetLastRevision returns the end of the change log.
-func (h *History) GetLastRevision() int64 { return h.InitialRevision + int64(len(h.Changes)) }
+func (h *History) GetLastRevision() int64 { return h.getRevision(len(h.Changes)) - 1 }
 
 // The errors of Check wrap one of these.
 var (

@@ -25,7 +25,7 @@ func (c *checker) getExpiredLease(revision int64) int64 {
 // because delays only make a client see the expiry later.
 func (c *checker) checkLeases() {
 	deletedAt := map[int64]time.Duration{}
-	for revision := c.InitialRevision + 1; revision <= c.GetLastRevision(); revision++ {
+	for revision := range c.iterateRevisions(0) {
 		deletedAt[c.getExpiredLease(revision)] = c.getChange(revision).ObservedAt
 	}
 	for _, lease := range c.Leases {

@@ -29,7 +29,7 @@ func (c *checker) checkLinearizable() {
 			add(event.Key, registerStep{true, true, event.Previous.Value, event.Value}, call, change.ObservedAt)
 		}
 	}
-	for revision := c.InitialRevision + 1; revision <= c.GetLastRevision(); revision++ {
+	for revision := range c.iterateRevisions(0) {
 		if c.getExpiredLease(revision) != 0 {
 			addChange(revision, 0)
 		}

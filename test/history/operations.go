@@ -9,10 +9,11 @@ import (
 
 // getChange returns the zero value for a revision outside the change log.
 func (c *checker) getChange(revision int64) Change {
-	if revision <= c.InitialRevision || revision > c.GetLastRevision() {
+	index := c.countChangesBefore(revision)
+	if index >= len(c.Changes) || c.getRevision(index) != revision {
 		return Change{}
 	}
-	return c.Changes[revision-c.InitialRevision-1]
+	return c.Changes[index]
 }
 
 // checkExactlyOnce requires that each revision is the effect of one request or
@@ -32,7 +33,7 @@ func (c *checker) checkExactlyOnce() {
 	}
 	// Deletes of one key are indistinguishable, and the earliest call constrains the order least.
 	slices.SortFunc(unknown, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
-	for revision := c.InitialRevision + 1; revision <= c.GetLastRevision(); revision++ {
+	for revision := range c.iterateRevisions(0) {
 		change := c.getChange(revision)
 		if acknowledged[revision] != nil || c.getExpiredLease(revision) != 0 {
 			continue
@@ -105,7 +106,7 @@ func (c *checker) checkRealTimeOrder() {
 	}
 	observations := []observation{{-1, c.InitialRevision}}
 	for i, change := range c.Changes {
-		observations = append(observations, observation{change.ObservedAt, c.InitialRevision + 1 + int64(i)})
+		observations = append(observations, observation{change.ObservedAt, c.getRevision(i)})
 	}
 	acknowledged := slices.DeleteFunc(slices.Concat(c.Operations, c.Finals), func(o *Operation) bool { return o.Outcome != OutcomeAcknowledged })
 	for _, operation := range acknowledged {

@@ -51,7 +51,10 @@ func removePreviousOfPuts(events []Event, compactRevision int64) {
 
 func (c *checker) listEvents(prefix string, firstRevision, lastRevision int64) []Event {
 	var events []Event
-	for revision := firstRevision; revision <= min(lastRevision, c.GetLastRevision()); revision++ {
+	for revision := range c.iterateRevisions(firstRevision) {
+		if revision > lastRevision {
+			break
+		}
 		events = append(events, slices.DeleteFunc(slices.Clone(c.getChange(revision).Events), func(event Event) bool {
 			return !strings.HasPrefix(event.Key, prefix)
 		})...)

@@ -101,6 +101,7 @@ func (w *Workload) watchPrefix(ctx context.Context, stream watchStream, prefix s
 		}
 		w.updateRecord(func(h *history.History) {
 			watch.Responses = append(watch.Responses, response)
+			w.recovery.observeResponse(h, response)
 			observe(h, response)
 		})
 	}

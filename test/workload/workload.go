@@ -72,9 +72,11 @@ type Workload struct {
 	writeCount                    atomic.Int64
 	locks                         lockState
 
-	// mutex guards record and all that it points to.
+	// mutex guards the fields below and all that they point to.
 	mutex  sync.Mutex
 	record *history.History
+	// recovery is nil unless ExpectRecovery was called in this window.
+	recovery *expectedRecovery
 }
 
 // pinnedClient has a single endpoint.
@@ -250,6 +252,7 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 	collectErr := errors.Join(w.checkLockLeases(), w.collectFinalState(members))
 	w.closeClients()
 	finished := w.record
+	w.recovery = nil
 	var err error
 	w.record, err = finished.Check()
 	if err = errors.Join(collectErr, err, w.checkNoFailedWrite(finished)); err != nil {
