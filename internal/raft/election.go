@@ -224,7 +224,7 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 func (c *Core) evaluatePoll(isFinal bool) bool {
 	getRecord := func(p *peer) *voteRecord { return &p.preVote }
 	isRecovery := !c.hasElectionQuorum(getRecord, false)
-	if !c.canCampaign() || isRecovery && !(c.hasElectionQuorum(getRecord, true) && c.hasLongestLog(isFinal)) {
+	if !c.canCampaign() || isRecovery && (!c.hasElectionQuorum(getRecord, true) || !c.hasLongestLog(isFinal)) {
 		return false
 	}
 	if isRecovery {

@@ -298,7 +298,7 @@ func (c *Core) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecovery b
 	if isRecovery {
 		return c.hasQuorum(votes)
 	}
-	return !(c.trust.isAccepted && ownStatus >= DiskStale) && c.members.hasQuorum(votes, false)
+	return (!c.trust.isAccepted || ownStatus < DiskStale) && c.members.hasQuorum(votes, false)
 }
 
 // skipTerms precedes an election with accepted disks. The wall clock orders two such elections that

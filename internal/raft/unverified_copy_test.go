@@ -81,3 +81,32 @@ func TestMemberWithLostWritesStopsAfterSecondRecovery(t *testing.T) {
 	}
 	c.expectStopWithLostWrites(current)
 }
+
+func TestMemberWithAbandonedEntriesGetsNoReadIndex(t *testing.T) {
+	s := newCopyScenario(t, 1, Config{})
+	s.recoverWithoutCurrent()
+	// Without appends, the member does not find the conflict.
+	s.block(func(m *Message) bool { return m.To == s.current.id && m.Type == MessageAppend })
+	s.assignAddress(s.current)
+	s.current.isPaused = false
+	s.runFor(time.Second)
+	leader := s.getLeader().core
+	for _, node := range s.nodes {
+		if isAbandoned := node == s.current; leader.HasMatchingPrefix(node.id) == isAbandoned || node.core.Status().MayHaveAbandonedEntries != isAbandoned {
+			s.failf("member %d is not treated as isAbandoned=%t", node.id, isAbandoned)
+		}
+	}
+}
+
+func TestLongerLogWithOtherCredentialsIsReported(t *testing.T) {
+	s := newCopyScenario(t, 1, Config{})
+	s.runFor(3 * time.Second)
+	s.current.core.SetAccessDigest(1)
+	s.start(s.restored)
+	if s.runFor(time.Second); s.restored.core.FindNewerCredentials() != s.current.id {
+		s.failf("member %d does not know that member %d has newer credentials", s.restored.id, s.current.id)
+	}
+	if s.restored.core.SetAccessDigest(1); s.restored.core.FindNewerCredentials() != 0 {
+		s.failf("equal credentials are reported as newer")
+	}
+}
