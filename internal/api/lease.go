@@ -60,23 +60,37 @@ func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRe
 	return &pb.LeaseRevokeResponse{Header: s.newHeader(result.Revision)}, nil
 }
 
+// LeaseTimeToLive reads the keys before it asks the leader, whose answer then shows that no revocation had deleted them.
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	answer, err := s.member.GetLeaseRemaining(ctx, request.ID)
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.LeaseTimeToLiveResponse{Header: s.newCurrentHeader(), ID: request.ID, TTL: -1}
-	if answer.TTL > 0 {
-		response.TTL, response.GrantedTTL = int64(answer.Remaining/time.Second), answer.TTL
+	for {
+		var owner lease.Lease
+		var keys [][]byte
 		if request.Keys {
-			store := s.member.Machine().Store()
-			if err := getCallMemory(ctx).prepareResponse(store.MeasureLeaseKeys(request.ID), encodedCopyCount); err != nil {
+			if err := s.member.WaitLinearizable(ctx); err != nil {
 				return nil, err
 			}
-			response.Keys = store.GetLeaseKeys(request.ID)
+			machine, memory := s.member.Machine(), getCallMemory(ctx)
+			if err := memory.prepareResponse(machine.Store().MeasureLeaseKeys(request.ID), encodedCopyCount); err != nil {
+				return nil, err
+			}
+			owner, _ = machine.Leases().Get(request.ID)
+			keys = machine.Store().GetLeaseKeys(request.ID)
+			memory.processor.Release()
+		}
+		answer, err := s.member.GetLeaseRemaining(ctx, request.ID)
+		if err != nil {
+			return nil, err
+		}
+		response := &pb.LeaseTimeToLiveResponse{Header: s.newCurrentHeader(), ID: request.ID, TTL: -1}
+		if answer.TTL <= 0 {
+			return response, nil
+		}
+		// Otherwise the lease was granted or revoked during this call.
+		if current, exists := s.member.Machine().Leases().Get(request.ID); !request.Keys || exists && current == owner {
+			response.TTL, response.GrantedTTL, response.Keys = int64(answer.Remaining/time.Second), answer.TTL, keys
+			return response, nil
 		}
 	}
-	return response, nil
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {

@@ -96,6 +96,7 @@ func (m *Member) setRetriedError(err error) (hasChanged bool) {
 
 // openStorage repeats storage.Open while its error is recoverable.
 func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
+	config.Machine.Store.PinsResults = true
 	for {
 		store, err := storage.Open(config)
 		if err != nil && !IsRecoverable(err) {

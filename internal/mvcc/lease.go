@@ -92,14 +92,24 @@ func (s *Store) CountLeaseKeys(leaseID int64) int {
 	return len(s.leaseIndex.lists[leaseID].keyIDs)
 }
 
-// GetLeaseKeys returns the keys attached to leaseID, in key order.
+// GetLeaseKeys returns the keys attached to leaseID at the current revision, in key order.
 func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
 	keys = slices.Grow(keys, s.CountLeaseKeys(leaseID))
 	x, _ := s.beginSession(modeInspect) // a closed store has no keys
-	x.scanLeaseKeys(leaseID, func(key []byte) bool {
-		keys = append(keys, x.buffer.clone(key))
-		return true
-	})
+	// The list changes while this session yields, and lacks the keys that an unpublished revision has detached.
+	keyIDs := slices.Clone(x.leases.lists[leaseID].keyIDs)
+	if pendingCount := x.pendingChanges; pendingCount > 0 {
+		_, _ = x.scanChanges(changeID{revision: x.baseRevision + 1}, func(version *versionRecord) bool {
+			keyIDs = append(keyIDs, version.keyID)
+			return version.sequence+1 < pendingCount
+		})
+	}
+	for i := 0; i < len(keyIDs) && !x.isClosed && x.epoch == x.baseEpoch; i++ {
+		if version := x.findLiveVersion(keyIDs[i], x.baseRevision); version != nil && version.lease == leaseID {
+			keys = append(keys, x.buffer.clone(x.getKey(keyIDs[i])))
+		}
+		_ = x.yieldIfDue()
+	}
 	x.end()
 	slices.SortFunc(keys, bytes.Compare)
 	return slices.CompactFunc(keys, bytes.Equal)

@@ -130,6 +130,10 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 	if err != nil {
 		return nil, 0, err
 	}
+	if x.skipsDeletedKeys && revision != currentRevision {
+		x.skipsDeletedKeys = false
+		defer func() { x.skipsDeletedKeys = true }()
+	}
 	if query.isCountOnly {
 		count, err = x.countKeys(query.keys, revision)
 		return nil, count, err

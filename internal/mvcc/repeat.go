@@ -26,6 +26,9 @@ func (r *Result) evaluateRepeated() {
 	if err == nil {
 		err = t.repeat(r)
 	}
+	if err == nil {
+		r.pinValues(&t.session)
+	}
 	if r.repeated = nil; err != nil {
 		r.err = ErrHistoryUnavailable
 	}

@@ -3,6 +3,8 @@ package mvcc
 import (
 	"errors"
 	"fmt"
+	"runtime"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -33,6 +35,8 @@ type Result struct {
 	repeated []byte
 	// copies is nil unless the Result is large.
 	copies *resultCopies
+	// releasePin is nil unless pinValues has taken a pin.
+	releasePin func()
 	// inlineSteps saves an allocation for a txn with one operation.
 	inlineSteps [2]stepResult
 }
@@ -46,6 +50,18 @@ func newResult(store *Store, stepCount int) *Result {
 	return result
 }
 
+// pinValues keeps the values that x has not copied into r until Response
+// has read them or, if the call was canceled, r is collected.
+func (r *Result) pinValues(x *session) {
+	if !x.hasUncopiedValues || !x.config.PinsResults {
+		return
+	}
+	pins, revision := &x.retention, x.baseCompactRevision
+	pins.addPin(revision)
+	r.releasePin = sync.OnceFunc(func() { pins.removePin(revision) })
+	runtime.AddCleanup(r, func(releasePin func()) { releasePin() }, r.releasePin)
+}
+
 // Response decompresses and reads the values of the response. Call it once,
 // off the applier. It returns ErrHistoryUnavailable only if the transaction
 // changed nothing, so that error is always safe to retry elsewhere.
@@ -55,6 +71,9 @@ func (r *Result) Response() (*pb.TxnResponse, error) { return r.ResponseInto(nil
 func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
 	if r.evaluateRepeated(); r.copies != nil {
 		r.copies.release()
+	}
+	if r.releasePin != nil {
+		defer r.releasePin()
 	}
 	var response *pb.TxnResponse
 	err := r.err

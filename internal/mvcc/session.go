@@ -54,6 +54,10 @@ type session struct {
 	isLocked, isPinned  bool
 	work                int
 	buffer              byteBuffer
+	// hasUncopiedValues is set once copyResponseItem has left a value to makeKeyValues.
+	hasUncopiedValues bool
+	// skipsDeletedKeys makes scanKeys omit the keys of a range whose latest version is a tombstone.
+	skipsDeletedKeys bool
 }
 
 // beginSession locks the store. The caller must call end, even after an error.
@@ -170,7 +174,7 @@ func (x *session) scanKeys(keys keyrange.Range, visit func(keyID uint32, key []b
 	var resumeKey []byte
 	for {
 		isPaused := false
-		x.tree.ascend(start, func(keyID uint32) bool {
+		x.tree.ascendBelow(&x.tree.root, start, x.skipsDeletedKeys, func(keyID uint32) bool {
 			key := x.getKey(keyID)
 			if !isUnbounded && bytes.Compare(key, keys.End) >= 0 || !visit(keyID, key) {
 				return false
@@ -288,13 +292,15 @@ func (x *session) copyResponseItem(version *versionRecord, includeValue bool) it
 	if x.mode == modeApply {
 		canCopy = x.canCopyIntoResult(version)
 	}
-	if !includeValue || !version.isResident() || canCopy {
-		return x.copyItem(version, includeValue)
+	result := x.copyItem(version, includeValue && canCopy)
+	if !includeValue || !result.needsFetch() {
+		return result
 	}
-	if x.mode != modeApply {
+	if x.hasUncopiedValues = true; x.mode != modeApply {
 		x.pin()
 	}
-	result := x.copyItem(version, false)
-	result.valueBytes = uint32(getDecodedLength(x.getResidentValue(version)))
+	if version.isResident() && !canCopy {
+		result.valueBytes = uint32(getDecodedLength(x.getResidentValue(version)))
+	}
 	return result
 }

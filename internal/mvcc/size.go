@@ -111,6 +111,7 @@ func (m *meter) measureCompare(request *pb.Compare) {
 	if err != nil {
 		return
 	}
+	x.skipsDeletedKeys = true
 	compare := comparison{result: request.Result, target: request.Target, number: getCompareNumber(request)}
 	_ = x.scanKeys(keyrange.Range{Key: request.Key, End: request.RangeEnd}, func(keyID uint32, _ []byte) bool {
 		m.work++
@@ -141,6 +142,7 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	if err != nil {
 		return Cost{}
 	}
+	x.skipsDeletedKeys = m.isWrite && query.revision <= 0
 	// A read reserves the sort that a tie needs once it has found the tie. The applier cannot wait.
 	needsSort := query.isSorted() && !query.selectsExtremum()
 	if m.isWrite && (query.revision > 0 || query.selectsExtremum()) {

@@ -226,23 +226,24 @@ func (t *keyTree) countLiveBelow(key []byte) (count int64) {
 // ascend calls visit for the keys at or above start until it returns false, and
 // reports whether it reached the end.
 func (t *keyTree) ascend(start []byte, visit func(keyID uint32) bool) bool {
-	return t.ascendBelow(&t.root, start, visit)
+	return t.ascendBelow(&t.root, start, false, visit)
 }
 
-func (t *keyTree) ascendBelow(node *treeNode, start []byte, visit func(keyID uint32) bool) bool {
+func (t *keyTree) ascendBelow(node *treeNode, start []byte, skipsDeletedKeys bool, visit func(keyID uint32) bool) bool {
 	index := 0
 	if len(start) > 0 {
 		index = t.search(node, start)
 	}
 	for ; index < len(node.entries); index++ {
+		isSkipped := skipsDeletedKeys && node.entries[index].liveCount == 0
 		if node.children == nil {
 			if index%prefetchEntries == 0 {
 				t.prefetch(node.entries[index:min(index+prefetchEntries, len(node.entries))])
 			}
-			if !visit(node.entries[index].keyID) {
+			if !isSkipped && !visit(node.entries[index].keyID) {
 				return false
 			}
-		} else if !t.ascendBelow(node.children[index], start, visit) {
+		} else if !isSkipped && !t.ascendBelow(node.children[index], start, skipsDeletedKeys, visit) {
 			return false
 		}
 		start = nil

@@ -46,6 +46,7 @@ type ApplyOptions struct {
 // is not importing, and after PrepareTxn, it is the same on all members.
 func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
 	x, err := s.beginSession(modeApply)
+	x.skipsDeletedKeys = true
 	t := transaction{session: x, options: options, address: address}
 	defer t.end()
 	if err != nil {
@@ -363,6 +364,7 @@ func (t *transaction) execute() (*Result, error) {
 		result.revision, result.hasChanges = revision, revision != t.baseRevision
 		if t.mode == modeApply {
 			result.countCopies(t.buffer.totalBytes)
+			result.pinValues(&t.session)
 		}
 	}
 	return result, nil

@@ -39,3 +39,30 @@ func TestLockCallsEndOnAnIsolatedMember(t *testing.T) {
 	ctx = newContext(t)
 	waitUntil(t, "only the holder has a key", func() bool { return countKeys() == 1 })
 }
+
+func TestLiveLeaseIsReportedWithItsKey(t *testing.T) {
+	t.Parallel()
+	leader, followers := findLeader(startCluster(t, 3))
+	writer, reader := newClient(leader), newClient(followers[0])
+	for range 100 {
+		ctx := newContext(t)
+		id := requireValue(writer.Grant(ctx, 600)).ID
+		requireValue(writer.Put(ctx, "key", "", clientv3.WithLease(id)))
+		var readers sync.WaitGroup
+		for range 8 {
+			readers.Go(func() {
+				for {
+					response, err := reader.TimeToLive(ctx, id, clientv3.WithAttachedKeys())
+					if err != nil || response.TTL < 0 {
+						return
+					}
+					if len(response.Keys) != 1 {
+						t.Errorf("a live lease has the keys %q, expected one", response.Keys)
+					}
+				}
+			})
+		}
+		requireValue(writer.Revoke(ctx, id))
+		readers.Wait()
+	}
+}

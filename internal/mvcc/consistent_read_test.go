@@ -1,0 +1,82 @@
+package mvcc
+
+import (
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// compactAwayValue supersedes the value of "key", which is only in the log, and frees it unless it is pinned.
+func compactAwayValue(t *testing.T, store testStore) {
+	store.mustApply(t, makePut("key", "second"))
+	store.mustApply(t, makePut("key", "third"))
+	requireNoError(t, store.Compact(store.Revision()))
+	if store.trim(); store.isDiscarded(changeID{revision: 2}) {
+		clear(store.log.data)
+	}
+}
+
+func TestCompactionKeepsTheValuesOfARunningRead(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.mustApply(t, makePut("key", "first"))
+	store = store.restart(t)
+	x, err := store.beginRead(nil)
+	requireNoError(t, err)
+	defer x.end()
+	query := makeRangeQuery(&pb.RangeRequest{Key: []byte("key")})
+	items, _, err := x.collectRange(&query, x.baseRevision)
+	requireNoError(t, err)
+	x.unlock()
+	compactAwayValue(t, store)
+	_, err = store.makeKeyValues(items, true)
+	requireNoError(t, err)
+}
+
+func TestCompactionKeepsThePreviousValuesOfAResult(t *testing.T) {
+	store := newTestStore(t, Config{PinsResults: true})
+	store.mustApply(t, makePut("key", "first"))
+	store = store.restart(t)
+	deletion := makeDelete("key", "")
+	deletion.GetRequestDeleteRange().PrevKv = true
+	result, err := store.ApplyTxn(AppendTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{deletion}}), 0, ApplyOptions{NeedsResponse: true})
+	requireNoError(t, err)
+	compactAwayValue(t, store)
+	_, err = result.Response()
+	requireNoError(t, err)
+	if store.trim(); !store.isDiscarded(changeID{revision: 2}) {
+		t.Error("the value is still pinned after Response")
+	}
+}
+
+func TestLeaseKeysIgnoreAnUnpublishedRevision(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.putWithLease(t, "a", 1)
+	store.putWithLease(t, "b", 1)
+	x, err := store.beginSession(modeApply)
+	requireNoError(t, err)
+	defer x.end()
+	keyID := x.findKey([]byte("a"))
+	x.moveLease(keyID, 1, 0)
+	requireNoError(t, x.deleteKey(keyID))
+	x.unlock()
+	if keys := store.GetLeaseKeys(1); len(keys) != 2 {
+		t.Errorf("GetLeaseKeys = %q in the middle of a delete, expected both keys", keys)
+	}
+}
+
+func TestDeletedKeysCostAWriteNothing(t *testing.T) {
+	store := newTestStore(t, Config{})
+	for index := range 1000 {
+		store.mustApply(t, makePut(fmt.Sprint("lock/", index), ""))
+	}
+	store.mustApply(t, makeDelete("lock/", "lock0"))
+	oldest := &pb.RangeRequest{Key: []byte("lock/"), RangeEnd: []byte("lock0"), SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1}
+	cost := store.MeasureTxn(nil, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: oldest.Key, RangeEnd: oldest.RangeEnd}},
+		Success: []*pb.RequestOp{makePut("lock/new", ""), {Request: &pb.RequestOp_RequestRange{RequestRange: oldest}}},
+	})
+	if cost.ApplierBytes != 0 {
+		t.Errorf("ApplierBytes = %d, expected 0", cost.ApplierBytes)
+	}
+}
