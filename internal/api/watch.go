@@ -211,6 +211,11 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	// Like etcd, it ignores a request of an unknown type.
 	switch {
 	case request.GetCreateRequest() != nil:
+		if c, isMemberCall := w.call.(*call); isMemberCall && request.GetCreateRequest().StartRevision == 0 {
+			if err := c.waitForCurrentRevision(); err != nil {
+				return err
+			}
+		}
 		w.createWatch(request.GetCreateRequest())
 	case request.GetCancelRequest() != nil:
 		w.stream.Cancel(request.GetCancelRequest().WatchId)

@@ -39,12 +39,18 @@ func (w *relayedWatch) newRelay(handover watchrelay.Handover) *watchrelay.Driver
 
 func (w *relayedWatch) HandleRequest(data []byte) error {
 	w.mutex.Lock()
-	if w.local != nil {
+	for w.local != nil {
 		err := w.local.HandleRequest(data)
 		if w.mutex.Unlock(); w.call.mustRelay.Load() {
 			w.call.Wake()
 		}
-		return err
+		if !errors.Is(err, errNeedsRelay) {
+			return err
+		}
+		if err := w.call.delayWatchCreation(); err != nil {
+			return err
+		}
+		w.mutex.Lock()
 	}
 	w.mutex.Unlock()
 	return w.relay.Submit(data)

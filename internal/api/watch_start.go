@@ -1,0 +1,35 @@
+package api
+
+import (
+	"errors"
+	"time"
+
+	"steadykv/internal/wait"
+)
+
+// watchCreationDelay is the pause before another attempt to create a watch without a start revision.
+const watchCreationDelay = 20 * time.Millisecond
+
+// errNeedsRelay asks a relayedWatch to submit the request to its relay.
+var errNeedsRelay = errors.New("steadykv: the watch must be created on a peer")
+
+// waitForCurrentRevision precedes a watch without a start revision, which must deliver no write that was
+// acknowledged before its request. It returns nil once the store has those writes, or c is interrupted.
+func (c *call) waitForCurrentRevision() error {
+	for c.GetCause() == nil {
+		if c.mustRelay.Load() {
+			return errNeedsRelay
+		}
+		if c.server.member.WaitLinearizable(c.ctx) == nil {
+			break
+		}
+		if c.isForwarded() {
+			c.Interrupt(errStreamMoved)
+		} else if err := c.delayWatchCreation(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *call) delayWatchCreation() error { return wait.Sleep(c.ctx, watchCreationDelay) }
