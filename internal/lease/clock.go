@@ -2,6 +2,9 @@ package lease
 
 import "time"
 
+// maxSurplus bounds Clock.surplus, and so the delay before late rounds count.
+const maxSurplus = 100 * time.Millisecond
+
 // Clock measures the time that counts against leases: that in which the leader
 // ran and a quorum answered it. Both are known only at samples, and an outage can
 // begin just after one, so the whole interval before a late sample is left out.
@@ -12,7 +15,12 @@ type Clock struct {
 	// MaxSilence is the longest interval between answers of a quorum that counts.
 	// It is at least MaxStepGap.
 	MaxSilence time.Duration
+	// MinRoundTime is the least that a round counts on average. A round is an answer of a quorum
+	// at least MaxSilence after the previous round: it shows that the leader serves, even if it is late.
+	MinRoundTime time.Duration
 
+	// roundAge is the time since the last round, and surplus what recent rounds counted beyond MinRoundTime.
+	roundAge, surplus time.Duration
 	// confirmed is the time counted before the quorum's last answer, and
 	// unconfirmed the time since, which a long silence cancels.
 	confirmed, unconfirmed time.Duration
@@ -27,6 +35,11 @@ func (c *Clock) Advance(elapsed, silence time.Duration) {
 		c.unconfirmed += elapsed
 	}
 	answered := max(0, c.unconfirmed-silence)
+	c.roundAge, c.surplus = c.roundAge+elapsed, min(c.surplus+answered, maxSurplus)
+	if elapsed > 0 && silence <= c.silence && c.roundAge >= c.MaxSilence {
+		c.confirmed += max(0, c.MinRoundTime-c.surplus)
+		c.roundAge, c.surplus = 0, max(0, c.surplus-c.MinRoundTime)
+	}
 	c.confirmed, c.unconfirmed, c.silence = c.confirmed+answered, c.unconfirmed-answered, silence
 	c.now = max(c.now, c.confirmed+c.unconfirmed)
 }

@@ -5,7 +5,7 @@ import "steadykv/internal/lease"
 // newLeaseClock returns a clock that counts all the time of a healthy leader, which
 // steps, and hears from a quorum, once a tick.
 func newLeaseClock() lease.Clock {
-	return lease.Clock{MaxStepGap: TickInterval * 3 / 2, MaxSilence: TickInterval * 5 / 2}
+	return lease.Clock{MaxStepGap: TickInterval * 3 / 2, MaxSilence: TickInterval * 5 / 2, MinRoundTime: TickInterval * 2 / 5}
 }
 
 // pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long

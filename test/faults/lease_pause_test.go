@@ -56,6 +56,7 @@ func TestPausesDoNotCountAgainstLease(t *testing.T) {
 		{"all members for 30 ms", 30 * time.Millisecond, true},
 		{"all members for 150 ms", 150 * time.Millisecond, true},
 		{"all followers for 100 ms", 100 * time.Millisecond, false},
+		{"all followers for 150 ms", 150 * time.Millisecond, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

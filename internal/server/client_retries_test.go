@@ -1,0 +1,35 @@
+package server
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/knownbug"
+)
+
+// clientv3 sends the same request again if its connection breaks before the response.
+func TestRepeatedGrantCreatesOneLease(t *testing.T) {
+	knownbug.ExpectFailure(t, 125, "created two leases")
+	leader, _ := findLeader(startCluster(t, 1))
+	ctx, leases, request := newContext(t), pb.NewLeaseClient(leader.dial()), &pb.LeaseGrantRequest{TTL: 600}
+	firstID := requireValue(leases.LeaseGrant(ctx, request)).ID
+	if requireValue(leases.LeaseGrant(ctx, request)).ID != firstID {
+		t.Error("a Grant and its retry created two leases")
+	}
+}
+
+// A client that has received nothing since the creation of its watch resumes at that revision.
+func TestIdleWatchResumesAfterACompaction(t *testing.T) {
+	knownbug.ExpectFailure(t, 130, "missed nothing")
+	leader, _ := findLeader(startCluster(t, 1))
+	ctx, client := newContext(t), newClient(leader)
+	startRevision := requireValue(client.Put(ctx, "other", "1")).Header.Revision
+	requireValue(client.Compact(ctx, requireValue(client.Put(ctx, "other", "2")).Header.Revision))
+	requireValue(client.Put(ctx, "idle", "1"))
+	watch := requireValue(pb.NewWatchClient(leader.dial()).Watch(ctx))
+	createWatch(t, watch, &pb.WatchCreateRequest{Key: []byte("idle"), StartRevision: startRevision})
+	if requireValue(watch.Recv()).CompactRevision != 0 {
+		t.Error("a watch that missed nothing ended as compacted")
+	}
+}
