@@ -247,7 +247,7 @@ func TestFailedRestoreLeavesNothing(t *testing.T) {
 			}
 		}
 		_, err := Restore(ctx, RestoreOptions{Source: source, Directory: filepath.Join(parent, "nested", "data")})
-		if remaining, _ := listContents(parent); err == nil || len(remaining) > 0 {
+		if remaining, _ := os.ReadDir(parent); err == nil || len(remaining) > 0 {
 			t.Errorf("%s: error %v and remaining paths %q; expected an error and no path", name, err, remaining)
 		}
 		cancel()

@@ -18,6 +18,7 @@ import (
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
+	"steadykv/internal/vfs"
 )
 
 // DefaultBumpRevision exceeds the revisions of 57 days at 200,000 writes/s. It is a
@@ -42,10 +43,36 @@ type RestoreOptions struct {
 // Restore creates a data directory from which a member of a new cluster starts.
 // After an error, nothing that it created remains.
 func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err error) {
-	removeCreated, err := prepareRemoval(options.Directory)
+	missingDirectories := listMissingDirectories(options.Directory)
+	creation, err := beginCreation(options.Directory, len(missingDirectories) > 0)
 	if err != nil {
 		return Summary{}, err
 	}
+	// The lock is held until the end. Without it, the files may be another process's.
+	defer creation.Close()
+	if summary, err = fillDirectory(ctx, options, creation); err != nil {
+		err = errors.Join(err, creation.RemoveFiles())
+		for _, path := range missingDirectories {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return summary, err
+}
+
+// beginCreation precedes the verification of the file, so that the server refuses a restore that is killed then.
+func beginCreation(directory string, isMissing bool) (*storage.Creation, error) {
+	if isMissing {
+		if err := (vfs.OS{}).MakeDirectory(filepath.Dir(filepath.Clean(directory))); err != nil {
+			return nil, err
+		}
+		if err := storage.MakeIncompleteDirectory(directory); err != nil {
+			return nil, err
+		}
+	}
+	return storage.BeginCreation(storage.Config{Directory: directory})
+}
+
+func fillDirectory(ctx context.Context, options RestoreOptions, creation *storage.Creation) (summary Summary, err error) {
 	opened, err := openVerified(ctx, options.Source)
 	if err != nil {
 		return Summary{}, err
@@ -62,29 +89,11 @@ func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err 
 		}
 		encodedIdentity = formation.AppendIdentity(nil, identity)
 	}
-	isOwner := false
-	err = storage.Create(storage.Config{Directory: options.Directory}, func(machine *state.Machine, writeValue mvcc.ValueWriter) (err error) {
-		isOwner = true
+	err = creation.Finish(encodedIdentity, func(machine *state.Machine, writeValue mvcc.ValueWriter) (err error) {
 		summary, err = fillMachine(ctx, opened, machine, writeValue, options.BumpRevision, origin)
 		return err
 	})
-	if err == nil && encodedIdentity != nil {
-		err = writeIdentity(options.Directory, encodedIdentity)
-	}
-	// Without the directory's lock, its files may be another process's.
-	if err != nil && isOwner {
-		err = errors.Join(err, removeCreated())
-	}
 	return summary, err
-}
-
-func writeIdentity(directory string, encodedIdentity []byte) error {
-	store, err := storage.Open(storage.Config{Directory: directory})
-	if err != nil {
-		return err
-	}
-	defer store.CloseWithoutFlush()
-	return store.WriteIdentity(encodedIdentity)
 }
 
 func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machine, writeValue mvcc.ValueWriter, bumpRevision, origin uint64) (Summary, error) {
@@ -118,46 +127,12 @@ func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machi
 	return summary, nil
 }
 
-// prepareRemoval checks that directory is missing or empty, and returns a
-// function that makes it so again.
-func prepareRemoval(directory string) (func() error, error) {
-	paths, err := listContents(directory)
-	if err != nil {
-		return nil, err
-	}
-	if len(paths) > 0 {
-		return nil, fmt.Errorf("data directory %q is not empty: it contains %q", directory, filepath.Base(paths[0]))
-	}
-	var missingDirectories []string
+// listMissingDirectories returns those of directory and its ancestors that do not exist, innermost first.
+func listMissingDirectories(directory string) (paths []string) {
 	for path := filepath.Clean(directory); ; path = filepath.Dir(path) {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			break
+			return paths
 		}
-		missingDirectories = append(missingDirectories, path)
+		paths = append(paths, path)
 	}
-	return func() error {
-		paths, err := listContents(directory)
-		for _, path := range paths {
-			err = errors.Join(err, os.RemoveAll(path))
-		}
-		for _, path := range missingDirectories {
-			err = errors.Join(err, os.Remove(path))
-		}
-		return err
-	}, nil
-}
-
-// listContents returns the paths in directory, which may be missing or a mount point.
-func listContents(directory string) ([]string, error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var paths []string
-	for _, entry := range entries {
-		if entry.Name() != "lost+found" {
-			paths = append(paths, filepath.Join(directory, entry.Name()))
-		}
-	}
-	return paths, nil
 }

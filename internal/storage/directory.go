@@ -25,7 +25,7 @@ const (
 	quarantineName = "quarantine"
 	// divergedName holds the reason of MarkDiverged.
 	divergedName = "diverged"
-	// incompleteName exists while Create fills the directory.
+	// incompleteName exists until Creation.Finish has succeeded.
 	incompleteName = "incomplete"
 	etcdName       = "member"
 )
@@ -104,8 +104,8 @@ func (d directory) writeSmallFile(name string, payload []byte) error {
 	return vfs.ReplaceFile(d.fileSystem, d.getPath(name), encodeSmallFile(baseFormatVersion, payload))
 }
 
-// prepare refuses a directory that must not be opened, and removes temporary files.
-func (d directory) prepare() error {
+// checkForeignFormat refuses a directory of etcd or of a later release, in which no lock file may be created.
+func (d directory) checkForeignFormat() error {
 	names, err := d.listNames("")
 	if err != nil {
 		return err
@@ -113,11 +113,21 @@ func (d directory) prepare() error {
 	if slices.Contains(names, etcdName) {
 		return fmt.Errorf("%w (it contains %q): take a snapshot with etcdctl and import it into a new directory with `steadykv snapshot restore`", ErrEtcdDirectory, etcdName)
 	}
-	if slices.Contains(names, incompleteName) {
-		return errors.New("the restore that created it did not finish: delete the directory and restore again")
-	}
 	if _, err := d.readSmallFile(formatName); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
+	}
+	return nil
+}
+
+// prepare refuses an unfinished restore, and removes temporary files.
+func (d directory) prepare() error {
+	names, err := d.listNames("")
+	if err != nil {
+		return err
+	}
+	// Releases before 0.4.0 write the temporary file first.
+	if slices.Contains(names, incompleteName) || slices.Contains(names, incompleteName+vfs.TemporarySuffix) {
+		return errors.New("the restore that created it did not finish: delete the directory and restore again")
 	}
 	for _, name := range []string{formatName, identityName, checkpointName, corruptName} {
 		if err := vfs.RemoveIfPresent(d.fileSystem, d.getPath(name+vfs.TemporarySuffix)); err != nil {

@@ -32,7 +32,8 @@ func needsQuarantine(err error) bool { return errors.Is(err, ErrCorrupt) && !vfs
 
 // ClassifyError makes err match ErrBrokenInvariant, unless it is nil or has another class.
 func ClassifyError(err error) error {
-	if err == nil || vfs.IsTransient(err) || vfs.IsDeviceFailure(err) || errors.Is(err, ErrCorrupt) || errors.Is(err, version.ErrUnsupported) {
+	if err == nil || vfs.IsTransient(err) || vfs.IsDeviceFailure(err) || errors.Is(err, ErrCorrupt) ||
+		errors.Is(err, version.ErrUnsupported) || errors.Is(err, vfs.ErrDirectoryLost) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrBrokenInvariant, err)

@@ -82,6 +82,10 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	if err := s.log.Err(); err != nil {
 		return false, err
 	}
+	// An idle member has no other file access that would notice.
+	if err := s.lock.Check(); errors.Is(err, vfs.ErrDirectoryLost) {
+		return false, err
+	}
 	if didWork, err = s.stepMaintenance(); err == nil {
 		if !didWork && s.maintenance.checkpoint == nil {
 			s.settledBytes.Store(s.maintenance.space.usedBytes)

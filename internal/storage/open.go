@@ -2,9 +2,7 @@ package storage
 
 import (
 	"fmt"
-	"slices"
 
-	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/vfs"
@@ -16,12 +14,7 @@ import (
 // directory opens empty and stale; see ListQuarantines. The error matches vfs.ErrLocked,
 // ErrEtcdDirectory, ErrBrokenInvariant or version.ErrUnsupported where they apply.
 func Open(config Config) (*Storage, error) {
-	config = config.applyDefaults()
-	s := &Storage{
-		config:            config,
-		directory:         directory{config.FS, config.Directory},
-		maintenanceSignal: make(chan struct{}, 1),
-	}
+	s := newStorage(config)
 	if err := s.open(); err != nil {
 		s.CloseWithoutFlush()
 		return nil, fmt.Errorf("open data directory %q: %w", config.Directory, err)
@@ -29,12 +22,29 @@ func Open(config Config) (*Storage, error) {
 	return s, nil
 }
 
-func (s *Storage) open() (err error) {
-	started := s.config.Now()
+func newStorage(config Config) *Storage {
+	config = config.applyDefaults()
+	return &Storage{config: config, directory: directory{config.FS, config.Directory}, maintenanceSignal: make(chan struct{}, 1)}
+}
+
+// lockDirectory creates and locks the directory, and confines all later file access to it.
+func (s *Storage) lockDirectory() (err error) {
 	if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
 		return err
 	}
 	if s.lock, err = s.config.FS.Lock(s.config.Directory); err != nil {
+		return err
+	}
+	s.config.FS = vfs.Guarded{FS: s.config.FS, DirectoryLock: s.lock}
+	s.directory.fileSystem = s.config.FS
+	return nil
+}
+
+func (s *Storage) open() error {
+	if err := s.directory.checkForeignFormat(); err != nil {
+		return err
+	}
+	if err := s.lockDirectory(); err != nil {
 		return err
 	}
 	if err := s.directory.prepare(); err != nil {
@@ -43,6 +53,12 @@ func (s *Storage) open() (err error) {
 	if err := s.directory.checkDivergence(); err != nil {
 		return err
 	}
+	return s.load()
+}
+
+// load recovers the locked directory and begins a run.
+func (s *Storage) load() error {
+	started := s.config.Now()
 	end, err := s.recoverData()
 	if needsQuarantine(err) {
 		if err := s.directory.markCorrupt(err.Error()); err != nil {
@@ -135,37 +151,4 @@ func (s *Storage) beginRun(end wal.End) {
 	s.stageRecord(s.consensus.appendTo([]byte{recordStart}), nil)
 	s.appendStaged()
 	s.RequestMaintenance()
-}
-
-// Create makes a data directory, which must be missing or empty, from the state
-// that fill puts into an empty machine. The directory has no identity. Open
-// refuses it if Create did not finish.
-func Create(config Config, fill func(machine *state.Machine, writeValue mvcc.ValueWriter) error) error {
-	config = config.applyDefaults()
-	names, err := directory{config.FS, config.Directory}.listNames("")
-	if err != nil {
-		return err
-	}
-	if names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }); len(names) > 0 {
-		return fmt.Errorf("data directory %q is not empty: it contains %q", config.Directory, names[0])
-	}
-	s, err := Open(config)
-	if err != nil {
-		return err
-	}
-	defer s.CloseWithoutFlush()
-	if err := s.directory.writeSmallFile(incompleteName, nil); err != nil {
-		return err
-	}
-	if err := fill(s.machine, s.log.AppendCold); err != nil {
-		return err
-	}
-	s.Append(&raft.HardState{Term: s.machine.Applied().Term}, nil, 0)
-	if err := s.writeCheckpointNow(); err != nil {
-		return err
-	}
-	if err := vfs.RemoveIfPresent(config.FS, s.directory.getPath(incompleteName)); err != nil {
-		return err
-	}
-	return config.FS.SyncDirectory(config.Directory)
 }

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 
@@ -30,7 +29,7 @@ type Storage struct {
 	config    Config
 	directory directory
 	format    *formatFile
-	lock      io.Closer
+	lock      vfs.DirectoryLock
 	log       *wal.Log
 	machine   *state.Machine
 	marker    markerHolder

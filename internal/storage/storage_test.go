@@ -85,6 +85,15 @@ func TestRestartsDoNotAccumulateFiles(t *testing.T) {
 	}
 }
 
+func createDirectory(config Config, fill func(*state.Machine, mvcc.ValueWriter) error) error {
+	creation, err := BeginCreation(config)
+	if err != nil {
+		return err
+	}
+	defer creation.Close()
+	return creation.Finish(nil, fill)
+}
+
 func TestCreate(t *testing.T) {
 	f := newFixture(t, 1)
 	for index := range 30 {
@@ -101,8 +110,8 @@ func TestCreate(t *testing.T) {
 		machine.Install(capture)
 		return builder.Finish(f.model.getRevision(), -1)
 	}
-	f.requireNoError(Create(f.config, fill))
-	if Create(f.config, fill) == nil {
+	f.requireNoError(createDirectory(f.config, fill))
+	if createDirectory(f.config, fill) == nil {
 		t.Fatal("Create accepted a directory that is not empty")
 	}
 	f.memory.LosePower(nil)
@@ -111,7 +120,7 @@ func TestCreate(t *testing.T) {
 	}
 
 	f.replaceDisk(vfs.NewMemory())
-	if err := Create(f.config, func(*state.Machine, mvcc.ValueWriter) error { return errCrashed }); err == nil || f.open() == nil {
+	if err := createDirectory(f.config, func(*state.Machine, mvcc.ValueWriter) error { return errCrashed }); err == nil || f.open() == nil {
 		t.Fatal("an unfinished directory was accepted")
 	}
 }

@@ -398,7 +398,7 @@ func (m *Memory) listNames(directory string) []string {
 }
 
 // Lock implements FS.
-func (m *Memory) Lock(path string) (io.Closer, error) {
+func (m *Memory) Lock(path string) (DirectoryLock, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if path = filepath.Clean(path); m.locks[path] {
@@ -413,6 +413,8 @@ type memoryLock struct {
 	path       string
 	generation int
 }
+
+func (l *memoryLock) Check() error { return nil }
 
 func (l *memoryLock) Close() error {
 	l.memory.mutex.Lock()

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -76,20 +75,7 @@ func (OS) List(path string) ([]string, error) {
 }
 
 // Lock implements FS.
-func (OS) Lock(path string) (io.Closer, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		directory.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, fmt.Errorf("lock %q: %w", path, err)
-	}
-	return directory, nil
-}
+func (OS) Lock(path string) (DirectoryLock, error) { return lockDirectory(path, os.O_RDWR|os.O_CREATE) }
 
 // GetSpace implements FS.
 func (OS) GetSpace(path string) (Space, error) {
@@ -112,7 +98,12 @@ type osFile struct {
 
 func (f *osFile) Alignment() int { return max(f.directAlignment, SectorBytes) }
 
-func (f *osFile) Sync() error { return markSyncFailure(syncData(f.File)) }
+func (f *osFile) Sync() error {
+	if err := syncData(f.File); err != nil {
+		return markSyncFailure(err)
+	}
+	return markSyncFailure(checkPath(f.File))
+}
 
 func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()

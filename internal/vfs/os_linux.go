@@ -29,6 +29,15 @@ func dropCachedPages(file *os.File) {
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It fails only where it is not supported.
 }
 
+// lockFile takes a record lock, the kind that most network file systems share. It belongs to file, not to the process.
+func lockFile(file *os.File, isShared bool) error {
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if isShared {
+		lock.Type = unix.F_RDLCK
+	}
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &lock)
+}
+
 func syncData(file *os.File) error {
 	for {
 		err := unix.Fdatasync(int(file.Fd()))

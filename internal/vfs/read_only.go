@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -44,7 +43,7 @@ func (ReadOnly) SyncDirectory(string) error { return nil }
 func (ReadOnly) List(path string) ([]string, error) { return OS{}.List(path) }
 
 // Lock implements FS.
-func (ReadOnly) Lock(path string) (io.Closer, error) { return OS{}.Lock(path) }
+func (ReadOnly) Lock(path string) (DirectoryLock, error) { return lockDirectory(path, os.O_RDONLY) }
 
 // GetSpace implements FS.
 func (ReadOnly) GetSpace(path string) (Space, error) { return OS{}.GetSpace(path) }

@@ -53,9 +53,16 @@ type FS interface {
 	List(path string) ([]string, error)
 	// Lock takes an exclusive lock on the directory path, or returns ErrLocked.
 	// The lock ends when the result is closed or the process ends.
-	Lock(path string) (io.Closer, error)
+	Lock(path string) (DirectoryLock, error)
 	// GetSpace returns the size of the file system that holds path.
 	GetSpace(path string) (Space, error)
+}
+
+// DirectoryLock is the result of FS.Lock.
+type DirectoryLock interface {
+	io.Closer
+	// Check fails with ErrDirectoryLost if the path no longer names the locked directory.
+	Check() error
 }
 
 // Space is the size of a file system, and the part of it that this process can still fill.
@@ -72,7 +79,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	// Sync makes the contents and the size durable. An error matches ErrSyncFailed,
-	// and leaves the unsynced contents undefined.
+	// and leaves the unsynced contents undefined. On OS, it fails for a file that has lost its name.
 	Sync() error
 	// Truncate shortens a file that has no unsynced writes. It may be durable at once.
 	Truncate(size int64) error
