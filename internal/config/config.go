@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -31,6 +32,12 @@ type Config struct {
 	InitialCluster       []Peer
 	InitialClusterToken  string
 	JoinsExistingCluster bool
+	// HasOutdatedInitialCluster is set if --initial-cluster lacks this member's name or advertised peer URLs.
+	HasOutdatedInitialCluster bool
+	// FormationError, unless nil, is why these settings suit only a data directory that already belongs to a cluster.
+	FormationError error
+	// PeerLocalAddress, if valid, is the source address of connections to peers.
+	PeerLocalAddress netip.Addr
 
 	// HeartbeatInterval and ElectionTimeout are zero unless they were set.
 	HeartbeatInterval     time.Duration
@@ -80,7 +87,7 @@ type Config struct {
 	Notices []Notice
 }
 
-// Peer is one member named by --initial-cluster.
+// Peer is one member of --initial-cluster. Its Name is empty if it has none, or that of the configured member.
 type Peer struct {
 	Name     string
 	PeerURLs []string
@@ -109,6 +116,8 @@ type parser struct {
 	cipherSuites        []string
 	minTLSVersion       string
 	maxTLSVersion       string
+	featureGates        string
+	setsLocalAddress    bool
 }
 
 // Load parses arguments and environment, a list of NAME=VALUE. As in etcd,

@@ -107,6 +107,13 @@ func (p *parser) setFromFile(key, flagName string, value fileValue) error {
 	}
 	// etcd's file gives durations as integer nanoseconds.
 	if getter, ok := target.Value.(flag.Getter); ok {
+		switch getter.Get().(type) {
+		case int, int64, uint, uint64, time.Duration:
+			// Helm writes large integers in floating-point notation.
+			if number, err := strconv.ParseFloat(text, 64); err == nil && strings.ContainsAny(text, ".eE") {
+				text = strconv.FormatFloat(number, 'f', -1, 64)
+			}
+		}
 		_, isDuration := getter.Get().(time.Duration)
 		if _, err := strconv.ParseInt(text, 10, 64); isDuration && err == nil {
 			text += "ns"

@@ -36,9 +36,9 @@ var inertGroups = []inertGroup{
 	{reason: "a new leader restarts every TTL in full", booleanFlags: `enable-lease-checkpoint enable-lease-checkpoint-persist`},
 	{
 		reason: "steadykv has no such setting",
-		valueFlags: `feature-gates raft-read-timeout raft-write-timeout downgrade-check-time wait-cluster-ready-timeout
+		valueFlags: `raft-read-timeout raft-write-timeout downgrade-check-time wait-cluster-ready-timeout
 			warning-apply-duration warning-unary-request-duration self-signed-cert-validity`,
-		booleanFlags: `initial-election-tick-advance socket-reuse-port set-member-localaddr`,
+		booleanFlags: `initial-election-tick-advance socket-reuse-port`,
 	},
 	{reason: "the JSON gateway calls the member in process, without a certificate", valueFlags: `client-cert-file client-key-file`},
 	{
@@ -96,6 +96,7 @@ func (v *inertValue) Set(text string) (err error) {
 
 // defineInertFlags defines each flag with and without etcd's experimental- prefix.
 func (p *parser) defineInertFlags() {
+	p.defineLocalAddressFlags()
 	for i := range inertGroups {
 		group := &inertGroups[i]
 		for _, prefix := range []string{"", "experimental-"} {

@@ -8,5 +8,8 @@ func LoadMembership(arguments []string) (*Config, error) {
 		return nil, err
 	}
 	p.setDefaultDataDirectory()
-	return &p.Config, p.validateCluster()
+	if err := p.validateCluster(); err != nil {
+		return nil, err
+	}
+	return &p.Config, p.FormationError
 }

@@ -24,10 +24,12 @@ const requestBytesLimit = 32 << 20
 // validate applies the defaults that depend on other flags and reports every problem.
 func (p *parser) validate() error {
 	p.setDefaultDataDirectory()
+	clusterErr := p.validateCluster()
+	p.setPeerLocalAddress()
 	return errors.Join(
 		p.validateInertFlags(),
 		p.validateClientURLs(),
-		p.validateCluster(),
+		clusterErr,
 		p.validateLimits(),
 		p.validateCompaction(),
 		p.validateDiagnostics(),
@@ -86,31 +88,52 @@ func (p *parser) validateCluster() error {
 	if err := p.parseInitialCluster(); err != nil {
 		return fmt.Errorf("--initial-cluster: %w", err)
 	}
-	if len(p.InitialCluster) == 0 {
-		if len(p.AdvertisePeerURLs) == 0 {
-			if slices.ContainsFunc(p.ListenPeerURLs, isWildcard) {
-				return errors.New("--initial-advertise-peer-urls is required when --listen-peer-urls has a wildcard address")
-			}
-			p.AdvertisePeerURLs = p.ListenPeerURLs
-		}
-		p.InitialCluster = []Peer{{Name: p.Name, PeerURLs: FormatURLs(p.AdvertisePeerURLs)}}
-	}
 	index := slices.IndexFunc(p.InitialCluster, func(peer Peer) bool { return peer.Name == p.Name })
 	if index < 0 {
-		return fmt.Errorf("--initial-cluster %q has no member with --name %q", p.initialCluster, p.Name)
+		return p.addOwnEntry()
+	}
+	own, advertised := &p.InitialCluster[index], FormatURLs(p.AdvertisePeerURLs)
+	otherURLs := slices.DeleteFunc(slices.Clone(own.PeerURLs), func(text string) bool { return slices.Contains(advertised, text) })
+	if len(otherURLs) == len(own.PeerURLs) {
+		p.HasOutdatedInitialCluster = len(advertised) > 0
+	} else if len(otherURLs) > 0 && p.JoinsExistingCluster {
+		// `etcdctl member add` lists an existing member of the same name too.
+		own.PeerURLs = slices.DeleteFunc(own.PeerURLs, func(text string) bool { return slices.Contains(otherURLs, text) })
+		p.InitialCluster = append(p.InitialCluster, Peer{PeerURLs: otherURLs})
 	}
 	listed := strings.Join(p.InitialCluster[index].PeerURLs, ",")
-	if len(p.AdvertisePeerURLs) > 0 && (*urlsValue)(&p.AdvertisePeerURLs).String() != listed {
+	if len(advertised) == 0 {
+		return (*urlsValue)(&p.AdvertisePeerURLs).Set(listed)
+	}
+	if strings.Join(advertised, ",") != listed {
 		p.addNotice("--initial-advertise-peer-urls", "peers use this member's entry in --initial-cluster, "+listed)
 	}
-	return (*urlsValue)(&p.AdvertisePeerURLs).Set(listed)
+	return nil
+}
+
+// addOwnEntry completes an InitialCluster that lacks this member. As in etcd, a member with data needs no entry.
+func (p *parser) addOwnEntry() error {
+	if len(p.AdvertisePeerURLs) == 0 && !slices.ContainsFunc(p.ListenPeerURLs, isWildcard) {
+		p.AdvertisePeerURLs = p.ListenPeerURLs
+	}
+	if p.HasOutdatedInitialCluster = len(p.InitialCluster) > 0; p.HasOutdatedInitialCluster {
+		p.FormationError = fmt.Errorf("--initial-cluster %q has no member with --name %q", p.initialCluster, p.Name)
+	} else if len(p.AdvertisePeerURLs) == 0 {
+		p.FormationError = errors.New("--initial-advertise-peer-urls is required when --listen-peer-urls has a wildcard address")
+	}
+	p.InitialCluster = append(p.InitialCluster, Peer{Name: p.Name, PeerURLs: FormatURLs(p.AdvertisePeerURLs)})
+	if _, err := os.Stat(p.DataDirectory); err != nil {
+		return p.FormationError
+	}
+	return nil
 }
 
 func (p *parser) parseInitialCluster() error {
 	owners := make(map[string]string)
 	for _, item := range splitList(p.initialCluster) {
 		name, text, hasName := strings.Cut(item, "=")
-		if !hasName || name == "" {
+		// `etcdctl member add` prints no name for a member that has not started.
+		if !hasName || name == "" && !p.JoinsExistingCluster {
 			return fmt.Errorf("entry %q does not have the form NAME=PEER_URL", item)
 		}
 		parsed, err := ParseURL(text)
@@ -123,7 +146,7 @@ func (p *parser) parseInitialCluster() error {
 		}
 		owners[text] = name
 		index := slices.IndexFunc(p.InitialCluster, func(peer Peer) bool { return peer.Name == name })
-		if index < 0 {
+		if index < 0 || name == "" {
 			index = len(p.InitialCluster)
 			p.InitialCluster = append(p.InitialCluster, Peer{Name: name})
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/version"
 	"steadykv/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (I
 	var members []raft.Member
 	for _, peer := range peers {
 		peerURLs := slices.Sorted(slices.Values(peer.PeerURLs))
-		id := xxhash.Sum64(wire.AppendStrings(wire.AppendString(nil, token), peerURLs)) | 1
+		id := computeFounderID(token, peerURLs)
 		if slices.ContainsFunc(members, func(other raft.Member) bool { return other.ID == id }) {
 			return Identity{}, fmt.Errorf("--initial-cluster lists the peer URLs %q twice", peerURLs)
 		}
@@ -50,6 +51,28 @@ func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (I
 	}
 	identity.Position.Configuration = raft.NewConfiguration(members)
 	return identity, nil
+}
+
+func computeFounderID(token string, peerURLs []string) uint64 {
+	return xxhash.Sum64(wire.AppendStrings(wire.AppendString(nil, token), slices.Sorted(slices.Values(peerURLs)))) | 1
+}
+
+// SelectPeers returns the members with which the member name forms or joins a cluster. A list of only itself, or
+// one for joining, describes the cluster before a restore, as kubeadm's do. The list given to the restore then applies.
+func SelectPeers(recorded Identity, name string, listed []Peer, isJoining bool) []Peer {
+	if recorded.StateDigest == 0 || len(listed) > 1 && (!isJoining || len(listed) > len(recorded.Position.Configuration.Members)) {
+		return listed
+	}
+	configuration := recorded.Position.Configuration
+	own := FindByPeerURLs(configuration, listed[slices.IndexFunc(listed, func(peer Peer) bool { return peer.Name == name })].PeerURLs)
+	if own == nil || own.Name != name {
+		return listed
+	}
+	var peers []Peer
+	for _, member := range configuration.Members {
+		peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+	}
+	return peers
 }
 
 // CheckRestored refuses to form a cluster of one from a directory that was
@@ -94,8 +117,9 @@ func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error)
 func joinCluster(own, formed Identity) (Identity, error) {
 	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
 	member := FindByPeerURLs(formed.Position.Configuration, peerURLs)
-	if member == nil {
-		return own, fmt.Errorf("%w: cluster %x has no member with the peer URLs %q; run `etcdctl member add` first",
+	// Entries of one name can belong to two members, and the answer can predate the addition of the second.
+	if member == nil || slices.ContainsFunc(peerURLs, func(url string) bool { return !slices.Contains(member.PeerURLs, url) }) {
+		return own, fmt.Errorf("%w: cluster %x has no member with the peer URLs %q; run `etcdctl member add` first, and use all variables that it prints",
 			ErrNotAdded, formed.ClusterID, peerURLs)
 	}
 	if own.StateDigest != 0 && own.StateDigest != formed.StateDigest {
@@ -136,7 +160,22 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 		}
 		nonces = append(nonces, all[index].Nonce)
 	}
-	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(appendUint64s(nil, nonces...))|1
+	hashed, clusterVersion := appendUint64s(nil, nonces...), own.MaxVersion
+	for _, answer := range answers {
+		clusterVersion = min(clusterVersion, answer.MaxVersion)
+	}
+	// Founders that agree on the ID then agree on the version.
+	if clusterVersion > version.Cluster1 {
+		hashed = append(hashed, byte(clusterVersion))
+	}
+	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
 	own.IsFormed = !slices.ContainsFunc(answers, func(answer Identity) bool { return answer.ClusterID != own.ClusterID })
+	if own.IsFormed && clusterVersion > version.Cluster1 {
+		configuration := raft.NewConfiguration(members)
+		for i, nonce := range nonces {
+			configuration.Members[i].Generation = nonce
+		}
+		configuration.Version, own.Position.Configuration = clusterVersion, configuration
+	}
 	return own, nil
 }

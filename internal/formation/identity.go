@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/version"
 	"steadykv/internal/wire"
 )
 
@@ -26,6 +27,14 @@ type Identity struct {
 	IsFormed      bool
 	// Position has the membership. Its Index says how recent that is.
 	Position raft.Position
+
+	// Only a description has the remaining fields.
+
+	// MaxVersion is the highest cluster version that the member allows, or 0 if unknown.
+	MaxVersion  version.Cluster
+	CommitIndex uint64
+	// FirstConfiguration is the one with which the directory formed or joined the cluster.
+	FirstConfiguration *raft.Configuration
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
+	"steadykv/internal/version"
 	"steadykv/internal/wait"
 )
 
@@ -101,24 +103,29 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 
 // formCluster returns a formed identity, which is not recorded yet.
 func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
+	if m.config.FormationError != nil {
+		return recorded, m.config.FormationError
+	}
+	peers := formation.SelectPeers(recorded, m.config.Name, m.config.InitialCluster, m.config.JoinsExistingCluster)
 	nonce := recorded.Nonce
 	if nonce == 0 {
 		nonce = rand.Uint64() | 1
 	}
-	identity, err := formation.NewIdentity(m.config.Name, m.config.InitialClusterToken, m.config.InitialCluster, nonce, store.Machine().Origin())
+	identity, err := formation.NewIdentity(m.config.Name, m.config.InitialClusterToken, peers, nonce, store.Machine().Origin())
 	if err != nil {
 		return identity, err
 	}
 	if err := formation.CheckRestored(recorded, identity); err != nil {
 		return identity, err
 	}
+	identity.MaxVersion = m.getMaxVersion()
 	// A restored directory is for a new cluster, whichever way its member joined the old one.
 	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
-	if joinsOnly && len(m.config.InitialCluster) == 1 {
+	if joinsOnly && len(peers) == 1 {
 		return identity, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
 	}
 	// A sole founder has no peer to ask whether it was wiped after its cluster grew.
-	if len(m.config.InitialCluster) == 1 && identity.StateDigest == 0 {
+	if len(peers) == 1 && identity.StateDigest == 0 {
 		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
 			return identity, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
 				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
@@ -126,16 +133,30 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	}
 	// A new cluster would elect a leader without the quarantined data, and then delete it.
 	hasQuarantine := store.GetQuarantineReason() != ""
-	if hasQuarantine && len(m.config.InitialCluster) == 1 {
+	if hasQuarantine && len(peers) == 1 {
 		return identity, m.newUnrepairableError(store)
 	}
 	startedAt, loggedAt := time.Now(), time.Now()
+	var expectedAt time.Time
 	for !identity.IsFormed {
 		if err := m.recordIdentity(store, identity); err != nil {
 			return identity, err
 		}
-		answers, failures := m.queryInitialPeers(m.ctx)
-		identity, err = formation.Advance(identity, answers, joinsOnly || hasQuarantine)
+		answers, failures := m.queryPeers(m.ctx, m.listOthers(peers))
+		mayForm := !joinsOnly && !hasQuarantine
+		if mayForm {
+			if identity.StateDigest == 0 && !slices.ContainsFunc(answers, func(answer formation.Identity) bool { return answer.IsFormed }) {
+				// All founders may have been wiped after their cluster grew.
+				mayForm = m.transport.GetRemainingDialWait() == 0
+				dialers, expectation := m.takeDialers(identity)
+				if answers, failures = append(answers, dialers...), errors.Join(failures, expectation); expectation != nil {
+					expectedAt = time.Now()
+				}
+			}
+			answers, err = dropOtherTokens(answers, m.config.InitialClusterToken, peers)
+			mayForm, failures = mayForm && time.Since(expectedAt) > discoveryTimeout, errors.Join(failures, err)
+		}
+		identity, err = formation.Advance(identity, answers, !mayForm)
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.
 			_ = wait.Sleep(m.ctx, 10*discoveryInterval)
@@ -163,32 +184,62 @@ func (m *Member) recordIdentity(store *storage.Storage, identity formation.Ident
 	return nil
 }
 
-func (m *Member) answerDiscovery() []byte {
+// dropOtherTokens removes the answers of clusters that were not formed with token, and describes them in the error.
+func dropOtherTokens(answers []formation.Identity, token string, peers []formation.Peer) (kept []formation.Identity, err error) {
+	for _, answer := range answers {
+		if !answer.IsFormed || answer.HasToken(token, peers) {
+			kept = append(kept, answer)
+		} else {
+			err = fmt.Errorf("member %q runs cluster %x, which has no founder with --initial-cluster-token=%q; "+
+				"empty that member to form a new cluster, or join its cluster with --initial-cluster-state=existing", answer.Name, answer.ClusterID, token)
+		}
+	}
+	return kept, err
+}
+
+func (m *Member) getMaxVersion() version.Cluster {
+	return cmp.Or(m.config.MaxClusterVersion, version.MaxCluster)
+}
+
+// encodeIdentity returns this member's identity with its current configuration, or nil before it has one.
+func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) []byte) []byte {
 	recorded := m.identity.Load()
 	if recorded == nil {
 		return nil
 	}
 	identity := *recorded
+	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), identity.Position.Configuration, 0
 	if n := m.node.Load(); n != nil {
-		if status := n.replica.GetRaftStatus(); status.LastIndex > identity.Position.Index {
-			identity.Position = raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
+		status := n.replica.GetRaftStatus()
+		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
+		// A member whose addition a sole voter lost in a crash would make that voter's directory look outdated.
+		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {
+			position = n.machine.Applied()
+		}
+		if identity.CommitIndex = status.CommitIndex; position.Index > identity.Position.Index && position.Configuration != nil {
+			identity.Position = position
 		}
 	}
-	return formation.AppendIdentity(nil, identity)
+	return appendEncoding(nil, identity)
 }
 
-// queryInitialPeers returns the identities of the other members of
-// --initial-cluster that answer, and the errors of those that do not.
-func (m *Member) queryInitialPeers(ctx context.Context) ([]formation.Identity, error) {
+func (m *Member) answerDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
+
+func (m *Member) describeIdentity() []byte { return m.encodeIdentity(formation.AppendDescription) }
+
+func (m *Member) listOthers(peers []formation.Peer) []formation.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer formation.Peer) bool { return peer.Name == m.config.Name })
+}
+
+// queryPeers returns the identities of the peers that answer, and the errors of those that do not.
+func (m *Member) queryPeers(ctx context.Context, peers []formation.Peer) ([]formation.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	answers := make([]formation.Identity, len(m.config.InitialCluster))
+	answers := make([]formation.Identity, len(peers))
 	failures := make([]error, len(answers))
 	var queries sync.WaitGroup
-	for i, peer := range m.config.InitialCluster {
-		if peer.Name != m.config.Name {
-			queries.Go(func() { answers[i], failures[i] = m.queryPeer(ctx, peer) })
-		}
+	for i, peer := range peers {
+		queries.Go(func() { answers[i], failures[i] = m.queryPeer(ctx, peer) })
 	}
 	queries.Wait()
 	return slices.DeleteFunc(answers, func(answer formation.Identity) bool { return answer.ID == 0 }), errors.Join(failures...)
@@ -199,7 +250,7 @@ func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.
 	for _, url := range peer.PeerURLs {
 		var answer []byte
 		if answer, err = m.transport.Query(ctx, url); err == nil {
-			return formation.DecodeIdentity(answer)
+			return formation.DecodeDescription(answer)
 		}
 	}
 	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)
@@ -225,49 +276,8 @@ func (n *node) validateDirectory() error {
 			return fmt.Errorf("data directory %q belongs to member %q, not to --name=%q", n.config.DataDirectory, n.identity.Name, n.config.Name)
 		}
 	}
-	// A sole voter elects itself and serves before detectForeignDirectory has an answer.
-	if configuration.CountVoters() == 1 {
-		if err := n.checkDirectoryWithPeers(n.ctx); err != nil {
-			return err
-		}
+	if err := n.confirmDirectory(); err != nil {
+		return err
 	}
 	return n.checkPreviousCluster()
-}
-
-// detectForeignDirectory repeats checkDirectoryWithPeers until this member has found a leader.
-// A sole founder has no peer to ask, and waits for one to dial it instead.
-func (n *node) detectForeignDirectory(ctx context.Context) error {
-	if n.mayBeWipedFounder() {
-		return n.detectPreviousCluster(ctx)
-	}
-	for n.replica.GetLeader() == 0 && ctx.Err() == nil {
-		if err := n.checkDirectoryWithPeers(ctx); err != nil {
-			return err
-		}
-		_ = wait.Sleep(ctx, time.Second)
-	}
-	return nil
-}
-
-// checkDirectoryWithPeers fails if most of --initial-cluster reports a different
-// cluster that includes this member's peer URLs.
-func (n *node) checkDirectoryWithPeers(ctx context.Context) error {
-	var ownURLs []string
-	for _, peer := range n.config.InitialCluster {
-		if peer.Name == n.config.Name {
-			ownURLs = peer.PeerURLs
-		}
-	}
-	answers, _ := n.queryInitialPeers(ctx)
-	counts := map[uint64]int{}
-	for _, answer := range answers {
-		if !answer.IsFormed || answer.ClusterID == n.identity.ClusterID || formation.FindByPeerURLs(answer.Position.Configuration, ownURLs) == nil {
-			continue
-		}
-		if counts[answer.ClusterID]++; counts[answer.ClusterID] > len(n.config.InitialCluster)/2 {
-			return fmt.Errorf("data directory %q belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; "+
-				"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, answer.ClusterID)
-		}
-	}
-	return nil
 }

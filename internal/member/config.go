@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,10 +35,14 @@ type Config struct {
 	GetPeerAuthorities func() *x509.CertPool
 
 	// InitialCluster includes this member under Name. It, InitialClusterToken and
-	// JoinsExistingCluster are used only until the data directory has an identity.
+	// JoinsExistingCluster give a new data directory its identity, and serve to detect a wrong one.
 	InitialCluster       []formation.Peer
 	InitialClusterToken  string
 	JoinsExistingCluster bool
+	// The next three fields are described in package config.
+	HasOutdatedInitialCluster bool
+	FormationError            error
+	PeerLocalAddress          netip.Addr
 	// MaxLearners is that of replica.Config.
 	MaxLearners int
 

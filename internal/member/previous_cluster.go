@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"steadykv/internal/formation"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/transport"
@@ -18,14 +19,39 @@ import (
 // Its text is the ID of the cluster to which the member belonged before it was wiped.
 const previousClusterName = "previous-cluster"
 
-// mayBeWipedFounder reports whether this cluster may exist only because a member whose
-// --initial-cluster names only itself lost its directory. A restore or a second member
+// mayBeWipedFounder reports whether this cluster may exist only because all members of
+// --initial-cluster lost their directories. A restore or an added or removed member
 // shows that an operator intended the cluster, and then no other cluster can stop it.
-func (n *node) mayBeWipedFounder() bool {
-	status := n.replica.GetRaftStatus()
+func (n *node) mayBeWipedFounder(status raft.Status) bool {
 	// A stale disk may lack the entries that added members.
-	wasAlwaysAlone := status.DiskStatus != raft.DiskStale && len(status.Configuration.Members) == 1 && len(status.Configuration.RemovedIDs) == 0
-	return wasAlwaysAlone && n.identity.IsFounder() && n.identity.StateDigest == 0
+	hasOnlyFounders := status.DiskStatus != raft.DiskStale && len(status.Configuration.Members) == len(n.identity.FounderNonces) &&
+		len(status.Configuration.RemovedIDs) == 0
+	return hasOnlyFounders && n.identity.IsFounder() && n.identity.StateDigest == 0
+}
+
+// identifyDialer returns the dialer's identity if the member that it expects has this member's name.
+func (m *Member) identifyDialer(dial transport.ForeignDial) (dialer formation.Identity, isExpected bool) {
+	dialer, err := formation.DecodeDescription(dial.Description)
+	if err != nil {
+		return dialer, false
+	}
+	expected := dialer.Position.Configuration.FindMember(dial.ExpectedID)
+	return dialer, dialer.IsFormed && expected != nil && expected.Name == m.config.Name
+}
+
+// takeDialers returns the identities of the members that have dialed a member which is not formed
+// yet. The error describes a cluster that expects its very ID, so that it must not form another.
+func (m *Member) takeDialers(own formation.Identity) (dialers []formation.Identity, expectation error) {
+	for range len(m.transport.ForeignDials()) {
+		dial := <-m.transport.ForeignDials()
+		if dialer, isExpected := m.identifyDialer(dial); isExpected {
+			dialers = append(dialers, dialer)
+		}
+		if dial.ExpectedID == own.ID {
+			expectation = fmt.Errorf("member %x of cluster %x expects this member; list it in --initial-cluster to rejoin, or stop it", dial.DialerID, dial.ClusterID)
+		}
+	}
+	return dialers, expectation
 }
 
 // checkPreviousCluster fails on the evidence of an earlier process, or of a dial while this one started.
@@ -37,8 +63,9 @@ func (n *node) checkPreviousCluster() error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	dialerIDs := map[uint64]bool{}
 	for range len(n.transport.ForeignDials()) {
-		if err := n.checkForeignDial(<-n.transport.ForeignDials()); err != nil {
+		if err := n.checkForeignDial(<-n.transport.ForeignDials(), dialerIDs); err != nil {
 			return err
 		}
 	}
@@ -46,10 +73,11 @@ func (n *node) checkPreviousCluster() error {
 }
 
 func (n *node) detectPreviousCluster(ctx context.Context) error {
+	dialerIDs := map[uint64]bool{}
 	for {
 		select {
 		case dial := <-n.transport.ForeignDials():
-			if err := n.checkForeignDial(dial); err != nil {
+			if err := n.checkForeignDial(dial, dialerIDs); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -58,10 +86,34 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 	}
 }
 
-// checkForeignDial stops a wiped founder. A founder's ID is a hash of its peer URLs
-// and --initial-cluster-token, so its previous cluster expects this very ID.
-func (n *node) checkForeignDial(dial transport.ForeignDial) error {
-	if dial.ClusterID == n.identity.ClusterID || dial.ExpectedID != n.identity.ID || !n.mayBeWipedFounder() {
+// checkForeignDial stops a wiped founder, an outdated sole voter, and a member on another
+// machine's directory. dialerIDs collects the members of a previous cluster.
+func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64]bool) error {
+	status := n.replica.GetRaftStatus()
+	directory := n.describeDirectory(status)
+	// A dialer with the ID of a member of this cluster has the wrong directory itself.
+	if directory.KnowsMember(dial.DialerID) {
+		return nil
+	}
+	if dial.ClusterID == n.identity.ClusterID {
+		if n.canElectItself(status) {
+			return n.refuseOutdatedDirectory(dial.DialerID)
+		}
+		return nil
+	}
+	dialer, hasName := n.identifyDialer(dial)
+	if hasName && directory.HasOtherAddress() && n.identity.Name != n.config.Name {
+		return fmt.Errorf("data directory %q belongs to cluster %x, but cluster %x has a member with this name and peer URL; "+
+			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)
+	}
+	// A founder's ID is a hash of its peer URLs and --initial-cluster-token. Its
+	// previous cluster expects another one after an update or a second addition.
+	isExpected := dial.ExpectedID == n.identity.ID || hasName && dialer.HasToken(n.config.InitialClusterToken, n.config.InitialCluster)
+	if !isExpected || !n.mayBeWipedFounder(status) {
+		return nil
+	}
+	// One forgotten machine must not stop a cluster of three or more.
+	if dialerIDs[dial.DialerID] = true; 2*len(dialerIDs) < len(status.Configuration.Members) {
 		return nil
 	}
 	clusterID := replica.FormatID(dial.ClusterID)

@@ -102,6 +102,8 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		ClientURLs:              config.FormatURLs(settings.AdvertiseClientURLs),
 		InitialClusterToken:     settings.InitialClusterToken,
 		JoinsExistingCluster:    settings.JoinsExistingCluster,
+		FormationError:          settings.FormationError,
+		PeerLocalAddress:        settings.PeerLocalAddress,
 		MaxLearners:             settings.MaxLearners,
 		MaxClusterVersion:       version.Cluster(settings.MaxClusterVersion),
 		HeartbeatInterval:       settings.HeartbeatInterval,
@@ -117,6 +119,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		AutoCompactionRevisions: settings.AutoCompactionRevisions,
 		Logger:                  logger,
 	}
+	memberConfig.HasOutdatedInitialCluster = settings.HasOutdatedInitialCluster
 	for _, peer := range settings.InitialCluster {
 		memberConfig.InitialCluster = append(memberConfig.InitialCluster, formation.Peer{Name: peer.Name, PeerURLs: peer.PeerURLs})
 	}

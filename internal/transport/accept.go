@@ -47,13 +47,17 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 		var request handshakeRequest
 		err := readRequest(stream, &request)
 		t.reportDamage(socket, err)
-		if err == nil {
+		isValid := err == nil
+		if isValid {
 			err = t.acceptRequest(socket, stream, &request)
 		}
 		var rejection Rejection
 		if errors.As(err, &rejection) {
 			// The dialer may be gone, and the rejection is the more useful error.
 			_ = writeResponse(stream, &request, handshakeResponse{rejection: rejection})
+			if isValid {
+				t.receiveForeignDial(stream, &request)
+			}
 		}
 		return err
 	})
@@ -69,7 +73,9 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	if request.purpose == purposeQuery {
 		var answer []byte
-		if t.config.Discover != nil {
+		if request.to == queryDescription && t.config.Describe != nil {
+			answer = t.config.Describe()
+		} else if t.config.Discover != nil {
 			answer = t.config.Discover()
 		}
 		if answer == nil {
@@ -103,10 +109,8 @@ func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
 	identity := t.identity.Load()
 	switch {
 	case identity == nil || t.ctx.Err() != nil:
-		t.reportForeignDial(request)
 		return nil, RejectionUnavailable
 	case request.clusterID != identity.clusterID:
-		t.reportForeignDial(request)
 		return nil, RejectionCluster
 	case t.removed[request.from]:
 		return nil, RejectionRemoved
@@ -114,6 +118,9 @@ func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
 		return nil, RejectionMember
 	case t.links[request.from] == nil && len(t.links) >= len(t.peerURLs)+maxUnlistedPeers:
 		return nil, RejectionUnavailable
+	}
+	if t.peerURLs[request.from] == nil {
+		t.reportForeignDial(request, nil)
 	}
 	return t.ensureLink(request.from), nil
 }

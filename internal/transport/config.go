@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -104,6 +105,10 @@ type Config struct {
 	// Discover returns the answer to a Query. Nil, or a nil result, rejects the
 	// query with RejectionUnavailable.
 	Discover func() []byte
+	// Describe, if set, replaces Discover for Transport.Query, and returns the Description of this member's ForeignDials.
+	Describe func() []byte
+	// LocalAddress, if valid, is the source address of TCP connections to addresses of its family.
+	LocalAddress netip.Addr
 	// MaxQueuedBytes bounds the unacknowledged sequenced messages for each peer.
 	MaxQueuedBytes int
 	// DisableUDP makes all traffic use TCP, as when a firewall blocks UDP.

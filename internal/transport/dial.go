@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
 	"syscall"
 	"time"
@@ -93,6 +94,7 @@ type peerDialer struct {
 	clientTLS *tls.Config
 	// segmentLimit, unless 0, is the maximum segment size of both directions.
 	segmentLimit int
+	localAddress netip.Addr
 }
 
 func (d peerDialer) connectTCP(ctx context.Context, host, port string) (net.Conn, error) {
@@ -110,6 +112,10 @@ func (d peerDialer) connectTCP(ctx context.Context, host, port string) (net.Conn
 		}
 	}
 	conn, _, err := raceDials(ctx, len(addresses), dialAttemptDelay, func(ctx context.Context, index int) (net.Conn, error) {
+		dialer := dialer
+		if remote, err := netip.ParseAddr(addresses[index]); err == nil && remote.Unmap().BitLen() == d.localAddress.BitLen() {
+			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.localAddress, 0))
+		}
 		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(addresses[index], port))
 	})
 	return conn, err
@@ -206,7 +212,7 @@ func (l *link) dial(ctx context.Context, segmentLimit int, handshake handshakeFu
 		return fmt.Errorf("member %x has no peer URL", l.peer)
 	}
 	var result error
-	dialer := peerDialer{l.transport.resolver, l.transport.getClientTLS(), segmentLimit}
+	dialer := peerDialer{l.transport.resolver, l.transport.getClientTLS(), segmentLimit, l.transport.config.LocalAddress}
 	first := int(l.urlIndex.Load())
 	for attempt := range *urls {
 		index := (first + attempt) % len(*urls)
@@ -228,20 +234,20 @@ func (l *link) dial(ctx context.Context, segmentLimit int, handshake handshakeFu
 	return result
 }
 
-// Query returns the result of Config.Discover on the member at peerURL.
+// Query returns the result of Config.Describe, or else of Config.Discover, on the member at peerURL.
 func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
-	return peerDialer{resolver: t.resolver, clientTLS: t.getClientTLS()}.queryURL(ctx, peerURL)
+	return peerDialer{resolver: t.resolver, clientTLS: t.getClientTLS(), localAddress: t.config.LocalAddress}.queryURL(ctx, peerURL, queryDescription)
 }
 
-// Query is Transport.Query for a caller that has no Transport.
+// Query returns the result of Config.Discover to a caller that has no Transport.
 func Query(ctx context.Context, peerURL string, clientTLS *tls.Config) ([]byte, error) {
-	return peerDialer{resolver: newHostResolver(), clientTLS: clientTLS}.queryURL(ctx, peerURL)
+	return peerDialer{resolver: newHostResolver(), clientTLS: clientTLS}.queryURL(ctx, peerURL, 0)
 }
 
-func (d peerDialer) queryURL(ctx context.Context, peerURL string) (answer []byte, err error) {
+func (d peerDialer) queryURL(ctx context.Context, peerURL string, selector uint64) (answer []byte, err error) {
 	err = d.dialURL(ctx, peerURL, func(socket *peerSocket, stream net.Conn) error {
 		defer socket.Close()
-		response, err := exchangeHandshake(stream, &handshakeRequest{purpose: purposeQuery})
+		response, err := exchangeHandshake(stream, &handshakeRequest{purpose: purposeQuery, to: selector})
 		answer = response.answer
 		return err
 	})

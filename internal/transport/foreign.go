@@ -2,28 +2,63 @@ package transport
 
 import (
 	"context"
+	"io"
 	"time"
 )
 
-// maxForeignDials bounds ForeignDials. Further ones are dropped, and their dialers repeat them.
-const maxForeignDials = 64
+const (
+	// maxForeignDials bounds ForeignDials. Further ones are dropped, and their dialers repeat them.
+	maxForeignDials = 64
+	// maxDescriptionBytes bounds a ForeignDial's Description. A longer one is omitted.
+	maxDescriptionBytes = 64 << 10
+	// queryDescription, as the acceptor ID of a query, selects Config.Describe. Releases up to 0.3.0 ignore it.
+	queryDescription = 1
+	// dialPeriod is the time in which every peer that can reach this member dials it.
+	dialPeriod = slowRedialInterval + maxRedialInterval
+)
 
-// ForeignDial is a connection that was rejected because this transport did not have the dialer's cluster ID.
+// ForeignDial is a connection from a member of another cluster, or from one that SetPeers did not list.
 type ForeignDial struct {
-	ClusterID uint64
+	ClusterID, DialerID uint64
 	// ExpectedID is the member that the dialer expects at this address.
 	ExpectedID uint64
+	// Description is the result of a rejected dialer's Config.Describe, or nil.
+	Description []byte
 }
 
-func (t *Transport) reportForeignDial(request *handshakeRequest) {
+// sendDescription follows the rejection of a session with: description | checksum | end of the stream.
+func (t *Transport) sendDescription(stream io.Writer) {
+	if t.config.Describe != nil {
+		// An acceptor that does not need it has closed the connection.
+		_, _ = stream.Write(appendChecksum(t.config.Describe(), 0))
+	}
+}
+
+// receiveForeignDial reports a rejected session request, unless it has this transport's cluster ID.
+func (t *Transport) receiveForeignDial(stream io.Reader, request *handshakeRequest) {
+	if own := t.identity.Load(); request.purpose != purposeSession || own != nil && own.clusterID == request.clusterID {
+		return
+	}
+	received, _ := io.ReadAll(io.LimitReader(stream, maxDescriptionBytes))
+	description, isValid := cutChecksum(received)
+	if !isValid {
+		description = nil
+	}
+	t.reportForeignDial(request, description)
+}
+
+func (t *Transport) reportForeignDial(request *handshakeRequest, description []byte) {
 	select {
-	case t.foreignDials <- ForeignDial{ClusterID: request.clusterID, ExpectedID: request.to}:
+	case t.foreignDials <- ForeignDial{ClusterID: request.clusterID, DialerID: request.from, ExpectedID: request.to, Description: description}:
 	default:
 	}
 }
 
-// ForeignDials delivers the dials of any cluster before SetIdentity, and of other clusters after it.
+// ForeignDials delivers every dial before SetIdentity, and the foreign ones after it.
 func (t *Transport) ForeignDials() <-chan ForeignDial { return t.foreignDials }
+
+// GetRemainingDialWait returns the time until this transport has listened for long enough to be dialed by every peer, or 0.
+func (t *Transport) GetRemainingDialWait() time.Duration { return max(0, dialPeriod-t.getTime()) }
 
 // WaitForDialingCluster returns the ID of a cluster that expects a member at this
 // address, or 0 if none of its members dials in time. It must precede SetIdentity.
@@ -31,7 +66,7 @@ func (t *Transport) WaitForDialingCluster(ctx context.Context) uint64 {
 	select {
 	case dial := <-t.foreignDials:
 		return dial.ClusterID
-	case <-time.After(slowRedialInterval + maxRedialInterval):
+	case <-time.After(dialPeriod):
 	case <-ctx.Done():
 	}
 	return 0

@@ -149,6 +149,9 @@ func (l *link) dialSession() error {
 			request.resumeToken = current.encoder.token
 		}
 		response, err := exchangeHandshake(stream, request)
+		if errors.Is(err, RejectionCluster) || errors.Is(err, RejectionUnavailable) {
+			defer l.transport.sendDescription(stream)
+		}
 
 		l.handshakeMutex.Lock()
 		defer l.handshakeMutex.Unlock()

@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv/internal/localcluster"
 	"steadykv/test/harness"
 )
 
@@ -283,11 +284,27 @@ func TestMembersWithDifferentDataDoNotFormACluster(t *testing.T) {
 	cluster := harness.NewCluster(t, harness.Options{MemberCount: 3})
 	member := cluster.Members[0]
 	restoreMembers(t, first, cluster.Members[:1])
-	member.InitialCluster = member.Name + "=" + member.PeerURL
+	member.InitialCluster = member.Name + "=" + cluster.Members[1].PeerURL
 	harness.RequireNoError(t, member.Start())
 	harness.WaitUntil(t, "a member that was restored as one of three refuses to start alone", func() bool {
 		return !member.IsRunning() && strings.Contains(member.ReadLogTail(4096), "--initial-cluster=")
 	})
+}
+
+// On each of kubeadm's nodes, --initial-cluster lists the nodes that existed when it joined.
+func TestRestoredMembersFormOneClusterWithKubeadmFlags(t *testing.T) {
+	t.Parallel()
+	source, cluster := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 3})
+	restoreMembers(t, saveSnapshot(t, source), cluster.Members)
+	for i, member := range cluster.Members {
+		if member.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[:i+1]); i > 0 {
+			member.InitialClusterState = "existing"
+		}
+		harness.RequireNoError(t, member.Start())
+		harness.WaitUntil(t, "the first member waits for the others", func() bool { return cluster.CountInLog(cluster.Members[0], "every initial member") > 0 })
+	}
+	cluster.WaitForMembers(cluster.Members...)
+	cluster.WaitForLeader(cluster.Members...)
 }
 
 func TestMemberAddedAfterAnExportAndRestoreReceivesTheState(t *testing.T) {

@@ -1,0 +1,60 @@
+package formation
+
+import (
+	"fmt"
+	"slices"
+
+	"steadykv/internal/raft"
+	"steadykv/internal/version"
+	"steadykv/internal/wire"
+)
+
+const descriptionVersion = 2
+
+// AppendDescription appends identity with the fields that no data directory records:
+//
+//	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration
+//
+// A reader ignores any later fields.
+func AppendDescription(destination []byte, identity Identity) []byte {
+	destination = appendUint64s(append(destination, descriptionVersion, byte(identity.MaxVersion)), identity.CommitIndex)
+	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
+	return wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
+}
+
+// DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
+func DecodeDescription(data []byte) (Identity, error) {
+	if len(data) == 0 || data[0] != descriptionVersion {
+		identity, err := DecodeIdentity(data)
+		identity.FirstConfiguration = identity.Position.Configuration
+		return identity, err
+	}
+	reader := wire.NewReader(data[1:])
+	maxVersion, commitIndex, encodedIdentity, encodedConfiguration := reader.Byte(), reader.Uint64(), reader.Text(), reader.Text()
+	if err := reader.Err(); err != nil {
+		return Identity{}, fmt.Errorf("decode description: %w", err)
+	}
+	identity, err := DecodeIdentity([]byte(encodedIdentity))
+	if err != nil {
+		return Identity{}, err
+	}
+	if identity.FirstConfiguration, err = raft.DecodeConfiguration([]byte(encodedConfiguration)); err != nil {
+		return Identity{}, err
+	}
+	identity.MaxVersion, identity.CommitIndex = version.Cluster(maxVersion), commitIndex
+	return identity, nil
+}
+
+// HasToken reports whether the ID of a present or former member shows that the
+// cluster was formed with token. peers adds to the peer URLs that a founder may have had.
+func (i Identity) HasToken(token string, peers []Peer) bool {
+	current := i.Position.Configuration
+	peers = slices.Clone(peers)
+	for _, member := range slices.Concat(current.Members, i.FirstConfiguration.Members) {
+		peers = append(peers, Peer{PeerURLs: member.PeerURLs})
+	}
+	return slices.ContainsFunc(peers, func(peer Peer) bool {
+		id := computeFounderID(token, peer.PeerURLs)
+		return current.FindMember(id) != nil || current.IsRemoved(id)
+	})
+}

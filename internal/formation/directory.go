@@ -1,0 +1,105 @@
+package formation
+
+import (
+	"fmt"
+
+	"steadykv/internal/raft"
+)
+
+// Directory decides whether a formed data directory is that of the cluster which the member's flags describe.
+type Directory struct {
+	Identity Identity
+	// Latest is the configuration at the end of the directory's log.
+	Latest *raft.Configuration
+	// OwnURLs and Others are this member's and the remaining entries of --initial-cluster.
+	OwnURLs []string
+	Others  []Peer
+}
+
+// IsSoleVoter reports whether the member would serve without a message from any other.
+func (d Directory) IsSoleVoter() bool {
+	return d.Latest.CountVoters() == 1 && d.Latest.IsVoter(d.Identity.ID)
+}
+
+// KnowsMember reports whether the directory has the addition of id.
+func (d Directory) KnowsMember(id uint64) bool {
+	return d.Latest.FindMember(id) != nil || d.Latest.IsRemoved(id)
+}
+
+func (d Directory) knowsURLs(peerURLs []string) bool {
+	return FindByPeerURLs(d.Latest, peerURLs) != nil || FindByPeerURLs(d.Identity.Position.Configuration, peerURLs) != nil
+}
+
+// HasOtherAddress reports whether OwnURLs are known, and the directory records no member at them.
+func (d Directory) HasOtherAddress() bool { return len(d.OwnURLs) > 0 && !d.knowsURLs(d.OwnURLs) }
+
+// CountUnknownPeers returns the number of Others at whose peer URLs the directory records no member.
+func (d Directory) CountUnknownPeers() (count int) {
+	for _, peer := range d.Others {
+		if !d.knowsURLs(peer.PeerURLs) {
+			count++
+		}
+	}
+	return count
+}
+
+// CountConfirmations returns the number of answers from the directory's own cluster.
+func (d Directory) CountConfirmations(answers []Identity) (count int) {
+	for _, answer := range answers {
+		if answer.ClusterID == d.Identity.ClusterID {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckCluster fails if another cluster has a member at OwnURLs, and the answers of Others favor that cluster.
+// Members of the directory's cluster may have wrong directories themselves, so only a majority of those decides.
+func (d Directory) CheckCluster(answers []Identity) error {
+	counts, outsiderCounts := map[uint64]int{}, map[uint64]int{}
+	for _, answer := range answers {
+		clusterID, configuration := answer.ClusterID, answer.Position.Configuration
+		if !answer.IsFormed || clusterID == d.Identity.ClusterID || FindByPeerURLs(configuration, d.OwnURLs) == nil {
+			continue
+		}
+		counts[clusterID]++
+		if sender := configuration.FindMember(answer.ID); sender != nil && FindByPeerURLs(d.Latest, sender.PeerURLs) == nil {
+			outsiderCounts[clusterID]++
+		}
+		if counts[clusterID] > (len(d.Others)+1)/2 || outsiderCounts[clusterID] > d.CountConfirmations(answers) {
+			return fmt.Errorf("belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; "+
+				"use this member's own directory, or an empty one", d.Identity.ClusterID, clusterID)
+		}
+	}
+	return nil
+}
+
+// IsOutdatedBy reports whether answer shows that a sole voter's directory, which ends at lastIndex, is an old
+// copy. A longer log alone does not: a learner can have entries that the voter sent and never synced.
+func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
+	return answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || !d.KnowsMember(answer.ID))
+}
+
+// NeedsAnswers reports whether the flags contradict the directory and answers do not resolve that, so that
+// the member must not start yet. mayHaveGrown is false if a sole voter is known to be its whole cluster.
+func (d Directory) NeedsAnswers(answers []Identity, mayHaveGrown bool) bool {
+	unknownCount := d.CountUnknownPeers()
+	if unknownCount == 0 {
+		return false
+	}
+	if unknownCount == len(d.Others) && d.HasOtherAddress() {
+		return d.CountConfirmations(answers) == 0
+	}
+	// Outdated flags list removed members, whose peer URLs the directory no longer has.
+	for _, id := range d.Latest.RemovedIDs {
+		if first := d.Identity.Position.Configuration; first.FindMember(id) == nil && !first.IsRemoved(id) {
+			unknownCount--
+		}
+	}
+	for _, answer := range answers {
+		if !answer.IsFormed {
+			unknownCount--
+		}
+	}
+	return d.IsSoleVoter() && mayHaveGrown && unknownCount > 0
+}

@@ -1,0 +1,120 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"steadykv/internal/formation"
+	"steadykv/internal/raft"
+	"steadykv/internal/replica"
+	"steadykv/internal/wait"
+)
+
+// directoryCheckInterval is the period at which a member asks its peers about a directory that they have not confirmed.
+const directoryCheckInterval = time.Second
+
+func (n *node) describeDirectory(status raft.Status) formation.Directory {
+	directory := formation.Directory{Identity: n.identity, Latest: status.Configuration, Others: n.listOthers(n.config.InitialCluster)}
+	for _, peer := range n.config.InitialCluster {
+		if peer.Name == n.config.Name {
+			directory.OwnURLs = peer.PeerURLs
+		}
+	}
+	return directory
+}
+
+// confirmDirectory delays the start of a member that could serve without any member
+// of --initial-cluster: as the sole voter, or in a cluster of other machines.
+func (n *node) confirmDirectory() error {
+	status := n.replica.GetRaftStatus()
+	directory := n.describeDirectory(status)
+	isUnverified := status.DiskStatus == raft.DiskUnverified
+	// kubeadm's first member lists no peer, so only their dials can contradict it.
+	if directory.IsSoleVoter() && isUnverified || directory.HasOtherAddress() {
+		_ = wait.Sleep(n.ctx, n.transport.GetRemainingDialWait())
+	}
+	if !directory.IsSoleVoter() && !directory.HasOtherAddress() && directory.CountUnknownPeers() < len(directory.Others) {
+		return nil
+	}
+	for {
+		answers, err := n.checkDirectoryWithPeers(n.ctx)
+		if err != nil || n.config.HasOutdatedInitialCluster || !directory.NeedsAnswers(answers, isUnverified || n.config.JoinsExistingCluster) {
+			return err
+		}
+		n.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster, so it may be an old copy or another cluster's; "+
+			"start those members, or correct --initial-cluster", n.config.DataDirectory, n.identity.ClusterID))
+		if err := wait.Sleep(n.ctx, directoryCheckInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// detectForeignDirectory stops a running member on the evidence of its peers' answers and dials.
+func (n *node) detectForeignDirectory(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.detectPreviousCluster(ctx) })
+	group.Go(func() error {
+		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
+			// A leader says nothing about the peers that are outside its cluster.
+			if n.replica.GetLeader() != 0 && confirmationCount >= n.describeDirectory(n.replica.GetRaftStatus()).CountUnknownPeers() {
+				break
+			}
+			answers, err := n.checkDirectoryWithPeers(ctx)
+			if err != nil {
+				return err
+			}
+			confirmationCount = n.describeDirectory(n.replica.GetRaftStatus()).CountConfirmations(answers)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// checkDirectoryWithPeers fails if the peers' answers show that the directory is another cluster's, or an old copy that would elect itself.
+func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identity, error) {
+	directory := n.describeDirectory(n.replica.GetRaftStatus())
+	peers := directory.Others
+	for _, member := range directory.Latest.Members {
+		isListed := slices.ContainsFunc(peers, func(peer formation.Peer) bool { return slices.Contains(member.PeerURLs, peer.PeerURLs[0]) })
+		if directory.IsSoleVoter() && member.IsLearner && !isListed {
+			peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		}
+	}
+	answers, _ := n.queryPeers(ctx, peers)
+	// The status must not be older than the answers.
+	status := n.replica.GetRaftStatus()
+	directory = n.describeDirectory(status)
+	if err := directory.CheckCluster(answers); err != nil {
+		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
+	}
+	for _, answer := range answers {
+		if n.node.Load() != nil {
+			// A learner can hear of a commit before the status of its running leader has the entry.
+			answer.CommitIndex = 0
+		}
+		if n.canElectItself(status) && directory.IsOutdatedBy(answer, status.LastIndex) {
+			return nil, n.refuseOutdatedDirectory(answer.ID)
+		}
+	}
+	return answers, nil
+}
+
+func (n *node) canElectItself(status raft.Status) bool {
+	return status.DiskStatus != raft.DiskStale && n.describeDirectory(status).IsSoleVoter()
+}
+
+// refuseOutdatedDirectory does not let the directory catch up: if it has ever elected itself,
+// it has other entries than its cluster with the same indexes and terms.
+func (n *node) refuseOutdatedDirectory(witnessID uint64) error {
+	cause := fmt.Errorf("data directory %q is from a time when this member was the only voter, and member %s shows that the cluster has grown since; %s",
+		n.config.DataDirectory, replica.FormatID(witnessID), describeReplacement(n.config.DataDirectory))
+	n.cancel(cause)
+	if err := n.storage.MarkDiverged(cause.Error()); err != nil {
+		n.logger.Error("cannot record that the data directory is outdated; do not start this member on it", "error", err)
+	}
+	return cause
+}
