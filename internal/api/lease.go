@@ -102,7 +102,11 @@ func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest)
 		return nil, err
 	}
 	response := &pb.LeaseLeasesResponse{Header: s.newCurrentHeader()}
-	leases := s.member.Machine().Leases().List()
+	getCallMemory(ctx).processor.Release()
+	leases, err := s.member.ListLeasesByExpiry(ctx)
+	if err != nil {
+		return nil, err
+	}
 	statuses := make([]pb.LeaseStatus, len(leases))
 	response.Leases = make([]*pb.LeaseStatus, len(leases))
 	for i, granted := range leases {

@@ -66,3 +66,14 @@ func TestLiveLeaseIsReportedWithItsKey(t *testing.T) {
 		readers.Wait()
 	}
 }
+
+func TestLeasesAreListedByExpiry(t *testing.T) {
+	t.Parallel()
+	_, followers := findLeader(startCluster(t, 3))
+	for id, ttl := range []int{3000, 1000, 2000} {
+		followers[0].assertResponse(http.MethodPost, "/v3/lease/grant", fmt.Sprintf(`{"ID":%d,"TTL":%d}`, id+1, ttl), http.StatusOK, "TTL")
+	}
+	if listed := fmt.Sprint(requireValue(newClient(followers[0]).Leases(newContext(t))).Leases); listed != "[{2} {3} {1}]" {
+		t.Errorf("Leases = %s, expected the IDs 2, 3 and 1", listed)
+	}
+}

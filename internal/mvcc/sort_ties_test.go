@@ -1,0 +1,31 @@
+package mvcc
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/knownbug"
+)
+
+// etcd sorts all keys before it applies the limit, as this store does without a limit.
+func TestLimitKeepsTheOrderOfTiesInALargeRange(t *testing.T) {
+	knownbug.ExpectFailure(t, 506, "without a limit")
+	store := newTestStore(t, Config{})
+	for index := range 140_032 {
+		store.mustApply(t, makePut(fmt.Sprintf("key%06d", index), ""))
+	}
+	for index := range 10 {
+		store.mustApply(t, makePut(fmt.Sprintf("key%06d", 13_000*index), ""))
+	}
+	getFirstKey := func(limit int64) []byte {
+		response, err := store.Range(&pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), SortTarget: pb.RangeRequest_VERSION, SortOrder: pb.RangeRequest_ASCEND, Limit: limit})
+		requireNoError(t, err)
+		return response.Kvs[0].Key
+	}
+	if actual, expected := getFirstKey(1), getFirstKey(0); !bytes.Equal(actual, expected) {
+		t.Errorf("the first key is %s, but %s without a limit", actual, expected)
+	}
+}
