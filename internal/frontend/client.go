@@ -24,6 +24,7 @@ type client struct {
 	keys  clientKeys
 	kind  atomic.Uint32
 	check endpointCheck
+	stall stallCheck
 	// trial is set from the start of a trial until the connection passes it.
 	trial atomic.Pointer[trial]
 	// hasReturnedRequest is set by a request that an earlier trial redirected.
@@ -35,6 +36,15 @@ type client struct {
 	lastRequestTime atomic.Int64
 	// redirect is the redirected request whose return is awaited, or nil.
 	redirect atomic.Pointer[awaitedRequest]
+}
+
+// stallCheck is the state of drainStalledConnections, whose goroutine owns all but awaitsAnswer.
+type stallCheck struct {
+	awaitsAnswer atomic.Bool
+	// checkCount is the number of checks since the last ping.
+	checkCount int32
+	// The next ping waits until more than writtenBytes were written.
+	writtenBytes int64
 }
 
 type awaitedRequest struct{ hash uint64 }

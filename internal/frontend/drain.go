@@ -52,6 +52,10 @@ type drainTiming struct {
 	refusalDuration time.Duration
 	// indirectInterval is the first period at which indirect connections are drained.
 	indirectInterval time.Duration
+	// stallTimeout is how long a client that is still served may take to answer a ping.
+	stallTimeout time.Duration
+	// moveDuration is how long after the end of a stream its client opens the next one.
+	moveDuration time.Duration
 }
 
 var defaultDrainTiming = drainTiming{
@@ -59,6 +63,7 @@ var defaultDrainTiming = drainTiming{
 	minHold: 100 * time.Millisecond, maxHold: 19 * time.Second,
 	busyDuration: 500 * time.Millisecond, trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
 	refusalDuration: 500 * time.Millisecond, indirectInterval: time.Second,
+	stallTimeout: 2 * time.Second, moveDuration: time.Second,
 }
 
 // drain is one period in which the clients that have an alternative are kept away.
@@ -101,6 +106,7 @@ func (f *Frontend) StartDrain(goAwayRate float64) {
 		f.drainMutex.Lock()
 		defer f.drainMutex.Unlock()
 		d.drainDirectConnections(isStarved)
+		go d.drainStalledConnections()
 		d.drainIndirectConnections()
 	}()
 }
@@ -183,6 +189,7 @@ func (d *drain) drainDirectConnections(isStarved bool) {
 	}
 	visitAtRate(d.ctx, remaining, d.goAwayRate, d.drainDirectConnection)
 	d.hasSentGoAways.Store(true)
+	go d.trackMovingStreams(slices.Clone(selected))
 	if len(selected) > maxBurstConnections {
 		waitForDelivery(d.ctx, selected)
 	}

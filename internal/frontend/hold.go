@@ -39,6 +39,8 @@ type heldAddress struct {
 	trialCount, strandedCount int
 	// The last times at which a trial ended with a GOAWAY, redirected a call, and missed a waiting client.
 	trialTime, redirectTime, missTime time.Time
+	// moveTime is the last time at which the ends of moved streams were still in transit.
+	moveTime time.Time
 	// redirectedHashes has up to maxVerifiedCount requests that the last regular trials redirected.
 	redirectedHashes []uint64
 	// hasIndirectClients means that a held connection may be a balancer's, which arrived before the expected one.
@@ -229,6 +231,11 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 	})
 	if !d.waitWhileHeld(key, held, duration-time.Since(startTime)) {
 		return nil, false
+	}
+	for !next.hasSurplus && next.kind == trialRegular && d.hasMovingStreams(key) {
+		if !d.waitWhileHeld(key, held, d.timing.moveDuration/stallCheckCount) {
+			return nil, false
+		}
 	}
 	// A starved process would send the GOAWAY seconds after the preface.
 	for !next.hasSurplus && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {

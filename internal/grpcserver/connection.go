@@ -41,6 +41,8 @@ type Connection struct {
 	authority string
 	// unaryCallCount is the number of streams that expect a single response.
 	unaryCallCount int
+	// refusesIncompleteCalls is set by DrainPromptly.
+	refusesIncompleteCalls bool
 	// unacknowledgedBytes were received since the last WINDOW_UPDATE of the connection.
 	unacknowledgedBytes int
 	// sendWindow is the connection's window, and initialSendWindow that of a new stream.

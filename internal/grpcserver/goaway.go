@@ -18,6 +18,8 @@ const (
 	maxDeliveryWait = 500 * time.Millisecond
 	// maxReplayedBytes is the size of the buffer from which grpc-go repeats a request.
 	maxReplayedBytes = 256 << 10
+	// requestCompletionTimeout lets a request that began before the final GOAWAY arrive over a healthy link.
+	requestCompletionTimeout = 100 * time.Millisecond
 	// recentCallCount is the number of calls for which a large request predicts another.
 	recentCallCount = 256
 	// drainCloseTimeout is how long a client has to read the last responses and close.
@@ -72,6 +74,7 @@ func (c *Connection) DrainPromptly(pingTimeout time.Duration) {
 	if c.lastLargeStreamID != 0 && (c.lastStreamID-c.lastLargeStreamID)/2 < recentCallCount {
 		c.announceDrain(drainPingTimeout)
 	} else {
+		c.refusesIncompleteCalls = c.refusesIncompleteCalls || c.drain == drainNone
 		c.announceDrain(pingTimeout)
 	}
 }
@@ -109,6 +112,22 @@ func (c *Connection) refuseNewStreams() {
 		c.drain, c.lastAcceptedID = drainRefusing, c.lastStreamID
 		c.output.AddGoAway(c.lastAcceptedID, http2.ErrCodeNo, "")
 		c.startFlush()
+		if c.refusesIncompleteCalls && c.unaryCallCount > 0 {
+			time.AfterFunc(requestCompletionTimeout, c.refuseIncompleteCalls)
+		}
+	}
+}
+
+// refuseIncompleteCalls makes grpc-go repeat the accepted calls whose request a lossy link still holds.
+func (c *Connection) refuseIncompleteCalls() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for id, s := range c.streams {
+		in := &s.input
+		hasPartialRequest := in.partial != nil && s.receivedBytes == int64(in.prefixLength+len(*in.partial))
+		if !s.call.method.hasClientStream && (s.receivedBytes == 0 || hasPartialRequest && in.prefixLength+in.getMessageBytes() < maxReplayedBytes) {
+			c.resetStream(id, http2.ErrCodeRefusedStream)
+		}
 	}
 }
 

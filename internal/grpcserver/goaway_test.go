@@ -121,3 +121,27 @@ func TestStopDoesNotWaitForASilentIdleClient(t *testing.T) {
 		}
 	})
 }
+
+func TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete(t *testing.T) {
+	request := encodeMessage(4000)
+	for _, sentBytes := range []int{0, 1400, len(request)} {
+		synctest.Test(t, func(t *testing.T) {
+			c, transport := startRecordedConnection(t, 100)
+			var input bytes.Buffer
+			framer := http2.NewFramer(&input, &transport.output)
+			testhttp2.WriteRequest(framer, 3, unaryPath)
+			_ = framer.WriteData(3, false, request[:sentBytes])
+			c.Receive(input.Bytes())
+			c.DrainPromptly(time.Millisecond)
+			transport.advanceTime(time.Second, true)
+			isRefused := false
+			for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+				reset, isReset := frame.(*http2.RSTStreamFrame)
+				isRefused = isRefused || isReset && reset.ErrCode == http2.ErrCodeRefusedStream
+			}
+			if isRefused != (sentBytes < len(request)) {
+				t.Errorf("sentBytes=%d of %d: isRefused is %v", sentBytes, len(request), isRefused)
+			}
+		})
+	}
+}

@@ -1,0 +1,50 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+
+	"steadykv/internal/testhttp2"
+)
+
+// losePackets returns once conn has retransmitted. Its client receives nothing until setAcceptedBytes.
+func (f *drainFixture) losePackets(client testhttp2.Client, conn *Connection) {
+	f.setAcceptedBytes(client, 0)
+	conn.grpc.Ping(func() {})
+	f.waitUntil("the connection has lost a packet", func() bool {
+		sample, _ := readLinkSample(conn.socket.raw)
+		return sample.lossCount > 0
+	})
+}
+
+func TestServedConnectionIsDrainedWhenItStalls(t *testing.T) {
+	t.Parallel()
+	f := newDrainFixture(t, false)
+	client, conn := f.connectRawClient()
+	// A busy client with a stream is served until a redirect proves its alternative.
+	conn.RecordStream()
+	f.losePackets(client, conn)
+	f.setAcceptedBytes(client, 1<<20)
+	f.startDrain()
+	f.waitUntil("the connection is drained", conn.IsDraining)
+}
+
+func TestNoTrialBeginsWhileStreamsOfItsAddressMove(t *testing.T) {
+	t.Parallel()
+	f := newDrainFixture(t, false)
+	f.drained.timing.firstHold, f.drained.timing.moveDuration = time.Second, 3*time.Second
+	client, conn := f.connectRawClient()
+	conn.RecordStream()
+	conn.client.lastRequestTime.Store(0)
+	f.losePackets(client, conn)
+	f.startDrain()
+	f.waitUntil("the GOAWAY is sent", conn.IsDraining)
+	time.Sleep(100 * time.Millisecond) // The next connection is expected just after that.
+	testhttp2.Dial(t, f.drained.address)
+	f.waitForHeld(1)
+	if time.Sleep(2 * time.Second); f.drained.CountHeldConnections() != 1 {
+		t.Fatal("the trial began before the client had seen the end of its streams")
+	}
+	f.setAcceptedBytes(client, 1<<20)
+	f.waitForHeld(0)
+}
