@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/signal"
 	"runtime"
 	"sync"
+	"syscall"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
@@ -36,6 +38,8 @@ func runServer(ctx context.Context, settings *config.Config) error {
 
 // runService opens the log, locks the pages and calls serve, whose notify sends a state to systemd.
 func runService(ctx context.Context, settings *config.Config, serve func(logger *slog.Logger, notify func(state string)) error) error {
+	// Otherwise Go ends the process at a write to standard output or error whose reader is gone.
+	signal.Ignore(syscall.SIGPIPE)
 	logger, flushLog, err := settings.OpenLogger()
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 // OpenLogger returns the logger that the logging flags describe. It never blocks,
 // so the caller calls flush before it exits. Its files stay open until then.
 func (c *Config) OpenLogger() (logger *slog.Logger, flush func(), err error) {
-	var outputs []io.Writer
+	var outputs logOutputs
 	for _, name := range c.LogOutputs {
 		switch name {
 		case "default", "stderr", "systemd/journal":
@@ -28,9 +28,18 @@ func (c *Config) OpenLogger() (logger *slog.Logger, flush func(), err error) {
 	if len(outputs) == 0 {
 		outputs = append(outputs, os.Stderr)
 	}
-	output := io.MultiWriter(outputs...)
-	queue := startLogQueue(output, c.newLogger(output))
+	queue := startLogQueue(outputs, c.newLogger(outputs))
 	return c.newLogger(queue), queue.close, nil
+}
+
+// logOutputs is like io.MultiWriter, but a failed output does not stop the later ones.
+type logOutputs []io.Writer
+
+func (outputs logOutputs) Write(line []byte) (int, error) {
+	for _, output := range outputs {
+		_, _ = output.Write(line) // There is nowhere to report a failure.
+	}
+	return len(line), nil
 }
 
 func (c *Config) newLogger(output io.Writer) *slog.Logger {
