@@ -14,6 +14,10 @@ import (
 // isIndirect reports whether the :authority of conn is that of a balancer, or a DNS name of several
 // servers. A dialer tries a name's next address only if this one refuses the connection.
 func (d *drain) isIndirect(conn *Connection) bool {
+	// Only this server has the path of a Unix socket, whose listener must stay open.
+	if conn.listener.network == "unix" {
+		return false
+	}
 	authority, _ := conn.grpc.GetAuthority()
 	// Old releases of clientv3 name no endpoint, or their first one on every connection.
 	if authority == "" || strings.HasPrefix(authority, "#") || isEndpointOfOneServer(d.endpoints, authority) || conn.IsDraining() {
