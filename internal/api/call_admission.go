@@ -295,15 +295,21 @@ func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
 // reserveWatchResponse precedes a message of byteCount bytes on a watch stream. The gateway
 // converts a whole message at once.
 func (c *call) reserveWatchResponse(byteCount int) error {
-	if c.origin != originGateway || byteCount <= gateway.WindowBytes {
+	if c.gatewayStream == nil || byteCount <= gateway.WindowBytes {
 		return nil
 	}
-	request, memoryBytes := c.server.gateway.FindRequest(c.ctx), gateway.CopyCount*int64(byteCount)
-	if request == nil {
-		return nil
-	}
+	memoryBytes := gateway.CopyCount * int64(byteCount)
 	if err := c.server.checkResponseMemory(memoryBytes); err != nil {
 		return err
 	}
-	return request.ReserveMessage(memoryBytes)
+	// The reservation of the previous message ends only after the gateway has received all of it.
+	c.Flush()
+	return c.gatewayStream.ReserveMessage(memoryBytes)
+}
+
+// recordStreamResponse precedes each message of a watch or keepalive stream.
+func (c *call) recordStreamResponse(byteCount int) {
+	if c.gatewayStream != nil {
+		c.gatewayStream.RecordMessage(byteCount)
+	}
 }

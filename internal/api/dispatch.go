@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/gateway"
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/lockservice"
 	"steadykv/internal/requestid"
@@ -141,6 +142,8 @@ type call struct {
 	hasRequestID bool
 	// connection is nil unless origin is originClient.
 	connection *connection
+	// gatewayStream is nil unless the call is a watch or keepalive stream of a JSON client.
+	gatewayStream *gateway.Request
 	// request is the only request of a method without a client stream.
 	request encodedMessage
 	// session is set for a watch or keepalive stream that this member serves itself.
@@ -191,6 +194,7 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 	if !c.method.stream.ClientStreams {
 		return c.sendCounted(body, retainedBytes)
 	}
+	c.recordStreamResponse(body.Len())
 	if body, err = c.Compress(body); err != nil {
 		return err
 	}
@@ -207,6 +211,9 @@ func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grp
 	}
 	if !m.stream.ClientStreams {
 		return c.finish(c.serveRequest())
+	}
+	if from == originGateway {
+		c.gatewayStream = s.gateway.FindRequest(c.ctx)
 	}
 	if err := c.serveLongLived(); c.session == nil {
 		return c.finishLongLived(err)

@@ -84,6 +84,9 @@ func (s *reservingStream) reserveResponse(byteCount int) (err error) {
 }
 
 func (s *reservingStream) releaseResponse() {
+	if s.call.gatewayStream != nil {
+		s.call.gatewayStream.ReleaseUnsentMessage()
+	}
 	if s.reserved.Release(); s.isSending {
 		s.isSending = false
 		s.call.connection.Account.FinishSend()

@@ -37,6 +37,7 @@ func (c *call) SendFrom(body io.Reader, byteCount int) error {
 	}
 	c.method.counters.SentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(byteCount))
+	c.recordStreamResponse(byteCount)
 	return c.Call.SendFrom(body, byteCount)
 }
 

@@ -108,6 +108,9 @@ func (c *Connection) getSource() netip.Addr {
 // IsClosed reports whether the socket is closed.
 func (c *Connection) IsClosed() bool { return c.socket.budget.Load() == nil }
 
+// IsClosedByClient reports whether the socket is closed, or the client has closed its half.
+func (c *Connection) IsClosedByClient() bool { return c.IsClosed() || isClosedByPeer(c.socket.raw) }
+
 // CloseSocket closes the connection without blocking. The kernel still sends the data that it has.
 func (c *Connection) CloseSocket() {
 	if c.socket.Close(); c.polled != nil {

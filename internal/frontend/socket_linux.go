@@ -81,3 +81,12 @@ func readNetworkIdentity() string {
 	namespace, _ := os.Readlink("/proc/self/ns/net")
 	return hostname + string(bootID) + namespace
 }
+
+// isClosedByPeer reports whether the peer has closed its half of the socket, even behind unread data.
+func isClosedByPeer(raw descriptorOwner) (isClosed bool) {
+	_ = raw.Control(func(descriptor uintptr) {
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		isClosed = readyCount > 0
+	})
+	return isClosed
+}

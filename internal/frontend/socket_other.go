@@ -14,6 +14,8 @@ func readLinkSample(descriptorOwner) (linkSample, bool) { return linkSample{}, f
 
 func hasUnacknowledgedData(descriptorOwner) bool { return false }
 
+func isClosedByPeer(descriptorOwner) bool { return false }
+
 func readNetworkIdentity() string {
 	hostname, _ := os.Hostname()
 	return hostname

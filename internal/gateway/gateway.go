@@ -78,11 +78,11 @@ func New(config Config) (*Gateway, error) {
 	return g, errors.Join(
 		config.Locks.RegisterJSONHandlers(g.mux),
 		gw.RegisterKVHandler(ctx, g.mux, client),
-		gw.RegisterWatchHandler(ctx, g.mux, client),
 		gw.RegisterLeaseHandler(ctx, g.mux, client),
 		gw.RegisterClusterHandler(ctx, g.mux, client),
 		gw.RegisterMaintenanceHandler(ctx, g.mux, client),
 		gw.RegisterAuthHandler(ctx, g.mux, client),
+		g.registerStreamHandlers(), // The last handler of a path takes precedence.
 	)
 }
 
@@ -92,24 +92,28 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 	class := admission.CallWorking
 	counted := &Request{
 		ResponseWriter: writer, ctx: request.Context(), responses: g.config.Responses, Caller: caller,
-		body: request.Body, maxBodyBytes: g.config.MaxBodyBytes, mayWait: request.ProtoMajor == 1,
+		body: request.Body, maxBodyBytes: g.config.MaxBodyBytes, isHTTP1: request.ProtoMajor == 1,
 	}
-	if request.ContentLength >= 0 {
-		counted.maxBodyBytes = int(min(request.ContentLength, int64(counted.maxBodyBytes)))
-	}
-	isStream := rest == "watch" || rest == "lease/keepalive"
+	path := "/v3/" + rest
+	isStream := path == watchPath || path == keepAlivePath
 	if isStream {
-		// These calls read further requests after they have begun to respond.
-		_ = http.NewResponseController(writer).EnableFullDuplex()
-		counted.maxBodyBytes = 0
+		counted.startStream()
+		defer counted.finishStream()
+	} else {
+		counted.body = http.MaxBytesReader(writer, request.Body, int64(counted.maxBodyBytes))
+		if request.ContentLength >= 0 {
+			counted.maxBodyBytes = int(min(request.ContentLength, int64(counted.maxBodyBytes)))
+		}
 	}
-	if isStream || strings.HasPrefix(rest, "lock/") || strings.HasPrefix(rest, "election/") {
+	// Renewals in a body of known length end when they are answered, so open watches must not take their share.
+	isOpenEnded := path == watchPath || isStream && request.ContentLength < 0
+	if isOpenEnded || strings.HasPrefix(rest, "lock/") || strings.HasPrefix(rest, "election/") {
 		class = admission.CallWaiting
 	}
 	g.registerRequest(counted)
 	defer g.finishRequest(counted)
 	request = request.WithContext(context.WithValue(request.Context(), metadataKey{}, metadata.Pairs(CommonNameKey, caller.CommonName, requestKey, counted.id)))
-	request.URL.Path, request.URL.RawPath, request.Body = "/v3/"+rest, "", counted
+	request.URL.Path, request.URL.RawPath, request.Body = path, "", counted
 	err := counted.memory.Open(caller.Account, class, grpcserver.HTTPCallBytes)
 	if err == nil && !isStream {
 		// The generated handlers would report a refusal as a malformed request.
@@ -123,9 +127,14 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 		g.mux.ServeHTTP(counted, request)
 		return
 	}
-	if _, isStatus := status.FromError(err); !isStatus {
-		err = status.Error(codes.InvalidArgument, err.Error())
-	}
 	_, marshaler := runtime.MarshalerForRequest(g.mux, request)
-	runtime.HTTPError(request.Context(), g.mux, marshaler, writer, request, err)
+	runtime.HTTPError(request.Context(), g.mux, marshaler, writer, request, convertBodyError(err))
+}
+
+// convertBodyError returns a status error for a failure to read or decode a body.
+func convertBodyError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	return status.Error(codes.InvalidArgument, err.Error())
 }

@@ -3,13 +3,16 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"steadykv/internal/admission"
@@ -40,18 +43,30 @@ type Request struct {
 	memory    admission.Call
 
 	body io.ReadCloser
-	// maxBodyBytes is 0 for a stream of requests, which is charged as it is read.
+	// For a stream, these count only the requests that are not sent yet, which are charged as they are read.
 	readBytes, maxBodyBytes int
-	// mayWait is false for HTTP/2, where waiting streams would fill the connection's window.
-	mayWait, isReserved bool
+	// A body waits for memory only if isHTTP1, because waiting HTTP/2 streams would fill the connection's window.
+	isHTTP1, isStream, isReserved bool
+	// isBodyComplete is set once Read has returned io.EOF.
+	isBodyComplete atomic.Bool
 
 	mutex    sync.Mutex
 	response admission.Reservation
 	// processor is held while a large message is converted.
 	processor admission.Processor
-	// messages are the reservations of large watch responses that are not written yet, in order.
-	messages   []admission.Reservation
-	isFinished bool
+	// unsent is the reservation of ReserveMessage, until RecordMessage moves it to messages.
+	unsent admission.Reservation
+	// messages are the reservations of large responses of a stream that are not written yet, in order.
+	messages []reservedMessage
+	// The call has sent sentCount messages, and the Gateway has received receivedCount.
+	sentCount, receivedCount uint64
+	isFinished               bool
+}
+
+// reservedMessage is the memory of the message with a sequenceNumber, which starts at 1.
+type reservedMessage struct {
+	admission.Reservation
+	sequenceNumber uint64
 }
 
 // registerRequest gives r an ID. The caller must call finishRequest.
@@ -75,22 +90,40 @@ func (g *Gateway) finishRequest(r *Request) {
 	r.isFinished = true
 	r.processor.Release()
 	r.response.Release()
+	r.unsent.Release()
 	for i := range r.messages {
 		r.messages[i].Release()
 	}
 }
 
-// ReserveMessage reserves memoryBytes for the next message of a stream, until the Gateway has written it.
+// ReserveMessage reserves memoryBytes for a message of a stream. RecordMessage or ReleaseUnsentMessage must follow.
 func (r *Request) ReserveMessage(memoryBytes int64) error {
+	r.ReleaseUnsentMessage()
 	reserved, err := r.responses.Reserve(r.ctx, r.Account, memoryBytes)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil && !r.isFinished {
-		r.messages = append(r.messages, reserved)
-	} else {
-		reserved.Release()
+		r.unsent, reserved = reserved, r.unsent
 	}
+	reserved.Release()
 	return err
+}
+
+// ReleaseUnsentMessage undoes ReserveMessage for a message that was dropped, such as a relay's duplicate.
+func (r *Request) ReleaseUnsentMessage() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unsent.Release()
+}
+
+// RecordMessage precedes each message of a stream that uses ReserveMessage. A message
+// above WindowBytes keeps that reservation until the Gateway has written it.
+func (r *Request) RecordMessage(byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sentCount++; byteCount > WindowBytes && r.unsent.GetByteCount() > 0 {
+		r.messages, r.unsent = append(r.messages, reservedMessage{r.unsent, r.sentCount}), admission.Reservation{}
+	}
 }
 
 // waitForProcessor precedes the conversion of a message, unless it is small. The call or Write that follows ends the time slice.
@@ -116,7 +149,11 @@ func (r *Request) ReleaseProcessor() {
 
 // prepareJSONResponse runs before the gateway converts response, which may be nil.
 func prepareJSONResponse(_ context.Context, writer http.ResponseWriter, response proto.Message) error {
-	return writer.(*Request).waitForProcessor(int64(proto.Size(response)))
+	r := writer.(*Request)
+	if response != nil {
+		r.receivedCount++
+	}
+	return r.waitForProcessor(int64(proto.Size(response)))
 }
 
 // TakeReservation moves reserved to r, unless r has finished.
@@ -130,17 +167,23 @@ func (r *Request) TakeReservation(reserved *admission.Reservation) {
 
 // Read counts what decoding will make of the data, before it returns that data.
 func (r *Request) Read(destination []byte) (int, error) {
-	if !r.isReserved && r.maxBodyBytes > 0 && r.readBytes >= maxChargedBodyBytes {
-		if err := r.memory.ReserveBody(r.ctx, CopyCount*r.maxBodyBytes, r.mayWait); err != nil {
+	if r.isStream && r.readBytes >= r.maxBodyBytes {
+		return 0, rpctypes.ErrGRPCRequestTooLarge
+	}
+	if !r.isReserved && !r.isStream && r.readBytes >= maxChargedBodyBytes {
+		if err := r.memory.ReserveBody(r.ctx, CopyCount*r.maxBodyBytes, r.isHTTP1); err != nil {
 			return 0, err
 		}
 		r.isReserved = true
 	}
 	length, err := r.body.Read(destination[:min(len(destination), maxChargedBodyBytes)])
+	if errors.Is(err, io.EOF) {
+		r.isBodyComplete.Store(true)
+	}
 	r.readBytes += length
 	r.memory.CountReceived(length)
 	var chargedBytes int
-	if r.maxBodyBytes > 0 {
+	if !r.isStream {
 		chargedBytes = admission.DecodedOperationBytes * bytes.Count(destination[:length], []byte("{"))
 	}
 	if !r.isReserved {
@@ -164,9 +207,8 @@ func (r *Request) Write(data []byte) (int, error) {
 	r.mutex.Lock()
 	r.processor.Release()
 	var message admission.Reservation
-	// JSON is longer than its message, so a shorter write belongs to an earlier one.
-	if len(r.messages) > 0 && CopyCount*int64(len(data)) >= r.messages[0].GetByteCount() {
-		message, r.messages = r.messages[0], r.messages[1:]
+	if len(r.messages) > 0 && r.messages[0].sequenceNumber <= r.receivedCount {
+		message, r.messages = r.messages[0].Reservation, r.messages[1:]
 		defer message.Release()
 	}
 	unreserved := r.responses.Add(r.Account, max(0, writtenCopyCount*int64(len(data))-r.response.GetByteCount()-message.GetByteCount()))

@@ -18,7 +18,11 @@ type responseMemory struct {
 	reserved admission.Reservation
 }
 
-func (m *responseMemory) releaseResponse() { m.reserved.Release() }
+func (c *call) releaseResponse() {
+	if c.reserved.Release(); c.gatewayRequest != nil {
+		c.gatewayRequest.ReleaseUnsentMessage()
+	}
+}
 
 // countMemory returns the memory of an encoded response of byteCount bytes, with its copies.
 func (c *call) countMemory(byteCount int) int64 {
@@ -101,6 +105,8 @@ func (c *call) sendCounted(response mem.BufferSlice) error {
 	}
 	if c.gatewayRequest != nil && !c.method.stream.ServerStreams {
 		c.gatewayRequest.TakeReservation(&c.reserved)
+	} else if c.gatewayRequest != nil {
+		c.gatewayRequest.RecordMessage(response.Len())
 	}
 	if c.hasSocket && max(heldBytes, unreservedBytes) > admission.IncludedResponseBytes {
 		c.account.StartSend()

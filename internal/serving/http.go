@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/http2"
 
 	"steadykv/internal/config"
 	"steadykv/internal/frontend"
@@ -81,6 +82,8 @@ func (c *HTTPConfig) startServer(listener net.Listener, handler http.Handler) *h
 			return context.WithValue(ctx, httpConnectionKey{}, conn)
 		},
 	}
+	// The HTTP/2 server in Go 1.26.8's net/http has a data race on SETTINGS_HEADER_TABLE_SIZE, which ends the process.
+	_ = http2.ConfigureServer(server, nil) //nolint:staticcheck // Protocols selects that server. Only a TLSConfig can cause an error.
 	go func() { _ = server.Serve(listener) }()
 	return server
 }
@@ -108,18 +111,21 @@ func (c *HTTPConfig) newMonitoringHandler() *http.ServeMux {
 func (c *HTTPConfig) newClientHandler() http.HandlerFunc {
 	mux := c.newMonitoringHandler()
 	c.RegisterEndpoints(mux)
-	if c.Settings.EnableGateway {
-		for _, prefix := range []string{"/v3/", "/v3beta/", "/v3alpha/"} {
-			mux.HandleFunc(prefix, c.serveGateway)
-		}
-	}
 	if c.Settings.EnablePprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	restricted := restrictAccess(c.Settings, http.MaxBytesHandler(mux, int64(GetMaxBodyBytes(c.Settings))))
+	// The gateway limits each request itself, because the body of a stream has any number of them.
+	root := http.NewServeMux()
+	root.Handle("/", http.MaxBytesHandler(mux, int64(GetMaxBodyBytes(c.Settings))))
+	if c.Settings.EnableGateway {
+		for _, prefix := range []string{"/v3/", "/v3beta/", "/v3alpha/"} {
+			root.HandleFunc(prefix, c.serveGateway)
+		}
+	}
+	restricted := restrictAccess(c.Settings, root)
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if grpcserver.IsCall(request) {
 			c.CallServer.ServeHTTP(writer, request)
@@ -132,7 +138,9 @@ func (c *HTTPConfig) newClientHandler() http.HandlerFunc {
 func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Request) {
 	conn := GetHTTPConnection(request)
 	conn.RecordGatewayCall(time.Now())
-	c.Gateway.ServeRequest(writer, request, gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName()})
+	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
+	defer cancel()
+	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName()})
 }
 
 // GetMaxBodyBytes returns the limit of an HTTP request's body.
