@@ -76,7 +76,8 @@ func runOnEachListener(t *testing.T, test func(*testing.T, *testListener)) {
 
 // dial returns a connection that offers protocols, if l uses TLS.
 func (l *testListener) dial(t *testing.T, protocols ...string) net.Conn {
-	conn := requireValue(net.Dial(config.GetAddress(*requireValue(url.Parse(l.url)))))
+	network, address := config.GetAddress(*requireValue(url.Parse(l.url)))
+	conn := requireValue(net.Dial(network, address))
 	t.Cleanup(func() { conn.Close() })
 	if l.clientTLS == nil {
 		return conn
