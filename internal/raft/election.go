@@ -194,7 +194,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 func (c *Core) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
 	return Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(),
+		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), CommitIndex: c.log.commitIndex,
 		Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: c.election.accessDigest},
 		Flags:     FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	}
@@ -217,6 +217,7 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
 	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.log.compareWith(response) > 0, response.Extension.Recovery
 	peer.preVote.hasShorterLog = c.log.compareWith(response) < 0
+	peer.preVote.hasLaterCommit = peer.preVote.hasLongerLog && response.CommitIndex > c.log.getLastIndex()
 	c.evaluatePoll(false)
 }
 
@@ -229,6 +230,8 @@ func (c *Core) evaluatePoll(isFinal bool) bool {
 	}
 	if isRecovery {
 		c.skipTerms()
+	} else if c.mayLackCommits(isFinal) {
+		return false
 	}
 	c.election.isRecovery = isRecovery
 	c.startCampaign(c.election.isHandoff)

@@ -63,8 +63,10 @@ type voteRecord struct {
 	isGranted  bool
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the Core methods.
 	hasData, hasLongerLog, hasShorterLog, blocksOldDisks bool
-	recoveryAction                                       RecoveryAction
-	pollID                                               uint64
+	// hasLaterCommit means that the voter has committed beyond the end of this member's log.
+	hasLaterCommit bool
+	recoveryAction RecoveryAction
+	pollID         uint64
 }
 
 func newVoteRecord(response *Message) voteRecord {

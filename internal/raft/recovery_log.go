@@ -2,6 +2,7 @@ package raft
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -159,4 +160,15 @@ func (c *Core) HasMatchingPrefix(id uint64) bool {
 	}
 	peer := c.findPeer(id)
 	return peer != nil && peer.receivedIndex >= max(peer.commitIndex, 1)
+}
+
+// mayLackCommits reports whether the open poll could owe its quorum to several old copies. It does if a
+// voter has committed beyond this log. A voter gets a quarter of the poll to show that.
+func (c *Core) mayLackCommits(isFinal bool) bool {
+	votes := c.countVoters(c.trust.status, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
+	// Waiting for the end of the poll would let the polls of a faulty member postpone it for ever.
+	isWaiting := !isFinal && !c.election.isHandoff && c.clock-c.election.pollTime < c.getTimeout(0.25)
+	return votes[DiskVerified] <= c.members.voterCount/2 && slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return p.isVoter && (p.preVote.hasLaterCommit || !p.preVote.isAnswered && isWaiting)
+	})
 }

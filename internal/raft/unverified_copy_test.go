@@ -3,6 +3,8 @@ package raft
 import (
 	"testing"
 	"time"
+
+	"steadykv/internal/knownbug"
 )
 
 // copyScenario has three members. Only current has the entries after commitCount: lagging
@@ -109,4 +111,35 @@ func TestLongerLogWithOtherCredentialsIsReported(t *testing.T) {
 	if s.restored.core.SetAccessDigest(1); s.restored.core.FindNewerCredentials() != 0 {
 		s.failf("equal credentials are reported as newer")
 	}
+}
+
+// newClusterWithTwoCopies returns five members after a power loss. Only current has the last
+// write, because two others were down and two have unverified copies of their earlier disks.
+func newClusterWithTwoCopies(t *testing.T, seed uint64) (c *testCluster, current *testNode) {
+	c, current = newRunningCluster(t, 5, seed, Config{})
+	restore, others := c.copyDisks(), c.getOtherNodes(current)
+	c.crash(others[:2]...)
+	for range 2 {
+		c.commitCommand()
+	}
+	c.cutPower(c.nodes...)
+	restore(others[2:]...)
+	c.packets = nil
+	return c, current
+}
+
+func TestTwoCopiesDoNotOutvoteRunningMember(t *testing.T) {
+	for seed := range uint64(20) {
+		c, _ := newClusterWithTwoCopies(t, seed)
+		c.start(c.nodes...)
+		c.waitUntilPromoted(c.nodes...)
+	}
+}
+
+// The four disks are those of a power loss before the write, from which the members must recover unaided.
+func TestTwoCopiesLoseNoWriteOfAbsentMember(t *testing.T) {
+	knownbug.ExpectFailure(t, 127, "lacks committed index")
+	c, current := newClusterWithTwoCopies(t, 1)
+	c.start(c.getOtherNodes(current)...)
+	c.runFor(3 * time.Second)
 }
