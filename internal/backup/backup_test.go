@@ -119,7 +119,7 @@ func (w *interceptingWriter) Write(data []byte) (int, error) {
 
 func TestBackupHoldsItsRevisionThroughWritesAndCompaction(t *testing.T) {
 	source := newSourceMachine(t, 300)
-	expected, expectedAuth := readHistory(t, source.Store()), source.Auth().WithoutTokenKey().Hash()
+	expected, expectedAuth := readHistory(t, source.Store()), source.Auth().WithoutTokenKey().WithBumpedRevision(DefaultBumpRevision).Hash()
 	writer := &interceptingWriter{afterWrite: func() {
 		deletion := state.NewDeleteRangeCommand(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
 		if source.Store().Stats().Keys > 0 {
