@@ -56,7 +56,7 @@ func (c *Core) isUnverifiedInStall() bool {
 func (c *Core) isStallingRecovery() bool {
 	isReelected := c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedAsLeader
 	if c.getUncommittedRecovery().Index == 0 {
-		return isReelected && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) && p.preVote.hasShorterLog })
+		return c.blocksAcceptedDisks() || isReelected && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) && p.preVote.hasShorterLog })
 	}
 	waitingCount := 0
 	for _, peer := range c.peers {

@@ -40,6 +40,15 @@ func (c *Core) findUnacknowledgedSuffix() RecoveryEntry {
 	if first := c.getUncommittedRecovery(); first.Index != 0 || c.stall.leaderCount < stalledLeaderCount {
 		return first
 	}
+	end := c.findLastPossibleCommit()
+	if end == c.log.getLastIndex() {
+		return RecoveryEntry{}
+	}
+	return RecoveryEntry{end + 1, c.log.getTerm(end + 1), c.log.getTerm(end)}
+}
+
+// findLastPossibleCommit returns the last index that the leader of its term may have committed.
+func (c *Core) findLastPossibleCommit() uint64 {
 	end := c.log.getLastIndex()
 	for end > c.log.commitIndex {
 		term := c.log.getTerm(end)
@@ -49,8 +58,17 @@ func (c *Core) findUnacknowledgedSuffix() RecoveryEntry {
 		}
 		end = max(bound, c.log.findLastPossibleMatch(end, term-1))
 	}
-	if end == c.log.getLastIndex() {
-		return RecoveryEntry{}
+	return end
+}
+
+// blocksAcceptedDisks reports whether this member, which has failed as leader, alone has an entry
+// that may be committed. The disks that the operator has accepted then elect no other member.
+func (c *Core) blocksAcceptedDisks() bool {
+	if !c.stall.hasFailedAsLeader || c.stall.leaderCount < 2 || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
+		return false
 	}
-	return RecoveryEntry{end + 1, c.log.getTerm(end + 1), c.log.getTerm(end)}
+	index := c.findLastPossibleCommit()
+	return !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return p.preVote.isAnswered && p.logReport.writeEnd.Compare(LogEnd{index, c.log.getTerm(index)}) >= 0
+	})
 }

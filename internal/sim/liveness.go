@@ -49,6 +49,7 @@ func (s *simulation) checkMajorityLiveness() {
 	})
 	s.faults.isPermanent = true
 	isFaulty := map[uint64]bool{}
+	s.faults.isFaulty = isFaulty
 	lacksMajority := func(configuration *raft.Configuration) bool {
 		return countVoters(configuration, func(id uint64) bool { return isFaulty[id] || s.getHost(id).damage.isPresent() }) > (configuration.CountVoters()-1)/2
 	}
