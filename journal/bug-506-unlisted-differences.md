@@ -8,4 +8,4 @@ Found by the model testers `streams`, `proxy`, `record` and `known`, who compare
 | `Proclaim` without a lease made the key permanent | The key keeps its lease | `compat.TestProclaimWithoutALeaseLeavesTheKeyLeased` |
 | Lock errors had the codes of the inner calls | `Unknown`, except those that ask for a retry | `compat.TestLockErrorsHaveTheCodeUnknown` |
 | `LeaseLeases` was ordered by ID | It asks the leader for the remaining times, at the cost of at least one quorum round for each 4,096 leases. Deadlines closer than a round can still swap. | `server.TestLeasesAreListedByExpiry` |
-| Ties in a sorted range of over 131,072 keys with a limit | **Open.** The store sorts in parts to bound memory, and etcd's unstable sort of all keys picks other ties. No fix was attempted. | `mvcc.TestLimitKeepsTheOrderOfTiesInALargeRange`, expected to fail |
+| Ties in a sorted range of over 131,072 keys with a limit | The store sorted in parts. It now sorts all ranks at once, as etcd does, at the cost of 16 bytes a key. | `mvcc.TestLimitKeepsTheOrderOfTiesInALargeRange` |

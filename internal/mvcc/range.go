@@ -149,6 +149,10 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 	scanLimit := query.getScanLimit()
 	sortsItems := query.isSorted() && !query.isSortedByValue()
 	includeValues := query.needsValues() && (!sortsItems || query.keys.IsSingleKey())
+	if query.needsValues() && !includeValues {
+		x.hasUncopiedValues = true
+		x.pin()
+	}
 	if query.keys.IsSingleKey() {
 		items = itemArrays.allocate(x.buffer.scratch, 1)[:0]
 	} else if !query.hasFilters() {
@@ -173,6 +177,9 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 		})
 		if err == nil && matchCount == scanLimit {
 			count, err = x.countKeys(query.keys, revision)
+		}
+		if err == nil && hasSurplus && query.sortTarget != pb.RangeRequest_KEY {
+			return x.collectByRank(query, revision)
 		}
 		if hasSurplus {
 			keys.Key = appendSuccessor(nil, items[len(items)-1].key)

@@ -54,7 +54,7 @@ type session struct {
 	isLocked, isPinned  bool
 	work                int
 	buffer              byteBuffer
-	// hasUncopiedValues is set once copyResponseItem has left a value to makeKeyValues.
+	// hasUncopiedValues is set once the session has left a value to makeKeyValues.
 	hasUncopiedValues bool
 	// skipsDeletedKeys makes scanKeys omit the keys of a range whose latest version is a tombstone.
 	skipsDeletedKeys bool

@@ -191,6 +191,9 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	cost.MemoryBytes, cost.ApplierBytes = keyBytes+valueBytes+count*responseItemBytes, work*bytesPerWork
 	if isTruncatedAfterSort && !query.isSortedByValue() && query.limit < count {
 		cost.MemoryBytes = min(cost.MemoryBytes, keyBytes+min(count, query.getMaxItemCount())*sortItemBytes+query.limit*maxItemBytes)
+		if count >= query.getMaxItemCount() && query.sortTarget != pb.RangeRequest_KEY {
+			cost.MemoryBytes += count * rankedKeyBytes
+		}
 	}
 	return cost, nil
 }

@@ -6,13 +6,10 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"steadykv/internal/knownbug"
 )
 
 // etcd sorts all keys before it applies the limit, as this store does without a limit.
 func TestLimitKeepsTheOrderOfTiesInALargeRange(t *testing.T) {
-	knownbug.ExpectFailure(t, 506, "without a limit")
 	store := newTestStore(t, Config{})
 	for index := range 140_032 {
 		store.mustApply(t, makePut(fmt.Sprintf("key%06d", index), ""))
