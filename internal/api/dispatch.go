@@ -228,6 +228,9 @@ func (c *call) finish(err error) error {
 	if err != nil {
 		c.server.counters.countRedirect(err)
 		code, err = serving.ConvertError(c.Call, c.connection != nil, err)
+		if c.connection != nil && !c.hasRequestID {
+			err = serving.PreventLeaseRetry(c.ctx, c.method.fullName, err)
+		}
 	}
 	c.method.counters.Finish(c.startTime, code)
 	return err

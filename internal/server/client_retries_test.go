@@ -2,10 +2,13 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv/internal/api"
 	"steadykv/internal/knownbug"
+	"steadykv/internal/transport"
 )
 
 // clientv3 sends the same request again if its connection breaks before the response.
@@ -31,5 +34,25 @@ func TestIdleWatchResumesAfterACompaction(t *testing.T) {
 	createWatch(t, watch, &pb.WatchCreateRequest{Key: []byte("idle"), StartRevision: startRevision})
 	if requireValue(watch.Recv()).CompactRevision != 0 {
 		t.Error("a watch that missed nothing ended as compacted")
+	}
+}
+
+// The follower's proposal commits, but it does not learn that before its request timeout.
+func TestGrantThatTimesOutIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	leader, followers := findLeader(startCluster(t, 3))
+	ctx, client, result := newContext(t), newClient(followers[0]), make(chan error, 1)
+	requireValue(client.Put(ctx, "key", ""))
+	followers[0].setFaults(api.Faults{Link: transport.LinkFault{BlockedIn: []uint64{0}}})
+	go func() { result <- getError(client.Grant(ctx, 600)) }()
+	select {
+	case <-result:
+		followers[0].setFaults(api.Faults{})
+	case <-time.After(10 * time.Second):
+		followers[0].setFaults(api.Faults{})
+		<-result
+	}
+	if leases := requireValue(newClient(leader).Leases(newContext(t))).Leases; len(leases) > 1 {
+		t.Errorf("one Grant created the leases %v", leases)
 	}
 }
