@@ -3,6 +3,7 @@ package lockservice
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -57,9 +58,10 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 	return methods
 }
 
-// convertError gives an error of another service the code Unknown, as etcd does, unless its code asks for a retry.
+// convertError gives an error of another service the code Unknown, as etcd does, unless its code asks for a retry or for other credentials.
 func convertError(err error) error {
-	if status.Code(err) == codes.Unavailable || isOverloadError(err) {
+	if code := status.Code(err); code == codes.Unavailable || code == codes.PermissionDenied || code == codes.Unauthenticated ||
+		errors.Is(err, rpctypes.ErrGRPCUserEmpty) || isOverloadError(err) {
 		return err
 	}
 	return rpctypes.Error(err)

@@ -41,16 +41,19 @@ func TestIdleWatchResumesAfterACompaction(t *testing.T) {
 func TestGrantThatTimesOutIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	leader, followers := findLeader(startCluster(t, 3))
-	ctx, client, result := newContext(t), newClient(followers[0]), make(chan error, 1)
+	ctx, client, finished := newContext(t), newClient(followers[0]), make(chan struct{})
 	requireValue(client.Put(ctx, "key", ""))
 	followers[0].setFaults(api.Faults{Link: transport.LinkFault{BlockedIn: []uint64{0}}})
-	go func() { result <- getError(client.Grant(ctx, 600)) }()
+	go func() {
+		_, _ = client.Grant(ctx, 600)
+		close(finished)
+	}()
 	select {
-	case <-result:
+	case <-finished:
 		followers[0].setFaults(api.Faults{})
 	case <-time.After(10 * time.Second):
 		followers[0].setFaults(api.Faults{})
-		<-result
+		<-finished
 	}
 	if leases := requireValue(newClient(leader).Leases(newContext(t))).Leases; len(leases) > 1 {
 		t.Errorf("one Grant created the leases %v", leases)
