@@ -18,7 +18,11 @@ import (
 	"steadykv/internal/wait"
 )
 
-const acceptPollInterval = 100 * time.Millisecond
+const (
+	acceptPollInterval = 100 * time.Millisecond
+	// acceptRepeatInterval paces the repetitions of the command, which release the log of a member that stopped just before it.
+	acceptRepeatInterval = 3 * time.Second
+)
 
 func newMemberCommand() *cobra.Command {
 	var flags clientFlags
@@ -69,8 +73,9 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 		}
 	}
 	var answers []endpointStatus
+	var minLog raft.LogEnd
 	repeatUntil(func() bool {
-		if answers, err = sendAcceptance(ctx, flags, client); err != nil {
+		if answers, err = sendAcceptance(ctx, flags, client, &minLog); err != nil {
 			return false
 		}
 		hasFailed := countFailures(answers) == len(answers) && !slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.isRefused })
@@ -92,7 +97,12 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 	if slices.ContainsFunc(answers, needsAcceptance) {
 		deadline = time.Now().Add(leaderTimeout)
 	}
+	sentAt := time.Now()
 	repeatUntil(func() bool {
+		if time.Since(sentAt) >= acceptRepeatInterval {
+			_, _ = sendAcceptance(ctx, flags, client, &minLog) // After an error, the earlier command stays in effect.
+			sentAt = time.Now()
+		}
 		answers = flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
 		return hasQuorum(answers)
 	})
@@ -103,8 +113,8 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 	return nil
 }
 
-// sendAcceptance sends the command with the longest log of the running voters. After an error it has sent nothing.
-func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client) ([]endpointStatus, error) {
+// sendAcceptance raises minLog to the longest log of the running voters, and sends the command with it. After an error it has sent nothing.
+func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client, minLog *raft.LogEnd) ([]endpointStatus, error) {
 	answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
 	if countFailures(answers) == len(answers) {
 		return answers, nil
@@ -115,7 +125,10 @@ func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client
 	} else if err != nil {
 		return nil, err
 	}
-	path := fmt.Sprintf("%s?%s=%d&%s=%d", api.AcceptUnverifiedDisksPath, api.MinLogTermParameter, longest.Term, api.MinLogIndexParameter, longest.Index)
+	if longest.Compare(*minLog) > 0 {
+		*minLog = longest
+	}
+	path := fmt.Sprintf("%s?%s=%d&%s=%d", api.AcceptUnverifiedDisksPath, api.MinLogTermParameter, minLog.Term, api.MinLogIndexParameter, minLog.Index)
 	return flags.requestAll(ctx, client, http.MethodPost, path), nil
 }
 

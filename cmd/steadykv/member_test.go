@@ -36,3 +36,25 @@ func TestAcceptUnverifiedDisksReportsItsEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedAcceptanceKeepsLongestLog(t *testing.T) {
+	var commandCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			if commandCount.Add(1); request.URL.RawQuery != "min_log_term=2&min_log_index=9" {
+				t.Errorf("the command has query %q, expected term 2 and index 9", request.URL.RawQuery)
+			}
+		}
+		status := member.Status{Recovery: "accept_unverified"}
+		if count := commandCount.Load(); count == 0 {
+			status.LogEnd.Term, status.LogEnd.Index = 2, 9
+		} else if count > 1 {
+			status = member.Status{Leader: 1}
+		}
+		_ = json.NewEncoder(writer).Encode(status)
+	}))
+	defer server.Close()
+	if output, err := executeCommand(t, "member", "accept-unverified-disks", "--endpoints", server.URL, "--leader-timeout=1m", "--command-timeout=1m"); err != nil {
+		t.Errorf("the command returned %q, %v", output, err)
+	}
+}

@@ -77,9 +77,7 @@ type faultState struct {
 	changeDeadlines []time.Duration
 	// isPermanent makes drawEnd return a time after the end of the run.
 	isPermanent bool
-	// isFaulty has the members that stay faulty while isPermanent.
-	isFaulty map[uint64]bool
-	values   valueDamage
+	values      valueDamage
 }
 
 func (s *simulation) startFaults() {

@@ -49,7 +49,6 @@ func (s *simulation) checkMajorityLiveness() {
 	})
 	s.faults.isPermanent = true
 	isFaulty := map[uint64]bool{}
-	s.faults.isFaulty = isFaulty
 	lacksMajority := func(configuration *raft.Configuration) bool {
 		return countVoters(configuration, func(id uint64) bool { return isFaulty[id] || s.getHost(id).damage.isPresent() }) > (configuration.CountVoters()-1)/2
 	}
@@ -74,6 +73,7 @@ func (s *simulation) checkMajorityLiveness() {
 	for range 2 {
 		start := s.now
 		s.runUntil("majority liveness", progressTimeout, func() string {
+			s.stopBlockingMembers(isFaulty)
 			if min(s.workload.lastWriteAt, s.workload.lastReadAt) > start || isExempt() {
 				return ""
 			}
@@ -87,6 +87,39 @@ func (s *simulation) checkMajorityLiveness() {
 		s.runFor(steadyPeriod)
 	}
 	s.checkProxyLiveness(isExempt)
+}
+
+// stopBlockingMembers acts as the operator who stops a faulty member that status names for its longer log.
+// That loses no acknowledged write unless a disk is old, which the members cannot know.
+func (s *simulation) stopBlockingMembers(isFaulty map[uint64]bool) {
+	if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isUndetected }) {
+		return
+	}
+	for _, h := range s.hosts {
+		if id := h.findBlockingMember(); isFaulty[id] {
+			blocking := s.getHost(id)
+			blocking.killProcess()
+			blocking.downUntil = max(blocking.downUntil, s.now+progressTimeout)
+		}
+	}
+}
+
+// findBlockingMember returns the member whose longer log keeps h from recovering with unverified disks, or 0.
+func (h *host) findBlockingMember() uint64 {
+	p := h.process
+	hasWholeLog := func(other *process) bool {
+		return other != nil && other != p && other.status.WriteEnd.Compare(p.status.WriteEnd) >= 0
+	}
+	switch {
+	case p == nil:
+		return 0
+	case p.status.Recovery == raft.RecoveryAcceptUnverified:
+		return p.status.BlockingMember
+	case p.status.Recovery == raft.RecoveryAcceptOld && h.damage.isLost && !h.damage.isColdCopy && !slices.ContainsFunc(h.listMembers(), hasWholeLog):
+		return h.id
+	default:
+		return 0
+	}
 }
 
 func listPermanentFaults() []fault {
