@@ -150,7 +150,7 @@ func (f *exportFixture) checkExport(damage string) (keyCount int, report ExportR
 	if index := report.Position.Index; index > 0 && !isExplained(f.keysByIndex[index]) || index == 0 && !slices.ContainsFunc(f.keysByIndex, isExplained) {
 		f.t.Fatalf("%s: the %d exported keys differ from the source in more than %+v", damage, len(actual), report)
 	}
-	if int(report.Position.Index) < len(f.keysByIndex)-1 && !containsText(report.Losses, "all later writes") && !containsText(report.Notes, "unreadable write") {
+	if int(report.Position.Index) < len(f.keysByIndex)-1 && !containsText(report.Losses, "all later writes") && !containsText(report.Losses, "unreadable write") {
 		f.t.Fatalf("%s: the log has %d entries, but the report is %+v", damage, len(f.keysByIndex)-1, report)
 	}
 	for _, id := range machine.Store().ListAttachedLeases() {
@@ -243,8 +243,8 @@ func TestExportReportsDamageToLastWrite(t *testing.T) {
 	content, err := os.ReadFile(paths[0])
 	requireNoError(t, err)
 	for offset := bytes.LastIndex(content, []byte("SKF")); offset < countUnpaddedBytes(t, paths[0]); offset += 4 {
-		if keyCount, _ := f.checkInvertedByte(paths[0], offset); keyCount != 1 {
-			t.Fatalf("%d keys with byte %d inverted, expected 1", keyCount, offset)
+		if keyCount, report := f.checkInvertedByte(paths[0], offset); keyCount != 1 || len(report.Losses) == 0 {
+			t.Fatalf("%d keys and losses %q with byte %d inverted, expected 1 key and a loss", keyCount, report.Losses, offset)
 		}
 	}
 }

@@ -11,6 +11,18 @@ import (
 	"steadykv/internal/vfs"
 )
 
+func TestRestoredDirectoryWithoutCheckpointIsQuarantined(t *testing.T) {
+	directory := t.TempDir()
+	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
+	requireNoError(t, errors.Join(err, os.Remove(filepath.Join(directory, "checkpoint"))))
+	opened, err := storage.Open(storage.Config{Directory: directory})
+	requireNoError(t, err)
+	defer opened.CloseWithoutFlush()
+	if reason := opened.GetQuarantineReason(); !strings.Contains(reason, `checkpoint" is missing`) {
+		t.Fatalf("the quarantine's reason is %q, expected the missing checkpoint", reason)
+	}
+}
+
 // A copy of the directory is what SIGKILL leaves.
 func TestDirectoryIsLockedAndIncompleteInEveryPhase(t *testing.T) {
 	source, directory := writeSource(t, encodeBackup(t, newSourceMachine(t, 200))), filepath.Join(t.TempDir(), "data")

@@ -24,6 +24,8 @@ type Config struct {
 	MarkerDirectory string
 	// FollowsDiskFailure is true if an earlier Member of this process ended after a failed write or sync.
 	FollowsDiskFailure bool
+	// IsRestart is true if an earlier Member of this process has used DataDirectory.
+	IsRestart bool
 
 	// ListenPeerURLs are each bound for TCP and UDP.
 	ListenPeerURLs []string

@@ -99,12 +99,15 @@ func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 	config.Machine.Store.PinsResults = true
 	for {
 		store, err := storage.Open(config)
-		if err != nil && !IsRecoverable(err) {
+		// Stop does not wait for a hung disk, so the previous Member may still hold the lock.
+		isClosing := m.config.IsRestart && errors.Is(err, vfs.ErrLocked)
+		if err != nil && !IsRecoverable(err) && !isClosing {
 			return nil, m.addRemedy(err)
 		}
 		if m.setRetriedError(err); err == nil {
 			return store, nil
 		}
+		config.DeletesUnreadableFiles = vfs.IsDeviceFailure(err)
 		if err := wait.Sleep(m.ctx, openRetryInterval); err != nil {
 			return nil, err
 		}
@@ -125,8 +128,11 @@ func (m *Member) describeDiskErrors() []string {
 	}
 }
 
-// describeQuarantines returns the elements of Status.Errors about a repair that cannot proceed.
+// describeQuarantines returns the elements of Status.Errors about a repair or maintenance that cannot proceed.
 func (n *node) describeQuarantines(status raft.Status) (descriptions []string) {
+	if err := n.storage.GetMaintenanceError(); err != nil {
+		descriptions = append(descriptions, fmt.Sprintf("maintenance fails, so disk use can grow; retrying: %v", err))
+	}
 	retried := n.retriedError.Load()
 	for _, quarantine := range n.storage.ListQuarantines() {
 		if status.Leader == 0 {

@@ -201,6 +201,7 @@ func (s *Storage) publishCheckpoint() error {
 	}
 	s.checkpointBytes.Store(c.blocks.writtenBytes)
 	s.checkpointCount.Add(1)
+	s.maintenance.lastError.Store(nil)
 	s.maintenance.verification.reset(c.blocks.checksum, s.config.Now())
 	s.maintenance.repairedValueCount.Store(s.machine.Store().Stats().RepairedValues)
 	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()

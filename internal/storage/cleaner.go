@@ -98,6 +98,29 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 	m.isCleaningUrgent = float64(published.countLiveBytes()) < cleaningThreshold*float64(s.log.GetUsage().SegmentBytes)
 }
 
+// resumeCleaning plans a cycle at Open if most of the bytes before the replay are garbage. Otherwise
+// a cycle needs two checkpoints in one run, which a member that restarts often on a slow disk never completes.
+func (s *Storage) resumeCleaning() {
+	candidates := slices.DeleteFunc(s.log.ListSegments(), func(segment wal.Segment) bool {
+		return !segment.IsCold && segment.Number >= s.maintenance.replaySegment
+	})
+	var candidateBytes int64
+	for _, segment := range candidates {
+		candidateBytes += segment.FileBytes
+	}
+	if candidateBytes < s.config.MinReplayBytes/2 || float64(s.loadedRetainedBytes) >= cleaningThreshold*float64(candidateBytes) {
+		return
+	}
+	survey := &checkpoint{usage: map[uint32]*segmentUsage{}}
+	scan := s.machine.NewCheckpointWriter(survey.countValue)
+	var chunk []byte
+	for isLast := false; !isLast; {
+		chunk, isLast = scan.AppendChunk(chunk[:0])
+	}
+	scan.Close()
+	s.planCleaning(survey, slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return survey.usage[segment.Number] == nil }))
+}
+
 func (s *Storage) startRelocation(segmentNumbers map[uint32]bool) {
 	isSelected := func(address uint64) bool { return segmentNumbers[wal.GetSegmentNumber(address)] }
 	s.maintenance.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)

@@ -32,6 +32,9 @@ type Config struct {
 	// and WriteIdentity, and the Storage closes the result. Without a marker a
 	// disk is never verified.
 	OpenMarker func(identity []byte) (Marker, error)
+	// DeletesUnreadableFiles lets Open delete an unreadable file that the marker proves to be free.
+	// The caller sets it once a device error has outlasted one Open.
+	DeletesUnreadableFiles bool
 	// Machine configures the state machine. Open sets its Store.Values.
 	Machine state.Config
 	Logger  *slog.Logger

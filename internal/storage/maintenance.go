@@ -46,8 +46,10 @@ type maintenanceState struct {
 	verification checkpointVerification
 	repair       repairState
 	space        spaceState
-	// hasLackedSpace defers checkpoints after a full disk, until the work that needs no space is done.
+	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
 	hasLackedSpace bool
+	// lastError is that of a step, until a checkpoint succeeds or no work remains. It is read without the mutex.
+	lastError atomic.Pointer[error]
 	// lastBlocks passes its buffers to the next checkpoint.
 	lastBlocks blockWriter
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
@@ -89,14 +91,24 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	if didWork, err = s.stepMaintenance(); err == nil {
 		if !didWork && s.maintenance.checkpoint == nil {
 			s.settledBytes.Store(s.maintenance.space.usedBytes)
+			s.maintenance.lastError.Store(nil)
 		}
 		return didWork, nil
 	}
+	s.maintenance.hasLackedSpace = true
+	s.maintenance.lastError.Store(new(err))
 	if vfs.IsNoSpace(err) {
-		s.maintenance.hasLackedSpace = true
 		err = errors.Join(err, s.releaseAll())
 	}
 	return false, err
+}
+
+// GetMaintenanceError returns the error of a step that has not succeeded since, or nil. It never waits for I/O.
+func (s *Storage) GetMaintenanceError() error {
+	if err := s.maintenance.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func (s *Storage) stepMaintenance() (bool, error) {

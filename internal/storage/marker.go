@@ -23,7 +23,7 @@ type MarkerValue struct {
 // but not across a reboot. A directory that is behind it was rolled back.
 type Marker interface {
 	Load() MarkerValue
-	// Store is atomic if the process is killed, and does no I/O.
+	// Store is atomic if the process is killed. It may block, so only the log writer and Open call it.
 	Store(value MarkerValue)
 	Close() error
 }
@@ -45,6 +45,19 @@ func getDiskStatus(marker, disk MarkerValue, recovered consensusState) raft.Disk
 	return max(raft.DiskUnverified, recovered.pendingStatus)
 }
 
+// isEndProven implements wal.Config.IsEndProven with the marker.
+func (s *Storage) isEndProven(end wal.End, replayed *replay) bool {
+	if !s.config.DeletesUnreadableFiles || s.openMarker(s.identity) != nil {
+		return false
+	}
+	marker, hardState := s.marker.load(), replayed.consensus.hardState
+	disk := MarkerValue{End: end, Term: hardState.Term, CommitIndex: max(replayed.highestApplied, s.machine.Applied().Index)}
+	status := getDiskStatus(marker, disk, consensusState{startMarker: replayed.consensus.startMarker})
+	// A later run would have replaced the marker that the stop token revoked.
+	isRevoked := hardState.StopToken.Value != 0 && marker.End == wal.End{} && marker.Term != 0
+	return status == raft.DiskVerified || status == raft.DiskUnverified && isRevoked
+}
+
 // openMarker fails only for lack of descriptors or memory, which is no reason to lose the disk's proof.
 func (s *Storage) openMarker(identity []byte) error {
 	if s.config.OpenMarker == nil || identity == nil {
@@ -63,8 +76,13 @@ func (s *Storage) openMarker(identity []byte) error {
 
 // markerHolder lets WriteIdentity replace the marker while the writer stores to it.
 type markerHolder struct {
+	// fileMutex guards marker and flushed. It is held across I/O, and taken before mutex.
+	fileMutex sync.Mutex
+	marker    Marker
+	flushed   MarkerValue
+
+	// mutex guards the fields below. The consensus loop takes it.
 	mutex  sync.Mutex
-	marker Marker
 	stored MarkerValue
 	// unsynced has the value as of each append that is not durable yet. The bound
 	// of the log's unsynced bytes limits its length.
@@ -74,8 +92,8 @@ type markerHolder struct {
 }
 
 func (h *markerHolder) load() MarkerValue {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.fileMutex.Lock()
+	defer h.fileMutex.Unlock()
 	if h.marker == nil {
 		return MarkerValue{}
 	}
@@ -91,6 +109,7 @@ func (h *markerHolder) recordAppend(value MarkerValue) {
 
 // recordSync stores the value for a log that is durable up to end.
 func (h *markerHolder) recordSync(end wal.End) {
+	defer h.flush()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	syncedCount := 0
@@ -98,33 +117,40 @@ func (h *markerHolder) recordSync(end wal.End) {
 		h.stored = h.unsynced[syncedCount]
 	}
 	h.unsynced, h.stored.End = slices.Delete(h.unsynced, 0, syncedCount), end
-	h.storeValue()
 }
 
-// revoke makes the marker match no disk for the rest of this run. It still shows an old disk to be stale.
+// revoke makes the marker match no disk from the next flush on. It still shows an old disk to be stale.
 func (h *markerHolder) revoke() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isRevoked = true
-	h.storeValue()
 }
 
-func (h *markerHolder) storeValue() {
+func (h *markerHolder) getValue() MarkerValue {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if h.isRevoked {
 		h.stored.End = wal.End{}
 	}
-	if h.marker != nil {
-		h.marker.Store(h.stored)
+	return h.stored
+}
+
+// flush stores the value if it has changed.
+func (h *markerHolder) flush() {
+	h.fileMutex.Lock()
+	defer h.fileMutex.Unlock()
+	if value := h.getValue(); h.marker != nil && value != h.flushed {
+		h.marker.Store(value)
+		h.flushed = value
 	}
 }
 
 func (h *markerHolder) replace(marker Marker) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	defer h.flush()
+	h.fileMutex.Lock()
+	defer h.fileMutex.Unlock()
 	if h.marker != nil {
 		h.marker.Close()
 	}
-	if h.marker = marker; marker != nil && h.stored != (MarkerValue{}) {
-		marker.Store(h.stored)
-	}
+	h.marker, h.flushed = marker, MarkerValue{}
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -32,12 +33,17 @@ type markerLayout struct {
 	values [2]MarkerValue
 }
 
+// fileMarker does not map its file: a page fault in a frozen file system would stop every goroutine at the next garbage collection.
 type fileMarker struct {
-	mapping []byte
-	layout  *markerLayout
+	file   *os.File
+	layout *markerLayout
 }
 
-// OpenFileMarker maps the marker of a member in directory, which should be on
+func (l *markerLayout) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(l)), unsafe.Sizeof(*l))
+}
+
+// OpenFileMarker opens the marker of a member in directory, which should be on
 // tmpfs. A value from an earlier boot is discarded.
 func OpenFileMarker(directory string, clusterID, memberID uint64) (Marker, error) {
 	bootID, err := os.ReadFile(bootIDPath)
@@ -55,20 +61,17 @@ func mapMarker(path, bootID string) (Marker, error) {
 	if err != nil {
 		return nil, err
 	}
-	const size = int(unsafe.Sizeof(markerLayout{}))
-	// Writing a byte after the layout allocates the page, so that a full file
-	// system gives an error here and not SIGBUS later.
-	var mapping []byte
-	if _, err = file.WriteAt([]byte{0}, int64(size)); err == nil {
-		mapping, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	marker := &fileMarker{file, &markerLayout{}}
+	if _, err = file.ReadAt(marker.layout.getBytes(), 0); err == nil || errors.Is(err, io.EOF) {
+		if bootHash := xxhash.Sum64String(markerVersion + bootID); marker.layout.bootHash.Load() != bootHash {
+			clear(marker.layout.getBytes())
+			marker.layout.bootHash.Store(bootHash)
+		}
+		// This allocates the page, so that a full file system gives an error here and not in Store.
+		_, err = file.WriteAt(marker.layout.getBytes(), 0)
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("map %q: %w", path, err)
-	}
-	marker := &fileMarker{mapping, (*markerLayout)(unsafe.Pointer(unsafe.SliceData(mapping)))}
-	if bootHash := xxhash.Sum64String(markerVersion + bootID); marker.layout.bootHash.Load() != bootHash {
-		marker.Store(MarkerValue{})
-		marker.layout.bootHash.Store(bootHash)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return marker, nil
 }
@@ -129,6 +132,10 @@ func (m *fileMarker) Store(value MarkerValue) {
 	slot := (m.layout.activeSlot.Load() + 1) % 2
 	m.layout.ends[slot], m.layout.values[slot] = value.End, value
 	m.layout.activeSlot.Store(slot)
+	// A signal does not interrupt a write within one page. After an error, the old value must not verify an old disk.
+	if _, err := m.file.WriteAt(m.layout.getBytes(), 0); err != nil && m.file.Truncate(0) != nil {
+		panic(fmt.Sprintf("cannot update or invalidate the restart marker: %v", err))
+	}
 }
 
-func (m *fileMarker) Close() error { return unix.Munmap(m.mapping) }
+func (m *fileMarker) Close() error { return m.file.Close() }

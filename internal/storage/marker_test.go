@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"steadykv/internal/raft"
+	"steadykv/internal/vfs"
 	"steadykv/internal/wal"
 )
 
@@ -73,6 +74,11 @@ func TestStopTokenRevokesMarker(t *testing.T) {
 	beforeToken := f.memory.Clone()
 	f.storage.Append(&raft.HardState{Term: f.term, StopToken: raft.Token{Peer: 2, Value: 7}}, nil, 0)
 	beforeSync := f.marker
+	f.memory.SetHook(func(vfs.Operation, string) error { return vfs.ErrNoSpace })
+	if _, err := f.storage.WriteBatch(); vfs.IsNoSpace(err) {
+		beforeSync = f.marker // No byte of the token has reached the disk.
+	}
+	f.memory.SetHook(nil)
 	f.requireNoError(f.storage.flushLog())
 	if f.expectStatus(raft.DiskUnverified); f.restored.HardState.StopToken.Value != 7 {
 		t.Fatalf("recovered %+v, expected token 7", f.restored.HardState)
@@ -104,13 +110,25 @@ func TestFileMarkerKeepsLayoutOfFirstRelease(t *testing.T) {
 	}
 	defer marker.Close()
 	marker.Store(MarkerValue{End: wal.End{RunID: 5, Address: 512}, Term: 3, CommitIndex: 7})
-	content, order := marker.(*fileMarker).mapping, binary.NativeEndian
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	order := binary.NativeEndian
 	slot := content[16+16*order.Uint64(content[8:]):]
 	if runID, address := order.Uint64(slot), order.Uint64(slot[8:]); runID != 5 || address != 512 {
 		t.Fatalf("release 0.2.0 reads run ID %d and address %d, expected 5 and 512", runID, address)
 	}
 	order.PutUint64(slot, 6)
-	if loaded, expected := marker.Load(), (MarkerValue{End: wal.End{RunID: 6, Address: 512}, Term: math.MaxUint64}); loaded != expected {
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	reopened, err := mapMarker(path, "boot")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reopened.Close()
+	if loaded, expected := reopened.Load(), (MarkerValue{End: wal.End{RunID: 6, Address: 512}, Term: math.MaxUint64}); loaded != expected {
 		t.Fatalf("loaded %+v, expected %+v", loaded, expected)
 	}
 }

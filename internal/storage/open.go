@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 
 	"steadykv/internal/raft"
@@ -82,6 +83,7 @@ func (s *Storage) load() error {
 	}
 	s.capacityBytes.Store(vfs.UnlimitedBytes)
 	s.measureSpace()
+	s.resumeCleaning()
 	s.beginRun(end)
 	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
 		"applied_index", s.restored.Applied.Index, "bytes", s.Stats().TotalBytes, "duration", s.config.Now()-started)
@@ -101,10 +103,11 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		return end, err
 	}
 	s.format = format
+	var replayed *replay
 	s.log = wal.New(wal.Config{
 		FS: s.config.FS, Directory: s.directory.getPath(segmentsName), SegmentBytes: s.config.SegmentBytes,
 		Alignment: alignment, Salt: format.salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.RequestMaintenance,
-		BeforeWrite: s.format.writeRequiredVersion,
+		BeforeWrite: s.prepareWrite, IsEndProven: func(end wal.End) bool { return s.isEndProven(end, replayed) },
 	})
 	machineConfig := s.config.Machine
 	machineConfig.Store.Values, machineConfig.Store.OnDamage = s.log, s.reportDamage
@@ -113,9 +116,15 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	if err != nil {
 		return end, err
 	}
+	s.loadedRetainedBytes = s.machine.Store().Stats().RetainedBytes
 	checkpointRevision := s.machine.Store().Revision()
 	replay := &replay{machine: s.machine, log: s.log, manifest: manifest, config: s.config, consensus: manifest.consensus}
+	replayed = replay
 	if end, err = s.log.Recover(manifest.getLogStart(), replay.visitRecord); err != nil {
+		// Only a restore logs an applied index without an entry.
+		if checkpointBytes == 0 && replay.highestApplied > 0 && replay.getNextIndex() == 1 && errors.Is(ClassifyError(err), ErrBrokenInvariant) {
+			err = fmt.Errorf("%w: %q is missing: %w", ErrCorrupt, s.directory.getPath(checkpointName), err)
+		}
 		return end, err
 	}
 	s.checkpointBytes.Store(checkpointBytes)
@@ -138,6 +147,12 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	}
 	s.maintenance.verification.reset(manifest.blockChecksum, s.config.Now())
 	return end, nil
+}
+
+// prepareWrite runs before each write of the log.
+func (s *Storage) prepareWrite() error {
+	s.marker.flush()
+	return s.format.writeRequiredVersion()
 }
 
 // beginRun classifies the disk and buffers the start record, which holds the verdict

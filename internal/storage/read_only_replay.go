@@ -160,8 +160,8 @@ func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, logConfig wal.Con
 		}
 		opened.Losses = append(opened.Losses, fmt.Sprintf("all later writes, in %s: %v", entries, cause))
 	} else if hasFrames {
-		opened.Notes = append(opened.Notes, fmt.Sprintf("The log ends in an unreadable write, which is left out. A crash leaves one, unacknowledged. "+
-			"If it was damaged later, acknowledged writes from log entry %d on can be missing.", firstIndex))
+		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because the log ends in an unreadable write; "+
+			"a crash leaves one, unacknowledged, but later damage to acknowledged writes looks the same", firstIndex))
 	}
 	return err
 }

@@ -36,6 +36,8 @@ type Storage struct {
 	restored  raft.Restored
 	// recoveredCommitIndex exceeds the restored position if the replay lacked a value.
 	recoveredCommitIndex uint64
+	// loadedRetainedBytes is mvcc.Stats.RetainedBytes before the replay.
+	loadedRetainedBytes int64
 
 	// mutex orders the appends to the log, and guards the fields below. It is
 	// never held across I/O.

@@ -48,6 +48,9 @@ type Config struct {
 	OnNewSegment func()
 	// BeforeWrite, if set, is called once the records of a batch are fixed. Its error is that of the write.
 	BeforeWrite func() error
+	// IsEndProven, unless nil, reports whether evidence outside the log shows that nothing after
+	// end was synced. Recover then deletes the unreadable files that it does not need.
+	IsEndProven func(end End) bool
 }
 
 // Log is an open log. One goroutine at a time may call the writer's methods

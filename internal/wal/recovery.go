@@ -42,6 +42,8 @@ type foundFile struct {
 	first frameHeader
 	// isKept is true once the file is known to hold a segment.
 	isKept bool
+	// readErr is the device's error for a file that Start does not list.
+	readErr error
 }
 
 type recovery struct {
@@ -60,9 +62,15 @@ type recovery struct {
 // ignores a torn tail, and returns an error that matches ErrCorrupt if synced
 // frames are missing. It writes nothing: appends go to a new segment, whose
 // first frame names the frame that it follows, so a torn tail is never read again.
-func (l *Log) Recover(start Start, visit func(Record) error) (End, error) {
+func (l *Log) Recover(start Start, visit func(Record) error) (_ End, err error) {
 	r := &recovery{log: l, successors: map[link][]*foundFile{}}
 	defer r.closeFile()
+	// An unreadable file may hold what seems to be missing.
+	defer func() {
+		if err != nil && !vfs.IsDeviceFailure(err) {
+			err = cmp.Or(r.getReadError(), err)
+		}
+	}()
 	// A process crash may have left name changes that are visible but not durable.
 	if err := l.config.FS.SyncDirectory(l.config.Directory); err != nil {
 		return End{}, err
@@ -79,6 +87,9 @@ func (l *Log) Recover(start Start, visit func(Record) error) (End, error) {
 		return End{}, fmt.Errorf("%w: the frame at address %#x, where replay starts, is unreadable", ErrCorrupt, start.FrameAddress)
 	}
 	if err := r.checkTail(lastFile, end.end); err != nil {
+		return End{}, err
+	}
+	if err := r.removeUnreadableFiles(End{RunID: last.runID, Address: end.end}); err != nil {
 		return End{}, err
 	}
 	if lastFile != nil {
@@ -115,9 +126,11 @@ func (r *recovery) listFiles(start Start) error {
 			continue
 		}
 		description, isListed := listed[slot]
-		precedesReplay := isListed && description.Number <= GetSegmentNumber(start.FrameAddress)
+		precedesReplay := isListed && (description.IsCold || description.Number <= GetSegmentNumber(start.FrameAddress))
 		file, err := r.inspectFile(slot, !precedesReplay)
-		if err != nil {
+		if vfs.IsDeviceFailure(err) && !isListed {
+			file = &foundFile{freeFile: freeFile{slot: slot}, readErr: err}
+		} else if err != nil {
 			return err
 		}
 		if isListed {
@@ -285,7 +298,10 @@ func (r *recovery) checkTail(lastFile *foundFile, end uint64) error {
 		}
 		for ; offset < file.fileBytes; offset += vfs.SectorBytes {
 			header, ok, err := r.readHeader(file, offset)
-			if err != nil {
+			if vfs.IsDeviceFailure(err) && !file.isKept {
+				file.readErr = err
+				break
+			} else if err != nil {
 				return err
 			}
 			if ok && header.syncedAddress > end {

@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/storage"
+)
+
+// restoreDirectory returns a restored data directory and the paths of its segments.
+func restoreDirectory(t *testing.T) (directory string, paths []string) {
+	directory = t.TempDir()
+	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
+	requireNoError(t, err)
+	paths, err = filepath.Glob(filepath.Join(directory, "segments", "*"))
+	requireNoError(t, err)
+	return directory, paths
+}
+
+func TestExportReportsDeletedLastSegment(t *testing.T) {
+	knownbug.ExpectFailure(t, 119, "the export is reported as complete")
+	directory, _ := restoreDirectory(t)
+	opened, err := storage.Open(storage.Config{Directory: directory})
+	requireNoError(t, err)
+	value, applied := []byte("the last write"), opened.Machine().Applied()
+	data := state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 1, Sequence: 1}, []state.Command{state.NewPutCommand(&pb.PutRequest{Key: value})})
+	opened.Append(nil, []*raft.Entry{{Index: applied.Index + 1, Term: applied.Term, Type: raft.EntryCommand, Data: data}}, 1)
+	requireNoError(t, opened.Close())
+	paths, _ := filepath.Glob(filepath.Join(directory, "segments", "*"))
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, value) {
+			requireNoError(t, os.Remove(path))
+		}
+	}
+	report, err := Export(t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: directory}, Path: filepath.Join(t.TempDir(), "export")})
+	if err == nil && report.Position.Index == applied.Index {
+		t.Fatal("the export is reported as complete without the last write")
+	}
+}
+
+func TestBackupSucceedsWhileAValueIsLost(t *testing.T) {
+	knownbug.ExpectFailure(t, 317, "is damaged on every member")
+	directory, paths := restoreDirectory(t)
+	// The first file is the cold segment with the restored values.
+	requireNoError(t, os.Remove(paths[0]))
+	opened, err := storage.Open(storage.Config{Directory: directory})
+	requireNoError(t, err)
+	defer opened.CloseWithoutFlush()
+	opened.Machine().Store().SetPeers(mvcc.NoPeers{})
+	requireNoError(t, Write(io.Discard, opened.Machine()))
+}

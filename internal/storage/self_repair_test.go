@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/raft"
+	"steadykv/internal/vfs"
+)
+
+func (f *fixture) failReads(unreadablePath string) {
+	f.config.DeletesUnreadableFiles = true
+	f.memory.SetReadHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationRead && path == unreadablePath {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree(t *testing.T) {
+	f := newRunningFixture(t)
+	f.writeHistory(60, 3)
+	f.commitOperations(f.newCompaction())
+	f.waitUntilQuiet()
+	f.mustOpen()
+	last := f.newPut("last", 100)
+	f.commitOperations(last)
+	tailPath, _ := f.findValue(last.value)
+	freePath := filepath.Join(filepath.Dir(tailPath), "00009999.segment")
+	f.requireNoError(vfs.ReplaceFile(f.memory, freePath, make([]byte, testSegmentBytes)))
+	marker := f.marker.Value
+	for path, value := range map[string]MarkerValue{tailPath: marker, freePath: {}} {
+		f.marker.Value = value
+		f.failReads(path)
+		if err := f.open(); !vfs.IsDeviceFailure(err) {
+			t.Fatalf("Open with marker %v and unreadable %q returned %v, expected EIO", value, path, err)
+		}
+	}
+	f.marker.Value = marker
+	f.failReads(freePath)
+	if f.expectStatus(raft.DiskVerified); f.restored.Applied.Index != uint64(len(f.model.committed)) {
+		t.Fatalf("applied index = %d, expected %d", f.restored.Applied.Index, len(f.model.committed))
+	}
+}
+
+func TestLastingCheckpointErrorIsReportedAndDoesNotStopTrimming(t *testing.T) {
+	f := newRunningFixture(t)
+	for range 60 {
+		f.commitOperations(f.newPut("key", 700))
+	}
+	f.commitOperations(f.newCompaction())
+	f.memory.SetHook(func(_ vfs.Operation, path string) error {
+		if strings.Contains(path, checkpointName) {
+			return syscall.EPERM
+		}
+		return nil
+	})
+	for range 1000 {
+		_, _ = f.storage.Maintain()
+	}
+	if versionCount := f.storage.Machine().Store().Stats().Versions; versionCount > 10 || f.storage.GetMaintenanceError() == nil {
+		t.Fatalf("%d versions remain with error %v, expected a trimmed history and an error", versionCount, f.storage.GetMaintenanceError())
+	}
+	f.memory.SetHook(nil)
+	f.maintainUntilIdle()
+	f.requireNoError(f.storage.GetMaintenanceError())
+}
+
+func TestCleaningProgressesWithOneCheckpointPerRun(t *testing.T) { checkDiskUseUnderRestarts(t, 1000) }
+
+func TestDiskUseIsBoundedIfNoRunCompletesACheckpoint(t *testing.T) {
+	knownbug.ExpectFailure(t, 310, "expected at most 16 segments")
+	checkDiskUseUnderRestarts(t, 2)
+}
+
+// checkDiskUseUnderRestarts ends each run at its first checkpoint, or after maxStepCount steps of maintenance.
+func checkDiskUseUnderRestarts(t *testing.T, maxStepCount int) {
+	f := newRunningFixture(t)
+	for run := range 30 {
+		for index := range 3 {
+			f.commitOperations(f.newPut(fmt.Sprint("permanent", run, "/", index), 10), f.newPut("overwritten", 3000))
+		}
+		f.commitOperations(f.newCompaction())
+		f.mustOpen()
+		f.now += garbageInterval
+		for step := 0; step < maxStepCount && f.storage.Stats().CheckpointCount == 0; step++ {
+			_, err := f.storage.Maintain()
+			f.requireNoError(err)
+			f.requireNoError(f.storage.flushLog())
+		}
+	}
+	if stats := f.storage.Stats(); stats.TotalBytes-stats.FreeBytes > 16*testSegmentBytes {
+		t.Fatalf("the directory has %+v, expected at most 16 segments' bytes", stats)
+	}
+}
+
+// hookedMarker calls onStore in each Store.
+type hookedMarker struct {
+	memoryMarker
+	onStore func()
+}
+
+func (m *hookedMarker) Store(MarkerValue) { m.onStore() }
+
+func TestAppendDoesNotWaitForTheMarker(t *testing.T) {
+	f := newRunningFixture(t)
+	marker := &hookedMarker{onStore: func() {}}
+	f.storage.marker.replace(marker)
+	marker.onStore = func() { t.Error("Append stored the marker") }
+	hardState := raft.HardState{Term: 1}
+	hardState.StopToken.Value = 1
+	f.storage.Append(&hardState, nil, 0)
+	storeCount := 0
+	marker.onStore = func() {
+		if storeCount++; !f.storage.marker.mutex.TryLock() {
+			t.Fatal("Store runs under the mutex that Append takes")
+		}
+		f.storage.marker.mutex.Unlock()
+	}
+	if _, err := f.storage.WriteBatch(); err != nil || storeCount != 1 {
+		t.Fatalf("the write of a stop token stored the marker %d times with error %v, expected once", storeCount, err)
+	}
+}
