@@ -107,6 +107,8 @@ func (a *callAdmission) admit(c *call) (err error) {
 		return nil
 	}
 	switch decodedBytes := estimateDecodedBytes(c.method, request); {
+	case 2*int64(len(request)) > s.clients.GetMaxResponseBytes()/2:
+		return rpctypes.ErrGRPCRequestTooLarge
 	case decodedBytes > s.clients.GetMaxResponseBytes()/2:
 		return rpctypes.ErrGRPCTooManyOps
 	case decodedBytes > maxUnreservedDecodedBytes:

@@ -228,8 +228,12 @@ func (s kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResp
 	if err := mvcc.ValidatePut(request); err != nil {
 		return nil, err
 	}
+	cost, err := s.measureWrite(ctx, func(store *mvcc.Store, scratch *mvcc.Scratch) mvcc.Cost { return store.MeasurePut(scratch, request) })
+	if err != nil {
+		return nil, err
+	}
 	buffer := pool.Get(state.KindBytes + mvcc.EstimatePutBytes(request))
-	txn, err := s.write(ctx, state.AppendPutCommand(buffer.Data, request), mvcc.Cost{})
+	txn, err := s.write(ctx, state.AppendPutCommand(buffer.Data, request), cost)
 	releaseCommand(buffer, err)
 	if err != nil {
 		return nil, err

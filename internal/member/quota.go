@@ -27,6 +27,7 @@ type quota struct {
 	uncheckedBytes int64
 	// toleratedFileBytes is the argument of quotaSample.getLevel.
 	toleratedFileBytes atomic.Int64
+	awaitedTrim        awaitedTrim
 
 	// The other fields belong to run.
 	peers    *quotaPeers
@@ -57,6 +58,7 @@ func (q *quota) takeSample() quotaSample {
 		sample.space = n.storage.GetSpace()
 	}
 	sample.limit = computeQuotas(n.config.QuotaBytes, n.config.Limits, sample.space.CapacityBytes)
+	sample.hasAwaitedTrim = q.awaitedTrim.hasFinished(&sample)
 	return sample
 }
 
@@ -108,7 +110,7 @@ func (q *quota) checkUsage(ctx context.Context) {
 	level = q.peers.getClusterLevel(ctx, status.Configuration, level)
 	if status.Leader == n.identity.ID {
 		// The leader's configured quota needs no peer's answer, which release 0.2.0 does not give.
-		configured := quotaSample{limit: unlimitedUsage, stats: sample.stats, compactRevision: sample.compactRevision}
+		configured := quotaSample{limit: unlimitedUsage, stats: sample.stats, compactRevision: sample.compactRevision, hasAwaitedTrim: sample.hasAwaitedTrim}
 		configured.limit.RetainedBytes = sample.limit.RetainedBytes
 		level = max(level, configured.getLevel(0))
 	}
@@ -142,6 +144,7 @@ func (q *quota) raiseAlarm(ctx context.Context, leader uint64) {
 
 func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	q.history.observe(q.node.getTime(), sample.revision)
+	q.awaitedTrim.observeSample(sample, hasAlarm)
 	isDisarmed := q.hadAlarm && !hasAlarm
 	if isDisarmed {
 		q.fullSample = nil

@@ -69,6 +69,8 @@ type quotaSample struct {
 	revision, compactRevision int64
 	// appliedIndex is not later than any other field.
 	appliedIndex uint64
+	// hasAwaitedTrim is the result of awaitedTrim.hasFinished.
+	hasAwaitedTrim bool
 }
 
 // resourceUsage is the state of one quota.
@@ -112,12 +114,13 @@ func (s *quotaSample) isTrimmed() bool { return s.stats.TrimmedRevision >= s.com
 // getLevel counts the files as full only above toleratedFileBytes.
 func (s *quotaSample) getLevel(toleratedFileBytes int64) quotaLevel {
 	usage, fileShare := s.stats.GetQuotaUsage(), s.getFileUsage().getShare()
-	if !s.isTrimmed() {
+	isTrimmed := s.isTrimmed() || s.hasAwaitedTrim
+	if !isTrimmed {
 		// The trim may free all of the history.
 		usage = s.stats.GetCurrentUsage()
 	}
 	switch {
-	case s.getShare(usage) > 1, s.isTrimmed() && s.space.SettledBytes > max(s.space.GetUsableBytes(), toleratedFileBytes):
+	case s.getShare(usage) > 1, isTrimmed && s.space.SettledBytes > max(s.space.GetUsableBytes(), toleratedFileBytes):
 		return levelFull
 	case float64(s.space.UsedBytes) > reclaimingShare*float64(s.space.CapacityBytes) &&
 		s.space.UsedBytes-s.space.SettledBytes > s.space.CapacityBytes/unsettledDivisor:

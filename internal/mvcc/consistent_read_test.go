@@ -76,7 +76,7 @@ func TestDeletedKeysCostAWriteNothing(t *testing.T) {
 		Compare: []*pb.Compare{{Key: oldest.Key, RangeEnd: oldest.RangeEnd}},
 		Success: []*pb.RequestOp{makePut("lock/new", ""), {Request: &pb.RequestOp_RequestRange{RequestRange: oldest}}},
 	})
-	if cost.ApplierBytes != 0 {
-		t.Errorf("ApplierBytes = %d, expected 0", cost.ApplierBytes)
+	if cost.ApplierBytes > (1+copyWork)*bytesPerWork {
+		t.Errorf("ApplierBytes = %d, expected that of the one new key", cost.ApplierBytes)
 	}
 }

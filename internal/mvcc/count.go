@@ -50,6 +50,11 @@ func (x *session) countLatest(keys keyrange.Range) int64 {
 	switch {
 	case keys.IsEmpty():
 		return 0
+	case keys.IsSingleKey():
+		if x.findLiveVersion(x.findKey(keys.Key), latestRevision) == nil {
+			return 0
+		}
+		return 1
 	case keys.IsUnbounded():
 		return x.stats.Keys - x.tree.countLiveBelow(keys.Key)
 	}

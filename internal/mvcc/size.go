@@ -41,7 +41,7 @@ func (s *Store) MeasureRange(scratch *Scratch, request *pb.RangeRequest) Cost {
 // for both. For a write it leaves out a branch with one operation on one key, which keeps
 // ordinary writes from taking the lock. Result.MeasureResponse covers that one.
 func (s *Store) MeasureTxn(scratch *Scratch, request *pb.TxnRequest) Cost {
-	m := meter{store: s, scratch: scratch, isWrite: !IsReadOnly(request)}
+	m := meter{store: s, scratch: scratch, isWrite: !IsReadOnly(request), request: request}
 	cost := m.measureTxn(request, !m.isWrite)
 	cost.ApplierBytes = m.work * bytesPerWork
 	return cost
@@ -61,6 +61,9 @@ type meter struct {
 	scratch *Scratch
 	isWrite bool
 	work    int64
+	request *pb.TxnRequest
+	// putKeys is nil until a range needs it.
+	putKeys *putKeys
 }
 
 func (m *meter) isExcessive() bool { return m.isWrite && m.work*bytesPerWork > MaxApplierBytes }
@@ -84,6 +87,7 @@ func (m *meter) measureTxn(request *pb.TxnRequest, includesSingleKeys bool) Cost
 					part = m.store.MeasureDelete(m.scratch, variant.RequestDeleteRange)
 				}
 			case *pb.RequestOp_RequestPut:
+				m.work += m.store.MeasurePut(m.scratch, variant.RequestPut).ApplierBytes / bytesPerWork
 				if countsSingleKeys && variant.RequestPut.GetPrevKv() {
 					part = m.measureRange(&pb.RangeRequest{Key: variant.RequestPut.Key})
 				}
@@ -156,12 +160,32 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	}
 	cost, _ := x.measureQuery(&query, revision, needsSort)
 	m.work += cost.ApplierBytes / bytesPerWork
+	if query.selectsExtremum() && !needsSort {
+		cost.MemoryBytes = x.findMaxItemBytes(&query, revision)
+	}
+	if m.isWrite && !query.keys.IsSingleKey() {
+		cost.MemoryBytes += m.measureOwnPuts(query.keys)
+	}
 	return cost
+}
+
+// findMaxItemBytes returns the memory of the largest key that query can return.
+func (x *session) findMaxItemBytes(query *rangeQuery, revision int64) (maxBytes int64) {
+	_ = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
+		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
+			itemBytes := int64(len(key) + responseItemBytes)
+			if query.needsValues() {
+				itemBytes += x.estimateValueBytes(version)
+			}
+			maxBytes = max(maxBytes, itemBytes)
+		}
+		return true
+	})
+	return maxBytes
 }
 
 func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool) (cost Cost, err error) {
 	scanLimit := query.getScanLimit()
-	// Any key is as good an estimate for an extremum as the largest, which would need a scan.
 	if !needsSort && query.limit > 0 {
 		scanLimit = query.limit
 	}

@@ -193,6 +193,7 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 	}
 	var cursor scanCursor
 	var items []item
+	var chain longChain
 	for isDone := false; !isDone; {
 		x, err := v.beginSession(modeRead)
 		if err == nil {
@@ -207,6 +208,9 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 			return err
 		}
 		// The last key's chain may continue in the next batch.
+		if items = chain.takeItems(items); len(items) == 0 && !isDone {
+			continue
+		}
 		completeCount := len(items)
 		if !isDone {
 			completeCount, _ = slices.BinarySearchFunc(items, cursor.key, func(it item, key []byte) int { return bytes.Compare(it.key, key) })
@@ -214,13 +218,18 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 		slices.SortFunc(items[:completeCount], func(a, b item) int {
 			return cmp.Or(bytes.Compare(a.key, b.key), a.record.getChangeID().compare(b.record.getChangeID()))
 		})
-		if err := v.store.visitItems(items[:completeCount], visit); err != nil {
+		if err = v.visitChain(&chain, visit); err == nil {
+			err = v.store.visitItems(items[:completeCount], visit)
+		}
+		if err != nil {
 			if v.isClosed.Load() {
 				return ErrViewRevoked
 			}
 			return err
 		}
-		items = slices.Delete(items, 0, completeCount)
+		if items = slices.Delete(items, 0, completeCount); len(items) >= v.store.config.BatchKeys {
+			chain.key = items[0].key
+		}
 	}
 	return nil
 }
@@ -236,6 +245,17 @@ func (s *Store) countStepItems(items []item) (count int) {
 func (s *Store) visitItems(items []item, visit func(Version) error) error {
 	for len(items) > 0 {
 		count := s.countStepItems(items)
+		if items[0].needsFetch() {
+			if err := s.fetchValues(items[:count]); err != nil {
+				return err
+			}
+		}
+		// Only a stored value shows its size after decompression.
+		for i, size := 0, 0; i < count; i++ {
+			if size += items[i].estimateValueBytes(); size >= s.config.StepBytes || i+1 < count && items[i+1].needsFetch() {
+				count = i + 1
+			}
+		}
 		keyValues, err := s.makeKeyValues(items[:count], true)
 		if err != nil {
 			return err
