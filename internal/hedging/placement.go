@@ -17,10 +17,12 @@ const (
 	// handshakes a second if 40,000 use five members. A busy proxy dials after callsPerDial calls.
 	dialSpread   = 8 * time.Second
 	callsPerDial = 100
+	// outageDialSpread replaces dialSpread while the connected members answer, but serve no call.
+	outageDialSpread = time.Second
 )
 
 var (
-	// outageBackoff applies while no member answers, and deficitBackoff while only one does.
+	// outageBackoff applies while no member serves, and deficitBackoff while only one answers.
 	outageBackoff  = backoff{50 * time.Millisecond, 2 * time.Second}
 	deficitBackoff = backoff{250 * time.Millisecond, 2 * time.Minute}
 	// holdDown keeps a failed endpoint from replacing a member that answers.
@@ -91,8 +93,11 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		return
 	}
 	var candidate *Endpoint
+	spread := dialSpread
 	switch {
 	case len(p.members) == maxMembers:
+	case !p.IsReady():
+		candidate, spread = p.selectEndpoint(outageBackoff, nil, now), outageDialSpread
 	case answeringCount < targetMembers:
 		candidate = p.selectEndpoint(deficitBackoff, nil, now)
 	case p.countUsableMembers() < targetMembers:
@@ -106,8 +111,8 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		d.dueTime = time.Time{}
 		return
 	}
-	if d.dueTime.IsZero() {
-		d.dueTime, d.callCount = now.Add(p.drawDuration(dialSpread)), 0
+	if d.dueTime.IsZero() || d.dueTime.Sub(now) > spread {
+		d.dueTime, d.callCount = now.Add(p.drawDuration(spread)), 0
 	}
 	if !d.hasStarted || d.callCount >= callsPerDial || p.isDue(d.dueTime, now) {
 		p.startDial(candidate, now, plan)

@@ -39,6 +39,8 @@ type link struct {
 	isRetired bool
 	// hasMovableRoutes is false only if all routes have a JWT.
 	hasMovableRoutes bool
+	// hasFinalRoutes is false only if all routes without a JWT accept a redirect.
+	hasFinalRoutes bool
 	// idleReadCount is the result of CountReads when idleTimer last fired. That runs while idleTimeout is not 0.
 	idleReadCount uint64
 	idleTimer     *time.Timer
@@ -130,6 +132,10 @@ func (l *link) retire() {
 	l.endRoutes(ErrMoved)
 	l.CloseWhenIdle()
 	l.superviseRetirement(0)
+	if l.member.Err != nil && l.cluster.policy.IsReady() {
+		// The member may have been replaced, and the others may follow before the next refresh.
+		go l.cluster.readMembership("")
+	}
 }
 
 func (l *link) superviseRetirement(previousReadCount uint64) {
@@ -176,6 +182,15 @@ func (l *link) expectResponse() {
 	if nextRead := l.CountReads() + 1; l.awaitedRead.Swap(nextRead) != nextRead {
 		l.responseTimer.Reset(streamResponseTimeout)
 	}
+}
+
+// suspectIfStalled starts the trials of a member that may answer pings, but has left a stream waiting for waitDuration.
+func (l *link) suspectIfStalled(waitDuration time.Duration) {
+	l.cluster.update(func(now time.Time) {
+		if policy := l.cluster.policy; !l.member.IsSuspect() && waitDuration >= policy.GetStallTimeout() {
+			policy.SuspectMember(l.member, now)
+		}
+	})
 }
 
 func (l *link) checkResponse() {

@@ -125,7 +125,7 @@ func (c *Cluster) refresh() {
 	})
 }
 
-// offerToken requires the mutex. A token is used only beside its owner's call, because each use extends its life.
+// offerToken requires the mutex. A token is used only beside its owner's call or stream, because each use extends its life.
 func (c *Cluster) offerToken(token string) {
 	if c.needsToken && token != "" {
 		c.needsToken = false
@@ -147,8 +147,22 @@ func (c *Cluster) readMembership(token string) {
 			source, _ := parseEndpoint(m.Endpoint.URL, false)
 			c.policy.SetMembership(c.convertMembers(&list, source.isLocal()), now)
 		}
-		c.needsToken = isAuthError(err) && token == ""
+		if c.needsToken = isAuthError(err) && token == ""; c.needsToken {
+			c.offerToken(c.findStreamToken())
+		}
 	})
+}
+
+// findStreamToken returns the token of a random open stream, or "". It requires the mutex.
+func (c *Cluster) findStreamToken() string {
+	for _, l := range c.links {
+		for r := range l.routes {
+			if r.metadata.Token != "" {
+				return r.metadata.Token
+			}
+		}
+	}
+	return ""
 }
 
 func (c *Cluster) runTrial(m *hedging.Member) {

@@ -54,6 +54,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 		r.link.routes = make(map[*Route]struct{})
 	}
 	r.link.routes[r], r.link.hasMovableRoutes = struct{}{}, r.link.hasMovableRoutes || !caller.hasJWT()
+	r.link.hasFinalRoutes = r.link.hasFinalRoutes || !r.acceptsRedirect
 	c.offerToken(caller.Token)
 	return r, nil
 }

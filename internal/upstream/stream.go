@@ -91,6 +91,7 @@ func (s *clientStream) RecvMsg(message any) error {
 	s.borrowed.Release()
 	s.borrowed = nil
 	encoded, isEncoded := message.(*Encoded)
+	var waitDuration time.Duration
 	for {
 		event := s.stream.Receive()
 		if s.isKeepAlive && event.Message != nil {
@@ -117,7 +118,9 @@ func (s *clientStream) RecvMsg(message any) error {
 			select {
 			case <-s.received:
 			case <-time.After(streamPingInterval):
+				waitDuration += streamPingInterval
 				s.link.expectResponse()
+				s.link.suspectIfStalled(waitDuration)
 			}
 		default:
 			<-s.received

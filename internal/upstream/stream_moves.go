@@ -30,11 +30,19 @@ func (l *link) moveRoutes(now time.Time) {
 		l.endRoutes(ErrMoved)
 	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
 		l.hasMovableRoutes = false
-		for r := range l.routes {
-			if !r.metadata.hasJWT() {
-				r.cancel(ErrMoved)
-				delete(l.routes, r)
-			}
+		l.moveRoutesWhere(func(*Route) bool { return true })
+	} else if l.hasFinalRoutes && !l.member.IsSuspect() {
+		// The member would keep these streams if it lost its quorum again.
+		l.hasFinalRoutes = false
+		l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect })
+	}
+}
+
+func (l *link) moveRoutesWhere(isSelected func(*Route) bool) {
+	for r := range l.routes {
+		if !r.metadata.hasJWT() && isSelected(r) {
+			r.cancel(ErrMoved)
+			delete(l.routes, r)
 		}
 	}
 }
