@@ -1,6 +1,8 @@
 package config
 
 import (
+	"bytes"
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -12,15 +14,17 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"steadykv/internal/vfs"
 )
+
+// fileCheckTimeout bounds the time for which a handshake waits for the disk of one set of TLS files.
+const fileCheckTimeout = 500 * time.Millisecond
 
 // watchFiles calls load now and returns a function that yields its latest
 // successful result, calling it again if one of paths has changed. A failed
-// reload, such as between the writes of a certificate and its key, keeps the old result.
+// reload, such as between the writes of a certificate and its key, keeps the old result
+// and is repeated at the next call. So does one that exceeds fileCheckTimeout, until it ends.
 func watchFiles[T any](paths []string, logger *slog.Logger, load func() (T, error)) (func() T, error) {
 	statFiles := func() []os.FileInfo {
 		infos := make([]os.FileInfo, len(paths))
@@ -29,26 +33,55 @@ func watchFiles[T any](paths []string, logger *slog.Logger, load func() (T, erro
 		}
 		return infos
 	}
-	var mutex sync.Mutex
-	loadedInfos := statFiles()
-	value, err := load()
-	return func() T {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if infos := statFiles(); !slices.EqualFunc(infos, loadedInfos, isSameVersion) {
-			reloaded, err := load()
-			if !vfs.IsExhausted(err) {
-				loadedInfos = infos
-			}
-			if err != nil {
-				logger.Warn("cannot reload TLS files; keeping the previous version", "files", paths, "error", err)
-			} else {
-				logger.Info("reloaded TLS files", "files", paths)
-				value = reloaded
-			}
+	loadedInfos, loggedError := statFiles(), ""
+	initial, err := load()
+	var value atomic.Pointer[T]
+	value.Store(&initial)
+	reload := limitWait(func() {
+		infos := statFiles()
+		if slices.EqualFunc(infos, loadedInfos, isSameVersion) {
+			return
 		}
-		return value
+		if reloaded, err := load(); err == nil {
+			logger.Info("reloaded TLS files", "files", paths)
+			loadedInfos, loggedError = infos, ""
+			value.Store(&reloaded)
+		} else if err.Error() != loggedError {
+			loggedError = err.Error()
+			logger.Warn("cannot reload TLS files; keeping the previous version", "files", paths, "error", err)
+		}
+	})
+	return func() T {
+		reload()
+		return *value.Load()
 	}, err
+}
+
+// limitWait returns a function that runs check, one call at a time, and waits for it for at
+// most fileCheckTimeout. It returns at once while an earlier call exceeds that timeout.
+func limitWait(check func()) func() {
+	semaphore := make(chan struct{}, 1)
+	var startTime atomic.Pointer[time.Time]
+	return func() {
+		if started := startTime.Load(); started != nil && time.Since(*started) >= fileCheckTimeout {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), fileCheckTimeout)
+		defer cancel()
+		select {
+		case semaphore <- struct{}{}:
+			go func() {
+				now := time.Now()
+				startTime.Store(&now)
+				check()
+				startTime.Store(nil)
+				<-semaphore
+				cancel()
+			}()
+			<-ctx.Done()
+		case <-ctx.Done():
+		}
+	}
 }
 
 func isSameVersion(a, b os.FileInfo) bool {
@@ -71,12 +104,15 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-// revocationSet holds the serial numbers of revoked certificates. As in etcd,
-// the issuer is not compared.
-type revocationSet map[string]bool
+// revocationSet maps each revoked serial number to the issuers of the lists that have it.
+type revocationSet map[string][]string
 
-func (s revocationSet) contains(certificate *x509.Certificate) bool {
-	return s[certificate.SerialNumber.String()]
+// revokesChain reports whether a certificate of chain is revoked. As in etcd, the leaf's issuer
+// is not compared. An authority is revoked only by the other authority that issued it.
+func (s revocationSet) revokesChain(chain []*x509.Certificate) bool {
+	return s[chain[0].SerialNumber.String()] != nil || slices.ContainsFunc(chain[1:], func(authority *x509.Certificate) bool {
+		return !bytes.Equal(authority.RawIssuer, authority.RawSubject) && slices.Contains(s[authority.SerialNumber.String()], authority.Issuer.String())
+	})
 }
 
 // readRevocations reads one revocation list in DER, or several in PEM.
@@ -98,8 +134,10 @@ func readRevocations(path string) (revocationSet, error) {
 		if err != nil {
 			return nil, err
 		}
+		issuer := list.Issuer.String()
 		for _, entry := range list.RevokedCertificateEntries {
-			revoked[entry.SerialNumber.String()] = true
+			serial := entry.SerialNumber.String()
+			revoked[serial] = append(revoked[serial], issuer)
 		}
 	}
 	return revoked, nil

@@ -34,6 +34,8 @@ type TLS struct {
 	MinVersion, MaxVersion        uint16
 
 	flagPrefix string
+	// clientCAFile is --trusted-ca-file. It is set only for the peer side.
+	clientCAFile string
 	// checkLeaf, if not nil, is a further condition for a verified certificate.
 	checkLeaf func(*x509.Certificate) error
 }
@@ -62,7 +64,7 @@ func (p *parser) validateTLS() error {
 	for _, t := range []*TLS{&p.ClientTLS, &p.PeerTLS} {
 		t.CipherSuites, t.MinVersion, t.MaxVersion = suites, max(minVersion, tls.VersionTLS12), maxVersion
 	}
-	p.ClientTLS.SkipAddressCheck = true
+	p.ClientTLS.SkipAddressCheck, p.PeerTLS.clientCAFile = true, p.ClientTLS.TrustedCAFile
 	for _, u := range slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs) {
 		if p.ClientTLS.TrustedCAFile != "" && !UsesTLS(u) {
 			p.addNotice("--trusted-ca-file", "clients of "+u.String()+" need no certificate, because that URL does not use TLS")
@@ -178,6 +180,9 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 		return LoadedTLS{}, fmt.Errorf("--%strusted-ca-file: %w", t.flagPrefix, err)
 	}
 	server.ClientAuth, server.ClientCAs, client.RootCAs = tls.RequireAndVerifyClientCert, getAuthorities(), getAuthorities()
+	if err := t.rejectClientCertificates(server, getClientCertificate, logger); err != nil {
+		return LoadedTLS{}, err
+	}
 	template := server.Clone()
 	// A connection retains its configuration, so they share one until the authorities change.
 	var shared atomic.Pointer[tls.Config]
@@ -244,11 +249,8 @@ func (t *TLS) loadVerifier(logger *slog.Logger) (func(tls.ConnectionState) error
 				return err
 			}
 		}
-		isRevoked := getRevoked().contains
-		for _, chain := range state.VerifiedChains {
-			if slices.ContainsFunc(chain, isRevoked) {
-				return fmt.Errorf("certificate %q or its issuer is revoked", name)
-			}
+		if slices.ContainsFunc(state.VerifiedChains, getRevoked().revokesChain) {
+			return fmt.Errorf("certificate %q or its issuer is revoked", name)
 		}
 		return nil
 	}, nil
