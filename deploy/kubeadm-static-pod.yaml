@@ -25,7 +25,7 @@ spec:
       command:
         - steadykv
         - --name=node1
-        - --data-dir=/var/lib/steadykv
+        - --data-dir=/var/lib/etcd
         - --marker-dir=/run/steadykv
         - --listen-client-urls=https://127.0.0.1:2379,https://192.0.2.1:2379
         - --advertise-client-urls=https://192.0.2.1:2379
@@ -66,12 +66,13 @@ spec:
         # See "Sizing" in docs/operations.md.
         requests: {cpu: "1", memory: 2Gi}
       volumeMounts:
-        - {name: data, mountPath: /var/lib/steadykv}
+        - {name: etcd-data, mountPath: /var/lib/etcd}
         - {name: markers, mountPath: /run/steadykv}
         - {name: certificates, mountPath: /etc/kubernetes/pki/etcd, readOnly: true}
   volumes:
-    - name: data
-      hostPath: {path: /var/lib/steadykv, type: DirectoryOrCreate}
+    # kubeadm reset deletes the data only under this name, and at the path of its etcd.local.dataDir.
+    - name: etcd-data
+      hostPath: {path: /var/lib/etcd, type: DirectoryOrCreate}
     # The host's tmpfs outlives the container and the pod. An emptyDir would be
     # deleted at each change of this manifest.
     - name: markers

@@ -24,14 +24,14 @@ spec:
         - steadykv
         - proxy
         - --endpoints=https://192.0.2.1:2379,https://192.0.2.2:2379,https://192.0.2.3:2379
-        - --cacert=/pki/ca.crt
+        - --cacert=/etc/kubernetes/pki/etcd/ca.crt
         # This is kube-apiserver's certificate, and only callers that present it are served.
-        - --cert=/pki/client.crt
-        - --key=/pki/client.key
+        - --cert=/etc/kubernetes/pki/apiserver-etcd-client.crt
+        - --key=/etc/kubernetes/pki/apiserver-etcd-client.key
         - --listen-client-urls=https://127.0.0.1:2389
-        - --cert-file=/pki/server.crt
-        - --key-file=/pki/server.key
-        - --trusted-ca-file=/pki/ca.crt
+        - --cert-file=/etc/kubernetes/pki/etcd/server.crt
+        - --key-file=/etc/kubernetes/pki/etcd/server.key
+        - --trusted-ca-file=/etc/kubernetes/pki/etcd/ca.crt
         - --listen-metrics-urls=http://127.0.0.1:2391
       livenessProbe:
         httpGet: {host: 127.0.0.1, port: 2391, path: /livez}
@@ -51,16 +51,8 @@ spec:
         # The proxy derives its budgets from this limit. One response may take a quarter of it.
         limits: {memory: 4Gi}
       volumeMounts:
-        - {name: authority, mountPath: /pki/ca.crt, readOnly: true}
-        - {name: client-certificate, mountPath: /pki/client.crt, readOnly: true}
-        - {name: client-key, mountPath: /pki/client.key, readOnly: true}
-        - {name: server-certificate, mountPath: /pki/server.crt, readOnly: true}
-        - {name: server-key, mountPath: /pki/server.key, readOnly: true}
-  # Single files keep the authorities' keys out of the pod. A node without a member
-  # needs a server certificate for 127.0.0.1 from the same authority.
+        - {name: certificates, mountPath: /etc/kubernetes/pki, readOnly: true}
+  # The mount of a single file would keep the old certificate after its replacement. A node
+  # without a member needs a server certificate for 127.0.0.1 from the same authority.
   volumes:
-    - {name: authority, hostPath: {path: /etc/kubernetes/pki/etcd/ca.crt, type: File}}
-    - {name: client-certificate, hostPath: {path: /etc/kubernetes/pki/apiserver-etcd-client.crt, type: File}}
-    - {name: client-key, hostPath: {path: /etc/kubernetes/pki/apiserver-etcd-client.key, type: File}}
-    - {name: server-certificate, hostPath: {path: /etc/kubernetes/pki/etcd/server.crt, type: File}}
-    - {name: server-key, hostPath: {path: /etc/kubernetes/pki/etcd/server.key, type: File}}
+    - {name: certificates, hostPath: {path: /etc/kubernetes/pki, type: Directory}}

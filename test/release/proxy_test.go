@@ -29,8 +29,8 @@ func TestProxyPodHasSafeFlagsAndItsFiles(t *testing.T) {
 	}
 	for _, side := range []config.TLS{settings.ClientTLS, settings.MemberTLS} {
 		for _, path := range []string{side.CertFile, side.KeyFile, side.TrustedCAFile} {
-			if !slices.ContainsFunc(container.VolumeMounts, func(mount corev1.VolumeMount) bool { return mount.MountPath == path }) {
-				t.Errorf("%q is not mounted", path)
+			if !slices.ContainsFunc(container.VolumeMounts, func(mount corev1.VolumeMount) bool { return strings.HasPrefix(path, mount.MountPath+"/") }) {
+				t.Errorf("%q is not in a mounted directory, so the pod would not see its replacement", path)
 			}
 		}
 	}
