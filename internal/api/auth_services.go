@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv/internal/member"
 	"steadykv/internal/mvcc"
 )
 
@@ -99,7 +101,7 @@ func (p protectedCluster) MemberPromote(ctx context.Context, request *pb.MemberP
 }
 
 func (p protectedCluster) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	return serveRead(ctx, p.authorizer, acceptAnyUser, p.inner.MemberList, request)
+	return serveLocalRead(ctx, p.authorizer, acceptAnyUser, p.inner.MemberList, request)
 }
 
 type protectedMaintenance struct {
@@ -108,14 +110,13 @@ type protectedMaintenance struct {
 	inner pb.MaintenanceServer
 }
 
-// Status answers without a leader, and while the member loads its data and has no auth state.
+// Status answers without a leader, unless the member has no auth state or that state denies the call.
 func (p protectedMaintenance) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
-	if p.backend.member.Machine() != nil {
-		if _, err := p.checkLocally(ctx, acceptAnyUser); err != nil {
-			return nil, err
-		}
+	response, err := serveLocalRead(ctx, p.authorizer, acceptAnyUser, p.inner.Status, request)
+	if errors.Is(err, member.ErrRedirect) {
+		return nil, errAuthStateUnknown
 	}
-	return p.inner.Status(ctx, request)
+	return response, err
 }
 
 func (p protectedMaintenance) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
@@ -126,15 +127,15 @@ func (p protectedMaintenance) Alarm(ctx context.Context, request *pb.AlarmReques
 }
 
 func (p protectedMaintenance) Defragment(ctx context.Context, request *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	return serveRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.Defragment, request)
+	return serveLocalRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.Defragment, request)
 }
 
 func (p protectedMaintenance) Hash(ctx context.Context, request *pb.HashRequest) (*pb.HashResponse, error) {
-	return serveRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.Hash, request)
+	return serveLocalRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.Hash, request)
 }
 
 func (p protectedMaintenance) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	return serveRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.HashKV, request)
+	return serveLocalRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.HashKV, request)
 }
 
 func (p protectedMaintenance) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {

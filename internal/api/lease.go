@@ -134,6 +134,9 @@ type keepAliveSession struct {
 	// deferredIDs are pending renewals that await routeDeferred, which runs while isRouting.
 	deferredIDs []int64
 	isRouting   bool
+	// unconfirmedIDs are pending renewals that await confirmRenewals, which runs while isConfirming.
+	unconfirmedIDs []int64
+	isConfirming   bool
 	// hasEOF means that the client sends no more.
 	hasEOF, isFinished bool
 }
@@ -162,12 +165,20 @@ func (k *keepAliveSession) renewLease(id int64) error {
 		k.recordAnswer(renewal{id: id}, member.ErrRedirect)
 		return nil
 	}
+	if k.call.needsCurrentAuthState() {
+		k.queueConfirmation(id)
+		return nil
+	}
+	return k.renewIfPermitted(id)
+}
+
+func (k *keepAliveSession) renewIfPermitted(id int64) error {
 	// Nothing may wait between the check and the renewal.
 	if err := k.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(id) }); err != nil {
 		k.recordAnswer(renewal{id: id}, err)
 		return k.call.GetCause()
 	}
-	local.RenewLease(id, func(answer member.LeaseAnswer, err error) { k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err) })
+	k.call.server.member.RenewLease(id, func(answer member.LeaseAnswer, err error) { k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err) })
 	return nil
 }
 

@@ -211,7 +211,7 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	// Like etcd, it ignores a request of an unknown type.
 	switch {
 	case request.GetCreateRequest() != nil:
-		if c, isMemberCall := w.call.(*call); isMemberCall && request.GetCreateRequest().StartRevision == 0 {
+		if c, isMemberCall := w.call.(*call); isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState()) {
 			if err := c.waitForCurrentRevision(); err != nil {
 				return err
 			}

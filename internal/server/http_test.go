@@ -30,8 +30,8 @@ func TestEndpointsAnswerWhileTheClusterForms(t *testing.T) {
 	m.assertResponse(http.MethodGet, "/health", "", 503, "RAFT NO LEADER")
 	m.assertResponse(http.MethodGet, "/readyz", "", 503, "forming")
 	m.assertResponse(http.MethodGet, "/metrics", "", 200, "grpc_server_started_total")
-	if reported := requireValue(pb.NewMaintenanceClient(m.dial()).Status(newContext(t), &pb.StatusRequest{})); reported.Leader != 0 || len(reported.Errors) == 0 {
-		t.Errorf("Status returned %v", reported)
+	if _, err := pb.NewMaintenanceClient(m.dial()).Status(newContext(t), &pb.StatusRequest{}); err == nil || !strings.Contains(err.Error(), "no current auth state") {
+		t.Errorf("Status returned the error %v, expected a refusal by the member without data", err)
 	}
 	startMembers(members[1:])
 	m.waitReady()

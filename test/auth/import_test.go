@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -89,7 +90,9 @@ func TestImportedUsersHaveTheAccessThatEtcdGave(t *testing.T) {
 			for _, name := range []string{"certificate", "empty", "emptied", "agent", "missing"} {
 				for _, attempt := range []string{"", password} {
 					login := &pb.AuthenticateRequest{Name: name, Password: attempt}
-					if expected, err := invoke(ctx, reference, "Auth/Authenticate", login), invoke(ctx, actual, "Auth/Authenticate", login); (err == nil) != (expected == nil) {
+					if attempt == "" { // Unlike in etcd, it never works.
+						expectError(t, rpctypes.ErrGRPCAuthFailed, invoke(ctx, actual, "Auth/Authenticate", login))
+					} else if expected, err := invoke(ctx, reference, "Auth/Authenticate", login), invoke(ctx, actual, "Auth/Authenticate", login); (err == nil) != (expected == nil) {
 						t.Errorf("login {%v}: error %v, but etcd returns %v", login, err, expected)
 					}
 				}

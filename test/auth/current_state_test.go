@@ -1,0 +1,93 @@
+package auth_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv/internal/knownbug"
+	"steadykv/test/harness"
+)
+
+// startLaggingCluster returns the contexts of two users, and a follower that lags behind the leader.
+func startLaggingCluster(t *testing.T) (agent, root context.Context, leader, follower *grpc.ClientConn) {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--bcrypt-cost=4"}})
+	leaderMember := cluster.WaitForLeader()
+	enableAuth(t, cluster)
+	followerMember := cluster.ListOthers(leaderMember)[0]
+	leader, follower = connect(t, cluster, leaderMember.Index), connect(t, cluster, followerMember.Index)
+	agent, root = logIn(t, follower, "agent"), logIn(t, follower, "root")
+	cluster.DelayTrafficTo(followerMember, 50*time.Millisecond)
+	return agent, root, leader, follower
+}
+
+// checkStreamAccess reports whether a watch of history is created, and a renewal is answered, each right after prepare.
+func checkStreamAccess(ctx context.Context, t *testing.T, conn *grpc.ClientConn, prepare func()) (canWatch, canRenew bool) {
+	prepare()
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
+	harness.RequireNoError(t, err)
+	request := newWatchRequest("agent/key", "")
+	request.GetCreateRequest().StartRevision = 1
+	harness.RequireNoError(t, stream.Send(request))
+	response, err := stream.Recv()
+	harness.RequireNoError(t, err)
+	prepare()
+	return !response.Canceled, invoke(ctx, conn, "Lease/LeaseKeepAlive", &pb.LeaseKeepAliveRequest{ID: agentLease}) == nil
+}
+
+func TestLaggingMemberRefusesTheStreamsOfARevokedUser(t *testing.T) {
+	t.Parallel()
+	agent, root, leader, follower := startLaggingCluster(t)
+	canWatch, canRenew := checkStreamAccess(agent, t, follower, func() {
+		expectError(t, nil, invoke(root, leader, "Auth/UserGrantRole", &pb.AuthUserGrantRoleRequest{User: "agent", Role: "agent"}))
+		expectError(t, nil, invoke(agent, follower, "Lease/LeaseKeepAlive", &pb.LeaseKeepAliveRequest{ID: agentLease}))
+		expectError(t, nil, invoke(root, leader, "Auth/UserRevokeRole", &pb.AuthUserRevokeRoleRequest{Name: "agent", Role: "agent"}))
+	})
+	if canWatch || canRenew {
+		t.Errorf("canWatch=%t and canRenew=%t after the revocation", canWatch, canRenew)
+	}
+}
+
+func TestLaggingMemberRefusesAnonymousStreamsAfterAuthEnable(t *testing.T) {
+	knownbug.AllowFailure(t, 213, "after auth enable")
+	_, _, leader, follower := startLaggingCluster(t)
+	anonymous := harness.NewContext(t)
+	canWatch, canRenew := checkStreamAccess(anonymous, t, follower, func() {
+		expectError(t, nil, invoke(logIn(t, leader, "root"), leader, "Auth/AuthDisable", &pb.AuthDisableRequest{}))
+		expectError(t, nil, invoke(anonymous, follower, "KV/Range", readSecret))
+		expectError(t, nil, invoke(anonymous, leader, "Auth/AuthEnable", &pb.AuthEnableRequest{}))
+	})
+	if canWatch || canRenew {
+		t.Errorf("canWatch=%t and canRenew=%t after auth enable", canWatch, canRenew)
+	}
+}
+
+func TestMemberWithoutAuthStateDoesNotDecideAlone(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{MemberCount: 3})
+	for _, member := range cluster.Members {
+		member.Kill()
+	}
+	harness.RequireNoError(t, cluster.Members[0].Wipe())
+	harness.RequireNoError(t, cluster.Members[0].Start())
+	harness.WaitUntil(t, "the member listens", func() bool {
+		_, err := cluster.Members[0].Request(t.Context(), "GET", "/livez", nil)
+		return err == nil
+	})
+	conn := connect(t, cluster, 0)
+	for _, sent := range []request{
+		{"Maintenance/Status", &pb.StatusRequest{}}, {"Cluster/MemberList", &pb.MemberListRequest{}}, {"Maintenance/Hash", &pb.HashRequest{}},
+		{"Maintenance/HashKV", &pb.HashKVRequest{}}, {"Maintenance/Defragment", &pb.DefragmentRequest{}},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		err := invoke(ctx, conn, sent.method, sent.message)
+		if cancel(); status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded {
+			t.Errorf("%s without a user returned %v, expected no decision", sent.method, err)
+		}
+	}
+}
