@@ -66,9 +66,10 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}}
 	n.network.SetConfiguration(identity.Position.Configuration)
+	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
-			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
+			ID: identity.ID, Incarnation: incarnation, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, StartTime: n.startedAt,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,

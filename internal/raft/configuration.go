@@ -123,9 +123,12 @@ func (c *Configuration) IsVoter(id uint64) bool {
 	return member != nil && !member.IsLearner
 }
 
-// getGeneration returns the generation that is named for id, or 0.
+// getGeneration returns the generation, or in cluster version 1 the directory tag, that is named for id, or 0.
 func (c *Configuration) getGeneration(id uint64) uint64 {
 	if member := c.FindMember(id); member != nil {
+		if c.GetVersion() == version.Cluster1 {
+			return getDirectoryTag(member.Incarnation)
+		}
 		return member.Generation
 	}
 	return 0

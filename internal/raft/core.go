@@ -106,6 +106,7 @@ func (c *Core) Tick(now time.Duration) {
 		return
 	}
 	c.tickAcceptance()
+	c.detectReplacement()
 	c.offerToken()
 	if c.role == RoleLeader {
 		c.tickLeader()

@@ -30,8 +30,12 @@ func (r diskReport) getNewestGeneration() uint64 {
 }
 
 // isForeign reports whether namedGeneration belongs to another disk of the member.
-// A configuration names 0 in cluster version 1, and for a member that was never promoted.
+// A configuration names a directory tag or 0 in cluster version 1, and 0 for a member that was never promoted.
 func (r diskReport) isForeign(namedGeneration uint64) bool {
+	if isDirectoryTag(namedGeneration) {
+		tag := getDirectoryTag(r.incarnation)
+		return tag != 0 && tag != namedGeneration
+	}
 	return namedGeneration != 0 && !slices.Contains(r.generations, namedGeneration)
 }
 
@@ -77,6 +81,8 @@ type diskTrust struct {
 	usesGenerations bool
 	// generationWriteID is the write with the latest generation that this process drew, or 0.
 	generationWriteID uint64
+	// replacementWriteID is the write with the status that detectReplacement set, or 0.
+	replacementWriteID uint64
 	// hasAdopted is set once this process has continued the generation of another disk.
 	hasAdopted bool
 	// isAccepted is set while the operator makes the disk count as verified, whatever it is.
@@ -118,6 +124,10 @@ func (t *diskTrust) getReport() diskReport {
 	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.needsGeneration()
 	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
 	flags |= FlagUnverifiedAccepted.selectIf(t.isUnverifiedAccepted && !t.isAccepted && t.status == DiskUnverified)
+	if t.replacementWriteID > t.disk.syncedWriteID {
+		// The disk must stay foreign while a crash could restore its status.
+		return diskReport{t.incarnation, DiskUnverified, flags, t.generations}
+	}
 	return diskReport{t.incarnation, t.status, flags, t.generations}
 }
 

@@ -219,7 +219,7 @@ func (c *testCluster) startCore(node *testNode, isFounder bool) {
 	if c.holdPercent > 0 && c.random.IntN(100) < c.holdPercent {
 		config.MaxVersion = version.Cluster1
 	}
-	config.ID, config.Incarnation, config.Random = node.id, c.random.Uint64()|1, c.random
+	config.ID, config.Incarnation, config.Random = node.id, NewIncarnation(c.random.Uint64(), disk.nonce, node.initialConfiguration, &restored), c.random
 	config.InitialConfiguration, config.IsFounder = node.initialConfiguration, isFounder
 	node.core = New(config, restored, c.now)
 	c.flush(node)

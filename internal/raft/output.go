@@ -92,8 +92,9 @@ func (c *Core) send(message Message) {
 
 func (c *Core) stampMessage(message Message) Message {
 	message.From, message.Incarnation = c.config.ID, c.config.Incarnation
-	message.Term, message.DiskStatus = c.term, c.trust.status
-	message.Flags |= c.trust.getReport().flags | FlagImporting.selectIf(c.isImporting) |
+	report := c.trust.getReport()
+	message.Term, message.DiskStatus = c.term, report.diskStatus
+	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) |
 		FlagUnhealthy.selectIf(c.isUnhealthy()) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
 	// An earlier release knows only this flag, for which it also skips terms and compares all logs.
 	message.Flags |= FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))

@@ -60,6 +60,7 @@ func (c *Core) buildPromotion(isEligible func(*peer) bool) *Configuration {
 		}
 		member := current.FindMember(id)
 		if member == nil || report.isNamedBy(member) || report.isForeign(member.Generation) && !isAccepted ||
+			report.getCountedStatus(current.getGeneration(id)) == diskForeign ||
 			hasGenerations && (report.flags.has(FlagLacksGeneration) || len(report.generations) == 0) {
 			return
 		}

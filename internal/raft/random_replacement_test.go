@@ -2,8 +2,6 @@ package raft
 
 import (
 	"slices"
-
-	"steadykv/internal/version"
 )
 
 const maxReplacedNodes = 3
@@ -41,12 +39,12 @@ func (r *faultRun) injectReplacedMachineFault(sender *testNode) {
 	}
 }
 
-// toleratesReplacedMachines reports whether the cluster has generations, and no
+// toleratesReplacedMachines reports whether no
 // running machine knows a configuration of fewer than three voters.
 func (r *faultRun) toleratesReplacedMachines() bool {
 	isSmall := func(record indexedConfiguration) bool { return record.configuration.CountVoters() < 3 }
 	committed := r.getCommittedConfiguration()
-	return committed.GetVersion() >= version.Cluster2 && committed.CountVoters() >= 3 && !slices.ContainsFunc(r.listMachines(), func(node *testNode) bool {
+	return committed.CountVoters() >= 3 && !slices.ContainsFunc(r.listMachines(), func(node *testNode) bool {
 		return node.core != nil && slices.ContainsFunc(node.core.members.configurations, isSmall)
 	})
 }

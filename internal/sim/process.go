@@ -83,6 +83,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	p.SetConfiguration(initial)
 
 	raftConfig := h.parameters.raft
+	p.incarnation = raft.NewIncarnation(p.incarnation, readNonce(store), initial, &restored)
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
 	raftConfig.FirstGeneration = readNonce(store)

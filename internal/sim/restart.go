@@ -9,7 +9,6 @@ import (
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/storage"
-	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -75,10 +74,10 @@ func (h *host) installMachine(machine *replacedMachine, result damage) {
 	h.marker, h.otherMarker, h.backup, h.synced, h.damage = machine.marker, storage.MarkerValue{}, nil, machine.synced, result
 }
 
-// toleratesReplacedMachine reports whether the cluster has generations, and never had fewer than three voters.
+// toleratesReplacedMachine reports whether the cluster never had fewer than three voters.
 func (h *host) toleratesReplacedMachine() bool {
 	isSmall := func(entry *appendedEntry) bool { return entry.configuration.CountVoters() < 3 }
-	return h.oracle.configuration.GetVersion() >= version.Cluster2 && !slices.ContainsFunc(h.oracle.configurations, isSmall) && h.canLoseData(false)
+	return !slices.ContainsFunc(h.oracle.configurations, isSmall) && h.canLoseData(false)
 }
 
 // injectColdCopy makes every disk stale, as restoring all from one cold copy does.

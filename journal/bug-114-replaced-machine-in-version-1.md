@@ -1,0 +1,24 @@
+# Bug 114: under cluster version 1, a replaced machine that returned lost writes
+
+**Found by** the model tester `known`. One part stays open.
+
+**Symptom.** The old machine and the members that had missed a write elected a leader. That happened with `--max-cluster-version=1`, beside
+one member of 0.2.0, and in a new cluster in which a member paused before the version rose.
+
+**Cause.** A configuration of version 1 names no generation, so both machines counted as the member. Every new cluster started at that version.
+
+**Fix.**
+
+- Founders exchange their highest versions, and form the cluster at the lowest of them, with generations. The cluster ID covers that version.
+- Version 1 does name each member's promoted incarnation. Its incarnations now hold a tag of the data directory (`internal/raft/directory_tag.go`), and a
+  directory with another tag is foreign. It becomes stale once it learns that, and is promoted only after that status is synced. No format changes.
+
+**Tests.** `raft.TestReplacedMachineCannotLoseWriteInClusterVersion1`, `TestReplacedMachineThatReturnsCannotLoseWritesInClusterVersion1` and
+`formation.TestClusterFormsAtVersionThatAllFoundersAllow`. The simulator and raft's random faults now replace machines under version 1 too. `model/` has no versions, and does not cover the tags.
+The tester's `flag` and `mixed` cases hold. `new_cluster` fails in its set-up, which requires version 1.
+
+**Cost.** Under version 1 an incarnation has 32 random bits, and one pair of directories in 65,536 has the same tag and stays unprotected.
+
+**Open.** Under version 1 the write can still be lost if either machine ran an earlier release, or if a member of such a release counts the votes. That member's code cannot be changed.
+A replacement's untagged incarnation looks the same in the log as a restart of the old machine, after which that machine must count.
+`raft.TestMachineReplacedByEarlierReleaseCannotLoseWrite` is the expected failure.
