@@ -18,6 +18,8 @@ one member of 0.2.0, and in a new cluster in which a member paused before the ve
 The tester's `flag` and `mixed` cases hold. `new_cluster` fails in its set-up, which requires version 1.
 
 **Cost.** Under version 1 an incarnation has 32 random bits, and one pair of directories in 65,536 has the same tag and stays unprotected.
+After a power loss, three of three members need the operator if one runs on a copy of its replaced directory, as under version 2.
+Simulator seed 932 showed that with every process held at version 1, and the simulated operator now recognizes such a copy by its tag too.
 
 **Open.** Under version 1 the write can still be lost if either machine ran an earlier release, or if a member of such a release counts the votes. That member's code cannot be changed.
 A replacement's untagged incarnation looks the same in the log as a restart of the old machine, after which that machine must count.
