@@ -74,8 +74,9 @@ func IsLocalFailure(err error) bool {
 
 // setCondition changes the condition of version and the counts that depend on it.
 func (x *index) setCondition(version *versionRecord, condition valueCondition) {
-	x.countCondition(version.condition, -1)
+	// HasUnloadedValues reads the count without the lock, so it must not pass through 0.
 	x.countCondition(condition, 1)
+	x.countCondition(version.condition, -1)
 	version.condition = condition
 	switch position := slices.Index(x.listedValues, version.getChangeID()); {
 	case position >= 0 && condition < conditionUnavailable:

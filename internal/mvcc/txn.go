@@ -37,6 +37,8 @@ type ApplyOptions struct {
 	KeepsLock bool
 	// ComparesDigests decides a compare of a lost value by its digest.
 	ComparesDigests bool
+	// CompareResults, unless nil, records or supplies the results of value compares.
+	CompareResults *CompareResults
 	// MaxComparedKeys, unless 0, fails a transaction once its successful compares have covered more keys.
 	MaxComparedKeys int
 }
@@ -124,6 +126,9 @@ func (t *transaction) run(encoded []byte) (*Result, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("mvcc: decode transaction: %w", err)
 	}
+	if results := t.options.CompareResults; results != nil {
+		results.TxnCount++
+	}
 	if t.hasPut && t.options.RejectPuts {
 		return nil, rpctypes.ErrGRPCNoSpace
 	}
@@ -145,6 +150,9 @@ func (t *transaction) planTxn(reader *wire.Reader, isTaken bool, depth int) (err
 	succeeded := true
 	for range reader.Count() {
 		compare := readComparison(reader)
+		if results := t.options.CompareResults; results != nil && compare.target == pb.Compare_VALUE {
+			results.HasCompares = true
+		}
 		if isTaken && succeeded {
 			if succeeded, err = t.evaluate(&compare); err != nil {
 				return err
@@ -207,7 +215,7 @@ func (c *comparison) acceptsVersion(version *versionRecord) bool {
 func (t *transaction) evaluate(compare *comparison) (holds bool, err error) {
 	var keyCount int
 	if compare.target == pb.Compare_VALUE {
-		holds, keyCount, err = t.evaluateValues(compare)
+		holds, keyCount, err = t.evaluateValuesOnce(compare)
 	} else {
 		holds, keyCount, err = t.evaluateNumbers(compare)
 	}

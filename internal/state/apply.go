@@ -92,6 +92,7 @@ func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Out
 		m.failure = fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err)
 		return Outcome{}, m.failure
 	}
+	m.compares.finishEntry(entry)
 	m.setApplied(position)
 	return outcome, nil
 }
@@ -164,7 +165,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
 			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE), KeepsLock: true,
-			ComparesDigests: m.comparesDigests(), MaxComparedKeys: m.getMaxComparedKeys(),
+			CompareResults: &m.compares.current, ComparesDigests: m.comparesDigests(), MaxComparedKeys: m.getMaxComparedKeys(),
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())

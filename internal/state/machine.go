@@ -45,6 +45,7 @@ type Machine struct {
 	sessions   sessionTable
 	requests   requestid.Table
 	hashCheck  hashCheck
+	compares   compareLog
 	transfer   transferState
 	failure    error
 

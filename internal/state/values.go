@@ -27,7 +27,7 @@ func (m *Machine) getMaxComparedKeys() int {
 // loadValues makes resident the values that entry may compare, and first evicts those beyond the memory limit.
 func (m *Machine) loadValues(entry *raft.Entry) error {
 	m.store.EvictExcessValues()
-	if !m.store.HasUnloadedValues() {
+	if m.compares.beginEntry(entry); m.compares.current.IsReplayed || !m.store.HasUnloadedValues() {
 		return nil
 	}
 	for command := range iterateCommands(entry) {

@@ -93,14 +93,15 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 	if cause == causeGarbage {
 		s.log.StartSegment() // the segment in which replay starts cannot be freed
 	}
+	s.setCapturing(true)
+	defer s.setCapturing(false)
 	c.scan = s.machine.NewCheckpointWriter(c.countValue)
 	if err := s.machine.Err(); err != nil {
 		return s.abandonCheckpoint(err)
 	}
 
 	s.mutex.Lock()
-	s.stageApplied(max(s.loggedApplied, s.recoveredCommitIndex, c.scan.Position().Index))
-	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendStaged()}
+	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendReplayStart(c.scan.Position().Index)}
 	s.unapplied.discardThrough(c.scan.Position().Index)
 	c.manifest.unapplied = slices.Clone(s.unapplied.Items())
 	s.mutex.Unlock()

@@ -85,6 +85,7 @@ func (s *Storage) load() error {
 	s.measureSpace()
 	s.resumeCleaning()
 	s.beginRun(end)
+	s.machine.SetCompareLogger(s.logCompareResults)
 	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
 		"applied_index", s.restored.Applied.Index, "bytes", s.Stats().TotalBytes, "duration", s.config.Now()-started)
 	return nil

@@ -97,6 +97,7 @@ func (t *tolerantReplay) visitRecord(record wal.Record) (err error) {
 	case t.plan.startsEarly && recordType == recordEntry && (index <= t.loaded.Index || term < t.loaded.Term):
 		t.entries = logSuffix[loadedEntry]{}
 	case recordType == recordApplied:
+		t.machine.RestoreCompareResults(index, record.Data)
 		if record.Address == t.manifest.replayStart.address {
 			err = t.loadUnappliedEntries()
 		}

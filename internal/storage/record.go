@@ -16,7 +16,7 @@ import (
 //	start       consensusState, written first by every run   none
 //	hard state  none                                         raft.AppendHardState
 //	entry       index uvarint | term uvarint | type byte     the entry's data
-//	applied     index uvarint                                none
+//	applied     index uvarint                                none, or that entry's compare results
 //	transfer    none                                         a catch-up record
 const (
 	recordStart byte = iota + 1

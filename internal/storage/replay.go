@@ -64,7 +64,9 @@ func (r *replay) replayRecord(record wal.Record) (err error) {
 		}
 		err = r.addEntry(entry)
 	case recordApplied:
-		err = r.applyAvailable(reader.Uvarint())
+		index := reader.Uvarint()
+		r.machine.RestoreCompareResults(index, record.Data)
+		err = r.applyAvailable(index)
 	case recordTransfer:
 		err = r.applyTransfer(record)
 	default:

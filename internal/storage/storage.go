@@ -48,6 +48,9 @@ type Storage struct {
 	unapplied logSuffix[entryReference]
 	// loggedApplied is the highest applied index that a record names.
 	loggedApplied uint64
+	// recentCompares has the records of logCompareResults while isCapturing, during which a checkpoint begins.
+	recentCompares []compareRecord
+	isCapturing    bool
 	// transferAddress is that of the last transfer record.
 	transferAddress uint64
 	records         []wal.Record

@@ -107,6 +107,7 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 		c := &catchUp{fixture: newFixture(t, 1), source: newFixture(t, 1)}
 		for _, f := range []*fixture{c.fixture, c.source} {
 			f.mustOpen()
+			f.storage.Machine().SetCompareLogger(nil) // as in a log of release 0.3.0
 			f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: version.Cluster2}))
 			f.commitPutIf("a", value)
 			f.requireNoError(f.storage.writeCheckpointNow())

@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/version"
+)
+
+const comparedValue = "compared value"
+
+// newCompareFixture returns a member whose key "a" precedes the replay.
+func newCompareFixture(t *testing.T, clusterVersion version.Cluster) *fixture {
+	f := newFixture(t, 1)
+	f.mustOpen()
+	f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: clusterVersion}))
+	f.commitPutIf("a", comparedValue)
+	f.requireNoError(f.storage.writeCheckpointNow())
+	return f
+}
+
+// newCollidingCompare has an operand that is greater than comparedValue and has its CRC32C.
+func newCollidingCompare(result pb.Compare_CompareResult) *pb.Compare {
+	operand := []byte(comparedValue)
+	binary.LittleEndian.PutUint64(operand, binary.LittleEndian.Uint64(operand)^(crc32.Castagnoli<<1|1))
+	return &pb.Compare{Key: []byte("a"), Target: pb.Compare_VALUE, Result: result, TargetUnion: &pb.Compare_Value{Value: operand}}
+}
+
+func (f *fixture) restartWithDamagedValue() {
+	f.requireNoError(f.memory.CorruptByte(f.findValue(comparedValue)))
+	f.requireNoError(f.open())
+}
+
+func TestReplayRepeatsComparesOfDamagedValue(t *testing.T) {
+	for clusterVersion := version.Cluster1; clusterVersion <= version.MaxCluster; clusterVersion++ {
+		f := newCompareFixture(t, clusterVersion)
+		for _, result := range []pb.Compare_CompareResult{pb.Compare_EQUAL, pb.Compare_NOT_EQUAL, pb.Compare_LESS, pb.Compare_GREATER} {
+			f.commitPutIf(result.String(), "value", newCollidingCompare(result))
+		}
+		f.commitPutIf("unevaluated", "value", &pb.Compare{Key: []byte("a")}, newCollidingCompare(pb.Compare_LESS))
+		expectedIndex, expectedHash := f.storage.Machine().Applied().Index, f.storage.Machine().Store().Hash()
+		f.restartWithDamagedValue()
+		if index, hash := f.restored.Applied.Index, f.storage.Machine().Store().Hash(); index != expectedIndex || hash != expectedHash {
+			t.Errorf("cluster version %d: index %d and hash %x, expected %d and %x", clusterVersion, index, hash, expectedIndex, expectedHash)
+		}
+	}
+}
+
+func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
+	knownbug.ExpectFailure(t, 120, "the result of the Txn changed")
+	f := newCompareFixture(t, version.MaxCluster)
+	f.storage.Machine().SetCompareLogger(nil) // Every member crashes before it writes the result.
+	f.commitPutIf("b", "value", newCollidingCompare(pb.Compare_EQUAL))
+	expectedRevision := f.storage.Machine().Store().Revision()
+	f.restartWithDamagedValue()
+	machine := f.storage.Machine()
+	machine.Store().SetPeers(mvcc.NoPeers{})
+	if _, err := machine.Apply(f.restored.Entries[0], 0); err == nil && machine.Store().Revision() != expectedRevision {
+		t.Fatal("the result of the Txn changed")
+	}
+}
+
+// Release 0.2.0 quarantines a directory when it reads a damaged value or a placeholder.
+func TestFirstReleaseRefusesDirectoryWithLostValue(t *testing.T) {
+	knownbug.ExpectFailure(t, 126, "release 0.2.0 would open")
+	f := newCompareFixture(t, version.Cluster1)
+	f.restartWithDamagedValue()
+	store := f.storage.Machine().Store()
+	store.SetPeers(mvcc.NoPeers{})
+	if f.maintainUntilIdle(); store.Stats().UnavailableValues > 0 && f.storage.format.storedVersion == baseFormatVersion {
+		t.Fatal("release 0.2.0 would open a directory with a lost value")
+	}
+}

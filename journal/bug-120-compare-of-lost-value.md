@@ -1,0 +1,15 @@
+# Bug 120: a replay changed the result of a compare (partly open)
+
+Found by a model tester (known issues).
+
+**Symptom.** After a value was damaged on every member, the replay of a Txn that had compared it took the other branch, or stopped all appliers. Waiting members also exited.
+
+**Cause.** The replay evaluated the compare again, by CRC32C if the value was gone. The count of damaged values passed through 0 while a condition changed, and is read without the lock.
+
+**Fix.** The applier logs the results of an entry's value compares before a client can see them, and a replay or an export uses them. They are the data of an applied record, which earlier releases ignore, so this works under every cluster version. The count rises before it falls; that race has no test of its own.
+
+**Cost.** An entry with a value compare can cause one more sync, for which its own response does not wait.
+
+**Open.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decides equality by CRC32C, and `<` and `>` wait for a peer that has applied the entry. A result that the proposer adds to the entry would narrow this further; there was no time for it.
+
+**Tests.** `TestReplayRepeatsComparesOfDamagedValue` and, expected to fail, `TestCompareOfLostValueWithoutLoggedResult` in `internal/storage`.
