@@ -50,6 +50,7 @@ type versionRecord struct {
 	skipID         uint32 // see chain.go
 	timelineNext   uint32
 	condition      valueCondition
+	checksum       uint16 // see computeChecksum
 }
 
 func (v *versionRecord) isTombstone() bool     { return v.version == 0 }
@@ -205,6 +206,7 @@ func (x *index) findLiveVersion(keyID uint32, revision int64) *versionRecord {
 		return nil
 	}
 	if version := x.seekRevision(x.getLatest(keyID), revision); version != nil && !version.isTombstone() {
+		version.verifyChecksum()
 		return version
 	}
 	return nil
@@ -219,7 +221,7 @@ func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
 	id := x.versions.allocate(&x.memory)
 	version := x.versions.get(id)
 	*version = *record
-	version.resident, version.skipID = block{}, 0
+	version.resident, version.skipID, version.checksum = block{}, 0, version.computeChecksum()
 	x.timeline.insert(&x.memory, id)
 	x.countCondition(version.condition, 1)
 	x.stats.Versions++

@@ -274,6 +274,7 @@ type item struct {
 
 // copyItem copies version, with its value if includeValue and it is resident and intact.
 func (x *session) copyItem(version *versionRecord, includeValue bool) item {
+	x.verifyVersion(version)
 	key := x.getKey(version.keyID)
 	if !includeValue || !version.isResident() {
 		return item{record: *version, key: x.buffer.clone(key)}

@@ -96,6 +96,7 @@ func (x *session) scanVersions(cursor *scanCursor, revision, compactRevision int
 		isDone = x.tree.ascend(cursor.key, func(keyID uint32) bool {
 			key := x.getKey(keyID)
 			for version := x.getFirstVersion(cursor, keyID, revision, compactRevision); version != nil; version = x.getPrevious(version) {
+				x.verifyVersion(version)
 				isCompacted := version.modRevision < compactRevision
 				if isCompacted && version.isTombstone() {
 					break
