@@ -13,3 +13,6 @@ Found by a model tester (known issues).
 **Open.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decides equality by CRC32C, and `<` and `>` wait for a peer that has applied the entry. A result that the proposer adds to the entry would narrow this further; there was no time for it.
 
 **Tests.** `TestReplayRepeatsComparesOfDamagedValue` and, expected to fail, `TestCompareOfLostValueWithoutLoggedResult` in `internal/storage`.
+
+**Replaced tests.** The new record changes the simulator's schedules. `TestOperatorLosesNoWriteOfMemberWithHungDisk` no longer reached the operator's command with its seed; it now runs that seed and seven more.
+In `TestLossyFollowerRedirectsCallsAfterOneStall`, a simulated watch client had read 1,977 of 2,049 revisions at the limit, while the member waited for room in its queue. Such a client now polls faster after the workload; the limit is unchanged.

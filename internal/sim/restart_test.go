@@ -78,8 +78,19 @@ func TestOperatorStopsMemberWhoseEntriesReachNoQuorum(t *testing.T) {
 	}
 }
 
+// Status names the command only in the schedules in which the peers do not notice the hung disk.
 func TestOperatorLosesNoWriteOfMemberWithHungDisk(t *testing.T) {
-	counters := runScripted(t, 3, func(s *simulation) {
+	acceptedCount := 0
+	for seed := uint64(1); seed <= 8; seed++ {
+		acceptedCount += runOperatorBesideHungDisk(t, seed)["operator accepted disks beside a copy"]
+	}
+	if acceptedCount == 0 {
+		t.Error("the operator accepted no disk")
+	}
+}
+
+func runOperatorBesideHungDisk(t *testing.T, seed uint64) map[string]int {
+	return runSeeded(t, seed, 3, func(*parameters) {}, func(s *simulation) {
 		copied, lagging, current := s.hosts[0], s.hosts[1], s.hosts[2]
 		backup := copied.disk.Clone()
 		lagging.killProcess()
@@ -94,7 +105,4 @@ func TestOperatorLosesNoWriteOfMemberWithHungDisk(t *testing.T) {
 			}
 		}
 	})
-	if counters["operator accepted disks beside a copy"] == 0 {
-		t.Errorf("the operator accepted no disk: %v", counters)
-	}
 }

@@ -55,9 +55,23 @@ func (s *simulation) startWatchClient(x *proxy) {
 		client.poll()
 		if s.faults.isStopped {
 			// A slow client would make the time to catch up depend on itself.
-			s.repeat(5*time.Millisecond, func() bool { client.poll(); return true })
+			s.repeat(5*time.Millisecond, func() bool { client.poll(); client.pollBacklog(); return true })
 		}
 		return !s.faults.isStopped
+	})
+}
+
+// pollBacklog adds polls for a lagging watch after the workload has ended. A poll empties one
+// small queue, so the poll interval, not the member, would limit the rate of the catch-up.
+func (c *watchClient) pollBacklog() {
+	if !c.workload.isStopped || c.server == nil || !c.server.isRunning() || c.server.hub.Stats().LaggingWatchers == 0 {
+		return
+	}
+	remainingCount := 4
+	c.repeat(time.Millisecond, func() bool {
+		c.poll()
+		remainingCount--
+		return remainingCount > 0
 	})
 }
 
