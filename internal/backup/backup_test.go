@@ -119,7 +119,7 @@ func (w *interceptingWriter) Write(data []byte) (int, error) {
 
 func TestBackupHoldsItsRevisionThroughWritesAndCompaction(t *testing.T) {
 	source := newSourceMachine(t, 300)
-	expected, expectedAuth := readHistory(t, source.Store()), source.Auth().WithoutTokenKey().WithBumpedRevision(DefaultBumpRevision).Hash()
+	expected, expectedAuth := readHistory(t, source.Store()), source.Auth().WithoutTokenKey().Hash()
 	writer := &interceptingWriter{afterWrite: func() {
 		deletion := state.NewDeleteRangeCommand(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
 		if source.Store().Stats().Keys > 0 {
@@ -299,5 +299,13 @@ func TestBackupOmitsSessionsOfRequestIDs(t *testing.T) {
 	requireNoError(t, err)
 	if source.CountSessionSlots() == 0 || bytes.Contains(state.AppendCapture(nil, capture), binary.LittleEndian.AppendUint64(nil, secret)) {
 		t.Error("the source has no session, or the backup has its secret")
+	}
+}
+
+func TestRestoreSkipsAuthRevisions(t *testing.T) {
+	source := newSourceMachine(t, 10)
+	restored := restoreAndOpen(t, RestoreOptions{Source: writeSource(t, encodeBackup(t, source)), BumpRevision: 1000})
+	if actual, expected := restored.Auth().Revision(), source.Auth().Revision()+1000; actual != expected {
+		t.Errorf("the auth revision is %d, expected %d", actual, expected)
 	}
 }

@@ -122,7 +122,7 @@ func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machi
 	// No log holds entry 1, so a member that is added later must copy the state.
 	machine.Install(&state.Capture{
 		Position: raft.Position{Index: 1, Term: 1},
-		Metadata: state.Metadata{Leases: leases, Auth: capture.Auth.WithBumpedRevision(max(bumpRevision, DefaultBumpRevision)), Origin: origin},
+		Metadata: state.Metadata{Leases: leases, Auth: capture.Auth.WithBumpedRevision(bumpRevision), Origin: origin},
 	})
 	return summary, nil
 }
