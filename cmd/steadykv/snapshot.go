@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"text/tabwriter"
 	"time"
 
@@ -41,9 +42,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.BoolVar(&marksCompacted, "mark-compacted", false, "Accepted as in etcdutl. Every bump implies it.")
 	// These are parsed as the server parses them.
 	memberFlags := [][2]string{
-		{"data-dir", "Directory to create (default NAME.steadykv)."},
-		{"name", "Name of the member (default \"default\")."},
-		{"initial-cluster", "NAME=PEER_URL of every member of the new cluster, comma-separated."},
+		{"data-dir", "Directory to create (default ETCD_DATA_DIR, or NAME.steadykv)."},
+		{"name", "Name of the member (default ETCD_NAME, or \"default\")."},
+		{"initial-cluster", "NAME=PEER_URL of every member of the new cluster, comma-separated (default ETCD_INITIAL_CLUSTER)."},
 		{"initial-cluster-token", "Accepted as in etcdutl. The value given to the server applies."},
 		{"initial-advertise-peer-urls", "Accepted as in etcdutl. The value given to the server applies."},
 		{"wal-dir", "Accepted as in etcdutl. The log is in the data directory."},
@@ -61,7 +62,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 				memberArguments = append(memberArguments, "--"+flag[0], flags.Lookup(flag[0]).Value.String())
 			}
 		}
-		settings, err := config.LoadMembership(memberArguments)
+		settings, err := config.LoadMembership(memberArguments, os.Environ())
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return err
 	}
 	// Without a peer that has the history, a backup with less of it is better than none.
-	if s.member.CheckHistory() != nil {
+	if s.member.IsBackfilling() {
 		return errNeedsPeer
 	}
 	memory := getCallMemory(stream.Context())

@@ -1,9 +1,20 @@
 package config
 
-// LoadMembership parses arguments as Load does, but validates only the name,
-// the data directory and the initial cluster, for a command that starts no member.
-func LoadMembership(arguments []string) (*Config, error) {
+import "fmt"
+
+// LoadMembership reads the sources that Load reads, for a command that starts no member. arguments take
+// precedence over environment and its ETCD_CONFIG_FILE. It validates only the name, the data directory and the initial cluster.
+func LoadMembership(arguments, environment []string) (*Config, error) {
 	p := newParser()
+	if err := p.parseEnvironment(environment); err != nil {
+		return nil, err
+	}
+	if path := p.configFile; path != "" {
+		p = newParser()
+		if err := p.parseFile(path); err != nil {
+			return nil, fmt.Errorf("ETCD_CONFIG_FILE %q: %w", path, err)
+		}
+	}
 	if err := p.parseArguments(arguments); err != nil {
 		return nil, err
 	}

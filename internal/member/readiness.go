@@ -14,13 +14,29 @@ const historyReportTimeout = 500 * time.Millisecond
 
 var errBackfilling = errors.New("steadykv: this member is still copying history from a peer; replace no other member yet")
 
-// CheckHistory returns an error while this member lacks history that a peer can
-// send. Every readiness signal includes it, so that a rolling replacement waits.
+var errCatchingUp = errors.New("steadykv: this member's disk has not caught up with the cluster; stop or replace no other member yet")
+
+// CheckHistory returns an error until this member is promoted, its disk is verified and it has the
+// history that a peer can send. Every readiness signal includes it, so that a rolling replacement waits.
 func (m *Member) CheckHistory() error {
-	if n := m.node.Load(); n != nil && !n.machine.Store().HasCompleteHistory() && !n.replica.IsHistoryUnreachable() {
+	n := m.node.Load()
+	if n == nil {
+		return errCatchingUp
+	}
+	// This check comes first, because any prefix of the log has complete history.
+	if status := n.replica.GetRaftStatus(); !status.IsPromoted || status.DiskStatus != raft.DiskVerified || status.IsImporting {
+		return errCatchingUp
+	}
+	if m.IsBackfilling() {
 		return errBackfilling
 	}
 	return nil
+}
+
+// IsBackfilling reports whether this member's state lacks history that a peer can send.
+func (m *Member) IsBackfilling() bool {
+	n := m.node.Load()
+	return n != nil && !n.machine.Store().HasCompleteHistory() && !n.replica.IsHistoryUnreachable()
 }
 
 // checkChangeKeepsHistory is Replica.CheckChangeKeepsHistory, with time for an outdated report to be replaced.
