@@ -6,3 +6,5 @@
 - **Fix:** A stalled voter reports its log. The command first reads every status, fails if a log is unknown, and passes the longest log on. No timeout lets a shorter log win.
 - **Test:** `raft.TestRecoveryWaitsForLongestLogOnHungDisk`, `sim.TestOperatorLosesNoWriteOfMemberWithHungDisk`, `faults.TestRecoveryFailsWhileLogOfRunningMemberIsUnknown`.
 - **Cost and limits:** There is no leader until that voter is repaired or stopped. A paused or cut-off member that is not in `--endpoints` counts as stopped.
+
+`TestRecoveryFailsWhileAnUnlistedMemberIsPaused` is an expected failure.

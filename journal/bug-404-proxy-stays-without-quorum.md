@@ -14,3 +14,7 @@ is opened again when its member has passed its trials. A renewal or `RangeStream
 except those with a JWT, which may have expired.
 
 **Tests.** `TestProxyWithoutAServingMemberIgnoresTheHoldDown`, `TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember` and `TestRangeStreamLeavesAnIsolatedMember`.
+The second failed in one of two runs without the fix.
+
+**Open.** Four of five reproductions hold. If both of its members are cut off, the proxy needs two failed trials before it dials, and 3 of 10 leases of 5 s
+expired; those of 10 s survived. `TestProxyDialsOnceBothMembersAreSuspect` is an expected failure.

@@ -57,3 +57,24 @@ func TestProxyFollowsARestoreToOneMember(t *testing.T) {
 		t.Error("the proxy refuses the restored cluster")
 	}
 }
+
+func TestProxyPrefersTheMemberOnItsMachine(t *testing.T) {
+	knownbug.ExpectFailure(t, 412, "expected the local member")
+	const localURL = "http://127.0.0.1:2379"
+	for seed := range uint64(20) {
+		if first := New([]string{"http://192.0.2.1:2379", "http://192.0.2.2:2379", localURL}, seed, startTime).Maintain(startTime).Dials[0]; first.URL != localURL {
+			t.Fatalf("seed %d prefers %s, expected the local member", seed, first.URL)
+		}
+	}
+}
+
+func TestProxyDialsOnceBothMembersAreSuspect(t *testing.T) {
+	knownbug.ExpectFailure(t, 404, "waits for the trials")
+	p, _ := connectTwoOfThree()
+	for _, m := range p.members {
+		p.SuspectMember(m, startTime)
+	}
+	if len(p.Maintain(startTime).Dials)+len(p.Maintain(startTime.Add(outageDialSpread)).Dials) == 0 {
+		t.Error("the proxy waits for the trials of both members, which outlast a short lease")
+	}
+}

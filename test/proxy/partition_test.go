@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -13,13 +14,23 @@ import (
 func TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3, harness.NewFaultOptions(3).Arguments...)
 	ctx := harness.NewContext(t)
-	stream, _ := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("key")})
-	for _, fault := range []harness.Fault{harness.NewIsolation(), {}} {
-		for _, member := range cluster.Members {
-			cluster.SetFault(member, fault)
-		}
-		time.Sleep(8 * time.Second)
+	conn := dialWithoutRetries(t, proxy)
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.NewIsolation())
 	}
+	outageCtx, cancel := context.WithTimeout(ctx, 6*time.Second)
+	defer cancel()
+	if _, err := pb.NewKVClient(conn).Range(outageCtx, &pb.RangeRequest{Key: []byte("key")}); err == nil {
+		t.Fatal("a read succeeded without a quorum")
+	}
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.Fault{})
+	}
+	// The watch begins while every member is suspect, and the proxy then sees them recover.
+	stream, _ := openWatch(t.Context(), conn, &pb.WatchCreateRequest{Key: []byte("key")})
+	time.Sleep(10 * time.Second)
+	ctx = harness.NewContext(t)
+	context.AfterFunc(ctx, func() { conn.Close() })
 	for serving := cluster.Members; ; {
 		requireValue(cluster.NewClient(cluster.WaitForLeader(serving...)).Put(ctx, "key", ""))
 		response, err := stream.Recv()

@@ -1,0 +1,60 @@
+package faults
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/localcluster"
+	"steadykv/test/harness"
+)
+
+func TestUnreadRangeStreamsBlockNoOtherClient(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 609, "the call has no answer")
+	cluster, ctx := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-inflight-response-bytes=268435456"}}), harness.NewContext(t)
+	putRandomValues(t, cluster.NewClient(), 500, 500, 40<<10)
+	conn, err := grpc.NewClient(strings.TrimPrefix(cluster.Members[0].ClientURL, "http://"),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(64<<10))
+	harness.RequireNoError(t, err)
+	defer conn.Close()
+	for range 30 {
+		_, err := pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+		harness.RequireNoError(t, err)
+	}
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_, _ = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("key0")})
+		}
+	}()
+	time.Sleep(time.Second)
+	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 15*time.Second)
+}
+
+func TestAddedMemberRefusesTheDirectoryOfAnother(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 612, "serves with the old member's ID")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	old, client := cluster.Members[0], cluster.NewClient()
+	oldID := cluster.GetMemberID(old)
+	added, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	harness.WaitUntil(t, "the member is added", func() bool {
+		_, err := client.MemberAdd(harness.NewContext(t), []string{added.PeerURL})
+		return err == nil
+	})
+	harness.RequireNoError(t, old.Terminate(harness.Timeout))
+	harness.RequireNoError(t, os.Rename(old.DataDirectory, added.DataDirectory))
+	added.Arguments = append(added.Arguments, "--initial-cluster-state=existing", "--initial-cluster="+localcluster.FormatInitialCluster(cluster.Members))
+	harness.RequireNoError(t, added.Start())
+	if added.WaitReady(harness.NewContext(t)) == nil && cluster.GetMemberID(added) == oldID {
+		t.Error("the added member serves with the old member's ID")
+	}
+}

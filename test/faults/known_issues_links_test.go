@@ -1,0 +1,152 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/transport"
+	"steadykv/internal/vfs"
+	"steadykv/test/harness"
+)
+
+// putRandomValues overwrites keyCount keys in turn.
+func putRandomValues(t *testing.T, client *clientv3.Client, putCount, keyCount, valueBytes int) {
+	t.Helper()
+	for i := range putCount {
+		harness.WaitUntil(t, "a put succeeds", func() bool {
+			_, err := client.Put(harness.NewContext(t), fmt.Sprint("key", i%keyCount), harness.NewRandomValue(valueBytes))
+			return err == nil
+		})
+	}
+}
+
+func requireAnswerWithin(t *testing.T, client *clientv3.Client, operation clientv3.Op, timeout time.Duration) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	if _, err := client.Do(ctx, operation); err != nil {
+		t.Fatalf("the call has no answer: %v", err)
+	}
+}
+
+func readTerm(t *testing.T, cluster *harness.Cluster) uint64 {
+	status, err := cluster.GetStatus(cluster.Members[0])
+	harness.RequireNoError(t, err)
+	return status.RaftTerm
+}
+
+func TestDisjointGapsLoseNoHistory(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 601, "the call has no answer")
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	putRandomValues(t, cluster.NewClient(), 10, 1, 10)
+	for index, putCount := range []int{192, 64, 16} {
+		member := cluster.Members[index]
+		harness.RequireNoError(t, member.Terminate(harness.Timeout))
+		putRandomValues(t, cluster.NewClient(cluster.ListOthers(member)...), putCount, 1, 128<<10)
+		for _, peer := range cluster.ListOthers(member) {
+			cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 1 << 20}})
+		}
+		startWithoutWaiting(t, member)
+		cluster.WaitForStatus(member, "serves", func(status harness.Status) bool {
+			return status.Mode == "serve" && cluster.CountInLog(member, importLogText) > 0
+		})
+	}
+	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("key0", clientv3.WithRev(2)), harness.Timeout)
+}
+
+func TestLargeWriteKeepsTheLeader(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 602, "the term rose")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 4 << 20}})
+	}
+	term := readTerm(t, cluster)
+	_, err := cluster.NewClient().Put(harness.NewContext(t), "key", harness.NewRandomValue(1400<<10))
+	if current := readTerm(t, cluster); current != term {
+		t.Errorf("the term rose from %d to %d", term, current)
+	}
+	harness.RequireNoError(t, err)
+}
+
+func TestLeaderMovesWhileAllDisksAreSlow(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 603, "move-leader failed")
+	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewContext(t)
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncDelay: 150 * time.Millisecond}})
+	}
+	leader := cluster.WaitForLeader()
+	client := cluster.NewClient(leader)
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			go func() { _, _ = client.Put(ctx, "key", "") }()
+		}
+	}()
+	time.Sleep(2 * time.Second)
+	if _, err := client.MoveLeader(ctx, cluster.GetMemberID(cluster.ListOthers(leader)[0])); err != nil {
+		t.Errorf("move-leader failed: %v", err)
+	}
+}
+
+func TestRingOfOneWayCutsStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 604, "the call has no answer")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	for index, member := range cluster.Members {
+		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BlockedIn: []uint64{cluster.GetMemberID(cluster.Members[(index+1)%3])}}})
+	}
+	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpPut("key", ""), 10*time.Second)
+}
+
+func TestCatchUpFinishesUnderLoss(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 306, "has caught up")
+	harness.RunInPrivateNetwork(t, func() {
+		options := harness.NewFaultOptions(3)
+		options.UseNamespaces = true
+		cluster := harness.StartCluster(t, options)
+		putRandomValues(t, cluster.NewClient(), 256, 256, 256<<10)
+		member := cluster.ListOthers(cluster.WaitForLeader())[0]
+		for _, peer := range cluster.ListOthers(member) {
+			cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 8 << 20}})
+		}
+		harness.RequireNoError(t, member.Wipe())
+		startWithoutWaiting(t, member)
+		cluster.WaitForStatus(member, "receives data", func(status harness.Status) bool { return getTransferredBytes(status) > 0 })
+		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3}})
+		cluster.WaitForStatus(member, "has caught up", func(status harness.Status) bool { return status.DiskStatus == "verified" })
+	})
+}
+
+func TestHeartbeatIntervalAloneKeepsTheLeader(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 307, "the term rose")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--heartbeat-interval=500"}})
+	term := readTerm(t, cluster)
+	time.Sleep(5 * time.Second)
+	if current := readTerm(t, cluster); current != term {
+		t.Errorf("the term rose from %d to %d", term, current)
+	}
+}
+
+func TestMemberUsesARelayToAnUnknownLeader(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 309, "has the new membership")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 4})
+	absent, voters := cluster.Members[0], cluster.Members[1:]
+	absentIDs := []uint64{cluster.GetMemberID(absent)}
+	harness.RequireNoError(t, absent.Terminate(harness.Timeout))
+	added := joinAsKubeadm(t, cluster, voters)
+	_, err := cluster.NewClient(cluster.WaitForLeader(voters...)).MoveLeader(harness.NewContext(t), cluster.GetMemberID(added))
+	harness.RequireNoError(t, err)
+	cluster.SetFault(added, harness.Fault{Link: transport.LinkFault{BlockedIn: absentIDs, BlockedOut: absentIDs}})
+	startWithoutWaiting(t, absent)
+	cluster.WaitForStatus(absent, "has the new membership", func(status harness.Status) bool { return len(status.Members) == 5 && status.Mode == "serve" })
+}
