@@ -53,9 +53,6 @@ func (w *relayedWatch) HandleRequest(data []byte) error {
 		w.mutex.Lock()
 	}
 	w.mutex.Unlock()
-	if err := w.call.checkRelayedCreation(data); err != nil {
-		return err
-	}
 	return w.relay.Submit(data)
 }
 
@@ -98,7 +95,7 @@ func isUpstreamLoss(err error) bool {
 // runRelay serves the stream from this member, over the gateway's pipe, or else from a peer.
 func (w *relayedWatch) runRelay() error {
 	s := w.call.server
-	ctx := markForwardedWatch(s.delegateOpenCall(w.call.ctx))
+	ctx := markForwardedWatch(s.delegateCredentials(w.call.ctx))
 	if decision, _ := s.member.GetDecision(); canServeLocally(decision.Mode) {
 		return w.relayFrom(ctx, s.pipe.Client)
 	}

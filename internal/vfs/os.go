@@ -83,7 +83,7 @@ func (OS) GetSpace(path string) (Space, error) {
 	if err := unix.Statfs(path, &status); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	blockBytes := getBlockBytes(&status)
+	blockBytes := uint64(status.Bsize)
 	if status.Blocks == 0 || blockBytes == 0 {
 		return Space{UnlimitedBytes, UnlimitedBytes}, nil
 	}
