@@ -296,8 +296,10 @@ func testReplayOfCompare(c *valueCluster, damagedCount int) {
 	c.Kill()
 	c.StartMembers(c.Members...)
 	for i, member := range c.Members {
-		if c.requireValue(c.NewClient(member), swapped); i < damagedCount && c.CountInLog(member, damageMessage) == 0 {
-			c.t.Errorf("%s did not need the damaged value", member.Name)
+		if c.requireValue(c.NewClient(member), swapped); i < damagedCount {
+			// The replay uses the logged result, so only a read shows that the compared value is damaged.
+			_, _ = c.NewClient(member).Get(c.ctx, c.current[0].key, clientv3.WithRev(c.current[0].revision))
+			harness.WaitUntil(c.t, member.Name+" reports the damage", func() bool { return c.CountInLog(member, damageMessage) > 0 })
 		}
 	}
 }
