@@ -9,6 +9,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
           runbook: docs/operations.md#replacing-a-member
+      - alert: SteadykvMajorityDown
+        expr: avg by (job) (up{job=~".*(etcd|steadykv).*"}) <= 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "At least half of the members cannot be scraped."
+          runbook: docs/operations.md#no-leader
+      - alert: SteadykvCommitsBlocked
+        expr: max by (job) (steadykv_commits_blocked) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Full or hung disks let no write commit; steadykv status names the members."
+          runbook: docs/operations.md#a-slow-member
+      - alert: SteadykvDiskKeepsFailing
+        expr: changes(steadykv_last_repair_timestamp_seconds[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} restarts repeatedly after disk errors."
+          runbook: docs/operations.md#corruption
       - alert: SteadykvNoLeader
         expr: etcd_server_has_leader{job=~".*(etcd|steadykv).*"} == 0
         for: 1m
@@ -31,11 +51,11 @@ groups:
           summary: "Too few members have a current disk to elect a leader; steadykv status names the command."
           runbook: docs/operations.md#no-leader
       - alert: SteadykvMemberDegraded
-        expr: steadykv_degraded == 1
+        expr: max without (condition) (max_over_time(steadykv_degraded[1m])) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is degraded: {{ $labels.condition }}."
+          summary: "{{ $labels.instance }} is degraded; steadykv status names the condition."
           runbook: docs/operations.md#a-slow-member
       - alert: SteadykvMemberNotServing
         expr: steadykv_serving_mode > 0

@@ -33,7 +33,8 @@ const maxResponseBytes = 4 << 20
 type clientFlags struct {
 	endpoints                 []string
 	caFile, certFile, keyFile string
-	user                      string
+	user, password            string
+	skipsTLSVerification      bool
 	timeout                   time.Duration
 }
 
@@ -44,11 +45,13 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.caFile, "cacert", os.Getenv("ETCDCTL_CACERT"), "authorities that sign the members' certificates (ETCDCTL_CACERT)")
 	flags.StringVar(&f.certFile, "cert", os.Getenv("ETCDCTL_CERT"), "client certificate (ETCDCTL_CERT)")
 	flags.StringVar(&f.keyFile, "key", os.Getenv("ETCDCTL_KEY"), "private key of --cert (ETCDCTL_KEY)")
+	skipsVerification, _ := strconv.ParseBool(os.Getenv("ETCDCTL_INSECURE_SKIP_TLS_VERIFY")) // An invalid value keeps the verification.
+	flags.BoolVar(&f.skipsTLSVerification, "insecure-skip-tls-verify", skipsVerification, "accept any server certificate (ETCDCTL_INSECURE_SKIP_TLS_VERIFY)")
 	flags.DurationVar(&f.timeout, "command-timeout", 2*time.Second, "timeout of each request")
 }
 
 func (f *clientFlags) newHTTPClient() (*http.Client, error) {
-	clientTLS := &tls.Config{}
+	clientTLS := &tls.Config{InsecureSkipVerify: f.skipsTLSVerification}
 	if f.caFile != "" {
 		authorities, err := config.ReadAuthorities(f.caFile)
 		if err != nil {
@@ -110,7 +113,7 @@ func (f *clientFlags) completeURL(endpoint string) string {
 	switch endpoint = strings.TrimSuffix(strings.TrimSpace(endpoint), "/"); {
 	case strings.Contains(endpoint, "://"):
 		return endpoint
-	case f.caFile != "" || f.certFile != "":
+	case f.caFile != "" || f.certFile != "" || f.skipsTLSVerification:
 		return "https://" + endpoint
 	default:
 		return "http://" + endpoint
@@ -123,7 +126,7 @@ func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, me
 		return nil, err
 	}
 	if name, password, _ := strings.Cut(f.user, ":"); name != "" {
-		request.SetBasicAuth(name, password)
+		request.SetBasicAuth(name, cmp.Or(password, f.password))
 	}
 	response, err := client.Do(request)
 	if err != nil {

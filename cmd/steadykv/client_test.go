@@ -31,3 +31,19 @@ func TestPasswordReachesOnlyAVerifiedServer(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandsReadEtcdctlVariables(t *testing.T) {
+	var hasPassword atomic.Bool
+	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		name, password, _ := request.BasicAuth()
+		hasPassword.Store(name == "root" && password == "secret")
+	}))
+	defer server.Close()
+	t.Setenv("ETCDCTL_USER", "root")
+	t.Setenv("ETCDCTL_PASSWORD", "secret")
+	t.Setenv("ETCDCTL_INSECURE_SKIP_TLS_VERIFY", "true")
+	output, _ := executeCommand(t, "member", "accept-unverified-disks", "--command-timeout=1m", "--endpoints="+server.URL)
+	if !hasPassword.Load() {
+		t.Errorf("the server did not receive ETCDCTL_PASSWORD; output: %s", output)
+	}
+}

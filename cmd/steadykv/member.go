@@ -41,11 +41,13 @@ A recovery skips revisions and compacts the history, so every watch ends as comp
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			flags.user = cmp.Or(flags.user, os.Getenv("ETCDCTL_USER"))
+			flags.password = cmp.Or(flags.password, os.Getenv("ETCDCTL_PASSWORD"))
 			return acceptDisks(command.Context(), &flags, leaderTimeout, command.OutOrStdout())
 		},
 	}
 	flags.register(accept)
 	accept.Flags().StringVar(&flags.user, "user", "", "NAME:PASSWORD of a user with the root role, if auth is enabled (ETCDCTL_USER)")
+	accept.Flags().StringVar(&flags.password, "password", "", "password, if --user has only a name (ETCDCTL_PASSWORD)")
 	accept.Flags().DurationVar(&leaderTimeout, "leader-timeout", 15*time.Second, "how long to wait for a leader")
 	command := &cobra.Command{
 		Use:   "member",

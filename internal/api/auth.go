@@ -3,9 +3,7 @@ package api
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -26,6 +24,8 @@ type authorizer struct {
 	passwords *auth.Passwords
 	// queuedLoginCount counts the calls in verifyPassword.
 	queuedLoginCount atomic.Int64
+	// hasImportedTokens is set once a peer has listed its extensions, or waitForTokenImport has timed out.
+	hasImportedTokens atomic.Bool
 }
 
 func newAuthorizer(source *backend) (*authorizer, error) {
@@ -51,7 +51,7 @@ func (a *authorizer) loadState() *auth.State { return a.backend.member.Machine()
 func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Identity, error) {
 	switch presented := a.backend.getCredentials(ctx); {
 	case presented.Token != "":
-		return a.tokens.Verify(current, strings.TrimPrefix(presented.Token, "Bearer "), time.Now())
+		return a.verifyToken(ctx, current, presented)
 	case presented.CommonName == "":
 		return auth.Identity{}, rpctypes.ErrGRPCUserEmpty
 	case current.GetUser(presented.CommonName) == nil:
@@ -93,6 +93,7 @@ func (a *authorizer) checkLinearizably(ctx context.Context, check permissionChec
 	if err := a.backend.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
+	a.waitForTokenImport(ctx)
 	return a.checkLocally(ctx, check)
 }
 

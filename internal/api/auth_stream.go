@@ -2,12 +2,16 @@ package api
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"steadykv/internal/auth"
 	"steadykv/internal/keyrange"
+	"steadykv/internal/member"
+	"steadykv/internal/serving"
 )
 
 // streamAccess checks the permissions of one stream. It is safe for concurrent use.
@@ -52,6 +56,7 @@ func (s *streamAccess) checkRequest(check permissionCheck) error {
 	if err := s.authorizer.backend.member.WaitLinearizable(s.ctx); err != nil {
 		return err
 	}
+	s.authorizer.waitForTokenImport(s.ctx)
 	return s.checkLocally(check, verifiesToken)
 }
 
@@ -87,7 +92,12 @@ type watchAccess struct {
 }
 
 func (s *watchAccess) checkWatch(keys keyrange.Range) error {
-	return s.access.checkRequest(func(c *caller) error { return c.checkRead(keys.Key, keys.End) })
+	err := s.access.checkRequest(func(c *caller) error { return c.checkRead(keys.Key, keys.End) })
+	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && serving.IsClientV3(s.access.ctx) && s.recheckWatch(keys) == nil {
+		// Only the JWT has expired. clientv3 logs in for its next stream.
+		return member.ErrRedirect
+	}
+	return err
 }
 
 func (s *watchAccess) recheckWatch(keys keyrange.Range) error {

@@ -11,6 +11,8 @@ import (
 type connection struct {
 	serving.Connection
 	retries retryTracker
+	// streamWindow and loginWindow belong to redirectIfBlocked.
+	streamWindow, loginWindow frontend.RetryWindow
 }
 
 func (s *Server) newConnection(accepted *frontend.Connection) *connection {

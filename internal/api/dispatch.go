@@ -203,6 +203,9 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 
 func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grpcserver.Call) error {
 	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.Start()}
+	if m.stream.ClientStreams || m.mayWait {
+		c.ctx = withTokenRecord(c.ctx)
+	}
 	if from == originClient {
 		c.connection = getConnection(c.ctx)
 	}
@@ -230,6 +233,7 @@ func (c *call) finish(err error) error {
 		code, err = serving.ConvertError(c.Call, c.connection != nil, err)
 		if c.connection != nil && !c.hasRequestID {
 			err = serving.PreventLeaseRetry(c.ctx, c.method.fullName, err)
+			err = serving.PreserveWatches(c.ctx, c.method.fullName, err)
 		}
 	}
 	c.method.counters.Finish(c.startTime, code)

@@ -47,12 +47,17 @@ type credentials struct {
 	Token string
 	// CommonName is empty without --client-cert-auth.
 	CommonName string
+	// IgnoresExpiry is set by verifiedTokenKey.
+	IgnoresExpiry bool
 }
 
 // getCredentials returns the credentials of the original caller of a gRPC,
 // gateway or forwarded call.
 func (s *backend) getCredentials(ctx context.Context) credentials {
 	presented := credentials{Token: serving.GetToken(ctx)}
+	if presented.Token != "" && getConnection(ctx) == nil {
+		presented.IgnoresExpiry = grpcserver.GetMetadata(ctx).Get(verifiedTokenKey) != ""
+	}
 	if !s.config.ClientTLS.RequireClientCert {
 		return presented
 	}
@@ -126,6 +131,9 @@ func (s *backend) delegateCredentials(ctx context.Context) context.Context {
 	presented, outgoing := s.getCredentials(ctx), metadata.MD{}
 	if presented.Token != "" {
 		outgoing.Set(rpctypes.TokenFieldNameGRPC, auth.RemoveProof(presented.Token))
+	}
+	if presented.IgnoresExpiry {
+		outgoing.Set(verifiedTokenKey, "1")
 	}
 	if presented.CommonName != "" {
 		outgoing.Set(gateway.CommonNameKey, presented.CommonName)

@@ -20,9 +20,9 @@ const (
 
 var errLockWithoutRoute = status.Error(codes.Unavailable, "steadykv: this member reaches no quorum; repeat the call on another member")
 
-// delegateLockCall is delegateCredentials for a call of the Lock or Election service.
+// delegateLockCall is delegateOpenCall for a call of the Lock or Election service.
 func (s *Server) delegateLockCall(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(s.delegateCredentials(ctx), lockCallKey, "1")
+	return metadata.AppendToOutgoingContext(s.delegateOpenCall(ctx), lockCallKey, "1")
 }
 
 // checkLockWatches ends the watches on which Lock, Campaign and Observe wait, after each lockRouteTimeout without a route.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"steadykv/internal/grpcserver"
 	"steadykv/internal/member"
 	"steadykv/internal/processors"
+	"steadykv/internal/requestid"
 	"steadykv/internal/routing"
 )
 
@@ -129,5 +131,8 @@ func (c *call) refuseExcess(decision routing.Decision) error {
 		return member.ErrRedirect
 	}
 	c.server.counters.shed.Add(1)
+	if slices.Contains(requestid.WriteMethods[:], c.method.fullName) {
+		c.server.member.CountShedWrite()
+	}
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }

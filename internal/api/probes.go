@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -21,10 +22,11 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 			s.member.ResetRouting(request.URL.Query().Has("disable"))
 		})
 	}
-	// The names are etcd's, except "not_drained" and "history".
+	// The names are etcd's, except "disk", "not_drained" and "history".
 	isAlive := serving.ProbeCheck{Name: "serializable_read", Run: s.checkAlive}
 	serving.RegisterProbe(mux, "/livez", []serving.ProbeCheck{isAlive})
 	serving.RegisterProbe(mux, "/readyz", []serving.ProbeCheck{
+		{Name: "disk", Run: func(context.Context) error { return s.member.CheckDisk() }},
 		{Name: "data_corruption", Run: s.checkCorruption}, isAlive, {Name: "linearizable_read", Run: s.checkServing},
 		{Name: "non_learner", Run: s.checkVoter}, {Name: "not_drained", Run: s.checkDrain},
 		// This check comes last, because an empty member has complete history until its import starts.
@@ -91,15 +93,18 @@ func (s *Server) checkVoter(context.Context) error {
 
 func (s *Server) findHealthProblem(request *http.Request) string {
 	query := request.URL.Query()
+	check, isReadiness := s.checkAlive, query.Get("serializable") != "true"
 	for _, alarm := range s.listAlarms() {
-		if name := alarm.Type.String(); !slices.Contains(query["exclude"], name) {
+		if name := alarm.Type.String(); isReadiness && !slices.Contains(query["exclude"], name) {
 			return "ALARM " + name
 		}
 	}
-	check, isReadiness := s.checkAlive, query.Get("serializable") != "true"
 	if isReadiness {
 		if s.member.GetView().Leader == 0 {
 			return "RAFT NO LEADER"
+		}
+		if err := cmp.Or(s.member.CheckCommits(), s.member.CheckDisk()); err != nil && !slices.Contains(query["exclude"], "disk") {
+			return err.Error()
 		}
 		check = s.checkServing
 	}

@@ -39,6 +39,26 @@ type retryTracker struct {
 	// soleDuration is that of the last classification, or 0 if a request has not returned since.
 	soleDuration time.Duration
 	outageCount  uint64
+	// stallTime is that of the first recordStall in this outage, or zero.
+	stallTime time.Time
+	// streamReturnTime is when a refused watch stream last returned at once in this outage, or zero.
+	streamReturnTime time.Time
+}
+
+// recordStall notes an attempt on a blocked member, and returns the time since the first.
+func (t *retryTracker) recordStall(now time.Time) (duration time.Duration, streamReturnTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.stallTime.IsZero() {
+		t.stallTime = now
+	}
+	return now.Sub(t.stallTime), t.streamReturnTime
+}
+
+func (t *retryTracker) recordReturnedStream(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.streamReturnTime = now
 }
 
 // resetAfterOutage discards the evidence if outageCount has grown, because without a
@@ -48,6 +68,7 @@ func (t *retryTracker) resetAfterOutage(outageCount uint64) {
 	defer t.mutex.Unlock()
 	if outageCount > t.outageCount {
 		t.requests, t.soleUntil, t.soleDuration, t.outageCount = nil, time.Time{}, 0, outageCount
+		t.stallTime, t.streamReturnTime = time.Time{}, time.Time{}
 	}
 }
 

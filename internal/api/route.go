@@ -35,6 +35,9 @@ func (c *call) route() error {
 	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Refuse) {
 		return nil
 	}
+	if c.redirectIfBlocked() {
+		return c.getRedirectError()
+	}
 	s, wait := c.server, routeWait{}
 	for {
 		state := s.routes.state.Load()
@@ -46,14 +49,16 @@ func (c *call) route() error {
 			return rpctypes.ErrGRPCNoLeader
 		}
 		decision, _ := s.member.GetDecision()
-		if c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision.Mode, state)) {
+		// A watch that has begun to wait on a blocked member does so until getStreamWaitTimeout.
+		isWaiting := c.isWatch() && !wait.startTime.IsZero() && state.isBlocked() && c.isRetriedByClient()
+		if !isWaiting && c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision.Mode, state)) {
 			return c.getRedirectError()
 		}
 		err := c.answer(decision.Mode)
 		if !errors.Is(err, member.ErrRedirect) || c.isForwarded() {
 			return err
 		}
-		if decision, _ = s.member.GetDecision(); decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
+		if decision, _ = s.member.GetDecision(); !isWaiting && decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
 			return c.getRedirectError()
 		}
 		if err := wait.waitForChange(c, state); err != nil {
@@ -192,9 +197,13 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 	if !state.isBlocked() {
 		w.repeatDelay = min(max(2*w.repeatDelay, minRepeatDelay), maxRepeatDelay)
 		repeatTimeout = time.After(w.repeatDelay)
+	} else if c.isRetriedByClient() && c.reconnectIfStalled() {
+		return c.getRedirectError()
 	}
 	finalErr := rpctypes.ErrGRPCTimeout
 	switch _, hasDeadline := c.ctx.Deadline(); {
+	case c.method.stream.ClientStreams && state.isBlocked() && c.isRetriedByClient():
+		finalTimeout, finalErr = time.After(c.getStreamWaitTimeout()-time.Since(w.startTime)), errStreamMoved
 	case c.isWatch():
 	case c.method.stream.ClientStreams:
 		// Patroni changes its endpoint after its own timeout, but demotes PostgreSQL after an error.

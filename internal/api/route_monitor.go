@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	grpchealth "google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -46,6 +47,8 @@ type routeMonitor struct {
 	state        atomic.Pointer[routeState]
 	// waitingCount is the number of calls and streams in a routeWait.
 	waitingCount atomic.Int64
+	// reconnections limits the GOAWAYs of reconnectIfStalled.
+	reconnections *rate.Limiter
 	// serveDuration is that of the last call that was answered outside ModeServe, or 0.
 	serveDuration atomic.Int64
 	// outageCount counts the returns to ModeServe after wasBlocked, which belongs to run.
@@ -61,6 +64,7 @@ type routeMonitor struct {
 
 func newRouteMonitor(source *member.Member, isLeaderless *atomic.Bool) *routeMonitor {
 	m := &routeMonitor{member: source, isLeaderless: isLeaderless, health: grpchealth.NewServer(), finished: make(chan struct{})}
+	m.reconnections = rate.NewLimiter(reconnectionRate, reconnectionRate)
 	m.state.Store(&routeState{changed: make(chan struct{})})
 	m.stopping, m.beginStop = context.WithCancel(context.Background())
 	m.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)

@@ -66,7 +66,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 func (c *call) isResumedByCaller() bool { return serving.IsClientV3(c.ctx) || c.isForwarded() }
 
 // moveStream ends or relays an open stream if another member would serve it better, and
-// reports whether it did. A stream that has nowhere to go stays, as it does on etcd.
+// reports whether it did. A stream that has nowhere to go stays, as it does on etcd, unless clientv3 resumes it.
 func (c *call) moveStream(now time.Time) bool {
 	decision, _ := c.server.member.GetDecision()
 	// A watch cannot outlast the state that it was created on.
@@ -75,6 +75,7 @@ func (c *call) moveStream(now time.Time) bool {
 	case decision.Mode < routing.ModeRedirectAll:
 		return false
 	case c.isBetterServedElsewhere(decision) && c.canRedirect(now), c.isForwarded() && !canServeLocally(decision.Mode):
+	case decision.MayRedirect && c.isLocalWatch.Load() && c.isRetriedByClient() && c.server.isBlocked(decision.Mode):
 	case !needsPeer || !c.isLocalWatch.Swap(false):
 		return false
 	case !c.isResumedByCaller():

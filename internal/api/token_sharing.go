@@ -2,13 +2,35 @@ package api
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
 	"steadykv/internal/auth"
+	"steadykv/internal/serving"
 	"steadykv/internal/transport"
 	"steadykv/internal/wait"
 )
+
+// maxTokenImportWait covers a fetch and its first retry.
+const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
+
+// waitForTokenImport delays the refusal of an expired simple token until a member that has just started knows its uses elsewhere.
+func (a *authorizer) waitForTokenImport(ctx context.Context) {
+	if a.hasImportedTokens.Load() || a.tokens.HasFixedExpiry() || len(a.backend.member.ListServingPeers()) == 0 {
+		return
+	}
+	current, token := a.loadState(), strings.TrimPrefix(serving.GetToken(ctx), "Bearer ")
+	if _, err := a.tokens.VerifyIgnoringExpiry(current, token, time.Now()); err != nil {
+		return
+	}
+	if _, err := a.identify(ctx, current); err == nil {
+		return
+	}
+	if wait.Until(ctx, maxTokenImportWait, "a peer lists its token extensions", a.hasImportedTokens.Load) != nil && ctx.Err() == nil {
+		a.hasImportedTokens.Store(true)
+	}
+}
 
 // shareTokens makes a use of a simple token on any member extend it on all, until ctx ends.
 // Otherwise a client could not leave a failed member after it had used only that one for a TTL.
@@ -34,6 +56,9 @@ func (s *Server) shareTokens(ctx context.Context) {
 		if err == nil {
 			cursor, err = tokens.ImportExtensions(response, requestTime)
 		}
+		if err == nil {
+			s.authorizer.hasImportedTokens.Store(true)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		cursors[id] = cursor
@@ -46,13 +71,13 @@ func (s *Server) isAuthEnabled() bool {
 	return machine != nil && machine.Auth().IsEnabled()
 }
 
-// publishTokens also uses the token of each stream that a proxy or a member may continue elsewhere.
+// publishTokens also uses the token of each open stream, including those on which Lock and Election calls wait.
 func (s *Server) publishTokens(ctx context.Context) {
 	for a := s.authorizer; wait.Sleep(ctx, a.tokens.GetPublicationInterval()) == nil; a.tokens.PublishExtensions(time.Now()) {
 		if !s.isAuthEnabled() {
 			continue
 		}
-		for _, c := range s.streams.list(func(c *call) bool { return !c.isWatch() || c.isRelayed.Load() }) {
+		for _, c := range s.streams.list(func(*call) bool { return true }) {
 			_, _ = a.checkLocally(c.ctx, acceptAnyUser) // The stream's own checks report a failure.
 		}
 	}

@@ -53,6 +53,9 @@ func (w *relayedWatch) HandleRequest(data []byte) error {
 		w.mutex.Lock()
 	}
 	w.mutex.Unlock()
+	if err := w.call.checkRelayedCreation(data); err != nil {
+		return err
+	}
 	return w.relay.Submit(data)
 }
 
@@ -95,7 +98,7 @@ func isUpstreamLoss(err error) bool {
 // runRelay serves the stream from this member, over the gateway's pipe, or else from a peer.
 func (w *relayedWatch) runRelay() error {
 	s := w.call.server
-	ctx := markForwardedWatch(s.delegateCredentials(w.call.ctx))
+	ctx := markForwardedWatch(s.delegateOpenCall(w.call.ctx))
 	if decision, _ := s.member.GetDecision(); canServeLocally(decision.Mode) {
 		return w.relayFrom(ctx, s.pipe.Client)
 	}

@@ -159,6 +159,15 @@ func (t *Tokens) Verify(state *State, token string, now time.Time) (Identity, er
 	return verified.identity, nil
 }
 
+// VerifyIgnoringExpiry is Verify for the token of an open call that has passed Verify before. It does not extend token.
+func (t *Tokens) VerifyIgnoringExpiry(state *State, token string, now time.Time) (Identity, error) {
+	verified := t.verifySignature(state, token, now)
+	if verified == nil {
+		return Identity{}, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return verified.identity, nil
+}
+
 // verifySignature returns nil unless the cluster issued token, which may have expired.
 func (t *Tokens) verifySignature(state *State, token string, now time.Time) *verifiedToken {
 	if t.jwt != nil {

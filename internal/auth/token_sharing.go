@@ -9,7 +9,7 @@ import (
 	"steadykv/internal/wire"
 )
 
-// Each member keeps a list of the extensions of simple tokens that it has granted, which its peers read:
+// Each member keeps a list of the extensions of simple tokens that it has granted or imported, which its peers read:
 //
 //	request:   version byte | incarnation uvarint | index of the first unread extension uvarint
 //	response:  the next request | extension*
@@ -21,6 +21,8 @@ const (
 	maxListedExtensions      = 2 * maxCachedTokens
 	// publicationsPerTTL calls of PublishExtensions are expected in each TTL.
 	publicationsPerTTL = 4
+	// minRelistedGain keeps an extension from circulating among members whose clocks run at different rates.
+	minRelistedGain = 100 * time.Millisecond
 )
 
 type extension struct {
@@ -148,7 +150,11 @@ func (t *Tokens) importExtension(token string, expiry, now time.Time) {
 	if known == nil {
 		known = &verifiedToken{token: token}
 	}
-	known.takeSharedExpiry(expiry)
+	// The member that granted the extension reads it back after a restart.
+	isNew := expiry.Sub(known.sharedExpiry) > minRelistedGain
+	if known.takeSharedExpiry(expiry); isNew {
+		t.extensions.publish(known)
+	}
 	t.current[known.token] = known
 }
 

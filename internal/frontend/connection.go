@@ -22,6 +22,8 @@ type Connection struct {
 	// prefix holds the bytes that protocol detection consumed.
 	prefix     []byte
 	commonName string
+	// readmissionTime is when delayReconnection released the connection, or zero.
+	readmissionTime time.Time
 
 	// The remaining fields are used only for gRPC. The first two are nil for a connection of net/http.
 	grpc                  *grpcserver.Connection

@@ -85,6 +85,8 @@ type Frontend struct {
 	census       *Census
 	checkTurn    checkTurn
 	checkLimiter *rate.Limiter
+	// reconnections has a *time.Time for the source address of each RequestReconnection within reconnectionHold.
+	reconnections sync.Map
 	// drain is nil except between StartDrain and EndDrain.
 	drain        atomic.Pointer[drain]
 	drainMutex   sync.Mutex

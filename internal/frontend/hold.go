@@ -174,6 +174,7 @@ func (f *Frontend) holdConnection(conn *Connection) (admitted *trial, err error)
 	if d := f.drain.Load(); d != nil {
 		return d.holdConnection(conn)
 	}
+	f.delayReconnection(conn)
 	return nil, nil
 }
 

@@ -20,6 +20,8 @@ const (
 	minGrowthWindowBytes = 1 << 20
 	// maxGrowthFactor is about the highest ratio of a command's growth to its length.
 	maxGrowthFactor = 16
+	// maxExemptBytes is the length up to which a command that NOSPACE permits never waits.
+	maxExemptBytes = 1024
 	// growthTimeout bounds the wait for the window.
 	growthTimeout     = 5 * time.Second
 	pausePollInterval = 20 * time.Millisecond
@@ -46,7 +48,7 @@ func newGrowthWindow(limit mvcc.Usage) *growthWindow {
 	return &growthWindow{maxUnparsedBytes: windowBytes / maxGrowthFactor, budget: admission.NewByteBudget(windowBytes)}
 }
 
-// reserve never makes a command wait that NOSPACE permits.
+// reserve never makes a command of up to maxExemptBytes wait that NOSPACE permits.
 func (w *growthWindow) reserve(ctx context.Context, command state.Command) (growthReservation, error) {
 	length := int64(len(command))
 	if length <= w.maxUnparsedBytes && !w.isPaused.Load() {
@@ -56,6 +58,10 @@ func (w *growthWindow) reserve(ctx context.Context, command state.Command) (grow
 		w.unparsedBytes.Add(-length)
 	}
 	growthBytes := command.EstimateGrowth()
+	if length > maxExemptBytes {
+		// The log entry takes disk space even if the command stores nothing.
+		growthBytes = max(growthBytes, length)
+	}
 	if growthBytes > 0 && (w.isPaused.Load() || !w.budget.TryReserve(growthBytes)) && w.waitAndReserve(ctx, growthBytes) != nil {
 		return growthReservation{}, rpctypes.ErrGRPCRequestTooManyRequests
 	}

@@ -93,6 +93,7 @@ func listMetrics() []metric {
 			_, repairedCount := s.node.storage.CountDamagedValues()
 			return float64(repairedCount)
 		}),
+		newGauge("steadykv_commits_blocked", "1 while full or hung disks leave no majority that can store a write.", func(s *sample) float64 { return convertBool(checkCommits(s.replica.Members) != nil) }),
 		newGauge("steadykv_alarms", "Active NOSPACE and CORRUPT alarms.", func(s *sample) float64 { return float64(len(s.node.machine.Alarms())) }),
 		newGauge("steadykv_needs_operator", "1 if a majority answers, but is no quorum without a command that status names.", func(s *sample) float64 { return convertBool(s.replica.Raft.Recovery.NeedsOperator()) }),
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),

@@ -123,6 +123,9 @@ func (m *Member) Status() Status {
 	}
 	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
 	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core))
+	if err := checkCommits(current.Members); err != nil {
+		status.Errors = append(status.Errors, err.Error())
+	}
 	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {
 		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", verdict))
 	}

@@ -63,6 +63,7 @@ func (c *call) finish(err error) error {
 	if err != nil {
 		code, err = serving.ConvertError(c.Call, c.hasSocket, err)
 		err = serving.PreventLeaseRetry(c.Context(), c.method.fullName, err)
+		err = serving.PreserveWatches(c.Context(), c.method.fullName, err)
 	}
 	c.method.counters.Finish(c.startTime, code)
 	return err

@@ -32,6 +32,8 @@ const (
 	// and maxQueueAge the wait beyond which the waiting ones are.
 	maxQueueDelay = time.Second
 	maxQueueAge   = 1500 * time.Millisecond
+	// minOutageDuration is the stall of the commit path from which a failure, and not load, is its cause.
+	minOutageDuration = 700 * time.Millisecond
 	// resendInterval is how long a request waits before it is sent to the same
 	// leader again. The leader drops requests only when its queues are full.
 	resendInterval = 500 * time.Millisecond
@@ -60,6 +62,9 @@ type proposals struct {
 	unsent       []*batch
 	nextSequence uint64
 	commands     []state.Command
+	// progressAt is the last Step in which the commit path was not stalled, and outageAt the
+	// last in which it had been for minOutageDuration. They belong to Step too.
+	progressAt, outageAt time.Duration
 
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex
@@ -74,13 +79,13 @@ type proposals struct {
 }
 
 // getQueueDelay returns how long pending has waited under the current leader. An election is not overload,
-// and neither is the time in which congestion windows grow if all members are far apart.
+// and neither is the silence before it, or the time in which congestion windows grow if all members are far apart.
 func (r *Replica) getQueueDelay(pending *batch) time.Duration {
 	if r.status.Leader == 0 {
 		return 0
 	}
 	growthTime := min(r.serving.signals.GetWindowGrowthTime(), maxQueueAge)
-	return r.now - max(pending.createdAt, r.leaderChangedAt) - growthTime
+	return r.now - max(pending.createdAt, r.leaderChangedAt, r.proposals.outageAt) - growthTime
 }
 
 // decayRecentBytes runs at each tick.
@@ -111,6 +116,11 @@ func (r *Replica) acceptProposals(requests []proposal) {
 // sendProposals sends new batches to the leader, and sent ones again if they may be lost.
 func (r *Replica) sendProposals() {
 	p := &r.proposals
+	if !r.links.isCommitPathStalled {
+		p.progressAt = r.now
+	} else if r.now-p.progressAt >= minOutageDuration {
+		p.outageAt = r.now
+	}
 	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
 		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
 	}

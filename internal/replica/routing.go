@@ -86,6 +86,10 @@ func (r *Replica) collectSignals() {
 		r.serving.quorumProbedAt = r.runningTime
 	}
 	s.HasQuorum, s.QuorumSilence, s.LeaderSilence = heardCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
+	if !s.HasQuorum {
+		// An isolated leader keeps its term for long, but can serve no more than an isolated follower.
+		s.LeaderSilence = max(s.LeaderSilence, r.core.MeasureQuorumSilence(r.now))
+	}
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {

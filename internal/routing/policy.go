@@ -26,6 +26,8 @@ const (
 	recoveryDelay = 500 * time.Millisecond
 	// leaderlessTimeouts is the number of election timeouts for which a member serves without a leader.
 	leaderlessTimeouts = 5
+	// maxIsolationTimeout bounds the time for which a member serves without a quorum, whatever Config.ElectionTimeout.
+	maxIsolationTimeout = time.Second
 	// forwardBufferFill leaves room in the buffer of unsynced entries for the requests in flight.
 	forwardBufferFill = 0.75
 	// A drain lasts for drainHoldDowns times Config.HoldDown, doubled for up to maxDrainDoublings recent drains.
@@ -203,6 +205,9 @@ func (p *Policy) updateSymptoms(s *Signals) {
 func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	electionTimeout, fill := p.config.ElectionTimeout, s.Self.Report.BufferFill
 	leaderlessTimeout := leaderlessTimeouts*electionTimeout + peerFactor*s.Delays.BestRoundTrip
+	isolationTimeout := min(electionTimeout, maxIsolationTimeout)
+	// LeaderSilence starts again when an isolated leader gives up its term.
+	remainsLeaderless := p.mode == ModeUnavailable && s.Self.Report.LeaderID == 0
 	lagMode := ModeUnavailable
 	for lagMode > ModeServe && s.Now >= p.lagUntil[lagMode] {
 		lagMode--
@@ -213,7 +218,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	switch {
 	case s.IsRemoved:
 		return ModeUnavailable, "removed from the cluster"
-	case s.Now-p.quorumAt > electionTimeout && s.LeaderSilence > electionTimeout:
+	case s.Now-p.quorumAt > isolationTimeout && (s.LeaderSilence > isolationTimeout || remainsLeaderless):
 		return ModeUnavailable, "no contact with a quorum"
 	case s.LeaderSilence > leaderlessTimeout:
 		return ModeUnavailable, "no leader"

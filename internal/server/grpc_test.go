@@ -160,6 +160,7 @@ func TestAlarms(t *testing.T) {
 		t.Errorf("Status returned %v", reported)
 	}
 	m.assertResponse(http.MethodGet, "/health", "", 503, `{"health":"false","reason":"ALARM NOSPACE"}`)
+	m.assertResponse(http.MethodGet, "/health?serializable=true", "", 200, `"true"`)
 	m.assertResponse(http.MethodGet, "/health?exclude=NOSPACE", "", 200, `{"health":"true","reason":""}`)
 	m.assertResponse(http.MethodGet, "/readyz", "", 200, "ok")
 	requireValue(client.Defragment(ctx, m.clientURL))

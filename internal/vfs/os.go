@@ -83,7 +83,7 @@ func (OS) GetSpace(path string) (Space, error) {
 	if err := unix.Statfs(path, &status); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	blockBytes := uint64(status.Bsize)
+	blockBytes := getBlockBytes(&status)
 	if status.Blocks == 0 || blockBytes == 0 {
 		return Space{UnlimitedBytes, UnlimitedBytes}, nil
 	}

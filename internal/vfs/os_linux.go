@@ -49,3 +49,11 @@ func syncData(file *os.File) error {
 		}
 	}
 }
+
+// getBlockBytes returns the unit of the block counts in status. Bsize is only the preferred size of an I/O.
+func getBlockBytes(status *unix.Statfs_t) uint64 {
+	if status.Frsize > 0 {
+		return uint64(status.Frsize)
+	}
+	return uint64(status.Bsize)
+}

@@ -17,3 +17,5 @@ func lockFile(file *os.File, _ bool) error {
 }
 
 func syncData(file *os.File) error { return file.Sync() }
+
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }

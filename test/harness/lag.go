@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 )
@@ -25,8 +27,14 @@ func (c *Cluster) DelayTrafficTo(follower *Member, delay time.Duration) {
 // HangDiskUntilForwarding overwrites the key "large" until the unsynced entries nearly fill the buffer of hung.
 func (c *Cluster) HangDiskUntilForwarding(hung *Member) {
 	c.t.Helper()
+	c.HangDiskWithWriter(hung, c.NewClient(c.ListOthers(hung)...))
+}
+
+// HangDiskWithWriter is HangDiskUntilForwarding with a given client of other members.
+func (c *Cluster) HangDiskWithWriter(hung *Member, writer *clientv3.Client) {
+	c.t.Helper()
 	c.SetFault(hung, Fault{Disk: vfs.DiskFault{Hang: true}})
-	writer, value := c.NewClient(c.ListOthers(hung)...), make([]byte, 1<<20)
+	value := make([]byte, 1<<20)
 	rand.Read(value)
 	for ctx := NewContext(c.t); c.ReadStatus(hung).Mode != "forward"; {
 		_, err := writer.Put(ctx, "large", string(value))

@@ -1,0 +1,65 @@
+package frontend
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"steadykv/internal/wait"
+)
+
+// reconnectionHold exceeds the 0.5 s after which clientv3 reopens a keepalive stream, and its login.
+const reconnectionHold = 800 * time.Millisecond
+
+// IsPolled reports whether the gRPC server of the Frontend serves c, and not net/http. The other methods in this file require that.
+func (c *Connection) IsPolled() bool { return c.frontend != nil }
+
+// RetryWindow is open while the retry of a refused call can arrive. Pings close it, so it includes the client's round trip.
+type RetryWindow struct{ isOpen atomic.Bool }
+
+// IsOpen reports whether a call that arrives now can be that retry.
+func (w *RetryWindow) IsOpen() bool { return w.isOpen.Load() }
+
+// OpenRetryWindow returns false if window is open already. backoff bounds the client's wait before its retry.
+func (c *Connection) OpenRetryWindow(window *RetryWindow, backoff time.Duration) bool {
+	if window.isOpen.Swap(true) {
+		return false
+	}
+	c.grpc.Ping(func() {
+		time.Sleep(backoff)
+		c.grpc.Ping(func() { window.isOpen.Store(false) })
+	})
+	return true
+}
+
+// MayReachOtherServer reports whether the :authority of c can be that of a balancer.
+func (c *Connection) MayReachOtherServer() bool {
+	authority, _ := c.grpc.GetAuthority()
+	return c.listener.network != "unix" && authority != "" && !strings.HasPrefix(authority, "#") &&
+		!isEndpointOfOneServer(c.frontend.config.ListEndpoints(), authority)
+}
+
+// RequestReconnection sends GOAWAY, and reports whether it did. A drain could hold the client's next connection for long.
+func (c *Connection) RequestReconnection() bool {
+	f, source, endTime := c.frontend, c.getSource(), time.Now().Add(reconnectionHold)
+	if f.drain.Load() != nil {
+		return false
+	}
+	f.reconnections.Store(source, &endTime)
+	time.AfterFunc(reconnectionHold, func() { f.reconnections.CompareAndDelete(source, &endTime) })
+	c.drain()
+	return true
+}
+
+// delayReconnection keeps conn out of its client's round robin, so that the next stream opens on another endpoint.
+func (f *Frontend) delayReconnection(conn *Connection) {
+	if endTime, isExpected := f.reconnections.Load(conn.getSource()); isExpected {
+		_ = wait.Sleep(f.ctx, time.Until(*endTime.(*time.Time)))
+		conn.readmissionTime = time.Now()
+	}
+}
+
+// HasReconnectedWithin reports whether c followed a RequestReconnection, at most duration ago.
+func (c *Connection) HasReconnectedWithin(duration time.Duration) bool {
+	return time.Since(c.readmissionTime) <= duration
+}

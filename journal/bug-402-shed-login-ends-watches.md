@@ -1,0 +1,11 @@
+# Bug 402: A shed login ended watches
+
+Found by the model tester `contracts`. With a password, watches that opened or moved in an overload were closed for good.
+
+**Cause.** clientv3 logs in before each stream, and takes any etcd error of that login as final.
+
+**Fix.** `serving.PreserveWatches` replaces an overload, a timeout or a leader change of clientv3's login with the error that it repeats, on members and proxies.
+
+**Test.** `TestShedLoginEndsNoWatch`. The script passes.
+
+**Cost.** A shed login is repeated, up to 100 times for each call.

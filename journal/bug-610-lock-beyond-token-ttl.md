@@ -1,0 +1,13 @@
+# Bug 610: A Lock that outlasted its token failed and kept its key
+
+Found by the model tester `tester2`. After a wait beyond `--auth-token-ttl`, Lock returned `invalid auth token`, but its key held the lock.
+
+**Cause.** Each internal call, including the cleanup, verified the token's expiry again.
+
+**Fix.** A member verifies the token when the call starts, and its internal calls ignore the expiry, as in bug 403.
+
+**Test.** `TestWaitingLockOutlastsItsToken`. The script passes.
+
+**Cost.** None measured.
+
+**Open.** On a proxy, a JWT that expires during the wait still has that effect: `TestWaitingLockOnProxyOutlastsItsJWT`. Members treat a proxy as a client, so it cannot vouch for a token.

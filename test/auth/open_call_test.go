@@ -1,0 +1,153 @@
+package auth_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/internal/knownbug"
+	"steadykv/test/harness"
+)
+
+const (
+	simpleTokenFlag = "--auth-token-ttl=4"
+	// expiryDelay exceeds the lifetime of an unused token of simpleTokenFlag and formatJWTFlag.
+	expiryDelay = 5500 * time.Millisecond
+)
+
+func formatJWTFlag(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "key")
+	harness.RequireNoError(t, os.WriteFile(path, []byte("0123456789abcdef0123456789abcdef"), 0o600))
+	return "--auth-token=jwt,sign-method=HS256,ttl=4s,priv-key=" + path
+}
+
+func runWithEachToken(t *testing.T, test func(*testing.T, *harness.Cluster)) {
+	for name, flag := range map[string]string{"simple": simpleTokenFlag, "jwt": formatJWTFlag(t)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, startCluster(t, harness.NewFaultOptions(3, flag, harness.SmallBufferFlag)))
+		})
+	}
+}
+
+func TestRelayedWatchKeepsItsUserUntilRevocation(t *testing.T) {
+	runWithEachToken(t, func(t *testing.T, cluster *harness.Cluster) {
+		leader := findLeaderAsRoot(t, cluster)
+		follower, root := cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL})
+		conn := connect(t, cluster, slices.Index(cluster.Members, follower))
+		stream, err := pb.NewWatchClient(conn).Watch(logIn(t, conn, "agent"))
+		harness.RequireNoError(t, err)
+		harness.RequireNoError(t, stream.Send(newWatchRequest("agent/key", "")))
+		_, err = stream.Recv()
+		harness.RequireNoError(t, err)
+		time.Sleep(expiryDelay)
+		cluster.HangDiskWithWriter(follower, root)
+		// The relay starts shortly after the mode changes.
+		for range 10 {
+			time.Sleep(50 * time.Millisecond)
+			_, err = root.Put(harness.NewContext(t), "agent/key", "")
+			harness.RequireNoError(t, err)
+			if response, err := stream.Recv(); len(response.GetEvents()) != 1 {
+				t.Fatalf("response=%v, err=%v, expected one event", response, err)
+			}
+		}
+		_, err = root.UserChangePassword(harness.NewContext(t), "agent", "changed")
+		harness.RequireNoError(t, err)
+		_, err = root.Put(harness.NewContext(t), "agent/key", "")
+		harness.RequireNoError(t, err)
+		if response, err := stream.Recv(); err == nil && (!response.Canceled || len(response.Events) > 0) {
+			t.Errorf("response=%v after a password change", response)
+		}
+	})
+}
+
+func expectLockAfterExpiry(t *testing.T, cluster *harness.Cluster, conn *grpc.ClientConn) {
+	ctx, locks := logIn(t, conn, "agent"), v3lockpb.NewLockClient(conn)
+	request := &v3lockpb.LockRequest{Name: []byte("agent/lock")}
+	holder, err := locks.Lock(ctx, request)
+	harness.RequireNoError(t, err)
+	result := make(chan error, 1)
+	go func() {
+		_, err := locks.Lock(ctx, request)
+		result <- err
+	}()
+	time.Sleep(expiryDelay)
+	_, err = newUserClient(t, cluster, "root").Delete(harness.NewContext(t), string(holder.Key))
+	harness.RequireNoError(t, err)
+	if err := <-result; err != nil {
+		t.Errorf("the waiting Lock failed: %v", err)
+	}
+}
+
+func TestWaitingLockOutlastsItsToken(t *testing.T) {
+	runWithEachToken(t, func(t *testing.T, cluster *harness.Cluster) {
+		expectLockAfterExpiry(t, cluster, connect(t, cluster, 0))
+	})
+}
+
+func TestWaitingLockOnProxyOutlastsItsJWT(t *testing.T) {
+	knownbug.ExpectFailure(t, 610, "the waiting Lock failed")
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
+	expectLockAfterExpiry(t, cluster, cluster.NewClient(cluster.StartProxy()).ActiveConnection())
+}
+
+func TestExpiredJWTOpensNothingButClientV3Resumes(t *testing.T) {
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
+	conn, client := connect(t, cluster, 0), newUserClient(t, cluster, "root")
+	ctx, watches := logIn(t, conn, "root"), openWatches(t, client, 1)
+	time.Sleep(expiryDelay)
+	ctx = metadata.AppendToOutgoingContext(ctx, "steadykv-verified-token", "1")
+	expectError(t, rpctypes.ErrGRPCInvalidAuthToken, invoke(ctx, conn, "KV/Range", readSecret))
+	expectEvent(t, cluster.Members[0], append(watches, openWatches(t, client, 1)...))
+}
+
+func TestProxyWatchResumesAfterItsTokenIsLost(t *testing.T) {
+	runWithEachToken(t, func(t *testing.T, cluster *harness.Cluster) {
+		watches := openWatches(t, newRootClient(t, []string{cluster.StartProxy().ClientURL}), 1)
+		time.Sleep(expiryDelay)
+		restartMembers(t, cluster, cluster.Members)
+		expectEvent(t, cluster.Members[0], watches)
+	})
+}
+
+func restartMembers(t *testing.T, cluster *harness.Cluster, members []*harness.Member) {
+	for _, member := range members {
+		harness.RequireNoError(t, member.Terminate(harness.Timeout))
+	}
+	cluster.StartMembers(members...)
+	cluster.WaitForMembers(members...)
+}
+
+func expectTokenAfterRestart(t *testing.T, restartCount int) {
+	cluster := startCluster(t, harness.NewFaultOptions(3, "--auth-token-ttl=16"))
+	conn := connect(t, cluster, 0)
+	ctx := context.WithoutCancel(logIn(t, conn, "root"))
+	for range 18 {
+		time.Sleep(time.Second)
+		expectError(t, nil, invoke(ctx, conn, "KV/Range", readSecret))
+	}
+	lastUseTime := time.Now()
+	restartMembers(t, cluster, cluster.Members[:restartCount])
+	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
+	defer cancel()
+	// After a slower restart the token may have expired by right.
+	if err := invoke(ctx, connect(t, cluster, 0), "KV/Range", readSecret); err != nil && time.Since(lastUseTime) < 8*time.Second {
+		t.Errorf("a token in use was refused: %v", err)
+	}
+}
+
+func TestTokenInUseSurvivesRestartOfItsMember(t *testing.T) { expectTokenAfterRestart(t, 1) }
+
+func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) {
+	knownbug.AllowFailure(t, 403, "a token in use was refused")
+	expectTokenAfterRestart(t, 3)
+}
