@@ -5,4 +5,4 @@
 - **Cause.** The watch started at the member's own revision.
 - **Fix.** Its creation first waits as a linearizable read does (`api/watch_start.go`). If the stream moves or becomes a relay meanwhile, the peer creates the watch.
 - **Test.** `server.TestWatchWithoutStartRevisionSkipsAcknowledgedWrites`.
-- **Cost.** One quorum round for each such watch, one after another within a stream. Without a quorum the creation waits.
+- **Cost.** One quorum round for each such watch, one after another within a stream. 1,000 pipelined creations on one stream took 0.40 s instead of 0.028 s, in one run. Without a quorum the creation waits.

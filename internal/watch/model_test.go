@@ -65,6 +65,8 @@ type modelClient struct {
 	watches  map[int64]*modelWatch
 	response pb.WatchResponse
 	counts   map[string]int
+	// isConcurrent means that a compaction can run between the head of a message and its events.
+	isConcurrent bool
 }
 
 func newModelClient(source *fakeSource, hub *Hub, counts map[string]int) *modelClient {
@@ -144,7 +146,8 @@ func (c *modelClient) reopen(t *testing.T, cause error) {
 	c.stream.mutex.Lock()
 	revision := c.stream.queue.getResponses()[0].firstRevision
 	c.stream.mutex.Unlock()
-	isTrimmedInside := c.stream.reader.position.offset > 0 && revision < c.source.CompactRevision()
+	reader := c.stream.reader
+	isTrimmedInside := (reader.position.offset > 0 || c.isConcurrent && reader.Len() > 0) && revision < c.source.CompactRevision()
 	if !isTrimmedInside && revision >= c.source.firstAvailable {
 		t.Errorf("the stream failed at the available revision %d: %v", revision, cause)
 	}
@@ -205,7 +208,8 @@ func (c *modelClient) checkResponse(response *pb.WatchResponse) error {
 // checkComplete requires that every watch has all its events, and then that a
 // progress request is answered.
 func (c *modelClient) checkComplete(t *testing.T) {
-	for runSteps(t, c.stream.hub); c.receive(t); runSteps(t, c.stream.hub) {
+	// A call that only drops discarded responses returns none, but makes room and thereby schedules a replay.
+	for runSteps(t, c.stream.hub); c.receive(t) || c.stream.hub.replays.hasStreams(); runSteps(t, c.stream.hub) {
 	}
 	revision, activeCount, hasFutureStart := c.source.Revision(), 0, false
 	for _, w := range c.watches {
@@ -340,6 +344,7 @@ func TestConcurrentOperationsMatchLinearScan(t *testing.T) {
 		var clients []*modelClient
 		for i := range uint64(4) {
 			client, random := newModelClient(source, hub, map[string]int{}), rand.New(rand.NewPCG(seed, i+1))
+			client.isConcurrent = true
 			clients = append(clients, client)
 			foreground.Go(func() {
 				for range 200 {
