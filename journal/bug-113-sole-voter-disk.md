@@ -7,7 +7,7 @@
 **Cause.** It compared only the cluster ID with its peers.
 
 **Fix** (`internal/member/foreign_directory.go`). Before a sole voter starts, it asks its listed peers and its learners. It exits if one of its own cluster is unknown to it,
-or has committed beyond its log, and also when an unknown member dials it. If its disk is unverified, it waits for listed members that it never had.
+or has committed beyond its log, and also when an unknown member dials it. If its disk is unverified, it waits for listed members that it [never had](bug-619-old-copy-after-removals.md).
 It does not catch up: had it once elected itself, it would have other entries than the cluster with the same indexes and terms. The operator empties the directory.
 
 **Tests.** `TestDiskOfFormerSoleVoterDoesNotElectItself` and `TestLastMemberRebootsWithFlagsThatListRemovedMembers`. The tester's case holds.

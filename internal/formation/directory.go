@@ -2,6 +2,7 @@ package formation
 
 import (
 	"fmt"
+	"slices"
 
 	"steadykv/internal/raft"
 )
@@ -80,26 +81,44 @@ func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
 	return answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || !d.KnowsMember(answer.ID))
 }
 
-// NeedsAnswers reports whether the flags contradict the directory and answers do not resolve that, so that
-// the member must not start yet. mayHaveGrown is false if a sole voter is known to be its whole cluster.
-func (d Directory) NeedsAnswers(answers []Identity, mayHaveGrown bool) bool {
-	unknownCount := d.CountUnknownPeers()
-	if unknownCount == 0 {
-		return false
-	}
-	if unknownCount == len(d.Others) && d.HasOtherAddress() {
-		return d.CountConfirmations(answers) == 0
-	}
-	// Outdated flags list removed members, whose peer URLs the directory no longer has.
-	for _, id := range d.Latest.RemovedIDs {
-		if first := d.Identity.Position.Configuration; first.FindMember(id) == nil && !first.IsRemoved(id) {
-			unknownCount--
-		}
-	}
+// MayBeForeign reports whether the directory records none of the listed peer URLs, and none of answers confirms it.
+func (d Directory) MayBeForeign(answers []Identity) bool {
+	return len(d.Others) > 0 && d.CountUnknownPeers() == len(d.Others) && d.HasOtherAddress() && d.CountConfirmations(answers) == 0
+}
+
+// MayBeOutdated reports whether this is a sole voter's directory, and Others has a peer that may have been added later.
+// recordedURLs has the peer URLs of former members. It is nil if only releases before 0.4.0 have run on the directory.
+func (d Directory) MayBeOutdated(answers []Identity, recordedURLs []string) bool {
+	// A peer without data has no write that the directory lacks.
+	explainedURLs := slices.Clone(recordedURLs)
 	for _, answer := range answers {
-		if !answer.IsFormed {
-			unknownCount--
+		if sender := answer.Position.Configuration.FindMember(answer.ID); sender != nil && !answer.IsFormed {
+			explainedURLs = append(explainedURLs, sender.PeerURLs...)
 		}
 	}
-	return d.IsSoleVoter() && mayHaveGrown && unknownCount > 0
+	unexplained := slices.DeleteFunc(slices.Clone(d.Others), func(peer Peer) bool {
+		return FindByPeerURLs(d.Latest, peer.PeerURLs) != nil || haveCommonURL(peer.PeerURLs, explainedURLs)
+	})
+	if recordedURLs == nil {
+		return d.IsSoleVoter() && d.exceedsRemovedMembers(unexplained)
+	}
+	return d.IsSoleVoter() && len(unexplained) > 0
+}
+
+// exceedsRemovedMembers reports whether some of peers cannot be former members.
+// Names and peer URLs are known only for those of the directory's first configuration.
+func (d Directory) exceedsRemovedMembers(peers []Peer) bool {
+	first, excessCount := d.Identity.Position.Configuration, 0
+	for _, peer := range peers {
+		hasName := slices.ContainsFunc(first.Members, func(member raft.Member) bool { return member.Name == peer.Name && d.Latest.IsRemoved(member.ID) })
+		if !hasName && FindByPeerURLs(first, peer.PeerURLs) == nil {
+			excessCount++
+		}
+	}
+	for _, id := range d.Latest.RemovedIDs {
+		if first.FindMember(id) == nil {
+			excessCount--
+		}
+	}
+	return excessCount > 0
 }

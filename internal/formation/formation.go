@@ -133,11 +133,15 @@ func joinCluster(own, formed Identity) (Identity, error) {
 // FindByPeerURLs returns the member that has any of peerURLs, or nil.
 func FindByPeerURLs(configuration *raft.Configuration, peerURLs []string) *raft.Member {
 	for i, member := range configuration.Members {
-		if slices.ContainsFunc(member.PeerURLs, func(url string) bool { return slices.Contains(peerURLs, url) }) {
+		if haveCommonURL(member.PeerURLs, peerURLs) {
 			return &configuration.Members[i]
 		}
 	}
 	return nil
+}
+
+func haveCommonURL(a, b []string) bool {
+	return slices.ContainsFunc(a, func(url string) bool { return slices.Contains(b, url) })
 }
 
 func formCluster(own Identity, answers []Identity) (Identity, error) {

@@ -98,7 +98,9 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	}
 	m.config.Logger.Info("became a member of the cluster", "cluster_id", replica.FormatID(identity.ClusterID),
 		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsFounder())
-	return newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified), nil
+	n := newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified)
+	n.startPeerURLHistory(nil)
+	return n, nil
 }
 
 // formCluster returns a formed identity, which is not recorded yet.
@@ -276,8 +278,13 @@ func (n *node) validateDirectory() error {
 			return fmt.Errorf("data directory %q belongs to member %q, not to --name=%q", n.config.DataDirectory, n.identity.Name, n.config.Name)
 		}
 	}
-	if err := n.confirmDirectory(); err != nil {
+	recordedURLs := n.readPeerURLHistory()
+	if err := n.confirmDirectory(recordedURLs); err != nil {
 		return err
 	}
-	return n.checkPreviousCluster()
+	if err := n.checkPreviousCluster(); err != nil {
+		return err
+	}
+	n.startPeerURLHistory(recordedURLs)
+	return nil
 }

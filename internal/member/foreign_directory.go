@@ -29,7 +29,7 @@ func (n *node) describeDirectory(status raft.Status) formation.Directory {
 
 // confirmDirectory delays the start of a member that could serve without any member
 // of --initial-cluster: as the sole voter, or in a cluster of other machines.
-func (n *node) confirmDirectory() error {
+func (n *node) confirmDirectory(recordedURLs []string) error {
 	status := n.replica.GetRaftStatus()
 	directory := n.describeDirectory(status)
 	isUnverified := status.DiskStatus == raft.DiskUnverified
@@ -40,10 +40,18 @@ func (n *node) confirmDirectory() error {
 	if !directory.IsSoleVoter() && !directory.HasOtherAddress() && directory.CountUnknownPeers() < len(directory.Others) {
 		return nil
 	}
+	// Flags that lack this member's name say nothing about its cluster, and others with an outdated peer URL nothing about its address.
+	ignoresFlags := n.config.HasOutdatedInitialCluster && n.config.FormationError != nil
+	mayHaveGrown := isUnverified || n.config.JoinsExistingCluster
 	for {
 		answers, err := n.checkDirectoryWithPeers(n.ctx)
-		if err != nil || n.config.HasOutdatedInitialCluster || !directory.NeedsAnswers(answers, isUnverified || n.config.JoinsExistingCluster) {
+		if err != nil || ignoresFlags {
 			return err
+		}
+		mayBeForeign := !n.config.HasOutdatedInitialCluster && directory.MayBeForeign(answers)
+		mayBeOutdated := mayHaveGrown && directory.MayBeOutdated(answers, recordedURLs)
+		if !mayBeForeign && !mayBeOutdated {
+			return nil
 		}
 		n.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster, so it may be an old copy or another cluster's; "+
 			"start those members, or correct --initial-cluster", n.config.DataDirectory, n.identity.ClusterID))

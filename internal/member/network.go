@@ -19,6 +19,7 @@ type network struct {
 	// its leader, and a removal can be overwritten before it commits.
 	peerURLs map[uint64][]string
 	mutex    sync.Mutex
+	history  peerURLHistory
 }
 
 func (n *network) GetUnacknowledgedAge(peer uint64) time.Duration {
@@ -26,6 +27,7 @@ func (n *network) GetUnacknowledgedAge(peer uint64) time.Duration {
 }
 
 func (n *network) SetConfiguration(configuration *raft.Configuration) {
+	n.history.addMembers(configuration)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, member := range configuration.Members {

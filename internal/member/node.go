@@ -64,7 +64,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	}
 	n.quota = newQuota(n)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
-	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}}
+	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}, history: peerURLHistory{changed: make(chan struct{}, 1)}}
 	n.network.SetConfiguration(identity.Position.Configuration)
 	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
 	n.replica = replica.New(replica.Config{
@@ -96,6 +96,7 @@ func (n *node) run() {
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
+		n.recordPeerURLHistory,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

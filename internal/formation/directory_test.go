@@ -1,0 +1,38 @@
+package formation
+
+import (
+	"testing"
+
+	"steadykv/internal/raft"
+)
+
+func TestSoleVoterWaitsOnlyForPeersThatMayBeLaterMembers(t *testing.T) {
+	peers := listPeers(5)
+	founder, moved, later := peers[1], Peer{peers[1].Name, peers[2].PeerURLs}, peers[3]
+	identity := createIdentity(t, peers[:2], 0, 1, 0)
+	own, founderID := *identity.Position.Configuration.FindMember(identity.ID), computeFounderID("token", founder.PeerURLs)
+	for name, test := range map[string]struct {
+		others          []Peer
+		recordedURLs    []string
+		addedRemovedIDs []uint64
+		answers         []Identity
+		expected        bool
+	}{
+		"recorded URL":                 {others: []Peer{moved}, recordedURLs: moved.PeerURLs},
+		"later member":                 {others: []Peer{later}, recordedURLs: moved.PeerURLs, addedRemovedIDs: []uint64{2}, expected: true},
+		"later member at a former URL": {others: []Peer{founder}, recordedURLs: own.PeerURLs, expected: true},
+		"empty later member":           {others: []Peer{later}, recordedURLs: own.PeerURLs, answers: []Identity{createIdentity(t, peers, 3, 1, 0)}},
+		"empty former member":          {others: []Peer{founder, later}, recordedURLs: founder.PeerURLs, answers: []Identity{createIdentity(t, peers, 1, 1, 0)}, expected: true},
+		"no record, founder":           {others: []Peer{founder}},
+		"no record, updated founder":   {others: []Peer{moved}},
+		"no record, later member":      {others: []Peer{later}, expected: true},
+		"no record, removed member":    {others: []Peer{later}, addedRemovedIDs: []uint64{2}},
+		"no record, more than removed": {others: peers[3:], addedRemovedIDs: []uint64{2}, expected: true},
+	} {
+		latest := &raft.Configuration{Members: []raft.Member{own}, RemovedIDs: append(test.addedRemovedIDs, founderID)}
+		directory := Directory{Identity: identity, Latest: latest, OwnURLs: own.PeerURLs, Others: test.others}
+		if actual := directory.MayBeOutdated(test.answers, test.recordedURLs); actual != test.expected {
+			t.Errorf("%s: MayBeOutdated is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
