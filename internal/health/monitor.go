@@ -60,6 +60,14 @@ type Report struct {
 	// IsCPUCongested means that goroutines have recently queued for a processor.
 	IsCPUCongested bool         `json:"is_cpu_congested"`
 	Clients        ClientReport `json:"clients"`
+	// HistoryGap is sent only if Clients.IsKnown.
+	HistoryGap HistoryGap `json:"history_gap,omitzero"`
+}
+
+// HistoryGap is the range of revisions that a pending backfill lacks. It is zero if there is none or it is unknown.
+type HistoryGap struct {
+	First int64 `json:"first"`
+	Last  int64 `json:"last"`
 }
 
 // ClientReport describes a member's clients.
@@ -240,7 +248,7 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 	bodyLength := len(m.buffer)
 	for _, p := range m.peers {
 		m.updateRelay(now, p)
-		m.buffer = appendClientReport(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), report.Clients)
+		m.buffer = appendProbeTrailer(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), &report)
 		send(p.ID, m.buffer)
 	}
 }

@@ -28,14 +28,16 @@ import (
 //	echo      u64 receiver's incarnation, v receiver's last send time plus the
 //	          time since it arrived, in nanoseconds
 //	clients   from cluster version 2: uv connections, uv watch streams, share of slow
-//	          connections, time round trip, then any later fields, which a reader ignores
+//	          connections, time round trip
+//	gap       after clients, during a backfill: v first revision, v last revision, then
+//	          any later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round.
 const probeVersion = 1
 
 const (
 	// MaxProbeBytes bounds a probe, and leaves room for the headers of a datagram.
-	MaxProbeBytes = 1100
+	MaxProbeBytes = 1120
 	// maxProbeLinks bounds the links in a probe. Voters come first.
 	maxProbeLinks = 32
 	// maxEncodedDuration is the value at which encoded durations saturate.
@@ -145,6 +147,15 @@ func appendProbeEcho(data []byte, incarnation uint64, echoTime time.Duration) []
 	return binary.AppendVarint(binary.LittleEndian.AppendUint64(data, incarnation), int64(echoTime))
 }
 
+// appendProbeTrailer appends the optional parts of report, which follow the echo.
+func appendProbeTrailer(data []byte, report *Report) []byte {
+	data = appendClientReport(data, report.Clients)
+	if gap := report.HistoryGap; report.Clients.IsKnown && gap != (HistoryGap{}) {
+		data = binary.AppendVarint(binary.AppendVarint(data, gap.First), gap.Last)
+	}
+	return data
+}
+
 func appendClientReport(data []byte, clients ClientReport) []byte {
 	if !clients.IsKnown {
 		return data
@@ -214,6 +225,9 @@ func decodeProbe(data []byte, p *probe) error {
 		p.row.report.Clients = ClientReport{
 			true, int(readBounded(reader, math.MaxInt32)), int(readBounded(reader, math.MaxInt32)), readShare(reader), readDuration(reader),
 		}
+	}
+	if reader.Remaining() > 0 {
+		p.row.report.HistoryGap = HistoryGap{reader.Varint(), reader.Varint()}
 	}
 	return reader.Err()
 }

@@ -15,11 +15,13 @@ func (n *node) serveHistory(ctx context.Context) error {
 // newHistoryFetcher returns the client of serveHistory.
 func (n *node) newHistoryFetcher() func(context.Context, []byte) ([]byte, error) {
 	client := n.newPeerClient(transport.ServiceHistory, peerCallTimeout)
-	return func(ctx context.Context, request []byte) ([]byte, error) {
-		peer := n.replica.SelectForwardTarget(true)
-		if peer == 0 {
-			return nil, errors.New("no reachable peer has complete history")
+	return func(ctx context.Context, request []byte) (response []byte, err error) {
+		err = errors.New("no reachable peer serves history")
+		for _, peer := range n.replica.ListHistorySources() {
+			if response, err = client.call(ctx, peer, request); err == nil {
+				break
+			}
 		}
-		return client.call(ctx, peer, request)
+		return response, err
 	}
 }

@@ -46,8 +46,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			removedCount = len(applied.RemovedIDs)
 			time.AfterFunc(removalGracePeriod, func() { n.network.removePeers(applied.RemovedIDs) })
 		}
-		hasCompleteHistory := store.HasCompleteHistory()
-		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.HasCompleteHistory = hasCompleteHistory })
+		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.ObserveHistory(store) })
 		if err := n.storage.DiscardQuarantinesIfRepaired(status); err != nil {
 			discardLog.Do(func() { n.logger.Warn("cannot delete the quarantined data", "error", err) })
 		}

@@ -221,6 +221,8 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 		return fmt.Errorf("mvcc: chunk of kind %d from key %q for revision %d does not continue the backfill at key %q, revision %d",
 			header.kind, header.startCursor.key, header.revision, t.cursor.key, t.cutoverRevision)
 	}
+	// The floor rises first, because the loop yields the lock while it removes versions below it.
+	t.historyFloor = max(t.historyFloor, header.compactRevision)
 	for i := range entries {
 		if err := x.backfillEntry(&entries[i], &header); err != nil {
 			return err
@@ -228,7 +230,7 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 	}
 	if t.history != nil {
 		t.history = t.history.assign(nil, header.endCursor.key, header.revision)
-		t.cursor, t.historyFloor = header.endCursor, max(t.historyFloor, header.compactRevision)
+		t.cursor = header.endCursor
 		s.endCompleteBackfill()
 	}
 	return nil

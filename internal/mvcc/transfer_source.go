@@ -123,13 +123,14 @@ type chunkBuilder struct {
 func (v *View) AppendTransferChunk(destination []byte, request *ChunkRequest, maxBytes int) ([]byte, ChunkSummary, error) {
 	x, err := v.beginSession(modeRead)
 	defer x.end()
+	firstRevision := max(v.compactRevision, request.ranges.getLowestRevision()+1)
 	switch {
 	case err != nil:
 		return nil, ChunkSummary{}, err
 	case v.revision < request.revision || v.compactRevision < request.compactRevision:
 		return nil, ChunkSummary{}, fmt.Errorf("mvcc: source at revision %d, compact revision %d is behind the receiver's %d, %d",
 			v.revision, v.compactRevision, request.revision, request.compactRevision)
-	case request.IsHistory && !v.transfer.hasChangesFrom(max(v.compactRevision, request.ranges.getLowestRevision()+1)):
+	case request.IsHistory && !v.transfer.hasChangesBetween(firstRevision, request.revision):
 		return nil, ChunkSummary{}, ErrHistoryUnavailable
 	}
 	b := chunkBuilder{
@@ -138,6 +139,10 @@ func (v *View) AppendTransferChunk(destination []byte, request *ChunkRequest, ma
 	}
 	if err := b.collect(); err != nil {
 		return nil, ChunkSummary{}, err
+	}
+	// This store's own backfill may have removed versions below a new floor since the view was opened.
+	if request.IsHistory && !v.transfer.hasChangesFrom(firstRevision) && !x.transfer.hasChangesBetween(firstRevision, request.revision) {
+		return nil, ChunkSummary{}, ErrHistoryUnavailable
 	}
 	summary := ChunkSummary{IsLast: b.isLast}
 	if !b.isLast {

@@ -149,6 +149,11 @@ func (t *transferState) hasChangesFrom(revision int64) bool {
 	return revision > t.cutoverRevision || t.history == nil && max(revision, 0) >= t.historyFloor
 }
 
+// hasChangesBetween is hasChangesFrom for the revisions first to last, which may lie below the gap.
+func (t *transferState) hasChangesBetween(first, last int64) bool {
+	return t.hasChangesFrom(first) || t.history != nil && last <= t.history.getLowestRevision() && first >= t.historyFloor
+}
+
 func (t *transferState) hasStateAt(revision int64) bool {
 	return revision == t.cutoverRevision || t.hasChangesFrom(revision)
 }
@@ -187,15 +192,15 @@ func (s *Store) HasCompleteHistory() bool {
 	return !s.transfer.isImporting && s.transfer.hasChangesFrom(max(s.CompactRevision(), 1))
 }
 
-// GetHistoryGapEnd returns the last revision whose changes a pending backfill
-// may lack, or 0. A compaction above it ends the backfill.
-func (s *Store) GetHistoryGapEnd() int64 {
+// GetHistoryGap returns the first and last revision whose changes a pending backfill
+// may lack, or zeros without one and during an import. A compaction above last ends the backfill.
+func (s *Store) GetHistoryGap() (first, last int64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if s.transfer.history == nil {
-		return 0
+	if s.transfer.history == nil || s.transfer.isImporting {
+		return 0, 0
 	}
-	return s.transfer.cutoverRevision
+	return s.transfer.history.getLowestRevision() + 1, s.transfer.cutoverRevision
 }
 
 // IsImporting reports whether the content is between two consistent states.

@@ -5,17 +5,40 @@ import (
 	"slices"
 	"time"
 
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/routing"
 	"steadykv/internal/state"
 )
 
-// lostHistoryDelay is how long all members must report incomplete history before
-// it counts as lost. It is far longer than the age of a report.
+// lostHistoryDelay is how long all members must report overlapping gaps before
+// the overlap counts as lost. It is far longer than the age of a report.
 const lostHistoryDelay = 2 * time.Second
 
 // maxBackfillLag is the lag above which the backfill of history pauses.
 const maxBackfillLag = 100 * time.Millisecond
+
+// ObserveHistory records which history store lacks.
+func (e *Environment) ObserveHistory(store *mvcc.Store) {
+	e.HasCompleteHistory = store.HasCompleteHistory()
+	e.historyGap.First, e.historyGap.Last = store.GetHistoryGap()
+}
+
+// ListHistorySources returns the peers that a watch asks for history, in order: the best one
+// with complete history, or else all that serve, since each has the revisions above its gap.
+func (r *Replica) ListHistorySources() (ids []uint64) {
+	if id := r.SelectForwardTarget(true); id != 0 {
+		return []uint64{id}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, peer := range r.rankPeers(false) {
+		if peer.Report.IsServing {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
 
 // IsLogBehind reports whether a backfill of history must pause, so that the log has the link and the disk.
 func (r *Replica) IsLogBehind() bool {
@@ -76,7 +99,8 @@ func (r *Replica) updateHistory() {
 // would otherwise wait for a peer until some client compacts it.
 func (r *Replica) compactLostHistory() {
 	l := &r.leadership
-	if !r.isLeader() || !r.isHistoryLost() {
+	lastRevision := r.findLastLostRevision()
+	if lastRevision == 0 {
 		l.lostHistoryAt = 0
 		return
 	}
@@ -88,21 +112,32 @@ func (r *Replica) compactLostHistory() {
 	}
 	l.lostHistoryAt = r.runningTime
 	store := r.config.Machine.Store()
-	if revision := min(store.GetHistoryGapEnd()+1, store.Revision()); revision > max(store.CompactRevision(), 1) {
+	if revision := min(lastRevision+1, store.Revision()); revision > max(store.CompactRevision(), 1) {
 		r.logger.Warn("no member has the complete history; compacting the missing part", "revision", revision)
 		r.Propose(state.NewCompactCommand(revision), func(state.Result, error) {})
 	}
 }
 
-// isHistoryLost is false while any member is silent, because it may have the history.
-func (r *Replica) isHistoryLost() bool {
-	if r.environment.HasCompleteHistory {
-		return false
+// findLastLostRevision returns the end of the intersection of all members' gaps, or 0 on a follower.
+// It returns 0 for an empty intersection too: two gaps are then disjoint, and those members backfill each other.
+// A member that is silent or reports no gap, as at cluster version 1, may have all history.
+func (r *Replica) findLastLostRevision() int64 {
+	lost := r.environment.historyGap
+	if lost.Last == 0 || !r.isLeader() {
+		return 0
 	}
 	for _, member := range r.status.Configuration.Members {
-		if peer, _ := r.monitor.GetPeer(r.now, member.ID); member.ID != r.id && (!peer.IsHeard || peer.Report.HasCompleteHistory) {
-			return false
+		if member.ID == r.id {
+			continue
 		}
+		peer, _ := r.monitor.GetPeer(r.now, member.ID)
+		if !peer.IsHeard {
+			return 0
+		}
+		lost.First, lost.Last = max(lost.First, peer.Report.HistoryGap.First), min(lost.Last, peer.Report.HistoryGap.Last)
 	}
-	return true
+	if lost.First > lost.Last {
+		return 0
+	}
+	return lost.Last
 }

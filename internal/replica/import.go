@@ -88,7 +88,7 @@ func (r *Replica) FinishImport() {
 	r.core.FinishImport(position)
 	r.importState.isActive, r.importState.isDrained, r.importState.minIndex, r.importState.leaderConfiguration = false, false, 0, nil
 	// No report may combine the coming promotion with the history from before the import.
-	r.environment.HasCompleteHistory = r.config.Machine.Store().HasCompleteHistory()
+	r.environment.ObserveHistory(r.config.Machine.Store())
 	r.reportApplied(appliedProgress{position.Index, position.Term}, nil)
 	r.absorbApplied()
 	r.keeper.Restart(r.leaseClock.Now(), r.config.Machine.Leases().List())

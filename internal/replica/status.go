@@ -14,6 +14,7 @@ import (
 // Environment is what the member knows outside the Replica and shares with its peers.
 type Environment struct {
 	HasCompleteHistory bool
+	historyGap         health.HistoryGap
 	IsDiskFull         bool
 	IsCPUCongested     bool
 	// IsStopping keeps leadership and forwarded requests away from this member.
@@ -112,12 +113,13 @@ func (r *Replica) AcceptUnverifiedDisks() {
 }
 
 // ListSources returns the peers that can serve state, best first: healthy before
-// faulty, and followers before the leader.
-func (r *Replica) ListSources(needsCompleteHistory bool) []uint64 {
+// faulty, and followers before the leader. A peer with a gap in its history can serve the
+// revisions outside it, and refuses the others.
+func (r *Replica) ListSources() []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var ids []uint64
-	for _, peer := range r.rankPeers(needsCompleteHistory) {
+	for _, peer := range r.rankPeers(false) {
 		ids = append(ids, peer.ID)
 	}
 	return ids

@@ -8,6 +8,8 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/snapshot"
+	"steadykv/internal/state"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -95,7 +97,7 @@ func (p *process) finishImport() {
 func (p *process) openTransfer() {
 	c := &p.catchUp
 	request := c.receiver.NextRequest()
-	sources := p.replica.ListSources(!c.isImporting)
+	sources := p.replica.ListSources()
 	if len(sources) > 0 {
 		source := p.getHost(slices.MinFunc(sources, func(a, b uint64) int { return cmp.Compare(c.failedAt[a], c.failedAt[b]) }))
 		if p.canCall(source) {
@@ -191,4 +193,27 @@ func (p *process) stepSender() (hasWork bool) {
 		t.responses = append(t.responses, p.transmitCatchUpMessage(t.destination.id, response))
 	}
 	return hasWork
+}
+
+// observeLostHistory records the revisions that lie in the gaps of all members. At cluster
+// version 1 the leader cannot know them, so it compacts them as an operator would.
+func (p *process) observeLostHistory() {
+	first, last := p.machine.Store().GetHistoryGap()
+	if last == 0 {
+		return
+	}
+	for _, other := range p.listMembers() {
+		if other == nil {
+			return
+		}
+		otherFirst, otherLast := other.machine.Store().GetHistoryGap()
+		first, last = max(first, otherFirst), min(last, otherLast)
+	}
+	if first > last {
+		return
+	}
+	p.oracle.lastLostRevision = max(p.oracle.lastLostRevision, last)
+	if p.status.Leader == p.id && p.status.CommittedConfiguration.GetVersion() < version.Cluster2 && last < p.machine.Store().Revision() {
+		p.replica.Propose(state.NewCompactCommand(last+1), func(state.Result, error) {})
+	}
 }

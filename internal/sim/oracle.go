@@ -27,8 +27,8 @@ type oracle struct {
 	// configurations has every configuration entry that a member has appended.
 	configurations []*appendedEntry
 	leaders        map[uint64]leadership
-	// hasLostHistory is set once all members have lacked history at the same time.
-	hasLostHistory bool
+	// lastLostRevision is the highest revision that all members have lacked at the same time, or 0.
+	lastLostRevision int64
 }
 
 type entryID struct{ index, term uint64 }
@@ -175,11 +175,12 @@ func (p *process) commitCommand(entry *appendedEntry, incarnation uint64, comman
 	}
 	switch reader := wire.NewReader(command[1:]); command[0] {
 	case state.NewCompactCommand(0)[0]:
-		if !p.oracle.hasLostHistory {
-			p.fail("no false compaction", "the leader compacts history although a member always had all of it")
+		revision := reader.Varint()
+		if revision > p.oracle.lastLostRevision+1 {
+			p.fail("no false compaction", "the leader compacts at revision %d although a member always had each revision above %d", revision, p.oracle.lastLostRevision)
 		}
 		p.count("lost history compacted")
-		p.oracle.model.compact(reader.Varint())
+		p.oracle.model.compact(revision)
 	case state.NewLeaseExpiryCommand(0, nil)[0]:
 		p.commitExpiries(entry, reader)
 	}

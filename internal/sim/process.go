@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -251,17 +250,15 @@ func (p *process) stepReplayer() bool {
 
 // fetchHistory implements watch.Config.FetchRemote.
 func (p *process) fetchHistory(_ context.Context, request []byte) ([]byte, error) {
-	target := p.replica.SelectForwardTarget(true)
-	if target == 0 || !p.canCall(p.getHost(target)) {
-		return nil, errors.New("no reachable peer has complete history")
+	for _, id := range p.replica.ListHistorySources() {
+		if h := p.getHost(id); p.canCall(h) {
+			if response, err := h.process.hub.ServeRemote(request); err == nil {
+				p.count("watch history from a peer")
+				return response, nil
+			}
+		}
 	}
-	peer := p.getHost(target).process
-	response, err := peer.hub.ServeRemote(request)
-	if err != nil {
-		return nil, errors.New(err.Error())
-	}
-	p.count("watch history from a peer")
-	return response, nil
+	return nil, errors.New("no reachable peer has the history")
 }
 
 func (p *process) runHousekeeping() {
@@ -274,13 +271,8 @@ func (p *process) runHousekeeping() {
 		p.stopGracefully()
 		return
 	}
-	hasCompleteHistory := p.machine.Store().HasCompleteHistory()
-	p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.HasCompleteHistory = hasCompleteHistory })
-	if !hasCompleteHistory && !slices.ContainsFunc(p.listMembers(), func(other *process) bool {
-		return other == nil || other.machine.Store().HasCompleteHistory()
-	}) {
-		p.oracle.hasLostHistory = true
-	}
+	p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.ObserveHistory(p.machine.Store()) })
+	p.observeLostHistory()
 	if p.now >= p.stalledUntil {
 		_ = p.storage.DiscardQuarantinesIfRepaired(p.status) // The next call repeats it.
 	}

@@ -39,7 +39,7 @@ var (
 type Client struct {
 	Receiver *Receiver
 	// ListSources returns the peers to ask, best first.
-	ListSources func(needsCompleteHistory bool) []uint64
+	ListSources func() []uint64
 	Dial        func(ctx context.Context, peer uint64) (net.Conn, error)
 	// GetUnsyncedBytes returns the size of the log's write buffer.
 	GetUnsyncedBytes func() int64
@@ -93,9 +93,8 @@ func (c *Client) attemptStream(ctx context.Context) error {
 	if request == nil {
 		return nil
 	}
-	isHistory := c.Receiver.streamPhase == PhaseHistory
 	source, err := uint64(0), errNoSource
-	if sources := c.ListSources(isHistory); len(sources) > 0 {
+	if sources := c.ListSources(); len(sources) > 0 {
 		maps.DeleteFunc(c.failedAt, func(_ uint64, failedAt time.Time) bool { return time.Since(failedAt) > failurePenalty })
 		source = slices.MinFunc(sources, func(a, b uint64) int { return c.failedAt[a].Compare(c.failedAt[b]) })
 		if err = c.runStream(ctx, source, source == sources[0], request); err != nil {
@@ -166,8 +165,7 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 			return err
 		}
 		// A source that became the leader or unhealthy moves to the end of the list.
-		phase := c.Receiver.streamPhase
-		if sources := c.ListSources(phase == PhaseHistory); wasBest && phase != PhaseFinal && len(sources) > 1 && sources[len(sources)-1] == source {
+		if sources := c.ListSources(); wasBest && c.Receiver.streamPhase != PhaseFinal && len(sources) > 1 && sources[len(sources)-1] == source {
 			return errSourceDemoted
 		}
 		// If this write fails, so does the reader, after the responses that it holds.

@@ -20,7 +20,7 @@ func runImport(t *testing.T, machine *state.Machine, log *testLog, syncErr error
 	listener, dialCount := startSource(t, &Source{Machine: log.machine}), 0
 	client := &Client{
 		Receiver:    NewReceiver(ReceiverConfig{Machine: machine, ApplyTransfer: func(record []byte) error { return machine.ApplyTransfer(record, 0) }}),
-		ListSources: func(bool) []uint64 { return []uint64{1} },
+		ListSources: func() []uint64 { return []uint64{1} },
 		Dial: func(ctx context.Context, _ uint64) (net.Conn, error) {
 			if dialCount++; dialCount > maxDialCount {
 				cancel()

@@ -65,7 +65,7 @@ func TestClientSurvivesSilentLaggingAndBrokenSources(t *testing.T) {
 	pauseCount := 2
 	client := &Client{
 		Receiver:    NewReceiver(ReceiverConfig{Machine: machine, ApplyTransfer: func(record []byte) error { return machine.ApplyTransfer(record, 0) }}),
-		ListSources: func(bool) []uint64 { return []uint64{0, 1, 2} },
+		ListSources: func() []uint64 { return []uint64{0, 1, 2} },
 		Dial: func(ctx context.Context, peer uint64) (net.Conn, error) {
 			dialCounts[peer]++
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", listeners[peer].Addr().String())
@@ -92,7 +92,7 @@ func TestImportEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	client := &Client{
 		Receiver:    NewReceiver(ReceiverConfig{Machine: newMachine(t)}),
-		ListSources: func(bool) []uint64 { return nil },
+		ListSources: func() []uint64 { return nil },
 		OnProgress:  func(_ Progress, failure error) { cancel() },
 	}
 	if err := client.Import(ctx, func() uint64 { return 1 }); !errors.Is(err, context.Canceled) {
