@@ -109,8 +109,8 @@ func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest)
 	}
 	statuses := make([]pb.LeaseStatus, len(leases))
 	response.Leases = make([]*pb.LeaseStatus, len(leases))
-	for i, granted := range leases {
-		statuses[i].ID, response.Leases[i] = granted.ID, &statuses[i]
+	for i, id := range leases {
+		statuses[i].ID, response.Leases[i] = id, &statuses[i]
 	}
 	return response, nil
 }

@@ -43,6 +43,7 @@ type Member struct {
 	cancelReads context.CancelFunc
 	// retriedError, unless nil, is that of an operation that is being repeated.
 	retriedError atomic.Pointer[error]
+	leaseLister  leaseLister
 	// finished is closed when run returns, and stopping by Stop.
 	finished, stopping chan struct{}
 
@@ -58,6 +59,7 @@ type Member struct {
 func Start(config Config) (*Member, error) {
 	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
+	m.leaseLister = newLeaseLister()
 	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
 	var err error
 	m.transport, err = transport.New(transport.Config{
