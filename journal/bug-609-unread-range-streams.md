@@ -6,6 +6,9 @@
 
 **Cause.** `admission/progress.go` measures progress by connection, and each RangeStream reserves 6 MiB whatever its size.
 
-**Open.** No fix has been attempted.
+**Fix.** A response that holds budget fails if its own HTTP/2 window stays closed for 4 s while others wait for that memory (`grpcserver/unread.go`),
+on members and on the proxy. The connection and its other calls stay.
 
-**Test.** `TestUnreadRangeStreamsBlockNoOtherClient` is an expected failure.
+**Cost.** A client that pauses one list or backup for 4 s during a memory shortage has to repeat it. A connection that also carries JSON over HTTP/2 is still judged as a whole.
+
+**Test.** `TestUnreadRangeStreamsBlockNoOtherClient`.

@@ -7,7 +7,6 @@
 **Cause.** Renewals shared the watches' budget, and one HTTP call exceeds the share that is reserved for a light connection.
 
 **Fix.** Renewals in a body of known length count as working calls, since the fix of bug 303.
+A renewal stream without `Content-Length` has a class of its own, which may use the last quarter of the budget as they do.
 
-**Open.** A renewal stream without `Content-Length` still shares the watches' budget.
-
-**Test.** `TestJSONWatchesCauseNoRefusedRenewal` is an expected failure.
+**Test.** `TestJSONWatchesCauseNoRefusedRenewal`.

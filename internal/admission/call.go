@@ -20,6 +20,8 @@ const (
 	CallSession
 	// CallWaiting may wait without limit, with goroutines and a call of its own, as Lock does.
 	CallWaiting
+	// CallRenewing is an open-ended keepalive stream in JSON. It costs as much as CallWaiting, and has the share of CallWorking.
+	CallRenewing
 	callClassCount
 )
 
@@ -31,7 +33,7 @@ const (
 )
 
 // callCosts is the memory of an open call of each class: its stacks, stream and context.
-var callCosts = [callClassCount]int64{CallWorking: 16<<10 + IncludedResponseBytes, CallSession: 2 << 10, CallWaiting: 40 << 10}
+var callCosts = [callClassCount]int64{CallWorking: 16<<10 + IncludedResponseBytes, CallSession: 2 << 10, CallWaiting: 40 << 10, CallRenewing: 40 << 10}
 
 // errSessionRefused has the code after which clients reopen a stream.
 var errSessionRefused = status.Error(codes.Unavailable, "steadykv: the streams of this connection exceed its share of the member's memory")
@@ -96,7 +98,7 @@ func (c *Call) AdjustCharge(deltaBytes int) bool {
 func (a *Account) canCharge(class CallClass, byteCount int64) bool {
 	limitBytes, minShareBytes := a.clients.connectionLimitBytes, int64(baseShareBytes)
 	freeBytes := limitBytes - a.clients.GetConnectionBytes() - byteCount
-	if class == CallWorking {
+	if class == CallWorking || class == CallRenewing {
 		minShareBytes = max(minShareBytes, freeBytes/workingShareDivisor)
 	}
 	return fitsFairShare(a.callBytes[class].Load()+byteCount, minShareBytes, freeBytes, limitBytes)

@@ -12,6 +12,8 @@ const (
 	// unless it transfers minProgressBytes in each progressInterval.
 	progressInterval = 2 * time.Second
 	minProgressBytes = 1 << 20
+	// UnreadTimeout is the same limit for one stream that makes no progress. It leaves a stalled connection to the eviction.
+	UnreadTimeout = 2 * progressInterval
 	// The checks that begin within progressBatchDuration share a timer.
 	progressBatchDuration = progressInterval / 32
 )
@@ -86,8 +88,8 @@ func (b *progressBatch) runChecks() {
 	}
 }
 
-// blocksOthers reports whether a holds memory that others wait for, or more calls than it could now open.
-func (a *Account) blocksOthers() bool {
+// BlocksOthers reports whether a holds memory that others wait for, or more calls than it could now open.
+func (a *Account) BlocksOthers() bool {
 	c := a.clients
 	return c.Bodies.isBlockedBy(a) || c.Decoded.isBlockedBy(a) || c.Responses.isBlockedBy(a) || a.HasManyCalls() && !a.canCharge(CallWorking, 0)
 }
@@ -99,7 +101,7 @@ func (c progressCheck) evictIfStalled() {
 	t.isMonitored.Store(false)
 	switch {
 	case t.messageCount.Load() == 0:
-	case isStalled && a.blocksOthers():
+	case isStalled && a.BlocksOthers():
 		subject := [...]string{bodiesIndex: "sent", responsesIndex: "read"}[c.budgetIndex]
 		a.link.Evict(fmt.Errorf("it %s %d bytes in %v while others waited for its memory; see --max-inflight-bytes and --max-inflight-response-bytes",
 			subject, progressBytes, progressInterval))

@@ -288,8 +288,7 @@ func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
 		holdsBudget = reservedBytes+byteCount+a.decoded.GetByteCount() > admission.IncludedResponseBytes || a.account.HasManyCalls()
 	}
 	if c.connection != nil && holdsBudget {
-		a.account.StartSend()
-		defer a.account.FinishSend()
+		return c.SendReserved(response, a.account)
 	}
 	return c.Send(response)
 }

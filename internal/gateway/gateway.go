@@ -105,10 +105,11 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 			counted.maxBodyBytes = int(min(request.ContentLength, int64(counted.maxBodyBytes)))
 		}
 	}
-	// Renewals in a body of known length end when they are answered, so open watches must not take their share.
-	isOpenEnded := path == watchPath || isStream && request.ContentLength < 0
-	if isOpenEnded || strings.HasPrefix(rest, "lock/") || strings.HasPrefix(rest, "election/") {
+	// Open watches must not take the share of renewals. Those in a body of known length end when they are answered.
+	if path == watchPath || strings.HasPrefix(rest, "lock/") || strings.HasPrefix(rest, "election/") {
 		class = admission.CallWaiting
+	} else if isStream && request.ContentLength < 0 {
+		class = admission.CallRenewing
 	}
 	g.registerRequest(counted)
 	defer g.finishRequest(counted)

@@ -41,6 +41,8 @@ type Call struct {
 	session atomic.Pointer[sessionState]
 	// memory is counted until the handler has returned, even if the client has reset the stream.
 	memory admission.Call
+	// budgetAccount is set during SendReserved.
+	budgetAccount *admission.Account
 	// decompressedBytes is charged for the last message, besides input.takenBytes.
 	decompressedBytes int
 }

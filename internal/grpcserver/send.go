@@ -179,10 +179,8 @@ func (s *stream) flush() {
 // longer. A small response therefore waits for one write of each large one.
 func (s *stream) waitForTurn() error {
 	c := s.connection
-	for s.getSendWindow() <= 0 {
-		if err := s.waitForChange(); err != nil {
-			return err
-		}
+	if err := s.waitForWindow(); err != nil {
+		return err
 	}
 	if len(c.senders) > 0 || !c.canSendData() {
 		c.senders = append(c.senders, s)

@@ -109,8 +109,7 @@ func (c *call) sendCounted(response mem.BufferSlice) error {
 		c.gatewayRequest.RecordMessage(response.Len())
 	}
 	if c.hasSocket && max(heldBytes, unreservedBytes) > admission.IncludedResponseBytes {
-		c.account.StartSend()
-		defer c.account.FinishSend()
+		return c.SendReserved(response, c.account)
 	}
 	return c.Send(response)
 }

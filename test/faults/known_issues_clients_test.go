@@ -18,7 +18,6 @@ import (
 
 func TestUnreadRangeStreamsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 609, "the call has no answer")
 	cluster, ctx := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-inflight-response-bytes=268435456"}}), harness.NewContext(t)
 	putRandomValues(t, cluster.NewClient(), 500, 500, 40<<10)
 	conn, err := grpc.NewClient(strings.TrimPrefix(cluster.Members[0].ClientURL, "http://"),

@@ -6,13 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
 func TestJSONWatchesCauseNoRefusedRenewal(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 616, "the renewal is refused")
 	f := startFixture(t, []machine{{memoryBytes: 256 << 20}})
 	// The request has no Content-Length.
 	openStream := func(path, body string) (statusCode int) {
