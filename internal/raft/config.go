@@ -9,6 +9,13 @@ import (
 	"steadykv/internal/version"
 )
 
+const (
+	defaultHeartbeatInterval = 20 * time.Millisecond
+	defaultElectionTimeout   = 200 * time.Millisecond
+	// minHeartbeatsPerTimeout is etcd's lowest ratio of the election timeout to the heartbeat interval.
+	minHeartbeatsPerTimeout = 5
+)
+
 // Config holds a core's parameters. A zero duration or size selects the default.
 type Config struct {
 	ID uint64
@@ -32,10 +39,11 @@ type Config struct {
 
 	// HeartbeatInterval defaults to 20 ms.
 	HeartbeatInterval time.Duration
-	// ElectionTimeout defaults to 200 ms. It is the unit of most timeouts, to which the core adds measured round trips.
+	// ElectionTimeout defaults to 200 ms, or to five heartbeat intervals if that is longer.
+	// It is the unit of most timeouts, to which the core adds measured round trips.
 	ElectionTimeout time.Duration
 	// MinSilenceTimeout is the shortest silence for which a leader is replaced. It defaults
-	// to ElectionTimeout if that is set, and otherwise to 3.5 heartbeat intervals.
+	// to ElectionTimeout if that is set, and otherwise to 3.5 heartbeat intervals and at least 70 ms.
 	MinSilenceTimeout time.Duration
 	// MaxLogBytes bounds the entries kept in memory for followers. It defaults to
 	// 512 MiB. Entries that every member has on disk are kept up to an eighth of it.
@@ -51,9 +59,9 @@ type Config struct {
 // WithDefaults returns c with the default for each zero value.
 func (c Config) WithDefaults() Config {
 	c.MaxVersion = cmp.Or(c.MaxVersion, version.MaxCluster)
-	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, 20*time.Millisecond)
-	c.MinSilenceTimeout = cmp.Or(c.MinSilenceTimeout, c.ElectionTimeout, c.HeartbeatInterval*7/2)
-	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 200*time.Millisecond)
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, defaultHeartbeatInterval)
+	c.MinSilenceTimeout = cmp.Or(c.MinSilenceTimeout, c.ElectionTimeout, max(c.HeartbeatInterval, defaultHeartbeatInterval)*7/2)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, max(defaultElectionTimeout, minHeartbeatsPerTimeout*c.HeartbeatInterval))
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 512<<20)
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 16<<20)
@@ -63,6 +71,10 @@ func (c Config) WithDefaults() Config {
 	}
 	return c
 }
+
+// getMarginUnit returns the unit of the margins that extend a failover. A raised
+// ElectionTimeout already contains the operator's margin, so it is not multiplied.
+func (c *Config) getMarginUnit() time.Duration { return min(c.ElectionTimeout, defaultElectionTimeout) }
 
 // Restored is the state that storage recovered.
 type Restored struct {

@@ -10,6 +10,7 @@ const (
 	// mistakeWindowTimeouts is the same for a silence that outlasted the timeout, although the leader was alive.
 	mistakeWindowTimeouts = 1500
 	// MaxSilenceTimeouts bounds the silence timeout, in election timeouts. By default that is etcd's timeout.
+	// The bound does not rise with a longer election timeout until that exceeds it.
 	MaxSilenceTimeouts = 5
 )
 
@@ -56,8 +57,8 @@ type suspicion struct {
 // failureDetector measures the silence of the latest leader's process, and derives a
 // timeout from its earlier silences. See journal/election-timing.md.
 type failureDetector struct {
-	minTimeout, electionTimeout time.Duration
-	connected                   connectedClock
+	minTimeout, maxTimeout, electionTimeout time.Duration
+	connected                               connectedClock
 
 	leaderIncarnation uint64
 	// leadingTime is when that process was last known to lead, and aliveTime to run. Both are on connected.
@@ -71,7 +72,9 @@ func newFailureDetector(config *Config, clock time.Duration) failureDetector {
 	recent := windowedMax{window: gapWindowTimeouts * config.ElectionTimeout}
 	return failureDetector{
 		minTimeout: config.MinSilenceTimeout, electionTimeout: config.ElectionTimeout,
-		connected: connectedClock{maxStep: config.HeartbeatInterval * 3 / 4, now: clock, contactTime: clock},
+		maxTimeout: max(config.ElectionTimeout, MaxSilenceTimeouts*config.getMarginUnit()),
+		// A shorter heartbeat interval does not make the probes more frequent.
+		connected: connectedClock{maxStep: max(config.HeartbeatInterval, defaultHeartbeatInterval) * 3 / 4, now: clock, contactTime: clock},
 		gaps:      recent, elections: recent, mistakes: windowedMax{window: mistakeWindowTimeouts * config.ElectionTimeout},
 	}
 }
@@ -79,7 +82,7 @@ func newFailureDetector(config *Config, clock time.Duration) failureDetector {
 func (d *failureDetector) getSilence() time.Duration { return d.connected.now - d.leadingTime }
 
 func (d *failureDetector) getTimeout(clock time.Duration) time.Duration {
-	return min(max(d.minTimeout, d.gaps.get(clock), d.mistakes.get(clock), d.elections.get(clock)), MaxSilenceTimeouts*d.electionTimeout)
+	return min(max(d.minTimeout, d.gaps.get(clock), d.mistakes.get(clock), d.elections.get(clock)), d.maxTimeout)
 }
 
 // observeContact takes any message from any peer.
@@ -98,7 +101,7 @@ func (d *failureDetector) observeGap(clock, gap time.Duration) {
 // observeElection backs off: a leader whose gaps are unknown gets half an election
 // timeout, and twice as much after each further election in quick succession.
 func (d *failureDetector) observeElection(clock time.Duration) {
-	d.elections.add(clock, min(max(d.electionTimeout/2, 2*d.elections.get(clock)), MaxSilenceTimeouts*d.electionTimeout))
+	d.elections.add(clock, min(max(d.electionTimeout/2, 2*d.elections.get(clock)), d.maxTimeout))
 }
 
 // observeLeader takes a message that only a leader sends.
@@ -121,7 +124,7 @@ func (d *failureDetector) abandonLeader() {
 func (d *failureDetector) observeProcess(clock time.Duration, incarnation uint64, isLeading bool) {
 	if incarnation == d.suspect.incarnation {
 		// No permitted timeout would have outlasted a longer silence.
-		if silence := d.connected.now - d.suspect.aliveTime; silence < MaxSilenceTimeouts*d.electionTimeout {
+		if silence := d.connected.now - d.suspect.aliveTime; silence < d.maxTimeout {
 			d.mistakes.add(clock, silence*3/2)
 		}
 		d.suspect = suspicion{}

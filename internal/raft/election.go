@@ -4,13 +4,14 @@ import "time"
 
 // declineTimeouts is how many election timeouts an unhealthy member lets pass
 // without a leader before it campaigns, since it may be the only one that can win.
+// All but the first are in Config.getMarginUnit.
 const declineTimeouts = 4
 
 // failedLeaderDeclineTimeouts applies instead to a member that has led without a
 // commit. It exceeds declineTimeouts by more than the period of the election timer.
 const failedLeaderDeclineTimeouts = declineTimeouts + 2
 
-// congestionTimeouts is how many more election timeouts a leader without CPU
+// congestionTimeouts is for how many more Config.getMarginUnit a leader without CPU
 // headroom may be silent. It delays the replacement of one that fails then.
 const congestionTimeouts = 2
 
@@ -24,7 +25,7 @@ func (c *Core) SetLeaderCongested(isCongested bool) { c.isLeaderCongested = isCo
 // getCongestionMargin returns the extension of the timeouts that end a leadership.
 func (c *Core) getCongestionMargin() time.Duration {
 	if c.isLeaderCongested && c.leaderID != 0 {
-		return congestionTimeouts * c.config.ElectionTimeout
+		return congestionTimeouts * c.config.getMarginUnit()
 	}
 	return 0
 }
@@ -36,10 +37,11 @@ func (c *Core) isUnhealthy() bool {
 func (c *Core) declinesLeadership() bool { return c.isUnhealthy() || c.stall.hasFailedAsLeader }
 
 func (c *Core) getDeclineDuration() time.Duration {
+	duration := c.getTimeout(1) + (declineTimeouts-1)*(c.config.getMarginUnit()+c.getTimeout(0))
 	if c.stall.hasFailedAsLeader {
-		return failedLeaderDeclineTimeouts * c.getTimeout(1)
+		duration += (failedLeaderDeclineTimeouts - declineTimeouts) * c.getTimeout(1)
 	}
-	return declineTimeouts * c.getTimeout(1)
+	return duration
 }
 
 // canCampaign includes a voter whose removal is uncommitted: its log may be

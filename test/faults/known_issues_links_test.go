@@ -127,7 +127,6 @@ func TestCatchUpFinishesUnderLoss(t *testing.T) {
 
 func TestHeartbeatIntervalAloneKeepsTheLeader(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 307, "the term rose")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--heartbeat-interval=500"}})
 	term := readTerm(t, cluster)
 	time.Sleep(5 * time.Second)
