@@ -2,10 +2,15 @@
 
 **Found by** model testers of 04687cf.
 
-**Symptom.** It stays out while its link to an added leader is cut, or no leader is elected although it reaches a quorum.
+**Symptom.** The member stayed out while its link to an added leader was cut, or no leader was elected although it reached a quorum.
 
-**Cause.** `replica/links.go` relays only between the members of the local configuration.
+**Cause.** Probes, the choice of a relay and relaying itself all used the local configuration. The member received its leader's relayed
+messages, but answered over the cut link. It did not probe the added members or list them in its probes, so they never chose it as a relay.
 
-**Open.** No fix has been attempted.
+**Fix.** The monitor exchanges probes with any unknown member that probes it, until that one is silent (`health/unlisted.go`). Such a peer can be
+a relay or a destination, and counts for nothing else. Answers to an unknown sender take the hop of its last relayed frame (`replica/links.go`). No format changes.
 
-**Test.** `TestMemberUsesARelayToAnUnknownLeader` is an expected failure.
+**Tests.** `sim.TestOutdatedMemberReachesTheLeaderThroughARelay`, `sim.TestOutdatedMemberRelaysAnElection` and `TestMemberUsesARelayToAnUnknownLeader`.
+`model/` has no links.
+
+**Left.** The outdated member must run this release. A member with an empty directory still needs a direct link to a peer, and so does an import.

@@ -115,6 +115,7 @@ type peer struct {
 type Monitor struct {
 	config     Config
 	peers      []*peer // voters first, then by ID
+	unlisted   []*peer // see AdmitUnlisted
 	isLearner  bool
 	voterCount int
 
@@ -153,7 +154,7 @@ func (m *Monitor) SetMembers(now time.Duration, members []Member) {
 			m.isLearner = member.IsLearner
 			continue
 		}
-		p := m.findPeer(member.ID)
+		p := m.findLinkedPeer(member.ID)
 		if p == nil {
 			p = &peer{heardAt: now}
 		}
@@ -170,6 +171,7 @@ func (m *Monitor) SetMembers(now time.Duration, members []Member) {
 		return -1
 	})
 	m.peers = peers
+	m.unlisted = slices.DeleteFunc(m.unlisted, func(p *peer) bool { return slices.Contains(peers, p) })
 }
 
 // ClearConditions discards the conditions, the samples behind them and the hold-down.
@@ -204,7 +206,7 @@ func (m *Monitor) ObserveSynced(now time.Duration, writeID uint64) {
 // ObservePause records that the local process did not run for pause. That is no silence of
 // the peers, whose probes may still be unread.
 func (m *Monitor) ObservePause(pause time.Duration) {
-	for _, p := range m.peers {
+	for p := range m.listLinkedPeers() {
 		p.pausedFor += pause
 	}
 }
@@ -214,7 +216,7 @@ func (p *peer) getSilence(now time.Duration) time.Duration { return now - p.hear
 // ObserveLink records the age of the oldest message that peerID has not
 // acknowledged, 0 if there is none. Call it for each peer before Tick.
 func (m *Monitor) ObserveLink(peerID uint64, unacknowledgedAge time.Duration) {
-	if p := m.findPeer(peerID); p != nil {
+	if p := m.findLinkedPeer(peerID); p != nil {
 		p.unacknowledgedAge = unacknowledgedAge
 	}
 }
@@ -235,8 +237,11 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 	m.row.slowShare = slowness.Share
 	m.row.disk = m.disk.measure(now)
 	m.row.links = m.row.links[:0]
-	for _, p := range m.peers[:min(len(m.peers), maxProbeLinks)] {
-		m.row.links = append(m.row.links, m.measureLink(now, p))
+	m.unlisted = slices.DeleteFunc(m.unlisted, func(p *peer) bool { return p.getSilence(now) >= m.getSilenceTimeout() })
+	for p := range m.listLinkedPeers() {
+		if len(m.row.links) < maxProbeLinks {
+			m.row.links = append(m.row.links, m.measureLink(now, p))
+		}
 	}
 	m.updateVerdict(now, slowness)
 
@@ -246,7 +251,7 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 		handoff: m.lastHandoff.shift(now), row: m.row,
 	})
 	bodyLength := len(m.buffer)
-	for _, p := range m.peers {
+	for p := range m.listLinkedPeers() {
 		m.updateRelay(now, p)
 		m.buffer = appendProbeTrailer(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), &report)
 		send(p.ID, m.buffer)
@@ -280,9 +285,9 @@ func (m *Monitor) isHeard(now time.Duration, p *peer) bool {
 }
 
 // HandleProbe processes a probe from the member from. It does not retain data,
-// and it ignores a probe from an unknown member.
+// and it ignores the probe unless HasLink(from).
 func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error {
-	p := m.findPeer(from)
+	p := m.findLinkedPeer(from)
 	if p == nil {
 		return nil
 	}

@@ -4,7 +4,7 @@ import "time"
 
 // GetRecentMinRoundTrip returns the lowest round trip to the peer id in the last one to two roundTripPeriods, or 0.
 func (m *Monitor) GetRecentMinRoundTrip(id uint64) time.Duration {
-	if p := m.findPeer(id); p != nil {
+	if p := m.findLinkedPeer(id); p != nil {
 		return p.roundTrip.getRecentMinimum()
 	}
 	return 0
@@ -50,7 +50,7 @@ func (m *Monitor) GetRelay(destination uint64) uint64 {
 func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 	selected := uint64(0)
 	if !m.isConnected(now, target) {
-		for _, p := range m.peers {
+		for p := range m.listLinkedPeers() {
 			reachesTarget := p.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(p.ID))
 			if m.isConnected(now, p) && reachesTarget && !m.isRelayStalled(p, target) && (selected == 0 || p.ID == target.relayID) {
 				selected = p.ID

@@ -167,7 +167,7 @@ func (m *Monitor) evaluateDisk(b *background, results *[codeCount]measurement) {
 func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[codeCount]measurement) {
 	var sendLoss, receiveLoss pathLoss
 	unreachedCount := 0
-	for i := range m.row.links {
+	for i := range min(len(m.row.links), len(m.peers)) {
 		p, local := m.peers[i], &m.row.links[i]
 		if !m.isWitness(now, p) {
 			continue

@@ -104,7 +104,7 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 	case frameRelayRequest:
 		return r.receiveRelayRequest(from, payload)
 	case frameRelayed:
-		return r.receiveRelayed(payload)
+		return r.receiveRelayed(from, payload)
 	}
 	return wire.ErrMalformed
 }
@@ -212,6 +212,9 @@ func (m *outgoingMessage) send(r *Replica) {
 }
 
 func (r *Replica) receiveProbe(from uint64, payload []byte) error {
+	if r.peers.FindMember(from) == nil && !r.core.IsRemovalCommitted(from) {
+		r.monitor.AdmitUnlisted(r.now, from)
+	}
 	err := r.monitor.HandleProbe(r.now, from, payload)
 	if err == nil {
 		r.core.ObserveProbe(r.now, raft.Probe{

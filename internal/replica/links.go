@@ -10,15 +10,23 @@ import (
 	"steadykv/internal/wire"
 )
 
-// minStallAge, plus two round trips, is the age of an unacknowledged message
-// from which its link counts as stalled.
-const minStallAge = 30 * time.Millisecond
+const (
+	// minStallAge, plus two round trips, is the age of an unacknowledged message
+	// from which its link counts as stalled.
+	minStallAge = 30 * time.Millisecond
+	// returnRouteTimeout is how long a return route outlasts the last frame that arrived over it.
+	// It covers the time that the monitor takes to select a relay to a new member.
+	returnRouteTimeout = 400 * time.Millisecond
+	maxReturnRoutes    = 64
+)
 
 // links is the state of the peer links as of the last tick or change of leader.
 type links struct {
 	// relays has an element for each peer whose direct link is cut while
 	// another peer reaches both ends.
 	relays []relay
+	// returnRoutes has the hop of each recent sender that the local configuration lacked.
+	returnRoutes []returnRoute
 	// isCommitPathStalled is set while there is no leader, or the link to it or
 	// its links to a quorum are stalled.
 	isCommitPathStalled bool
@@ -26,16 +34,48 @@ type links struct {
 
 type relay struct{ destination, hop uint64 }
 
+type returnRoute struct {
+	relay
+	// receivedAt is a running time.
+	receivedAt time.Duration
+}
+
 func (r *Replica) updateLinks() {
+	r.links.returnRoutes = slices.DeleteFunc(r.links.returnRoutes, func(route returnRoute) bool { return r.runningTime-route.receivedAt >= returnRouteTimeout })
+	for id := range r.monitor.ListUnlisted() {
+		r.monitor.ObserveLink(id, r.config.Network.GetUnacknowledgedAge(id))
+	}
 	for _, member := range r.peers.Members {
 		if member.ID == r.id {
 			continue
 		}
 		r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
-		r.setNextHop(member.ID, cmp.Or(r.monitor.GetRelay(member.ID), member.ID))
+		r.setNextHop(member.ID, cmp.Or(r.monitor.GetRelay(member.ID), r.links.getReturnHop(member.ID), member.ID))
 	}
-	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool { return r.peers.FindMember(route.destination) == nil })
+	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool {
+		return r.peers.FindMember(route.destination) == nil && r.links.getReturnHop(route.destination) == 0
+	})
 	r.links.isCommitPathStalled = r.detectCommitPathStall()
+}
+
+// getReturnHop returns the hop of the return route to destination, or 0.
+func (l *links) getReturnHop(destination uint64) uint64 {
+	for _, route := range l.returnRoutes {
+		if route.destination == destination {
+			return route.hop
+		}
+	}
+	return 0
+}
+
+// recordReturnRoute sends the answers to source through hop. The monitor selects relays only to members.
+func (r *Replica) recordReturnRoute(source, hop uint64) {
+	routes := slices.DeleteFunc(r.links.returnRoutes, func(route returnRoute) bool { return route.destination == source })
+	if len(routes) < maxReturnRoutes {
+		routes = append(routes, returnRoute{relay{source, hop}, r.runningTime})
+		r.setNextHop(source, hop)
+	}
+	r.links.returnRoutes = routes
 }
 
 func (r *Replica) detectCommitPathStall() bool {
@@ -105,7 +145,7 @@ func (r *Replica) newRelayRequest(destination uint64, isDatagram bool, parts ...
 func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
 	reader := wire.NewReader(payload)
 	destination, isDatagram, frame := reader.Uint64(), reader.Bool(), reader.Raw(reader.Remaining())
-	if reader.Err() != nil || destination == r.id || r.peers.FindMember(destination) == nil || r.hasDamagedBatch(from, frame) {
+	if reader.Err() != nil || !r.monitor.HasLink(destination) || r.hasDamagedBatch(from, frame) {
 		return reader.Err()
 	}
 	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameRelayed, 8+len(frame)), from), frame...))
@@ -117,7 +157,7 @@ func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
 	return nil
 }
 
-func (r *Replica) receiveRelayed(payload []byte) error {
+func (r *Replica) receiveRelayed(hop uint64, payload []byte) error {
 	reader := wire.NewReader(payload)
 	source, frame := reader.Uint64(), reader.Raw(reader.Remaining())
 	if reader.Err() != nil || len(frame) < frameHeaderBytes || source == r.id {
@@ -126,6 +166,9 @@ func (r *Replica) receiveRelayed(payload []byte) error {
 	// The leader can be a member that joined while this one was down, or whose removal did not commit.
 	if r.core.IsRemovalCommitted(source) {
 		return nil
+	}
+	if r.peers.FindMember(source) == nil {
+		r.recordReturnRoute(source, hop)
 	}
 	return r.receive(source, frame, frameConfiguration)
 }

@@ -137,7 +137,6 @@ func TestHeartbeatIntervalAloneKeepsTheLeader(t *testing.T) {
 
 func TestMemberUsesARelayToAnUnknownLeader(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 309, "has the new membership")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 4})
 	absent, voters := cluster.Members[0], cluster.Members[1:]
 	absentIDs := []uint64{cluster.GetMemberID(absent)}
