@@ -4,8 +4,15 @@
 
 **Symptom.** Ten of ten calls failed under writes, and SIGTERM ended in an election. No write failed.
 
-**Cause.** The stall limit of `raft/output.go` is absolute, so every successor looks unhealthy.
+**Cause.** A member reports a stalled disk after a write has been pending for 100 ms, so every successor looked unhealthy.
+A successor also had only 100 ms, which is less than the sync of its own vote.
 
-**Open.** No fix has been attempted.
+**Fix.** The probes give the time in which a quorum's disks sync. Each successor gets four of those more. If they exceed 25 ms, the leader stops
+appending for a successor that seems stalled, which accepts once it has synced its entries. One that is still unhealthy then is dropped.
+Followers and messages are unchanged, and so is every rule for votes. `model/` has no handoffs.
 
-**Test.** `TestLeaderMovesWhileAllDisksAreSlow` is an expected failure.
+**Tests.** `raft.TestHandoffTakesOneTermWhileAllDisksAreSlow`, `raft.TestSlowDisksDoNotExcuseAnUnusableSuccessor` and `TestLeaderMovesWhileAllDisksAreSlow`.
+
+**Cost.** On such disks a handoff that fails stops appends for four more sync times for each successor, at most 4 s.
+
+**Left.** `move-leader` waits 3 s, so with syncs of about a second it can report a timeout although the handoff then succeeds.

@@ -64,3 +64,27 @@ func (m *Monitor) computePenalty(p *peer) float64 {
 	}
 	return penalty
 }
+
+// MeasureQuorumSyncDuration returns the time within which the disks of a quorum finish a sync, or 0 without a quorum.
+func (m *Monitor) MeasureQuorumSyncDuration(now time.Duration) time.Duration {
+	var buffer [maxProbeLinks]time.Duration
+	durations := buffer[:0]
+	if !m.isLearner {
+		durations = append(durations, m.row.disk.estimateSyncDuration())
+	}
+	for _, p := range m.peers {
+		if m.isWitness(now, p) {
+			durations = append(durations, p.row.disk.estimateSyncDuration())
+		}
+	}
+	if len(durations) <= m.voterCount/2 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[m.voterCount/2]
+}
+
+// estimateSyncDuration reaches a new level within a few syncs, unlike MeanSync, and soon discounts a single stall, unlike PeakSync.
+func (d Disk) estimateSyncDuration() time.Duration {
+	return min(d.PeakSync, syncMeanWeight/4*d.MeanSync)
+}

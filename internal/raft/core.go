@@ -45,6 +45,9 @@ type Core struct {
 	acceptance     acceptance
 	stop           stopState
 
+	// quorumSyncDuration is the argument of SetQuorumSyncDuration.
+	quorumSyncDuration time.Duration
+
 	isDegraded        bool
 	isLeaderCongested bool
 	isImporting       bool

@@ -10,11 +10,15 @@ const (
 	// handoffCopies is the number of datagrams per transmission. At 30% loss,
 	// all three are lost in 2.7% of transmissions, and the next tick repeats them.
 	handoffCopies = 3
-	// maxHandoffAttempts bounds the successors tried, each for half an election timeout and two round trips.
+	// maxHandoffAttempts bounds the successors tried, each for half an election timeout, two round trips and handoffSyncCount syncs.
 	maxHandoffAttempts = 3
 	// entryWaitTimeouts is how many election timeouts an unhealthy peer waits for
 	// entries before the leader attributes the stall to itself.
 	entryWaitTimeouts = 4
+	// handoffSyncCount covers the successor's sync in flight, its queued entries and its own vote, with one to spare.
+	handoffSyncCount = 4
+	// maxQuorumSyncDuration bounds the time for which a failed handoff stops appends.
+	maxQuorumSyncDuration = time.Second
 )
 
 // handoffState is the leader's side of a handoff.
@@ -35,6 +39,11 @@ type tailRequest struct {
 	successor, pollID, index uint64
 }
 
+// SetQuorumSyncDuration reports the time within which the disks of a quorum finish a sync.
+func (c *Core) SetQuorumSyncDuration(duration time.Duration) {
+	c.quorumSyncDuration = min(duration, maxQuorumSyncDuration)
+}
+
 // StartHandoff passes leadership to the first of successors that can take it,
 // or to the voter with the longest log if successors is empty. It reports
 // whether a handoff is now in progress. If none takes over in maxHandoffAttempts
@@ -51,7 +60,10 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 			successors = append(successors, peer.id)
 		}
 	}
-	successors = slices.DeleteFunc(slices.Clone(successors), func(id uint64) bool { return !c.canSucceed(c.findPeer(id)) })
+	successors = slices.DeleteFunc(slices.Clone(successors), func(id uint64) bool {
+		peer := c.findPeer(id)
+		return !c.mayBecomeSuccessor(peer) || !c.isActive(peer)
+	})
 	if len(successors) == 0 {
 		return false
 	}
@@ -65,17 +77,38 @@ func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool
 	return true
 }
 
-// canSucceed reports whether peer, which may be nil, would accept a handoff.
+// canSucceed reports whether peer would accept a handoff.
 func (c *Core) canSucceed(peer *peer) bool {
-	return peer != nil && c.canReplaceLeader(peer) && !peer.flags.has(FlagUnhealthy) && peer.diskStatus == DiskVerified && peer.flags.has(FlagPromoted)
+	return peer.isPromotedVoter() && c.isActive(peer) && !peer.flags.has(FlagUnhealthy)
+}
+
+// mayBecomeSuccessor is canSucceed for a peer that may be nil. If a quorum's disks are slow, every peer
+// seems stalled until it has synced the leader's last entry, and the successor is silent while it syncs its vote.
+func (c *Core) mayBecomeSuccessor(peer *peer) bool {
+	switch {
+	case peer == nil:
+		return false
+	case handoffSyncCount*c.quorumSyncDuration <= c.config.ElectionTimeout/2:
+		return c.canSucceed(peer)
+	default:
+		return peer.isPromotedVoter() && (!peer.flags.has(FlagUnhealthy) || peer.durableIndex < c.log.getLastIndex())
+	}
+}
+
+// isUsableVoter reports whether p counts in quorums and accepts entries.
+func (p *peer) isUsableVoter() bool {
+	return p.isVoter && p.getCountedStatus(p.namedGeneration) < DiskStale && !p.flags.has(FlagImporting|FlagNeedsSnapshot)
+}
+
+func (p *peer) isPromotedVoter() bool {
+	return p.isUsableVoter() && p.diskStatus == DiskVerified && p.flags.has(FlagPromoted)
 }
 
 // canReplaceLeader reports whether peer could be part of a quorum if this leader resigned. An unhealthy
 // peer counts once it has long had nothing to sync, because its condition then does not explain the stall.
 func (c *Core) canReplaceLeader(peer *peer) bool {
 	isWaiting := c.clock-peer.waitStartTime > c.getPeerTimeout(peer, entryWaitTimeouts)
-	return peer.isVoter && c.isActive(peer) && peer.getCountedStatus(peer.namedGeneration) < DiskStale && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
-		(isWaiting || !peer.flags.has(FlagUnhealthy))
+	return peer.isUsableVoter() && c.isActive(peer) && (isWaiting || !peer.flags.has(FlagUnhealthy))
 }
 
 func (c *Core) sendHandoff() {
@@ -97,7 +130,8 @@ func (c *Core) tickHandoff() {
 	if len(handoff.successors) == 1 && handoff.reason == ReasonHandoff {
 		handoff.startTime = max(handoff.startTime, handoff.commitTime)
 	}
-	if successor := c.findPeer(handoff.successors[0]); c.clock-handoff.startTime >= c.getTimeout(0.5) || !c.canSucceed(successor) {
+	timeout := c.getTimeout(0.5) + handoffSyncCount*c.quorumSyncDuration
+	if c.clock-handoff.startTime >= timeout || !c.mayBecomeSuccessor(c.findPeer(handoff.successors[0])) {
 		handoff.successors, handoff.startTime = handoff.successors[1:], c.clock
 	}
 	switch {

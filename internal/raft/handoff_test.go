@@ -127,3 +127,50 @@ func TestDegradedMembersCampaignBeforeFailedLeaders(t *testing.T) {
 		c.commitCommand()
 	}
 }
+
+// setSyncLatency gives every disk, and every core's measurement of the quorum, the same latency.
+func (c *testCluster) setSyncLatency(latency time.Duration) {
+	for _, node := range c.nodes {
+		node.syncLatency = latency
+		node.core.SetQuorumSyncDuration(latency)
+	}
+}
+
+func TestHandoffTakesOneTermWhileAllDisksAreSlow(t *testing.T) {
+	for _, milliseconds := range []time.Duration{60, 150, 400} {
+		for seed := range uint64(20) {
+			c, leader := newRunningCluster(t, []int{3, 5}[seed%2], seed, Config{})
+			term, others, latency := leader.core.term, c.getOtherNodes(leader), milliseconds*time.Millisecond
+			c.setSyncLatency(latency)
+			if seed%4 >= 2 {
+				c.crash(others[1])
+			}
+			c.runWithLoad(time.Second, 100)
+			if !leader.core.StartHandoff(c.now, []uint64{others[0].id}) {
+				c.failf("the handoff did not start with latency=%v", latency)
+			}
+			c.runWithLoad(time.Second+6*latency, 100)
+			c.expectLeader(others[0], term+1)
+		}
+	}
+}
+
+func TestSlowDisksDoNotExcuseAnUnusableSuccessor(t *testing.T) {
+	const latency = 150 * time.Millisecond
+	for name, inject := range map[string]func(*testNode){
+		"degraded":  func(node *testNode) { node.core.SetDegraded(true) },
+		"hung disk": func(node *testNode) { node.isDiskHung = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := newRunningCluster(t, 5, 1, Config{})
+			term, successor := leader.core.term, c.getOtherNodes(leader)[0]
+			c.setSyncLatency(latency)
+			inject(successor)
+			c.runWithLoad(time.Second, 100)
+			leader.core.StartHandoff(c.now, []uint64{successor.id})
+			c.runUntil("the leader resumes", 7*latency, func() bool { return !leader.core.Status().IsHandingOff })
+			c.runWithLoad(time.Second, 100)
+			c.expectLeader(leader, term)
+		})
+	}
+}

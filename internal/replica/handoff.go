@@ -4,6 +4,7 @@ package replica
 func (r *Replica) updateHealth() {
 	r.monitor.Tick(r.now, r.buildReport(), r.serving.output.Slowness, r.sendProbe)
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
+	r.core.SetQuorumSyncDuration(r.monitor.MeasureQuorumSyncDuration(r.now))
 	if r.environment.IsStopping {
 		r.core.AnnounceStop()
 	}

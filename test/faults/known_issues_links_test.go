@@ -77,7 +77,6 @@ func TestLargeWriteKeepsTheLeader(t *testing.T) {
 
 func TestLeaderMovesWhileAllDisksAreSlow(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 603, "move-leader failed")
 	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewContext(t)
 	for _, member := range cluster.Members {
 		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncDelay: 150 * time.Millisecond}})
