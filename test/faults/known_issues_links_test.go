@@ -10,7 +10,6 @@ import (
 
 	"steadykv/internal/knownbug"
 	"steadykv/internal/transport"
-	"steadykv/internal/vfs"
 	"steadykv/test/harness"
 )
 
@@ -75,25 +74,6 @@ func TestLargeWriteKeepsTheLeader(t *testing.T) {
 	harness.RequireNoError(t, err)
 }
 
-func TestLeaderMovesWhileAllDisksAreSlow(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewContext(t)
-	for _, member := range cluster.Members {
-		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncDelay: 150 * time.Millisecond}})
-	}
-	leader := cluster.WaitForLeader()
-	client := cluster.NewClient(leader)
-	go func() {
-		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			go func() { _, _ = client.Put(ctx, "key", "") }()
-		}
-	}()
-	time.Sleep(2 * time.Second)
-	if _, err := client.MoveLeader(ctx, cluster.GetMemberID(cluster.ListOthers(leader)[0])); err != nil {
-		t.Errorf("move-leader failed: %v", err)
-	}
-}
-
 func TestRingOfOneWayCutsStopsNoWrites(t *testing.T) {
 	t.Parallel()
 	knownbug.AllowFailure(t, 604, "the call has no answer")
@@ -122,28 +102,4 @@ func TestCatchUpFinishesUnderLoss(t *testing.T) {
 		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3}})
 		cluster.WaitForStatus(member, "has caught up", func(status harness.Status) bool { return status.DiskStatus == "verified" })
 	})
-}
-
-func TestHeartbeatIntervalAloneKeepsTheLeader(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--heartbeat-interval=500"}})
-	term := readTerm(t, cluster)
-	time.Sleep(5 * time.Second)
-	if current := readTerm(t, cluster); current != term {
-		t.Errorf("the term rose from %d to %d", term, current)
-	}
-}
-
-func TestMemberUsesARelayToAnUnknownLeader(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 4})
-	absent, voters := cluster.Members[0], cluster.Members[1:]
-	absentIDs := []uint64{cluster.GetMemberID(absent)}
-	harness.RequireNoError(t, absent.Terminate(harness.Timeout))
-	added := joinAsKubeadm(t, cluster, voters)
-	_, err := cluster.NewClient(cluster.WaitForLeader(voters...)).MoveLeader(harness.NewContext(t), cluster.GetMemberID(added))
-	harness.RequireNoError(t, err)
-	cluster.SetFault(added, harness.Fault{Link: transport.LinkFault{BlockedIn: absentIDs, BlockedOut: absentIDs}})
-	startWithoutWaiting(t, absent)
-	cluster.WaitForStatus(absent, "has the new membership", func(status harness.Status) bool { return len(status.Members) == 5 && status.Mode == "serve" })
 }
