@@ -2,10 +2,18 @@
 
 **Found by** a model tester of the core.
 
-**Symptom.** No leader is elected until a link heals.
+**Symptom.** No leader was elected until a link healed.
 
-**Cause.** A relay, and a transport session, need both directions of a link (`health/route.go`).
+**Cause.** A relay needs both directions of two links, and the sequenced channel needs its acknowledgements. In the ring no link has both.
 
-**Open.** No fix has been attempted. It needs one-way relaying.
+**Fix.** The transport sends a session's UDP packets through a third member in the direction that is cut (`transport/tunnel.go`). Consensus
+then sees three working links, and no rule of it changes. The tunnel is used only between links on which TCP has failed, so single cuts are relayed as before.
 
-**Test.** `TestRingOfOneWayCutsStopsNoWrites` is an expected failure.
+**Tests.** `transport.TestRingOfOneWayCutsDeliversMessages`, `transport.FuzzTunnelPayload` and `TestRingOfOneWayCutsStopsNoWrites`.
+With packet filters between three namespaces (MTU 1500), the first put succeeded after 2.1 s, and then all 1,743 of 73 s, of up to 1 MiB.
+
+**Cost.** Two new kinds of UDP packet, which earlier releases drop and count as rejected. Writes stop for about 2 s when the ring begins.
+
+**Open.** A member that restarts within the ring has no session, because the handshake needs TCP. With three members, writes then stop until a link heals.
+A fix needs a handshake, with TLS, over datagrams that a third member forwards without a session of its own, and was not attempted.
+`TestRestartInARingOfOneWayCutsStopsNoWrites` is an expected failure.

@@ -21,7 +21,7 @@ import (
 //	34  delay            4  microseconds since it did
 //	38  bitmap          32  received numbers; the last word contains largest
 //	70  offset           8  kindData only
-//	    payload             kindData and kindDatagram; padding in kindPing
+//	    payload             none in kindAcknowledgement; padding in kindPing
 //	    checksum         4  of everything before it; absent under TLS or if the peer runs 0.2.0
 //
 // Under TLS, everything from byte 17 is sealed with AES-256-GCM. The nonce is
@@ -53,6 +53,9 @@ const (
 	kindPing                       // requests an immediate acknowledgement
 	kindDatagram
 	kindData // channel bytes; requests an immediate acknowledgement
+	// tunnel.go describes these.
+	kindTunnelRequest
+	kindTunneled
 )
 
 type packet struct {
@@ -176,7 +179,7 @@ func (c *packetCodec) decodePacket(data []byte) (p packet, payload []byte, ok bo
 		p.offset = reader.Uint64()
 	}
 	payload = reader.Raw(reader.Remaining())
-	return p, payload, reader.Err() == nil && p.kind <= kindData && p.number != 0 && max(p.number, p.offset) < maxOffset
+	return p, payload, reader.Err() == nil && p.kind <= kindTunneled && p.number != 0 && max(p.number, p.offset) < maxOffset
 }
 
 // replayWindow records the recently received packet numbers. It is also the

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"steadykv/internal/pool"
@@ -41,6 +42,8 @@ type session struct {
 	// hasChecksums is false if the peer runs release 0.2.0.
 	hasChecksums bool
 	startedAt    time.Duration
+	// updateTunnel sets these.
+	hasCutTCP, needsTunnel atomic.Bool
 
 	// Guarded by link.deliveryMutex.
 	decoder     packetCodec
@@ -58,7 +61,8 @@ type session struct {
 	udpSocket           *udpSocket  // nil while there is no route for UDP
 	udpAddress          netip.AddrPort
 	timerDeadline       time.Duration
-	unacknowledgedCount int // packets received since the last flush
+	tcpIdleAt           time.Duration // the last updateTunnel at which no TCP ping was due or unanswered
+	unacknowledgedCount int           // packets received since the last flush
 }
 
 // newSession derives the packet keys from stream if that uses TLS.
@@ -143,12 +147,13 @@ func (s *session) run() {
 			return
 		}
 		s.mutex.Lock()
-		now := s.transport.getTime()
+		now, hasTunnelChanged := s.transport.getTime(), false
 		if now >= s.timerDeadline {
 			s.timerDeadline = never
 		}
 		if now >= s.channel.nextKeepalive {
 			s.samplePath(now)
+			hasTunnelChanged = s.updateTunnel(now)
 		}
 		s.channel.tick(now)
 		s.flushFrames()
@@ -158,6 +163,9 @@ func (s *session) run() {
 		for s.flushPackets() {
 		}
 		reporter.report(now, s.link, stats)
+		if hasTunnelChanged {
+			s.link.logger.Warn("the direct path to a peer changed", "is_one_way", s.needsTunnel.Load())
+		}
 		if silence > sessionTimeout {
 			s.cancel(errSessionTimeout)
 		} else if needsConnection {
@@ -270,6 +278,14 @@ func (s *session) flushPackets() (hasMore bool) {
 
 // transmitBatch requires s.packetMutex.
 func (s *session) transmitBatch(socket *udpSocket, address netip.AddrPort) {
+	if s.needsTunnel.Load() && len(s.batch.sizes) > 0 {
+		s.tunnelBatch()
+	}
+	s.transmitDirectly(socket, address)
+}
+
+// transmitDirectly requires s.packetMutex.
+func (s *session) transmitDirectly(socket *udpSocket, address netip.AddrPort) {
 	if socket != nil && len(s.batch.sizes) > 0 {
 		s.link.metrics.sentBytes.Add(float64(len(s.batch.data)))
 		s.transport.shaper.sendBatch(s.link.peer, socket, address, &s.batch)
@@ -278,7 +294,7 @@ func (s *session) transmitBatch(socket *udpSocket, address netip.AddrPort) {
 }
 
 // handlePacket processes data from source. If it returns true, the caller must
-// call respond, which it may postpone to the end of its batch.
+// call respond, which it may postpone to the end of its batch. socket is nil for a tunneled packet.
 func (s *session) handlePacket(socket *udpSocket, source netip.AddrPort, data []byte) (needsResponse bool) {
 	s.link.deliveryMutex.Lock()
 	defer s.link.deliveryMutex.Unlock()
@@ -287,7 +303,7 @@ func (s *session) handlePacket(socket *udpSocket, source netip.AddrPort, data []
 		s.mutex.Lock()
 		if ok = s.channel.handlePacket(s.transport.getTime(), &p); ok {
 			s.unacknowledgedCount++
-			if p.number == s.channel.replay.largest {
+			if p.number == s.channel.replay.largest && socket != nil {
 				s.udpSocket, s.udpAddress = socket, source
 			}
 		}
@@ -302,8 +318,11 @@ func (s *session) handlePacket(socket *udpSocket, source netip.AddrPort, data []
 		return false
 	}
 	s.link.metrics.receivedBytes.Add(float64(len(data)))
-	if p.kind == kindDatagram || p.kind == kindData {
+	switch p.kind {
+	case kindDatagram, kindData:
 		s.deliverPayload(p.kind == kindDatagram, p.offset, payload)
+	case kindTunnelRequest, kindTunneled:
+		s.transport.handleTunnelPayload(p.kind, payload)
 	}
 	return true
 }

@@ -47,7 +47,8 @@ type Transport struct {
 	receivers  []*receiver
 	identity   atomic.Pointer[identity]
 
-	foreignDials chan ForeignDial
+	foreignDials  chan ForeignDial
+	tunnelPackets chan tunnelPacket
 
 	// mutex is never held while another lock is taken, except the shaper's.
 	mutex    sync.RWMutex
@@ -75,6 +76,8 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.shaper = &shaper{ctx: t.ctx}
 	t.foreignDials = make(chan ForeignDial, maxForeignDials)
+	t.tunnelPackets = make(chan tunnelPacket, maxTunnelPackets)
+	t.tasks.Go(t.runTunnel)
 	serverTLS := slices.Repeat([]*tls.Config{config.ServerTLS}, len(t.listeners))
 	for _, listenURL := range config.ListenURLs {
 		listener, listenerTLS, err := listenTCP(listenURL, config.ServerTLS)

@@ -74,16 +74,6 @@ func TestLargeWriteKeepsTheLeader(t *testing.T) {
 	harness.RequireNoError(t, err)
 }
 
-func TestRingOfOneWayCutsStopsNoWrites(t *testing.T) {
-	t.Parallel()
-	knownbug.AllowFailure(t, 604, "the call has no answer")
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	for index, member := range cluster.Members {
-		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BlockedIn: []uint64{cluster.GetMemberID(cluster.Members[(index+1)%3])}}})
-	}
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpPut("key", ""), 10*time.Second)
-}
-
 func TestCatchUpFinishesUnderLoss(t *testing.T) {
 	t.Parallel()
 	knownbug.AllowFailure(t, 306, "has caught up")
