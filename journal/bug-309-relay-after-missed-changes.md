@@ -13,4 +13,7 @@ a relay or a destination, and counts for nothing else. Answers to an unknown sen
 **Tests.** `sim.TestOutdatedMemberReachesTheLeaderThroughARelay`, `sim.TestOutdatedMemberRelaysAnElection` and `TestMemberUsesARelayToAnUnknownLeader`.
 `model/` has no links.
 
+The original script of the second case adds voters while one of three is unreachable, which is now refused. With the additions
+made as learners and promoted, it fails before this fix and passes with it.
+
 **Left.** The outdated member must run this release. A member with an empty directory still needs a direct link to a peer, and so does an import.
