@@ -189,10 +189,15 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	if !needsSort && query.limit > 0 {
 		scanLimit = query.limit
 	}
+	// The read continues to one more match, which filters can put at the end of the range.
+	needsNextMatch := query.hasFilters() && scanLimit < query.getScanLimit()
 	var work, count, keyBytes, valueBytes, maxItemBytes int64
 	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
 		work++
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
+			if count == scanLimit {
+				return false
+			}
 			var length int64
 			if query.needsValues() {
 				length = x.estimateValueBytes(version)
@@ -200,7 +205,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 			count, keyBytes, valueBytes = count+1, keyBytes+int64(len(key)), valueBytes+length
 			maxItemBytes = max(maxItemBytes, length+responseItemBytes)
 		}
-		return count < scanLimit
+		return count < scanLimit || needsNextMatch
 	})
 	if err != nil {
 		return cost, err

@@ -47,3 +47,16 @@ func TestApplierCostCountsKeptValuesAndIsNeverNegative(t *testing.T) {
 		}
 	}
 }
+
+func TestApplierCostOfFilteredRangeCoversTheSearchForOneMoreMatch(t *testing.T) {
+	const keyCount = 1000
+	store := newTestStore(t, Config{})
+	for i := range keyCount {
+		store.mustApply(t, makePut(fmt.Sprint("a", i), ""))
+	}
+	get := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, MaxModRevision: 2}
+	cost := store.MeasureTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{makePut("b", ""), {Request: &pb.RequestOp_RequestRange{RequestRange: get}}}})
+	if cost.ApplierBytes < keyCount*bytesPerWork {
+		t.Errorf("ApplierBytes = %d, expected at least %d", cost.ApplierBytes, keyCount*bytesPerWork)
+	}
+}
