@@ -48,7 +48,7 @@ func (k *keepAliveSession) confirmRenewals() {
 		if len(ids) == 0 {
 			return
 		}
-		isCurrent := k.call.server.member.WaitLinearizable(k.call.ctx) == nil
+		isCurrent := k.call.server.member.WaitForAuthChanges(k.call.ctx) == nil
 		for _, id := range ids {
 			if !isCurrent {
 				k.recordAnswer(renewal{id: id}, member.ErrRedirect)

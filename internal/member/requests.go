@@ -99,6 +99,12 @@ func (m *Member) WaitLinearizable(ctx context.Context) error {
 	return err
 }
 
+// WaitForAuthChanges is WaitLinearizable for the auth state alone.
+func (m *Member) WaitForAuthChanges(ctx context.Context) error {
+	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ReadAuth(c.onAnswer) })
+	return err
+}
+
 // RenewLease restarts the TTL of the lease with id. It calls done once, perhaps
 // before it returns and not in the order of the calls. done must not block or call the Member.
 func (m *Member) RenewLease(id int64, done func(LeaseAnswer, error)) {

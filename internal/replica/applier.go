@@ -43,6 +43,8 @@ type applier struct {
 	leaseChanges []lease.Change
 	// waiters are answered queries whose index is above progress.index.
 	waiters []*queryBatch
+	// queuedIndex is the last entry that enqueue has added, and authIndex the last one that may change the auth state.
+	queuedIndex, authIndex uint64
 	// stepIndex, if not 0, is the index whose application Step waits for.
 	stepIndex uint64
 	// isQueueObsolete asks ApplyNext to drop the queue, because an import replaces its effects.
@@ -56,9 +58,11 @@ func (a *applier) enqueue(entries []*raft.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	byteCount := 0
+	byteCount, authIndex := 0, uint64(0)
 	for _, entry := range entries {
-		byteCount += len(entry.Data)
+		if byteCount += len(entry.Data); state.MayChangeAuth(entry) {
+			authIndex = entry.Index
+		}
 	}
 	a.queuedCount.Add(int64(len(entries)))
 	a.queuedBytes.Add(int64(byteCount))
@@ -66,6 +70,7 @@ func (a *applier) enqueue(entries []*raft.Entry) {
 	for _, entry := range entries {
 		a.queue.Push(entry)
 	}
+	a.queuedIndex, a.authIndex = entries[len(entries)-1].Index, max(a.authIndex, authIndex)
 	a.mutex.Unlock()
 	a.wake.notify()
 }
@@ -102,7 +107,7 @@ func (a *applier) removeNext() {
 func (a *applier) addWaiter(waiter *queryBatch) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if waiter.index <= a.progress.index {
+	if waiter.index <= a.progress.index || a.hasCurrentAuthState(waiter) {
 		return false
 	}
 	a.waiters = append(a.waiters, waiter)

@@ -30,7 +30,16 @@ const (
 	queryRenewLease
 	queryLeaseRemaining
 	queryChange
+	// queryAuthRead is sent as queryRead. See auth_reads.go.
+	queryAuthRead
 )
+
+func (k queryKind) getSentKind() queryKind {
+	if k == queryAuthRead {
+		return queryRead
+	}
+	return k
+}
 
 // query is a request that the leader answers without a command entry. It can be sent any number
 // of times, because it is idempotent or, as a membership change, follows the rules in changes.go.
@@ -71,7 +80,7 @@ func (q *queries) addBatch(createdAt time.Duration) *queryBatch {
 }
 
 func (r *Replica) acceptQueries(requests []query) {
-	var open [queryChange + 1]*queryBatch
+	var open [queryAuthRead + 1]*queryBatch
 	for _, request := range requests {
 		current := open[request.kind]
 		if current == nil || !current.canInclude(request) {
@@ -93,10 +102,11 @@ func (b *queryBatch) canInclude(request query) bool {
 func (b *queryBatch) usesDatagrams() bool { return b.requests[0].usesDatagrams }
 
 func (r *Replica) sendQueries() {
+	r.finishAuthReads()
 	if r.serving.mode == routing.ModeUnavailable {
 		r.redirectQueries()
 	} else if r.isDiverting() && r.isQuorumSilent() {
-		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind == queryRead }, ErrRedirect)
+		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind.getSentKind() == queryRead }, ErrRedirect)
 	}
 	if r.status.Leader == 0 {
 		return
@@ -127,7 +137,7 @@ func (r *Replica) sendQueries() {
 
 func (b *queryBatch) buildRequest() queryRequest {
 	first := b.requests[0]
-	request := queryRequest{id: b.id, kind: first.kind, change: first.change}
+	request := queryRequest{id: b.id, kind: first.kind.getSentKind(), change: first.change}
 	if first.kind == queryRenewLease || first.kind == queryLeaseRemaining {
 		request.leaseIDs = make([]int64, len(b.requests))
 		for i := range b.requests {

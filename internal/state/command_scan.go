@@ -60,3 +60,13 @@ func VisitLeaseRequests(entry *raft.Entry, visit func(id int64)) {
 		}
 	}
 }
+
+// MayChangeAuth reports whether the application of entry can change the auth state. A recovery's configuration does.
+func MayChangeAuth(entry *raft.Entry) bool {
+	for command := range iterateCommands(entry) {
+		if kind, _ := command.splitKind(); kind == kindAuth || kind == kindTokenKey {
+			return true
+		}
+	}
+	return entry.Type == raft.EntryConfiguration
+}
