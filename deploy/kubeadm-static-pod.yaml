@@ -26,6 +26,7 @@ spec:
         - steadykv
         - --name=node1
         - --data-dir=/var/lib/etcd
+        - --previous-data-dir=/var/lib/steadykv
         - --marker-dir=/run/steadykv
         - --listen-client-urls=https://127.0.0.1:2379,https://192.0.2.1:2379
         - --advertise-client-urls=https://192.0.2.1:2379
@@ -67,12 +68,16 @@ spec:
         requests: {cpu: "1", memory: 2Gi}
       volumeMounts:
         - {name: etcd-data, mountPath: /var/lib/etcd}
+        - {name: previous-data, mountPath: /var/lib/steadykv}
         - {name: markers, mountPath: /run/steadykv}
         - {name: certificates, mountPath: /etc/kubernetes/pki/etcd, readOnly: true}
   volumes:
     # kubeadm reset deletes the data only under this name, and at the path of its etcd.local.dataDir.
     - name: etcd-data
       hostPath: {path: /var/lib/etcd, type: DirectoryOrCreate}
+    # The manifests of releases up to 0.3.0 keep the data here. The member refuses to start until it is moved.
+    - name: previous-data
+      hostPath: {path: /var/lib/steadykv, type: DirectoryOrCreate}
     # The host's tmpfs outlives the container and the pod. An emptyDir would be
     # deleted at each change of this manifest.
     - name: markers

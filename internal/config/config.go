@@ -20,6 +20,8 @@ type Config struct {
 	Name            string
 	DataDirectory   string
 	MarkerDirectory string
+	// PreviousDataDirectory, unless empty, must have no data.
+	PreviousDataDirectory string
 
 	ListenClientURLs     []url.URL
 	ListenClientHTTPURLs []url.URL

@@ -42,6 +42,7 @@ func (p *parser) defineMemberFlags() {
 	f.StringVar(&p.configFile, "config-file", "", "YAML or JSON file that replaces all flags and ETCD_* variables.")
 	f.StringVar(&p.Name, "name", "default", "Name of this member.")
 	f.StringVar(&p.DataDirectory, "data-dir", "", "Data directory (default NAME.steadykv, or NAME.etcd if that exists).")
+	f.StringVar(&p.PreviousDataDirectory, "previous-data-dir", "", "Data directory of an earlier deployment. The member refuses to start while data is left there.")
 	f.StringVar(&p.MarkerDirectory, "marker-dir", "/dev/shm/steadykv", "Directory for restart markers. It must survive a process restart and be empty after a reboot.")
 	f.Var((*urlsValue)(&p.ListenPeerURLs), "listen-peer-urls", "URLs to listen on for peers, over TCP and UDP (default "+defaultPeerURL+").")
 	f.Var((*urlsValue)(&p.AdvertisePeerURLs), "initial-advertise-peer-urls", "URLs at which peers reach this member (default: its entry in --initial-cluster, or --listen-peer-urls).")

@@ -20,6 +20,7 @@ import (
 	"steadykv/internal/member"
 	"steadykv/internal/routing"
 	"steadykv/internal/serving"
+	"steadykv/internal/storage"
 	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
@@ -53,6 +54,11 @@ type runner struct {
 // and returns nil. It returns an error if the member fails and needs an
 // operator. notify receives states in the format of sd_notify.
 func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
+	if settings.PreviousDataDirectory != "" {
+		if err := storage.CheckPreviousDirectory(settings.DataDirectory, settings.PreviousDataDirectory); err != nil {
+			return err
+		}
+	}
 	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
 	clientTLS, clientErr := settings.ClientTLS.Load(logger)
 	peerTLS, peerErr := settings.PeerTLS.Load(logger)

@@ -98,6 +98,9 @@ func TestStaticPodSurvivesCatchUpAndKeepsItsMarker(t *testing.T) {
 	if volume := pod.Spec.Volumes[0]; volume.Name != "etcd-data" || volume.HostPath.Path != "/var/lib/etcd" || hostPaths[settings.DataDirectory] != volume.HostPath.Path {
 		t.Errorf("the data volume is %q at %q, expected etcd-data at /var/lib/etcd, which kubeadm reset deletes", volume.Name, hostPaths[settings.DataDirectory])
 	}
+	if actual := hostPaths[settings.PreviousDataDirectory]; actual != "/var/lib/steadykv" {
+		t.Errorf("--previous-data-dir has the host path %q, expected /var/lib/steadykv of the released manifests", actual)
+	}
 	if hostPaths[settings.DataDirectory] == "" || !strings.HasPrefix(hostPaths[settings.MarkerDirectory], "/dev/shm/") {
 		t.Errorf("host paths are %v, expected one for %q and one in /dev/shm for %q", hostPaths, settings.DataDirectory, settings.MarkerDirectory)
 	}
