@@ -75,6 +75,30 @@ func (d Directory) CheckCluster(answers []Identity) error {
 	return nil
 }
 
+// CheckMember fails if the flags describe another member of the directory's cluster: one at OwnURLs that has
+// name, or has not started. answers add the members that joined after the directory last ran.
+func (d Directory) CheckMember(name string, answers []Identity) error {
+	hasOwnURL := func(configuration *raft.Configuration) bool {
+		own := configuration.FindMember(d.Identity.ID)
+		return own != nil && haveCommonURL(own.PeerURLs, d.OwnURLs)
+	}
+	// The flags of its first start may remain after the member has moved, and another has taken its peer URL.
+	if hasOwnURL(d.Latest) || name == d.Identity.Name && hasOwnURL(d.Identity.Position.Configuration) {
+		return nil
+	}
+	other := FindByPeerURLs(d.Latest, d.OwnURLs)
+	for _, answer := range answers {
+		if later := FindByPeerURLs(answer.Position.Configuration, d.OwnURLs); answer.ClusterID == d.Identity.ClusterID && later != nil && !d.KnowsMember(later.ID) {
+			other = later
+		}
+	}
+	if other == nil || other.Name != "" && other.Name != name {
+		return nil
+	}
+	return fmt.Errorf("belongs to member %x, but the peer URLs %q are those of member %x; start an added member on an empty directory, "+
+		"or, to move member %[1]x, remove member %[3]x and run `etcdctl member update`", d.Identity.ID, d.OwnURLs, other.ID)
+}
+
 // IsOutdatedBy reports whether answer shows that a sole voter's directory, which ends at lastIndex, is an old
 // copy. A longer log alone does not: a learner can have entries that the voter sent and never synced.
 func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
@@ -84,6 +108,15 @@ func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
 // MayBeForeign reports whether the directory records none of the listed peer URLs, and none of answers confirms it.
 func (d Directory) MayBeForeign(answers []Identity) bool {
 	return len(d.Others) > 0 && d.CountUnknownPeers() == len(d.Others) && d.HasOtherAddress() && d.CountConfirmations(answers) == 0
+}
+
+// MayBeOfOtherMember reports whether the directory has another name and address than the flags, and answers
+// lacks the current membership that CheckMember needs. A peer that is starting answers with its first one.
+func (d Directory) MayBeOfOtherMember(name string, answers []Identity) bool {
+	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSoleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(answers, func(answer Identity) bool {
+		// Releases before 0.4.0 report neither field.
+		return answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > 0 || answer.MaxVersion == 0)
+	})
 }
 
 // MayBeOutdated reports whether this is a sole voter's directory, and Others has a peer that may have been added later.

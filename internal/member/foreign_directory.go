@@ -37,7 +37,7 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 	if directory.IsSoleVoter() && isUnverified || directory.HasOtherAddress() {
 		_ = wait.Sleep(n.ctx, n.transport.GetRemainingDialWait())
 	}
-	if !directory.IsSoleVoter() && !directory.HasOtherAddress() && directory.CountUnknownPeers() < len(directory.Others) {
+	if !directory.IsSoleVoter() && !directory.HasOtherAddress() && directory.CountUnknownPeers() < len(directory.Others) && directory.CheckMember(n.config.Name, nil) == nil {
 		return nil
 	}
 	// Flags that lack this member's name say nothing about its cluster, and others with an outdated peer URL nothing about its address.
@@ -48,7 +48,7 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 		if err != nil || ignoresFlags {
 			return err
 		}
-		mayBeForeign := !n.config.HasOutdatedInitialCluster && directory.MayBeForeign(answers)
+		mayBeForeign := !n.config.HasOutdatedInitialCluster && (directory.MayBeForeign(answers) || n.config.JoinsExistingCluster && directory.MayBeOfOtherMember(n.config.Name, answers))
 		mayBeOutdated := mayHaveGrown && directory.MayBeOutdated(answers, recordedURLs)
 		if !mayBeForeign && !mayBeOutdated {
 			return nil
@@ -63,12 +63,15 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 
 // detectForeignDirectory stops a running member on the evidence of its peers' answers and dials.
 func (n *node) detectForeignDirectory(ctx context.Context) error {
+	// At another address, the directory may lack the member that was added there.
+	needsCurrentMembers := n.describeDirectory(n.replica.GetRaftStatus()).HasOtherAddress()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.detectPreviousCluster(ctx) })
 	group.Go(func() error {
 		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 			// A leader says nothing about the peers that are outside its cluster.
-			if n.replica.GetLeader() != 0 && confirmationCount >= n.describeDirectory(n.replica.GetRaftStatus()).CountUnknownPeers() {
+			hasLeader := n.replica.GetLeader() != 0
+			if hasLeader && confirmationCount >= n.describeDirectory(n.replica.GetRaftStatus()).CountUnknownPeers() && !needsCurrentMembers {
 				break
 			}
 			answers, err := n.checkDirectoryWithPeers(ctx)
@@ -76,6 +79,7 @@ func (n *node) detectForeignDirectory(ctx context.Context) error {
 				return err
 			}
 			confirmationCount = n.describeDirectory(n.replica.GetRaftStatus()).CountConfirmations(answers)
+			needsCurrentMembers = needsCurrentMembers && !hasLeader
 		}
 		return nil
 	})
@@ -96,7 +100,11 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 	// The status must not be older than the answers.
 	status := n.replica.GetRaftStatus()
 	directory = n.describeDirectory(status)
-	if err := directory.CheckCluster(answers); err != nil {
+	err := directory.CheckCluster(answers)
+	if err == nil && !n.config.HasOutdatedInitialCluster {
+		err = directory.CheckMember(n.config.Name, answers)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
 	}
 	for _, answer := range answers {
