@@ -5,7 +5,7 @@
 **Symptom and cause.** On each of kubeadm's nodes, `--initial-cluster` lists the nodes that existed when it joined. The server's flags decided the membership of a restored
 directory, so the nodes never agreed on a cluster.
 
-**Fix** (`formation.SelectPeers`). The list given to the restore applies, as in etcd, if the server lists only itself, or has `--initial-cluster-state=existing` and lists no more members.
+**Fix** (`formation.ListRestoredPeers`). A list of several members that was given to the restore applies, as in etcd. [Bug 620](bug-620-restore-with-replaced-node.md) removed the exceptions of the first fix.
 
 **Test.** `TestRestoredMembersFormOneClusterWithKubeadmFlags` in `test/backup`.
 

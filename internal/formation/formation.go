@@ -57,20 +57,19 @@ func computeFounderID(token string, peerURLs []string) uint64 {
 	return xxhash.Sum64(wire.AppendStrings(wire.AppendString(nil, token), slices.Sorted(slices.Values(peerURLs)))) | 1
 }
 
-// SelectPeers returns the members with which the member name forms or joins a cluster. A list of only itself, or
-// one for joining, describes the cluster before a restore, as kubeadm's do. The list given to the restore then applies.
-func SelectPeers(recorded Identity, name string, listed []Peer, isJoining bool) []Peer {
-	if recorded.StateDigest == 0 || len(listed) > 1 && (!isJoining || len(listed) > len(recorded.Position.Configuration.Members)) {
-		return listed
+// ListRestoredPeers returns the members that were given to the restore of recorded, if there are several and one of them
+// has name and any of ownURLs. As in etcd, they replace the server's list, which can describe the cluster at any earlier time.
+func ListRestoredPeers(recorded Identity, name string, ownURLs []string) (peers []Peer) {
+	if recorded.StateDigest == 0 || len(recorded.Position.Configuration.Members) == 1 {
+		return nil
 	}
-	configuration := recorded.Position.Configuration
-	own := FindByPeerURLs(configuration, listed[slices.IndexFunc(listed, func(peer Peer) bool { return peer.Name == name })].PeerURLs)
-	if own == nil || own.Name != name {
-		return listed
-	}
-	var peers []Peer
-	for _, member := range configuration.Members {
+	isListed := false
+	for _, member := range recorded.Position.Configuration.Members {
 		peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		isListed = isListed || member.Name == name && (len(ownURLs) == 0 || haveCommonURL(member.PeerURLs, ownURLs))
+	}
+	if !isListed {
+		return nil
 	}
 	return peers
 }

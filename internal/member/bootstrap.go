@@ -93,7 +93,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	if err := store.WriteInitialStatus(&restored); err != nil {
 		return nil, err
 	}
-	if err := m.recordIdentity(store, identity); err != nil {
+	if err := m.recordIdentity(store, identity, identity); err != nil {
 		return nil, err
 	}
 	m.config.Logger.Info("became a member of the cluster", "cluster_id", replica.FormatID(identity.ClusterID),
@@ -105,10 +105,13 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 
 // formCluster returns a formed identity, which is not recorded yet.
 func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
-	if m.config.FormationError != nil {
-		return recorded, m.config.FormationError
+	peers := formation.ListRestoredPeers(recorded, m.config.Name, m.getOwnURLs())
+	if peers == nil {
+		if m.config.FormationError != nil {
+			return recorded, m.config.FormationError
+		}
+		peers = m.config.InitialCluster
 	}
-	peers := formation.SelectPeers(recorded, m.config.Name, m.config.InitialCluster, m.config.JoinsExistingCluster)
 	nonce := recorded.Nonce
 	if nonce == 0 {
 		nonce = rand.Uint64() | 1
@@ -141,7 +144,13 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	startedAt, loggedAt := time.Now(), time.Now()
 	var expectedAt time.Time
 	for !identity.IsFormed {
-		if err := m.recordIdentity(store, identity); err != nil {
+		// Until the cluster is formed, a stored digest marks the restore's list, which a start with wrong flags must not replace.
+		stored := identity
+		if recorded.StateDigest != 0 {
+			stored = recorded
+		}
+		stored.Nonce, stored.StateDigest = nonce, recorded.StateDigest
+		if err := m.recordIdentity(store, stored, identity); err != nil {
 			return identity, err
 		}
 		answers, failures := m.queryPeers(m.ctx, m.listOthers(peers))
@@ -166,6 +175,9 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		}
 		if time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
+			if identity.StateDigest != 0 && recorded.StateDigest == 0 {
+				failures = errors.Join(failures, errors.New("the restore listed no other member; to run this one alone, list only it in --initial-cluster"))
+			}
 			m.config.Logger.Warn("waiting for a running cluster, or for every initial member to start", "error", errors.Join(err, failures))
 		}
 		if !identity.IsFormed && wait.Sleep(m.ctx, discoveryInterval) != nil {
@@ -175,9 +187,9 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	return identity, nil
 }
 
-// recordIdentity makes identity durable, and only then visible to peers.
-func (m *Member) recordIdentity(store *storage.Storage, identity formation.Identity) error {
-	if encoded := formation.AppendIdentity(nil, identity); !bytes.Equal(encoded, store.ReadIdentity()) {
+// recordIdentity makes stored durable, and only then identity, which has the same nonce, visible to peers.
+func (m *Member) recordIdentity(store *storage.Storage, stored, identity formation.Identity) error {
+	if encoded := formation.AppendIdentity(nil, stored); !bytes.Equal(encoded, store.ReadIdentity()) {
 		if err := store.WriteIdentity(encoded); err != nil {
 			return err
 		}
@@ -228,6 +240,16 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 func (m *Member) answerDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
 
 func (m *Member) describeIdentity() []byte { return m.encodeIdentity(formation.AppendDescription) }
+
+// getOwnURLs returns this member's entry in --initial-cluster, which is empty if the flags give no peer URL.
+func (m *Member) getOwnURLs() []string {
+	for _, peer := range m.config.InitialCluster {
+		if peer.Name == m.config.Name {
+			return peer.PeerURLs
+		}
+	}
+	return nil
+}
 
 func (m *Member) listOthers(peers []formation.Peer) []formation.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(peer formation.Peer) bool { return peer.Name == m.config.Name })

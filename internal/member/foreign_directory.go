@@ -18,13 +18,7 @@ import (
 const directoryCheckInterval = time.Second
 
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
-	directory := formation.Directory{Identity: n.identity, Latest: status.Configuration, Others: n.listOthers(n.config.InitialCluster)}
-	for _, peer := range n.config.InitialCluster {
-		if peer.Name == n.config.Name {
-			directory.OwnURLs = peer.PeerURLs
-		}
-	}
-	return directory
+	return formation.Directory{Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
 }
 
 // confirmDirectory delays the start of a member that could serve without any member

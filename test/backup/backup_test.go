@@ -307,6 +307,40 @@ func TestRestoredMembersFormOneClusterWithKubeadmFlags(t *testing.T) {
 	cluster.WaitForLeader(cluster.Members...)
 }
 
+func TestRestoredMembersIgnoreFlagsThatListAReplacedNode(t *testing.T) {
+	t.Parallel()
+	source, cluster := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 3})
+	putKey(t, source.NewClient(), "saved")
+	members := slices.Clone(cluster.Members)
+	restoreMembers(t, saveSnapshot(t, source), members)
+	replaced, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	members[0].InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{members[0], replaced})
+	members[1].InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{members[0], replaced})
+	members[2].InitialCluster, members[2].InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+	cluster.StartMembers(members...)
+	if keys := readKeys(t, cluster.NewClient(members...), 0); keys.Count != 1 {
+		t.Fatalf("keys are {%v}, expected the saved one", keys)
+	}
+}
+
+func TestMemberRestoredWithoutListAcceptsCorrectedFlags(t *testing.T) {
+	t.Parallel()
+	source, cluster := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 2})
+	members, path := slices.Clone(cluster.Members), saveSnapshot(t, source)
+	for _, member := range members {
+		runSnapshotCommand(t, "restore", path, "--data-dir", member.DataDirectory, "--name", member.Name, "--initial-advertise-peer-urls", member.PeerURL)
+	}
+	absent, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	members[0].InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{members[0], absent})
+	harness.RequireNoError(t, members[0].Start())
+	harness.WaitUntil(t, "the member waits for the absent one", func() bool { return cluster.CountInLog(members[0], "every initial member") > 0 })
+	members[0].Kill()
+	members[0].InitialCluster = members[1].InitialCluster
+	cluster.StartMembers(members...)
+}
+
 func TestMemberAddedAfterAnExportAndRestoreReceivesTheState(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
