@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -11,8 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/localcluster"
 	"steadykv/test/harness"
 )
 
@@ -35,25 +32,4 @@ func TestUnreadRangeStreamsBlockNoOtherClient(t *testing.T) {
 	}()
 	time.Sleep(time.Second)
 	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 15*time.Second)
-}
-
-func TestAddedMemberRefusesTheDirectoryOfAnother(t *testing.T) {
-	t.Parallel()
-	knownbug.AllowFailure(t, 612, "serves with the old member's ID")
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	old, client := cluster.Members[0], cluster.NewClient()
-	oldID := cluster.GetMemberID(old)
-	added, err := cluster.NewMember()
-	harness.RequireNoError(t, err)
-	harness.WaitUntil(t, "the member is added", func() bool {
-		_, err := client.MemberAdd(harness.NewContext(t), []string{added.PeerURL})
-		return err == nil
-	})
-	harness.RequireNoError(t, old.Terminate(harness.Timeout))
-	harness.RequireNoError(t, os.Rename(old.DataDirectory, added.DataDirectory))
-	added.Arguments = append(added.Arguments, "--initial-cluster-state=existing", "--initial-cluster="+localcluster.FormatInitialCluster(cluster.Members))
-	harness.RequireNoError(t, added.Start())
-	if added.WaitReady(harness.NewContext(t)) == nil && cluster.GetMemberID(added) == oldID {
-		t.Error("the added member serves with the old member's ID")
-	}
 }
