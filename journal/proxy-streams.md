@@ -94,3 +94,8 @@ token. An open keepalive stream or relayed watch counts as use, since it may hav
 Accepting any certificate of the callers' authority turns every user into the proxy's. Requiring the same common name still admits a
 certificate that the members have revoked, or whose authority they do not trust. Passing the caller's name to members would let every
 sidecar impersonate anyone. So by default a caller presents the proxy's own key or can write to its socket, and all else is an explicit flag.
+
+## A test that assumed a stream stays
+
+`TestIdleWatchMovesAfterCompaction` timed out in 3 of about 280 runs on three saturated cores. It waited for progress from the member that had created the watch,
+but the proxy had moved the stream, as it does after a brief silence. The test now starts again if the stream moves before the kill, and asserts the same.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -193,4 +194,27 @@ func TestMembersAreVerifiedWithTheCurrentAuthorities(t *testing.T) {
 	})
 	harness.RequireNoError(t, os.WriteFile(other.CertFile, requireValue(os.ReadFile(authority.CertFile)), 0o600))
 	cluster.WaitForMembers(proxy)
+}
+
+// Only a member may mark a call as the continuation of one whose token it has verified.
+func TestClientCannotMarkItsExpiredTokenAsVerified(t *testing.T) {
+	const markKey = "steadykv-verified-token"
+	cluster, proxy := startProxiedCluster(t, 1, "--auth-token-ttl=1")
+	ctx := harness.NewContext(t)
+	enableAuth(ctx, cluster.NewClient())
+	ctx = attachAgentToken(ctx, dialWithoutRetries(t, proxy))
+	fields, _ := metadata.FromOutgoingContext(ctx)
+	time.Sleep(4 * time.Second)
+	for _, server := range []*harness.Member{cluster.Members[0], proxy} {
+		_, err := pb.NewKVClient(dialWithoutRetries(t, server)).Range(metadata.AppendToOutgoingContext(ctx, markKey, "1"), &pb.RangeRequest{Key: []byte("agent/key")})
+		if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			t.Errorf("%s: error = %v, expected an invalid token", server.Name, err)
+		}
+		for path, body := range map[string]string{"/v3/kv/range": `{"key":"YWdlbnQva2V5"}`, "/v3/lock/lock": `{"name":"YWdlbnQva2V5"}`} {
+			_, response := sendHTTP(t, http.DefaultClient, server.ClientURL+path, body, "Authorization", fields.Get("token")[0], markKey, "1", "Grpc-Metadata-"+markKey, "1")
+			if !strings.Contains(response, "invalid auth token") {
+				t.Errorf("%s%s: response = %q, expected an invalid token", server.Name, path, response)
+			}
+		}
+	}
 }

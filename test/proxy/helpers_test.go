@@ -25,12 +25,17 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-// startProxiedCluster returns a cluster that has request IDs, and its proxy.
+// startProxiedCluster makes t parallel, and calls startClusterAndProxy.
 func startProxiedCluster(t *testing.T, memberCount int, memberFlags ...string) (*harness.Cluster, *harness.Member) {
 	t.Parallel()
+	return startClusterAndProxy(t, memberCount, memberFlags...)
+}
+
+// startClusterAndProxy returns a cluster that has request IDs, and its proxy.
+func startClusterAndProxy(t *testing.T, memberCount int, memberFlags ...string) (*harness.Cluster, *harness.Member) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount, Arguments: append(memberFlags, "--bcrypt-cost=4")})
 	for _, member := range cluster.Members {
-		cluster.WaitForStatus(member, "has cluster version 2", func(status harness.Status) bool { return status.ClusterVersion >= 2 })
+		cluster.WaitForStatus(member, "has cluster version 3", func(status harness.Status) bool { return status.ClusterVersion >= 3 })
 	}
 	return cluster, cluster.StartProxy()
 }

@@ -129,24 +129,41 @@ func TestRangeStreamContinuesAtItsRevision(t *testing.T) {
 }
 
 func TestIdleWatchMovesAfterCompaction(t *testing.T) {
-	cluster, proxy := startProxiedCluster(t, 3)
+	t.Parallel()
+	for range 10 {
+		if killMemberOfIdleWatch(t) {
+			return
+		}
+		t.Log("the stream left its member before the kill")
+	}
+	t.Error("no stream stayed on its member until the kill")
+}
+
+// killMemberOfIdleWatch returns false if the proxy has moved the stream earlier, as it does when a member is briefly silent.
+func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
+	cluster, proxy := startClusterAndProxy(t, 3)
 	ctx, client := harness.NewContext(t), cluster.NewClient(proxy)
 	stream, created := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("idle")})
 	serving := findMember(t, cluster, created.Header)
 	countMessages := func(direction string) float64 {
 		return cluster.ReadMetric(serving, "grpc_server_msg_"+direction+`_total{grpc_method="Watch",grpc_service="etcdserverpb.Watch",grpc_type="bidi_stream"}`)
 	}
+	hasMoved := func() bool { return cluster.ReadMetric(proxy, "steadykv_proxy_stream_moves_total") > 0 }
 	var revision int64
 	for range 5 {
 		revision = requireValue(client.Put(ctx, "other", "")).Header.Revision
 	}
 	requireValue(client.Compact(ctx, revision))
-	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") })
+	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") || hasMoved() })
+	if hasMoved() {
+		return false
+	}
 	serving.Kill()
 	requireValue(client.Put(ctx, "idle", ""))
 	if response := requireValue(stream.Recv()); len(response.Events) != 1 {
 		t.Errorf("got %v, expected the event", response)
 	}
+	return true
 }
 
 // A proxy is one endpoint, so a new watch must not see a write that the proxy has already acknowledged.
