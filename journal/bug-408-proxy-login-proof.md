@@ -6,6 +6,8 @@
 
 **Cause.** A member issues a proof only to clientv3, and the proxy does not pass on the header by which it is known (`upstream/call.go`).
 
-**Open.** No fix has been attempted.
+**Fix.** The proxy marks clientv3's logins with a header field of its own. The original one would make the member drain and redirect the proxy's connection as that client's.
 
-**Test.** `TestRepeatedLoginThroughTheProxyGetsAProof` is an expected failure.
+**Cost.** None measured. Members of earlier releases ignore the mark. First logins still wait for bcrypt, as they do without a proxy.
+
+**Test.** `TestRepeatedLoginThroughTheProxyGetsAProof`. The script passes.

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/auth"
+	"steadykv/internal/grpcserver"
+	"steadykv/internal/requestid"
 	"steadykv/internal/serving"
 	"steadykv/internal/state"
 	"steadykv/internal/version"
@@ -45,7 +47,8 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	// Only a repeated login of clientv3 gets a proof: it keeps that token in memory, beside the
 	// password. Any other caller may store its token. Release 0.2.0 rejects a token with a proof.
 	current, proof := s.loadState(), ""
-	if priority == auth.PriorityEstablished && serving.IsClientV3(ctx) && s.backend.member.Machine().ClusterVersion() >= version.Cluster2 {
+	acceptsProof := serving.IsClientV3(ctx) || grpcserver.GetMetadata(ctx).Get(requestid.AcceptsProofKey) != ""
+	if priority == auth.PriorityEstablished && acceptsProof && s.backend.member.Machine().ClusterVersion() >= version.Cluster2 {
 		proof = s.tokens.ComputeProof(current, user, request.Password)
 	}
 	// The token has the revision of the checked password, so a concurrent change invalidates it.

@@ -19,7 +19,10 @@ import (
 	"steadykv/internal/wire"
 )
 
-var errMalformedSessionRequest = status.Error(codes.InvalidArgument, "steadykv: malformed request of "+requestid.ServiceName)
+var (
+	errMalformedSessionRequest = status.Error(codes.InvalidArgument, "steadykv: malformed request of "+requestid.ServiceName)
+	errRetirementUnsupported   = status.Error(codes.Unimplemented, "steadykv: retiring a request ID needs cluster version 3")
+)
 
 // identifiedWrite is the part of callMemory for a call of requestid.ServiceName.
 type identifiedWrite struct {
@@ -124,7 +127,7 @@ func (c *call) isMalformed() (isMalformed bool) {
 	return isMalformed
 }
 
-// describeSessionService has the method that opens a session. The writes use the etcd methods.
+// describeSessionService has the methods that open a session and retire an ID. The writes use the etcd methods.
 func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 	open := func(ctx context.Context, request *requestid.OpenRequest) (*borrowedMessage, error) {
 		if a.backend.checkRequestIDSupport() != nil {
@@ -149,5 +152,32 @@ func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 			}
 			return serveWrite(ctx, a, acceptAnyUser, open, &request)
 		},
+	}, {
+		MethodName: "Retire",
+		Handler: func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			return &borrowedMessage{}, a.backend.retireID(ctx, getCallMemory(ctx).encodedRequest)
+		},
 	}}}
+}
+
+// retireID serves requestid.RetireMethod. Only the holder of a session causes a log entry.
+func (s *backend) retireID(ctx context.Context, request []byte) error {
+	reader := wire.NewReader(request)
+	id := requestid.ReadID(reader)
+	if reader.Finish() != nil {
+		return errMalformedSessionRequest
+	}
+	if err := s.member.WaitLinearizable(ctx); err != nil {
+		return err
+	}
+	switch machine := s.member.Machine(); {
+	case machine == nil:
+		return member.ErrRedirect
+	case machine.ClusterVersion() < version.Cluster3:
+		return errRetirementUnsupported
+	case !machine.HasSession(id.Session):
+		return requestid.ErrUnknownSession
+	}
+	_, err := s.propose(ctx, state.NewRetirementCommand(id))
+	return err
 }

@@ -116,6 +116,13 @@ func (c *Connection) Context() context.Context { return c.usable }
 // CountReads returns a number that grows whenever data arrives.
 func (c *Connection) CountReads() uint64 { return c.readCount.Load() }
 
+// CountStreams returns the streams that are open or wait to be opened, and the server's limit.
+func (c *Connection) CountStreams() (count, limit int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.streams) + len(c.unopened), c.maxStreams
+}
+
 // IsClosed reports whether the connection has ended.
 func (c *Connection) IsClosed() bool {
 	c.mutex.Lock()

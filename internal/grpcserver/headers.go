@@ -175,7 +175,9 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 	config := &h.server.config
 	if config.GetAccount != nil {
 		account, class := config.GetAccount(ctx, h.method.fullName)
-		if err := memory.Open(account, class, transportBytes); err != nil {
+		if err := memory.Open(account, class, transportBytes); err != nil && config.ConvertRefusal != nil {
+			return config.ConvertRefusal(WithMetadata(ctx, h.metadata), h.method.fullName, err)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	Admit func(ctx context.Context, fullMethodName string, metadata Metadata) error
 	// GetAccount, if not nil, runs before Admit, and returns the account that pays for a call and its requests.
 	GetAccount func(ctx context.Context, fullMethodName string) (*admission.Account, admission.CallClass)
+	// ConvertRefusal, if not nil, replaces the error with which that account refuses a call. ctx has the call's metadata.
+	ConvertRefusal func(ctx context.Context, fullMethodName string, err error) error
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
 	// A client that sent nothing for KeepaliveInterval must answer a ping within

@@ -49,6 +49,11 @@ type Member struct {
 // IsSuspect reports whether m has trials to pass.
 func (m *Member) IsSuspect() bool { return m.penalty > 0 }
 
+// HasIdentity reports whether another connection, which has reported identity, leads to m's member.
+func (m *Member) HasIdentity(identity Identity) bool {
+	return identity.ClusterID == m.identity.ClusterID && identity.MemberID == m.identity.MemberID
+}
+
 func (m *Member) hasFailed() bool { return m.penalty >= failedPenalty }
 
 // compareBools orders false before true.

@@ -64,7 +64,7 @@ func (x *session) countLatest(keys keyrange.Range) int64 {
 // countKeys counts the live keys at revision. It either corrects the tree's
 // count by the creates and deletes since, or scans the range if that is shorter.
 func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, err error) {
-	if log := x.existenceLog; !keys.IsSingleKey() && revision >= log.floor {
+	if log := x.existenceLog; !keys.IsSingleKey() && revision >= log.floor && x.firstHidden == (changeID{}) {
 		count = x.countLatest(keys)
 		firstLater := sort.Search(log.length, func(i int) bool { return log.getChange(i).revision > revision })
 		if int64(log.length-firstLater) <= 2*count+minBatchWork {

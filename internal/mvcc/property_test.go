@@ -112,15 +112,14 @@ type appliedTxn struct {
 	hasChanges bool
 }
 
-// checkRepeat requires the first response. Only compacted history, or several operations, may make it unreadable.
+// checkRepeat requires the first response. Only compacted history may make it unreadable.
 func (c *modelChecker) checkRepeat(txn appliedTxn) {
 	revision := txn.response.Header.Revision
 	actual, err := c.subject.RepeatTxn(AppendTxn(nil, txn.request), revision, txn.hasChanges).Response()
 	isComplex := func(operation *pb.RequestOp) bool {
 		return operation.GetRequestTxn() != nil || operation.GetRequestRange().GetRevision() > 0
 	}
-	mayFail := revision <= c.subject.CompactRevision() || len(txn.response.Responses) > 1 && txn.hasChanges ||
-		slices.ContainsFunc(slices.Concat(txn.request.Success, txn.request.Failure), isComplex)
+	mayFail := revision <= c.subject.CompactRevision() || slices.ContainsFunc(slices.Concat(txn.request.Success, txn.request.Failure), isComplex)
 	if err == nil || !mayFail {
 		requireSameOutcome(c, txn.request, actual, txn.response, err, nil)
 	}

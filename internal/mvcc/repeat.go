@@ -58,7 +58,7 @@ func (t *transaction) repeat(result *Result) error {
 	if err := t.planTxn(readTxnVersion(wire.NewReader(result.repeated)), true, 0); err != nil {
 		return err
 	}
-	revision := t.baseRevision
+	revision, next := t.baseRevision, changeID{revision: result.revision}
 	for i := range t.steps {
 		step := &t.steps[i]
 		outcome, needsPrevious := stepResult{kind: step.kind, succeeded: step.succeeded, count: int64(step.childCount)}, step.flags&flagPreviousValue != 0
@@ -70,11 +70,17 @@ func (t *transaction) repeat(result *Result) error {
 		}
 		if outcome.query != nil {
 			var err error
-			if outcome.items, outcome.count, err = t.repeatRead(outcome.query, i, result); err != nil {
+			if outcome.items, outcome.count, err = t.repeatRead(outcome.query, i, next); err != nil {
 				return err
 			}
 		}
-		if step.kind == kindPut || step.kind == kindDelete && outcome.count > 0 {
+		switch step.kind {
+		case kindPut:
+			next.sequence++
+		case kindDelete:
+			next.sequence += uint32(outcome.count)
+		}
+		if next.sequence > 0 {
 			revision = result.revision
 		}
 		outcome.revision = revision
@@ -83,23 +89,39 @@ func (t *transaction) repeat(result *Result) error {
 	return nil
 }
 
-// repeatRead returns what query saw at the step with stepIndex. The store has no state from
-// the middle of a revision, so this fails if both earlier and later steps write to the range.
-func (t *transaction) repeatRead(query *rangeQuery, stepIndex int, result *Result) (items []item, count int64, err error) {
+// repeatRead returns what query saw at the step with stepIndex, which preceded the change next.
+func (t *transaction) repeatRead(query *rangeQuery, stepIndex int, next changeID) (items []item, count int64, err error) {
 	revision := t.baseRevision
 	switch {
 	case query.revision > 0:
 		err = t.pinState(query.revision)
-	case !result.hasChanges || !writesRange(t.steps[:stepIndex], query.keys):
+	case next.sequence == 0 || !writesRange(t.steps[:stepIndex], query.keys):
 	case writesRange(t.steps[stepIndex:], query.keys):
-		err = ErrHistoryUnavailable
+		revision, t.firstHidden = next.revision, next
+		defer func() { t.firstHidden = changeID{} }()
 	default:
-		revision = result.revision
+		revision = next.revision
 	}
 	if err != nil {
 		return nil, 0, err
 	}
 	return t.collectRange(query, revision)
+}
+
+// findLiveVersion is that of the index, without the changes that firstHidden hides.
+func (x *session) findLiveVersion(keyID uint32, revision int64) *versionRecord {
+	if revision != x.firstHidden.revision || keyID == 0 {
+		return x.index.findLiveVersion(keyID, revision)
+	}
+	version := x.seekRevision(x.getLatest(keyID), revision)
+	for version != nil && version.modRevision == revision && version.sequence >= x.firstHidden.sequence {
+		version = x.getPrevious(version)
+	}
+	if version == nil || version.isTombstone() {
+		return nil
+	}
+	version.verifyChecksum()
+	return version
 }
 
 func writesRange(steps []operation, keys keyrange.Range) bool {

@@ -58,6 +58,8 @@ type session struct {
 	hasUncopiedValues bool
 	// skipsDeletedKeys makes scanKeys omit the keys of a range whose latest version is a tombstone.
 	skipsDeletedKeys bool
+	// firstHidden, unless it is zero, hides that change and the later ones of its revision.
+	firstHidden changeID
 }
 
 // beginSession locks the store. The caller must call end, even after an error.

@@ -71,7 +71,10 @@ func (c *call) finish(err error) error {
 
 // getMetadata returns all that a member learns about the caller.
 func (c *call) getMetadata() upstream.Metadata {
-	return upstream.Metadata{Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context())}
+	return upstream.Metadata{
+		Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context()),
+		AcceptsProof: c.method.fullName == pb.Auth_Authenticate_FullMethodName && serving.IsClientV3(c.Context()),
+	}
 }
 
 // receiveRequest returns the only request of the call, which the caller frees.

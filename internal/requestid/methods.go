@@ -16,6 +16,8 @@ import (
 //
 //	Open request     secret 8 bytes | slot count uvarint
 //	Open response    AppendSession
+//	Retire request   AppendID
+//	Retire response  empty
 //	write request    AppendID | the etcd request
 //	write response   0 | the etcd response, or gRPC code byte | error message
 //
@@ -26,6 +28,10 @@ const ServiceName = "steadykv.Session"
 // OpenMethod opens a session. With auth enabled, any user may call it.
 const OpenMethod = "/" + ServiceName + "/Open"
 
+// RetireMethod succeeds only if no copy of the write with an ID has been applied, and none will be. The
+// session's secret is its only credential, because the token of that write may be invalid. It needs cluster version 3.
+const RetireMethod = "/" + ServiceName + "/Retire"
+
 // ProxyKey is a header field of every call from a proxy, which chooses its members itself.
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"
@@ -33,6 +39,10 @@ const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy"
 // LateAfterKey marks a copy of a write that is merely late at another member. Its value is the
 // proxy's limit in microseconds. A member whose own writes take longer refuses the copy.
 const LateAfterKey = "steadykv-late-after"
+
+// AcceptsProofKey marks a login that a proxy makes for clientv3. The header field by which
+// a member knows clientv3 would make it treat the proxy's whole connection as that client's.
+const AcceptsProofKey = "steadykv-accepts-proof"
 
 // WriteMethods lists the etcd methods that have a counterpart in ServiceName. A Txn must not be read-only.
 var WriteMethods = [...]string{

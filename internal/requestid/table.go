@@ -68,6 +68,9 @@ func (t *Table) Clone() Table {
 	return Table{t.sessions.Copy(), t.evictionOrder.Copy(), t.slotCount, new(byte)}
 }
 
+// HasSession reports whether session is open.
+func (t *Table) HasSession(session Session) bool { return t.findState(session) != nil }
+
 func (t *Table) findState(session Session) *sessionState {
 	if t.sessions == nil {
 		return nil

@@ -186,6 +186,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	case kindOpenSession:
 		result.SessionIndex = current.entry.Index
 		m.openSession(reader, current.entry.Index)
+	case kindRetirement:
 	case kindHashCheck:
 		record := HashRecord{Index: current.entry.Index, Hash: m.computeHash()}
 		m.hashCheck, current.outcome.Hash = hashCheck{local: record, reports: map[uint64]uint64{}}, &record

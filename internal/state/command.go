@@ -36,6 +36,7 @@ const (
 	kindTokenKey                    // key
 	kindOpenSession                 // requestid.AppendOpenRequest
 	kindIdentified                  // requestid.AppendID | digest | a command of another kind
+	kindRetirement                  // nothing; only after kindIdentified
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.

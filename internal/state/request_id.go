@@ -36,6 +36,19 @@ func AppendIdentity(destination []byte, id requestid.ID, digest uint64) []byte {
 	return binary.LittleEndian.AppendUint64(requestid.AppendID(append(destination, kindIdentified), id), digest)
 }
 
+// NewRetirementCommand uses id for a command without effect, so that its write is refused from then
+// on. It fails with requestid.ErrSlotReused if that write came first. It requires cluster version 3.
+func NewRetirementCommand(id requestid.ID) Command {
+	return append(AppendIdentity(nil, id, 0), kindRetirement)
+}
+
+// HasSession reports whether session is open. It waits for the entry that is being applied.
+func (m *Machine) HasSession(session requestid.Session) bool {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	return m.requests.HasSession(session)
+}
+
 // identity is the output of AppendIdentity.
 type identity struct {
 	id     requestid.ID

@@ -45,6 +45,8 @@ type Config struct {
 type Metadata struct {
 	Token          string
 	RequiresLeader bool
+	// AcceptsProof is set for a login of clientv3, whose token may carry a login proof.
+	AcceptsProof bool
 }
 
 // Request is a unary call.

@@ -54,7 +54,10 @@ func (m Metadata) validate() error {
 }
 
 func newHeader(ctx context.Context, method string, caller Metadata, acceptsRedirect bool, lateAfter time.Duration) grpcclient.Header {
-	leaderValue, proxyValue, lateValue := "", requestid.ProxyWithoutAlternative, ""
+	leaderValue, proxyValue, lateValue, proofValue := "", requestid.ProxyWithoutAlternative, "", ""
+	if caller.AcceptsProof {
+		proofValue = "1"
+	}
 	if caller.RequiresLeader {
 		leaderValue = rpctypes.MetadataHasLeader
 	}
@@ -67,7 +70,7 @@ func newHeader(ctx context.Context, method string, caller Metadata, acceptsRedir
 	deadline, _ := ctx.Deadline()
 	return grpcclient.Header{Method: method, Deadline: deadline, Metadata: [...]hpack.HeaderField{
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
-		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue},
+		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
 	}}
 }
 
@@ -93,6 +96,8 @@ type execution struct {
 	// response and err are those of the latest copy that ended.
 	response *pool.Buffer
 	err      error
+	// isRetired is set once the cluster has confirmed that no copy takes effect. It is asked at most once.
+	isRetired, hasTriedRetirement bool
 
 	changed chan struct{}
 	timer   *time.Timer
@@ -111,7 +116,7 @@ func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buf
 	x.timer.Stop()
 	response, isSending := x.response, x.isSending()
 	c.mutex.Lock()
-	if verdict != hedging.VerdictAnswered && x.state.MayHaveEffect() && (op.kind == hedging.KindWrite || op.kind == hedging.KindOnce) {
+	if verdict != hedging.VerdictAnswered && x.state.MayHaveEffect() && !x.isRetired && (op.kind == hedging.KindWrite || op.kind == hedging.KindOnce) {
 		err = c.explainUnknownOutcome(err)
 	} else if err == nil {
 		c.offerToken(op.Metadata.Token)
@@ -175,9 +180,26 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 			if err := x.collectOutcomes(); err != nil {
 				return hedging.VerdictPending, err
 			}
+			if x.retireAfterDenial(ctx); x.isRetired {
+				return hedging.VerdictRefused, x.err
+			}
 		}
 		c.mutex.Lock()
 	}
+}
+
+// retireAfterDenial retires the ID of a write that one member has denied, while the copy at another may take effect.
+// The denial could not be returned otherwise, because that copy may have been authorized earlier.
+func (x *execution) retireAfterDenial(ctx context.Context) {
+	if x.kind != hedging.KindWrite || x.hasTriedRetirement || !isAuthError(x.err) || !x.state.MayHaveEffect() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	request := Request{Method: requestid.RetireMethod, Body: requestid.AppendID(nil, x.id)}
+	response, _, err := x.cluster.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	response.Release()
+	x.isRetired, x.hasTriedRetirement = err == nil, true
 }
 
 func (x *execution) sendCopy(ctx context.Context, target *link, step hedging.Step) {

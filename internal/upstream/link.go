@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
 
 	"steadykv/internal/grpcclient"
@@ -49,6 +50,10 @@ type link struct {
 	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
 	responseTimer *time.Timer
 	awaitedRead   atomic.Uint64
+
+	// overflowLock has the size 1, and guards overflow.
+	overflowLock *semaphore.Weighted
+	overflow     []*grpcclient.Connection
 }
 
 // findLink requires the mutex. It returns nil only for a retired member.
@@ -64,18 +69,11 @@ func (c *Cluster) findLink(m *hedging.Member) *link {
 func (c *Cluster) connect(e *hedging.Endpoint) {
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
-	// The policy has only URLs that were parsed before.
-	target, _ := parseEndpoint(e.URL, false)
-	var identity hedging.Identity
-	connection, err := c.dial(ctx, target)
-	requestTime := time.Now()
-	if err == nil {
-		identity, err = c.fetchIdentity(ctx, connection, target)
-	}
+	connection, identity, roundTrip, err := c.dialMember(ctx, e.URL)
 	c.update(func(now time.Time) {
 		if err = cmp.Or(err, context.Cause(c.ctx)); err == nil {
 			c.needsToken = c.needsToken || len(identity.Members) == 0
-			c.addLink(connection, c.policy.RecordConnection(e, identity, now.Sub(requestTime), now))
+			c.addLink(connection, c.policy.RecordConnection(e, identity, roundTrip, now))
 			return
 		}
 		if connection != nil {
@@ -87,6 +85,23 @@ func (c *Cluster) connect(e *hedging.Endpoint) {
 			go c.readMembership("")
 		}
 	})
+}
+
+// dialMember returns a connection to url, its identity, and the time that the request for that took.
+func (c *Cluster) dialMember(ctx context.Context, url string) (*grpcclient.Connection, hedging.Identity, time.Duration, error) {
+	// The policy has only URLs that were parsed before.
+	target, _ := parseEndpoint(url, false)
+	connection, err := c.dial(ctx, target)
+	if err != nil {
+		return nil, hedging.Identity{}, 0, err
+	}
+	requestTime := time.Now()
+	identity, err := c.fetchIdentity(ctx, connection, target)
+	if err != nil {
+		connection.Close(err)
+		return nil, identity, 0, err
+	}
+	return connection, identity, time.Since(requestTime), nil
 }
 
 func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connection, error) {
@@ -109,7 +124,7 @@ func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connec
 }
 
 func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) {
-	l := &link{Connection: connection, cluster: c, member: m}
+	l := &link{Connection: connection, cluster: c, member: m, overflowLock: semaphore.NewWeighted(1)}
 	l.responseTimer = time.AfterFunc(streamResponseTimeout, l.checkResponse)
 	l.responseTimer.Stop()
 	l.idleTimer = time.AfterFunc(maxIdleTimeout, l.checkIdle)
@@ -166,15 +181,22 @@ func (c *Cluster) startPings(members []*hedging.Member) {
 }
 
 func (l *link) ping() {
+	if pingConnection(l.Connection) {
+		l.cluster.update(func(now time.Time) { l.cluster.policy.RecordPing(l.member, now) })
+	}
+}
+
+// pingConnection closes connection and returns false if a ping is unanswered after deadTimeout.
+func pingConnection(connection *grpcclient.Connection) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
 	defer cancel()
-	response, err := fetchResponse(ctx, l.Connection, pingMethod, nil)
+	response, err := fetchResponse(ctx, connection, pingMethod, nil)
 	response.Release()
 	if _, hasStatus := status.FromError(err); !hasStatus && ctx.Err() != nil {
-		l.Close(errDead)
-		return
+		connection.Close(errDead)
+		return false
 	}
-	l.cluster.update(func(now time.Time) { l.cluster.policy.RecordPing(l.member, now) })
+	return true
 }
 
 // expectResponse says that a stream awaits data, so that a proxy without calls notices a silent member too.

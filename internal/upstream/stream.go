@@ -41,7 +41,10 @@ func (r *Route) NewStream(ctx context.Context, description *grpc.StreamDesc, met
 		return nil, convertContextError(ctx)
 	}
 	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
-	s.stream = r.link.StartStream(newHeader(ctx, method, r.metadata, r.acceptsRedirect, 0), s.received, s.sent)
+	header := newHeader(ctx, method, r.metadata, r.acceptsRedirect, 0)
+	if err := r.link.placeStream(ctx, func(connection *grpcclient.Connection) { s.stream = connection.StartStream(header, s.received, s.sent) }); err != nil {
+		return nil, err
+	}
 	s.awaitsData, s.isKeepAlive = !description.ClientStreams, method == pb.Lease_LeaseKeepAlive_FullMethodName
 	s.stopClosing = context.AfterFunc(ctx, s.stream.Close)
 	return s, nil

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -117,6 +118,21 @@ func TestProxyWatchResumesAfterItsTokenIsLost(t *testing.T) {
 		restartMembers(t, cluster, cluster.Members)
 		expectEvent(t, cluster.Members[0], watches)
 	})
+}
+
+func TestLoginThatTimesOutInTheProxyEndsNoWatch(t *testing.T) {
+	cluster := startCluster(t, harness.NewFaultOptions(1))
+	proxy := cluster.StartProxy()
+	client := newRootClient(t, []string{proxy.ClientURL})
+	harness.RequireNoError(t, cluster.Members[0].Terminate(harness.Timeout))
+	watches := make(chan clientv3.WatchChan, 1)
+	go func() { watches <- client.Watch(t.Context(), "event", clientv3.WithRev(1)) }()
+	harness.WaitUntil(t, "a login times out", func() bool {
+		return cluster.ReadMetric(proxy, `grpc_server_handled_total{grpc_code="Unavailable",grpc_method="Authenticate",grpc_service="etcdserverpb.Auth",grpc_type="unary"}`) > 0
+	})
+	cluster.StartMembers(cluster.Members...)
+	cluster.WaitForMembers(cluster.Members...)
+	expectEvent(t, cluster.Members[0], []clientv3.WatchChan{<-watches})
 }
 
 func restartMembers(t *testing.T, cluster *harness.Cluster, members []*harness.Member) {

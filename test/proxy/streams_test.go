@@ -155,7 +155,8 @@ func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
 	}
 	requireValue(client.Compact(ctx, revision))
 	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") || hasMoved() })
-	if hasMoved() {
+	// The member counts a response before it is written.
+	if time.Sleep(100 * time.Millisecond); hasMoved() {
 		return false
 	}
 	serving.Kill()
