@@ -1,4 +1,4 @@
-# Bug 310: cleaning stopped (partly open)
+# Bug 310: cleaning stopped
 
 Found by model testers (known issues; leads).
 
@@ -8,6 +8,9 @@ Found by model testers (known issues; leads).
 
 **Fix.** A start plans cleaning from a scan in memory if most bytes before the replay are garbage. After any error the other steps run first, and status shows the error.
 
-**Open.** A member that is always killed before it completes one checkpoint frees nothing. With syncs of 1 s and a kill every 5 s, it still used 1,005 MiB after 1,000 MiB of writes.
+A member that was always killed before it completed one checkpoint still freed nothing. After two such runs, a start now cleans and checkpoints
+before the member appends, if most of the directory is garbage. With syncs of 1 s and a kill every 5 s, it uses 303 MiB after 1,000 MiB of writes, instead of 1,005 MiB.
 
-**Tests.** `TestCleaningProgressesWithOneCheckpointPerRun`, `TestLastingCheckpointErrorIsReportedAndDoesNotStopTrimming` and, expected to fail, `TestDiskUseIsBoundedIfNoRunCompletesACheckpoint` in `internal/storage`.
+**Cost.** That start is longer by up to two cycles of the cleaner and two checkpoints. A member that is killed within each such start, as in that run, takes no part until one completes.
+
+**Tests.** `TestCleaningProgressesWithOneCheckpointPerRun`, `TestLastingCheckpointErrorIsReportedAndDoesNotStopTrimming`, `TestOverdueCheckpointAtOpenKeepsADamagedValue` and `TestDiskUseIsBoundedIfNoRunCompletesACheckpoint` in `internal/storage`.

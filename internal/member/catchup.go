@@ -28,7 +28,9 @@ type catchUp struct {
 // history in between.
 func (n *node) runCatchUp(ctx context.Context) error {
 	client := &snapshot.Client{
-		Receiver:    snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: n.machine, ApplyTransfer: n.storage.ApplyTransfer}),
+		Receiver: snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: n.machine, ApplyTransfer: func(record []byte) error {
+			return n.storage.ApplyTransferWithinSpace(ctx, record)
+		}}),
 		ListSources: n.replica.ListSources,
 		Dial: func(ctx context.Context, peer uint64) (net.Conn, error) {
 			return n.transport.Dial(ctx, peer, transport.ServiceCatchUp)

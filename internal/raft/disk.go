@@ -23,6 +23,7 @@ type diskState struct {
 	hardStateWriteID uint64
 	// pendingWrites is bounded by MaxUnsyncedBytes and by one write per hard state change.
 	pendingWrites []pendingWrite
+	allowance     appendAllowance
 }
 
 func (d *diskState) markHardStateChanged() { d.hardStateWriteID = d.lastWriteID + 1 }

@@ -53,7 +53,7 @@ func (f *followerState) newResponse(log *raftLog, config *Config, messageType Me
 	return Message{
 		Type: messageType, To: leaderID, Round: f.round,
 		CommitIndex: log.commitIndex, ReceivedIndex: f.receivedIndex, DurableIndex: f.getAcknowledgedIndex(log),
-		WindowBytes: uint64(max(0, config.MaxUnsyncedBytes-log.getUnsyncedBytes())),
+		WindowBytes: log.getWindowBytes(config),
 	}
 }
 
@@ -155,13 +155,14 @@ func (c *Core) acceptEntries(message *Message) bool {
 				c.detectConflict(entry.Index, entry.Term)
 				return false
 			}
-			if isFull {
+			if isFull || c.log.disk.allowance.isExhausted() {
 				break
 			}
 			if entry.Index <= c.log.getLastIndex() {
 				c.truncateAfter(entry.Index - 1)
 			}
 			c.appendToLog(entry)
+			c.log.disk.allowance.countEntry(entry.Data)
 		}
 		follower.receivedIndex = entry.Index
 		follower.unreportedBytes += len(entry.Data) + entryOverheadBytes

@@ -69,7 +69,10 @@ func (c *Core) appendEntry(entryType EntryType, data []byte) {
 func (c *Core) Propose(data []byte) error {
 	if err := c.checkCanAppend(); err != nil {
 		return err
+	} else if c.log.disk.allowance.isExhausted() {
+		return ErrBusy
 	}
+	c.log.disk.allowance.countEntry(data)
 	c.appendEntry(EntryCommand, data)
 	return nil
 }

@@ -35,6 +35,8 @@ type changeMember struct {
 	isStopped, isDiskHung bool
 }
 
+func (*changeMember) GetAppendAllowance() int64 { return 1 << 40 }
+
 func (m *changeMember) Append(_ *raft.HardState, _ []*raft.Entry, writeID uint64) {
 	m.writeID = writeID
 }

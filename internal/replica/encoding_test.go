@@ -16,6 +16,8 @@ import (
 
 type discardLog struct{}
 
+func (discardLog) GetAppendAllowance() int64 { return 1 << 40 }
+
 func (discardLog) Append(*raft.HardState, []*raft.Entry, uint64) {}
 
 type discardNetwork struct{}

@@ -46,6 +46,8 @@ var ErrRedirect = status.Error(codes.Unavailable, "there is no connection availa
 // It reads no entry's Data after the write is reported as synced.
 type Log interface {
 	Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64)
+	// GetAppendAllowance returns the argument of raft.Core.SetAppendAllowance.
+	GetAppendAllowance() int64
 }
 
 // Network connects the members. No method blocks.
@@ -188,6 +190,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 		return 0
 	}
 	gap := r.advanceClock(now)
+	r.core.SetAppendAllowance(r.config.Log.GetAppendAllowance())
 	r.drainMessages()
 	r.leaseClock.Advance(gap, r.core.MeasureQuorumSilence(now))
 	r.absorbApplied()

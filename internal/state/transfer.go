@@ -14,6 +14,7 @@ import (
 //	keys      the source's uvarint index and term | mvcc chunk of current state
 //	metadata  uvarint offset | is-last byte | 8-byte key hash | part of AppendCapture
 //	history   mvcc chunk of history
+//	discard   nothing. The receiver writes it, and the replay of a release before 0.4.0 skips it and keeps the keys.
 //
 // The last metadata record is the cutover. The version of keys and metadata is the
 // cluster version of their source, so that no release imports state that it cannot continue.
@@ -23,6 +24,7 @@ const (
 	transferKeys = iota + 1
 	transferMetadata
 	transferHistory
+	transferDiscard
 )
 
 // transferState is the newest entry whose effects an import in progress holds.
@@ -40,6 +42,9 @@ func AppendKeysRecordHeader(destination []byte, position raft.Position) []byte {
 func AppendHistoryRecordHeader(destination []byte) []byte {
 	return append(destination, historyRecordVersion, transferHistory)
 }
+
+// NewDiscardRecord returns the record for mvcc.Store.DiscardUnvisitedKeys.
+func NewDiscardRecord() []byte { return []byte{byte(version.Cluster1), transferDiscard} }
 
 // IsHistoryRecord reports whether record belongs to a backfill, not to an import.
 func IsHistoryRecord(record []byte) bool { return len(record) > 1 && record[1] == transferHistory }
@@ -69,6 +74,12 @@ func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 		}
 	case transferHistory:
 		return m.store.BackfillChunk(record[reader.Offset():], address+uint64(reader.Offset()))
+	case transferDiscard:
+		if reader.Finish() == nil {
+			m.applyMutex.Lock()
+			defer m.applyMutex.Unlock()
+			return m.store.DiscardUnvisitedKeys()
+		}
 	default:
 		reader.Fail("unknown kind")
 	}

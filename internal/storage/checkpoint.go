@@ -200,6 +200,8 @@ func (s *Storage) publishCheckpoint() error {
 	for _, segment := range dead {
 		s.log.FreeSegment(segment.Number)
 	}
+	s.maintenance.deletable = listDeletableSegments(c.manifest)
+	s.maintenance.deletable.exclude(s.maintenance.relocatedSegments)
 	s.checkpointBytes.Store(c.blocks.writtenBytes)
 	s.checkpointCount.Add(1)
 	s.maintenance.lastError.Store(nil)
@@ -239,7 +241,12 @@ func (s *Storage) writeCheckpointNow() error {
 		return err
 	}
 	if err := s.flushLog(); err != nil {
-		return err
+		return s.abandonCheckpoint(err)
+	}
+	for s.maintenance.checkpoint.scan != nil {
+		if err := s.scanCheckpoint(false); err != nil {
+			return s.abandonCheckpoint(err)
+		}
 	}
 	for s.maintenance.checkpoint != nil {
 		if _, err := s.stepCheckpoint(); err != nil {

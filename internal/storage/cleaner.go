@@ -88,7 +88,7 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 		}
 	}
 	// Freeing the victims costs another checkpoint.
-	if reclaimableBytes < max(s.getMinReclaimBytes(), s.checkpointBytes.Load()) {
+	if reclaimableBytes < s.getWorthwhileBytes() {
 		return
 	}
 	for number := range selected {
@@ -111,18 +111,17 @@ func (s *Storage) resumeCleaning() {
 	if candidateBytes < s.config.MinReplayBytes/2 || float64(s.loadedRetainedBytes) >= cleaningThreshold*float64(candidateBytes) {
 		return
 	}
-	survey := &checkpoint{usage: map[uint32]*segmentUsage{}}
-	scan := s.machine.NewCheckpointWriter(survey.countValue)
-	var chunk []byte
-	for isLast := false; !isLast; {
-		chunk, isLast = scan.AppendChunk(chunk[:0])
+	survey, err := s.surveyUsage()
+	if err != nil {
+		return
 	}
-	scan.Close()
 	s.planCleaning(survey, slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return survey.usage[segment.Number] == nil }))
 }
 
 func (s *Storage) startRelocation(segmentNumbers map[uint32]bool) {
 	isSelected := func(address uint64) bool { return segmentNumbers[wal.GetSegmentNumber(address)] }
+	s.maintenance.relocatedSegments = segmentNumbers
+	s.maintenance.deletable.exclude(segmentNumbers)
 	s.maintenance.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
 }
 
@@ -142,7 +141,7 @@ func (s *Storage) stepCleaning() error {
 		return fmt.Errorf("relocate values: %w", err)
 	}
 	if isDone {
-		s.maintenance.relocator, s.maintenance.hasCleaned = nil, s.finishRepair()
+		s.maintenance.relocator, s.maintenance.relocatedSegments, s.maintenance.hasCleaned = nil, nil, s.finishRepair()
 	}
 	return nil
 }

@@ -46,6 +46,7 @@ type maintenanceState struct {
 	verification checkpointVerification
 	repair       repairState
 	space        spaceState
+	deletable    deletableSegments
 	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
 	hasLackedSpace bool
 	// lastError is that of a step, until a checkpoint succeeds or no work remains. It is read without the mutex.
@@ -54,6 +55,8 @@ type maintenanceState struct {
 	lastBlocks blockWriter
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
 	repairedValueCount atomic.Int64
+	// relocatedSegments are those that relocator empties.
+	relocatedSegments map[uint32]bool
 	// deferredVictims are the segments that exceeded the last cleaning budget.
 	deferredVictims map[uint32]bool
 	// plannedRevision is trimmedRevision as of the last selection of victims.
@@ -91,6 +94,7 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	if didWork, err = s.stepMaintenance(); err == nil {
 		if !didWork && s.maintenance.checkpoint == nil {
 			s.settledBytes.Store(s.maintenance.space.usedBytes)
+			s.beginAppendStep()
 			s.maintenance.lastError.Store(nil)
 		}
 		return didWork, nil
@@ -115,9 +119,11 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	appliedIndex := s.machine.Applied().Index
 	s.mutex.Lock()
 	s.unapplied.discardThrough(appliedIndex)
+	unappliedCount := s.unapplied.Len()
 	s.mutex.Unlock()
 
 	started := s.config.Now()
+	s.maintenance.space.observeApplier(started, appliedIndex, unappliedCount)
 	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
 		s.measureSpace()
 	}
@@ -176,6 +182,12 @@ func (s *Storage) stepMaintenance() (bool, error) {
 // getMinReclaimBytes returns the least garbage that is worth any work.
 func (s *Storage) getMinReclaimBytes() int64 { return int64(s.config.SegmentBytes / 4) }
 
+// getWorthwhileBytes returns the least garbage that is worth a checkpoint. It falls as the disk fills.
+func (s *Storage) getWorthwhileBytes() int64 {
+	unusedBytes := s.capacityBytes.Load() - s.maintenance.space.usedBytes
+	return max(s.getMinReclaimBytes(), min(s.checkpointBytes.Load(), unusedBytes/stepUnusedDivisor))
+}
+
 func (s *Storage) isLogTooLong() bool {
 	store := s.machine.Store()
 	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
@@ -196,7 +208,7 @@ func (s *Storage) getReclaimCause() checkpointCause {
 	}
 	// Padding and failed transactions are garbage without any compaction.
 	if m.space.isShort && m.relocator == nil &&
-		s.estimateGarbageBytes()-m.garbageBytes >= max(s.getMinReclaimBytes(), s.checkpointBytes.Load(), s.capacityBytes.Load()/shortGarbageDivisor) {
+		s.estimateGarbageBytes()-m.garbageBytes >= max(s.getWorthwhileBytes(), s.capacityBytes.Load()/shortGarbageDivisor) {
 		return causeGarbage
 	}
 	if m.relocator != nil || !m.hasTransferred && m.trimmedRevision == s.machine.Store().Stats().TrimmedRevision {

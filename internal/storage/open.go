@@ -85,6 +85,9 @@ func (s *Storage) load() error {
 	s.measureSpace()
 	s.resumeCleaning()
 	s.beginRun(end)
+	if err := s.reclaimIfOverdue(); err != nil {
+		return ClassifyError(err)
+	}
 	s.machine.SetCompareLogger(s.logCompareResults)
 	s.config.Logger.Info("opened the data directory", "directory", s.config.Directory, "disk_status", s.restored.DiskStatus.String(),
 		"applied_index", s.restored.Applied.Index, "bytes", s.Stats().TotalBytes, "duration", s.config.Now()-started)
@@ -130,6 +133,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	}
 	s.checkpointBytes.Store(checkpointBytes)
 	s.recoveredCommitIndex = max(replay.highestApplied, s.machine.Applied().Index)
+	s.replayedRunCount = replay.runCount
 	s.consensus, s.unapplied = replay.consensus, logSuffix[entryReference]{}
 	s.restored = raft.Restored{
 		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),
@@ -145,6 +149,8 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		// An earlier run may have ended before it reclaimed what it had trimmed.
 		trimmedRevision: -1,
 		hasTransferred:  replay.hasTransferred,
+		deletable:       listDeletableSegments(manifest),
+		space:           spaceState{idleBytes: vfs.UnlimitedBytes},
 	}
 	s.maintenance.verification.reset(manifest.blockChecksum, s.config.Now())
 	return end, nil

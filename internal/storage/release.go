@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"time"
 
 	"steadykv/internal/vfs"
@@ -52,6 +53,9 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 	switch {
 	case s.writerNeedsSpace.Swap(false):
 		return false, s.releaseAll()
+	case s.maintenance.space.isInReserve && s.log.GetUsage().FreeBytes > s.maintenance.space.availableBytes:
+		// The log may grow faster than one file for each step is released.
+		return true, s.log.EmptyPool()
 	case started < r.nextStepTime && !s.maintenance.space.isInReserve:
 		return false, nil
 	case r.replacedCheckpoint != nil:
@@ -68,7 +72,7 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 // releaseAll returns all free space at once, for a full disk.
 func (s *Storage) releaseAll() error {
 	s.maintenance.release.closeReplacedCheckpoint()
-	return s.log.EmptyPool()
+	return errors.Join(s.deleteDeadSegments(), s.log.EmptyPool())
 }
 
 func (r *releaseState) shortenCheckpoint(stepBytes int64) error {

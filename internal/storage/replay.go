@@ -23,6 +23,8 @@ type replay struct {
 
 	consensus      consensusState
 	hasTransferred bool
+	// runCount counts the start records.
+	runCount int
 	// entries is empty, or covers the applied index or its successor.
 	entries logSuffix[loadedEntry]
 	// appliedBytes is the size of the applied prefix of entries.
@@ -53,6 +55,7 @@ func (r *replay) replayRecord(record wal.Record) (err error) {
 	switch recordType := reader.Byte(); recordType {
 	case recordStart:
 		r.consensus = readConsensusState(reader)
+		r.runCount++
 	case recordHardState:
 		var hardState raft.HardState
 		hardState, err = raft.DecodeHardState(record.Data)

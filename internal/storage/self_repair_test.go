@@ -1,13 +1,14 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"steadykv/internal/knownbug"
+	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/vfs"
 )
@@ -74,7 +75,6 @@ func TestLastingCheckpointErrorIsReportedAndDoesNotStopTrimming(t *testing.T) {
 func TestCleaningProgressesWithOneCheckpointPerRun(t *testing.T) { checkDiskUseUnderRestarts(t, 1000) }
 
 func TestDiskUseIsBoundedIfNoRunCompletesACheckpoint(t *testing.T) {
-	knownbug.ExpectFailure(t, 310, "expected at most 16 segments")
 	checkDiskUseUnderRestarts(t, 2)
 }
 
@@ -124,5 +124,26 @@ func TestAppendDoesNotWaitForTheMarker(t *testing.T) {
 	}
 	if _, err := f.storage.WriteBatch(); err != nil || storeCount != 1 {
 		t.Fatalf("the write of a stop token stored the marker %d times with error %v, expected once", storeCount, err)
+	}
+}
+
+// No peer can be asked yet, so the start must leave the value to the repair.
+func TestOverdueCheckpointAtOpenKeepsADamagedValue(t *testing.T) {
+	f := newRunningFixture(t)
+	damaged := f.newPut("damaged", 100)
+	f.commitOperations(damaged)
+	f.writeSparseSegments(20)
+	f.requireNoError(f.storage.writeCheckpointNow())
+	f.commitOperations(f.newCompaction())
+	f.requireNoError(f.memory.CorruptByte(f.findValue(damaged.value)))
+	for range overdueRunCount + 1 {
+		f.requireNoError(f.open())
+		f.requireNoError(f.storage.flushLog())
+	}
+	if stats := f.storage.Stats(); stats.CheckpointCount == 0 || stats.SegmentCount > 10 || f.storage.GetQuarantineReason() != "" {
+		t.Fatalf("%+v and quarantine %q, expected a checkpoint that frees most segments", stats, f.storage.GetQuarantineReason())
+	}
+	if err := f.model.checkMachine(t, f.storage.Machine()); !errors.Is(err, mvcc.ErrDamaged) {
+		t.Fatalf("the read returned %v, expected a damaged value", err)
 	}
 }

@@ -47,17 +47,26 @@ func (s *Storage) GetSpace() Space {
 
 // spaceState is the result of the last measureSpace.
 type spaceState struct {
-	measuredAt                                        time.Duration
-	usedBytes                                         int64
+	measuredAt                              time.Duration
+	usedBytes, writtenBytes, availableBytes int64
+	// idleBytes is the lowest usedBytes since Open or since maintenance was last idle.
+	idleBytes int64
+	// appliedAt is when appliedIndex was first seen, or no entry was unapplied.
+	appliedIndex                                      uint64
+	appliedAt                                         time.Duration
+	awaitsApplier                                     bool
 	isShort, needsRelease, isInReserve, exceedsUsable bool
 }
 
-// measureSpace keeps the previous result after an error.
+// measureSpace keeps the previous result after an error, and then does not limit appends.
 func (s *Storage) measureSpace() {
 	m := &s.maintenance
 	m.space.measuredAt = s.config.Now()
+	// In this order, a concurrent write counts twice against the append allowance.
+	m.space.writtenBytes = s.log.GetWrittenBytes()
 	fileSystem, err := s.config.FS.GetSpace(s.config.Directory)
 	if err != nil {
+		s.appendLimit.Store(vfs.UnlimitedBytes)
 		return
 	}
 	usage := s.log.GetUsage()
@@ -76,6 +85,8 @@ func (s *Storage) measureSpace() {
 	m.space.isShort = float64(space.UsedBytes) > shortSpaceShare*float64(capacityBytes)
 	m.space.exceedsUsable = space.UsedBytes > space.GetUsableBytes()
 	m.space.needsRelease = fileSystem.AvailableBytes < capacityBytes/releaseDivisor
+	m.space.availableBytes, m.space.idleBytes = fileSystem.AvailableBytes, min(m.space.idleBytes, space.UsedBytes)
+	s.updateAppendLimit()
 }
 
 // chooseSegmentBytes returns the default segment size for directory, which need not exist yet.

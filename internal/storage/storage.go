@@ -38,6 +38,8 @@ type Storage struct {
 	recoveredCommitIndex uint64
 	// loadedRetainedBytes is mvcc.Stats.RetainedBytes before the replay.
 	loadedRetainedBytes int64
+	// replayedRunCount is the number of earlier runs that began after the last checkpoint.
+	replayedRunCount int
 
 	// mutex orders the appends to the log, and guards the fields below. It is
 	// never held across I/O.
@@ -67,6 +69,12 @@ type Storage struct {
 	maintenanceSignal chan struct{}
 	// writerNeedsSpace asks maintenance to release all free space.
 	writerNeedsSpace atomic.Bool
+	// isWriterFull is true while the last WriteBatch has failed for lack of space.
+	isWriterFull atomic.Bool
+	// appendLimit is the value of wal.Log.GetAppendedBytes at which the append allowance is 0.
+	appendLimit atomic.Int64
+	// hasDiscardedKeys belongs to ApplyTransferWithinSpace.
+	hasDiscardedKeys bool
 
 	// capacityBytes and settledBytes are as in Space.
 	capacityBytes, settledBytes atomic.Int64
@@ -166,7 +174,7 @@ func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
 // lost and it can be called again. Any other error is final.
 func (s *Storage) WriteBatch() (bool, error) {
 	didWrite, err := s.log.WriteBatch()
-	if vfs.IsNoSpace(err) {
+	if s.isWriterFull.Store(vfs.IsNoSpace(err)); vfs.IsNoSpace(err) {
 		s.writerNeedsSpace.Store(true)
 		s.RequestMaintenance()
 	}

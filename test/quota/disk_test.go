@@ -129,3 +129,16 @@ func TestStalledBackupCannotHoldHistoryBeyondQuota(t *testing.T) {
 	}
 	f.requireNoFullDisk()
 }
+
+func TestTxnsWithoutPutsFillNoDiskUnderTheAlarm(t *testing.T) {
+	const operandBytes = 256 << 10
+	f, operand := startOnSmallDisks(t), harness.NewRandomValue(operandBytes)
+	f.fillStore(newPuts(128, 0, 0, 1), *diskBytes/128/20)
+	_, err := f.runWrites(func(ctx context.Context, client *clientv3.Client, _ int64) error {
+		_, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Value(keptKey), "=", operand)).Then(clientv3.OpDelete(keptKey)).Commit()
+		return err
+	}, 2**diskBytes/operandBytes)
+	harness.RequireNoError(t, err)
+	f.recoverStore()
+	f.requireNoFullDisk()
+}

@@ -1,0 +1,36 @@
+package mvcc
+
+import "errors"
+
+// The first round of an import keeps the member's earlier keys until its cursor reaches them.
+// If the source has replaced them by keys that sort before them, the disk holds both sets.
+
+// emptyRevision is the revision of a store without keys.
+const emptyRevision = 1
+
+// HasUnconfirmedKeys reports whether an import has keys from its cursor on whose latest versions the source may have freed.
+func (s *Store) HasUnconfirmedKeys() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	t := &s.transfer
+	if !t.isImporting {
+		return false
+	}
+	revision := t.current[len(t.current)-1].revision
+	return revision > emptyRevision && revision < s.CompactRevision()
+}
+
+// DiscardUnvisitedKeys removes the keys from the import's cursor on, with their history, so that
+// the source sends all that it has of them. No chunk for an earlier request may follow.
+func (s *Store) DiscardUnvisitedKeys() error {
+	x, err := s.beginSession(modeMaintain)
+	defer x.end()
+	t := &s.transfer
+	if err != nil {
+		return err
+	} else if !t.isImporting {
+		return errors.New("mvcc: keys can be discarded only during an import")
+	}
+	t.current, t.history, t.staged = t.current.assign(t.cursor.key, nil, emptyRevision), t.history.assign(t.cursor.key, nil, emptyRevision), nil
+	return x.removeUnlistedKeys(&transferHeader{startCursor: t.cursor, isLast: true}, nil)
+}

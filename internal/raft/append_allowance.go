@@ -1,0 +1,33 @@
+package raft
+
+// appendAllowance limits the log's growth on a nearly full disk. The zero value sets no limit.
+type appendAllowance struct {
+	isLimited      bool
+	remainingBytes int64
+}
+
+// SetAppendAllowance limits the commands that this member appends, as leader or follower, until the next
+// call. The last entry may exceed allowanceBytes. Beyond it the core acts as with a full buffer.
+func (c *Core) SetAppendAllowance(allowanceBytes int64) {
+	allowance := &c.log.disk.allowance
+	if allowance.isExhausted() && allowanceBytes > 0 && c.leaderID != 0 {
+		c.follower.needsResponse = true // It reopens the leader's window.
+	}
+	*allowance = appendAllowance{isLimited: true, remainingBytes: allowanceBytes}
+}
+
+func (a *appendAllowance) isExhausted() bool { return a.isLimited && a.remainingBytes <= 0 }
+
+func (a *appendAllowance) countEntry(data []byte) {
+	a.remainingBytes -= int64(len(data) + entryOverheadBytes)
+}
+
+// getWindowBytes returns Message.WindowBytes. An allowance that cannot restrict the
+// leader is left out, because the leader also takes the result for the free buffer.
+func (l *raftLog) getWindowBytes(config *Config) uint64 {
+	windowBytes := int64(config.MaxUnsyncedBytes - l.getUnsyncedBytes())
+	if allowance := l.disk.allowance; allowance.isLimited && allowance.remainingBytes < int64(config.MaxInflightBytes) {
+		windowBytes = min(windowBytes, allowance.remainingBytes)
+	}
+	return uint64(max(0, windowBytes))
+}

@@ -1,0 +1,27 @@
+package raft
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestAppendAllowanceLimitsFollowerAndLeader(t *testing.T) {
+	const dataBytes = 1000
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	follower := c.getOtherNodes(leader)[0]
+	c.runFor(time.Second)
+	term, startIndex := leader.core.term, follower.core.log.getLastIndex()
+	follower.core.SetAppendAllowance(3 * dataBytes)
+	c.runWithLoad(time.Second, dataBytes)
+	if count := follower.core.log.getLastIndex() - startIndex; count != 3 || leader.core.log.commitIndex < startIndex+10 {
+		t.Fatalf("the follower appended %d entries and the leader committed %d, expected 3 and at least 10", count, leader.core.log.commitIndex-startIndex)
+	}
+	follower.core.SetAppendAllowance(1 << 40)
+	c.runUntil("the follower has the whole log", time.Minute, func() bool { return follower.core.log.getLastIndex() == leader.core.log.getLastIndex() })
+	leader.core.SetAppendAllowance(1)
+	if first, second := c.propose(leader, dataBytes), c.propose(leader, dataBytes); first != nil || !errors.Is(second, ErrBusy) {
+		t.Fatalf("two proposals returned %v and %v, expected nil and ErrBusy", first, second)
+	}
+	c.expectLeader(leader, term)
+}

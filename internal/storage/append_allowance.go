@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"steadykv/internal/wait"
+)
+
+// Garbage can arrive faster than maintenance frees it, and a disk that it fills has no room for
+// the checkpoint that would free it. So near the reserve, the log grows in steps, and each step
+// waits until maintenance has nothing left to do. That wait is finite, because nothing is appended.
+const (
+	// A step is at most 1/stepCapacityDivisor of the capacity and 1/stepUnusedDivisor of the unused part.
+	stepCapacityDivisor = 32
+	stepUnusedDivisor   = 4
+	// applyTimeout ends a step's wait for unapplied entries, whose commit may need later ones.
+	applyTimeout = time.Second
+)
+
+// GetAppendAllowance returns how many more bytes the caller should append for now. It never waits for I/O.
+func (s *Storage) GetAppendAllowance() int64 {
+	// The log's writer or maintenance would never end the wait. Unwritten entries are bounded by their buffer.
+	if s.isWriterFull.Load() || s.maintenance.lastError.Load() != nil {
+		return math.MaxInt64
+	}
+	allowanceBytes := s.appendLimit.Load() - s.log.GetAppendedBytes()
+	if allowanceBytes <= 0 {
+		s.RequestMaintenance()
+	}
+	return allowanceBytes
+}
+
+// WaitForAppendAllowance blocks until GetAppendAllowance is positive or ctx ends.
+func (s *Storage) WaitForAppendAllowance(ctx context.Context) (err error) {
+	for err == nil && s.GetAppendAllowance() <= 0 {
+		err = wait.Sleep(ctx, logWaitInterval)
+	}
+	return err
+}
+
+// observeApplier precedes each step of maintenance.
+func (m *spaceState) observeApplier(now time.Duration, appliedIndex uint64, unappliedCount int) {
+	if appliedIndex != m.appliedIndex || unappliedCount == 0 {
+		m.appliedIndex, m.appliedAt = appliedIndex, now
+	}
+	m.awaitsApplier = unappliedCount > 0 && now-m.appliedAt < applyTimeout
+}
+
+// beginAppendStep follows a step in which maintenance was idle. Unapplied compactions may give it more work.
+func (s *Storage) beginAppendStep() {
+	if m := &s.maintenance.space; !m.awaitsApplier {
+		m.idleBytes = m.usedBytes
+		s.updateAppendLimit()
+	}
+}
+
+// updateAppendLimit follows each change of m.space.
+func (s *Storage) updateAppendLimit() {
+	m := &s.maintenance.space
+	space := Space{CapacityBytes: s.capacityBytes.Load()}
+	stepBytes := min(space.CapacityBytes/stepCapacityDivisor, (space.CapacityBytes-m.idleBytes)/stepUnusedDivisor)
+	maxUsedBytes := max(space.GetUsableBytes()-stepBytes, m.idleBytes+max(stepBytes, s.getMinReclaimBytes()))
+	// Free files count as unused, but the log cannot grow into their space before they are released.
+	maxGrowthBytes := max((m.availableBytes-s.checkpointBytes.Load())/2, s.getMinReclaimBytes())
+	s.appendLimit.Store(m.writtenBytes + min(maxUsedBytes-m.usedBytes, maxGrowthBytes))
+}

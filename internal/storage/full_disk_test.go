@@ -1,0 +1,165 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"steadykv/internal/snapshot"
+	"steadykv/internal/vfs"
+)
+
+// stepMaintenanceAndWriter tolerates a full disk.
+func (f *fixture) stepMaintenanceAndWriter() {
+	f.t.Helper()
+	f.now += spaceInterval
+	_, maintenanceErr := f.storage.Maintain()
+	for _, err := range []error{maintenanceErr, f.storage.flushLog()} {
+		if !vfs.IsNoSpace(err) {
+			f.requireNoError(err)
+		}
+	}
+}
+
+// Maintenance gets no step while the log has an allowance.
+func TestAppendAllowanceKeepsGarbageFromFillingTheDisk(t *testing.T) {
+	f := newRunningFixture(t)
+	f.memory.SetCapacity(64 * testSegmentBytes)
+	f.mustOpen()
+	for index := range 3000 {
+		f.maintainUntil(func() bool { f.now += spaceInterval; return f.storage.GetAppendAllowance() > 0 })
+		if f.commitOperations(f.newPut(fmt.Sprint("key", f.random.IntN(200)), 700)); index%20 == 0 {
+			f.commitOperations(f.newCompaction())
+		}
+	}
+	f.mustOpen()
+}
+
+// newFullFixture returns a member without a byte of space, whose unwritten compaction makes most segments dead.
+func newFullFixture(t *testing.T) *fixture {
+	f := newRunningFixture(t)
+	f.writeHistory(300, 3)
+	f.waitUntilQuiet()
+	f.requireNoError(f.storage.releaseAll())
+	f.storage.log.StartSegment()
+	f.memory.SetCapacity(f.memory.Stats().UsedBytes)
+	for _, entry := range f.appendOperations(f.newCompaction(), f.newPut("last", 2*testSegmentBytes)) {
+		f.applyEntry(entry)
+	}
+	if err := f.storage.flushLog(); !vfs.IsNoSpace(err) {
+		t.Fatalf("the write returned %v, expected a full disk", err)
+	}
+	return f
+}
+
+func TestFullDiskFreesItsGarbage(t *testing.T) {
+	f := newFullFixture(t)
+	fullBytes := f.storage.Stats().TotalBytes
+	for range 1000 {
+		f.stepMaintenanceAndWriter()
+	}
+	f.commitOperations(f.newPut("key", 700))
+	if f.mustOpen(); f.storage.Stats().TotalBytes > fullBytes/2 {
+		t.Fatalf("the directory has %+v, expected at most half of %d bytes", f.storage.Stats(), fullBytes)
+	}
+}
+
+func TestPowerLossWhileAFullDiskIsFreed(t *testing.T) {
+	for stepCount := range 30 {
+		f := newFullFixture(t)
+		_, _ = f.storage.Maintain()
+		for range stepCount {
+			f.stepMaintenanceAndWriter()
+		}
+		f.memory.LosePower(f.random)
+		f.requireNoError(f.open())
+		if reason := f.storage.GetQuarantineReason(); reason != "" {
+			t.Fatalf("the directory is quarantined after %d steps: %s", stepCount, reason)
+		}
+		// The leader sends the compaction again.
+		f.memory.SetCapacity(0)
+		f.log = f.model.committed[:f.restored.Applied.Index:f.restored.Applied.Index]
+		f.commitOperations()
+		f.requireNoError(f.model.checkMachine(t, f.storage.Machine()))
+		f.waitUntilQuiet()
+		f.mustOpen()
+	}
+}
+
+// The first new key sorts before all earlier ones, of which the source keeps every tenth.
+func TestImportDiscardsEarlierKeysOnASmallDisk(t *testing.T) {
+	const keyCount, valueBytes = 150, 2000
+	for seed := range uint64(8) {
+		c := &catchUp{fixture: newFixture(t, seed), source: newRunningFixture(t)}
+		t.Cleanup(c.closeStream)
+		for index := range keyCount {
+			c.source.commitOperations(c.newPut(fmt.Sprint("old", index), valueBytes))
+		}
+		c.model = c.source.model
+		c.mustOpen()
+		for index := range uint64(len(c.model.committed)) {
+			whole := c.model.committed
+			c.model.committed = whole[:index+1]
+			c.commitOperations()
+			c.model.committed = whole
+		}
+		for index := range keyCount {
+			if index%10 != 0 {
+				c.source.commitOperations(operation{key: fmt.Sprint("old", index)}, c.newPut(fmt.Sprint("new", index), valueBytes))
+			}
+		}
+		c.source.commitOperations(c.source.newCompaction())
+		c.source.commitOperations(c.newPut("old0", valueBytes))
+		c.memory.SetCapacity(keyCount * valueBytes * 18 / 10)
+		c.requireNoError(c.open())
+		if discardCount := c.importWithinSpace(); discardCount == 0 {
+			t.Fatal("the import discarded no keys")
+		}
+		c.requireNoError(c.storage.flushLog())
+		if c.mustOpen(); c.restored.Applied.Index != uint64(len(c.model.committed)) {
+			t.Fatalf("applied index = %d, expected %d", c.restored.Applied.Index, len(c.model.committed))
+		}
+	}
+}
+
+// importWithinSpace completes a catch-up with random power losses, and fails on a full disk.
+func (c *catchUp) importWithinSpace() (discardCount int) {
+	resume := func() {
+		c.resume()
+		isImporting := c.receiver.IsImporting()
+		c.receiver = snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: c.storage.Machine(), ApplyTransfer: func(record []byte) error {
+			c.maintainUntil(func() bool { c.now += spaceInterval; return c.storage.GetAppendAllowance() > 0 })
+			return c.storage.ApplyTransferWithinSpace(c.t.Context(), record)
+		}})
+		if isImporting {
+			c.receiver.BeginImport(0)
+		}
+	}
+	for resume(); ; {
+		if c.stream == nil {
+			request := c.receiver.NextRequest()
+			if request == nil {
+				return discardCount
+			}
+			c.stream = (&snapshot.Source{Machine: c.source.storage.Machine(), ChunkBytes: 1500}).Open(request)
+		}
+		response, _ := c.stream.Next()
+		isLast, err := c.receiver.HandleResponse(0, response)
+		if errors.Is(err, ErrKeysDiscarded) {
+			discardCount++
+		} else {
+			c.requireNoError(err)
+		}
+		if isLast {
+			c.closeStream()
+		}
+		if c.random.IntN(2) == 0 {
+			c.requireNoError(c.storage.flushLog())
+		}
+		if c.random.IntN(20) == 0 {
+			c.memory.LosePower(c.random)
+			c.requireNoError(c.open())
+			resume()
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package storage
+
+import (
+	"context"
+	"errors"
+
+	"steadykv/internal/state"
+)
+
+// importDiscardShare is the share of the capacity above which an import discards the member's earlier keys.
+// A store within its quota needs less once maintenance has freed what it can.
+const importDiscardShare = 0.8
+
+// ErrKeysDiscarded is returned for a record that was requested before the import discarded keys.
+var ErrKeysDiscarded = errors.New("the disk is too small for the earlier and the imported keys together, so the earlier ones were discarded")
+
+// ApplyTransferWithinSpace is ApplyTransfer after a wait for the append allowance. After
+// ErrKeysDiscarded the caller must make a new request. Calls must not overlap.
+func (s *Storage) ApplyTransferWithinSpace(ctx context.Context, record []byte) error {
+	if err := s.WaitForAppendAllowance(ctx); err != nil {
+		return err
+	}
+	// A second discard could repeat for ever on a disk that the source's own data nearly fills.
+	s.hasDiscardedKeys = s.hasDiscardedKeys && s.machine.IsImporting()
+	space := s.GetSpace()
+	isShort := float64(space.SettledBytes) > importDiscardShare*float64(space.CapacityBytes) || s.isWriterFull.Load()
+	if s.hasDiscardedKeys || !isShort || !s.machine.Store().HasUnconfirmedKeys() {
+		return s.ApplyTransfer(record)
+	}
+	s.hasDiscardedKeys = true
+	return errors.Join(s.ApplyTransfer(state.NewDiscardRecord()), ErrKeysDiscarded)
+}
