@@ -27,6 +27,8 @@ const (
 	// requires a leader needs leaderlessReconnectionDelay on one connection to get `no leader`.
 	reconnectionDelay           = time.Second
 	leaderlessReconnectionDelay = 5 * time.Second
+	// balancerDetectionTimeout is how long a balancer may keep selecting a member that fails /readyz. HAProxy's defaults take 6 s.
+	balancerDetectionTimeout = 8 * time.Second
 	// reconnectionRate, per second, bounds the handshakes while no member has a quorum.
 	reconnectionRate = 500
 )
@@ -36,10 +38,15 @@ func (s *Server) isBlocked(mode routing.Mode) bool {
 	return !canServeLocally(mode) && s.member.SelectForwardTarget(false) == 0
 }
 
+// isStreamLogin reports whether c is the login before a keepalive stream, or before a watch stream that requires a leader.
+func (c *call) isStreamLogin() bool {
+	return c.method.fullName == pb.Auth_Authenticate_FullMethodName && serving.RequiresLeader(c.ctx)
+}
+
 // redirectIfBlocked reports whether the caller must return getRedirectError for c, which has just arrived.
 func (c *call) redirectIfBlocked() bool {
 	// `no leader` for the login before a watch stream would close its watches.
-	isLogin := c.method.fullName == pb.Auth_Authenticate_FullMethodName && serving.RequiresLeader(c.ctx)
+	isLogin := c.isStreamLogin()
 	if !isLogin && !c.method.stream.ClientStreams {
 		return false
 	}
@@ -47,7 +54,7 @@ func (c *call) redirectIfBlocked() bool {
 	case !c.isRetriedByClient() || !c.connection.IsPolled() || !c.server.isBlocked(decision.Mode):
 		return false
 	case isLogin:
-		return c.connection.OpenRetryWindow(&c.connection.loginWindow, loginRetryBackoff)
+		return c.connection.MayReachOtherServer() && c.reconnectIfStalled() || c.connection.OpenRetryWindow(&c.connection.loginWindow, loginRetryBackoff)
 	case c.isWatch():
 		return c.refuseWatchStream()
 	}
@@ -88,6 +95,8 @@ func (c *call) reconnectIfStalled() bool {
 	switch {
 	case isKeepAlive && !conn.HasReconnectedWithin(leaderlessReconnectionDelay):
 		// gRPC does not repeat a refused keepalive stream of clientv3, and its lease is running out.
+	case isIndirect && (isKeepAlive || c.isStreamLogin()) && time.Since(c.server.routes.state.Load().blockedTime) < balancerDetectionTimeout:
+		// The balancer may return the client several times within one TTL.
 	case !isIndirect && !isKeepAlive && (!c.isWatch() || !returnTime.IsZero()):
 		return false
 	case serving.RequiresLeader(c.ctx) && duration < leaderlessReconnectionDelay:

@@ -31,6 +31,8 @@ type routeState struct {
 	// servingPeers is empty in ModeServe.
 	servingPeers []uint64
 	changed      chan struct{}
+	// blockedTime is when isBlocked last became true.
+	blockedTime time.Time
 }
 
 // isBlocked reports whether calls can be neither served nor forwarded.
@@ -126,6 +128,9 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 	}
 	m.health.SetServingStatus("", status)
 	if current := m.state.Load(); next.routeConditions != current.routeConditions || !slices.Equal(next.servingPeers, current.servingPeers) {
+		if next.blockedTime = current.blockedTime; next.isBlocked() && !current.isBlocked() {
+			next.blockedTime = time.Now()
+		}
 		close(m.state.Swap(next).changed)
 	}
 }

@@ -125,6 +125,32 @@ func TestBalancerClientLeavesCutOffMember(t *testing.T) {
 	expectEvent(t, leader, watches)
 }
 
+// The balancer returns the client to the cut-off member once, and the client makes no call besides its renewals.
+func TestBalancerClientWithPasswordKeepsItsLease(t *testing.T) {
+	const leaseTTL = 15
+	cluster := startCluster(t, harness.NewFaultOptions(3))
+	leader := findLeaderAsRoot(t, cluster)
+	follower := cluster.ListOthers(leader)[0]
+	var dialCount atomic.Int32
+	dialBackend := func(ctx context.Context, _ string) (net.Conn, error) {
+		backend := leader
+		if dialCount.Add(1) <= 2 {
+			backend = follower
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(backend.ClientURL, "http://"))
+	}
+	client := newRootClient(t, []string{"http://127.0.0.1:1"}, grpc.WithContextDialer(dialBackend))
+	granted, err := client.Grant(harness.NewContext(t), leaseTTL)
+	harness.RequireNoError(t, err)
+	renewals, err := client.KeepAlive(t.Context(), granted.ID)
+	harness.RequireNoError(t, err)
+	<-renewals
+	cluster.SetFault(follower, harness.NewIsolation())
+	if _, isOpen := <-renewals; !isOpen {
+		t.Errorf("the renewed lease has expired after %d connections", dialCount.Load())
+	}
+}
+
 func TestIsolatedLeaderBecomesUnavailableWithinItsTerm(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(3, "--election-timeout=2000", "--heartbeat-interval=100"))
 	leader := cluster.WaitForLeader()
