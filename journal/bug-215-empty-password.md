@@ -5,4 +5,5 @@
 - **Fix:** `Authenticate` refuses the empty password, whichever release stored the hash.
 - **Test:** `TestHashOfTheEmptyPasswordPermitsNoLogin`.
 - **Cost:** such a user needs a new password.
-- **Not examined,** for lack of time: permissions that 0.2.0 imported although etcd ignored them.
+- **Permissions** with an empty key, which 0.2.0 imported although they grant nothing in etcd, now grant nothing either (`TestStoredPermissionWithEmptyKeyGrantsNothing`).
+  They stay in the state, and the state machine's repetition of a lease check still counts them, so that hashes and results equal those of earlier releases.

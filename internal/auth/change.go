@@ -2,8 +2,8 @@ package auth
 
 import (
 	"slices"
+	"sync"
 
-	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
@@ -186,7 +186,7 @@ func (s *State) deleteRole(name string) error {
 	if !exists {
 		return rpctypes.ErrGRPCRoleNotFound
 	}
-	s.recordHash -= role.computeHash()
+	s.recordHash -= role.hash
 	s.revision++
 	for _, user := range s.users.Values() {
 		if user.HasRole(name) {
@@ -242,10 +242,9 @@ func (s *State) putUser(user User) {
 }
 
 func (s *State) putRole(role Role) {
-	role.readable = newIntervalSet(role.Permissions, authpb.Permission_READ)
-	role.writable = newIntervalSet(role.Permissions, authpb.Permission_WRITE)
+	role.hash, role.getIntervals = role.computeHash(), sync.OnceValue(func() *roleIntervals { return newRoleIntervals(role.Permissions) })
 	if previous, existed := s.roles.Set(role.Name, &role); existed {
-		s.recordHash -= previous.computeHash()
+		s.recordHash -= previous.hash
 	}
-	s.recordHash += role.computeHash()
+	s.recordHash += role.hash
 }

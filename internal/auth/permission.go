@@ -33,6 +33,27 @@ type interval struct{ start, end []byte }
 type intervalSet []interval
 
 // newIntervalSet merges the ranges of the sorted permissions that give access.
+// accessKind selects one set of roleIntervals.
+type accessKind uint8
+
+const (
+	accessRead accessKind = iota
+	accessWrite
+	accessStoredWrite
+	accessKindCount
+)
+
+type roleIntervals [accessKindCount]intervalSet
+
+// newRoleIntervals omits the invalid permissions that release 0.2.0 imported from etcd, where they grant nothing.
+func newRoleIntervals(permissions []Permission) *roleIntervals {
+	valid := slices.DeleteFunc(slices.Clone(permissions), func(permission Permission) bool { return !permission.isValid() })
+	return &roleIntervals{
+		accessRead: newIntervalSet(valid, authpb.Permission_READ), accessWrite: newIntervalSet(valid, authpb.Permission_WRITE),
+		accessStoredWrite: newIntervalSet(permissions, authpb.Permission_WRITE),
+	}
+}
+
 func newIntervalSet(permissions []Permission, access authpb.Permission_Type) intervalSet {
 	var set intervalSet
 	for _, permission := range permissions {
@@ -72,18 +93,24 @@ func (s intervalSet) find(key []byte) *interval {
 
 // CanRead reports whether the roles of user together permit reading all of keys.
 func (s *State) CanRead(user *User, keys keyrange.Range) bool {
-	return s.isCovered(user, keys, authpb.Permission_READ)
+	return s.isCovered(user, keys, accessRead)
 }
 
 // CanWrite reports whether the roles of user together permit writing all of keys.
 func (s *State) CanWrite(user *User, keys keyrange.Range) bool {
-	return s.isCovered(user, keys, authpb.Permission_WRITE)
+	return s.isCovered(user, keys, accessWrite)
+}
+
+// CanWriteAsStored is CanWrite with invalid permissions too. The state machine repeats a
+// caller's check with it, because a command must have the same result in every release.
+func (s *State) CanWriteAsStored(user *User, keys keyrange.Range) bool {
+	return s.isCovered(user, keys, accessStoredWrite)
 }
 
 // isCovered advances from keys.Key through permitted intervals until it passes
 // keys.End or reaches a key that no role permits. An empty range needs
 // permission for its first key.
-func (s *State) isCovered(user *User, keys keyrange.Range, access authpb.Permission_Type) bool {
+func (s *State) isCovered(user *User, keys keyrange.Range, access accessKind) bool {
 	if user.IsRoot() {
 		return true
 	}
@@ -101,14 +128,9 @@ func (s *State) isCovered(user *User, keys keyrange.Range, access authpb.Permiss
 	}
 }
 
-func (s *State) findInterval(user *User, key []byte, access authpb.Permission_Type) *interval {
+func (s *State) findInterval(user *User, key []byte, access accessKind) *interval {
 	for _, name := range user.Roles {
-		role := s.GetRole(name)
-		set := role.readable
-		if access == authpb.Permission_WRITE {
-			set = role.writable
-		}
-		if found := set.find(key); found != nil {
+		if found := s.GetRole(name).getIntervals()[access].find(key); found != nil {
 			return found
 		}
 	}

@@ -48,7 +48,9 @@ type Role struct {
 	Permissions []Permission
 
 	restrictionRevision uint64 // as in User
-	readable, writable  intervalSet
+	hash                uint64
+	// getIntervals builds its result at the first check, so that a replay of many grants builds none.
+	getIntervals func() *roleIntervals
 }
 
 // State is one immutable version of the auth state. A change copies only the

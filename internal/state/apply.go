@@ -231,7 +231,7 @@ func (m *Machine) checkGuard(reader *wire.Reader) error {
 	user, err := authState.CheckRevision(unsafe.String(unsafe.SliceData(name), len(name)), revision)
 	for err == nil && leaseIDs.Remaining() > 0 {
 		m.store.ReleaseLock()
-		err = m.CheckLeaseAccess(user, int64(leaseIDs.Uint64()), authState.CanWrite)
+		err = m.CheckLeaseAccess(user, int64(leaseIDs.Uint64()), authState.CanWriteAsStored)
 	}
 	return err
 }
