@@ -15,6 +15,9 @@ func (s *Stream) Detach() watchrelay.Handover {
 	defer s.mutex.Unlock()
 	s.isFinished = true
 	handover := watchrelay.Handover{NextID: s.nextID, Revision: s.getLiveRevision()}
+	if s.activeCount > 0 && s.progress.requestCount > 0 {
+		handover.ProgressCount, handover.MinProgressRevision = s.progress.requestCount, s.progress.minRevision
+	}
 	for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded }) {
 		keys := s.hub.buckets.getRange(w.bucket)
 		request := &pb.WatchCreateRequest{

@@ -26,3 +26,14 @@ func TestDetachReturnsTheFirstUndeliveredRevisions(t *testing.T) {
 	runSteps(t, stream.hub)
 	expectResponses(t, stream, "0@1 created", "0@2 PUT:a@2", "1@4 created", "2@4 created", "3@4 created")
 }
+
+func TestDetachKeepsAnUnansweredProgressRequest(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	source.write(testValue, "a")
+	runSteps(t, stream.hub)
+	stream.Create(newRequest("a", 2))
+	stream.RequestProgress()
+	if handover := stream.Detach(); handover.ProgressCount != 1 || handover.MinProgressRevision != 2 {
+		t.Errorf("ProgressCount=%d MinProgressRevision=%d, expected 1 and 2", handover.ProgressCount, handover.MinProgressRevision)
+	}
+}

@@ -62,10 +62,10 @@ type Source interface {
 // Config configures a Hub. A zero limit selects its default.
 type Config struct {
 	Source Source
-	// FetchRemote passes request to ServeRemote on a peer that has complete
-	// history, and returns its answer. Replay calls it when Source reports
+	// FetchRemote passes request to ServeRemote on a peer, and returns its answer
+	// within a bounded time. Replay calls it when Source reports
 	// mvcc.ErrHistoryUnavailable or a *mvcc.ValueError, and tries again after an
-	// error. It may be nil.
+	// error. A stream's sender calls it for unloaded events. It may be nil.
 	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
 
 	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream

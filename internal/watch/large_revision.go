@@ -76,22 +76,27 @@ func (h *Hub) dispatchLargeRevision(revision int64) error {
 // enqueueLargeRevision queues the revision at the cursor for the readers, and advances the cursor.
 func (c *scan) enqueueLargeRevision(storage *stepStorage) error {
 	revision := c.cursor
-	buckets, err := c.hub.matchRevision(storage, &c.index, revision)
-	if err != nil {
-		return err
-	}
-	for _, id := range buckets {
-		c.filterGroup(c.groups[c.hub.buckets.get(id).groupIndex], 0, func(r *reader) bool {
-			return r.nextRevision > revision || r.updateWatcher(func(s *Stream, w *watcher) bool {
-				if !s.admitPage(w) {
-					return false
-				}
-				s.enqueueUnloaded(w, revision, nil)
-				s.publishQueue(wakeGrouped)
-				r.nextRevision, w.nextRevision = revision+1, revision+1
-				return true
-			})
+	enqueueRevision := func(_ *group, r *reader) bool {
+		return r.nextRevision > revision || r.updateWatcher(func(s *Stream, w *watcher) bool {
+			if !s.admitPage(w) {
+				return false
+			}
+			s.enqueueUnloaded(w, revision, nil)
+			s.publishQueue(wakeGrouped)
+			r.nextRevision, w.nextRevision = revision+1, revision+1
+			return true
 		})
+	}
+	switch buckets, err := c.hub.matchRevision(storage, &c.index, revision); {
+	case c.hub.needsRemoteRead(err):
+		// Only a peer knows the keys. A response without a matching event is not sent.
+		c.filterReaders(enqueueRevision)
+	case err != nil:
+		return err
+	default:
+		for _, id := range buckets {
+			c.filterGroup(c.groups[c.hub.buckets.get(id).groupIndex], 0, func(r *reader) bool { return enqueueRevision(nil, r) })
+		}
 	}
 	c.cursor = revision + 1
 	return nil

@@ -77,7 +77,7 @@ func (c *pieceCache) add(key pieceKey, p *piece, maxGenerationBytes int) {
 // rotate drops the older generation. The caller holds mutex.
 func (c *pieceCache) rotate() { c.current, c.previous, c.currentBytes = nil, c.current, 0 }
 
-// getPiece may block on the disk.
+// getPiece may block on the disk or on a peer.
 func (h *Hub) getPiece(key pieceKey) (p *piece, err error) {
 	if p = h.pieces.find(key); p != nil {
 		return p, nil
@@ -93,22 +93,33 @@ func (h *Hub) getPiece(key pieceKey) (p *piece, err error) {
 	return p, err
 }
 
-func (h *Hub) readPiece(key pieceKey) (*piece, error) {
-	storage := stepStorages.Get().(*stepStorage)
-	defer stepStorages.Put(storage)
-	p, lost := &piece{next: key}, lostValues(nil)
+// readPieceEvents returns the unfiltered events of key from the local store, and the key of the next piece.
+func (h *Hub) readPieceEvents(storage *stepStorage, key pieceKey) (page historyPage, next pieceKey, err error) {
+	var lost lostValues
+	next = key
 	query := h.buildQuery(storage, nil, key.revision, key.lastRevision)
 	keys := keyrange.Range{Key: []byte(key.key), End: []byte(key.rangeEnd)}
 	query.Select = func(changedKey []byte) (isSelected, needsPrevious bool) {
 		return keys.Contains(changedKey), key.filter.needsPrevious
 	}
-	query.Ranges, query.Sequence, query.MaxBytes = []keyrange.Range{keys}, &p.next.sequence, max(query.MaxBytes/piecesPerStep, 1)
+	query.Ranges, query.Sequence, query.MaxBytes = []keyrange.Range{keys}, &next.sequence, max(query.MaxBytes/piecesPerStep, 1)
 	query.OnLostValue, query.IncludesCompacted, query.WaitsForDisk = lost.add, true, true
-	page, err := h.readChanges(query)
+	page, err = h.readChanges(query)
+	page.lost, next.revision = lost, page.nextRevision
+	return page, next, err
+}
+
+func (h *Hub) readPiece(key pieceKey) (*piece, error) {
+	storage := stepStorages.Get().(*stepStorage)
+	defer stepStorages.Put(storage)
+	page, next, err := h.readPieceEvents(storage, key)
+	if h.needsRemoteRead(err) {
+		page, next, err = h.fetchPieceEvents(key)
+	}
 	if err != nil {
 		return nil, err
 	}
-	p.next.revision = page.nextRevision
+	p := &piece{next: next}
 	storage.batch.reset(h, page.events)
 	defer storage.batch.reset(h, nil)
 	byteCount := 0
@@ -116,7 +127,7 @@ func (h *Hub) readPiece(key pieceKey) (*piece, error) {
 		if !key.filter.accepts(event) {
 			continue
 		}
-		if cause := lost.findCause(event, &key.filter); cause != nil {
+		if cause := page.lost.findCause(event, &key.filter); cause != nil {
 			return nil, lostEventError{cause, event.Kv.ModRevision}
 		}
 		byteCount += len(storage.batch.getEncoded(h, i, &key.filter).buffer.Data)

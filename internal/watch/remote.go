@@ -23,6 +23,9 @@ import (
 //	          bytes range_end
 //	response  byte version 1, uv compact revision, uv next revision, uv event
 //	          count, for each: bytes mvccpb.Event
+//
+// A next revision equal to the from revision says that this revision is large.
+// remote_piece.go has the messages that read it.
 const remoteVersion = 1
 
 type remoteRequest struct {
@@ -41,9 +44,9 @@ func encodeRemoteRequest(request remoteRequest) []byte {
 	return data
 }
 
-func newRemoteReader(data []byte) *wire.Reader {
+func newRemoteReader(data []byte, version byte) *wire.Reader {
 	reader := wire.NewReader(data)
-	if reader.Byte() != remoteVersion {
+	if reader.Byte() != version {
 		reader.Fail("unsupported history message version")
 	}
 	return reader
@@ -58,7 +61,7 @@ func readRevision(reader *wire.Reader) int64 {
 }
 
 func decodeRemoteRequest(data []byte) (remoteRequest, error) {
-	reader := newRemoteReader(data)
+	reader := newRemoteReader(data, remoteVersion)
 	request := remoteRequest{from: readRevision(reader), to: readRevision(reader), needsPrevious: reader.Bool()}
 	if request.from < 1 || request.to < request.from {
 		reader.Fail("empty revision range")
@@ -71,9 +74,12 @@ func decodeRemoteRequest(data []byte) (remoteRequest, error) {
 
 func encodePage(page historyPage) ([]byte, error) {
 	data := binary.AppendUvarint([]byte{remoteVersion}, uint64(page.compactRevision))
-	data = binary.AppendUvarint(data, uint64(page.nextRevision))
-	data = binary.AppendUvarint(data, uint64(len(page.events)))
-	for _, event := range page.events {
+	return appendRemoteEvents(binary.AppendUvarint(data, uint64(page.nextRevision)), page.events)
+}
+
+func appendRemoteEvents(data []byte, events []*mvccpb.Event) ([]byte, error) {
+	data = binary.AppendUvarint(data, uint64(len(events)))
+	for _, event := range events {
 		var err error
 		if data, err = (proto.MarshalOptions{}).MarshalAppend(binary.AppendUvarint(data, uint64(proto.Size(event))), event); err != nil {
 			return nil, err
@@ -83,23 +89,29 @@ func encodePage(page historyPage) ([]byte, error) {
 }
 
 // decodePage decodes the answer to a request for the revisions from to to. It
-// rejects one that makes no progress or has events out of order.
+// rejects one that is outside them or has events out of order.
 func decodePage(data []byte, from, to int64) (historyPage, error) {
-	reader := newRemoteReader(data)
+	reader := newRemoteReader(data, remoteVersion)
 	page := historyPage{compactRevision: readRevision(reader), nextRevision: readRevision(reader)}
-	if page.compactRevision <= from && (page.compactRevision != 0 || page.nextRevision <= from || page.nextRevision > to+1) {
+	if page.compactRevision <= from && (page.compactRevision != 0 || page.nextRevision < from || page.nextRevision > to+1) {
 		reader.Fail(fmt.Sprintf("compact revision %d and next revision %d do not answer the request", page.compactRevision, page.nextRevision))
 	}
+	page.events = readRemoteEvents(reader, from, page.nextRevision-1)
+	page.isNextLarge = page.compactRevision == 0 && page.nextRevision == from
+	return page, reader.Finish()
+}
+
+// readRemoteEvents fails reader unless the events are in order and within the revisions from to to.
+func readRemoteEvents(reader *wire.Reader, from, to int64) (events []*mvccpb.Event) {
 	for range reader.Count() {
 		event := &mvccpb.Event{}
-		if err := proto.Unmarshal(reader.Bytes(), event); err != nil || event.Kv == nil ||
-			event.Kv.ModRevision < from || event.Kv.ModRevision >= page.nextRevision {
+		if err := proto.Unmarshal(reader.Bytes(), event); err != nil || event.Kv == nil || event.Kv.ModRevision < from || event.Kv.ModRevision > to {
 			reader.Fail("invalid event")
 			break
 		}
-		page.events, from = append(page.events, event), event.Kv.ModRevision
+		events, from = append(events, event), event.Kv.ModRevision
 	}
-	return page, reader.Finish()
+	return events
 }
 
 func (c *scan) readRemote(ctx context.Context, to int64) (historyPage, error) {
@@ -114,6 +126,9 @@ func (c *scan) readRemote(ctx context.Context, to int64) (historyPage, error) {
 // ServeRemote answers a peer's Config.FetchRemote from the local store. It reads
 // one bounded step of history, and may block on the disk.
 func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
+	if len(data) > 0 && data[0] == remotePieceVersion {
+		return h.serveRemotePiece(data)
+	}
 	request, err := decodeRemoteRequest(data)
 	if err != nil {
 		return nil, fmt.Errorf("history request: %w", err)
@@ -134,8 +149,6 @@ func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
 	page, err := selection.readLocal(storage, request.ranges, min(request.to, revision))
 	if page.lost != nil {
 		err = mvcc.ErrDamaged
-	} else if page.isNextLarge {
-		err = mvcc.ErrLargeRevision // The peer sends it after its backfill.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("history request from revision %d: %w", request.from, err)

@@ -285,10 +285,10 @@ func FuzzRemoteMessages(f *testing.F) {
 	f.Add(request)
 	f.Add(response)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if page, err := decodePage(data, 2, 3); err == nil && page.nextRevision <= 2 && page.compactRevision <= 2 {
+		if page, err := decodePage(data, 2, 3); err == nil && page.nextRevision <= 2 && page.compactRevision <= 2 && !page.isNextLarge {
 			t.Errorf("accepted a page without progress: %+v", page)
 		}
-		if response, err := stream.hub.ServeRemote(data); err == nil {
+		if response, err := stream.hub.ServeRemote(data); err == nil && data[0] == remoteVersion {
 			request, _ := decodeRemoteRequest(data)
 			if _, err := decodePage(response, request.from, request.to); err != nil {
 				t.Errorf("answer to %+v: %v", request, err)

@@ -61,6 +61,9 @@ type Handover struct {
 	NextID int64
 	// Revision is the highest revision of the events that were delivered.
 	Revision int64
+	// ProgressCount progress requests are unanswered. The last one arrived at MinProgressRevision.
+	ProgressCount       int
+	MinProgressRevision int64
 }
 
 // Relay is the Protocol of a watch stream. It does not decode or copy events.
@@ -115,6 +118,7 @@ func New(config Config) *Relay {
 	r := &Relay{
 		config: config, watches: make(map[int64]*watch), nextID: handover.NextID,
 		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision,
+		progressCount: handover.ProgressCount, minProgressRevision: handover.MinProgressRevision, seenRevision: handover.MinProgressRevision,
 	}
 	for _, request := range handover.Watches {
 		r.watches[request.WatchId] = &watch{request: request, id: request.WatchId, nextRevision: request.StartRevision}
