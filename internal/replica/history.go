@@ -24,12 +24,9 @@ func (e *Environment) ObserveHistory(store *mvcc.Store) {
 	e.historyGap.First, e.historyGap.Last = store.GetHistoryGap()
 }
 
-// ListHistorySources returns the peers that a watch asks for history, in order: the best one
-// with complete history, or else all that serve, since each has the revisions above its gap.
+// ListHistorySources returns the peers that a watch asks for history in turn, best first.
+// A peer with a gap has the revisions above it.
 func (r *Replica) ListHistorySources() (ids []uint64) {
-	if id := r.SelectForwardTarget(true); id != 0 {
-		return []uint64{id}
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, peer := range r.rankPeers(false) {
