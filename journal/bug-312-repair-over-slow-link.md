@@ -11,6 +11,9 @@ server's write. A request was then repeated at the same size.
 sends nothing at first, so the timeout of a value fetch from that peer doubles up to 24 s. Status advises replacing a value that is
 not known to be lost only if the other members' data is gone.
 
-**Cost.** A call over a very slow link now finishes there, instead of failing and trying the next peer.
+A peer that sends a trickle must not hold a call for ever, so a call also has a total timeout: twice its progress timeout, plus one for each
+256 KiB transferred. That asks for 85 KiB/s at 3 s and 11 KiB/s at 24 s, and 26 KiB/s for history.
 
-**Test.** `TestDamagedValueIsRepairedOverSlowLink` fails at 04687cf. The reproduction holds.
+**Cost.** A call over a slow link now finishes there, instead of failing and trying the next peer.
+
+**Test.** `TestDamagedValueIsRepairedOverSlowLink` fails at 04687cf. The reproduction holds. `TestValueFetchHasATotalTimeout` covers the total timeout.

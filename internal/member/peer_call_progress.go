@@ -4,23 +4,40 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
 // peerWriteBytes is the part of a response that must be sent within peerCallTimeout.
 const peerWriteBytes = 16 << 10
 
-// progressReader restarts timer whenever it has read something.
+// peerBytesPerTimeout is the transfer that extends a call's total timeout by one progress timeout.
+const peerBytesPerTimeout = 256 << 10
+
+// callTimer ends a call that transfers nothing for progressTimeout, or that outlasts
+// twice that time plus one progressTimeout for each peerBytesPerTimeout of its transfer.
+type callTimer struct {
+	*time.Timer
+	progressTimeout time.Duration
+	startedAt       time.Time
+	byteCount       atomic.Int64
+}
+
+func (t *callTimer) addProgress(byteCount int) {
+	totalTimeout := time.Duration(float64(t.progressTimeout) * (2 + float64(t.byteCount.Add(int64(byteCount)))/peerBytesPerTimeout))
+	t.Reset(min(t.progressTimeout, totalTimeout-time.Since(t.startedAt)))
+}
+
+// progressReader reports to timer whenever it has read something.
 type progressReader struct {
 	io.ReadCloser
-	timer   *time.Timer
-	timeout time.Duration
+	timer *callTimer
 }
 
 func (r progressReader) Read(destination []byte) (int, error) {
 	count, err := r.ReadCloser.Read(destination)
 	if count > 0 {
-		r.timer.Reset(r.timeout)
+		r.timer.addProgress(count)
 	}
 	return count, err
 }

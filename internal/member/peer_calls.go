@@ -51,7 +51,7 @@ func (n *node) servePeerCalls(ctx context.Context, service transport.Service, ha
 // peerClient is the client of servePeerCalls. A URL's host is a member ID.
 type peerClient struct {
 	*http.Client
-	// progressTimeout ends a call that has transferred nothing for that long.
+	// progressTimeout ends a call that has transferred nothing for that long. callTimer derives the total timeout from it.
 	progressTimeout time.Duration
 }
 
@@ -72,7 +72,8 @@ func (n *node) newPeerClient(service transport.Service, timeout time.Duration) p
 func (c peerClient) call(ctx context.Context, peer uint64, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(c.progressTimeout, func() { cancel(context.DeadlineExceeded) })
+	timer := &callTimer{progressTimeout: c.progressTimeout, startedAt: time.Now()}
+	timer.Timer = time.AfterFunc(c.progressTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+replica.FormatID(peer), bytes.NewReader(body))
 	if err != nil {
@@ -80,14 +81,14 @@ func (c peerClient) call(ctx context.Context, peer uint64, body []byte) ([]byte,
 	}
 	// net/http sends a body of an unknown type apart from its header.
 	if len(body) > peerWriteBytes {
-		request.Body = progressReader{request.Body, timer, c.progressTimeout}
+		request.Body = progressReader{request.Body, timer}
 	}
 	response, err := c.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	response.Body = progressReader{response.Body, timer, c.progressTimeout}
+	response.Body = progressReader{response.Body, timer}
 	answer, err := readPeerResponse(response, maxPeerResponseBytes)
 	if err == nil && response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("peer %x answered %q", peer, answer)
