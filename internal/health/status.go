@@ -55,6 +55,14 @@ func (m *Monitor) GetPeer(now time.Duration, id uint64) (MemberStatus, bool) {
 	return m.getPeerStatus(now, p), true
 }
 
+// GetReceiveLoss returns LinkStatus.ReceiveLoss of the link from the peer id, or 0 if id is not a peer.
+func (m *Monitor) GetReceiveLoss(id uint64) float64 {
+	if p := m.findPeer(id); p != nil {
+		return p.received.countLoss()[longWindow].getRate()
+	}
+	return 0
+}
+
 // GetSelf returns the status of the local member as of the last Tick, without its links.
 func (m *Monitor) GetSelf() MemberStatus { return m.row.getStatus(Member{m.config.ID, m.isLearner}) }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,10 +30,8 @@ func (n *node) runCatchUp(ctx context.Context) error {
 		Receiver: snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: n.machine, ApplyTransfer: func(record []byte) error {
 			return n.storage.ApplyTransferWithinSpace(ctx, record)
 		}}),
-		ListSources: n.replica.ListSources,
-		Dial: func(ctx context.Context, peer uint64) (net.Conn, error) {
-			return n.transport.Dial(ctx, peer, transport.ServiceCatchUp)
-		},
+		ListSources:      n.replica.ListSources,
+		Dial:             n.dialCatchUp,
 		GetUnsyncedBytes: func() int64 { return n.storage.GetActivity().UnsyncedBytes },
 		WaitDurable:      n.storage.WaitTransferDurable,
 		IsLogBehind:      n.replica.IsLogBehind,
@@ -119,5 +116,10 @@ func (n *node) describeCatchUp() string {
 
 func (n *node) serveCatchUp(ctx context.Context) error {
 	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, Logger: n.logger}
+	var tunnelServer sync.WaitGroup
+	defer tunnelServer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tunnelServer.Go(func() { _ = source.Serve(ctx, n.tunnels) }) // Its Accept fails only after ctx has ended.
 	return source.Serve(ctx, n.transport.Listen(transport.ServiceCatchUp))
 }

@@ -51,6 +51,10 @@ func (n *network) removePeers(ids []uint64) {
 type peerHandler struct{ node *node }
 
 func (h peerHandler) HandleMessage(from uint64, message *pool.Buffer) {
+	if h.node.tunnels.HandleMessage(from, message.Data) {
+		message.Release()
+		return
+	}
 	h.node.replica.HandleMessage(from, message)
 }
 

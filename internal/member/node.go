@@ -16,6 +16,7 @@ import (
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
+	"steadykv/internal/tunnel"
 	"steadykv/internal/vfs"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
@@ -52,6 +53,7 @@ type node struct {
 	starvation          starvation
 	observations        observations
 	catchUp             catchUp
+	tunnels             *tunnel.Endpoint
 	quota               *quota
 	growth              *growthWindow
 }
@@ -62,7 +64,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
 		isRepair: store.GetQuarantineReason() != "",
 	}
-	n.quota = newQuota(n)
+	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}, history: peerURLHistory{changed: make(chan struct{}, 1)}}
 	n.network.SetConfiguration(identity.Position.Configuration)

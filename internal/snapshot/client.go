@@ -58,6 +58,7 @@ type Client struct {
 	progressLoggedAt, failureLoggedAt time.Time
 	// failedAt has the sources that failed recently, which are tried last.
 	failedAt   map[uint64]time.Time
+	rates      sourceRates
 	retryDelay time.Duration
 }
 
@@ -87,7 +88,7 @@ func (c *Client) Backfill(ctx context.Context) error {
 // attemptStream returns only the errors that another attempt cannot fix.
 func (c *Client) attemptStream(ctx context.Context) error {
 	if c.startedAt.IsZero() {
-		c.startedAt, c.failedAt = time.Now(), map[uint64]time.Time{}
+		c.startedAt, c.failedAt, c.rates = time.Now(), map[uint64]time.Time{}, sourceRates{}
 	}
 	request := c.Receiver.NextRequest()
 	if request == nil {
@@ -108,7 +109,9 @@ func (c *Client) attemptStream(ctx context.Context) error {
 	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) {
 		return err
 	}
-	c.failedAt[source] = time.Now()
+	if c.failedAt[source] = time.Now(); !errors.Is(err, errSlowSource) {
+		c.rates[source] = sourceRate{measuredAt: time.Now()}
+	}
 	if !errors.Is(err, errNoSource) && time.Since(c.failureLoggedAt) >= logInterval {
 		c.failureLoggedAt = time.Now()
 		c.Logger.Warn("catch-up was interrupted and will resume", "error", err)
@@ -121,13 +124,16 @@ func (c *Client) attemptStream(ctx context.Context) error {
 type idleTimeoutReader struct {
 	connection net.Conn
 	timeout    time.Duration
+	meter      *rateMeter
 }
 
 func (r idleTimeoutReader) Read(destination []byte) (int, error) {
 	if err := r.connection.SetReadDeadline(time.Now().Add(r.timeout)); err != nil {
 		return 0, err
 	}
-	return r.connection.Read(destination)
+	count, err := r.connection.Read(destination)
+	r.meter.byteCount.Add(int64(count))
+	return count, err
 }
 
 func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, request []byte) error {
@@ -149,18 +155,24 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 	}
 
 	// The link stays busy while a record is applied or synced.
-	responses := make(chan []byte, stateWindow)
+	responses, meter := make(chan []byte, stateWindow), &rateMeter{interval: rateIntervalTimeouts * timeout}
 	var readErr error
 	reader.Go(func() {
 		defer close(responses)
 		for readErr == nil {
 			var message []byte
-			if message, readErr = readFrame(idleTimeoutReader{connection, timeout}, maxMessageBytes); readErr == nil && !send(ctx, responses, message) {
+			if message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter}, maxMessageBytes); readErr == nil && !send(ctx, responses, message) {
 				readErr = ctx.Err()
 			}
 		}
 	})
-	for message := range responses {
+	for {
+		message, isOpen, err := c.receiveResponse(source, responses, meter)
+		if err != nil {
+			return err
+		} else if !isOpen {
+			return readErr
+		}
 		if isLast, err := c.handleResponse(ctx, source, message); isLast || err != nil {
 			return err
 		}
@@ -172,7 +184,6 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 		_ = connection.SetWriteDeadline(time.Now().Add(timeout))
 		_, _ = connection.Write([]byte{0})
 	}
-	return readErr
 }
 
 func (c *Client) handleResponse(ctx context.Context, source uint64, message []byte) (isLast bool, err error) {
@@ -189,6 +200,7 @@ func (c *Client) handleResponse(ctx context.Context, source uint64, message []by
 	if isLast, err = c.Receiver.HandleResponse(time.Since(c.startedAt), message); err != nil {
 		return true, err
 	}
+	c.rates.discardOldRates()
 	progress := c.Receiver.GetProgress()
 	c.OnProgress(progress, nil)
 	if isLast {

@@ -42,6 +42,9 @@ type link struct {
 	// sessionSegmentLimit is the maximum segment size for the session's next connection, or 0 for any.
 	sessionSegmentLimit atomic.Int32
 
+	// delayTolerance is that of the last backgroundPacer, or nil.
+	delayTolerance atomic.Pointer[delayTolerance]
+
 	replacements replacementSeries
 	callbacks    callbacks
 

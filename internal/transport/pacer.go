@@ -12,6 +12,10 @@ const (
 	minPacerInterval      = 5 * time.Millisecond
 	// minQueuedSamples consecutive long round trips tell a queue from jitter.
 	minQueuedSamples = 4
+	// A delay that lasts for floorDuration at minBackgroundRate is jitter or distance, since no
+	// reduction has removed it. It is tolerated for maxToleranceAge of transfer, and then measured again.
+	floorDuration   = 500 * time.Millisecond
+	maxToleranceAge = 30 * time.Second
 )
 
 // tcpSample is the part of the kernel's connection state that the pacer uses.
@@ -22,6 +26,15 @@ type tcpSample struct {
 	retransmissions uint32
 }
 
+// delayTolerance is the part of a link's delay that its background connections do not cause.
+type delayTolerance struct{ delay, age time.Duration }
+
+// floorSamples sums the long round trips at minBackgroundRate.
+type floorSamples struct {
+	count           int
+	delay, duration time.Duration
+}
+
 // backgroundPacer gives a TCP connection low priority, in the manner of LEDBAT
 // (RFC 6817): it lowers the kernel's pacing rate while the path has a queue.
 type backgroundPacer struct {
@@ -29,6 +42,8 @@ type backgroundPacer struct {
 	previous          tcpSample
 	lastUpdate        time.Time
 	queuedSampleCount int
+	floor             floorSamples
+	tolerance         delayTolerance
 }
 
 func (p *backgroundPacer) updateSocket(socket *peerSocket, l *link) {
@@ -44,7 +59,12 @@ func (p *backgroundPacer) updateSocket(socket *peerSocket, l *link) {
 			if s := l.getSession(); s != nil {
 				sample.roundTrip = min(sample.roundTrip, s.getUDPRoundTrip())
 			}
+			// Each round of a catch-up has its own connection.
+			if tolerance := l.delayTolerance.Load(); tolerance != nil && p.rate == 0 {
+				p.tolerance = *tolerance
+			}
 			p.updateRate(elapsed, sample)
+			l.delayTolerance.Store(new(p.tolerance))
 			setPacingRate(descriptor, p.rate)
 		}
 	})
@@ -53,16 +73,36 @@ func (p *backgroundPacer) updateSocket(socket *peerSocket, l *link) {
 func (p *backgroundPacer) updateRate(elapsed time.Duration, sample tcpSample) {
 	throughput := float64(sample.acknowledgedBytes-p.previous.acknowledgedBytes) / elapsed.Seconds()
 	p.previous = sample
+	if p.rate > 0 {
+		p.tolerance.age += elapsed
+	}
+	if p.tolerance.age >= maxToleranceAge {
+		p.tolerance = delayTolerance{}
+	}
 	switch {
 	case p.rate == 0:
 		p.rate = initialBackgroundRate
-	case sample.roundTrip > sample.minRoundTrip+sample.minRoundTrip/4+backgroundQueueDelay:
+	case sample.roundTrip > sample.minRoundTrip+sample.minRoundTrip/4+backgroundQueueDelay+p.tolerance.delay:
 		if p.queuedSampleCount++; p.queuedSampleCount >= minQueuedSamples {
 			p.rate = max(p.rate*0.9, minBackgroundRate)
+		}
+		if p.rate == minBackgroundRate {
+			p.addFloorSample(elapsed, sample.roundTrip-sample.minRoundTrip)
 		}
 	default:
 		if p.queuedSampleCount = 0; throughput > p.rate/2 {
 			p.rate *= 1.05
 		}
+		if p.rate > initialBackgroundRate {
+			p.floor = floorSamples{}
+		}
+	}
+}
+
+func (p *backgroundPacer) addFloorSample(elapsed, delay time.Duration) {
+	f := &p.floor
+	f.count, f.delay, f.duration = f.count+1, f.delay+delay, f.duration+elapsed
+	if f.duration >= floorDuration && f.count >= minQueuedSamples {
+		p.tolerance, p.floor = delayTolerance{delay: f.delay / time.Duration(f.count)}, floorSamples{}
 	}
 }

@@ -41,7 +41,6 @@ func readTerm(t *testing.T, cluster *harness.Cluster) uint64 {
 
 func TestDisjointGapsLoseNoHistory(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 601, "the call has no answer")
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
 	putRandomValues(t, cluster.NewClient(), 10, 1, 10)
 	for index, putCount := range []int{192, 64, 16} {
@@ -76,7 +75,6 @@ func TestLargeWriteKeepsTheLeader(t *testing.T) {
 
 func TestCatchUpFinishesUnderLoss(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 306, "has caught up")
 	harness.RunInPrivateNetwork(t, func() {
 		options := harness.NewFaultOptions(3)
 		options.UseNamespaces = true
