@@ -4,8 +4,27 @@
 
 **Symptom.** Four puts of 1.5 MB at 100 Mbit/s caused 7 and 12 terms. Puts of 30 MB at 50 MB/s never committed.
 
-**Cause.** `raft/leader.go` steps down after two election timeouts without a commit, and bytes in transit are no progress.
+**Cause.** The leader stepped down after 400 ms without a commit, and bytes in transit were no progress. The routing policy
+also took the queue of one put, and the probes that it displaced, for a fault of the leader's links. Each successor had to send the put again.
 
-**Open.** No fix has been attempted.
+**Fix.** The transport reports when a peer acknowledges a part of a message, and that is progress for any size. While such a link carries an entry above 512 KiB,
+the policy treats its queue as load, for up to 7 s. Loss below 10% causes no handoff for 5 s more. No rule for votes changes, and `model/` has no timers.
 
-**Test.** `TestLargeWriteKeepsTheLeader` is an expected failure.
+Five members in namespaces, each with `tbf` and a queue of 50 ms, on a busy machine. One run each, with consecutive puts at the leader and then at a follower:
+
+| Rate | Puts | Before | After |
+|---|---|---|---|
+| 100 Mbit/s | 8 of 1.5 MB | 2 terms | No new term |
+| 32 Mbit/s | 6 of 1.4 MB | 20 terms, all puts failed | 2 terms, none failed |
+| 400 Mbit/s | 4 of 30 MB | 15 terms, all puts failed | 1 term, none failed |
+
+**Tests.** `raft.TestPartialProgressKeepsTheLeaderOnlyWhileItLasts`, `routing.TestLargeWriteCausesNoHandoff`,
+`routing.TestLargeWritesExcuseAFaultOnlyForTheirBudget` and `TestLargeWriteKeepsTheLeader`.
+
+**Cost.** While entries above 512 KiB are in transit, a leader with faulty links hands off up to 7 s later.
+
+**Open.** A put can still cause a single leader change, after which it commits.
+
+- The first put of 30 MB silenced the leader for 110 ms, probably while its consensus loop copied the entry. `TestPutOf30MegabytesCausesNoElection` is an expected failure.
+- Puts that saturate the links for over 7 s, or that are below 512 KiB on very slow links, can cause a handoff, as other load does.
+- The leader sees only the first link of a relayed route.

@@ -11,6 +11,30 @@ func (c *Core) ReportLinkReset(peer uint64) {
 	}
 }
 
+// maxInspectedEntries bounds the work of ReportPartialProgress.
+const maxInspectedEntries = 256
+
+// ReportPartialProgress says that the link to peer is delivering a message that takes long. Another leader
+// would have to send it too, so the wait is no reason to step down. The result is the size of the
+// largest of the next entries in transit to peer, or 0.
+func (c *Core) ReportPartialProgress(peer uint64) (maxEntryBytes int) {
+	target := c.findPeer(peer)
+	if c.role != RoleLeader || target == nil {
+		return 0
+	}
+	receivedIndex := max(target.receivedIndex, c.log.baseIndex)
+	if receivedIndex >= target.sentIndex {
+		return 0
+	}
+	if target.waitStartTime = c.clock; target.isVoter && target.receivedIndex <= c.log.commitIndex {
+		c.leader.progressTime = c.clock
+	}
+	for _, entry := range c.log.getEntries(receivedIndex, min(target.sentIndex, receivedIndex+maxInspectedEntries)) {
+		maxEntryBytes = max(maxEntryBytes, len(entry.Data))
+	}
+	return maxEntryBytes
+}
+
 func (c *Core) handleResponse(response *Message) {
 	peer := c.findPeer(response.From)
 	if peer == nil || response.ReceivedIndex > c.log.getLastIndex() || response.Round > c.round {

@@ -259,3 +259,21 @@ func BenchmarkCommit(b *testing.B) {
 		}
 	}
 }
+
+func TestPartialProgressKeepsTheLeaderOnlyWhileItLasts(t *testing.T) {
+	const entryBytes = 1 << 20
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	term := leader.core.term
+	c.block(func(m *Message) bool { return m.From == leader.id && !m.IsDatagram() })
+	if err := c.propose(leader, entryBytes); err != nil {
+		c.failf("propose: %v", err)
+	}
+	for range 200 {
+		c.runFor(10 * time.Millisecond)
+		if actual := leader.core.ReportPartialProgress(c.getOtherNodes(leader)[0].id); actual < entryBytes {
+			c.failf("maxEntryBytes=%d, expected at least %d", actual, entryBytes)
+		}
+	}
+	c.expectLeader(leader, term)
+	c.runUntil("another member leads", time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+}

@@ -18,6 +18,8 @@ const (
 	// It covers the time that the monitor takes to select a relay to a new member.
 	returnRouteTimeout = 400 * time.Millisecond
 	maxReturnRoutes    = 64
+	// largeEntryBytes is a size that only a batch with a command above maxBatchBytes exceeds.
+	largeEntryBytes = 2 * maxBatchBytes
 )
 
 // links is the state of the peer links as of the last tick or change of leader.
@@ -45,9 +47,13 @@ func (r *Replica) updateLinks() {
 	for id := range r.monitor.ListUnlisted() {
 		r.monitor.ObserveLink(id, r.config.Network.GetUnacknowledgedAge(id))
 	}
+	r.serving.signals.IsSendingLargeWrite = false
 	for _, member := range r.peers.Members {
 		if member.ID == r.id {
 			continue
+		}
+		if r.isLeader() && r.config.Network.HasPartialProgress(r.getNextHop(member.ID)) && r.core.ReportPartialProgress(member.ID) > largeEntryBytes {
+			r.serving.signals.IsSendingLargeWrite = true
 		}
 		r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
 		r.setNextHop(member.ID, cmp.Or(r.monitor.GetRelay(member.ID), r.links.getReturnHop(member.ID), member.ID))

@@ -123,3 +123,5 @@ func TestLeaderChangeKeepsWritesOutOfStalledLink(t *testing.T) {
 		t.Errorf("leader=%d and sentCount=%d, expected 3 and %d", r.status.Leader, len(r.proposals.sent), expected)
 	}
 }
+
+func (discardNetwork) HasPartialProgress(uint64) bool { return false }

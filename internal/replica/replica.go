@@ -60,6 +60,8 @@ type Network interface {
 	// GetUnacknowledgedAge returns the age of the oldest sequenced message that
 	// peer has not received, or 0.
 	GetUnacknowledgedAge(peer uint64) time.Duration
+	// HasPartialProgress reports whether peer has just acknowledged a part of a sequenced message.
+	HasPartialProgress(peer uint64) bool
 	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
 	DiscardUnsent(peer uint64)
 	// SetConfiguration announces the membership whenever it changes.

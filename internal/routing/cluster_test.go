@@ -31,7 +31,8 @@ type fault struct {
 	queueDelay time.Duration
 	bufferFill float64
 	// isDiskCurrent means that bufferFill comes from a burst of writes.
-	isDiskCurrent bool
+	isDiskCurrent       bool
+	isSendingLargeWrite bool
 	// The process is stopped for the first stopDuration of each stopPeriod.
 	stopDuration, stopPeriod       time.Duration
 	receiveDelay, clientDelay, lag time.Duration
@@ -210,6 +211,7 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 		s.QuorumSilence = 0
 	}
 	s.HasQuorum, s.Lag, s.CommittedBytes, s.IsDiskBehindQuorum = isQuorum(time.Hour), m.fault.lag, c.committedBytes, !m.fault.isDiskCurrent
+	s.IsSendingLargeWrite = m.fault.isSendingLargeWrite
 	if s.Successors = s.Successors[:0]; m.id == c.leaderID {
 		s.Successors = m.monitor.RankSuccessors(c.now, s.Successors)
 	}

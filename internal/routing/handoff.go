@@ -18,6 +18,9 @@ const (
 	retryInterval = time.Second
 	// handoffBufferFill is the Report.BufferFill that overrides the hold-down.
 	handoffBufferFill = 0.5
+	// The probes that a large write displaced stay in the monitor's long window for residualLossPeriod.
+	residualLossPeriod = 5 * time.Second
+	maxResidualLoss    = 0.1
 	// saturationKinds has the bits of getFaultKinds for loss and slow links.
 	saturationKinds = 1<<2 | 1<<3
 )
@@ -48,7 +51,9 @@ func getFaultKinds(verdict health.Verdict) (kinds uint8) {
 // decideHandoff hands off for a current fault, at most once per hold-down for each kind.
 func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentVerdict
-	if p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
+	isResidualLoss := (reason.Code == health.CodeSendLoss || reason.Code == health.CodeReceiveLoss) && reason.Value < maxResidualLoss &&
+		p.slow.largeWriteUntil != 0 && s.Now < p.slow.largeWriteUntil+residualLossPeriod
+	if isResidualLoss || p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
 		reason = health.Verdict{}
 	}
 	if s.Now < p.slow.symptomUntil {

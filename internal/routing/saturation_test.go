@@ -150,3 +150,24 @@ func TestPeerThatKeepsReturningHidesNoSlowLeader(t *testing.T) {
 	c.run(catchUpPeriod + time.Second)
 	c.expectHandoffs(1)
 }
+
+func TestLargeWriteCausesNoHandoff(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	for range 3 {
+		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 50 * millisecond, queueDelay: time.Hour, sendLoss: 0.15})
+		c.run(2 * time.Second)
+		c.setFault(1, fault{})
+		c.run(6 * time.Second)
+	}
+	c.expectHandoffs(0)
+}
+
+func TestLargeWritesExcuseAFaultOnlyForTheirBudget(t *testing.T) {
+	for _, slow := range []fault{{sendDelay: 200 * millisecond}, {queueDelay: time.Hour}, {sendLoss: 0.3}} {
+		c := newCluster(t, 1, 5, 0)
+		slow.isSendingLargeWrite = true
+		c.setFault(1, slow)
+		c.run(largeWriteBudget + time.Second)
+		c.expectHandoffs(1)
+	}
+}

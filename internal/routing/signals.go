@@ -21,6 +21,8 @@ type Signals struct {
 	Clients        Clients
 	// CommittedBytes is the cumulative size of the entries that the member saw committed.
 	CommittedBytes uint64
+	// IsSendingLargeWrite means that this leader's links are delivering a large request, which causes a queue at any load.
+	IsSendingLargeWrite bool
 
 	// Lag is the time since most peers applied an entry that the member has not.
 	Lag time.Duration

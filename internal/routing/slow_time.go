@@ -21,6 +21,9 @@ const (
 	congestionFactor = 10
 	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
 	catchUpPeriod = 5 * time.Second
+	// Large writes explain a queue for up to largeWriteBudget, etcd's request timeout, and
+	// in the long run for half of the time.
+	largeWriteBudget = 7 * time.Second
 	// A member is slow above minSlowTime plus peerFactor times the slow time that a majority has.
 	minSlowTime = 200 * time.Millisecond
 	peerFactor  = 3
@@ -53,7 +56,9 @@ type slowTime struct {
 	catchUpUntil              time.Duration
 	heardCount, maxHeardCount int
 	throughput                throughput
-	// isLoad means that the links carry more than they did before they became slow.
+	// largeWriteTime is the used part of largeWriteBudget.
+	largeWriteTime, largeWriteUntil time.Duration
+	// isLoad means that the links carry more than they did before they became slow, or a large write.
 	isLoad bool
 }
 
@@ -92,6 +97,19 @@ func getExcess(delay, expected, tolerance time.Duration) time.Duration {
 	return 0
 }
 
+// updateLargeWrites reports whether a large write explains a queue on the links.
+func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
+	if s.IsSendingLargeWrite {
+		t.largeWriteUntil = s.Now + recoveryDelay
+	}
+	if s.Now >= t.largeWriteUntil {
+		t.largeWriteTime = max(t.largeWriteTime-elapsed, 0)
+		return false
+	}
+	t.largeWriteTime = min(t.largeWriteTime+elapsed, largeWriteBudget)
+	return t.largeWriteTime < largeWriteBudget
+}
+
 // update adds the tick that lasted for elapsed, without pauses.
 func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	delays, factor := &s.Delays, time.Duration(1)
@@ -118,7 +136,8 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	}
 	hasQueue := commitDelay > 0 || delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
 	// A fault that precedes a rise of the load remains a fault.
-	t.isLoad = t.throughput.update(elapsed, s.CommittedBytes, hasQueue) && !t.isSlow()
+	hasLargeWrite := t.updateLargeWrites(s, elapsed)
+	t.isLoad = (t.throughput.update(elapsed, s.CommittedBytes, hasQueue) || hasLargeWrite) && !t.isSlow()
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
 	isInformed := s.QuorumSilence == 0
 	t.silenceUntil = max(t.silenceUntil, s.Now+s.QuorumSilence)

@@ -74,6 +74,9 @@ func (p *process) GetUnacknowledgedAge(peer uint64) time.Duration {
 	return 0
 }
 
+// HasPartialProgress implements replica.Network. Simulated messages arrive whole.
+func (p *process) HasPartialProgress(uint64) bool { return false }
+
 // DiscardUnsent implements replica.Network. A random prefix of the queue is in transit.
 func (p *process) DiscardUnsent(peer uint64) {
 	l := p.getLink(peer)

@@ -14,6 +14,8 @@ const (
 	// acknowledgementDelay is how long TCP data waits for a piggybacked
 	// acknowledgement before the sender requests one.
 	acknowledgementDelay = 10 * time.Millisecond
+	// partialProgressPeriod is how long the acknowledgement of a part of a message counts as current.
+	partialProgressPeriod = 50 * time.Millisecond
 	// maxUnreportedBytes is how much TCP data is acknowledged without a request.
 	maxUnreportedBytes = 1 << 20
 	// minProbeInterval is the resolution of Go's timers in an idle process.
@@ -53,11 +55,13 @@ type channel struct {
 	repeatCount   int
 	retransmitted uint64
 
-	lastProgress  time.Duration // when queue.start last advanced, or the queue became non-empty
-	lastProbe     time.Duration // the last data packet, ping or acknowledgement of one
-	probeCount    int           // consecutive probe timeouts
-	nextKeepalive time.Duration
-	pingsDue      int
+	lastProgress time.Duration // when queue.start last advanced, or the queue became non-empty
+	// partialProgressUntil is partialProgressPeriod after queue.start last advanced to the middle of a message.
+	partialProgressUntil time.Duration
+	lastProbe            time.Duration // the last data packet, ping or acknowledgement of one
+	probeCount           int           // consecutive probe timeouts
+	nextKeepalive        time.Duration
+	pingsDue             int
 
 	replay              replayWindow
 	largestReceivedAt   time.Duration
@@ -118,6 +122,9 @@ func (c *channel) acknowledgeOffset(now time.Duration, offset uint64) {
 		c.queue.release(offset)
 		c.sendOffset, c.fallback.copyOffset = max(c.sendOffset, offset), max(c.fallback.copyOffset, offset)
 		c.lastProgress, c.probeCount = now, 0
+		if c.queue.messages.Len() > 0 && c.queue.messages.Items()[0].start < offset {
+			c.partialProgressUntil = now + partialProgressPeriod
+		}
 	}
 }
 

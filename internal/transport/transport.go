@@ -273,6 +273,12 @@ func (t *Transport) Send(to uint64, parts ...[]byte) bool {
 // begun, so that later messages do not wait behind them.
 func (t *Transport) DiscardUnsent(peer uint64) { t.updateChannel(peer, (*channel).discardUnsent) }
 
+// HasPartialProgress reports whether peer has just acknowledged a part of a sequenced message.
+func (t *Transport) HasPartialProgress(peer uint64) (hasProgress bool) {
+	t.updateChannel(peer, func(c *channel) { hasProgress = t.getTime() < c.partialProgressUntil })
+	return hasProgress
+}
+
 // SetCPUCongested reports whether goroutines queue for a processor at either end of
 // the link to peer. It applies to the current session, so the caller repeats it.
 func (t *Transport) SetCPUCongested(peer uint64, isCongested bool) {

@@ -58,21 +58,6 @@ func TestDisjointGapsLoseNoHistory(t *testing.T) {
 	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("key0", clientv3.WithRev(2)), harness.Timeout)
 }
 
-func TestLargeWriteKeepsTheLeader(t *testing.T) {
-	t.Parallel()
-	knownbug.AllowFailure(t, 602, "the term rose")
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
-	for _, member := range cluster.Members {
-		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 4 << 20}})
-	}
-	term := readTerm(t, cluster)
-	_, err := cluster.NewClient().Put(harness.NewContext(t), "key", harness.NewRandomValue(1400<<10))
-	if current := readTerm(t, cluster); current != term {
-		t.Errorf("the term rose from %d to %d", term, current)
-	}
-	harness.RequireNoError(t, err)
-}
-
 func TestCatchUpFinishesUnderLoss(t *testing.T) {
 	t.Parallel()
 	harness.RunInPrivateNetwork(t, func() {

@@ -1,33 +1,26 @@
 package faults
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/internal/knownbug"
 	"steadykv/internal/transport"
 	"steadykv/internal/vfs"
 	"steadykv/test/harness"
 )
 
-// waitForSingleTerm repeats operation until it succeeds without a change of the term.
-// A lack of CPU time can change the leader in any one attempt.
-func waitForSingleTerm(t *testing.T, cluster *harness.Cluster, operation func() error) {
-	t.Helper()
-	harness.WaitUntil(t, "the operation succeeds within one term", func() bool {
-		term := readTerm(t, cluster)
-		err := operation()
-		current := readTerm(t, cluster)
-		t.Logf("terms %d to %d, err=%v", term, current, err)
-		return err == nil && current == term
-	})
-}
-
 func TestHeartbeatIntervalAloneKeepsTheLeader(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--heartbeat-interval=500"}})
-	waitForSingleTerm(t, cluster, func() error {
+	// A lack of CPU time can change the leader in any one attempt.
+	harness.WaitUntil(t, "a term lasts for 5 s", func() bool {
+		term := readTerm(t, cluster)
 		time.Sleep(5 * time.Second)
-		return nil
+		return readTerm(t, cluster) == term
 	})
 }
 
@@ -65,4 +58,46 @@ func TestMemberUsesARelayToAnUnknownLeader(t *testing.T) {
 	cluster.SetFault(added, harness.Fault{Link: transport.LinkFault{BlockedIn: absentIDs, BlockedOut: absentIDs}})
 	startWithoutWaiting(t, absent)
 	cluster.WaitForStatus(absent, "has the new membership", func(status harness.Status) bool { return len(status.Members) == 5 && status.Mode == "serve" })
+}
+
+// A lack of CPU time can change the leader in any one attempt. Each has a new cluster, because degraded members replace no leader.
+func TestLargeWriteKeepsTheLeader(t *testing.T) {
+	t.Parallel()
+	const maxAttemptCount = 15
+	hasKeptLeader := false
+	for attempt := 0; attempt < maxAttemptCount && !hasKeptLeader; attempt++ {
+		t.Run(fmt.Sprint("attempt", attempt), func(t *testing.T) {
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+			for _, member := range cluster.Members {
+				cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 4 << 20}})
+			}
+			client, term := cluster.NewClient(cluster.WaitForLeader()), readTerm(t, cluster)
+			_, err := client.Put(harness.NewContext(t), "key", harness.NewRandomValue(1400<<10))
+			current := readTerm(t, cluster)
+			t.Logf("terms %d to %d, err=%v", term, current, err)
+			hasKeptLeader = err == nil && current == term
+		})
+	}
+	if !hasKeptLeader {
+		t.Errorf("the term rose or the put failed in each of %d attempts", maxAttemptCount)
+	}
+}
+
+func TestPutOf30MegabytesCausesNoElection(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 602, "the term rose")
+	const valueBytes = 30_000_000
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-request-bytes=33000000"}})
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 50_000_000}})
+	}
+	client, err := clientv3.New(clientv3.Config{Endpoints: harness.ListEndpoints(cluster.Members), MaxCallSendMsgSize: 2 * valueBytes})
+	harness.RequireNoError(t, err)
+	defer client.Close()
+	term := readTerm(t, cluster)
+	_, err = client.Put(harness.NewContext(t), "key", harness.NewRandomValue(valueBytes))
+	if current := readTerm(t, cluster); current != term {
+		t.Errorf("the term rose from %d to %d", term, current)
+	}
+	harness.RequireNoError(t, err)
 }
