@@ -37,10 +37,10 @@ func (r *Replica) GetApplyError() error {
 }
 
 // importPastDamagedValue starts an import if the applier has waited too long for a
-// damaged value, and a peer has applied the entry that needs it.
+// damaged value, and a peer has applied the entry that needs it. It also releases an import that waits for the applier.
 func (r *Replica) importPastDamagedValue() {
 	i, blocked := &r.importState, r.applier.blocked.Load()
-	if i.isActive || blocked == nil || !errors.Is(blocked.cause, mvcc.ErrDamaged) {
+	if i.isDrained || i.minIndex != 0 || blocked == nil || !errors.Is(blocked.cause, mvcc.ErrDamaged) {
 		i.applierProgressAt = r.runningTime
 		return
 	}

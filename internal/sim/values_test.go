@@ -79,43 +79,47 @@ func TestDamagedValuesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// blockAppliers returns when each of followers waits for a damaged value that its peers have compacted.
+func (s *simulation) blockAppliers(leader *process, followers []*host) {
+	s.waitUntil("a current value can be damaged", func() bool {
+		_, values := s.listDamageableValues()
+		current := s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision)
+		return slices.ContainsFunc(current, func(keyValue *mvccpb.KeyValue) bool { return containsValue(values, keyValue.Value) })
+	})
+	// No client may replace that value before it is compared.
+	s.workload.isPaused = true
+	segments, values := s.listDamageableValues()
+	s.faults.values.repairable = values
+	for _, h := range followers {
+		for _, value := range values {
+			s.damageValue(segments[h.id-1], value)
+		}
+		h.killProcess()
+		if err := h.startProcess(nil); err != nil {
+			s.fail("scenario", "member %d cannot start: %v", h.id, err)
+		}
+		// The leader compacts the values before this member asks for them.
+		h.process.maintenance.starvedUntil, h.process.applier.starvedUntil = s.now+3*time.Second, s.now+3*time.Second
+		h.process.machine.Store().SetPeers(nil)
+		s.waitUntil("the member is promoted", func() bool { return h.process.status.IsPromoted })
+	}
+	leader.submitCompares()
+	s.workload.isPaused = false
+	s.runFor(500 * time.Millisecond)
+	leader.submitCompaction(s.oracle.model.revision)
+	s.runFor(500 * time.Millisecond)
+	for _, h := range followers {
+		h.process.machine.Store().SetPeers(valuePeers{h.process})
+		s.waitUntil("the applier waits", func() bool { return h.process.replica.GetApplyError() != nil })
+	}
+}
+
 // Two of three appliers wait, so every commit needs the acknowledgement of one of them.
 func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
 	keepLog := func(p *parameters) { p.keyCount, p.raft.MaxLogBytes = 48, 8<<20 }
 	counters := runConfigured(t, 3, keepLog, func(s *simulation) {
 		leader := s.findLeader()
-		s.waitUntil("a current value can be damaged", func() bool {
-			_, values := s.listDamageableValues()
-			current := s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision)
-			return slices.ContainsFunc(current, func(keyValue *mvccpb.KeyValue) bool { return containsValue(values, keyValue.Value) })
-		})
-		// No client may replace that value before it is compared.
-		s.workload.isPaused = true
-		segments, values := s.listDamageableValues()
-		s.faults.values.repairable = values
-		followers := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader.host })
-		for _, h := range followers {
-			for _, value := range values {
-				s.damageValue(segments[h.id-1], value)
-			}
-			h.killProcess()
-			if err := h.startProcess(nil); err != nil {
-				s.fail("scenario", "member %d cannot start: %v", h.id, err)
-			}
-			// The leader compacts the values before this member asks for them.
-			h.process.maintenance.starvedUntil, h.process.applier.starvedUntil = s.now+3*time.Second, s.now+3*time.Second
-			h.process.machine.Store().SetPeers(nil)
-			s.waitUntil("the member is promoted", func() bool { return h.process.status.IsPromoted })
-		}
-		leader.submitCompares()
-		s.workload.isPaused = false
-		s.runFor(500 * time.Millisecond)
-		leader.submitCompaction(s.oracle.model.revision)
-		s.runFor(500 * time.Millisecond)
-		for _, h := range followers {
-			h.process.machine.Store().SetPeers(valuePeers{h.process})
-			s.waitUntil("the applier waits", func() bool { return h.process.replica.GetApplyError() != nil })
-		}
+		s.blockAppliers(leader, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader.host }))
 		blockedAt := s.now
 		if s.runFor(500 * time.Millisecond); s.workload.lastWriteAt <= blockedAt {
 			s.fail("scenario", "no write succeeds while the appliers wait")
@@ -124,6 +128,22 @@ func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
 	if counters["import instead of a value"] != 2 {
 		t.Errorf("%d members imported, expected 2", counters["import instead of a value"])
 	}
+}
+
+func TestBlockedApplierDoesNotPreventAnImportForATrimmedLog(t *testing.T) {
+	runConfigured(t, 3, func(p *parameters) { p.keyCount, p.raft.MaxLogBytes = 48, 64<<10 }, func(s *simulation) {
+		leader, follower := s.findLeader(), s.findFollower()
+		s.blockAppliers(leader, []*host{follower})
+		const pause = 8 * time.Second // The leader trims its log meanwhile.
+		s.cutLink(follower, leader.host, pause)
+		follower.pauseFor(pause)
+		s.runFor(pause - time.Millisecond)
+		follower.resetSession(leader.host)
+		s.waitUntil("the follower needs an import", func() bool { return follower.process.status.NeedsSnapshot })
+		if follower.process.replica.GetApplyError() == nil {
+			s.fail("scenario", "the applier of member %d no longer waits", follower.id)
+		}
+	})
 }
 
 // A member is promoted before its backfill ends. Of two members, the other then has the only copy of the history.
