@@ -8,7 +8,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/knownbug"
 	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
