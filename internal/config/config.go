@@ -132,7 +132,7 @@ func Load(arguments, environment []string) (*Config, error) {
 	if p.ShowVersion {
 		return &p.Config, nil
 	}
-	if err := p.parseEnvironment(environment); err != nil {
+	if err := p.parseEnvironment(environment); err != nil && p.configFile == "" {
 		return nil, err
 	}
 	if p.configFile != "" {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,7 +30,7 @@ func newParser() *parser {
 	p.defineDiagnosticFlags()
 	p.defineInertFlags()
 	// etcd 3.4 and 3.5 spell these flags with a prefix.
-	for _, name := range []string{"watch-progress-notify-interval", "max-learners", "peer-skip-client-san-verification"} {
+	for _, name := range []string{"watch-progress-notify-interval", "max-learners", "peer-skip-client-san-verification", "memory-mlock"} {
 		p.flags.Var(p.flags.Lookup(name).Value, "experimental-"+name, "")
 	}
 	p.flags.Var(p.flags.Lookup("log-outputs").Value, "log-output", "")
@@ -155,7 +156,9 @@ func (v *urlsValue) Set(text string) error {
 		if err != nil {
 			return err
 		}
-		*v = append(*v, parsed)
+		if !slices.Contains(*v, parsed) {
+			*v = append(*v, parsed)
+		}
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import "fmt"
 // precedence over environment and its ETCD_CONFIG_FILE. It validates only the name, the data directory and the initial cluster.
 func LoadMembership(arguments, environment []string) (*Config, error) {
 	p := newParser()
-	if err := p.parseEnvironment(environment); err != nil {
+	if err := p.parseEnvironment(environment); err != nil && p.configFile == "" {
 		return nil, err
 	}
 	if path := p.configFile; path != "" {

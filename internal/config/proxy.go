@@ -94,6 +94,7 @@ func LoadProxy(arguments []string) (*Proxy, error) {
 	if err := errors.Join(p.parseEndpoints(), p.parseListeners()); err != nil {
 		return nil, err
 	}
+	p.applyDefaults()
 	err := errors.Join(p.validateLimits(), p.validateDiagnostics(), p.validateTLS())
 	if len(p.AllowedHosts) == 0 && !p.proxy.AllowsAnyCaller {
 		// A web page can point a name of its own at loopback.

@@ -23,6 +23,7 @@ const requestBytesLimit = 32 << 20
 
 // validate applies the defaults that depend on other flags and reports every problem.
 func (p *parser) validate() error {
+	p.applyDefaults()
 	p.setDefaultDataDirectory()
 	clusterErr := p.validateCluster()
 	p.setPeerLocalAddress()
@@ -166,9 +167,6 @@ func (p *parser) validateLimits() error {
 	p.HeartbeatInterval = time.Duration(p.heartbeatMillis) * time.Millisecond
 	p.ElectionTimeout = time.Duration(p.electionMillis) * time.Millisecond
 	p.AuthTokenTTL = time.Duration(p.tokenTTLSeconds) * time.Second
-	if p.WatchProgressInterval == 0 {
-		p.WatchProgressInterval = 10 * time.Minute
-	}
 	var ratioErr error
 	if p.electionMillis != 0 && p.electionMillis < 5*p.heartbeatMillis {
 		ratioErr = fmt.Errorf("--election-timeout is %d, expected at least 5 times --heartbeat-interval, %d", p.electionMillis, p.heartbeatMillis)
@@ -190,7 +188,6 @@ func (p *parser) validateLimits() error {
 		validateRange("segment-bytes", cmp.Or(p.SegmentBytes, 256<<10), 256<<10, 1<<30),
 		validateRange("max-cluster-version", p.MaxClusterVersion, int(version.Cluster1), int(version.MaxCluster)),
 		validateRange("max-learners", p.MaxLearners, 0, math.MaxInt32),
-		validateRange("bcrypt-cost", p.BcryptCost, 4, 31),
 		validateRange("auth-token-ttl", p.tokenTTLSeconds, 1, math.MaxInt32),
 		validateRange("watch-progress-notify-interval", p.WatchProgressInterval, time.Millisecond, 1000*time.Hour),
 	)
@@ -230,8 +227,5 @@ func (p *parser) validateDiagnostics() error {
 		problems = append(problems, fmt.Errorf("--log-format is %q, expected json or console", p.LogFormat))
 	}
 	p.EnableLatencyHistograms = p.metricsLevel == "extensive"
-	if !p.EnableLatencyHistograms && p.metricsLevel != "basic" {
-		problems = append(problems, fmt.Errorf("--metrics is %q, expected basic or extensive", p.metricsLevel))
-	}
 	return errors.Join(problems...)
 }

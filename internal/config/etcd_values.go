@@ -1,0 +1,29 @@
+package config
+
+import (
+	"fmt"
+	"time"
+)
+
+// applyDefaults resets the flags whose values have no use here, although etcd starts with them.
+func (p *parser) applyDefaults() {
+	for _, setting := range []struct {
+		flagName     string
+		needsDefault bool
+	}{
+		{"auth-token-ttl", p.tokenTTLSeconds == 0},
+		{"bcrypt-cost", p.BcryptCost < 4 || p.BcryptCost > 31},
+		{"log-format", p.LogFormat == ""},
+		{"log-level", p.logLevel == ""},
+		{"max-request-bytes", p.MaxRequestBytes == 0},
+		{"max-txn-ops", p.MaxTxnOperations == 0},
+		{"metrics", p.metricsLevel != "basic" && p.metricsLevel != "extensive"},
+		{"watch-progress-notify-interval", p.WatchProgressInterval <= 0},
+	} {
+		if target := p.flags.Lookup(setting.flagName); setting.needsDefault {
+			p.addNotice("--"+target.Name, fmt.Sprintf("the default, %s, replaces the value %q", target.DefValue, target.Value))
+			_ = target.Value.Set(target.DefValue) // A default is valid.
+		}
+	}
+	p.WatchProgressInterval = max(p.WatchProgressInterval, time.Millisecond)
+}
