@@ -96,7 +96,8 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 		requests.Go(func() {
 			var isConnected atomic.Bool
 			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { isConnected.CompareAndSwap(false, err == nil) }})
-			status, err := f.requestStatus(ctx, client, method, f.completeURL(endpoint)+path)
+			client, baseURL := f.resolveEndpoint(client, endpoint)
+			status, err := f.requestStatus(ctx, client, method, baseURL+path)
 			answers[i] = endpointStatus{Endpoint: endpoint, Status: status}
 			if err != nil {
 				answers[i].Error, answers[i].isRefused = err.Error(), errors.Is(err, errRefused)

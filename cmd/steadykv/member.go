@@ -121,6 +121,9 @@ func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client
 	if countFailures(answers) == len(answers) {
 		return answers, nil
 	}
+	if err := checkSingleCluster(answers); err != nil {
+		return nil, err
+	}
 	longest, err := findLongestLog(slices.Concat(answers, findStartingPeers(ctx, client, answers)))
 	if err != nil && hasQuorum(answers) {
 		return answers, nil

@@ -59,7 +59,10 @@ LOSS is the median over the member's links, inbound and outbound.`,
 					if selectView(answers) == nil {
 						return errors.New("no endpoint answered; check --endpoints and the TLS flags")
 					}
-					return nil
+					return checkSingleCluster(answers)
+				}
+				if err := checkSingleCluster(answers); err != nil {
+					command.PrintErrln(err)
 				}
 				select {
 				case <-ctx.Done():
@@ -151,6 +154,9 @@ func describeRiseBlocker(known member.MemberStatus) string {
 	case raft.BlockerSilent:
 		return fmt.Sprintf("does not answer; start it, or run `etcdctl member remove %x`", known.ID)
 	case raft.BlockerOldRelease:
+		if known.Release == "" {
+			return "runs an earlier release"
+		}
 		return "runs release " + escapeText(known.Release)
 	case raft.BlockerHeld:
 		return "has a lower --max-cluster-version"

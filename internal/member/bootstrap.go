@@ -59,7 +59,11 @@ func (m *Member) openMarker(encodedIdentity []byte) (storage.Marker, error) {
 	if err != nil || !identity.IsFormed {
 		return nil, err
 	}
-	return storage.OpenFileMarker(m.config.MarkerDirectory, identity.ClusterID, identity.ID)
+	marker, err := storage.OpenFileMarker(m.config.MarkerDirectory, identity.ClusterID, identity.ID)
+	if m.markerError.Store(nil); err != nil {
+		m.markerError.Store(&err)
+	}
+	return marker, err
 }
 
 // prepareNode establishes the member's identity, forming or joining a cluster if necessary.

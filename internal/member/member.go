@@ -16,6 +16,7 @@ import (
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
 	"steadykv/internal/transport"
+	"steadykv/internal/version"
 	"steadykv/internal/watch"
 )
 
@@ -44,6 +45,10 @@ type Member struct {
 	// retriedError, unless nil, is that of an operation that is being repeated.
 	retriedError atomic.Pointer[error]
 	leaseLister  leaseLister
+	// markerError, unless nil, is why the restart marker did not open.
+	markerError atomic.Pointer[error]
+	// maxVersions has the result of collectMaxVersions by member ID. 0 stands for a release before 0.4.0.
+	maxVersions atomic.Pointer[map[uint64]version.Cluster]
 	// finished is closed when run returns, and stopping by Stop.
 	finished, stopping chan struct{}
 

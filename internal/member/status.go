@@ -75,7 +75,7 @@ type MemberStatus struct {
 	ClientURLs []string `json:"client_urls,omitempty"`
 	// Release is empty if the reporting member does not hear from this one. The leader hears from all.
 	Release string `json:"release,omitempty"`
-	// RiseBlocker, which only the leader reports, says why this member holds the cluster version down.
+	// RiseBlocker says why this member holds the cluster version down. Only the leader's is exact.
 	RiseBlocker raft.RiseBlocker `json:"rise_blocker,omitempty"`
 	// Role is "leader", "follower", "learner" or "catching_up".
 	Role   string              `json:"role"`
@@ -123,6 +123,9 @@ func (m *Member) Status() Status {
 	}
 	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
 	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core))
+	if err := m.markerError.Load(); err != nil {
+		status.Errors = append(status.Errors, fmt.Sprintf("cannot open the restart marker in --marker-dir %q, so this disk is unverified after every restart: %v", m.config.MarkerDirectory, *err))
+	}
 	if err := checkCommits(current.Members); err != nil {
 		status.Errors = append(status.Errors, err.Error())
 	}
@@ -158,6 +161,9 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 		if known.ID == member.ID {
 			status.Release, status.RiseBlocker = known.Release, known.Blocker
 		}
+	}
+	if current.Raft.Role != raft.RoleLeader && current.Raft.Leader != 0 && current.Raft.Configuration.GetVersion() < version.MaxCluster {
+		status.RiseBlocker = n.estimateRiseBlocker(status)
 	}
 	switch {
 	case member.ID == current.Raft.Leader:

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/api"
-	"steadykv/internal/knownbug"
 	"steadykv/internal/member"
+	"steadykv/internal/raft"
 	"steadykv/internal/vfs"
 )
 
@@ -65,16 +65,19 @@ func TestShedWriteCountsAsFailed(t *testing.T) {
 
 func TestFollowerNamesVersionBlocker(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 505, "the follower names a blocker")
-	_, followers := findLeader(startCluster(t, 3, "--max-cluster-version=1"))
-	waitUntil(t, "the follower names a blocker", func() bool {
-		return slices.ContainsFunc(followers[0].getStatus().Members, func(known member.MemberStatus) bool { return known.RiseBlocker != "" })
-	})
+	members := newMembers(t, 3, nil)
+	held := members[2]
+	held.arguments = append(slices.Clone(held.arguments), "--max-cluster-version=1")
+	for _, m := range startMembers(members) {
+		waitUntil(t, m.name+" names only "+held.name+" as a blocker", func() bool {
+			blockers := slices.DeleteFunc(m.getStatus().Members, func(known member.MemberStatus) bool { return known.RiseBlocker == "" })
+			return len(blockers) == 1 && blockers[0].Name == held.name && blockers[0].RiseBlocker == raft.BlockerHeld
+		})
+	}
 }
 
 func TestStatusNamesUnusableMarkerDirectory(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 505, "expected one about the marker")
 	m := startCluster(t, 1, "--marker-dir="+os.DevNull+"/markers")[0]
 	if problems := m.getStatus().Errors; !strings.Contains(strings.Join(problems, ";"), "marker") {
 		t.Errorf("status has the errors %q, expected one about the marker", problems)

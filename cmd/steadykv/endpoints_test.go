@@ -1,0 +1,70 @@
+package main
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"steadykv/internal/member"
+	"steadykv/internal/testcert"
+)
+
+func newStatusServer(t *testing.T, status member.Status) *httptest.Server {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			t.Errorf("%s received a %s request, expected only GET", status.Name, request.Method)
+		}
+		_ = json.NewEncoder(writer).Encode(status)
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestStatusReachesUnixSockets(t *testing.T) {
+	t.Chdir(t.TempDir())
+	authority := testcert.NewAuthority(t)
+	identity := authority.Issue(t, "member", "127.0.0.1")
+	certificate, err := tls.LoadX509KeyPair(identity.CertFile, identity.KeyFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for endpoint, path := range map[string]string{"unix://first.sock": "first.sock", "unix:./second.sock": "second.sock", "unixs://127.0.0.1:2379": "127.0.0.1:2379"} {
+		server := newStatusServer(t, member.Status{Name: path, Phase: "forming"})
+		server.Listener.Close()
+		if server.Listener, err = net.Listen("unix", path); err != nil {
+			t.Fatal(err)
+		}
+		if strings.HasPrefix(endpoint, "unixs") {
+			server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+			server.StartTLS()
+		} else {
+			server.Start()
+		}
+		output, err := executeCommand(t, "status", "--command-timeout=1m", "--cacert="+authority.CertFile, "--endpoints="+endpoint)
+		if err != nil || !strings.Contains(output, path+": forming") {
+			t.Errorf("%s: error is %v and output is %q, expected the member's phase", endpoint, err, output)
+		}
+	}
+}
+
+func TestCommandsRefuseEndpointsOfTwoClusters(t *testing.T) {
+	var endpoints []string
+	for _, clusterID := range []uint64{0, 0xa1, 0xb1} {
+		server := newStatusServer(t, member.Status{Name: "member", ClusterID: clusterID, Phase: "running"})
+		server.Start()
+		endpoints = append(endpoints, server.URL)
+	}
+	if _, err := executeCommand(t, "status", "--command-timeout=1m", "--endpoints="+strings.Join(endpoints[:2], ",")); err != nil {
+		t.Errorf("a member without a cluster counts as another cluster: %v", err)
+	}
+	for _, command := range [][]string{{"status"}, {"member", "accept-unverified-disks", "--leader-timeout=1ms"}} {
+		_, err := executeCommand(t, append(command, "--command-timeout=1m", "--endpoints="+strings.Join(endpoints, ","))...)
+		if err == nil || !strings.Contains(err.Error(), endpoints[2]+" is in cluster b1") {
+			t.Errorf("%s: error is %v, expected one that names both clusters", command, err)
+		}
+	}
+}
