@@ -25,9 +25,10 @@ spec:
         - proxy
         - --endpoints=https://192.0.2.1:2379,https://192.0.2.2:2379,https://192.0.2.3:2379
         - --cacert=/etc/kubernetes/pki/etcd/ca.crt
-        # This is kube-apiserver's certificate, and only callers that present it are served.
-        - --cert=/etc/kubernetes/pki/apiserver-etcd-client.crt
-        - --key=/etc/kubernetes/pki/apiserver-etcd-client.key
+        # Members see this certificate. Only callers with kube-apiserver's common name may use it.
+        - --cert=/etc/kubernetes/pki/etcd/healthcheck-client.crt
+        - --key=/etc/kubernetes/pki/etcd/healthcheck-client.key
+        - --client-cert-allowed-cn=kube-apiserver-etcd-client
         - --listen-client-urls=https://127.0.0.1:2389
         - --cert-file=/etc/kubernetes/pki/etcd/server.crt
         - --key-file=/etc/kubernetes/pki/etcd/server.key
@@ -51,8 +52,9 @@ spec:
         # The proxy derives its budgets from this limit. One response may take a quarter of it.
         limits: {memory: 4Gi}
       volumeMounts:
-        - {name: certificates, mountPath: /etc/kubernetes/pki, readOnly: true}
-  # The mount of a single file would keep the old certificate after its replacement. A node
-  # without a member needs a server certificate for 127.0.0.1 from the same authority.
+        - {name: certificates, mountPath: /etc/kubernetes/pki/etcd, readOnly: true}
+  # The mount of a single file would keep the old certificate after its replacement, and the parent
+  # directory has the keys of Kubernetes itself. A node without a member needs this client certificate,
+  # and a server certificate for 127.0.0.1, from the same authority.
   volumes:
-    - {name: certificates, hostPath: {path: /etc/kubernetes/pki, type: Directory}}
+    - {name: certificates, hostPath: {path: /etc/kubernetes/pki/etcd, type: Directory}}

@@ -9,12 +9,10 @@ A stream that was opened on a suspect member said for its whole life that it acc
 
 **Fix.** Once every connected member has failed its trials, the outage backoff applies, with dials spread over 1 s. A stream without redirects
 is opened again when its member has passed its trials. A renewal or `RangeStream` that waits for the stall timeout makes its member suspect.
+If all connected members are suspect and none has passed a trial, the proxy dials another within 0.5 to 1 s, and the streams without redirects move to it.
 
-**Cost.** While the whole cluster has no quorum, a proxy with callers replaces a connection every few seconds. Streams move once more after an outage,
+**Cost.** An outage of over half a second can cause one dial by each proxy that has calls meanwhile. While the whole cluster has no quorum, a proxy with callers replaces a connection every few seconds. Streams move once more after an outage,
 except those with a JWT, which may have expired.
 
 **Tests.** `TestProxyWithoutAServingMemberIgnoresTheHoldDown`, `TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember` and `TestRangeStreamLeavesAnIsolatedMember`.
-The second failed in one of two runs without the fix.
-
-**Open.** Four of five reproductions hold. If both of its members are cut off, the proxy needs two failed trials before it dials, and 3 of 10 leases of 5 s
-expired; those of 10 s survived. `TestProxyDialsOnceBothMembersAreSuspect` is an expected failure.
+The second failed in one of two runs without the fix. `TestProxyDialsOnceBothMembersAreSuspect` covers the early dial. The five reproductions hold.

@@ -8,9 +8,11 @@
 
 **Fix.** It also reads the membership whenever it loses a member, and uses the token of an open stream, which is in use anyway.
 
+It follows a restore to fewer members if no other endpoint answers, the URL is that of a member of the old cluster, and the new revision is at least 10^9.
+A restore adds 10^12 by default, whereas a machine that was founded again by mistake starts at 1.
+
 **Cost.** One linearizable `MemberList` from each proxy that loses a member.
 
-**Open.** After a restore to fewer than a majority of its endpoints, the proxy needs a restart. Accepting a sole new cluster at a former member's URL
-was considered and not built: a proxy that reaches only a wrongly re-founded machine would then stay on it. It needs evidence of the restore.
+**Limit.** A restore with `--bump-revision 0` to fewer than a majority of the endpoints still needs a restart of the proxy, because it looks like that mistake.
 
-**Tests.** `TestMembershipIsReadWithTheTokenOfAnOpenStream`; `TestProxyFollowsARestoreToOneMember` is an expected failure.
+**Tests.** `TestMembershipIsReadWithTheTokenOfAnOpenStream`, `TestProxyFollowsARestoreToOneMember` and `TestProxyFollowsARestoreToOneOfItsMembers`.

@@ -12,14 +12,14 @@ and whatever it does on weak evidence happens 40,000 times.
 
 | Question | Answer |
 |---|---|
-| Which two members? | The first two in a random order of the proxy's own. That is even without coordination, and even again after a recovery. |
+| Which two members? | The one on the proxy's machine, if there is exactly one, and otherwise a random order of the proxy's own. That is even without coordination, and even again after a recovery. |
 | When is a call late? | After about the 98th percentile, starting at 13 ms for writes. After two samples above twice that, at three times the lesser one. |
 | Who gets a copy? | One late call at a time, and no scan. If its copy wins clearly, the member is suspect, and all its late calls are copied. 25 calls earn a copy. |
 | What is silent? | A member that leaves a ping unanswered which the other answered promptly. Only late calls and late or idle streams cause pings. Copies of its calls are charged only if they lose. |
 | When is a member replaced? | A suspect one gets trials, which are hedged reads. Four passes clear it; two failures move its remaining streams and replace it within 8 s, or after 100 calls. |
 | When does it return? | After as long as it has been failing, from 10 s to 5 minutes, as a third connection that must first pass eight trials. |
 | Redirects | A header says whether the proxy has a healthy alternative, so the member need not guess. A drain sends a proxy no GOAWAY, except behind a balancer: its trials are redirected, and it leaves. |
-| Which cluster? | The one that two given endpoints report, or most if they disagree. It changes, as after a restore, only if none of the old members answers and a majority of the given endpoints agree. |
+| Which cluster? | The one that two given endpoints report, or most if they disagree. It changes, as after a restore, only if none of the old members answers and a majority of the given endpoints agree, or a member's URL reports a bumped revision. |
 | Auth | A session is opened, and the membership read, with the token of a call in progress. Without one, the cluster ID comes from a refused watch. |
 
 A ping is a call of a method that does not exist. HTTP/2's PING would not do: etcd and steadykv close a connection
@@ -38,7 +38,7 @@ after three without a response in between, and the second member gets no calls.
 | A failed member should keep its trials | One that pauses for 1 s in 3 passed one before each replacement: 19,500 trials a minute | No trial while a replacement is planned: 3,500 |
 
 Still weak: a sidecar whose two members hang together waits 1 s. If both are cut off from the quorum but answer pings, it
-waits up to 12 s, because it cannot tell that from a lost quorum, in which fast dials would be a storm.
+dials within 1 s of suspecting both.
 
 ## Refusals
 

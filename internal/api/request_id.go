@@ -52,7 +52,12 @@ func (c *call) getCalledMethod() string {
 
 // isProxyWithAlternative reports whether the caller is a proxy that would take a redirect to a healthy member.
 func (c *call) isProxyWithAlternative() bool {
-	return c.isRedirectable() && grpcserver.GetMetadata(c.ctx).Get(requestid.ProxyKey) == requestid.ProxyWithAlternative
+	value := grpcserver.GetMetadata(c.ctx).Get(requestid.ProxyKey)
+	if value == requestid.ProxyOnSameMachine {
+		decision, _ := c.server.member.GetDecision()
+		return c.isRedirectable() && (!canServeLocally(decision.Mode) || c.server.isLeaderless.Load())
+	}
+	return c.isRedirectable() && value == requestid.ProxyWithAlternative
 }
 
 // convertLateError keeps an error that follows the commit of a write with an ID from looking like a refusal.

@@ -24,10 +24,14 @@ type Endpoint struct {
 	weight uint64
 	// isFallback ranks the endpoint after all others.
 	isFallback bool
+	// isLocal is set for a URL of the proxy's own machine. isPreferred ranks the only such one of its group first.
+	isLocal, isPreferred bool
 	// isGiven is set for a URL of New, and isAdvertised for one in the membership.
 	isGiven, isAdvertised bool
 	// clusterID is that of the latest connection, or 0 after a failed dial.
 	clusterID uint64
+	// isRestored is Identity.IsRestored of the latest connection.
+	isRestored bool
 	// memberID is that of the member that advertises the URL, or 0.
 	memberID uint64
 
@@ -46,7 +50,7 @@ type Advertisement struct {
 }
 
 func compareRanks(a, b *Endpoint) int {
-	return cmp.Or(compareBools(a.isFallback, b.isFallback), cmp.Compare(a.weight, b.weight))
+	return cmp.Or(compareBools(a.isFallback, b.isFallback), compareBools(b.isPreferred, a.isPreferred), cmp.Compare(a.weight, b.weight))
 }
 
 // backoff bounds the time between attempts to use an endpoint.
@@ -77,7 +81,7 @@ func (p *Policy) findEndpoint(url string) *Endpoint {
 func (p *Policy) addEndpoint(url string) *Endpoint {
 	digest := xxhash.NewWithSeed(p.seed)
 	_, _ = digest.WriteString(url)
-	e := &Endpoint{URL: url, weight: digest.Sum64()}
+	e := &Endpoint{URL: url, weight: digest.Sum64(), isLocal: p.isLocal != nil && p.isLocal(url)}
 	p.endpoints = append(p.endpoints, e)
 	return e
 }
@@ -114,7 +118,7 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 	}
 	// A sole URL that no member advertises as its own may be a balancer's, which can lead to two members.
 	if first := p.endpoints[0]; p.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
-		p.endpoints = slices.Insert(p.endpoints, 1, &Endpoint{URL: first.URL, weight: first.weight + 1, isGiven: true})
+		p.endpoints = slices.Insert(p.endpoints, 1, &Endpoint{URL: first.URL, weight: first.weight + 1, isGiven: true, isLocal: first.isLocal})
 	}
 }
 
@@ -138,7 +142,24 @@ func (p *Policy) rankEndpoints(now time.Time) {
 	for _, e := range p.endpoints {
 		e.isFallback = isConfined && !e.isGiven || !isConfined && !e.isAdvertised
 	}
+	for _, e := range p.endpoints {
+		// If several members share the proxy's machine, so does their network.
+		isAlsoLocal := func(other *Endpoint) bool { return other != e && other.isLocal && other.isFallback == e.isFallback }
+		e.isPreferred = e.isLocal && !slices.ContainsFunc(p.endpoints, isAlsoLocal)
+	}
 }
+
+// PreferLocalMember ranks the member on the proxy's machine first. If that machine's
+// links lose packets, only this member is reached without TCP's retransmissions.
+func (p *Policy) PreferLocalMember(isLocal func(url string) bool) {
+	p.isLocal = isLocal
+	for _, e := range p.endpoints {
+		e.isLocal = isLocal(e.URL)
+	}
+}
+
+// IsPreferred reports whether e is the only endpoint on the proxy's machine.
+func (e *Endpoint) IsPreferred() bool { return e.isPreferred }
 
 func (p *Policy) isDialOverdue(e *Endpoint, now time.Time) bool {
 	return !e.dialTime.IsZero() && p.isDue(e.dialTime.Add(dialStagger), now)

@@ -1,6 +1,7 @@
 package hedging
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ type Identity struct {
 	ClusterID, MemberID uint64
 	// Members may be stale or empty.
 	Members []Advertisement
+	// IsRestored is set for a cluster, other than the proxy's, whose revision shows that it was restored from a backup.
+	IsRestored bool
 }
 
 // GetClusterID returns the ID of the cluster of all members, or 0 before the first.
@@ -29,7 +32,7 @@ func (p *Policy) GetClusterID() uint64 { return p.clusterID }
 // RecordConnection ends a dial. roundTrip is the time that the request for identity took.
 // The member is used only after Maintain has admitted it.
 func (p *Policy) RecordConnection(e *Endpoint, identity Identity, roundTrip time.Duration, now time.Time) *Member {
-	e.dialTime, e.isConnected, e.clusterID = time.Time{}, true, identity.ClusterID
+	e.dialTime, e.isConnected, e.clusterID, e.isRestored = time.Time{}, true, identity.ClusterID, identity.IsRestored
 	m := &Member{Endpoint: e, identity: identity, connectTime: now, pingTime: now, roundTrip: roundTrip, minRoundTrip: roundTrip}
 	p.arrivals = append(p.arrivals, m)
 	p.wakeAt(now)
@@ -46,7 +49,8 @@ func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
 // selectCluster returns the cluster to serve, or 0 while too few endpoints have answered.
 //
 // The first is the one that most given endpoints report, so that one wrong endpoint misleads no proxy. It is
-// replaced, as after a restore, only if none of its members answers and a majority of the given endpoints agree.
+// replaced, as after a restore, only if none of its members answers and a majority of the given endpoints agree,
+// or findRestoredCluster has a result.
 func (p *Policy) selectCluster(now time.Time) uint64 {
 	given := p.endpoints[:p.countGivenEndpoints()]
 	var leadingID uint64
@@ -76,7 +80,19 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 	if p.clusterID == 0 && (isComplete || isUnanimous || hasMajority) || hasMajority && !slices.ContainsFunc(p.endpoints, isCurrent) {
 		return leadingID
 	}
-	return p.clusterID
+	return cmp.Or(p.findRestoredCluster(), p.clusterID)
+}
+
+// findRestoredCluster returns the ID of a restored cluster at the URL of a current member, if the latest
+// dial of each endpoint has failed or reached that cluster. Otherwise it returns 0.
+func (p *Policy) findRestoredCluster() uint64 {
+	index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return e.isAdvertised && e.isRestored && e.clusterID != 0 })
+	if index < 0 || slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool {
+		return e.clusterID != p.endpoints[index].clusterID && (e.clusterID != 0 || !e.hasFailed())
+	}) {
+		return 0
+	}
+	return p.endpoints[index].clusterID
 }
 
 func (p *Policy) admitArrivals(now time.Time, plan *Plan) {

@@ -19,6 +19,8 @@ const (
 	callsPerDial = 100
 	// outageDialSpread replaces dialSpread while the connected members answer, but serve no call.
 	outageDialSpread = time.Second
+	// suspicionDelay precedes a dial because all members are suspect. A healthy one has passed its first trial by then.
+	suspicionDelay = 2 * trialInterval
 )
 
 var (
@@ -93,11 +95,14 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		return
 	}
 	var candidate *Endpoint
-	spread := dialSpread
+	fixedDelay, spread := time.Duration(0), dialSpread
 	switch {
 	case len(p.members) == maxMembers:
 	case !p.IsReady():
 		candidate, spread = p.selectEndpoint(outageBackoff, nil, now), outageDialSpread
+	case !slices.ContainsFunc(p.members, func(m *Member) bool { return m.penalty < suspectPenalty }):
+		// Two failed trials of each would outlast a short lease.
+		candidate, fixedDelay, spread = p.selectEndpoint(outageBackoff, nil, now), suspicionDelay, outageDialSpread
 	case answeringCount < targetMembers:
 		candidate = p.selectEndpoint(deficitBackoff, nil, now)
 	case p.countUsableMembers() < targetMembers:
@@ -112,7 +117,7 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		return
 	}
 	if d.dueTime.IsZero() || d.dueTime.Sub(now) > spread {
-		d.dueTime, d.callCount = now.Add(p.drawDuration(spread)), 0
+		d.dueTime, d.callCount = now.Add(fixedDelay+p.drawDuration(spread-fixedDelay)), 0
 	}
 	if !d.hasStarted || d.callCount >= callsPerDial || p.isDue(d.dueTime, now) {
 		p.startDial(candidate, now, plan)

@@ -1,10 +1,9 @@
 package hedging
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"steadykv/internal/knownbug"
 )
 
 // connectTwoOfThree returns a policy and the endpoint that it does not use.
@@ -38,43 +37,68 @@ func TestProxyWithoutAServingMemberIgnoresTheHoldDown(t *testing.T) {
 }
 
 func TestProxyFollowsARestoreToOneMember(t *testing.T) {
-	knownbug.ExpectFailure(t, 405, "refuses the restored cluster")
-	p, _ := connectTwoOfThree()
-	restored := p.members[0].Endpoint
-	for _, m := range p.ListMembers() {
-		p.RemoveMember(m, errFailed, startTime)
-	}
-	for now := startTime; now.Sub(startTime) < time.Minute; now = now.Add(100 * time.Millisecond) {
-		for _, e := range p.Maintain(now).Dials {
-			if e == restored {
-				p.RecordConnection(e, Identity{ClusterID: 2, MemberID: 9}, 0, now)
-			} else {
-				p.RecordDialFailure(e, now)
+	for name, c := range map[string]struct {
+		isRestored, isAdvertised, hasSurvivor bool
+		expectedID                            uint64
+	}{
+		"restore": {true, true, false, 2}, "empty cluster": {false, true, false, 1}, "no member's URL": {true, false, false, 1}, "old member answers": {true, true, true, 1},
+	} {
+		p, unused := connectTwoOfThree()
+		restored := p.members[0].Endpoint
+		if c.isAdvertised {
+			p.SetMembership([]Advertisement{{MemberID: 1, URLs: []string{restored.URL}}}, startTime)
+		}
+		for _, m := range p.ListMembers() {
+			p.RemoveMember(m, errFailed, startTime)
+		}
+		for now := startTime; now.Sub(startTime) < time.Minute; now = now.Add(100 * time.Millisecond) {
+			for _, e := range p.Maintain(now).Dials {
+				switch {
+				case e == restored:
+					p.RecordConnection(e, Identity{ClusterID: 2, MemberID: 9, IsRestored: c.isRestored}, 0, now)
+				case e == unused && c.hasSurvivor:
+					p.RecordConnection(e, Identity{ClusterID: 1, MemberID: 3}, 0, now)
+				default:
+					p.RecordDialFailure(e, now)
+				}
 			}
 		}
-	}
-	if p.GetClusterID() != 2 {
-		t.Error("the proxy refuses the restored cluster")
+		if p.GetClusterID() != c.expectedID {
+			t.Errorf("%s: cluster ID %d, expected %d", name, p.GetClusterID(), c.expectedID)
+		}
 	}
 }
 
 func TestProxyPrefersTheMemberOnItsMachine(t *testing.T) {
-	knownbug.ExpectFailure(t, 412, "expected the local member")
-	const localURL = "http://127.0.0.1:2379"
 	for seed := range uint64(20) {
-		if first := New([]string{"http://192.0.2.1:2379", "http://192.0.2.2:2379", localURL}, seed, startTime).Maintain(startTime).Dials[0]; first.URL != localURL {
+		p := New([]string{"0", "1", "local"}, seed, startTime)
+		p.PreferLocalMember(func(url string) bool { return url == "local" })
+		if first := p.Maintain(startTime).Dials[0]; first.URL != "local" {
 			t.Fatalf("seed %d prefers %s, expected the local member", seed, first.URL)
 		}
 	}
 }
 
-func TestProxyDialsOnceBothMembersAreSuspect(t *testing.T) {
-	knownbug.ExpectFailure(t, 404, "waits for the trials")
-	p, _ := connectTwoOfThree()
-	for _, m := range p.members {
-		p.SuspectMember(m, startTime)
+func TestProxyPrefersNoneOfSeveralLocalMembers(t *testing.T) {
+	p := New([]string{"0", "1", "remote"}, 1, startTime)
+	p.PreferLocalMember(func(url string) bool { return url != "remote" })
+	if p.Maintain(startTime); slices.ContainsFunc(p.endpoints, (*Endpoint).IsPreferred) {
+		t.Error("an endpoint is preferred")
 	}
-	if len(p.Maintain(startTime).Dials)+len(p.Maintain(startTime.Add(outageDialSpread)).Dials) == 0 {
-		t.Error("the proxy waits for the trials of both members, which outlast a short lease")
+}
+
+func TestProxyDialsOnceBothMembersAreSuspect(t *testing.T) {
+	for _, passesTrial := range []bool{false, true} {
+		p, _ := connectTwoOfThree()
+		for _, m := range p.members {
+			p.SuspectMember(m, startTime)
+		}
+		dialCount := len(p.Maintain(startTime).Dials)
+		if passesTrial {
+			p.finishTrial(p.members[0], true, startTime.Add(trialInterval))
+		}
+		if dialCount += len(p.Maintain(startTime.Add(outageDialSpread)).Dials); (dialCount == 0) != passesTrial {
+			t.Errorf("%d dials with passesTrial=%t", dialCount, passesTrial)
+		}
 	}
 }

@@ -30,6 +30,8 @@ type Policy struct {
 
 	// endpoints starts with the given ones.
 	endpoints []*Endpoint
+	// isLocal is nil before PreferLocalMember.
+	isLocal func(url string) bool
 	// members are the connections in use, at most maxMembers. arrivals await Maintain.
 	members, arrivals []*Member
 	// clusterID is 0 until the first member is admitted.

@@ -81,6 +81,7 @@ func Start(settings *config.Proxy, logger *slog.Logger) (*Server, error) {
 	}
 	s.cluster, err = upstream.New(upstream.Config{
 		Endpoints: config.FormatURLs(settings.Endpoints), TLS: loaded.Members, GetAuthorities: loaded.GetAuthorities, Logger: logger,
+		IsLocal:      upstream.NewLocalityCheck(),
 		CountWatches: func() int { return watchrelay.EstimateWatchCount(s.watchBudget.GetUsedBytes()) },
 	})
 	if err != nil {
@@ -109,7 +110,7 @@ func (s *Server) addLocksAndGateway() error {
 		return err
 	}
 	for _, m := range locks.ListMethods(delegateToken) {
-		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(nil, c.Call) })
+		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(lockservice.Handover(c), c.Call) })
 	}
 	s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.Client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: serving.GetMaxBodyBytes(s.settings)})
 	return err

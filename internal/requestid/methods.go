@@ -36,6 +36,10 @@ const RetireMethod = "/" + ServiceName + "/Retire"
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"
 
+// ProxyOnSameMachine replaces ProxyWithAlternative for the member on the proxy's machine. The proxy shares that
+// member's links, so it is redirected only while the member cannot answer.
+const ProxyOnSameMachine = "local"
+
 // LateAfterKey marks a copy of a write that is merely late at another member. Its value is the
 // proxy's limit in microseconds. A member whose own writes take longer refuses the copy.
 const LateAfterKey = "steadykv-late-after"

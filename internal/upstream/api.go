@@ -37,6 +37,8 @@ type Config struct {
 	RefreshInterval time.Duration
 	// CountWatches, unless it is nil, estimates the watches on all routes, which a move creates again.
 	CountWatches func() int
+	// IsLocal, unless it is nil, is the argument of hedging.Policy.PreferLocalMember.
+	IsLocal func(url string) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }

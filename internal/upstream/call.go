@@ -53,16 +53,24 @@ func (m Metadata) validate() error {
 	return nil
 }
 
-func newHeader(ctx context.Context, method string, caller Metadata, acceptsRedirect bool, lateAfter time.Duration) grpcclient.Header {
-	leaderValue, proxyValue, lateValue, proofValue := "", requestid.ProxyWithoutAlternative, "", ""
+// getProxyValue returns the value of requestid.ProxyKey for a call to m. It requires the cluster's mutex.
+func getProxyValue(m *hedging.Member, acceptsRedirect bool) string {
+	switch {
+	case !acceptsRedirect:
+		return requestid.ProxyWithoutAlternative
+	case m.Endpoint.IsPreferred():
+		return requestid.ProxyOnSameMachine
+	}
+	return requestid.ProxyWithAlternative
+}
+
+func newHeader(ctx context.Context, method string, caller Metadata, proxyValue string, lateAfter time.Duration) grpcclient.Header {
+	var leaderValue, lateValue, proofValue string
 	if caller.AcceptsProof {
 		proofValue = "1"
 	}
 	if caller.RequiresLeader {
 		leaderValue = rpctypes.MetadataHasLeader
-	}
-	if acceptsRedirect {
-		proxyValue = requestid.ProxyWithAlternative
 	}
 	if lateAfter > 0 {
 		lateValue = strconv.FormatInt(lateAfter.Microseconds(), 10)
@@ -158,7 +166,7 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 	for now := startTime; ; now = time.Now() {
 		step := c.policy.Advance(&x.state, now)
 		c.startPings(step.Pings)
-		target := c.findLink(step.Target)
+		target, proxyValue := c.findLink(step.Target), getProxyValue(step.Target, step.AcceptsRedirect)
 		c.unlock()
 		switch {
 		case step.Verdict != hedging.VerdictPending:
@@ -166,7 +174,7 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 		case c.ctx.Err() != nil:
 			return hedging.VerdictPending, ErrClosed
 		case target != nil:
-			x.sendCopy(ctx, target, step)
+			x.sendCopy(ctx, target, proxyValue, step)
 		case step.Target != nil, !hasDeadline && x.state.CountPendingCopies() == 0 && now.Sub(startTime) >= defaultTimeout:
 			// The first case is the trial of a member whose connection has just been closed.
 			return hedging.VerdictPending, rpctypes.ErrGRPCTimeout
@@ -202,12 +210,12 @@ func (x *execution) retireAfterDenial(ctx context.Context) {
 	x.isRetired, x.hasTriedRetirement = err == nil, true
 }
 
-func (x *execution) sendCopy(ctx context.Context, target *link, step hedging.Step) {
+func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue string, step hedging.Step) {
 	preamble := make([]byte, 0, requestid.IDBytes)
 	if x.id != (requestid.ID{}) {
 		preamble = requestid.AppendID(preamble, x.id)
 	}
-	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, step.AcceptsRedirect, step.LateAfter), preamble, x.Body, x.changed)
+	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, proxyValue, step.LateAfter), preamble, x.Body, x.changed)
 }
 
 // collectOutcomes records the copies that have ended, up to the first answer. Its error is that of ReserveResponse.

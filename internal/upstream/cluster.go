@@ -68,7 +68,9 @@ func New(config Config) (*Cluster, error) {
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.update(func(now time.Time) {
-		c.policy = hedging.New(urls, rand.Uint64(), now)
+		if c.policy = hedging.New(urls, rand.Uint64(), now); config.IsLocal != nil {
+			c.policy.PreferLocalMember(config.IsLocal)
+		}
 		c.maintenanceTimer, c.refreshTimer = time.AfterFunc(0, c.maintain), time.AfterFunc(c.drawRefreshDelay(), c.refresh)
 	})
 	return c, nil

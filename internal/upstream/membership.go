@@ -16,7 +16,11 @@ import (
 	"steadykv/internal/grpcclient"
 	"steadykv/internal/hedging"
 	"steadykv/internal/pool"
+	"steadykv/internal/requestid"
 )
+
+// minRestoredRevision tells a cluster that a restore has bumped from one that was founded empty by mistake.
+const minRestoredRevision = 1_000_000_000
 
 var (
 	membershipRequest = encodeConstant(&pb.MemberListRequest{Linearizable: true})
@@ -47,7 +51,7 @@ func decodeResponse(response *pool.Buffer, message proto.Message) error {
 
 // fetchResponse returns the first response to a call without a caller.
 func fetchResponse(ctx context.Context, connection *grpcclient.Connection, method string, request []byte) (*pool.Buffer, error) {
-	header, changed := newHeader(context.Background(), method, Metadata{}, false, 0), make(chan struct{}, 1)
+	header, changed := newHeader(context.Background(), method, Metadata{}, requestid.ProxyWithoutAlternative, 0), make(chan struct{}, 1)
 	var stream *grpcclient.Stream
 	if method == pb.Watch_Watch_FullMethodName {
 		stream = connection.StartStream(header, changed, nil)
@@ -78,11 +82,7 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 	if err == nil {
 		err = decodeResponse(response, &list)
 	} else if isAuthError(err) {
-		var refusal pb.WatchResponse
-		if response, err = fetchResponse(ctx, connection, pb.Watch_Watch_FullMethodName, emptyWatchRequest); err == nil {
-			err = decodeResponse(response, &refusal)
-		}
-		list.Header = refusal.Header
+		list.Header, err = fetchHeader(ctx, connection)
 	}
 	if err == nil && list.Header.GetClusterId() == 0 {
 		err = errors.New("the response has none")
@@ -90,7 +90,24 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 	if err != nil {
 		return hedging.Identity{}, fmt.Errorf("read the cluster ID: %w", err)
 	}
-	return hedging.Identity{ClusterID: list.Header.ClusterId, MemberID: list.Header.MemberId, Members: c.convertMembers(&list, source.isLocal())}, nil
+	identity := hedging.Identity{ClusterID: list.Header.ClusterId, MemberID: list.Header.MemberId, Members: c.convertMembers(&list, source.isLocal())}
+	var currentID uint64
+	c.update(func(time.Time) { currentID = c.policy.GetClusterID() })
+	if currentID != 0 && currentID != identity.ClusterID {
+		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
+		identity.IsRestored = header.GetRevision() >= minRestoredRevision
+	}
+	return identity, nil
+}
+
+// fetchHeader needs no user. Unlike that of MemberList, the header has a revision.
+func fetchHeader(ctx context.Context, connection *grpcclient.Connection) (*pb.ResponseHeader, error) {
+	var refusal pb.WatchResponse
+	response, err := fetchResponse(ctx, connection, pb.Watch_Watch_FullMethodName, emptyWatchRequest)
+	if err == nil {
+		err = decodeResponse(response, &refusal)
+	}
+	return refusal.Header, err
 }
 
 // convertMembers leaves out the URLs that would expose tokens. Unless the cluster is on

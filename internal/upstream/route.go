@@ -23,6 +23,7 @@ type Route struct {
 	metadata        Metadata
 	clusterID       uint64
 	acceptsRedirect bool
+	proxyValue      string
 	ctx             context.Context
 	cancel          context.CancelCauseFunc
 }
@@ -49,6 +50,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 		return nil, context.Cause(c.ctx)
 	}
 	r := &Route{link: c.findLink(m), metadata: caller, clusterID: c.policy.GetClusterID(), acceptsRedirect: !m.IsSuspect()}
+	r.proxyValue = getProxyValue(m, r.acceptsRedirect)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if r.link.routes == nil {
 		r.link.routes = make(map[*Route]struct{})

@@ -41,7 +41,7 @@ func (r *Route) NewStream(ctx context.Context, description *grpc.StreamDesc, met
 		return nil, convertContextError(ctx)
 	}
 	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
-	header := newHeader(ctx, method, r.metadata, r.acceptsRedirect, 0)
+	header := newHeader(ctx, method, r.metadata, r.proxyValue, 0)
 	if err := r.link.placeStream(ctx, func(connection *grpcclient.Connection) { s.stream = connection.StartStream(header, s.received, s.sent) }); err != nil {
 		return nil, err
 	}

@@ -31,8 +31,8 @@ func (l *link) moveRoutes(now time.Time) {
 	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
 		l.hasMovableRoutes = false
 		l.moveRoutesWhere(func(*Route) bool { return true })
-	} else if l.hasFinalRoutes && !l.member.IsSuspect() {
-		// The member would keep these streams if it lost its quorum again.
+	} else if l.hasFinalRoutes && !c.policy.SelectMember().IsSuspect() {
+		// The member keeps these streams while it has no quorum, now or later.
 		l.hasFinalRoutes = false
 		l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect })
 	}

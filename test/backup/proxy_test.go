@@ -82,3 +82,21 @@ func TestProxyAppliesNoWriteTwiceAcrossARestore(t *testing.T) {
 		t.Errorf("keys=%v, expected three, and version 1 of the repeated write", keys)
 	}
 }
+
+func TestProxyFollowsARestoreToOneOfItsMembers(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	harness.BuildEtcdctl(t)
+	proxied := cluster.NewClient(cluster.StartProxy())
+	putKey(t, proxied, "before")
+	path := saveSnapshot(t, cluster)
+	cluster.Kill()
+	restored := cluster.Members[0]
+	restored.InitialCluster = restored.Name + "=" + restored.PeerURL
+	restoreMembers(t, path, cluster.Members[:1])
+	cluster.StartMembers(restored)
+	harness.WaitUntil(t, "the proxy serves the restored key", func() bool {
+		response, err := proxied.Get(harness.NewContext(t), "before")
+		return err == nil && response.Count == 1
+	})
+}

@@ -2,12 +2,16 @@ package proxy_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/replica"
+	"steadykv/internal/requestid"
 	"steadykv/test/harness"
 )
 
@@ -50,4 +54,25 @@ func TestRangeStreamLeavesAnIsolatedMember(t *testing.T) {
 	cluster.SetFault(findMember(t, cluster, header), harness.NewIsolation())
 	_, err := requireValue(kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("key"), Revision: header.Revision})).Recv()
 	harness.RequireNoError(t, err)
+}
+
+func TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
+	kv := pb.NewKVClient(dialWithoutRetries(t, follower))
+	put := func(proxyValue string) error {
+		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), requestid.ProxyKey, proxyValue), 3*time.Second)
+		defer cancel()
+		_, err := kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})
+		return err
+	}
+	cluster.DelayTrafficTo(follower, 100*time.Millisecond)
+	harness.WaitUntil(t, "the slow member serves only the local proxy", func() bool {
+		return errors.Is(put(requestid.ProxyWithAlternative), replica.ErrRedirect) && put(requestid.ProxyOnSameMachine) == nil
+	})
+	for _, other := range cluster.ListOthers(follower) {
+		other.Kill()
+	}
+	harness.WaitUntil(t, "the member without a quorum redirects the local proxy", func() bool { return errors.Is(put(requestid.ProxyOnSameMachine), replica.ErrRedirect) })
 }

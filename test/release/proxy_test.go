@@ -1,6 +1,7 @@
 package release_test
 
 import (
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,10 +28,19 @@ func TestProxyPodHasSafeFlagsAndItsFiles(t *testing.T) {
 			t.Errorf("probe is %v, expected %s on the metrics port", probe.HTTPGet, path)
 		}
 	}
+	if names := settings.ClientTLS.AllowedCommonNames; !slices.Equal(names, []string{"kube-apiserver-etcd-client"}) {
+		t.Errorf("AllowedCommonNames=%q, expected only that of kube-apiserver", names)
+	}
+	// A single file would not be replaced in the pod, and the parent directory has the keys of Kubernetes.
+	const directory = "/etc/kubernetes/pki/etcd"
+	if mounts, volumes := container.VolumeMounts, pod.Spec.Volumes; len(mounts) != 1 || len(volumes) != 1 ||
+		mounts[0].Name != volumes[0].Name || mounts[0].MountPath != directory || !mounts[0].ReadOnly || volumes[0].HostPath.Path != directory {
+		t.Errorf("mounts=%v and volumes=%v, expected only %s, read-only", mounts, volumes, directory)
+	}
 	for _, side := range []config.TLS{settings.ClientTLS, settings.MemberTLS} {
 		for _, path := range []string{side.CertFile, side.KeyFile, side.TrustedCAFile} {
-			if !slices.ContainsFunc(container.VolumeMounts, func(mount corev1.VolumeMount) bool { return strings.HasPrefix(path, mount.MountPath+"/") }) {
-				t.Errorf("%q is not in a mounted directory, so the pod would not see its replacement", path)
+			if filepath.Dir(path) != directory {
+				t.Errorf("%q is not mounted", path)
 			}
 		}
 	}
