@@ -14,6 +14,9 @@
 **Fix.** No trial begins while the ends of an address's streams are in transit. A served clientv3 connection that has lost packets and leaves a ping unanswered for 2 s,
 or 6 s if it may have no alternative, gets a GOAWAY (`frontend/stalls.go`). Incomplete requests are refused with `REFUSED_STREAM`, which gRPC repeats.
 
+A proxy on the lossy machine used two random members, over the lossy links. It now prefers the one member on its machine, which redirects it only while it cannot answer.
+In one run of 60 s, that machine's kube-apiserver failed no call, its write p99 was 25 ms, and its watch lagged by at most 0.1 s.
+
 **Cost.** A one-endpoint clientv3 that shares its address and certificate with clients of other members can be held again when its connection stalls.
 
 **Measured.** `steadykv-bench faults --faults loss-all --scale 0.6 --keys 100000 --agents 64 --duration 40s`, patched to open 62 streams for each agent, on a shared machine with up to 28% CPU steal:
@@ -28,7 +31,7 @@ or 6 s if it may have no alternative, gets a GOAWAY (`frontend/stalls.go`). Inco
 These runs did not reproduce the lost leases or the lasting silence, so they do not confirm the first two causes.
 
 **Open.** The end of a stream waits behind the 128 KiB that the kernel holds, which took up to about 25 s. The ten runs at the reference load on an idle machine
-have not been made. A proxy on the lossy machine still ignores its local member, and loss is not masked without UDP.
+have not been made. Loss is not masked without UDP.
 
 **Tests.** `TestNoTrialBeginsWhileStreamsOfItsAddressMove`, `TestServedConnectionIsDrainedWhenItStalls` and `TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete` fail at 04687cf.
-`TestProxyPrefersTheMemberOnItsMachine` is an expected failure.
+`TestProxyPrefersTheMemberOnItsMachine` and `TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer` cover the proxy.

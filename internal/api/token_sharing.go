@@ -73,12 +73,18 @@ func (s *Server) isAuthEnabled() bool {
 
 // publishTokens also uses the token of each open stream, including those on which Lock and Election calls wait.
 func (s *Server) publishTokens(ctx context.Context) {
-	for a := s.authorizer; wait.Sleep(ctx, a.tokens.GetPublicationInterval()) == nil; a.tokens.PublishExtensions(time.Now()) {
+	for a, isStopping := s.authorizer, false; !isStopping; {
+		isStopping = wait.Sleep(ctx, a.tokens.GetPublicationInterval()) != nil
 		if !s.isAuthEnabled() {
+			a.tokens.PublishExtensions(time.Now())
 			continue
 		}
 		for _, c := range s.streams.list(func(*call) bool { return true }) {
 			_, _ = a.checkLocally(c.ctx, acceptAnyUser) // The stream's own checks report a failure.
+		}
+		a.tokens.PublishExtensions(time.Now())
+		if err := a.saveTokenFile(); err != nil {
+			s.logger.Warn("cannot save the uses of tokens in --marker-dir", "error", err)
 		}
 	}
 }

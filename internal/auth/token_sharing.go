@@ -30,6 +30,10 @@ type extension struct {
 	expiry time.Time
 }
 
+func (e extension) appendTo(destination []byte, now time.Time) []byte {
+	return binary.AppendUvarint(wire.AppendString(destination, e.token), uint64(e.expiry.Sub(now).Milliseconds()))
+}
+
 // extensionList is guarded by Tokens.mutex.
 type extensionList struct {
 	// incarnation is 0 until the first request.
@@ -105,8 +109,8 @@ func (t *Tokens) ListExtensions(request []byte, now time.Time) ([]byte, error) {
 	unread := t.copyExtensions(&cursor)
 	response := cursor.EncodeRequest()
 	for _, listed := range unread {
-		if remaining := listed.expiry.Sub(now); remaining > 0 {
-			response = binary.AppendUvarint(wire.AppendString(response, listed.token), uint64(remaining.Milliseconds()))
+		if listed.expiry.After(now) {
+			response = listed.appendTo(response, now)
 		}
 	}
 	return response, nil

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -57,14 +58,30 @@ func TestBusyTokenIsSharedOncePerPublication(t *testing.T) {
 	}
 }
 
+func TestSavedExtensionEndsOneTTLAfterTheLastUse(t *testing.T) {
+	const ttl, useTime = 100 * time.Second, 90 * time.Second
+	state, source := newEnabledStore(t).Load(), requireValue(NewTokens("", ttl))
+	token := issueToken(source, state)
+	isAccepted(source, state, token, useTime)
+	saved := source.SaveExtensions(startTime.Add(useTime + time.Second))
+	for elapsed, expected := range map[time.Duration]bool{useTime + ttl - time.Second: true, useTime + ttl: false} {
+		restarted := requireValue(NewTokens("", ttl))
+		if err := restarted.LoadExtensions(saved, startTime.Add(useTime+ttl/2)); err != nil || isAccepted(restarted, state, token, elapsed) != expected {
+			t.Errorf("after %v: err=%v, expected acceptance=%t", elapsed, err, expected)
+		}
+	}
+}
+
 func FuzzExtensionsValidateNoToken(f *testing.F) {
 	state := newEnabledStore(f).Load()
 	f.Add([]byte("\x01\x01\x00\x06forged\xff\x7f"))
 	f.Add(ExtensionCursor{}.EncodeRequest())
+	f.Add(append(binary.AppendVarint(nil, startTime.UnixMilli()), "\x01\x01\x00\x06forged\xff\x7f"...))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		tokens := requireValue(NewTokens("", 0))
 		_, _ = tokens.ListExtensions(message, startTime)
 		_, _ = tokens.ImportExtensions(message, startTime)
+		_ = tokens.LoadExtensions(message, startTime)
 		for token := range tokens.current {
 			for _, current := range []*State{state, {}} {
 				if _, err := tokens.Verify(current, token, startTime); err == nil {

@@ -165,7 +165,7 @@ func TestProxyWatchResumesAfterItsTokenIsLost(t *testing.T) {
 	runWithEachToken(t, func(t *testing.T, cluster *harness.Cluster) {
 		watches := openWatches(t, newRootClient(t, []string{cluster.StartProxy().ClientURL}), 1)
 		time.Sleep(expiryDelay)
-		restartMembers(t, cluster, cluster.Members)
+		restartMembers(t, cluster, cluster.Members, true)
 		expectEvent(t, cluster.Members[0], watches)
 	})
 }
@@ -185,15 +185,18 @@ func TestLoginThatTimesOutInTheProxyEndsNoWatch(t *testing.T) {
 	expectEvent(t, cluster.Members[0], []clientv3.WatchChan{<-watches})
 }
 
-func restartMembers(t *testing.T, cluster *harness.Cluster, members []*harness.Member) {
+func restartMembers(t *testing.T, cluster *harness.Cluster, members []*harness.Member, isReboot bool) {
 	for _, member := range members {
 		harness.RequireNoError(t, member.Terminate(harness.Timeout))
+		if isReboot {
+			cluster.DeleteMarkers(member)
+		}
 	}
 	cluster.StartMembers(members...)
 	cluster.WaitForMembers(members...)
 }
 
-func expectTokenAfterRestart(t *testing.T, restartCount int) {
+func expectTokenAfterRestart(t *testing.T, restartCount int, isReboot bool) {
 	cluster := startCluster(t, harness.NewFaultOptions(3, "--auth-token-ttl=16"))
 	conn := connect(t, cluster, 0)
 	ctx := context.WithoutCancel(logIn(t, conn, "root"))
@@ -202,7 +205,7 @@ func expectTokenAfterRestart(t *testing.T, restartCount int) {
 		expectError(t, nil, invoke(ctx, conn, "KV/Range", readSecret))
 	}
 	lastUseTime := time.Now()
-	restartMembers(t, cluster, cluster.Members[:restartCount])
+	restartMembers(t, cluster, cluster.Members[:restartCount], isReboot)
 	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
 	defer cancel()
 	// After a slower restart the token may have expired by right.
@@ -211,9 +214,11 @@ func expectTokenAfterRestart(t *testing.T, restartCount int) {
 	}
 }
 
-func TestTokenInUseSurvivesRestartOfItsMember(t *testing.T) { expectTokenAfterRestart(t, 1) }
+func TestTokenInUseSurvivesRestartOfItsMember(t *testing.T) { expectTokenAfterRestart(t, 1, true) }
 
-func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) {
+func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) { expectTokenAfterRestart(t, 3, false) }
+
+func TestTokenInUseSurvivesRebootOfAllMembers(t *testing.T) {
 	knownbug.AllowFailure(t, 403, "a token in use was refused")
-	expectTokenAfterRestart(t, 3)
+	expectTokenAfterRestart(t, 3, true)
 }
