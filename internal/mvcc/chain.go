@@ -89,8 +89,10 @@ func (x *index) stepToward(version *versionRecord, revision int64) *versionRecor
 // seekRevision returns the newest version at or below revision in the chain
 // that starts at version, or nil.
 func (x *index) seekRevision(version *versionRecord, revision int64) *versionRecord {
-	for version != nil && version.modRevision > revision {
-		version = x.stepToward(version, revision)
+	for ; version != nil; version = x.stepToward(version, revision) {
+		if version.verifyChecksum(); version.modRevision <= revision {
+			break
+		}
 	}
 	return version
 }

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"hash/maphash"
 	"math/bits"
 	"sync/atomic"
@@ -140,7 +141,7 @@ func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, l
 	for _, blocks := range [...]*arena{&x.memory, &x.keyBytes, &x.values} {
 		blocks.hasSmallSlabs = limit.maxBytes < minBytesForHugeSlabs
 	}
-	x.tree.keys, x.tree.getKey, x.tree.prefetch = &x.keys, x.getKey, x.prefetchKeys
+	x.tree.keys, x.tree.getKey, x.tree.verifyKey, x.tree.prefetch = &x.keys, x.getKey, x.verifyKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
 		key := x.keys.get(id)
 		return key.hash, &key.hashNext
@@ -179,6 +180,7 @@ func (x *index) findKey(key []byte) uint32 {
 		if record.hash == hash && bytes.Equal(x.keyBytes.getBytes(record.bytes, record.length), key) {
 			return id
 		}
+		x.verifyMismatch(id, hash)
 		id = record.hashNext
 	}
 	return 0
@@ -205,11 +207,14 @@ func (x *index) findLiveVersion(keyID uint32, revision int64) *versionRecord {
 	if keyID == 0 {
 		return nil
 	}
-	if version := x.seekRevision(x.getLatest(keyID), revision); version != nil && !version.isTombstone() {
-		version.verifyChecksum()
-		return version
+	version := x.seekRevision(x.getLatest(keyID), revision)
+	if version != nil && version.keyID != keyID {
+		panic(fmt.Sprintf("mvcc: a link to a version of the key with ID %d is damaged in memory", keyID))
 	}
-	return nil
+	if version == nil || version.isTombstone() {
+		return nil
+	}
+	return version
 }
 
 func (x *index) getVersionBytes(version *versionRecord) int64 {

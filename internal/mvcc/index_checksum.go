@@ -6,8 +6,8 @@ import (
 	"math/bits"
 )
 
-// A key and its version are verified before they enter a response, a checkpoint, a backup or a
-// catch-up. A mismatch ends the process, whose next start rebuilds the index from the disk.
+// A key and its version are verified before they enter a response, a checkpoint, a backup or a catch-up,
+// and where they make a lookup or a scan omit something. A mismatch ends the process, whose next start rebuilds the index from the disk.
 
 // computeChecksum covers the fields that never change. It is a parity, so it detects every single inverted bit.
 func (v *versionRecord) computeChecksum() uint16 {
@@ -26,7 +26,21 @@ func (v *versionRecord) verifyChecksum() {
 // verifyVersion panics unless version and its key are intact.
 func (x *index) verifyVersion(version *versionRecord) {
 	version.verifyChecksum()
-	if x.keys.get(version.keyID).hash != uint32(maphash.Bytes(x.keySeed, x.getKey(version.keyID))) {
-		panic(fmt.Sprintf("mvcc: the key of revision %d is damaged in memory", version.modRevision))
+	x.verifyKey(version.keyID)
+}
+
+func (x *index) verifyKey(keyID uint32) {
+	if x.keys.get(keyID).hash != uint32(maphash.Bytes(x.keySeed, x.getKey(keyID))) {
+		panic(fmt.Sprintf("mvcc: the key with ID %d is damaged in memory", keyID))
+	}
+}
+
+// verifyMismatch panics if keyID, which a lookup of hash passes in its bucket, may be the requested key
+// with an inverted bit, or belongs to another bucket, to which only a damaged link leads.
+func (x *index) verifyMismatch(keyID, hash uint32) {
+	if otherHash := x.keys.get(keyID).hash; bits.OnesCount32(otherHash^hash) <= 1 {
+		x.verifyKey(keyID)
+	} else if x.keyIndex.getBucket(otherHash) != x.keyIndex.getBucket(hash) {
+		panic(fmt.Sprintf("mvcc: the link to the key with ID %d is damaged in memory", keyID))
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"steadykv/internal/knownbug"
 )
 
 // detectsDamage reports whether read panics because of damage in memory.
@@ -41,14 +39,35 @@ func TestInvertedBitInIndexIsNeitherServedNorSaved(t *testing.T) {
 	}
 }
 
+// Each answer must be right, or the read must panic.
 func TestLookupOfKeyWithInvertedBit(t *testing.T) {
-	knownbug.ExpectFailure(t, 129, "reads as absent")
+	const keyCount = 300
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "k%03d", index) }
 	store := newTestStore(t, Config{})
-	store.mustApply(t, makePut("a", "value"))
-	store.getKey(store.findKey([]byte("a")))[0] ^= 2
-	detectsDamage(func() {
-		if response, err := store.Range(&pb.RangeRequest{Key: []byte("a")}); err == nil && response.Count == 0 {
-			t.Error("the damaged key reads as absent")
+	for index := range keyCount {
+		store.mustApply(t, makePut(string(formatKey(index)), "value"))
+	}
+	for index := range keyCount {
+		key := formatKey(index)
+		keyID := store.findKey(key)
+		record, version := store.keys.get(keyID), store.getLatest(keyID)
+		for name, invertBit := range map[string]func(){
+			"key":          func() { store.getKey(keyID)[index%4] ^= 1 << (index / 4 % 8) },
+			"hash":         func() { record.hash ^= 1 << (index % 32) },
+			"version":      func() { version.version ^= 1 },
+			"mod revision": func() { version.modRevision ^= 1 << 40 },
+			"version link": func() { record.latestID ^= 1 },
+		} {
+			invertBit()
+			for _, request := range []*pb.RangeRequest{
+				{Key: key}, {Key: key, RangeEnd: formatKey(index + 1)}, {Key: key, RangeEnd: formatKey(index + 1), CountOnly: true},
+			} {
+				var response *pb.RangeResponse
+				if !detectsDamage(func() { response, _ = store.Range(request) }) && response.GetCount() != 1 {
+					t.Fatalf("with a damaged %s, %v has count %d, expected 1", name, request, response.GetCount())
+				}
+			}
+			invertBit()
 		}
-	})
+	}
 }

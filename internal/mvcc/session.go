@@ -178,7 +178,11 @@ func (x *session) scanKeys(keys keyrange.Range, visit func(keyID uint32, key []b
 		isPaused := false
 		x.tree.ascendBelow(&x.tree.root, start, x.skipsDeletedKeys, func(keyID uint32) bool {
 			key := x.getKey(keyID)
-			if !isUnbounded && bytes.Compare(key, keys.End) >= 0 || !visit(keyID, key) {
+			if !isUnbounded && bytes.Compare(key, keys.End) >= 0 {
+				x.verifyKey(keyID)
+				return false
+			}
+			if !visit(keyID, key) {
 				return false
 			}
 			if isPaused = x.addWork(); isPaused {

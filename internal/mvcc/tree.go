@@ -36,6 +36,8 @@ type treeNode struct {
 type keyTree struct {
 	root   treeNode
 	getKey func(keyID uint32) []byte
+	// verifyKey, unless nil, panics for a key that is damaged in memory.
+	verifyKey func(keyID uint32)
 	// prefetch is told of the keys that a scan is about to visit.
 	prefetch func(entries []treeEntry) uint32
 	// keys is the table whose leafID fields the tree maintains.
@@ -63,6 +65,7 @@ func (t *keyTree) search(node *treeNode, key []byte) int {
 		middle := (low + high) / 2
 		switch order := bytes.Compare(t.getKey(node.entries[middle].keyID), key); {
 		case order == 0:
+			t.verifyEntries(node.entries[middle : middle+1])
 			return middle
 		case order < 0:
 			low = middle + 1
@@ -70,10 +73,18 @@ func (t *keyTree) search(node *treeNode, key []byte) int {
 			high = middle
 		}
 	}
+	// The result is right if its two neighbors are intact, whichever other keys the search compared.
+	t.verifyEntries(node.entries[max(low-1, 0):min(low+1, len(node.entries))])
 	if node.children != nil {
 		return max(low-1, 0)
 	}
 	return low
+}
+
+func (t *keyTree) verifyEntries(entries []treeEntry) {
+	for i := 0; i < len(entries) && t.verifyKey != nil; i++ {
+		t.verifyKey(entries[i].keyID)
+	}
 }
 
 // insert adds keyID, which must be absent. If isLargest it compares no keys and
