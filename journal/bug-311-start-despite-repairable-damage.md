@@ -8,6 +8,8 @@ Found by model testers (leads; storage).
 
 **Fix.** The headers of listed cold segments are not read. An unreadable file that is not listed is deleted if the marker proves that the log ends before it. The restored directory is quarantined.
 
-**Limit.** After a reboot there is no marker, and an unreadable file may be the log's last segment, on all members at once. The member then keeps trying, and status names the replacement.
+After a reboot there is no marker, so an unreadable file may be the log's last segment; and a bad sector in the checkpoint or the tail was retried for ever too. After ten failed starts the member now asks its peers, and quarantines its data if a majority of the voters serves without it. An outage of shared storage therefore changes no file.
 
-**Tests.** `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/backup`.
+**Limit.** Without that majority, with peers of an earlier release, with an existing quarantine, or if `format` or `identity` is unreadable, the member keeps trying, and status names the replacement.
+
+**Tests.** `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/backup`.

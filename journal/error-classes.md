@@ -20,7 +20,7 @@ destroys nothing. A failed sync is marked where it happens, since `ENOSPC` from 
 |---|---|---|---|---|
 | Start: flags, TLS files, ports, lock, foreign directory, `EACCES`, `EROFS` | | Configuration | Exit | Exit |
 | Start: listeners, `Open`, identity | `EMFILE`, `ENOMEM`, `ENOSPC` | Transient | Exit, except for `ENOSPC` | Retry every second |
-| Recovery: read or sync | `EIO` | Device | Exit | Retry every second; status names the error and the step |
+| Recovery: read or sync | `EIO` | Device | Exit | Retry every second; status names the error and the step. After 10 failed reads, quarantine if the others serve |
 | Recovery: checkpoint, `format`, `identity`, log after the checkpoint | Bad checksum, missing file | Does not open | Quarantine until a leader is known; a second failure deletes the newer data | Quarantine until the promotion and the backfill are durable; up to 8 of them |
 | Recovery: `format`, replay | Newer version or command | Unsupported | Exit | Exit, with the step |
 | Recovery: replay | A record with a good checksum does not decode or apply | Broken invariant | Exit | Exit, with the step |
@@ -46,7 +46,7 @@ destroys nothing. A failed sync is marked where it happens, since `ENOSPC` from 
 ## Options
 
 - **Quarantine after `EIO` in recovery**, so that a bad sector repairs itself. Rejected: an outage of shared storage fails the reads of
-  all members, and looks the same. A bad sector in the checkpoint or the log's tail therefore needs an operator, but only on that member.
+  all members, and looks the same. A member therefore quarantines only once a majority of the voters has answered that it serves.
 - **Rewrite the log's tail after a failed sync.** Rejected: it writes over acknowledged frames on a device that has just failed.
   Recovery already reads with `O_DIRECT`; for file systems without it, it now drops the clean pages first. `vfs.Memory` models Linux here: after a
   failed sync, writes stay readable and never become durable. Without the drop, the default simulator seeds fail.

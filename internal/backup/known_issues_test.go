@@ -27,7 +27,6 @@ func restoreDirectory(t *testing.T) (directory string, paths []string) {
 }
 
 func TestExportReportsDeletedLastSegment(t *testing.T) {
-	knownbug.ExpectFailure(t, 119, "the export is reported as complete")
 	directory, _ := restoreDirectory(t)
 	opened, err := storage.Open(storage.Config{Directory: directory})
 	requireNoError(t, err)

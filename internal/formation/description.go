@@ -13,13 +13,13 @@ const descriptionVersion = 2
 
 // AppendDescription appends identity with the fields that no data directory records:
 //
-//	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration
+//	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration | is-serving byte
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
 	destination = appendUint64s(append(destination, descriptionVersion, byte(identity.MaxVersion)), identity.CommitIndex)
 	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
-	return wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
+	return wire.AppendBool(wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration))), identity.IsServing)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -31,6 +31,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	reader := wire.NewReader(data[1:])
 	maxVersion, commitIndex, encodedIdentity, encodedConfiguration := reader.Byte(), reader.Uint64(), reader.Text(), reader.Text()
+	isServing := reader.Bool()
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}
@@ -41,7 +42,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 	if identity.FirstConfiguration, err = raft.DecodeConfiguration([]byte(encodedConfiguration)); err != nil {
 		return Identity{}, err
 	}
-	identity.MaxVersion, identity.CommitIndex = version.Cluster(maxVersion), commitIndex
+	identity.MaxVersion, identity.CommitIndex, identity.IsServing = version.Cluster(maxVersion), commitIndex, isServing
 	return identity, nil
 }
 

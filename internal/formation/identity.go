@@ -35,6 +35,8 @@ type Identity struct {
 	CommitIndex uint64
 	// FirstConfiguration is the one with which the directory formed or joined the cluster.
 	FirstConfiguration *raft.Configuration
+	// IsServing is true while the member has a leader, a verified and working disk, and its whole history.
+	IsServing bool
 }
 
 // AppendIdentity appends the encoding of identity:

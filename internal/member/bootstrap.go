@@ -229,6 +229,7 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), identity.Position.Configuration, 0
 	if n := m.node.Load(); n != nil {
 		status := n.replica.GetRaftStatus()
+		identity.IsServing = n.isServing(status)
 		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
 		// A member whose addition a sole voter lost in a crash would make that voter's directory look outdated.
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
@@ -15,7 +17,7 @@ import (
 	"steadykv/internal/wait"
 )
 
-// No reaction in this file changes stored data, because all members can have the
+// No reaction in this file changes stored data unless the other members serve, because all can have the
 // same error at once. journal/error-classes.md lists every site and its class.
 
 const (
@@ -97,7 +99,8 @@ func (m *Member) setRetriedError(err error) (hasChanged bool) {
 // openStorage repeats storage.Open while its error is recoverable.
 func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 	config.Machine.Store.PinsResults = true
-	for {
+	refusalLog := &rate.Sometimes{Interval: time.Minute}
+	for failureCount := 0; ; {
 		store, err := storage.Open(config)
 		// Stop does not wait for a hung disk, so the previous Member may still hold the lock.
 		isClosing := m.config.IsRestart && errors.Is(err, vfs.ErrLocked)
@@ -107,7 +110,11 @@ func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 		if m.setRetriedError(err); err == nil {
 			return store, nil
 		}
-		config.DeletesUnreadableFiles = vfs.IsDeviceFailure(err)
+		if config.DeletesUnreadableFiles, config.IsReplaceable = vfs.IsDeviceFailure(err), nil; !config.DeletesUnreadableFiles {
+			failureCount = 0
+		} else if failureCount++; failureCount >= minUnreadableOpenCount {
+			config.IsReplaceable = func(identity []byte) bool { return m.canPeersReplaceData(identity, refusalLog) }
+		}
 		if err := wait.Sleep(m.ctx, openRetryInterval); err != nil {
 			return nil, err
 		}

@@ -68,12 +68,32 @@ func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
 
 // Release 0.2.0 quarantines a directory when it reads a damaged value or a placeholder.
 func TestFirstReleaseRefusesDirectoryWithLostValue(t *testing.T) {
-	knownbug.ExpectFailure(t, 126, "release 0.2.0 would open")
-	f := newCompareFixture(t, version.Cluster1)
-	f.restartWithDamagedValue()
-	store := f.storage.Machine().Store()
-	store.SetPeers(mvcc.NoPeers{})
-	if f.maintainUntilIdle(); store.Stats().UnavailableValues > 0 && f.storage.format.storedVersion == baseFormatVersion {
-		t.Fatal("release 0.2.0 would open a directory with a lost value")
+	for _, isVersionRaised := range []bool{false, true} {
+		f := newCompareFixture(t, version.Cluster1)
+		expectFormatVersion := func(expected uint32) {
+			t.Helper()
+			f.storage.Machine().Store().SetPeers(mvcc.NoPeers{})
+			f.maintainUntilIdle()
+			if _, actual, err := f.storage.directory.readVersionedFile(formatName); actual != expected {
+				t.Fatalf("isVersionRaised=%t: format version %d and error %v, expected %d", isVersionRaised, actual, err, expected)
+			}
+		}
+		expectFormatVersion(baseFormatVersion)
+		f.restartWithDamagedValue()
+		expectFormatVersion(guardFormatVersion)
+		// After the restart the value is history, which no read meets.
+		f.commitPutIf("a", "replaced")
+		f.commitPutIf("b", "value")
+		f.requireNoError(f.open())
+		expectFormatVersion(guardFormatVersion)
+		expected := baseFormatVersion
+		if isVersionRaised {
+			// As release 0.3.0 does, this leaves the file unchanged.
+			expected, f.storage.format.storedVersion = guardFormatVersion, guardFormatVersion
+			f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: version.Cluster2}))
+			f.requireNoError(f.open())
+		}
+		f.commitEntry(raft.EntryCommand, operation{compactRevision: f.storage.Machine().Store().Revision()}.encode(1000))
+		expectFormatVersion(expected)
 	}
 }

@@ -33,8 +33,12 @@ type Config struct {
 	// disk is never verified.
 	OpenMarker func(identity []byte) (Marker, error)
 	// DeletesUnreadableFiles lets Open delete an unreadable file that the marker proves to be free.
+	// Open then also ignores an unreadable record of the last segment.
 	// The caller sets it once a device error has outlasted one Open.
 	DeletesUnreadableFiles bool
+	// IsReplaceable, unless nil, is asked after a read error in the checkpoint or the log. If it
+	// returns true for the directory's identity, Open quarantines the data as if it were corrupt.
+	IsReplaceable func(identity []byte) bool
 	// Machine configures the state machine. Open sets its Store.Values.
 	Machine state.Config
 	Logger  *slog.Logger

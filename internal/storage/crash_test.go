@@ -276,7 +276,7 @@ func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 		f.expectStatus(raft.DiskStale)
 		quarantined, _ := f.memory.List(testDirectory + "/" + quarantineName)
 		if f.storage.GetQuarantineReason() != "hash mismatch" || f.restored.Applied.Index != 0 ||
-			string(f.storage.ReadIdentity()) != testIdentity || len(quarantined) != len(segments)+3 {
+			string(f.storage.ReadIdentity()) != testIdentity || len(quarantined) != len(segments)+4 {
 			t.Fatalf("crash point %d: reason %q, quarantined %q", crashPoint, f.storage.GetQuarantineReason(), quarantined)
 		}
 	}

@@ -80,6 +80,9 @@ func (c *Creation) Finish(identity []byte, fill func(machine *state.Machine, wri
 	if err := s.writeCheckpointNow(); err != nil {
 		return err
 	}
+	if err := s.syncLastSegment(); err != nil {
+		return err
+	}
 	if identity != nil {
 		if err := s.WriteIdentity(identity); err != nil {
 			return err
@@ -105,7 +108,7 @@ func (c *Creation) RemoveFiles() error {
 	for _, name := range segments {
 		names = append(names, filepath.Join(segmentsName, name))
 	}
-	for _, name := range []string{checkpointName, identityName, formatName} {
+	for _, name := range []string{checkpointName, identityName, lastSegmentName, formatName} {
 		names = append(names, name, name+vfs.TemporarySuffix)
 	}
 	for _, name := range slices.Concat(names, []string{segmentsName, incompleteName}) {

@@ -155,8 +155,7 @@ func (d directory) loadFormat(newSalt uint32) (format *formatFile, alignment int
 		return nil, 0, err
 	}
 	defer file.Close()
-	format = &formatFile{directory: d, salt: wire.NewReader(payload).Uint32(), storedVersion: max(storedVersion, baseFormatVersion)}
-	return format, file.Alignment(), d.fileSystem.MakeDirectory(d.getPath(segmentsName))
+	return newFormatFile(d, payload, storedVersion), file.Alignment(), d.fileSystem.MakeDirectory(d.getPath(segmentsName))
 }
 
 func (d directory) createFormat(payload []byte) error {

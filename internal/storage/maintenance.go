@@ -46,6 +46,7 @@ type maintenanceState struct {
 	verification checkpointVerification
 	repair       repairState
 	space        spaceState
+	guard        lostValueGuard
 	deletable    deletableSegments
 	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
 	hasLackedSpace bool
@@ -135,6 +136,9 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if didWork, err := s.stepRelease(); didWork || err != nil {
 		return true, err
 	}
+	if err := s.beginGuardIfNeeded(); err != nil && !vfs.IsTransient(err) {
+		return false, err
+	}
 	if s.maintenance.checkpoint != nil {
 		return s.stepCheckpoint()
 	}
@@ -175,6 +179,12 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	if s.isLogTooLong() {
 		return true, s.beginCheckpoint(causeLogSize)
+	}
+	if err := s.syncLastSegment(); err != nil {
+		return false, err
+	}
+	if didWork, err := s.stepGuardEnd(); didWork || err != nil {
+		return true, err
 	}
 	return s.stepVerification()
 }

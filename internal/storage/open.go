@@ -61,7 +61,7 @@ func (s *Storage) open() error {
 func (s *Storage) load() error {
 	started := s.config.Now()
 	end, err := s.recoverData()
-	if needsQuarantine(err) {
+	if needsQuarantine(err) || s.isUnreadableAndReplaceable(err) {
 		if err := s.directory.markCorrupt(err.Error()); err != nil {
 			return err
 		}
@@ -84,7 +84,10 @@ func (s *Storage) load() error {
 	s.capacityBytes.Store(vfs.UnlimitedBytes)
 	s.measureSpace()
 	s.resumeCleaning()
-	s.beginRun(end)
+	s.requireRecoveredVersions()
+	if err := s.beginRun(end); err != nil {
+		return ClassifyError(err)
+	}
 	if err := s.reclaimIfOverdue(); err != nil {
 		return ClassifyError(err)
 	}
@@ -164,13 +167,20 @@ func (s *Storage) prepareWrite() error {
 
 // beginRun classifies the disk and buffers the start record, which holds the verdict
 // so that nothing can become durable, or reach the marker, before it.
-func (s *Storage) beginRun(end wal.End) {
+func (s *Storage) beginRun(end wal.End) error {
+	isTruncated, err := s.directory.isLastSegmentMissing(s.format.salt, end.Address)
+	if err != nil && (!vfs.IsDeviceFailure(err) || !s.config.DeletesUnreadableFiles) {
+		return err
+	}
 	marker := s.marker.load()
 	disk := MarkerValue{End: end, Term: s.consensus.hardState.Term, CommitIndex: s.recoveredCommitIndex}
-	s.restored.DiskStatus = getDiskStatus(marker, disk, s.consensus)
+	if s.restored.DiskStatus = getDiskStatus(marker, disk, s.consensus); isTruncated {
+		s.restored.DiskStatus = raft.DiskStale
+	}
 	s.marker.recordAppend(disk)
 	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker.End
 	s.stageRecord(s.consensus.appendTo([]byte{recordStart}), nil)
 	s.appendStaged()
 	s.RequestMaintenance()
+	return nil
 }

@@ -130,7 +130,7 @@ func (d directory) finishQuarantine() error {
 	if err != nil {
 		return err
 	}
-	names := []string{formatName, checkpointName}
+	names := []string{formatName, checkpointName, lastSegmentName}
 	for _, name := range segments {
 		names = append(names, filepath.Join(segmentsName, name))
 	}
@@ -182,4 +182,14 @@ func (d directory) discardQuarantine(subdirectory string) error {
 		return err
 	}
 	return d.fileSystem.Remove(d.getPath(subdirectory))
+}
+
+// isUnreadableAndReplaceable reports whether the read error err, from recovery, justifies a quarantine.
+// It never justifies a second one, which a failing device would repeat until no name is free.
+func (s *Storage) isUnreadableAndReplaceable(err error) bool {
+	if s.config.IsReplaceable == nil || s.identity == nil || !vfs.IsDeviceFailure(err) || errors.Is(err, vfs.ErrSyncFailed) {
+		return false
+	}
+	quarantines, _, err := s.directory.listQuarantines()
+	return err == nil && len(quarantines) == 0 && s.config.IsReplaceable(s.identity)
 }

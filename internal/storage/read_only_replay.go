@@ -68,7 +68,7 @@ func (r *directoryReader) recoverState(load func(*ReadOnly) (replayPlan, error))
 	case t.hasApplyFailed:
 		err = errors.New("two replays of the log failed at different entries: " + cause.Error())
 	default:
-		err = t.describeUnreachable(opened, r.logConfig, cause)
+		err = t.describeUnreachable(opened, r, cause)
 	}
 	if err != nil {
 		opened.Close()
@@ -146,14 +146,15 @@ func (t *tolerantReplay) applyUnconfirmed(opened *ReadOnly, isCommittedOnly bool
 }
 
 // describeUnreachable reports what follows the replayed log, which ended with cause.
-func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, logConfig wal.Config, cause error) error {
+func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, reader *directoryReader, cause error) error {
 	firstIndex, lastIndex := t.machine.Applied().Index+1, t.getNextIndex()-1
-	hasFrames, err := wal.ScanUnreachable(logConfig, t.end, func(record wal.Record) error {
-		if reader := wire.NewReader(record.Header); reader.Byte() == recordEntry {
-			lastIndex = max(lastIndex, reader.Uvarint())
+	hasFrames, err := wal.ScanUnreachable(reader.logConfig, t.end, func(record wal.Record) error {
+		if header := wire.NewReader(record.Header); header.Byte() == recordEntry {
+			lastIndex = max(lastIndex, header.Uvarint())
 		}
 		return nil
 	})
+	isTruncated, readErr := reader.directory.isLastSegmentMissing(reader.logConfig.Salt, t.end)
 	if cause != nil {
 		entries := fmt.Sprintf("any log entries from %d on", firstIndex)
 		if lastIndex >= firstIndex {
@@ -163,6 +164,8 @@ func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, logConfig wal.Con
 	} else if hasFrames {
 		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because the log ends in an unreadable write; "+
 			"a crash leaves one, unacknowledged, but later damage to acknowledged writes looks the same", firstIndex))
+	} else if isTruncated {
+		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because the log's last segment is missing or empty", firstIndex))
 	}
-	return err
+	return cmp.Or(err, readErr)
 }

@@ -147,3 +147,51 @@ func TestOverdueCheckpointAtOpenKeepsADamagedValue(t *testing.T) {
 		t.Fatalf("the read returned %v, expected a damaged value", err)
 	}
 }
+
+func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
+	for _, name := range []string{"free file", "tail", "checkpoint"} {
+		f := newRunningFixture(t)
+		f.writeHistory(60, 3)
+		last := f.newPut("last", 100)
+		f.commitOperations(last)
+		path, _ := f.findValue(last.value)
+		switch name {
+		case "checkpoint":
+			path = filepath.Join(testDirectory, checkpointName)
+		case "free file":
+			path = filepath.Join(filepath.Dir(path), "00009999.segment")
+			f.requireNoError(vfs.ReplaceFile(f.memory, path, make([]byte, testSegmentBytes)))
+		}
+		f.marker.Value = MarkerValue{}
+		f.failReads(path)
+		isReplaceable := false
+		f.config.IsReplaceable = func(identity []byte) bool { return isReplaceable && string(identity) == testIdentity }
+		if err := f.open(); !vfs.IsDeviceFailure(err) {
+			t.Fatalf("%s: Open returned %v, expected EIO", name, err)
+		}
+		isReplaceable = true
+		if f.expectStatus(raft.DiskStale); f.storage.GetQuarantineReason() == "" {
+			t.Fatalf("%s: the directory has no quarantine", name)
+		}
+		f.commitOperations()
+		f.requireNoError(f.storage.writeCheckpointNow())
+		f.failReads(filepath.Join(testDirectory, checkpointName))
+		if err := f.open(); !vfs.IsDeviceFailure(err) {
+			t.Fatalf("%s: Open returned %v, expected EIO instead of a second quarantine", name, err)
+		}
+	}
+}
+
+func TestDeletedLastSegmentMakesTheDiskStaleAfterAReboot(t *testing.T) {
+	f := newRunningFixture(t)
+	f.mustOpen()
+	last := f.newPut("last", 100)
+	f.commitOperations(last)
+	f.maintainUntilIdle()
+	path, _ := f.findValue(last.value)
+	f.crashProcess()
+	f.memory.LosePower(nil)
+	f.marker.Value = MarkerValue{}
+	f.requireNoError(f.memory.Remove(path))
+	f.expectStatus(raft.DiskStale)
+}

@@ -26,14 +26,15 @@ var ErrCorrupt = wal.ErrCorrupt
 
 // Storage is an open data directory and its state machine.
 type Storage struct {
-	config    Config
-	directory directory
-	format    *formatFile
-	lock      vfs.DirectoryLock
-	log       *wal.Log
-	machine   *state.Machine
-	marker    markerHolder
-	restored  raft.Restored
+	config      Config
+	directory   directory
+	format      *formatFile
+	lock        vfs.DirectoryLock
+	log         *wal.Log
+	machine     *state.Machine
+	marker      markerHolder
+	lastSegment lastSegmentFile
+	restored    raft.Restored
 	// recoveredCommitIndex exceeds the restored position if the replay lacked a value.
 	recoveredCommitIndex uint64
 	// loadedRetainedBytes is mvcc.Stats.RetainedBytes before the replay.
@@ -186,6 +187,7 @@ func (s *Storage) WriteBatch() (bool, error) {
 func (s *Storage) SyncBatch() (writeID uint64, err error) {
 	return s.log.SyncBatch(func(syncedAddress uint64) {
 		s.marker.recordSync(wal.End{RunID: s.config.RunID, Address: syncedAddress})
+		s.recordLastSegment(syncedAddress)
 	})
 }
 
@@ -332,6 +334,9 @@ func (s *Storage) Close() error {
 		s.appendStaged()
 		s.mutex.Unlock()
 		err = s.flushLog()
+	}
+	if err == nil {
+		err = s.syncLastSegment()
 	}
 	if errors.Is(err, wal.ErrClosed) {
 		return nil

@@ -65,7 +65,7 @@ func TestDiskUseIsFlatAndShrinksWhenQuiet(t *testing.T) {
 	f.commitOperations(f.newCompaction())
 	f.waitUntilQuiet()
 	stats := f.storage.Stats()
-	if stats.TotalBytes != f.memory.Stats().UsedBytes-int64(len(encodeSmallFile(0, []byte(testIdentity)))+len(encodeSmallFile(0, make([]byte, 4)))) {
+	if stats.TotalBytes != f.memory.Stats().UsedBytes-int64(len(encodeSmallFile(0, []byte(testIdentity)))+len(encodeSmallFile(0, make([]byte, 4)))+len(encodeSmallFile(0, make([]byte, 8)))) {
 		t.Fatalf("%+v does not match %+v", stats, f.memory.Stats())
 	}
 	if stats.TotalBytes > 2*stats.InUseBytes+2*testSegmentBytes || stats.RelocatedBytes == 0 {

@@ -1,0 +1,36 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"steadykv/test/harness"
+)
+
+// failCheckpointReads makes every read of the member's present checkpoint fail with EIO from its next start on.
+func failCheckpointReads(t *testing.T, member *harness.Member) {
+	member.CommandPrefix = []string{
+		harness.FindProgram(t, "strace", "install the package strace"), "--daemonize", "--follow-forks", "--seccomp-bpf",
+		"--output=" + filepath.Join(t.TempDir(), "trace"), "--trace-path=" + filepath.Join(member.DataDirectory, "checkpoint"),
+		"--trace=pread64", "--inject=pread64:error=EIO",
+	}
+}
+
+func TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe(t *testing.T) {
+	c := startValueCluster(t, 3)
+	member, other := c.Members[0], c.Members[1]
+	member.Kill()
+	other.Kill()
+	c.DeleteMarkers(member)
+	failCheckpointReads(t, member)
+	harness.RequireNoError(t, member.Start())
+	harness.WaitUntil(t, "the member has asked its peers", func() bool { return c.CountInLog(member, "too few other members serve") > 0 })
+	if _, err := os.Stat(filepath.Join(member.DataDirectory, "quarantine")); !os.IsNotExist(err) {
+		t.Fatalf("the quarantine exists or is unreadable (%v), expected none without a quorum", err)
+	}
+	c.StartMembers(other)
+	c.WaitForMembers(member)
+	c.ctx = harness.NewContext(t)
+	c.requireAllValues(member)
+}
