@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -89,15 +90,42 @@ type watchAccess struct {
 	access streamAccess
 	// seen is the last state with auth enabled that hasAuthChanged has compared.
 	seen *auth.State
+	// permittedRevision is the auth revision before the stream's first permitted watch, if hasPermittedWatch.
+	permittedRevision uint64
+	hasPermittedWatch bool
 }
 
 func (s *watchAccess) checkWatch(keys keyrange.Range) error {
+	revision := s.access.authorizer.loadState().Revision()
 	err := s.access.checkRequest(func(c *caller) error { return c.checkRead(keys.Key, keys.End) })
-	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && serving.IsClientV3(s.access.ctx) && s.recheckWatch(keys) == nil {
+	switch {
+	case err == nil && !s.hasPermittedWatch:
+		s.permittedRevision, s.hasPermittedWatch = revision, true
+	case err == nil || !serving.IsClientV3(s.access.ctx):
+	case s.mayHaveRevokedWatch():
+		// clientv3 deadlocks if a rejection and the cancellation of its last other watch arrive together.
+		return member.ErrRedirect
+	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && s.hasPassword() && s.recheckWatch(keys) == nil:
 		// Only the JWT has expired. clientv3 logs in for its next stream.
 		return member.ErrRedirect
 	}
 	return err
+}
+
+// mayHaveRevokedWatch reports whether the stream's user may have lost access since its first permitted watch.
+func (s *watchAccess) mayHaveRevokedWatch() bool {
+	identity := s.access.identity.Load()
+	if !s.hasPermittedWatch || identity == nil {
+		return s.hasPermittedWatch
+	}
+	_, err := s.access.authorizer.loadState().CheckRevision(identity.Name, s.permittedRevision)
+	return err != nil
+}
+
+// hasPassword reports whether the stream's token shows that its client can log in again.
+func (s *watchAccess) hasPassword() bool {
+	a := s.access.authorizer
+	return a.tokens.HasProof(a.loadState(), a.backend.getCredentials(s.access.ctx).Token, time.Now())
 }
 
 func (s *watchAccess) recheckWatch(keys keyrange.Range) error {

@@ -71,7 +71,8 @@ type watchSession struct {
 	// response belongs to SendResponses.
 	response borrowedMessage
 
-	requestCount int
+	requestCount  int
+	confirmations authConfirmations
 	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
 	hasSent      sync.Cond
 	backlogMutex sync.Mutex
@@ -211,10 +212,11 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	// Like etcd, it ignores a request of an unknown type.
 	switch {
 	case request.GetCreateRequest() != nil:
-		if c, isMemberCall := w.call.(*call); isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState()) {
+		if c, isMemberCall := w.call.(*call); isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState() && !w.confirmations.isShared(time.Now())) {
 			if err := c.waitForCurrentRevision(); err != nil {
 				return err
 			}
+			w.confirmations.record(time.Now())
 		}
 		w.createWatch(request.GetCreateRequest())
 	case request.GetCancelRequest() != nil:

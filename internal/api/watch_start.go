@@ -33,3 +33,27 @@ func (c *call) waitForCurrentRevision() error {
 }
 
 func (c *call) delayWatchCreation() error { return wait.Sleep(c.ctx, watchCreationDelay) }
+
+const (
+	// After maxSerialConfirmations without a pause, the watches of a stream that have a start revision share
+	// each confirmation of the auth state for confirmationLifetime. clientv3 resumes them one after another.
+	maxSerialConfirmations = 16
+	confirmationLifetime   = 100 * time.Millisecond
+	confirmationPause      = time.Second
+)
+
+// authConfirmations counts the read indexes that one watch stream has waited for.
+type authConfirmations struct {
+	count    int
+	lastTime time.Time
+}
+
+// isShared reports whether a watch that arrives at now may use the last confirmation.
+func (c *authConfirmations) isShared(now time.Time) bool {
+	if now.Sub(c.lastTime) >= confirmationPause {
+		c.count = 0
+	}
+	return c.count >= maxSerialConfirmations && now.Sub(c.lastTime) < confirmationLifetime
+}
+
+func (c *authConfirmations) record(now time.Time) { c.count, c.lastTime = c.count+1, now }

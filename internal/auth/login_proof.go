@@ -77,6 +77,12 @@ func (t *Tokens) RecognizeUser(state *State, token, name string, now time.Time) 
 	return verified != nil && t.keepProof(state, verified) && verified.identity.Name == name
 }
 
+// HasProof reports whether token, which may have expired, has a login proof.
+func (t *Tokens) HasProof(state *State, token string, now time.Time) bool {
+	verified := t.verifySignature(state, token, now)
+	return verified != nil && len(verified.proof) == digestLength
+}
+
 // keepProof remembers the proof of token, if any. It returns false if the user's password has changed since.
 func (t *Tokens) keepProof(state *State, token *verifiedToken) bool {
 	user, err := state.FindUser(token.identity)

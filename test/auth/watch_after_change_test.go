@@ -1,0 +1,62 @@
+package auth_test
+
+import (
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/test/harness"
+)
+
+func TestWatchAfterARevocationIsRejectedWithoutADeadlock(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	root, ctx := newUserClient(t, cluster, "root"), harness.NewContext(t)
+	var agents []*clientv3.Client
+	for range 8 {
+		// A deadlocked client cannot be closed, so the test's context ends it.
+		agent, err := clientv3.New(clientv3.Config{
+			Endpoints: cluster.Endpoints(), TLS: cluster.ClientTLS, Username: "agent", Password: password, Logger: zap.NewNop(), Context: t.Context(),
+		})
+		harness.RequireNoError(t, err)
+		if agents = append(agents, agent); !(<-agent.Watch(ctx, "shared/key", clientv3.WithCreatedNotify())).Created {
+			t.Fatal("the first watch was not created")
+		}
+	}
+	_, err := root.RoleRevokePermission(ctx, "agent", "shared/", "shared0")
+	harness.RequireNoError(t, err)
+	for index, agent := range agents {
+		results := make(chan error, 1)
+		go func() {
+			response := <-agent.Watch(ctx, "shared/other", clientv3.WithCreatedNotify())
+			results <- response.Err()
+			agent.Close()
+		}()
+		select {
+		case err := <-results:
+			if err == nil {
+				t.Errorf("the second watch of client %d has no error", index)
+			}
+		case <-ctx.Done():
+			t.Fatalf("the second watch of client %d hangs", index)
+		}
+	}
+}
+
+func TestExpiredStaticTokenRejectsOnlyTheNewWatch(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
+	sent, _ := metadata.FromOutgoingContext(logIn(t, connect(t, cluster, 0), "root"))
+	client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Token: sent.Get("token")[0], Logger: zap.NewNop()})
+	harness.RequireNoError(t, err)
+	defer client.Close()
+	watches := openWatches(t, client, 1)
+	time.Sleep(expiryDelay)
+	if response := <-client.Watch(metadata.AppendToOutgoingContext(t.Context(), "stream", "x"), "other"); response.Err() == nil {
+		t.Error("an expired token has created a watch")
+	}
+	expectEvent(t, cluster.Members[0], watches)
+}
