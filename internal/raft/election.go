@@ -30,8 +30,10 @@ func (c *Core) getCongestionMargin() time.Duration {
 	return 0
 }
 
-func (c *Core) isUnhealthy() bool {
-	return c.isDegraded || c.isDiskStalled() || c.clock < c.election.demotionDeadline
+func (c *Core) isUnhealthy() bool { return c.isDegraded || c.isStalledOrDemoted() }
+
+func (c *Core) isStalledOrDemoted() bool {
+	return c.isDiskStalled() || c.clock < c.election.demotionDeadline
 }
 
 func (c *Core) declinesLeadership() bool { return c.isUnhealthy() || c.stall.hasFailedAsLeader }

@@ -94,8 +94,12 @@ func (c *Core) stampMessage(message Message) Message {
 	message.From, message.Incarnation = c.config.ID, c.config.Incarnation
 	report := c.trust.getReport()
 	message.Term, message.DiskStatus = c.term, report.diskStatus
+	isUnhealthy := c.isUnhealthy()
+	if message.Type == MessagePreVoteRequest || message.Type == MessagePreVoteResponse {
+		isUnhealthy = c.isStalledOrDemoted()
+	}
 	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) |
-		FlagUnhealthy.selectIf(c.isUnhealthy()) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
+		FlagUnhealthy.selectIf(isUnhealthy) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
 	// An earlier release knows only this flag, for which it also skips terms and compares all logs.
 	message.Flags |= FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))
 	c.addExtension(&message)
