@@ -21,6 +21,11 @@ const (
 	// The probes that a large write displaced stay in the monitor's long window for residualLossPeriod.
 	residualLossPeriod = 5 * time.Second
 	maxResidualLoss    = 0.1
+	// CPU starvation is mild below both of these.
+	maxMildPause = 100 * time.Millisecond
+	maxMildShare = 0.5
+	// diskKind and cpuKind are bits of getFaultKinds.
+	diskKind, cpuKind = 1 << 0, 1 << 1
 	// saturationKinds has the bits of getFaultKinds for loss and slow links.
 	saturationKinds = 1<<2 | 1<<3
 )
@@ -74,6 +79,10 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	case report.BufferFill >= handoffBufferFill && s.IsDiskBehindQuorum:
 		reason = health.Verdict{Code: health.CodeBufferFilling, Value: report.BufferFill, Threshold: handoffBufferFill}
 		maxSuccessorFill, isRepeatedFault = report.BufferFill/2, false
+	case kinds == cpuKind && slowness.Share < maxMildShare && s.Now >= p.longPauseUntil && last.FaultKinds&diskKind != 0 &&
+		s.countPeers(func(peer *health.MemberStatus) bool { return peer.Verdict.HasDiskFault() }) > 0:
+		// The disk fault has had its one leader change, and mild steal soon moves to other members.
+		return Handoff{}
 	case kinds == 0, !isRetry && isRepeatedFault && age < holdDown && !ignoresHoldDown:
 		return Handoff{}
 	case !isRetry && isRepeatedFault && reason.Code == health.CodeSendBacklog && age-s.Self.Verdict.Duration < holdDown:

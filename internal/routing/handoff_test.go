@@ -194,3 +194,23 @@ func TestHandoffForDiskIsNoEvidenceOfSaturation(t *testing.T) {
 func (c *cluster) getHoldDown(index int) time.Duration {
 	return DefaultHoldDown << c.handoffs[index].Record.RepeatCount
 }
+
+func TestOnlySevereStarvationCausesASecondHandoffDuringADiskFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		starvation    fault
+		expectedCount int
+	}{
+		"mild":        {stopPeriodically(60*millisecond, 200*millisecond), 1},
+		"long pauses": {stopPeriodically(300*millisecond, time.Second), 2},
+		"high share":  {stopPeriodically(90*millisecond, 100*millisecond), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 5, 0)
+			c.setFault(1, fault{isDiskFull: true})
+			c.run(time.Second)
+			c.setFault(c.leaderID, test.starvation)
+			c.run(10 * time.Second)
+			c.expectHandoffs(test.expectedCount)
+		})
+	}
+}

@@ -101,6 +101,9 @@ type Policy struct {
 	drainChangedAt, drainDuration time.Duration
 	goAwayRate                    float64
 
+	// longPauseUntil is slowTimePeriod after the last pause above maxMildPause.
+	longPauseUntil time.Duration
+
 	handoffRetryCount int
 	servingPeerCount  int
 	rebalanceUntil    time.Duration
@@ -188,6 +191,9 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	p.meanGain = gain + scaleDuration(p.meanGain-gain, getDecay(health.DefaultProbeInterval, recoveryDelay))
 	if p.slow.isSlow() && gain+p.slow.backlog >= slowDelay {
 		p.linkUntil = s.Now + recoveryDelay
+	}
+	if s.Pause > maxMildPause {
+		p.longPauseUntil = s.Now + slowTimePeriod
 	}
 	// The backlog of calls arrives before the probes that reveal the lag.
 	if s.Pause >= redirectAllLag {
