@@ -8,7 +8,9 @@
 One flag stood for a degraded member and for a stalled disk, and a poll took that answer for a disk that cannot vote.
 For the same reason, status could name a degraded member with the longest log as one that cannot lead.
 
-**Fix.** Polls and their answers omit the flag for a member that is only degraded. No format changes. Who votes, and for whom, is as before, and `model/` has no health.
+**Fix.** The answer to a poll omits the flag for a member that is only degraded. Its own polls keep it: a first attempt dropped it there too,
+and simulator seeds 5025 and 5745 then failed, because status no longer named a member with the longest log that hears nobody.
+No format changes. Who votes, and for whom, is as before, and `model/` has no health.
 
 **Test.** `raft.TestDegradedMembersDoNotHideARecovery`. The tester's two scripts now show `accept_old` on all members.
 

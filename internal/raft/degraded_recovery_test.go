@@ -28,3 +28,15 @@ func TestDegradedMembersDoNotHideARecovery(t *testing.T) {
 		c.commitCommand()
 	}
 }
+
+func TestStatusNamesADegradedMemberThatHearsNobody(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	others := c.getOtherNodes(leader)
+	c.isolate(leader)
+	c.runWithLoad(20*time.Millisecond, 100)
+	c.cutPower(c.nodes...)
+	c.block(func(m *Message) bool { return m.To == leader.id })
+	c.start(c.nodes...)
+	leader.core.SetDegraded(true)
+	c.runUntil("status names the longest log", 5*time.Second, func() bool { return others[0].core.Status().BlockingMember == leader.id })
+}

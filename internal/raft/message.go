@@ -68,8 +68,8 @@ const (
 	FlagImporting
 	// FlagNeedsSnapshot is the sender's Status.NeedsSnapshot.
 	FlagNeedsSnapshot
-	// FlagUnhealthy says that the sender is degraded or that its disk is stalled. A poll and its
-	// answers omit it for a member that is only degraded, because that one votes and can lead.
+	// FlagUnhealthy says that the sender is degraded or that its disk is stalled. A pre-vote
+	// response omits it for a member that is only degraded, because that one votes and can lead.
 	FlagUnhealthy
 	// FlagRejected marks a refused append, pre-vote or stop request.
 	FlagRejected

@@ -95,7 +95,7 @@ func (c *Core) stampMessage(message Message) Message {
 	report := c.trust.getReport()
 	message.Term, message.DiskStatus = c.term, report.diskStatus
 	isUnhealthy := c.isUnhealthy()
-	if message.Type == MessagePreVoteRequest || message.Type == MessagePreVoteResponse {
+	if message.Type == MessagePreVoteResponse {
 		isUnhealthy = c.isStalledOrDemoted()
 	}
 	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) |

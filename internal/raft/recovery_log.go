@@ -106,7 +106,16 @@ func (c *Core) findBlockingMember() uint64 {
 	if !c.recoveryAction.isAcceptance() {
 		return 0
 	}
-	if longest := c.findLongestLog(func(logReport) bool { return true }); longest != nil && longest.logReport.flags.has(FlagUnhealthy|FlagImporting) {
+	longest := c.findLongestLog(func(logReport) bool { return true })
+	if longest == nil {
+		return 0
+	}
+	// A degraded member can lead, unless it only polls and hears nobody.
+	flags := longest.logReport.flags
+	if longest.preVote.isAnswered {
+		flags = longest.preVote.flags
+	}
+	if flags.has(FlagUnhealthy | FlagImporting) {
 		return longest.id
 	}
 	return 0
