@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -225,6 +226,8 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 		if err != nil {
 			if v.isClosed.Load() {
 				return ErrViewRevoked
+			} else if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+				return ErrImporting // Only an import frees the values of an open view.
 			}
 			return err
 		}
