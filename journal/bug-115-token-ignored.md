@@ -11,4 +11,4 @@ the ID of a present or removed member. It tries the URLs of its flags, and of th
 
 **Test.** `TestMembersWithNewTokenDoNotJoinOldCluster`. The testers' two cases hold.
 
-**Cost.** Without the cluster's token, or once no peer remembers a founder's URL, an empty member needs `--initial-cluster-state=existing`, as it always does with etcd.
+**Cost.** Without the cluster's token, or once no peer [remembers](bug-633-wiped-member-after-url-change.md) a founder's URL, an empty member needs `--initial-cluster-state=existing`, as it always does with etcd.

@@ -77,6 +77,10 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		}
 	}
 	if recorded.IsFormed {
+		var err error
+		if recorded.FirstConfiguration, err = store.ReadFirstConfiguration(); err != nil {
+			m.config.Logger.Warn("cannot read the cluster's first members; an empty peer may need --initial-cluster-state=existing", "error", err)
+		}
 		m.identity.Store(&recorded)
 		n := newNode(m, store, recorded, restored, false)
 		return n, n.validateDirectory()
@@ -93,6 +97,12 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		restored.DiskStatus = raft.DiskUnverified
 	default:
 		restored.DiskStatus = raft.DiskVerified
+	}
+	// Only the founders' first peer URLs prove the cluster's token, so they must outlive the founders' directories.
+	if !identity.IsFounder() {
+		if err := store.WriteFirstConfiguration(identity.FirstConfiguration); err != nil {
+			return nil, err
+		}
 	}
 	if err := store.WriteInitialStatus(&restored); err != nil {
 		return nil, err
@@ -208,8 +218,8 @@ func dropOtherTokens(answers []formation.Identity, token string, peers []formati
 		if !answer.IsFormed || answer.HasToken(token, peers) {
 			kept = append(kept, answer)
 		} else {
-			err = fmt.Errorf("member %q runs cluster %x, which has no founder with --initial-cluster-token=%q; "+
-				"empty that member to form a new cluster, or join its cluster with --initial-cluster-state=existing", answer.Name, answer.ClusterID, token)
+			err = fmt.Errorf("member %q runs cluster %x, which knows no founder with --initial-cluster-token=%q; "+
+				"join that cluster with --initial-cluster-state=existing, or, to give up its data for a new cluster, empty that member", answer.Name, answer.ClusterID, token)
 		}
 	}
 	return kept, err
@@ -226,7 +236,7 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 		return nil
 	}
 	identity := *recorded
-	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), identity.Position.Configuration, 0
+	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	if n := m.node.Load(); n != nil {
 		status := n.replica.GetRaftStatus()
 		identity.IsServing = n.isServing(status)
