@@ -68,3 +68,9 @@ func TestCommandsRefuseEndpointsOfTwoClusters(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownSnapshotCommandFails(t *testing.T) {
+	if output, err := executeCommand(t, "snapshot", "save", "backup.db"); err == nil {
+		t.Errorf("`snapshot save` succeeded without a backup; output: %s", output)
+	}
+}

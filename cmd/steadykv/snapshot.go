@@ -16,7 +16,10 @@ import (
 )
 
 func newSnapshotCommand() *cobra.Command {
-	command := &cobra.Command{Use: "snapshot", Short: "Inspect and restore backups and etcd snapshots"}
+	command := &cobra.Command{
+		Use: "snapshot", Short: "Inspect and restore backups and etcd snapshots (use etcdctl to save one)", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 	command.AddCommand(newSnapshotRestoreCommand(), newSnapshotStatusCommand(), newSnapshotExportCommand())
 	return command
 }

@@ -304,6 +304,7 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 			return err
 		}
 	}
+	isCommand := kind == PortGRPC && !isGRPC && conn.readCommandPrefix()
 	if err := socket.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
@@ -319,7 +320,7 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		}
 	case isGRPC:
 		return errors.New("this port serves only HTTP/1.1")
-	case kind == PortGRPC:
+	case kind == PortGRPC && !isCommand:
 		return errors.New("this port serves only gRPC, because --listen-client-http-urls is set")
 	case portTLS == nil && conn.prefix[0] == tlsHandshakeRecord:
 		return errors.New("the client uses TLS, but this URL has the scheme http")

@@ -11,7 +11,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -127,9 +129,12 @@ func (c *HTTPConfig) newClientHandler() http.HandlerFunc {
 	}
 	restricted := restrictAccess(c.Settings, root)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if grpcserver.IsCall(request) {
+		switch {
+		case GetHTTPConnection(request).IsCommandsOnly() && !strings.HasPrefix(path.Clean(request.URL.Path), frontend.CommandPathPrefix):
+			http.Error(writer, "use --listen-client-http-urls for this path", http.StatusNotFound)
+		case grpcserver.IsCall(request):
 			c.CallServer.ServeHTTP(writer, request)
-		} else {
+		default:
 			restricted.ServeHTTP(writer, request)
 		}
 	}
