@@ -7,9 +7,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"steadykv/internal/member"
+	"steadykv/internal/raft"
 	"steadykv/internal/testcert"
 )
 
@@ -72,5 +74,28 @@ func TestCommandsRefuseEndpointsOfTwoClusters(t *testing.T) {
 func TestUnknownSnapshotCommandFails(t *testing.T) {
 	if output, err := executeCommand(t, "snapshot", "save", "backup.db"); err == nil {
 		t.Errorf("`snapshot save` succeeded without a backup; output: %s", output)
+	}
+}
+
+func TestRecoveryCommandOutlastsALeaderWithoutQuorum(t *testing.T) {
+	// The rebooted member follows a leader that cannot promote it, then asks for the command, and then has a real leader.
+	var postCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			postCount.Add(1)
+		}
+		status := member.Status{Phase: "running", Leader: 1, IsLearner: true, DiskStatus: raft.DiskUnverified.String()}
+		if postCount.Load() >= 3 {
+			status.IsLearner, status.DiskStatus = false, raft.DiskVerified.String()
+			if request.Method == http.MethodPost {
+				status.Leader, status.Recovery = 0, raft.RecoveryAcceptUnverified.String()
+			}
+		}
+		_ = json.NewEncoder(writer).Encode(status)
+	}))
+	defer server.Close()
+	output, err := executeCommand(t, "member", "accept-unverified-disks", "--command-timeout=1m", "--leader-timeout=1m", "--endpoints="+server.URL)
+	if err != nil || !strings.Contains(output, ": accepted") {
+		t.Errorf("error is %v and output is %q, expected an accepted disk", err, output)
 	}
 }

@@ -81,7 +81,7 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 			return false
 		}
 		hasFailed := countFailures(answers) == len(answers) && !slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.isRefused })
-		return hasFailed || hasQuorum(answers) || slices.ContainsFunc(answers, needsAcceptance)
+		return hasFailed || hasQuorum(answers) && !slices.ContainsFunc(answers, awaitsVerification) || slices.ContainsFunc(answers, needsAcceptance)
 	})
 	if err != nil {
 		return fmt.Errorf("no disk was accepted: %w", err)
@@ -135,6 +135,11 @@ func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client
 	}
 	path := fmt.Sprintf("%s?%s=%d&%s=%d", api.AcceptUnverifiedDisksPath, api.MinLogTermParameter, minLog.Term, api.MinLogIndexParameter, minLog.Index)
 	return flags.requestAll(ctx, client, http.MethodPost, path), nil
+}
+
+// awaitsVerification reports whether no leader has promoted the member since its reboot. A leader that has just lost its quorum never does.
+func awaitsVerification(answer endpointStatus) bool {
+	return answer.Status != nil && answer.Status.IsLearner && answer.Status.DiskStatus == raft.DiskUnverified.String()
 }
 
 func needsAcceptance(answer endpointStatus) bool {
