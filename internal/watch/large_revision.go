@@ -87,7 +87,11 @@ func (c *scan) enqueueLargeRevision(storage *stepStorage) error {
 			return true
 		})
 	}
-	switch buckets, err := c.hub.matchRevision(storage, &c.index, revision); {
+	buckets, err := c.hub.matchRevision(storage, &c.index, revision)
+	if c.hub.needsRemoteRead(err) && len(c.groups) > maxUnmatchedGroups {
+		buckets, err = c.hub.matchRemoteRevision(&c.index, revision)
+	}
+	switch {
 	case c.hub.needsRemoteRead(err):
 		// Only a peer knows the keys. A response without a matching event is not sent.
 		c.filterReaders(enqueueRevision)

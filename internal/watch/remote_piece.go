@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/wire"
@@ -19,6 +21,9 @@ import (
 //	response  byte version 2, uv next revision, uv next sequence, uv event count,
 //	          for each: bytes mvccpb.Event
 const remotePieceVersion = 2
+
+// maxUnmatchedGroups is the most ranges of a scan that each ask a peer for their part of a large revision.
+const maxUnmatchedGroups = 16
 
 // needsRemoteRead reports whether err means that only a peer has the history.
 func (h *Hub) needsRemoteRead(err error) bool {
@@ -73,6 +78,26 @@ func (h *Hub) fetchPieceEvents(key pieceKey) (page historyPage, next pieceKey, e
 		return page, next, fmt.Errorf("fetch revision %d from a peer: %s", key.revision, err.Error())
 	}
 	return decodePieceResponse(data, key)
+}
+
+// matchRemoteRevision is matchRevision on a peer. It fetches all events of revision.
+func (h *Hub) matchRemoteRevision(watched *index, revision int64) ([]bucketID, error) {
+	var matches []bucketID
+	isMatched := map[bucketID]bool{}
+	for key := (pieceKey{rangeEnd: "\x00", revision: revision, lastRevision: revision}); key.revision == revision; {
+		page, next, err := h.fetchPieceEvents(key)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range page.events {
+			matches = watched.appendMatches(matches[:0], event.Kv.Key)
+			for _, id := range matches {
+				isMatched[id] = true
+			}
+		}
+		key = next
+	}
+	return slices.Sorted(maps.Keys(isMatched)), nil
 }
 
 func (h *Hub) serveRemotePiece(data []byte) ([]byte, error) {

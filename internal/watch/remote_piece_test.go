@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -77,4 +78,22 @@ func FuzzRemotePieceMessages(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestManyWatchesShareTheMatchingOfALargeRevisionInTheGap(t *testing.T) {
+	const watchCount = maxReplayRanges + 1
+	source, stream := newTestStream(Config{})
+	writeRevisionsWithGap(source, 100)
+	fetch, fetchCount := stream.hub.config.FetchRemote, 0
+	stream.hub.config.FetchRemote = func(ctx context.Context, request []byte) ([]byte, error) {
+		fetchCount++
+		return fetch(ctx, request)
+	}
+	stream.Create(newRequest("b099", 2))
+	for i := range watchCount {
+		stream.Create(newRequest(fmt.Sprint("other", i), 2))
+	}
+	if actual := receiveEventsByWatch(t, stream); len(actual) != 1 || !slices.Equal(actual[0], []string{"b099@3"}) || fetchCount > watchCount/2 {
+		t.Errorf("events by watch ID = %v after %d fetches, expected b099@3 after at most %d", actual, fetchCount, watchCount/2)
+	}
 }
