@@ -149,7 +149,13 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	x.skipsDeletedKeys = m.isWrite && query.revision <= 0
 	// A read reserves the sort that a tie needs once it has found the tie. The applier cannot wait.
 	needsSort := query.isSorted() && !query.selectsExtremum()
-	if m.isWrite && (query.revision > 0 || query.selectsExtremum()) {
+	if m.isWrite && query.revision > 0 {
+		// The count of an earlier revision also visits the keys that have been deleted since.
+		_ = x.scanKeys(query.keys, func(uint32, []byte) bool {
+			m.work++
+			return !m.isExcessive()
+		})
+	} else if m.isWrite && query.selectsExtremum() {
 		m.work += x.countLatest(query.keys)
 	}
 	if query.isCountOnly {

@@ -60,3 +60,17 @@ func TestApplierCostOfFilteredRangeCoversTheSearchForOneMoreMatch(t *testing.T) 
 		t.Errorf("ApplierBytes = %d, expected at least %d", cost.ApplierBytes, keyCount*bytesPerWork)
 	}
 }
+
+func TestApplierCostOfEarlierCountCoversDeletedKeys(t *testing.T) {
+	const keyCount = 1000
+	store := newTestStore(t, Config{})
+	for i := range keyCount {
+		store.mustApply(t, makePut(fmt.Sprint("a", i), ""))
+	}
+	count := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), CountOnly: true, Revision: store.Revision()}
+	store.mustApply(t, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: count.Key, RangeEnd: count.RangeEnd}}})
+	cost := store.MeasureTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{makePut("b", ""), {Request: &pb.RequestOp_RequestRange{RequestRange: count}}}})
+	if cost.ApplierBytes < keyCount*bytesPerWork {
+		t.Errorf("ApplierBytes = %d, expected at least %d", cost.ApplierBytes, keyCount*bytesPerWork)
+	}
+}
