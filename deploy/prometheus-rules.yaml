@@ -17,17 +17,17 @@ groups:
           summary: "At least half of the members cannot be scraped."
           runbook: docs/operations.md#no-leader
       - alert: SteadykvCommitsBlocked
-        expr: max by (job) (steadykv_commits_blocked) == 1
-        for: 1m
+        expr: max by (job) (max_over_time(steadykv_commits_blocked[30s])) == 1
+        for: 90s
         labels: {severity: critical}
         annotations:
           summary: "Full or hung disks let no write commit; steadykv status names the members."
           runbook: docs/operations.md#a-slow-member
       - alert: SteadykvDiskKeepsFailing
-        expr: changes(steadykv_last_repair_timestamp_seconds[15m]) > 2
+        expr: changes(steadykv_last_repair_timestamp_seconds[15m]) > 2 or sum_over_time(steadykv_disk_failing[3m]) > 1 and avg_over_time(steadykv_disk_failing[3m]) > 0.5
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} restarts repeatedly after disk errors."
+          summary: "{{ $labels.instance }} has a full or failing disk, or restarts repeatedly after disk errors."
           runbook: docs/operations.md#corruption
       - alert: SteadykvNoLeader
         expr: etcd_server_has_leader{job=~".*(etcd|steadykv).*"} == 0
@@ -35,6 +35,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} knows no leader."
+          runbook: docs/operations.md#no-leader
+      - alert: SteadykvNoMemberStarted
+        expr: count by (job) (steadykv_disk_failing) unless on (job) etcd_server_has_leader
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "No running member has started; steadykv status names the cause."
           runbook: docs/operations.md#no-leader
       - alert: SteadykvMemberNotStarted
         expr: up{job=~".*(etcd|steadykv).*"} == 1 unless on (job, instance) etcd_server_has_leader

@@ -118,7 +118,7 @@ type collector struct {
 	observations observations
 	metrics      []metric
 
-	id, release, degraded, linkLoss *prometheus.Desc
+	id, release, diskFailing, degraded, linkLoss *prometheus.Desc
 }
 
 func newCollector(m *Member) *collector {
@@ -131,10 +131,11 @@ func newCollector(m *Member) *collector {
 			slowApplies:    prometheus.NewCounter(prometheus.CounterOpts{Name: "etcd_server_slow_apply_total", Help: "Entries that took over 100 ms to apply."}),
 			hashMismatches: prometheus.NewCounter(prometheus.CounterOpts{Name: "steadykv_hash_mismatches_total", Help: "State hashes of peers that differed from this member's."}),
 		},
-		id:       prometheus.NewDesc("etcd_server_id", "The member's ID, as a label.", []string{"server_id"}, nil),
-		release:  prometheus.NewDesc("steadykv_release", "The member's release, as a label.", []string{"release"}, nil),
-		degraded: prometheus.NewDesc("steadykv_degraded", "1 while a health condition of this member is active.", []string{"condition"}, nil),
-		linkLoss: prometheus.NewDesc("steadykv_peer_receive_loss_ratio", "Share of a peer's recent probes that was lost.", []string{"From"}, nil),
+		id:          prometheus.NewDesc("etcd_server_id", "The member's ID, as a label.", []string{"server_id"}, nil),
+		release:     prometheus.NewDesc("steadykv_release", "The member's release, as a label.", []string{"release"}, nil),
+		diskFailing: prometheus.NewDesc("steadykv_disk_failing", "1 while this member's disk is full or fails, also before the member has started.", nil, nil),
+		degraded:    prometheus.NewDesc("steadykv_degraded", "1 while a health condition of this member is active.", []string{"condition"}, nil),
+		linkLoss:    prometheus.NewDesc("steadykv_peer_receive_loss_ratio", "Share of a peer's recent probes that was lost.", []string{"From"}, nil),
 	}
 }
 
@@ -148,6 +149,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	// The log is the store, so a backend commit is a log sync.
 	output <- renamedMetric{c.observations.syncSeconds, prometheus.NewDesc("etcd_disk_backend_commit_duration_seconds", "Same as the log sync, as there is no separate backend.", nil, nil)}
 	output <- prometheus.MustNewConstMetric(c.release, prometheus.GaugeValue, 1, version.Release)
+	output <- prometheus.MustNewConstMetric(c.diskFailing, prometheus.GaugeValue, convertBool(c.member.CheckDisk() != nil))
 	n := c.member.node.Load()
 	if n == nil {
 		return

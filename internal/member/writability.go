@@ -10,8 +10,15 @@ import (
 	"steadykv/internal/vfs"
 )
 
-// blockedSyncAge is the age of a pending sync from which a disk counts as blocked.
-const blockedSyncAge = 5 * time.Second
+// A disk counts as blocked from a pending sync of blockedSyncAge, or of repeatedSyncAge just after such a sync.
+const (
+	blockedSyncAge  = 5 * time.Second
+	repeatedSyncAge = time.Second
+)
+
+func isSyncBlocked(disk health.Disk) bool {
+	return disk.PendingAge >= blockedSyncAge || disk.PendingAge >= repeatedSyncAge && disk.PeakSync >= blockedSyncAge
+}
 
 // CheckDisk returns an error while this member's disk is full or fails. A slow disk is masked, and passes.
 func (m *Member) CheckDisk() error {
@@ -39,7 +46,7 @@ func checkCommits(members []health.MemberStatus) error {
 			continue
 		}
 		voterCount++
-		if member.IsHeard && (member.Report.IsDiskFull || member.Disk.PendingAge >= blockedSyncAge) {
+		if member.IsHeard && (member.Report.IsDiskFull || isSyncBlocked(member.Disk)) {
 			blockedIDs = append(blockedIDs, member.ID)
 		} else if member.IsHeard || isHeardByPeer(members, member.ID) {
 			writableCount++

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -46,6 +48,28 @@ func TestBlockedDisksOfAMajorityAreReported(t *testing.T) {
 		leader.waitForProbe("/health", http.StatusOK)
 		followers[0].waitForProbe("/readyz/disk", http.StatusOK)
 	}
+}
+
+func TestFailingSyncsAreExportedWhileTheMemberCannotStart(t *testing.T) {
+	t.Parallel()
+	m := startCluster(t, 1)[0]
+	m.setFaults(api.Faults{Disk: vfs.DiskFault{SyncError: true}})
+	client := newClient(m)
+	go func() { _, _ = client.Put(t.Context(), "key", "value") }()
+	waitUntilMetricsMatch := func(expected string, isStarted bool) {
+		waitUntil(t, "the metrics have "+expected, func() bool {
+			response, err := http.Get(m.clientURL + "/metrics")
+			if err != nil {
+				return false // The restart closes the listeners.
+			}
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			return bytes.Contains(body, []byte("\n"+expected+"\n")) && bytes.Contains(body, []byte("\netcd_server_has_leader ")) == isStarted
+		})
+	}
+	waitUntilMetricsMatch("steadykv_disk_failing 1", false)
+	m.setFaults(api.Faults{})
+	waitUntilMetricsMatch("steadykv_disk_failing 0", true)
 }
 
 func TestShedWriteCountsAsFailed(t *testing.T) {
