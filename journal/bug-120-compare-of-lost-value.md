@@ -10,7 +10,13 @@ Found by a model tester (known issues).
 
 **Cost.** An entry with a value compare can cause one more sync, for which its own response does not wait.
 
-**Open.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decides equality by CRC32C, and `<` and `>` wait for a peer that has applied the entry. A result that the proposer adds to the entry would narrow this further; there was no time for it.
+**Open.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decides equality by CRC32C, and `<` and `>` wait for a peer that has applied the entry.
+
+**Why no recovery can do better.** Take two runs that differ only in the value: in one it equals the operand, and in the other it has the operand's length and CRC32C. Their Txns are acknowledged with opposite results. Once the value is destroyed everywhere and no record is durable, their disks are identical, so any recovery is wrong in one of them, or stops in both. "Equal" is wrong only for a CRC32C collision. A fix must therefore store more before the acknowledgement. None of these was built:
+
+- A result that the proposer adds to the entry says nothing if the key changes between the proposal and the entry.
+- A longer digest changes every stored value and the state hash, and still does not decide `<` or `>`.
+- A response that waits until a majority has the record adds a second commit to every such Txn.
 
 **Tests.** `TestReplayRepeatsComparesOfDamagedValue` and, expected to fail, `TestCompareOfLostValueWithoutLoggedResult` in `internal/storage`.
 
