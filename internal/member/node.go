@@ -68,6 +68,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}, history: peerURLHistory{changed: make(chan struct{}, 1)}}
 	n.network.SetConfiguration(identity.Position.Configuration)
+	restored.IsImporting = restored.IsImporting || m.config.ImportsAtStart
 	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{

@@ -3,14 +3,20 @@ package storage
 import (
 	"errors"
 	"maps"
+	"slices"
+	"time"
 
+	"steadykv/internal/state"
 	"steadykv/internal/wal"
 )
 
-// A full disk has no room for a checkpoint, nor for the log that must be durable before it. So
-// the segments that precede the replay and hold only compacted values are deleted without one.
-// A recovery from the last checkpoint takes their values for damaged, until it applies the
-// compaction again. That is committed, so the member gets it from its log or from its peers.
+// A full disk has no room for a checkpoint, nor for the log that must be durable before it. So the segments
+// that precede the replay and hold only compacted values are deleted without one, once a recovery would repeat
+// the compaction. If the compaction itself cannot be written, the member imports a peer's state instead. Only an
+// import deletes sooner; after a crash within it, the deleted values count as damaged until it is repeated.
+
+// importDelay is how long a disk must stay full before an import replaces its unwritten log.
+const importDelay = 5 * time.Second
 
 var errSegmentDeleted = errors.New("it refers to a segment that a full disk had to delete")
 
@@ -21,6 +27,11 @@ type deletableSegments struct {
 	// surveyedRevision is the trim floor of the last scan, and surveyedTransfer its Storage.transferAddress.
 	surveyedRevision int64
 	surveyedTransfer uint64
+	// dead and liveBytes are the results of that scan.
+	dead      []wal.Segment
+	liveBytes int64
+	// importTime, unless 0, is when an import becomes due.
+	importTime time.Duration
 }
 
 func listDeletableSegments(published manifest) deletableSegments {
@@ -52,25 +63,96 @@ func (s *Storage) surveyUsage() (*checkpoint, error) {
 	return survey, s.machine.Err()
 }
 
-// deleteDeadSegments leaves the files to releaseAll. It scans once for each compaction or catch-up record.
-func (s *Storage) deleteDeadSegments() error {
-	m, floor, transferAddress := &s.maintenance, s.machine.Store().GetTrimFloor(), s.getTransferAddress()
-	isSurveyed := floor == m.deletable.surveyedRevision && transferAddress == m.deletable.surveyedTransfer
-	if floor <= 0 || isSurveyed || m.checkpoint != nil && m.checkpoint.scan != nil {
+// findDeadSegments scans once for each compaction or catch-up record.
+func (s *Storage) findDeadSegments() error {
+	d, floor, transferAddress := &s.maintenance.deletable, s.machine.Store().GetTrimFloor(), s.getTransferAddress()
+	if floor <= 0 || floor == d.surveyedRevision && transferAddress == d.surveyedTransfer {
 		return nil
 	}
-	m.deletable.surveyedRevision, m.deletable.surveyedTransfer = floor, transferAddress
 	survey, err := s.surveyUsage()
 	if err != nil {
 		return err
 	}
-	for _, segment := range s.log.ListSegments() {
-		if !m.deletable.numbers[segment.Number] || survey.usage[segment.Number] != nil || !s.log.DeleteSegment(segment.Number) {
-			continue
-		}
-		if m.checkpoint != nil && m.checkpoint.usage[segment.Number] != nil {
+	d.surveyedRevision, d.surveyedTransfer, d.liveBytes = floor, transferAddress, survey.countLiveBytes()
+	d.dead = slices.DeleteFunc(s.log.ListSegments(), func(segment wal.Segment) bool {
+		return !d.numbers[segment.Number] || survey.usage[segment.Number] != nil
+	})
+	return nil
+}
+
+// compactionSample bounds the index of the last compaction from above.
+type compactionSample struct {
+	revision int64
+	index    uint64
+}
+
+func (c *compactionSample) observeMachine(machine *state.Machine) {
+	if revision := machine.Store().CompactRevision(); revision != c.revision {
+		_ = machine.Err() // It waits for the end of the entry that has the compaction.
+		*c = compactionSample{revision, machine.Applied().Index}
+	}
+}
+
+// discardCompactedHistory keeps a start that lacks segments from delaying the trim, whose values they may have held.
+func (s *Storage) discardCompactedHistory() {
+	if s.log.HasDamagedSegments() {
+		s.machine.Store().GetTrimFloor()
+	}
+}
+
+// deleteDeadSegments leaves the files to releaseAll.
+func (s *Storage) deleteDeadSegments() error {
+	m := &s.maintenance
+	if m.checkpoint != nil && m.checkpoint.scan != nil {
+		return nil
+	}
+	if err := s.findDeadSegments(); err != nil || len(m.deletable.dead) == 0 || !s.decideDeletion() {
+		return err
+	}
+	for _, segment := range m.deletable.dead {
+		if s.log.DeleteSegment(segment.Number) && m.checkpoint != nil && m.checkpoint.usage[segment.Number] != nil {
 			s.config.Logger.Info("abandoned a checkpoint", "cause", s.abandonCheckpoint(errSegmentDeleted))
 		}
 	}
+	m.deletable.dead = nil
 	return nil
+}
+
+// decideDeletion reports whether the dead segments are deleted now. If not, it may ask for an import.
+func (s *Storage) decideDeletion() bool {
+	m, d, segmentBytes := &s.maintenance, &s.maintenance.deletable, int64(s.config.SegmentBytes)
+	s.measureSpace()
+	isFull := s.isWriterFull.Load() && m.space.availableBytes < segmentBytes
+	if isFull && !s.log.IsSynced(s.importAddress.Load()) {
+		return true
+	}
+	var deadBytes int64
+	for _, segment := range d.dead {
+		deadBytes += segment.FileBytes
+	}
+	spareBytes := deadBytes + m.space.availableBytes - s.checkpointBytes.Load()
+	// An import may send all live data again.
+	mayImport := isFull && s.isImportOffered.Load() && d.liveBytes+segmentBytes < spareBytes && 2*deadBytes > m.space.usedBytes
+	// Otherwise the unwritten log takes all of the space before a checkpoint can follow it.
+	fitsLog := s.log.GetActivity().UnsyncedBytes < spareBytes
+	m.compaction.observeMachine(s.machine)
+	isDurable := m.compaction.index <= max(s.recoveredCommitIndex, s.marker.getValue().CommitIndex) && s.IsTransferDurable()
+	if isDurable && (fitsLog || !mayImport) {
+		return true
+	}
+	if now := s.config.Now(); !mayImport {
+		d.importTime = 0
+	} else if d.importTime == 0 {
+		d.importTime = now + importDelay
+	} else if now >= d.importTime {
+		s.needsImport.Store(true)
+	}
+	return false
+}
+
+// OfferImport says whether the caller could now discard the unwritten log and import a peer's
+// state instead. It reports whether the caller must do so to free a full disk, and never waits for I/O.
+func (s *Storage) OfferImport(isPossible bool) (isNeeded bool) {
+	s.isImportOffered.Store(isPossible)
+	return s.needsImport.Swap(false) && isPossible
 }

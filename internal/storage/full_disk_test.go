@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"steadykv/internal/raft"
 	"steadykv/internal/snapshot"
 	"steadykv/internal/vfs"
 )
@@ -35,15 +36,21 @@ func TestAppendAllowanceKeepsGarbageFromFillingTheDisk(t *testing.T) {
 	f.mustOpen()
 }
 
-// newFullFixture returns a member without a byte of space, whose unwritten compaction makes most segments dead.
-func newFullFixture(t *testing.T) *fixture {
+// newFullFixture returns a member without a byte of space, whose last compaction makes most segments dead.
+func newFullFixture(t *testing.T, isCompactionDurable bool) *fixture {
 	f := newRunningFixture(t)
 	f.writeHistory(300, 3)
 	f.waitUntilQuiet()
 	f.requireNoError(f.storage.releaseAll())
+	operations := []operation{f.newCompaction(), f.newPut("last", 2*testSegmentBytes)}
+	if isCompactionDurable {
+		f.commitOperations(operations[0])
+		f.storage.maintenance.compaction.observeMachine(f.storage.Machine())
+		operations = operations[1:]
+	}
 	f.storage.log.StartSegment()
 	f.memory.SetCapacity(f.memory.Stats().UsedBytes)
-	for _, entry := range f.appendOperations(f.newCompaction(), f.newPut("last", 2*testSegmentBytes)) {
+	for _, entry := range f.appendOperations(operations...) {
 		f.applyEntry(entry)
 	}
 	if err := f.storage.flushLog(); !vfs.IsNoSpace(err) {
@@ -53,7 +60,7 @@ func newFullFixture(t *testing.T) *fixture {
 }
 
 func TestFullDiskFreesItsGarbage(t *testing.T) {
-	f := newFullFixture(t)
+	f := newFullFixture(t, true)
 	fullBytes := f.storage.Stats().TotalBytes
 	for range 1000 {
 		f.stepMaintenanceAndWriter()
@@ -65,24 +72,33 @@ func TestFullDiskFreesItsGarbage(t *testing.T) {
 }
 
 func TestPowerLossWhileAFullDiskIsFreed(t *testing.T) {
-	for stepCount := range 30 {
-		f := newFullFixture(t)
+	for stepCount := range 60 {
+		f := newFullFixture(t, stepCount%2 == 0)
 		_, _ = f.storage.Maintain()
-		for range stepCount {
+		for range stepCount / 2 {
 			f.stepMaintenanceAndWriter()
 		}
 		f.memory.LosePower(f.random)
-		f.requireNoError(f.open())
-		if reason := f.storage.GetQuarantineReason(); reason != "" {
-			t.Fatalf("the directory is quarantined after %d steps: %s", stepCount, reason)
-		}
-		// The leader sends the compaction again.
 		f.memory.SetCapacity(0)
-		f.log = f.model.committed[:f.restored.Applied.Index:f.restored.Applied.Index]
-		f.commitOperations()
-		f.requireNoError(f.model.checkMachine(t, f.storage.Machine()))
+		f.expectStatus(raft.DiskVerified)
 		f.waitUntilQuiet()
-		f.mustOpen()
+		if damagedCount, _ := f.storage.CountDamagedValues(); damagedCount > 0 {
+			t.Fatalf("%d values are damaged after %d steps", damagedCount, stepCount/2)
+		}
+	}
+}
+
+func TestFullDiskAsksForAnImportIfItCannotWriteTheCompaction(t *testing.T) {
+	f := newFullFixture(t, false)
+	for _, isPossible := range []bool{false, true} {
+		isNeeded := false
+		for range 2 * importDelay / spaceInterval {
+			f.stepMaintenanceAndWriter()
+			isNeeded = f.storage.OfferImport(isPossible) || isNeeded
+		}
+		if isNeeded != isPossible {
+			t.Fatalf("OfferImport(%t) returned %t", isPossible, isNeeded)
+		}
 	}
 }
 

@@ -46,6 +46,7 @@ type maintenanceState struct {
 	verification checkpointVerification
 	repair       repairState
 	space        spaceState
+	compaction   compactionSample
 	guard        lostValueGuard
 	deletable    deletableSegments
 	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
@@ -124,6 +125,7 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	s.mutex.Unlock()
 
 	started := s.config.Now()
+	s.maintenance.compaction.observeMachine(s.machine)
 	s.maintenance.space.observeApplier(started, appliedIndex, unappliedCount)
 	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
 		s.measureSpace()

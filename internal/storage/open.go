@@ -83,6 +83,7 @@ func (s *Storage) load() error {
 	}
 	s.capacityBytes.Store(vfs.UnlimitedBytes)
 	s.measureSpace()
+	s.discardCompactedHistory()
 	s.resumeCleaning()
 	s.requireRecoveredVersions()
 	if err := s.beginRun(end); err != nil {
