@@ -146,8 +146,10 @@ func (f *fixture) restartMembers() {
 
 func (f *fixture) compactHistory() {
 	f.t.Helper()
-	_, err := f.client.Compact(harness.NewContext(f.t), f.readKeptKey(f.client))
-	harness.RequireNoError(f.t, err)
+	// After a large delete, the quota may have compacted at the current revision already.
+	if _, err := f.client.Compact(harness.NewContext(f.t), f.readKeptKey(f.client)); !errors.Is(err, rpctypes.ErrCompacted) {
+		harness.RequireNoError(f.t, err)
+	}
 }
 
 // recoverStore deletes, compacts and disarms, without a pause between the steps.
