@@ -125,7 +125,7 @@ func (r *Replica) ListSources() []uint64 {
 	return ids
 }
 
-// SelectForwardTarget returns the best peer that serves clients itself, or 0.
+// SelectForwardTarget returns the best peer that serves clients itself and hears this member, or 0.
 func (r *Replica) SelectForwardTarget(needsCompleteHistory bool) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -133,8 +133,11 @@ func (r *Replica) SelectForwardTarget(needsCompleteHistory bool) uint64 {
 }
 
 func (r *Replica) selectForwardTarget(needsCompleteHistory bool) uint64 {
-	if peers := r.rankPeers(needsCompleteHistory); len(peers) > 0 && peers[0].Report.IsServing {
-		return peers[0].ID
+	for _, peer := range r.rankPeers(needsCompleteHistory) {
+		// A forwarded call needs both directions of the direct link.
+		if peer.Report.IsServing && !r.monitor.IsSilentFor(peer.ID) {
+			return peer.ID
+		}
 	}
 	return 0
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
 
@@ -78,6 +79,20 @@ func expectEvent(t *testing.T, member *harness.Member, watches []clientv3.WatchC
 
 // With two endpoints, the login before each stream returns the round robin to the same member.
 func TestStreamsWithPasswordLeaveCutOffMember(t *testing.T) {
+	expectStreamsToLeave(t, func(cluster *harness.Cluster, member *harness.Member) {
+		cluster.SetFault(member, harness.NewIsolation())
+	})
+}
+
+// The member still hears peers that serve, but cannot forward to them.
+func TestStreamsWithPasswordLeaveMemberThatCannotSend(t *testing.T) {
+	expectStreamsToLeave(t, func(cluster *harness.Cluster, member *harness.Member) {
+		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{0}}})
+	})
+}
+
+// expectStreamsToLeave requires that clients of both followers keep their leases and watches after injectFault on one of them.
+func expectStreamsToLeave(t *testing.T, injectFault func(*harness.Cluster, *harness.Member)) {
 	const leaseTTL = 15
 	cluster := startCluster(t, harness.NewFaultOptions(3))
 	leader := findLeaderAsRoot(t, cluster)
@@ -100,7 +115,7 @@ func TestStreamsWithPasswordLeaveCutOffMember(t *testing.T) {
 		harness.RequireNoError(t, err)
 		leases = append(leases, granted.ID)
 	}
-	cluster.SetFault(followers[0], harness.NewIsolation())
+	injectFault(cluster, followers[0])
 	time.Sleep((leaseTTL + 2) * time.Second)
 	listed, err := newRootClient(t, []string{leader.ClientURL}).Leases(harness.NewContext(t))
 	harness.RequireNoError(t, err)
