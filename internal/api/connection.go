@@ -11,7 +11,7 @@ import (
 type connection struct {
 	serving.Connection
 	retries retryTracker
-	// streamWindow and loginWindow belong to redirectIfBlocked.
+	// streamWindow and loginWindow belong to redirectIfBlocked and refuseDeferredWatch.
 	streamWindow, loginWindow frontend.RetryWindow
 }
 

@@ -47,17 +47,19 @@ type mover struct {
 	selectionTime, stepTime time.Time
 	selectedFor             selectionInput
 	drainedCount            uint64
+	// hasDeferredConnections is the result of Frontend.HasDeferredConnections.
+	hasDeferredConnections bool
 }
 
 // selectionInput is the part of a routing.Decision that says which streams move.
 type selectionInput struct {
-	mode                                   routing.Mode
-	mayRedirect, hasNoState, isRebalancing bool
+	mode                                                           routing.Mode
+	mayRedirect, hasNoState, isRebalancing, hasDeferredConnections bool
 }
 
 // moveStreams runs at least every frontend.SampleInterval. drainedCount grows with each drained connection.
 func (m *mover) moveStreams(now time.Time, decision routing.Decision, drainedCount uint64) {
-	input := selectionInput{isRebalancing: decision.RebalanceRate > 0}
+	input := selectionInput{isRebalancing: decision.RebalanceRate > 0, hasDeferredConnections: m.hasDeferredConnections}
 	if decision.Mode >= routing.ModeRedirectAll {
 		input.mode, input.mayRedirect, input.hasNoState = decision.Mode, decision.MayRedirect, decision.HasNoState
 	}
@@ -67,7 +69,7 @@ func (m *mover) moveStreams(now time.Time, decision routing.Decision, drainedCou
 	}
 	m.grantAllowances(now, decision)
 	m.departures.moveAllowed(func(c *call) bool {
-		if c.mustLeaveConnection() {
+		if c.mustLeaveConnection() || c.precedesDeferral() {
 			return m.endStream(c)
 		}
 		return m.registry.contains(c) && c.moveStream(now)
@@ -92,7 +94,7 @@ func (m *mover) grantAllowances(now time.Time, decision routing.Decision) {
 func (m *mover) selectStreams() {
 	m.movableCount, m.departures.streams, m.surplus.streams = 0, nil, nil
 	for _, c := range m.registry.list(func(*call) bool { return true }) {
-		if m.selectedFor.mode >= routing.ModeRedirectAll || c.mustLeaveConnection() {
+		if m.selectedFor.mode >= routing.ModeRedirectAll || c.mustLeaveConnection() || c.precedesDeferral() {
 			m.departures.streams = append(m.departures.streams, c)
 		}
 		if !c.isMovableWatch(m.selectionTime) {
@@ -117,6 +119,31 @@ func (m *mover) endStream(c *call) bool {
 // resume it on another. The streams of other clients continue there, in spite of the GOAWAY.
 func (c *call) mustLeaveConnection() bool {
 	return c.connection != nil && c.connection.IsDraining() && !c.connection.MustKeepStream(c.isWatch()) && serving.IsClientV3(c.ctx)
+}
+
+// getDeferralTime returns the zero value unless c is a watch stream of clientv3 on a connection whose GOAWAY a drain has deferred.
+func (c *call) getDeferralTime() time.Time {
+	if !c.isWatch() || !c.isRetriedByClient() {
+		return time.Time{}
+	}
+	return c.connection.GetDeferralTime()
+}
+
+// precedesDeferral selects the watch streams that end once in a drain. A client without another endpoint resumes on the same connection.
+func (c *call) precedesDeferral() bool { return c.startTime.Before(c.getDeferralTime()) }
+
+// refuseDeferredWatch reports whether it has refused c, which has just arrived. With two endpoints, the login before a
+// stream returns the round robin to this member. gRPC repeats a refused stream on the next endpoint, and it is served if it returns.
+func (c *call) refuseDeferredWatch() bool {
+	if c.getDeferralTime().IsZero() {
+		return false
+	}
+	// redirectIfBlocked takes a stream in the window for a returned one.
+	if c.server.routes.state.Load().isBlocked() || !c.connection.OpenRetryWindow(&c.connection.streamWindow, streamRetryBackoff) {
+		return false
+	}
+	c.Refuse()
+	return true
 }
 
 // isMovableWatch reports whether the stream is a watch that its client would resume on another member.

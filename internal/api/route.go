@@ -35,7 +35,7 @@ func (c *call) route() error {
 	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Refuse) {
 		return nil
 	}
-	if c.redirectIfBlocked() {
+	if c.redirectIfBlocked() || c.refuseDeferredWatch() {
 		return c.getRedirectError()
 	}
 	s, wait := c.server, routeWait{}

@@ -78,6 +78,7 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	if decision.MustPaceArrivals {
 		s.overload.startPacing(now)
 	}
+	v.mover.hasDeferredConnections = s.frontend.HasDeferredConnections()
 	v.mover.moveStreams(now, decision, s.frontend.CountDrainedConnections())
 }
 

@@ -88,6 +88,38 @@ type drain struct {
 	extraPackets *rate.Limiter
 	// hasSentGoAways exempts the pollers from Config.PriorityGate, because the remaining clients leave only after a redirect or a ping.
 	hasSentGoAways atomic.Bool
+	// deferred is nil until selectDirectConnections has run.
+	deferred atomic.Pointer[deferredConnections]
+}
+
+// deferredConnections are presumed to have an alternative, but got no GOAWAY at selectionTime for lack of proof.
+type deferredConnections struct {
+	selectionTime time.Time
+	connections   []*Connection
+}
+
+// GetDeferralTime returns when the current drain deferred the GOAWAY of c until its next call, or the zero value.
+// Its client may have only streams, and make no such call.
+func (c *Connection) GetDeferralTime() time.Time {
+	if c.frontend != nil {
+		if deferred := c.frontend.getDeferred(); deferred != nil && slices.Contains(deferred.connections, c) {
+			return deferred.selectionTime
+		}
+	}
+	return time.Time{}
+}
+
+// HasDeferredConnections reports whether GetDeferralTime is set for a connection.
+func (f *Frontend) HasDeferredConnections() bool {
+	deferred := f.getDeferred()
+	return deferred != nil && len(deferred.connections) > 0
+}
+
+func (f *Frontend) getDeferred() *deferredConnections {
+	if d := f.drain.Load(); d != nil {
+		return d.deferred.Load()
+	}
+	return nil
 }
 
 // StartDrain moves away the clients that have an alternative, until EndDrain. It does
@@ -226,32 +258,33 @@ func (d *drain) selectDirectConnections() []*Connection {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
 	})
 	// A trial would miss a quiet client.
-	selected = removeIfFew(selected, func(conn *Connection) bool {
+	selected, _ = removeIfFew(selected, func(conn *Connection) bool {
 		return !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
 	})
 	// A reconnection over a lossy link can outlast a lease.
-	selected = removeIfFew(selected, func(conn *Connection) bool {
+	selected, _ = removeIfFew(selected, func(conn *Connection) bool {
 		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
-	return removeIfFew(selected, func(conn *Connection) bool {
+	selected, partial := removeIfFew(selected, func(conn *Connection) bool {
 		counts, _ := d.frontend.census.countSimilar(conn)
 		return counts.isPartial
 	})
+	d.deferred.Store(&deferredConnections{selectionTime: time.Now(), connections: partial})
+	return selected
 }
 
 // removeIfFew removes from selected the unchecked connections that isDoubtful accepts, unless they exceed
 // maxDoubtfulCount. The redirect of their next call shows whether they have an alternative.
-func removeIfFew(selected []*Connection, isDoubtful func(*Connection) bool) []*Connection {
-	var doubtful []*Connection
+func removeIfFew(selected []*Connection, isDoubtful func(*Connection) bool) (remaining, doubtful []*Connection) {
 	for _, conn := range selected {
 		if conn.getClientKind() == ClientRetrying && !conn.client.check.hasLeft.Load() && isDoubtful(conn) {
 			if doubtful = append(doubtful, conn); len(doubtful) > maxDoubtfulCount {
-				return selected
+				return selected, nil
 			}
 		}
 	}
-	return slices.DeleteFunc(selected, func(conn *Connection) bool { return slices.Contains(doubtful, conn) })
+	return slices.DeleteFunc(selected, func(conn *Connection) bool { return slices.Contains(doubtful, conn) }), doubtful
 }
 
 // pauseCrowdedListeners keeps the reconnections of a fleet from taking the CPU time and the

@@ -171,10 +171,10 @@ func (f *Frontend) holdConnection(conn *Connection) (admitted *trial, err error)
 			return nil, errHoldExpired
 		}
 	}
+	f.delayReconnection(conn)
 	if d := f.drain.Load(); d != nil {
 		return d.holdConnection(conn)
 	}
-	f.delayReconnection(conn)
 	return nil, nil
 }
 

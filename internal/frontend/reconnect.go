@@ -39,10 +39,10 @@ func (c *Connection) MayReachOtherServer() bool {
 		!isEndpointOfOneServer(c.frontend.config.ListEndpoints(), authority)
 }
 
-// RequestReconnection sends GOAWAY, and reports whether it did. A drain could hold the client's next connection for long.
+// RequestReconnection sends GOAWAY, and reports whether it did. A drain does not expect the client's next connection, so it does not hold it.
 func (c *Connection) RequestReconnection() bool {
 	f, source, endTime := c.frontend, c.getSource(), time.Now().Add(reconnectionHold)
-	if f.drain.Load() != nil {
+	if c.IsOnTrial() {
 		return false
 	}
 	f.reconnections.Store(source, &endTime)

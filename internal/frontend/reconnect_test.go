@@ -1,0 +1,24 @@
+package frontend
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestReconnectionDuringADrainIsNotHeld(t *testing.T) {
+	f := newDrainFixture(t, false)
+	client := f.connect(f.drained)
+	f.connect(f.peer)
+	conn := f.drained.ListConnections()[0]
+	conn.SetSoleEndpoint(true)
+	f.startDrain()
+	f.waitUntil("the drain has selected its connections", f.drained.drain.Load().hasSentGoAways.Load)
+	if !conn.RequestReconnection() {
+		t.Fatal("RequestReconnection returned false during a drain")
+	}
+	f.waitUntil("the connection is closed", conn.IsClosed)
+	f.call(client, "")
+	if !slices.ContainsFunc(f.drained.ListConnections(), func(next *Connection) bool { return next != conn && !next.IsOnTrial() }) {
+		t.Error("the client has no new connection outside a trial")
+	}
+}
