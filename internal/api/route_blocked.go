@@ -104,6 +104,10 @@ func (c *call) reconnectIfStalled() bool {
 	case isKeepAlive && !isIndirect, !isKeepAlive && duration < reconnectionDelay:
 		return false
 	}
+	// A balancer without a ready member closes new connections, after which gRPC backs off for up to 120 s.
+	if isIndirect && c.server.member.IsClusterLeaderless() {
+		return false
+	}
 	return c.server.routes.reconnections.Allow() && conn.RequestReconnection()
 }
 

@@ -34,6 +34,12 @@ func (m *Member) ListServingPeers() (ids []uint64) {
 	return ids
 }
 
+// IsClusterLeaderless is described in package replica.
+func (m *Member) IsClusterLeaderless() bool {
+	n := m.node.Load()
+	return n != nil && n.replica.IsClusterLeaderless()
+}
+
 // ResetRouting is described in package replica.
 func (m *Member) ResetRouting(isDisabled bool) {
 	if n := m.node.Load(); n != nil {

@@ -142,6 +142,27 @@ func (r *Replica) selectForwardTarget(needsCompleteHistory bool) uint64 {
 	return 0
 }
 
+// IsClusterLeaderless reports whether neither this member nor a peer that it hears has a leader,
+// and the other voters are too few for a quorum. A member that is cut off cannot know that.
+func (r *Replica) IsClusterLeaderless() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	voterCount, silentCount := 0, 0
+	for _, member := range r.peers.Members {
+		peer, isPeer := r.monitor.GetPeer(r.now, member.ID)
+		if peer.IsHeard && peer.Report.LeaderID != 0 {
+			return false
+		}
+		if member.IsLearner {
+			continue
+		}
+		if voterCount++; isPeer && !peer.IsHeard {
+			silentCount++
+		}
+	}
+	return r.status.Leader == 0 && voterCount > 0 && silentCount <= voterCount/2
+}
+
 func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 	var peers []health.MemberStatus
 	for _, member := range r.peers.Members {
