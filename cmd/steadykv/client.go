@@ -23,10 +23,17 @@ import (
 
 	"steadykv/internal/config"
 	"steadykv/internal/member"
+	"steadykv/internal/wait"
 )
 
 // maxResponseBytes bounds the body of a response from a member.
 const maxResponseBytes = 4 << 20
+
+// A member that is cut off refuses connections for up to 0.6 s, to move the clients of a DNS name. The retries outlast that.
+const (
+	refusalRetryCount    = 10
+	refusalRetryInterval = 100 * time.Millisecond
+)
 
 // clientFlags has the flags with which a subcommand reaches members. Their
 // names and ETCDCTL_* variables are etcdctl's.
@@ -36,6 +43,8 @@ type clientFlags struct {
 	user, password            string
 	skipsTLSVerification      bool
 	timeout                   time.Duration
+	// wasRefused says for each endpoint whether its last request was refused. newHTTPClient sets it, which enables retries.
+	wasRefused *sync.Map
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
@@ -69,6 +78,7 @@ func (f *clientFlags) newHTTPClient() (*http.Client, error) {
 	if len(f.endpoints) == 0 {
 		return nil, errors.New("--endpoints is empty")
 	}
+	f.wasRefused = new(sync.Map)
 	return &http.Client{
 		Timeout:       f.timeout,
 		Transport:     &http.Transport{TLSClientConfig: clientTLS},
@@ -97,7 +107,7 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 			var isConnected atomic.Bool
 			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { isConnected.CompareAndSwap(false, err == nil) }})
 			client, baseURL := f.resolveEndpoint(client, endpoint)
-			status, err := f.requestStatus(ctx, client, method, baseURL+path)
+			status, err := f.requestStatusWithRetries(ctx, client, method, baseURL+path, endpoint)
 			answers[i] = endpointStatus{Endpoint: endpoint, Status: status}
 			if err != nil {
 				answers[i].Error, answers[i].isRefused = err.Error(), errors.Is(err, errRefused)
@@ -119,6 +129,20 @@ func (f *clientFlags) completeURL(endpoint string) string {
 	default:
 		return "http://" + endpoint
 	}
+}
+
+// requestStatusWithRetries repeats a request whose connection is refused. A stopped member delays only the first of consecutive requests.
+func (f *clientFlags) requestStatusWithRetries(ctx context.Context, client *http.Client, method, url, endpoint string) (*member.Status, error) {
+	status, err := f.requestStatus(ctx, client, method, url)
+	if f.wasRefused == nil {
+		return status, err
+	}
+	wasRefused, _ := f.wasRefused.Load(endpoint)
+	for count := 0; wasRefused != true && count < refusalRetryCount && errors.Is(err, syscall.ECONNREFUSED) && wait.Sleep(ctx, refusalRetryInterval) == nil; count++ {
+		status, err = f.requestStatus(ctx, client, method, url)
+	}
+	f.wasRefused.Store(endpoint, errors.Is(err, syscall.ECONNREFUSED))
+	return status, err
 }
 
 func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, method, url string) (*member.Status, error) {

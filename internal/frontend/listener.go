@@ -26,6 +26,9 @@ type listener struct {
 	gatewayTime atomic.Pointer[time.Time]
 	// acceptMutex is held during a pause.
 	acceptMutex sync.Mutex
+	// The last startNameRound, and the time until the next. Frontend.drainMutex guards them.
+	nameRoundTime     time.Time
+	nameRoundInterval time.Duration
 
 	mutex    sync.Mutex
 	socket   net.Listener

@@ -45,6 +45,9 @@ func (c *Connection) RequestReconnection() bool {
 	if c.IsOnTrial() {
 		return false
 	}
+	if c.startNameRound() {
+		return true
+	}
 	f.reconnections.Store(source, &endTime)
 	time.AfterFunc(reconnectionHold, func() { f.reconnections.CompareAndDelete(source, &endTime) })
 	c.drain()

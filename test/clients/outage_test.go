@@ -69,3 +69,24 @@ func TestBalancerClientStaysConnectedIfAllMembersAreCutOff(t *testing.T) {
 		}
 	})
 }
+
+// The dialer, like that of a DNS name, tries the second address only if the first refuses.
+func TestClientOfANameLeavesCutOffMember(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	followers := cluster.ListOthers(cluster.WaitForLeader())
+	client := newDialingClient(t, "http://cluster.test:2379", func(ctx context.Context, _ string) (net.Conn, error) {
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", getAddress(followers[0])); err == nil {
+			return conn, nil
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", getAddress(followers[1]))
+	})
+	_, err := client.Get(harness.NewContext(t), "key")
+	harness.RequireNoError(t, err)
+	cluster.SetFault(followers[0], harness.NewIsolation())
+	harness.WaitUntil(t, "a write succeeds", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := client.Put(ctx, "key", "")
+		return err == nil
+	})
+}
