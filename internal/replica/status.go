@@ -147,20 +147,23 @@ func (r *Replica) selectForwardTarget(needsCompleteHistory bool) uint64 {
 func (r *Replica) IsClusterLeaderless() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return len(r.peers.Members) > 0 && isLeaderExcluded(append(r.monitor.ListPeers(r.now, nil), r.monitor.GetSelf()))
+}
+
+func isLeaderExcluded(members []health.MemberStatus) bool {
 	voterCount, silentCount := 0, 0
-	for _, member := range r.peers.Members {
-		peer, isPeer := r.monitor.GetPeer(r.now, member.ID)
-		if peer.IsHeard && peer.Report.LeaderID != 0 {
+	for _, member := range members {
+		if member.IsHeard && member.Report.LeaderID != 0 {
 			return false
 		}
 		if member.IsLearner {
 			continue
 		}
-		if voterCount++; isPeer && !peer.IsHeard {
+		if voterCount++; !member.IsHeard {
 			silentCount++
 		}
 	}
-	return r.status.Leader == 0 && voterCount > 0 && silentCount <= voterCount/2
+	return silentCount <= voterCount/2
 }
 
 func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {

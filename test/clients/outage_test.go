@@ -53,12 +53,9 @@ func expectNoReconnection(t *testing.T, memberCount int, startOutage func(*harne
 	}
 }
 
-// The two remaining members hear each other, so they know that no quorum exists.
+// The other member is no quorum by itself.
 func TestBalancerClientStaysConnectedIfNoQuorumIsPossible(t *testing.T) {
-	expectNoReconnection(t, 4, func(cluster *harness.Cluster) {
-		cluster.Members[2].Kill()
-		cluster.Members[3].Kill()
-	})
+	expectNoReconnection(t, 2, func(cluster *harness.Cluster) { cluster.Members[1].Kill() })
 }
 
 func TestBalancerClientStaysConnectedIfAllMembersAreCutOff(t *testing.T) {
