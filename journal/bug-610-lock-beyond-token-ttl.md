@@ -6,8 +6,9 @@ Found by the model tester `tester2`. After a wait beyond `--auth-token-ttl`, Loc
 
 **Fix.** A member verifies the token when the call starts, and its internal calls ignore the expiry, as in bug 403.
 
-A proxy cannot vouch for a token. So after half of a JWT's remaining life it repeats a waiting call on a member, which takes over the key and keeps its place.
+**Test.** `TestWaitingLockOutlastsItsToken`. The script passes.
 
-**Test.** `TestWaitingLockOutlastsItsToken` and `TestWaitingLockOnProxyOutlastsItsJWT`. The script passes.
+**Cost.** None measured.
 
-**Cost.** That handover writes the key once more. Like any stream with a JWT, the call then fails if its member does after the expiry.
+**Open.** On a proxy, a JWT that expires during the wait still has that effect: `TestWaitingLockOnProxyOutlastsItsJWT`. Members treat a proxy as a client, so it cannot vouch for a token.
+Repeating the call on a member caused bug 648, and was undone.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -44,9 +43,6 @@ type lockCall struct {
 	hasEffect bool
 	// send sends a response with values as its fields.
 	send func(values ...protoreflect.Value) error
-	// At handoverTime, unless it is zero, a waiting call continues in handOver, which sends the response.
-	handoverTime time.Time
-	handOver     func(lease int64) error
 }
 
 // contender is the key of one caller. A later key with the same name has another createRevision.
@@ -213,12 +209,8 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 			return state.header, self, err
 		}
 		claimRevision := state.key.ModRevision
-		if state, err = c.waitUntilHandover(name, self); err == nil && state.key.ModRevision != claimRevision {
+		if state, err = c.waitForPredecessors(name, self); err == nil && state.key.ModRevision != claimRevision {
 			state, err = c.rewriteKey(name, self)
-		} else if errors.Is(err, errHandoverDue) {
-			if err = c.handOver(lease); err == nil {
-				return nil, self, errHandedOver
-			}
 		}
 		if err != nil && !errors.Is(err, errSessionExpired) {
 			c.deleteClaimedKey(self, claimRevision)

@@ -41,30 +41,17 @@ type Method struct {
 // call into that of the calls that are made with its credentials.
 func (s *Service) ListMethods(delegate func(context.Context) context.Context) (methods []Method) {
 	for _, m := range lockMethods {
-		serve := func(server any, stream grpc.ServerStream) error {
+		serve := func(_ any, stream grpc.ServerStream) error {
 			request := s.schema.newMessage(m.request)
 			if err := stream.RecvMsg(request); err != nil {
 				return err
 			}
-			call := lockCall{
+			return convertError(m.serve(lockCall{
 				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots,
 				send: func(values ...protoreflect.Value) error {
 					return stream.SendMsg(s.schema.newMessage(m.response, values...))
 				},
-			}
-			if handover, canHandOver := server.(Handover); canHandOver {
-				call.handoverTime, call.handOver = handover.GetHandoverTime(), func(lease int64) error {
-					response := s.schema.newMessage(m.response)
-					if err := callMember(handover, request, response, lease); err != nil {
-						return err
-					}
-					return stream.SendMsg(response)
-				}
-			}
-			if err := m.serve(call, request); !errors.Is(err, errHandedOver) {
-				return convertError(err)
-			}
-			return nil
+			}, request))
 		}
 		methods = append(methods, Method{m.serviceName, grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream}})
 	}

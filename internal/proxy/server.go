@@ -110,7 +110,7 @@ func (s *Server) addLocksAndGateway() error {
 		return err
 	}
 	for _, m := range locks.ListMethods(delegateToken) {
-		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(lockservice.Handover(c), c.Call) })
+		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(nil, c.Call) })
 	}
 	s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.Client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: serving.GetMaxBodyBytes(s.settings)})
 	return err
