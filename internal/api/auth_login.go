@@ -47,13 +47,17 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	// Only a repeated login of clientv3 gets a proof: it keeps that token in memory, beside the
 	// password. Any other caller may store its token. Release 0.2.0 rejects a token with a proof.
 	current, proof := s.loadState(), ""
-	acceptsProof := serving.IsClientV3(ctx) || grpcserver.GetMetadata(ctx).Get(requestid.AcceptsProofKey) != ""
-	if priority == auth.PriorityEstablished && acceptsProof && s.backend.member.Machine().ClusterVersion() >= version.Cluster2 {
+	if priority == auth.PriorityEstablished && actsForClientV3(ctx) && s.backend.member.Machine().ClusterVersion() >= version.Cluster2 {
 		proof = s.tokens.ComputeProof(current, user, request.Password)
 	}
 	// The token has the revision of the checked password, so a concurrent change invalidates it.
 	token, err := s.tokens.Issue(current, auth.Identity{Name: request.Name, Revision: checked.Revision()}, proof, time.Now())
 	return &pb.AuthenticateResponse{Header: s.backend.newCurrentHeader(), Token: token}, err
+}
+
+// actsForClientV3 reports whether the caller of a login or a watch stream is clientv3, or a proxy on its behalf.
+func actsForClientV3(ctx context.Context) bool {
+	return serving.IsClientV3(ctx) || grpcserver.GetMetadata(ctx).Get(requestid.AcceptsProofKey) != ""
 }
 
 // verifyPassword moves its call from --max-inflight-requests to maxQueuedLogins,

@@ -11,8 +11,6 @@ import (
 
 	"steadykv/internal/auth"
 	"steadykv/internal/keyrange"
-	"steadykv/internal/member"
-	"steadykv/internal/serving"
 )
 
 // streamAccess checks the permissions of one stream. It is safe for concurrent use.
@@ -85,6 +83,9 @@ func (s *protectedResponseStream[Response]) SendMsg(response any) error {
 	return s.ServerStreamingServer.SendMsg(response)
 }
 
+// errNeedsLogin ends a watch stream of clientv3, which logs in and resumes it.
+var errNeedsLogin = errors.New("steadykv: the stream needs a new login")
+
 // watchAccess supplies the checks that a watchSession runs.
 type watchAccess struct {
 	access streamAccess
@@ -101,13 +102,13 @@ func (s *watchAccess) checkWatch(keys keyrange.Range) error {
 	switch {
 	case err == nil && !s.hasPermittedWatch:
 		s.permittedRevision, s.hasPermittedWatch = revision, true
-	case err == nil || !serving.IsClientV3(s.access.ctx):
+	case err == nil || !actsForClientV3(s.access.ctx):
 	case s.mayHaveRevokedWatch():
 		// clientv3 deadlocks if a rejection and the cancellation of its last other watch arrive together.
-		return member.ErrRedirect
+		return errNeedsLogin
 	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && s.hasPassword() && s.recheckWatch(keys) == nil:
 		// Only the JWT has expired. clientv3 logs in for its next stream.
-		return member.ErrRedirect
+		return errNeedsLogin
 	}
 	return err
 }

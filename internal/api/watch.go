@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -255,6 +256,10 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest) {
 	if err := w.authorizer.checkWatch(watch.GetRange(request)); errors.Is(err, member.ErrRedirect) {
 		// The member could not confirm a denial. A client repeats a stream, but not a rejected watch.
 		w.call.Interrupt(errStreamMoved)
+		return
+	} else if errors.Is(err, errNeedsLogin) {
+		// A proxy would move the stream after errStreamMoved. serving.PreserveWatches converts this error for clientv3.
+		w.call.Interrupt(rpctypes.ErrGRPCInvalidAuthToken)
 		return
 	} else if err != nil {
 		w.stream.Reject(err.Error())

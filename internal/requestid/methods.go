@@ -44,7 +44,7 @@ const ProxyOnSameMachine = "local"
 // proxy's limit in microseconds. A member whose own writes take longer refuses the copy.
 const LateAfterKey = "steadykv-late-after"
 
-// AcceptsProofKey marks a login that a proxy makes for clientv3. The header field by which
+// AcceptsProofKey marks a login or a watch stream that a proxy makes for clientv3. The header field by which
 // a member knows clientv3 would make it treat the proxy's whole connection as that client's.
 const AcceptsProofKey = "steadykv-accepts-proof"
 

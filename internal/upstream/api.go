@@ -47,7 +47,7 @@ type Config struct {
 type Metadata struct {
 	Token          string
 	RequiresLeader bool
-	// AcceptsProof is set for a login of clientv3, whose token may carry a login proof.
+	// AcceptsProof is set for a login or a watch stream of clientv3, whose token may carry a login proof.
 	AcceptsProof bool
 }
 

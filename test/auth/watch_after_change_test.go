@@ -14,13 +14,31 @@ import (
 func TestWatchAfterARevocationIsRejectedWithoutADeadlock(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.Options{})
+	expectRejectionAfterRevocation(t, cluster, clientv3.Config{Endpoints: cluster.Endpoints(), TLS: cluster.ClientTLS})
+}
+
+func TestWatchThroughTheProxyAfterARevocationIsRejectedWithoutADeadlock(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(1))
+	expectRejectionAfterRevocation(t, cluster, clientv3.Config{Endpoints: []string{cluster.StartProxy().ClientURL}})
+}
+
+func TestSecondWatchThroughTheProxyOutlastsTheJWTOfItsStream(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
+	client := newRootClient(t, []string{cluster.StartProxy().ClientURL})
+	watches := openWatches(t, client, 1)
+	time.Sleep(expiryDelay)
+	expectEvent(t, cluster.Members[0], append(watches, openWatches(t, client, 1)...))
+}
+
+func expectRejectionAfterRevocation(t *testing.T, cluster *harness.Cluster, config clientv3.Config) {
+	// A deadlocked client cannot be closed, so the test's context ends it.
+	config.Username, config.Password, config.Logger, config.Context = "agent", password, zap.NewNop(), t.Context()
 	root, ctx := newUserClient(t, cluster, "root"), harness.NewContext(t)
 	var agents []*clientv3.Client
 	for range 8 {
-		// A deadlocked client cannot be closed, so the test's context ends it.
-		agent, err := clientv3.New(clientv3.Config{
-			Endpoints: cluster.Endpoints(), TLS: cluster.ClientTLS, Username: "agent", Password: password, Logger: zap.NewNop(), Context: t.Context(),
-		})
+		agent, err := clientv3.New(config)
 		harness.RequireNoError(t, err)
 		if agents = append(agents, agent); !(<-agent.Watch(ctx, "shared/key", clientv3.WithCreatedNotify())).Created {
 			t.Fatal("the first watch was not created")
