@@ -102,7 +102,39 @@ func (d Directory) CheckMember(name string, answers []Identity) error {
 // IsOutdatedBy reports whether answer shows that a sole voter's directory, which ends at lastIndex, is an old
 // copy. A longer log alone does not: a learner can have entries that the voter sent and never synced.
 func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
-	return answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || !d.KnowsMember(answer.ID))
+	return d.LacksSender(answer) || answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || d.LacksPromotion(answer, lastIndex))
+}
+
+// LacksSender reports whether answer is from a member of the directory's cluster whose addition the directory lacks.
+func (d Directory) LacksSender(answer Identity) bool {
+	return answer.ClusterID == d.Identity.ClusterID && !d.KnowsMember(answer.ID)
+}
+
+// LacksPromotion reports whether answer proves that a learner of the directory, which ends at lastIndex, has become a voter.
+// A log has at most one uncommitted change of the voters, and loses it before it commits a later entry of this member.
+func (d Directory) LacksPromotion(answer Identity, lastIndex uint64) bool {
+	promotionCount := 0
+	for _, member := range d.Latest.Members {
+		if member.IsLearner && answer.Position.Configuration.IsVoter(member.ID) {
+			promotionCount++
+		}
+	}
+	return promotionCount > 1 || promotionCount == 1 && (answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
+}
+
+// HasSilentLearner reports whether Others lists a learner, which may have become a voter, and answers has none from it.
+func (d Directory) HasSilentLearner(answers []Identity) bool {
+	return slices.ContainsFunc(d.Others, func(peer Peer) bool {
+		member := FindByPeerURLs(d.Latest, peer.PeerURLs)
+		return member != nil && member.IsLearner && !slices.ContainsFunc(answers, func(answer Identity) bool {
+			if answer.IsFormed {
+				return answer.ClusterID == d.Identity.ClusterID && answer.ID == member.ID
+			}
+			// A peer without data has no write that the directory lacks.
+			sender := answer.Position.Configuration.FindMember(answer.ID)
+			return sender != nil && haveCommonURL(sender.PeerURLs, member.PeerURLs)
+		})
+	})
 }
 
 // MayBeForeign reports whether the directory records none of the listed peer URLs, and none of answers confirms it.
@@ -111,7 +143,7 @@ func (d Directory) MayBeForeign(answers []Identity) bool {
 }
 
 // MayBeOfOtherMember reports whether the directory has another name and address than the flags, and answers
-// lacks the current membership that CheckMember needs. A peer that is starting answers with its first one.
+// lacks the current membership that CheckMember needs. A peer without a commit may answer with its first one.
 func (d Directory) MayBeOfOtherMember(name string, answers []Identity) bool {
 	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSoleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(answers, func(answer Identity) bool {
 		// Releases before 0.4.0 report neither field.

@@ -36,3 +36,26 @@ func TestSoleVoterWaitsOnlyForPeersThatMayBeLaterMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyCommittedPromotionOutdatesSoleVoter(t *testing.T) {
+	createConfiguration := func(voterCount uint64) *raft.Configuration {
+		return &raft.Configuration{Members: []raft.Member{{ID: 1}, {ID: 2, IsLearner: voterCount < 2}, {ID: 3, IsLearner: voterCount < 3}}}
+	}
+	const lastIndex = 100
+	directory := Directory{Identity: Identity{ID: 1, ClusterID: 9}, Latest: createConfiguration(1)}
+	for name, test := range map[string]struct {
+		voterCount, commitIndex, index uint64
+		expected                       bool
+	}{
+		"unsynced writes":            {voterCount: 1, commitIndex: lastIndex, index: 105},
+		"unsynced promotion":         {voterCount: 2, commitIndex: lastIndex, index: 105},
+		"later commit":               {voterCount: 2, commitIndex: 101, index: 105, expected: true},
+		"promotion in a shorter log": {voterCount: 2, commitIndex: 50, index: 50, expected: true},
+		"two promotions":             {voterCount: 3, index: 50, expected: true},
+	} {
+		answer := Identity{ID: 2, ClusterID: 9, CommitIndex: test.commitIndex, Position: raft.Position{Index: test.index, Configuration: createConfiguration(test.voterCount)}}
+		if actual := directory.IsOutdatedBy(answer, lastIndex); actual != test.expected {
+			t.Errorf("%s: IsOutdatedBy is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

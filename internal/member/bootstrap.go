@@ -81,8 +81,11 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		if recorded.FirstConfiguration, err = store.ReadFirstConfiguration(); err != nil {
 			m.config.Logger.Warn("cannot read the cluster's first members; an empty peer may need --initial-cluster-state=existing", "error", err)
 		}
-		m.identity.Store(&recorded)
 		n := newNode(m, store, recorded, restored, false)
+		// No answer may precede the node, because a sole voter relies on the first one that it gets.
+		m.loadedNode.Store(n)
+		m.identity.Store(&recorded)
+		n.deferLearners()
 		return n, n.validateDirectory()
 	}
 	identity, err := m.formCluster(store, recorded)
@@ -237,7 +240,7 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 	}
 	identity := *recorded
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
-	if n := m.node.Load(); n != nil {
+	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		status := n.replica.GetRaftStatus()
 		identity.IsServing = n.isServing(status)
 		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}

@@ -36,18 +36,19 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 	}
 	// Flags that lack this member's name say nothing about its cluster, and others with an outdated peer URL nothing about its address.
 	ignoresFlags := n.config.HasOutdatedInitialCluster && n.config.FormationError != nil
-	mayHaveGrown := isUnverified || n.config.JoinsExistingCluster
+	// A stale disk cannot elect itself, and catches up with any leader that dials it.
+	mayHaveGrown := n.canElectItself(status) && (isUnverified || n.config.JoinsExistingCluster)
 	for {
 		answers, err := n.checkDirectoryWithPeers(n.ctx)
 		if err != nil || ignoresFlags {
 			return err
 		}
 		mayBeForeign := !n.config.HasOutdatedInitialCluster && (directory.MayBeForeign(answers) || n.config.JoinsExistingCluster && directory.MayBeOfOtherMember(n.config.Name, answers))
-		mayBeOutdated := mayHaveGrown && directory.MayBeOutdated(answers, recordedURLs)
+		mayBeOutdated := mayHaveGrown && (directory.MayBeOutdated(answers, recordedURLs) || isUnverified && directory.HasSilentLearner(answers))
 		if !mayBeForeign && !mayBeOutdated {
 			return nil
 		}
-		n.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster, so it may be an old copy or another cluster's; "+
+		n.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster or has them only as learners, so it may be an old copy or another cluster's; "+
 			"start those members, or correct --initial-cluster", n.config.DataDirectory, n.identity.ClusterID))
 		if err := wait.Sleep(n.ctx, directoryCheckInterval); err != nil {
 			return err
@@ -65,7 +66,7 @@ func (n *node) detectForeignDirectory(ctx context.Context) error {
 		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 			// A leader says nothing about the peers that are outside its cluster.
 			hasLeader := n.replica.GetLeader() != 0
-			if hasLeader && confirmationCount >= n.describeDirectory(n.replica.GetRaftStatus()).CountUnknownPeers() && !needsCurrentMembers {
+			if hasLeader && confirmationCount >= n.describeDirectory(n.replica.GetRaftStatus()).CountUnknownPeers() && !needsCurrentMembers && !n.hasDeferredLearner() {
 				break
 			}
 			answers, err := n.checkDirectoryWithPeers(ctx)
@@ -102,11 +103,15 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
 	}
 	for _, answer := range answers {
-		if n.node.Load() != nil {
-			// A learner can hear of a commit before the status of its running leader has the entry.
-			answer.CommitIndex = 0
+		if err := n.checkDeferredLearner(answer); err != nil {
+			return nil, err
 		}
-		if n.canElectItself(status) && directory.IsOutdatedBy(answer, status.LastIndex) {
+		isOutdated := directory.IsOutdatedBy(answer, status.LastIndex)
+		if n.node.Load() != nil {
+			// A learner can hear of a commit or a promotion before the status of its running leader has the entry.
+			isOutdated = directory.LacksSender(answer)
+		}
+		if n.canElectItself(status) && isOutdated {
 			return nil, n.refuseOutdatedDirectory(answer.ID)
 		}
 	}

@@ -54,6 +54,8 @@ type Member struct {
 
 	// identity is nil until the data directory is open.
 	identity atomic.Pointer[formation.Identity]
+	// loadedNode is the node of a formed directory, also while that is being validated.
+	loadedNode atomic.Pointer[node]
 	// node is nil until the member belongs to a cluster. started is closed then.
 	node    atomic.Pointer[node]
 	started chan struct{}

@@ -28,6 +28,10 @@ func (n *network) GetUnacknowledgedAge(peer uint64) time.Duration {
 
 func (n *network) SetConfiguration(configuration *raft.Configuration) {
 	n.history.addMembers(configuration)
+	if configuration.CountVoters() > 1 {
+		// A deferred learner can now hear of commits from another leader, so its answer proves nothing.
+		n.SetDeferred(nil)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, member := range configuration.Members {

@@ -38,6 +38,8 @@ type node struct {
 	startedAt time.Time
 	// isRepair is true if the directory was opened with data in quarantine.
 	isRepair bool
+	// startStatus describes the log as the directory had it.
+	startStatus raft.Status
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -67,7 +69,12 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}, history: peerURLHistory{changed: make(chan struct{}, 1)}}
-	n.network.SetConfiguration(identity.Position.Configuration)
+	// The first configuration has members that were removed since, whose addresses may belong to another cluster.
+	initialPeers := identity.Position
+	if restored.Applied.Index > initialPeers.Index && restored.Applied.Configuration != nil {
+		initialPeers = restored.Applied
+	}
+	n.network.SetConfiguration(initialPeers.Configuration)
 	restored.IsImporting = restored.IsImporting || m.config.ImportsAtStart
 	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
 	n.replica = replica.New(replica.Config{
@@ -81,6 +88,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 		MaxLearners: m.config.MaxLearners,
 	}, restored, 0)
+	n.startStatus = n.replica.GetRaftStatus()
 	n.machine.Store().SetPeers(n.newValuePeers())
 	n.machine.Store().SetTimedValues(n.newTimedValues())
 	n.hub = watch.NewHub(watch.Config{

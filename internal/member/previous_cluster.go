@@ -89,6 +89,9 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 // checkForeignDial stops a wiped founder, an outdated sole voter, and a member on another
 // machine's directory. dialerIDs collects the members of a previous cluster.
 func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64]bool) error {
+	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
+		return n.checkDeferredDial(dial)
+	}
 	status := n.replica.GetRaftStatus()
 	directory := n.describeDirectory(status)
 	// A dialer with the ID of a member of this cluster has the wrong directory itself.
@@ -109,7 +112,9 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 	// A founder's ID is a hash of its peer URLs and --initial-cluster-token. Its
 	// previous cluster expects another one after an update or a second addition.
 	isExpected := dial.ExpectedID == n.identity.ID || hasName && dialer.HasToken(n.config.InitialClusterToken, n.config.InitialCluster)
-	if !isExpected || !n.mayBeWipedFounder(status) {
+	// A member dials a removed one until it has applied the removal.
+	isRemoved := dialer.IsFormed && dialer.Position.Configuration.IsRemoved(dial.ExpectedID)
+	if !isExpected || isRemoved || !n.mayBeWipedFounder(status) {
 		return nil
 	}
 	// One forgotten machine must not stop a cluster of three or more.

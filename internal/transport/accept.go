@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -116,6 +117,8 @@ func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
 		return nil, RejectionRemoved
 	case request.to != identity.id || request.from == identity.id || request.from == 0:
 		return nil, RejectionMember
+	case slices.Contains(t.deferred, request.from):
+		return nil, RejectionUnavailable
 	case t.links[request.from] == nil && len(t.links) >= len(t.peerURLs)+maxUnlistedPeers:
 		return nil, RejectionUnavailable
 	}

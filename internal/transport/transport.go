@@ -47,6 +47,8 @@ type Transport struct {
 	receivers  []*receiver
 	identity   atomic.Pointer[identity]
 
+	hasCreatedLink atomic.Bool
+
 	foreignDials  chan ForeignDial
 	tunnelPackets chan tunnelPacket
 
@@ -54,6 +56,7 @@ type Transport struct {
 	mutex    sync.RWMutex
 	peerURLs map[uint64][]string
 	removed  map[uint64]bool
+	deferred []uint64
 	links    map[uint64]*link
 	sessions map[uint64]*session // by local token
 	services map[Service]*serviceListener
@@ -176,7 +179,34 @@ func (t *Transport) SetRemoved(ids []uint64) {
 	t.updateLinks()
 }
 
-// updateLinks applies peerURLs and removed. It requires t.mutex.
+// SetDeferred replaces the IDs of the members with which no session starts. They are not dialed,
+// and their dials go to ForeignDials. A call after SetIdentity must not add an ID.
+func (t *Transport) SetDeferred(ids []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deferred = slices.Clone(ids)
+	t.updateLinks()
+}
+
+// AdmitDeferred removes id from the IDs of SetDeferred.
+func (t *Transport) AdmitDeferred(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deferred = slices.DeleteFunc(t.deferred, func(deferredID uint64) bool { return deferredID == id })
+	t.updateLinks()
+}
+
+// IsDeferred reports whether id is among the IDs of SetDeferred.
+func (t *Transport) IsDeferred(id uint64) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Contains(t.deferred, id)
+}
+
+// HasCreatedLink is false while no message can have reached any peer.
+func (t *Transport) HasCreatedLink() bool { return t.hasCreatedLink.Load() }
+
+// updateLinks applies peerURLs, removed and deferred. It requires t.mutex.
 func (t *Transport) updateLinks() {
 	identity := t.identity.Load()
 	if identity == nil || t.ctx.Err() != nil {
@@ -191,7 +221,7 @@ func (t *Transport) updateLinks() {
 		}
 	}
 	for peer, urls := range t.peerURLs {
-		if peer != identity.id && !t.removed[peer] {
+		if peer != identity.id && !t.removed[peer] && !slices.Contains(t.deferred, peer) {
 			l := t.ensureLink(peer)
 			l.urls.Store(&urls)
 			wait.Notify(l.wake)
@@ -201,6 +231,7 @@ func (t *Transport) updateLinks() {
 
 // ensureLink requires t.mutex, an identity and an open transport.
 func (t *Transport) ensureLink(peer uint64) *link {
+	t.hasCreatedLink.Store(true)
 	l := t.links[peer]
 	if l == nil {
 		l = &link{

@@ -140,3 +140,26 @@ func TestMembersOfAnotherClusterCannotStopSoleFounder(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedMemberDoesNotStopNewClusterOfRemovedFounder(t *testing.T) {
+	cluster, founder, joiners := startGrownCluster(t)
+	cluster.StartMembers(cluster.Members...)
+	removeMember(t, cluster, cluster.NewClient(joiners...), founder)
+	putKey(t, cluster, "removed", joiners...)
+	requireKey(t, cluster, "removed", joiners...)
+	cluster.Kill()
+	harness.RequireNoError(t, founder.Wipe())
+	cluster.StartMembers(founder)
+	putKey(t, cluster, "new", founder)
+	for range 2 {
+		cluster.StartMembers(joiners...)
+		requireKey(t, cluster, "old", joiners...)
+		if !founder.IsRunning() {
+			t.Fatalf("the founder exited: %v", founder.Wait())
+		}
+		for _, joiner := range joiners {
+			harness.RequireNoError(t, joiner.Terminate(time.Minute))
+		}
+	}
+	requireKey(t, cluster, "new", founder)
+}
