@@ -237,9 +237,11 @@ func (s *Stream) handleUnreadable(w *watcher, cause error) (isHandled bool) {
 	s.endWatcher(w)
 	responses = s.queue.getResponses()[1:]
 	for i := range responses {
-		// A compacted watch still confirms its client's cancellation.
 		if response := &responses[i]; response.watcher == w && (isLost || response.kind != kindCanceled) {
 			s.replaceResponse(response, queuedResponse{kind: kindDiscarded})
+		} else if response.watcher == w {
+			// A compacted watch still confirms its client's cancellation, but ends for no second reason.
+			response.reason = ""
 		}
 	}
 	s.answerProgress()
