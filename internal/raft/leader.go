@@ -151,6 +151,7 @@ func (c *Core) tickLeader() {
 	if reason := c.findDemotionReason(); reason != ReasonNone {
 		c.election.demotionDeadline = c.clock + declineTimeouts*c.getTimeout(1)
 		c.stall.hasFailedAsLeader = reason == ReasonNoCommitProgress
+		c.stall.hasFailedToReplicate = c.stall.hasFailedAsLeader && !c.isTermOnMajority()
 		if !c.startHandoff(nil, reason) {
 			c.resign(reason)
 		}

@@ -17,6 +17,8 @@ type commitStall struct {
 	earlierTerms []observedTerm
 	// hasFailedAsLeader is set once this member has stepped down for lack of progress.
 	hasFailedAsLeader bool
+	// hasFailedToReplicate is set if no majority had an entry of its term by then. Otherwise only their disk status prevented the commit.
+	hasFailedToReplicate bool
 }
 
 // observeLeader records that the current term has a leader.
@@ -44,6 +46,12 @@ func (c *Core) observeCommitIndex(index uint64) {
 	}
 }
 
+// isTermOnMajority reports whether a majority of disks, whatever their status, has synced an entry of this leader's term.
+func (c *Core) isTermOnMajority() bool {
+	votes := c.countVoters(DiskVerified, func(p *peer) (DiskStatus, bool) { return DiskVerified, p.durableIndex >= c.leader.firstIndex })
+	return votes[DiskVerified] > c.members.voterCount/2
+}
+
 // isUnverifiedInStall reports whether this member's disk status may be what makes
 // every quorum depend on the members that lead without a commit.
 func (c *Core) isUnverifiedInStall() bool {
@@ -54,7 +62,7 @@ func (c *Core) isUnverifiedInStall() bool {
 // isStallingRecovery reports whether accepted disks have elected this member or wait for its log, and a majority does not receive its
 // entries. It is then either re-elected after each demotion, or remains leader because the others are no quorum.
 func (c *Core) isStallingRecovery() bool {
-	isReelected := c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedAsLeader
+	isReelected := c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedToReplicate
 	if c.getUncommittedRecovery().Index == 0 {
 		return c.blocksAcceptedDisks() || isReelected && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) && p.preVote.hasShorterLog })
 	}

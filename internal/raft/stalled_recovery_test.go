@@ -121,3 +121,31 @@ func TestUncommittedRecoveryDoesNotHideEarlierWrite(t *testing.T) {
 	c.waitUntilPromoted(c.nodes...)
 	c.commitCommand()
 }
+
+// Two members get no entries, and one of the three others is not accepted yet.
+func TestStatusStopsNoMemberWhoseEntriesReachMajority(t *testing.T) {
+	c, _ := newRunningCluster(t, 5, 1, Config{})
+	c.cutPower(c.nodes...)
+	healthy, stalled := c.nodes[:3], c.nodes[3:]
+	c.block(func(m *Message) bool {
+		return m.Type == MessageAcceptDisk || m.Type == MessageAppend && (m.To > 3 || m.From > 3)
+	})
+	c.start(c.nodes...)
+	for range 300 {
+		c.runFor(50 * time.Millisecond)
+		for _, node := range []*testNode{healthy[0], healthy[1], stalled[0], stalled[1]} {
+			node.core.AcceptUnverifiedDisks()
+		}
+		for _, node := range healthy {
+			if node.core.Status().Recovery == RecoveryStopMember {
+				c.failf("member %d asks to be stopped", node.id)
+			}
+		}
+	}
+	c.runUntil("the healthy members are promoted", 10*time.Second, func() bool {
+		for _, node := range healthy {
+			node.core.AcceptUnverifiedDisks()
+		}
+		return healthy[2].core.trust.isPromoted
+	})
+}

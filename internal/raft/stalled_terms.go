@@ -64,7 +64,7 @@ func (c *Core) findLastPossibleCommit() uint64 {
 // blocksAcceptedDisks reports whether this member, which has failed as leader, alone has an entry
 // that may be committed. The disks that the operator has accepted then elect no other member.
 func (c *Core) blocksAcceptedDisks() bool {
-	if !c.stall.hasFailedAsLeader || c.stall.leaderCount < 2 || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
+	if !c.stall.hasFailedToReplicate || c.stall.leaderCount < 2 || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
 		return false
 	}
 	index := c.findLastPossibleCommit()

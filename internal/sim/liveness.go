@@ -96,7 +96,7 @@ func (s *simulation) stopBlockingMembers(isFaulty map[uint64]bool) {
 		return
 	}
 	for _, h := range s.hosts {
-		if id := h.findBlockingMember(); isFaulty[id] {
+		if id := h.findBlockingMember(isFaulty); isFaulty[id] {
 			blocking := s.getHost(id)
 			blocking.killProcess()
 			blocking.downUntil = max(blocking.downUntil, s.now+progressTimeout)
@@ -105,10 +105,10 @@ func (s *simulation) stopBlockingMembers(isFaulty map[uint64]bool) {
 }
 
 // findBlockingMember returns the member whose longer log keeps h from recovering with unverified disks, or 0.
-func (h *host) findBlockingMember() uint64 {
+func (h *host) findBlockingMember(isFaulty map[uint64]bool) uint64 {
 	p := h.process
 	hasWholeLog := func(other *process) bool {
-		return other != nil && other != p && other.status.WriteEnd.Compare(p.status.WriteEnd) >= 0
+		return other != nil && other != p && !isFaulty[other.id] && other.status.WriteEnd.Compare(p.status.WriteEnd) >= 0
 	}
 	switch {
 	case p == nil:

@@ -116,7 +116,7 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		lacksData := func(other *host) bool {
 			return other.damage.isCorrupt || other.damage.isLost && !other.damage.isColdCopy
 		}
-		comparesAllLogs := p.status.Configuration.CountVoters() == 2
+		comparesAllLogs := p.status.Configuration.CountVoters() == 2 || s.isBlockedOnlyByStaleLog()
 		switch action := p.status.Recovery; {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
 			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
@@ -157,10 +157,20 @@ func (p *process) acceptDisksBesideCopy() {
 	}
 }
 
+// isHealed reports whether every member runs without a fault.
+func (s *simulation) isHealed() bool {
+	return s.faults.isStopped && !s.faults.isPermanent && !slices.Contains(s.listMembers(), nil)
+}
+
+// isBlockedOnlyByStaleLog reports whether every member runs without a fault, and a stale disk alone has the longest log.
+func (s *simulation) isBlockedOnlyByStaleLog() bool {
+	return s.isHealed() && slices.ContainsFunc(s.hosts, func(h *host) bool { return h.findBlockingMember(nil) == h.id })
+}
+
 // isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a
 // foreign copy. Unlike any other copy, that does not complete the quorum after a power loss.
 func (s *simulation) isBlockedOnlyByForeignCopy() bool {
-	if !s.faults.isStopped || s.faults.isPermanent || slices.Contains(s.listMembers(), nil) {
+	if !s.isHealed() {
 		return false
 	}
 	for _, h := range s.hosts {
