@@ -92,6 +92,7 @@ func (c *Core) handleElectionTimeout() {
 		if c.recoveryAction = c.findRecoveryAction(); c.evaluatePoll(true) {
 			return
 		}
+		c.endBlockingAcceptance()
 	}
 	isDeclining := c.declinesLeadership() && c.clock-c.election.leaderContactTime < c.getDeclineDuration()
 	switch {

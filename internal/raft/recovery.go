@@ -239,6 +239,18 @@ func (c *Core) tickAcceptance() {
 	}
 }
 
+// endBlockingAcceptance follows a poll that has timed out. If the voters are a quorum without the operator's command,
+// and none that can lead has the required log, the command would only keep them from voting until its deadline.
+func (c *Core) endBlockingAcceptance() {
+	required := c.election.requiredLog.end
+	if c.recoveryAction == RecoveryNone && c.log.getEnd().Compare(required) < 0 && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		canLead := p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy|FlagImporting)
+		return p.preVote.flags.has(FlagHasLeader) || canLead && p.logReport.writeEnd.Compare(required) >= 0
+	}) {
+		c.endAcceptance()
+	}
+}
+
 func (c *Core) endAcceptance() {
 	c.acceptance, c.trust.isAccepted, c.trust.isUnverifiedAccepted = acceptance{}, false, false
 }

@@ -149,3 +149,25 @@ func TestStatusStopsNoMemberWhoseEntriesReachMajority(t *testing.T) {
 		return healthy[2].core.trust.isPromoted
 	})
 }
+
+func TestAcceptanceEndsIfQuorumWithoutLongestLogDoesNotNeedIt(t *testing.T) {
+	for _, isHung := range []bool{false, true} {
+		c, longest := newRunningCluster(t, 5, 1, Config{})
+		others := c.getOtherNodes(longest)
+		c.isolate(longest)
+		c.runWithLoad(20*time.Millisecond, 0)
+		c.runFor(10 * time.Millisecond)
+		c.cutPower(c.nodes...)
+		c.heal()
+		c.start(longest, others[0], others[1])
+		c.expectNoLeader()
+		others[0].core.AcceptUnverifiedDisks()
+		if c.crash(longest); isHung {
+			c.start(longest)
+			longest.isDiskHung = true
+		}
+		c.start(others[2], others[3])
+		c.runUntil("four of five members elect a leader", 3*time.Second, func() bool { return c.getLeader() != nil })
+		c.commitCommand()
+	}
+}
