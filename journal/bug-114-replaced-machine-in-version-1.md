@@ -14,7 +14,7 @@ one member of 0.2.0, and in a new cluster in which a member paused before the ve
   directory with another tag is foreign. It becomes stale once it learns that, and is promoted only after that status is synced. No format changes.
 
 **Tests.** `raft.TestReplacedMachineCannotLoseWriteInClusterVersion1`, `TestReplacedMachineThatReturnsCannotLoseWritesInClusterVersion1` and
-`formation.TestClusterFormsAtVersionThatAllFoundersAllow`. The simulator and raft's random faults now replace machines under version 1 too. `model/` has no versions, and does not cover the tags.
+`formation.TestClusterFormsAtVersionThatAllFoundersAllow`. The simulator and raft's random faults now replace machines under version 1 too. `model/tags.go` covers the tags, and found [bug 653](bug-653-replaced-directory-counts-again.md).
 The tester's `flag` and `mixed` cases hold. `new_cluster` fails in its set-up, which requires version 1.
 
 **Cost.** Under version 1 an incarnation has 32 random bits, and one pair of directories in 65,536 has the same tag and stays unprotected.
@@ -24,3 +24,5 @@ Simulator seed 932 showed that with every process held at version 1, and the sim
 **Open.** Under version 1 the write can still be lost if either machine ran an earlier release, or if a member of such a release counts the votes. That member's code cannot be changed.
 A replacement's untagged incarnation looks the same in the log as a restart of the old machine, after which that machine must count.
 `raft.TestMachineReplacedByEarlierReleaseCannotLoseWrite` is the expected failure.
+It can also be lost if the replacement began with a copy of the old machine's disk, because a copy has the same tag. The hard state of version 1 has no field that could tell them apart,
+and a tag of the machine would make every disk foreign after a reboot. `raft.TestMachineReplacedByCopyCannotLoseWriteInClusterVersion1` is the expected failure.

@@ -106,7 +106,10 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 			continue
 		}
 		m.syncBeforeAnswer(b, follower, acknowledgeBeforeSync)
-		b.acknowledgements[c] = follower.newAcknowledgement(length)
+		if b.acknowledgements[c] = follower.newAcknowledgement(length); follower.demotionTerm == leader.term+1 {
+			// An earlier message of the same process can overtake this one, and replace its status.
+			b.acknowledgements[c].status = statusVerified
+		}
 		if m.advanceCommit(c); m.next.campaigns[c].commitLength > leader.commitLength {
 			m.emitStep("m#.# acknowledges entry # of L#, which commits", i, k, length, c)
 		} else if *b != s.members[i] {
@@ -126,7 +129,7 @@ func (m *model) visitDemotion(i, k, c uint8) {
 	}
 	named := b.memberships[committedEntry].getGeneration()
 	isCertain := leader.commitLength > 0 && !d.generations.contains(b.memberships[s.getLastEntry(c)].getGeneration())
-	if d.generations.contains(named) || !isCertain && m.weakened != demoteByLaggingCommit || !s.hasSpareGenerations() {
+	if m.hasTags || d.generations.contains(named) || !isCertain && m.weakened != demoteByLaggingCommit || !s.hasSpareGenerations() {
 		return
 	}
 	nextMember, demoted := m.editDisk(i, k)
@@ -149,13 +152,15 @@ func (m *model) visitVerification(i, k uint8) {
 		return
 	}
 	newest := d.generations.getNewest()
-	for entry := s.getCommittedEntry(d.durable.lastEntry); entry != 0; entry = s.getPreviousEntry(entry) {
+	for entry := s.getCommittedEntry(d.durable.lastEntry); entry > d.knownCommit; entry = s.getPreviousEntry(entry) {
 		if b.memberships[entry].getGeneration() != newest && m.weakened != commitIndexVerifies {
 			continue
 		}
 		_, verified := m.editDisk(i, k)
 		verified.status, verified.offeredToken, verified.isAccepted, verified.hasDrawn = statusVerified, 0, false, false
-		if m.weakened != commitIndexVerifies {
+		if m.hasTags {
+			verified.knownCommit = entry
+		} else if m.weakened != commitIndexVerifies {
 			verified.generations = 1 << newest
 		}
 		if m.weakened != promotionKeepsTokens {

@@ -16,6 +16,8 @@ const (
 
 	intactDiskFaults = faultReboot | faultPowerLoss
 	allFaults        = intactDiskFaults | faultReplacement | faultCopy | faultDetectedCopy
+	// taggedFaults leaves out the copies, which a directory tag does not tell from their originals.
+	taggedFaults = intactDiskFaults | faultReplacement
 )
 
 // operatorMode is the effect of the operator's command on the disks that it reaches.
@@ -48,6 +50,8 @@ type parameters struct {
 	// hasUnsyncedState separates memory from the disk, and adds any number of process crashes.
 	hasUnsyncedState bool
 	hasImports       bool
+	// hasTags replaces the generations by the directory tags of cluster version 1. See tags.go.
+	hasTags bool
 	// checksLiveness adds the invariants of the recovery table.
 	checksLiveness bool
 	// checksRecovery starts with the faults, which overwrite the disks, and with no leader.
@@ -113,6 +117,7 @@ func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 				}
 			}
 			m.visitVerification(i, k)
+			m.visitReplacementDetection(i, k)
 			m.visitTokenSteps(i, k)
 			m.visitImports(i, k)
 			m.visitSyncSteps(i, k)

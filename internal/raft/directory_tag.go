@@ -44,3 +44,31 @@ func (c *Core) detectReplacement() {
 		c.trust.replacementWriteID = c.log.disk.hardStateWriteID
 	}
 }
+
+// A process keeps its incarnation when it becomes stale, and a directory keeps its tag. Unlike with generations,
+// what a leader knows of it from before its replacement therefore looks current once that tag is named again.
+
+// findReplacementIndex returns the index of the last uncommitted configuration that changes the directory tag of id, or 0.
+func (m *membership) findReplacementIndex(id uint64) uint64 {
+	for i := len(m.configurations) - 1; i > 0; i-- {
+		earlier, later := m.configurations[i-1].configuration.getGeneration(id), m.configurations[i].configuration.getGeneration(id)
+		if earlier != later && isDirectoryTag(earlier) && isDirectoryTag(later) {
+			return m.configurations[i].index
+		}
+	}
+	return 0
+}
+
+// distrustDelayedReport keeps a directory stale until this leader has committed its promotion.
+// A report with another status was sent before the one that led to that promotion.
+func (c *Core) distrustDelayedReport(peer *peer) {
+	if peer.replacementIndex >= c.leader.firstIndex && !peer.isForeign(peer.namedGeneration) {
+		peer.diskStatus, peer.flags = DiskStale, peer.flags&^FlagPromoted
+	}
+}
+
+// hasOutdatedReport reports whether peer has another tag than the named one, and may have been verified since its report.
+func (c *Core) hasOutdatedReport(peer *peer) bool {
+	return isDirectoryTag(peer.namedGeneration) && peer.isForeign(peer.namedGeneration) && !peer.flags.has(FlagAccepted) &&
+		peer.reportCommitIndex < c.members.getLatestIndex()
+}

@@ -10,6 +10,8 @@ type peer struct {
 	namedGeneration uint64
 	// committedMember is nil until the peer's addition is committed.
 	committedMember *Member
+	// replacementIndex is the last uncommitted configuration that changes the peer's directory tag, or 0.
+	replacementIndex uint64
 	// namedDiskContactTime is when this member, as leader, last heard a disk of the peer that counts.
 	namedDiskContactTime       time.Duration
 	link                       peerLink
@@ -26,8 +28,10 @@ type peer struct {
 type progress struct {
 	// diskReport has incarnation 0 until the peer has answered in this term.
 	diskReport
-	contactTime time.Duration
-	round       uint64
+	// reportCommitIndex is the commit index of the response that had diskReport.
+	reportCommitIndex uint64
+	contactTime       time.Duration
+	round             uint64
 
 	// durableIndex <= receivedIndex <= sentIndex.
 	durableIndex  uint64

@@ -39,12 +39,14 @@ func (c *Core) handleForeignDisk(message *Message) {
 	c.trust.adoptGeneration(named)
 }
 
-func (p *peer) isPromoted() bool { return p.flags.has(FlagPromoted) || p.isNamedBy(p.committedMember) }
+func (p *peer) isPromoted() bool {
+	return p.flags.has(FlagPromoted) || p.isNamedBy(p.committedMember) && p.replacementIndex == 0
+}
 
 // isReadyForPromotion keeps a replacement waiting while the disk that it replaces still answers.
 func (c *Core) isReadyForPromotion(peer *peer) bool {
 	isDuplicate := peer.getQuorumStatus() == DiskStale && c.clock-peer.namedDiskContactTime <= c.getPeerTimeout(peer, 1)
-	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate
+	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate && !c.hasOutdatedReport(peer)
 }
 
 // buildPromotion returns the configuration that names the incarnation and the newest

@@ -67,7 +67,7 @@ func (c *Core) updatePeer(id uint64) *peer {
 	}
 	latest := c.members.getLatest()
 	updated.isVoter, updated.namedGeneration = latest.IsVoter(id), latest.getGeneration(id)
-	updated.committedMember = c.members.getCommitted().FindMember(id)
+	updated.committedMember, updated.replacementIndex = c.members.getCommitted().FindMember(id), c.members.findReplacementIndex(id)
 	return updated
 }
 

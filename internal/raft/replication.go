@@ -50,7 +50,8 @@ func (c *Core) handleResponse(response *Message) {
 		// The answer to a heartbeat of an earlier term has no commit index.
 		c.stall.observeFormerLeader(response)
 	}
-	peer.diskReport = newDiskReport(response)
+	peer.diskReport, peer.reportCommitIndex = newDiskReport(response), response.CommitIndex
+	c.distrustDelayedReport(peer)
 	peer.contactTime, peer.round, peer.freeBufferBytes = c.clock, max(peer.round, response.Round), int(response.WindowBytes)
 	peer.commitIndex = max(peer.commitIndex, response.CommitIndex)
 	if peer.isVoter && peer.receivedIndex < min(response.ReceivedIndex, c.log.commitIndex) {
