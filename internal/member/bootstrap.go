@@ -122,7 +122,8 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 
 // formCluster returns a formed identity, which is not recorded yet.
 func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
-	peers := formation.ListRestoredPeers(recorded, m.config.Name, m.getOwnURLs())
+	// After a restore at other addresses, --initial-cluster may still list the former ones.
+	peers := formation.ListRestoredPeers(recorded, m.config.Name, slices.Concat(m.getOwnURLs(), m.config.AdvertisePeerURLs))
 	if peers == nil {
 		if m.config.FormationError != nil {
 			return recorded, m.config.FormationError

@@ -43,7 +43,8 @@ type Config struct {
 	InitialCluster       []formation.Peer
 	InitialClusterToken  string
 	JoinsExistingCluster bool
-	// The next three fields are described in package config.
+	// The next four fields are described in package config.
+	AdvertisePeerURLs         []string
 	HasOutdatedInitialCluster bool
 	FormationError            error
 	PeerLocalAddress          netip.Addr

@@ -126,6 +126,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		AutoCompactionRevisions: settings.AutoCompactionRevisions,
 		Logger:                  logger,
 	}
+	memberConfig.AdvertisePeerURLs = config.FormatURLs(settings.AdvertisePeerURLs)
 	memberConfig.HasOutdatedInitialCluster = settings.HasOutdatedInitialCluster
 	for _, peer := range settings.InitialCluster {
 		memberConfig.InitialCluster = append(memberConfig.InitialCluster, formation.Peer{Name: peer.Name, PeerURLs: peer.PeerURLs})

@@ -324,6 +324,24 @@ func TestRestoredMembersIgnoreFlagsThatListAReplacedNode(t *testing.T) {
 	}
 }
 
+func TestMembersRestoredAtNewAddressesIgnoreFlagsThatListFormerOnes(t *testing.T) {
+	t.Parallel()
+	source, cluster := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewCluster(t, harness.Options{MemberCount: 3})
+	putKey(t, source.NewClient(), "saved")
+	restoreMembers(t, saveSnapshot(t, source), cluster.Members)
+	source.Kill()
+	for i, member := range cluster.Members {
+		member.InitialCluster = localcluster.FormatInitialCluster(source.Members[:i+1])
+	}
+	for range 2 {
+		cluster.StartMembers(cluster.Members...)
+		if keys := readKeys(t, cluster.NewClient(), 0); keys.Count != 1 {
+			t.Fatalf("keys are {%v}, expected the saved one", keys)
+		}
+		cluster.Kill()
+	}
+}
+
 func TestMemberRestoredWithoutListAcceptsCorrectedFlags(t *testing.T) {
 	t.Parallel()
 	source, cluster := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 2})
