@@ -40,9 +40,14 @@ func TestExportReportsDeletedLastSegment(t *testing.T) {
 			requireNoError(t, os.Remove(path))
 		}
 	}
-	report, err := Export(t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: directory}, Path: filepath.Join(t.TempDir(), "export")})
-	if err == nil && report.Position.Index == applied.Index {
-		t.Fatal("the export is reported as complete without the last write")
+	for startCount := range 3 {
+		report, err := Export(t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: directory}, Path: filepath.Join(t.TempDir(), "export")})
+		if err == nil && report.Position.Index == applied.Index {
+			t.Fatalf("after %d starts, the export is reported as complete without the last write", startCount)
+		}
+		opened, err = storage.Open(storage.Config{Directory: directory})
+		requireNoError(t, err)
+		requireNoError(t, opened.Close())
 	}
 }
 

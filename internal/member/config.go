@@ -24,8 +24,6 @@ type Config struct {
 	MarkerDirectory string
 	// FollowsDiskFailure is true if an earlier Member of this process ended after a failed write or sync.
 	FollowsDiskFailure bool
-	// ImportsAtStart is true if the previous Member of this process ended with ErrImportFreesSpace.
-	ImportsAtStart bool
 	// IsRestart is true if an earlier Member of this process has used DataDirectory.
 	IsRestart bool
 

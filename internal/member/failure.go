@@ -32,8 +32,7 @@ var errHashOutvoted = errors.New("the state differs from that of a majority")
 // IsRecoverable reports whether a member that failed with err can work again without
 // an operator. The caller calls Stop, and then Start with the same Config.
 func IsRecoverable(err error) bool {
-	return vfs.IsExhausted(err) || errors.Is(err, replica.ErrDamagedEntry) || errors.Is(err, ErrImportFreesSpace) ||
-		vfs.IsDeviceFailure(err) && !errors.Is(err, syscall.EROFS)
+	return vfs.IsExhausted(err) || errors.Is(err, replica.ErrDamagedEntry) || vfs.IsDeviceFailure(err) && !errors.Is(err, syscall.EROFS)
 }
 
 // DiskFailed is closed after a failed write or sync, which Err then returns. The member

@@ -37,9 +37,6 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		if err := n.replica.GetDamagedEntryError(); err != nil {
 			return err
 		}
-		if err := n.checkFullDisk(status); err != nil {
-			return err
-		}
 		if status.IsRemoved {
 			_ = wait.Sleep(ctx, removalGracePeriod)
 			return ErrRemoved

@@ -75,7 +75,6 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		initialPeers = restored.Applied
 	}
 	n.network.SetConfiguration(initialPeers.Configuration)
-	restored.IsImporting = restored.IsImporting || m.config.ImportsAtStart
 	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{

@@ -93,9 +93,6 @@ func (r *retention) markDiscarded(revision int64) {
 // DelayTrim keeps the history from fromRevision on for RepeatTxn, even if it is compacted. 0 keeps none.
 func (s *Store) DelayTrim(fromRevision int64) { s.retention.delayed.Store(fromRevision) }
 
-// GetTrimFloor returns the revision below which history may be freed now. No later reader can keep that history.
-func (s *Store) GetTrimFloor() int64 { return s.retention.claimFloor(s.CompactRevision()) }
-
 // claimFloor returns the lowest revision that a reader needs, at most
 // compactRevision, and marks the history below it as discarded.
 func (r *retention) claimFloor(compactRevision int64) int64 {

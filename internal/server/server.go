@@ -83,7 +83,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 			return err
 		}
 		logger.Error("restarting the member", "error", err)
-		r.memberConfig.IsRestart, r.memberConfig.ImportsAtStart = true, errors.Is(err, member.ErrImportFreesSpace)
+		r.memberConfig.IsRestart = true
 		r.memberConfig.FollowsDiskFailure = r.memberConfig.FollowsDiskFailure || vfs.IsDeviceFailure(err)
 		if wait.Sleep(ctx, restartDelay) != nil {
 			return nil

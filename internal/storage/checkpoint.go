@@ -200,8 +200,6 @@ func (s *Storage) publishCheckpoint() error {
 	for _, segment := range dead {
 		s.log.FreeSegment(segment.Number)
 	}
-	s.maintenance.deletable = listDeletableSegments(c.manifest)
-	s.maintenance.deletable.exclude(s.maintenance.relocatedSegments)
 	s.checkpointBytes.Store(c.blocks.writtenBytes)
 	s.checkpointCount.Add(1)
 	s.maintenance.lastError.Store(nil)

@@ -118,10 +118,20 @@ func (s *Storage) resumeCleaning() {
 	s.planCleaning(survey, slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return survey.usage[segment.Number] == nil }))
 }
 
+// surveyUsage scans the machine as a checkpoint does, and writes nothing.
+func (s *Storage) surveyUsage() (*checkpoint, error) {
+	survey := &checkpoint{usage: map[uint32]*segmentUsage{}}
+	scan := s.machine.NewCheckpointWriter(survey.countValue)
+	defer scan.Close()
+	var chunk []byte
+	for isLast := false; !isLast; {
+		chunk, isLast = scan.AppendChunk(chunk[:0])
+	}
+	return survey, s.machine.Err()
+}
+
 func (s *Storage) startRelocation(segmentNumbers map[uint32]bool) {
 	isSelected := func(address uint64) bool { return segmentNumbers[wal.GetSegmentNumber(address)] }
-	s.maintenance.relocatedSegments = segmentNumbers
-	s.maintenance.deletable.exclude(segmentNumbers)
 	s.maintenance.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
 }
 
@@ -141,7 +151,7 @@ func (s *Storage) stepCleaning() error {
 		return fmt.Errorf("relocate values: %w", err)
 	}
 	if isDone {
-		s.maintenance.relocator, s.maintenance.relocatedSegments, s.maintenance.hasCleaned = nil, nil, s.finishRepair()
+		s.maintenance.relocator, s.maintenance.hasCleaned = nil, s.finishRepair()
 	}
 	return nil
 }

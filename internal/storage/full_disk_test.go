@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"steadykv/internal/knownbug"
 	"steadykv/internal/raft"
 	"steadykv/internal/snapshot"
 	"steadykv/internal/vfs"
@@ -45,7 +46,6 @@ func newFullFixture(t *testing.T, isCompactionDurable bool) *fixture {
 	operations := []operation{f.newCompaction(), f.newPut("last", 2*testSegmentBytes)}
 	if isCompactionDurable {
 		f.commitOperations(operations[0])
-		f.storage.maintenance.compaction.observeMachine(f.storage.Machine())
 		operations = operations[1:]
 	}
 	f.storage.log.StartSegment()
@@ -60,10 +60,14 @@ func newFullFixture(t *testing.T, isCompactionDurable bool) *fixture {
 }
 
 func TestFullDiskFreesItsGarbage(t *testing.T) {
+	knownbug.ExpectFailure(t, 302, "the disk is still full")
 	f := newFullFixture(t, true)
 	fullBytes := f.storage.Stats().TotalBytes
 	for range 1000 {
 		f.stepMaintenanceAndWriter()
+	}
+	if err := f.storage.flushLog(); err != nil {
+		t.Fatalf("the disk is still full: %v", err)
 	}
 	f.commitOperations(f.newPut("key", 700))
 	if f.mustOpen(); f.storage.Stats().TotalBytes > fullBytes/2 {
@@ -71,7 +75,8 @@ func TestFullDiskFreesItsGarbage(t *testing.T) {
 	}
 }
 
-func TestPowerLossWhileAFullDiskIsFreed(t *testing.T) {
+// The replay may need a compacted value, and release 0.2.0 needs every listed segment.
+func TestFullDiskKeepsEverySegmentOfItsCheckpoint(t *testing.T) {
 	for stepCount := range 60 {
 		f := newFullFixture(t, stepCount%2 == 0)
 		_, _ = f.storage.Maintain()
@@ -80,24 +85,12 @@ func TestPowerLossWhileAFullDiskIsFreed(t *testing.T) {
 		}
 		f.memory.LosePower(f.random)
 		f.memory.SetCapacity(0)
-		f.expectStatus(raft.DiskVerified)
+		if f.expectStatus(raft.DiskVerified); f.storage.log.HasDamagedSegments() {
+			t.Fatalf("a listed segment is missing after %d steps", stepCount/2)
+		}
 		f.waitUntilQuiet()
 		if damagedCount, _ := f.storage.CountDamagedValues(); damagedCount > 0 {
 			t.Fatalf("%d values are damaged after %d steps", damagedCount, stepCount/2)
-		}
-	}
-}
-
-func TestFullDiskAsksForAnImportIfItCannotWriteTheCompaction(t *testing.T) {
-	f := newFullFixture(t, false)
-	for _, isPossible := range []bool{false, true} {
-		isNeeded := false
-		for range 2 * importDelay / spaceInterval {
-			f.stepMaintenanceAndWriter()
-			isNeeded = f.storage.OfferImport(isPossible) || isNeeded
-		}
-		if isNeeded != isPossible {
-			t.Fatalf("OfferImport(%t) returned %t", isPossible, isNeeded)
 		}
 	}
 }

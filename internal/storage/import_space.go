@@ -20,13 +20,10 @@ func (s *Storage) ApplyTransferWithinSpace(ctx context.Context, record []byte) e
 	if err := s.WaitForAppendAllowance(ctx); err != nil {
 		return err
 	}
-	if !state.IsHistoryRecord(record) {
-		defer func() { s.importAddress.Store(s.getTransferAddress()) }()
-	}
 	// A second discard could repeat for ever on a disk that the source's own data nearly fills.
 	s.hasDiscardedKeys = s.hasDiscardedKeys && s.machine.IsImporting()
 	space := s.GetSpace()
-	isShort := float64(space.SettledBytes) > importDiscardShare*float64(space.CapacityBytes) || s.isWriterFull.Load()
+	isShort := float64(space.SettledBytes) > importDiscardShare*float64(space.CapacityBytes)
 	if s.hasDiscardedKeys || !isShort || !s.machine.Store().HasUnconfirmedKeys() {
 		return s.ApplyTransfer(record)
 	}

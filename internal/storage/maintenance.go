@@ -46,9 +46,7 @@ type maintenanceState struct {
 	verification checkpointVerification
 	repair       repairState
 	space        spaceState
-	compaction   compactionSample
 	guard        lostValueGuard
-	deletable    deletableSegments
 	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
 	hasLackedSpace bool
 	// lastError is that of a step, until a checkpoint succeeds or no work remains. It is read without the mutex.
@@ -57,8 +55,6 @@ type maintenanceState struct {
 	lastBlocks blockWriter
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
 	repairedValueCount atomic.Int64
-	// relocatedSegments are those that relocator empties.
-	relocatedSegments map[uint32]bool
 	// deferredVictims are the segments that exceeded the last cleaning budget.
 	deferredVictims map[uint32]bool
 	// plannedRevision is trimmedRevision as of the last selection of victims.
@@ -125,7 +121,6 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	s.mutex.Unlock()
 
 	started := s.config.Now()
-	s.maintenance.compaction.observeMachine(s.machine)
 	s.maintenance.space.observeApplier(started, appliedIndex, unappliedCount)
 	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
 		s.measureSpace()

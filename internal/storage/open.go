@@ -83,7 +83,6 @@ func (s *Storage) load() error {
 	}
 	s.capacityBytes.Store(vfs.UnlimitedBytes)
 	s.measureSpace()
-	s.discardCompactedHistory()
 	s.resumeCleaning()
 	s.requireRecoveredVersions()
 	if err := s.beginRun(end); err != nil {
@@ -153,7 +152,6 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		// An earlier run may have ended before it reclaimed what it had trimmed.
 		trimmedRevision: -1,
 		hasTransferred:  replay.hasTransferred,
-		deletable:       listDeletableSegments(manifest),
 		space:           spaceState{idleBytes: vfs.UnlimitedBytes},
 	}
 	s.maintenance.verification.reset(manifest.blockChecksum, s.config.Now())

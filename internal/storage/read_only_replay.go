@@ -46,7 +46,7 @@ func (r *directoryReader) recoverState(load func(*ReadOnly) (replayPlan, error))
 		return nil, err
 	}
 	t := &tolerantReplay{
-		replay: replay{machine: opened.Machine, log: opened.log, manifest: plan.manifest, config: r.config},
+		replay: replay{machine: opened.Machine, log: opened.log, manifest: plan.manifest, config: r.config, consensus: plan.manifest.consensus},
 		plan:   plan, loaded: opened.Machine.Applied(), end: plan.start.FrameAddress,
 	}
 	end, cause := opened.log.Recover(plan.start, t.visitRecord)
@@ -166,6 +166,9 @@ func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, reader *directory
 			"a crash leaves one, unacknowledged, but later damage to acknowledged writes looks the same", firstIndex))
 	} else if isTruncated {
 		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because the log's last segment is missing or empty", firstIndex))
+	} else if t.consensus.isStaleAfterUse() {
+		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because a start found this directory stale, "+
+			"and the member has not caught up since", firstIndex))
 	}
 	return cmp.Or(err, readErr)
 }

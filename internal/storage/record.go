@@ -48,6 +48,11 @@ func (c *consensusState) setHardState(hardState raft.HardState) {
 	c.hardState, c.pendingStatus = hardState, raft.DiskVerified
 }
 
+// isStaleAfterUse excludes a directory that has seen no term, because every empty one starts as stale.
+func (c consensusState) isStaleAfterUse() bool {
+	return c.hardState.Term != 0 && max(c.pendingStatus, c.hardState.DiskStatus) == raft.DiskStale
+}
+
 // appendTo appends:
 //
 //	length uvarint | raft.AppendHardState | status byte | run ID 8 bytes | address 8 bytes

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"time"
 
 	"steadykv/internal/vfs"
@@ -72,7 +71,7 @@ func (s *Storage) stepRelease() (didWork bool, err error) {
 // releaseAll returns all free space at once, for a full disk.
 func (s *Storage) releaseAll() error {
 	s.maintenance.release.closeReplacedCheckpoint()
-	return errors.Join(s.deleteDeadSegments(), s.log.EmptyPool())
+	return s.log.EmptyPool()
 }
 
 func (r *releaseState) shortenCheckpoint(stepBytes int64) error {

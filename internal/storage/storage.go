@@ -72,10 +72,6 @@ type Storage struct {
 	writerNeedsSpace atomic.Bool
 	// isWriterFull is true while the last WriteBatch has failed for lack of space.
 	isWriterFull atomic.Bool
-	// isImportOffered and needsImport are the argument and the result of OfferImport.
-	isImportOffered, needsImport atomic.Bool
-	// importAddress is that of the last record of an import that ApplyTransferWithinSpace has applied.
-	importAddress atomic.Uint64
 	// appendLimit is the value of wal.Log.GetAppendedBytes at which the append allowance is 0.
 	appendLimit atomic.Int64
 	// hasDiscardedKeys belongs to ApplyTransferWithinSpace.

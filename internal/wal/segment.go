@@ -197,20 +197,6 @@ func (l *Log) FreeSegment(number uint32) {
 	l.files.evict(number)
 }
 
-// DeleteSegment is FreeSegment for a segment that a durable checkpoint lists, so
-// its file is never recycled. It does nothing while the segment is open.
-func (l *Log) DeleteSegment(number uint32) (isDeleted bool) {
-	l.mutex.Lock()
-	target := l.table.segments[number]
-	isDeleted = !target.isOpen
-	target.isDamaged = target.isDamaged || isDeleted
-	l.mutex.Unlock()
-	if isDeleted {
-		l.FreeSegment(number)
-	}
-	return isDeleted
-}
-
 // RefillPool creates a few empty files if the pool has too few files.
 func (l *Log) RefillPool() (didWork bool, err error) {
 	l.mutex.Lock()

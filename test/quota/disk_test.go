@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -143,33 +141,4 @@ func TestTxnsWithoutPutsFillNoDiskUnderTheAlarm(t *testing.T) {
 	harness.RequireNoError(t, err)
 	f.recoverStore()
 	f.requireNoFullDisk()
-}
-
-func TestFullSmallDiskRecoversOnceTheDataFits(t *testing.T) {
-	const valueBytes = 64 << 10
-	for name, writtenBytes := range map[string]int64{"short unwritten log": *diskBytes * 5 / 8, "long unwritten log": *diskBytes * 3 / 2} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, []machine{{diskBytes: *diskBytes / 2}, {diskBytes: 4 * *diskBytes}, {diskBytes: 4 * *diskBytes}},
-				fmt.Sprint("--max-log-bytes=", 8**diskBytes), fmt.Sprint("--max-unsynced-bytes=", 4**diskBytes))
-			small, write := f.Members[0], newPuts(1, 0, 0, valueBytes)
-			_, err := f.NewClient(f.WaitForLeader()).MoveLeader(harness.NewContext(t), f.GetMemberID(f.Members[1]))
-			harness.RequireNoError(t, err)
-			f.client = f.NewClient(f.Members[1:]...)
-			f.requireWrites(write, writtenBytes/valueBytes)
-			harness.WaitUntil(t, "the small disk is full", func() bool { return f.CountInLog(small, "no space left on device") > 0 })
-			f.recoverStore()
-			f.requireWrites(write, 1)
-			f.compactHistory()
-			harness.WaitUntil(t, "the small disk has space", func() bool {
-				_, err := small.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
-				return err == nil && f.ReadStatus(small).DiskBytes < *diskBytes/4
-			})
-			// Every commit now needs the small disk.
-			f.Members[2].Kill()
-			f.WaitForLeader(f.Members[:2]...)
-			f.client = f.NewClient(small)
-			f.requireWrites(write, 10)
-			f.readKeptKey(f.client)
-		})
-	}
 }
