@@ -1,9 +1,16 @@
 package raft
 
+import "time"
+
+// allowanceTimeouts is how many election timeouts a leader waits for more allowance before it hands off.
+const allowanceTimeouts = 5
+
 // appendAllowance limits the log's growth on a nearly full disk. The zero value sets no limit.
 type appendAllowance struct {
 	isLimited      bool
 	remainingBytes int64
+	// grantTime is when the allowance was last set to a positive value.
+	grantTime time.Duration
 }
 
 // SetAppendAllowance limits the commands that this member appends, as leader or follower, until the next
@@ -13,7 +20,21 @@ func (c *Core) SetAppendAllowance(allowanceBytes int64) {
 	if allowance.isExhausted() && allowanceBytes > 0 && c.leaderID != 0 {
 		c.follower.needsResponse = true // It reopens the leader's window.
 	}
-	*allowance = appendAllowance{isLimited: true, remainingBytes: allowanceBytes}
+	if allowanceBytes > 0 {
+		allowance.grantTime = c.clock
+	}
+	allowance.isLimited, allowance.remainingBytes = true, allowanceBytes
+}
+
+// isBlockedByAllowance reports whether this leader has long been unable to append, while a majority of successors can.
+// Its disk may hang in maintenance. It then has no pending write or uncommitted entry that would show the fault.
+func (c *Core) isBlockedByAllowance() bool {
+	allowance := &c.log.disk.allowance
+	if !allowance.isExhausted() || c.clock-max(allowance.grantTime, c.leader.startTime) <= c.getTimeout(allowanceTimeouts) {
+		return false
+	}
+	votes := c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return DiskVerified, c.canSucceed(p) && p.freeBufferBytes > 0 })
+	return votes[DiskVerified] > c.members.voterCount/2
 }
 
 func (a *appendAllowance) isExhausted() bool { return a.isLimited && a.remainingBytes <= 0 }

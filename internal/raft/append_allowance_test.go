@@ -25,3 +25,29 @@ func TestAppendAllowanceLimitsFollowerAndLeader(t *testing.T) {
 	}
 	c.expectLeader(leader, term)
 }
+
+// A hung disk never renews the allowance. With no write pending, nothing else shows that fault.
+func TestLeaderWithoutAppendAllowanceHandsOff(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	term := leader.core.term
+	for _, node := range c.nodes {
+		node.core.SetAppendAllowance(0)
+	}
+	c.runWithLoad(5*time.Second, 0)
+	c.expectLeader(leader, term)
+	for _, follower := range c.getOtherNodes(leader) {
+		follower.core.SetAppendAllowance(1000)
+	}
+	leader.isDiskHung = true
+	c.commitCommand()
+}
+
+func TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	term := leader.core.term
+	for range 10 {
+		leader.core.SetAppendAllowance(1)
+		c.runWithLoad(500*time.Millisecond, 0)
+	}
+	c.expectLeader(leader, term)
+}

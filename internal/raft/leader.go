@@ -177,6 +177,8 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		}
 	}
 	switch {
+	case c.isBlockedByAllowance():
+		return ReasonBufferFull
 	case replacementCount <= c.members.voterCount/2:
 		c.leader.progressTime = c.clock
 		return ReasonNone
