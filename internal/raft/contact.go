@@ -23,7 +23,8 @@ func (c *Core) RequestHeartbeats() { c.leader.nextHeartbeatTime = 0 }
 // isIsolated reports whether this leader lacks a quorum and hears no peer. It then sends
 // nothing, so that followers that still hear it, and each other, replace it.
 func (c *Core) isIsolated() bool {
-	timeout := c.getQuorumTimeout()
+	// Without probes the round trip keeps its last value, which may include a pause.
+	timeout := min(c.getQuorumTimeout(), isolationTimeouts*c.config.ElectionTimeout)
 	return c.clock-c.detector.connected.contactTime > timeout && c.clock-c.leader.quorumTime > timeout
 }
 

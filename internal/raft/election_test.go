@@ -155,3 +155,14 @@ func TestDegradedMemberDeclinesUnlessNobodyElseCanWin(t *testing.T) {
 		}
 	}
 }
+
+// After a pause, the last probes show its length as the round trip.
+func TestLeaderThatHearsNobodyAfterPauseIsReplaced(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	c.block(func(m *Message) bool { return m.To == leader.id })
+	c.step()
+	for _, follower := range c.getOtherNodes(leader) {
+		leader.core.ObserveProbe(c.now, Probe{From: follower.id, Incarnation: follower.core.config.Incarnation, RoundTrip: time.Minute})
+	}
+	c.runUntil("another member leads", 4*time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+}
