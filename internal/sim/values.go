@@ -217,13 +217,32 @@ func (p *process) hasRepairedValues() bool {
 
 // skipLostValue checks that the next revision of w, which the member has canceled, needs a lost value, and advances w past it.
 func (c *watchClient) skipLostValue(w *clientWatch, reason string) {
-	events, damage := c.oracle.model.listEvents(w.start, w.end, w.nextRevision, c.oracle.model.revision), &c.faults.values
-	index := slices.IndexFunc(events, func(event *mvccpb.Event) bool {
-		return damage.isLost(event.Kv) || w.needsPrevious && damage.isLost(event.PrevKv)
-	})
+	events := c.oracle.model.listEvents(w.start, w.end, w.nextRevision, c.oracle.model.revision)
+	index := c.findLostEvent(w, events)
 	if index < 0 || events[index].Kv.ModRevision != events[0].Kv.ModRevision {
 		c.fail("complete watches", "member %d cancels a watch at revision %d, which needs no lost value: %s", c.server.id, w.nextRevision, reason)
 	}
 	c.count("watch canceled for a lost value")
 	w.nextRevision = events[0].Kv.ModRevision + 1
+}
+
+// findLostEvent returns the index of the first of events for which w needs a lost value, or -1.
+func (c *watchClient) findLostEvent(w *clientWatch, events []*mvccpb.Event) int {
+	damage := &c.faults.values
+	return slices.IndexFunc(events, func(event *mvccpb.Event) bool {
+		return damage.isLost(event.Kv) || w.needsPrevious && damage.isLost(event.PrevKv)
+	})
+}
+
+// advanceOverFragments checks the events that a proxy had sent as fragments before it moved to a member
+// that cancels w. Only a revision that needs a lost value may be incomplete.
+func (c *watchClient) advanceOverFragments(w *clientWatch, events []*mvccpb.Event) {
+	if len(events) == 0 {
+		return
+	}
+	revision := events[len(events)-1].Kv.ModRevision
+	if c.findLostEvent(w, c.oracle.model.listEvents(w.start, w.end, revision, revision)) >= 0 {
+		revision--
+	}
+	c.advance(w, revision, slices.DeleteFunc(events, func(event *mvccpb.Event) bool { return event.Kv.ModRevision > revision }))
 }

@@ -165,6 +165,7 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 	w := &c.watches[response.WatchId-1]
 	switch {
 	case response.CancelReason != "":
+		c.advanceOverFragments(w, response.Events)
 		c.skipLostValue(w, response.CancelReason)
 		c.create(int(response.WatchId-1), w.nextRevision)
 	case response.Canceled && response.CompactRevision == 0:
