@@ -65,6 +65,10 @@ type proposals struct {
 	// progressAt is the last Step in which the commit path was not stalled, and outageAt the
 	// last in which it had been for minOutageDuration. They belong to Step too.
 	progressAt, outageAt time.Duration
+	// resumeIndex is the leader's commit index when this member last found a leader, and
+	// hasLeader says whether it had one in the previous Step. They belong to Step too.
+	resumeIndex uint64
+	hasLeader   bool
 
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex
@@ -124,7 +128,10 @@ func (r *Replica) sendProposals() {
 	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
 		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
 	}
-	if r.status.Leader == 0 {
+	if !p.hasLeader {
+		p.resumeIndex = r.status.LeaderCommitIndex
+	}
+	if p.hasLeader = r.status.Leader != 0; !p.hasLeader {
 		return
 	}
 	p.mutex.Lock()
@@ -135,6 +142,10 @@ func (r *Replica) sendProposals() {
 	// The outcome of a batch that enters a stalled link may never be known. One
 	// that waits here can still be redirected.
 	if len(p.sent) > 0 && r.links.isCommitPathStalled {
+		return
+	}
+	if r.mayNeedImport() {
+		p.outageAt = r.now // The wait is not overload.
 		return
 	}
 	windowBytes := min(maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
@@ -148,6 +159,12 @@ func (r *Replica) sendProposals() {
 		p.sentBytes += pending.frameBytes
 	}
 	p.isWindowFull = len(p.unsent) > 0
+}
+
+// mayNeedImport reports whether a follower still lacks entries that committed while it had no leader.
+// The leader may have trimmed them, and an import makes the outcome of every sent batch unknown.
+func (r *Replica) mayNeedImport() bool {
+	return r.status.Role != raft.RoleLeader && r.status.CommitIndex < min(r.proposals.resumeIndex, r.status.LeaderCommitIndex)
 }
 
 // resendBatches repeats the batches that the current leader may not have. The

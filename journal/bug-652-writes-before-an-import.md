@@ -1,0 +1,16 @@
+# Bug 652: writes that had waited out an isolation timed out
+
+**Found by** a model that restored the isolation of `TestJSONClientWaitsForItsMember` (bug 508), in 1 of 12 runs on a busy machine.
+
+**Symptom.** Six puts that had waited on a cut-off member failed with `request timed out` just after its links healed. No answer was wrong.
+
+**Cause.** The member sent them as soon as it heard the leader. It learned only 340 ms later that it needed an import, which makes the outcome of every sent write unknown.
+
+**Fix.** A follower that finds a leader sends no new write until it has committed as far as that leader had. If an import begins first, the writes are redirected, or wait again.
+
+**Test.** `sim.TestWriteAtTheEndOfAnIsolationHasAKnownOutcome`, which fails without the fix if the leader's messages are 30 ms late.
+
+**Cost.** Such writes commit after the catch-up instead of during it. Their answers needed that catch-up already. The latency was not measured.
+
+**Left.** A write that was sent before the isolation still has an unknown outcome after an import, as in etcd.
+So can a waiting one, if the first message from the leader is a delayed one with an old commit index.
