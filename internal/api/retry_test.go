@@ -102,3 +102,15 @@ func TestReturnsByChanceDoNotKeepAClientOnASlowMember(t *testing.T) {
 		}
 	}
 }
+
+// server.TestRepeatedRequestIsNotARetry cannot give its calls equal timeouts, because scheduling delays shorten them.
+func TestCallsWithEqualTimeoutsAreNoRetries(t *testing.T) {
+	for _, serveCost := range []time.Duration{0, 400 * time.Millisecond, infiniteServeCost} {
+		var tracker retryTracker
+		for index := range int64(100) {
+			if !tracker.shouldRedirect(1, attempt{time: time.UnixMilli(25 * index), timeout: 20 * time.Second}, serveCost) {
+				t.Fatalf("serveCost=%v: call %d was served, expected a redirect", serveCost, index)
+			}
+		}
+	}
+}

@@ -72,11 +72,12 @@ func TestDeletedKeysCostAWriteNothing(t *testing.T) {
 	}
 	store.mustApply(t, makeDelete("lock/", "lock0"))
 	oldest := &pb.RangeRequest{Key: []byte("lock/"), RangeEnd: []byte("lock0"), SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1}
-	cost := store.MeasureTxn(nil, &pb.TxnRequest{
+	request := &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: oldest.Key, RangeEnd: oldest.RangeEnd}},
 		Success: []*pb.RequestOp{makePut("lock/new", ""), {Request: &pb.RequestOp_RequestRange{RequestRange: oldest}}},
-	})
-	if cost.ApplierBytes > (1+copyWork)*bytesPerWork {
-		t.Errorf("ApplierBytes = %d, expected that of the one new key", cost.ApplierBytes)
+	}
+	actual, expected := store.MeasureTxn(nil, request).ApplierBytes, newTestStore(t, Config{}).MeasureTxn(nil, request).ApplierBytes
+	if actual != expected || actual > (1+copyWork)*bytesPerWork {
+		t.Errorf("ApplierBytes = %d, expected that of the one new key, and %d as in an empty store", actual, expected)
 	}
 }

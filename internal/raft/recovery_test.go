@@ -172,6 +172,7 @@ func TestAcceptedUnverifiedDisksElectLongestReachableLog(t *testing.T) {
 			node.core.AcceptUnverifiedDisks()
 		}
 		c.waitUntilPromoted(c.getOtherNodes(absent)...)
+		c.commitCommand()
 	}
 }
 

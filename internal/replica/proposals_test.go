@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/knownbug"
 	"steadykv/internal/raft"
 	"steadykv/internal/routing"
 	"steadykv/internal/state"
@@ -108,8 +109,16 @@ func TestDiskOverloadIsShedBeforeWritesTimeOut(t *testing.T) {
 	}
 }
 
-func TestSlowSyncsAloneShedNothing(t *testing.T) {
-	load := diskLoad{offeredBytesPerSecond: 12 << 20, diskBytesPerSecond: 100 << 20, commitLatency: 600 * time.Millisecond, slowdownTime: 5 * time.Second}
+func TestSlowSyncsAloneShedNothing(t *testing.T) { requireNoShedding(t, 5*time.Second) }
+
+func TestSyncsThatAreSlowFromTheStartShedNothing(t *testing.T) {
+	knownbug.ExpectFailure(t, 639, "expected no shed write")
+	requireNoShedding(t, 0)
+}
+
+// requireNoShedding offers an eighth of the disks' bandwidth, while commits take 600 ms from slowdownTime on.
+func requireNoShedding(t *testing.T, slowdownTime time.Duration) {
+	load := diskLoad{offeredBytesPerSecond: 12 << 20, diskBytesPerSecond: 100 << 20, commitLatency: 600 * time.Millisecond, slowdownTime: slowdownTime}
 	if result := runDiskLoad(t, load); result.shedCount > 0 || result.maxLatency > 2*load.commitLatency {
 		t.Errorf("result=%+v, expected no shed write and maxLatency<=%v", result, 2*load.commitLatency)
 	}

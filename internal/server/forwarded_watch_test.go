@@ -16,7 +16,12 @@ import (
 	"steadykv/internal/testhttp2"
 )
 
-func TestForwardedWatchResponsesAreReserved(t *testing.T) {
+func TestForwardedWatchResponsesAreReserved(t *testing.T) { testForwardedWatchReservations(t, false) }
+
+func TestForwardedWatchReplaysAreReserved(t *testing.T) { testForwardedWatchReservations(t, true) }
+
+// testForwardedWatchReservations stalls watches of a large revision, which precedes them if isReplay.
+func testForwardedWatchReservations(t *testing.T, isReplay bool) {
 	t.Parallel()
 	const keyCount, valueBytes = 14, 100 << 10
 	const revisionBytes = keyCount * valueBytes
@@ -36,14 +41,22 @@ func TestForwardedWatchResponsesAreReserved(t *testing.T) {
 		if isClientV3 {
 			ctx, fields = markAsClientV3(ctx), []string{rpctypes.MetadataClientAPIVersionKey, "3.7"}
 		}
-		stalled := hung.dialFrames()
+		if isReplay {
+			requireValue(writer.Txn(ctx).Then(puts...).Commit())
+		}
+		stalledConn := hung.dialTCP()
+		stalled := testhttp2.NewClient(t, stalledConn)
 		for streamID := uint32(1); streamID < 20; streamID += 2 {
 			testhttp2.WriteRequest(stalled.Framer, streamID, pb.Watch_Watch_FullMethodName, fields...)
 			_ = stalled.WriteData(streamID, false, request)
-			// A stream whose "created" response waited for the connection's window would reserve nothing.
-			testhttp2.ReadFrame[*http2.DataFrame](t, stalled)
+			if !isReplay {
+				// A stream whose "created" response waited for the connection's window would reserve nothing.
+				testhttp2.ReadFrame[*http2.DataFrame](t, stalled)
+			}
 		}
-		requireValue(writer.Txn(ctx).Then(puts...).Commit())
+		if !isReplay {
+			requireValue(writer.Txn(ctx).Then(puts...).Commit())
+		}
 		waitUntil(t, "a response is held", func() bool { return hung.getCounter(responseBytesGauge) > revisionBytes })
 		conn := hung.dial()
 		stream := requireValue(pb.NewWatchClient(conn).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)))
@@ -53,6 +66,10 @@ func TestForwardedWatchResponsesAreReserved(t *testing.T) {
 		}
 		if eventCount := len(requireValue(stream.Recv()).Events); eventCount != keyCount {
 			t.Errorf("isClientV3=%t: eventCount=%d, expected %d", isClientV3, eventCount, keyCount)
+		}
+		if isReplay {
+			// The member keeps a stalled connection while the budget has room.
+			stalledConn.Close()
 		}
 		hung.waitForNoResponseBytes()
 		conn.Close()

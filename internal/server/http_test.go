@@ -33,12 +33,28 @@ func TestEndpointsAnswerWhileTheClusterForms(t *testing.T) {
 	if _, err := pb.NewMaintenanceClient(m.dial()).Status(newContext(t), &pb.StatusRequest{}); err == nil || !strings.Contains(err.Error(), "no current auth state") {
 		t.Errorf("Status returned the error %v, expected a refusal by the member without data", err)
 	}
+	if leaderID := m.getStatus().Leader; leaderID != 0 {
+		t.Errorf("the status names leader %d, expected none", leaderID)
+	}
 	startMembers(members[1:])
 	m.waitReady()
 	m.assertResponse(http.MethodGet, "/readyz?verbose", "", 200, "[+]data_corruption ok\n[+]serializable_read ok\n[+]linearizable_read ok\n[+]non_learner ok\n[+]not_drained ok\n[+]history ok\nok")
 	waitUntil(t, "the cluster version has risen", func() bool { return m.getStatus().ClusterVersion == version.MaxCluster })
 	m.assertResponse(http.MethodGet, "/version", "", 200,
 		`{"etcdserver":"3.7.4","etcdcluster":"3.7.0","storage":"3.7.0","steadykv":"`+version.Release+`","steadykv_cluster":"3"}`)
+}
+
+// Only a member without auth state refuses Status.
+func TestStatusAnswersWithoutALeader(t *testing.T) {
+	t.Parallel()
+	members := startCluster(t, 2)
+	requireValue(newClient(members[0]).Put(newContext(t), "a", "1"))
+	_ = members[1].stop()
+	maintenance := pb.NewMaintenanceClient(members[0].dial())
+	waitUntil(t, "Status reports an error and no leader", func() bool {
+		reported := requireValue(maintenance.Status(newContext(t), &pb.StatusRequest{}))
+		return reported.Leader == 0 && len(reported.Errors) > 0
+	})
 }
 
 func TestRestrictedEndpoints(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/version"
 )
 
 // maxVoters bounds the growth of a cluster.
@@ -86,7 +87,11 @@ func (s *simulation) countOpenChanges() (count int) {
 }
 
 // extendOpenChanges accounts for a pause, after which a member can still append or send a change.
+// That matters only in cluster version 1, where an added voter counts before it has data.
 func (s *simulation) extendOpenChanges(pause time.Duration) {
+	if s.oracle.configuration.GetVersion() >= version.Cluster2 {
+		return
+	}
 	for i, deadline := range s.faults.changeDeadlines {
 		if s.now < deadline {
 			s.faults.changeDeadlines[i] += pause

@@ -126,8 +126,6 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 
 func TestChecksFindPlantedDefects(t *testing.T) {
 	const maxSeedCount = 3000
-	// Few seeds find these defects, so the search starts at one that did.
-	firstSeeds := map[defect]uint64{defectTrustEveryDisk: 143, defectForgetTerm: 154}
 	for _, test := range []struct {
 		name     string
 		defect   defect
@@ -159,7 +157,7 @@ func TestChecksFindPlantedDefects(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			isFound, otherProperties := false, map[string]int{}
-			runSeeds(max(1, firstSeeds[test.defect]), maxSeedCount, Options{defect: test.defect}, func(seed uint64, result Result) bool {
+			runSeeds(1, maxSeedCount, Options{defect: test.defect}, func(seed uint64, result Result) bool {
 				if result.Violation != nil && result.Violation.Property == test.property {
 					isFound = true
 					t.Logf("found by seed %d", seed)

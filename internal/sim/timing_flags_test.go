@@ -50,3 +50,7 @@ func TestFailoverTakesAtMostTwoElectionTimeouts(t *testing.T) {
 		})
 	}
 }
+
+func TestHeartbeatIntervalAloneCausesNoElection(t *testing.T) {
+	runWithTimingFlags(t, 500*time.Millisecond, 0, func(s *simulation) { s.limitElections(0, func() { s.runFor(5 * time.Second) }) })
+}

@@ -126,3 +126,21 @@ func TestUnloadedResponseDeliversTheRevisionsBeforeALostValue(t *testing.T) {
 	store.log[bytes.Index(store.log, []byte("a@3"))] ^= 1
 	expectResponses(t, stream, "0@1 created", "0@2 PUT:a@2", fmt.Sprintf("0@2 canceled(%v)", &mvcc.ValueError{Key: []byte("a"), Revision: 3, SupersededAt: 4, IsLost: true}))
 }
+
+func TestCurrentValueInALaterFragmentNeedsNoDisk(t *testing.T) {
+	store := newFaultyStore(t)
+	store.putKeys(t, "a", "b", "c", "d", "e", "f")
+	store.log[bytes.Index(store.log, []byte("f@2"))] ^= 1
+	stream := NewHub(Config{Source: store, MaxStepChanges: 1, MaxFragmentBytes: 1}).NewStream(nil)
+	stream.Create(&pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: 2, Fragment: true})
+	var actual string
+	for _, response := range receiveAll(t, stream) {
+		for _, event := range response.Events {
+			actual += string(event.Kv.Value) + " "
+		}
+		actual += response.CancelReason
+	}
+	if expected := "a@2 b@2 c@2 d@2 e@2 f@2 "; actual != expected {
+		t.Errorf("the watch received %q, expected %q", actual, expected)
+	}
+}

@@ -80,6 +80,16 @@ func TestMemberWithoutAuthStateDoesNotDecideAlone(t *testing.T) {
 		return err == nil
 	})
 	conn := connect(t, cluster, 0)
+	requireNoDecision(t, conn)
+	// With one peer the member learns its cluster and gets an empty state, but no leader is elected.
+	harness.RequireNoError(t, cluster.Members[1].Start())
+	cluster.WaitForStatus(cluster.Members[0], "has an empty state", func(harness.Status) bool { return true })
+	requireNoDecision(t, conn)
+}
+
+// requireNoDecision sends the calls that a member answers in every mode, without a user.
+func requireNoDecision(t *testing.T, conn *grpc.ClientConn) {
+	t.Helper()
 	for _, sent := range []request{
 		{"Maintenance/Status", &pb.StatusRequest{}}, {"Cluster/MemberList", &pb.MemberListRequest{}}, {"Maintenance/Hash", &pb.HashRequest{}},
 		{"Maintenance/HashKV", &pb.HashKVRequest{}}, {"Maintenance/Defragment", &pb.DefragmentRequest{}},

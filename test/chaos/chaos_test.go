@@ -17,6 +17,7 @@ import (
 
 	"steadykv/internal/api"
 	"steadykv/internal/routing"
+	"steadykv/internal/wait"
 	"steadykv/test/harness"
 	"steadykv/test/history"
 	"steadykv/test/workload"
@@ -35,6 +36,8 @@ const (
 	progressWrites = 20
 	// watchGroupCount streams of watches resume on other members as the faults move them.
 	watchGroupCount = 8
+	// maxDrainDuration is the hold-down of a drain that has recurred, as docs/health.md gives it.
+	maxDrainDuration = 4 * time.Minute
 )
 
 func TestRandomFaults(t *testing.T) {
@@ -249,19 +252,29 @@ func (r *run) recoverCluster() {
 		}
 		return !slices.ContainsFunc(r.targets, func(current *target) bool {
 			status := r.cluster.ReadStatus(current.Member)
-			if status.ModeReason == routing.CauseDrained {
-				// Only the hold-down of a drain remains, and that can exceed harness.Timeout.
-				r.sendRequest(current, http.MethodPost, "/debug/reset-routing", nil)
-			}
+			isServing := status.Mode == "serve" || status.ModeReason == routing.CauseDrained
 			isRestarting := strings.Contains(strings.Join(status.Errors, ""), "the member is restarting")
-			return !current.isHealthy() || isRestarting || status.IsLearner || status.DiskStatus != "verified" || status.Mode != "serve"
+			return !current.isHealthy() || isRestarting || status.IsLearner || status.DiskStatus != "verified" || !isServing
 		})
 	})
+	r.waitForDrainsToEnd()
 	for _, current := range r.targets {
 		current.wasRebooted, current.wasDamaged, current.mayBeOld, current.mayBeForeign = false, false, false, false
 	}
 	r.waitForValueRepair()
 	r.load.WaitForWrites(progressWrites)
+}
+
+// waitForDrainsToEnd requires that each member readmits its clients by itself.
+func (r *run) waitForDrainsToEnd() {
+	for _, current := range r.targets {
+		if r.cluster.ReadStatus(current.Member).ModeReason == routing.CauseDrained {
+			r.recordStep("wait for the end of a drain", current.Name)
+		}
+		harness.RequireNoError(r.t, wait.Until(r.t.Context(), maxDrainDuration+harness.Timeout, current.Name+" serves", func() bool {
+			return r.cluster.ReadStatus(current.Member).Mode == "serve"
+		}))
+	}
 }
 
 // acceptDisksIfRequired acts as the operator after reboots that leave only a bare

@@ -28,25 +28,49 @@ func runDuringIsolation(t *testing.T, config benchclients.Config, isolationDurat
 	config.DefersCalls = true
 	set := startClients(t, config, []*harness.Member{follower, peers[0], peers[1]})
 	// No write is in flight at the cut. A state transfer would leave its outcome unknown, as in etcd.
+	isolatedAt := time.Now()
 	cluster.SetFault(follower, harness.NewIsolation())
 	cluster.WaitForStatus(follower, "is unavailable", func(status harness.Status) bool { return status.Mode == "unavailable" })
 	set.BeginCalls()
-	// The puts count towards isolationDuration, because a keepalive stream ends after a wait of 7 s, as in etcd.
-	isolationEnd := time.Now().Add(isolationDuration)
 	writer := cluster.NewClient(peers...)
 	for range 16 {
 		_, err := writer.Put(ctx, "large", harness.NewRandomValue(256<<10))
 		harness.RequireNoError(t, err)
 	}
-	time.Sleep(time.Until(isolationEnd))
+	time.Sleep(isolationDuration)
 	cluster.SetFault(follower, harness.Fault{})
 	cluster.WaitForMembers(follower)
 	// The calls must also succeed on the recovered member.
+	waitForCalls(t, set, 1)
+	outageDuration := time.Since(isolatedAt)
 	waitForCalls(t, set, 50)
 	if result := set.GetResults()[0]; result.Kind != benchclients.Patroni {
 		harness.WaitUntil(t, "the watch has an event for each put", func() bool { return set.GetResults()[0].Events >= result.Calls/2 })
 	}
-	requireNoFailure(t, set)
+	if config.Kinds[0] == benchclients.PythonEtcd3 {
+		requireOnlyRenewalTimeouts(t, set, int64(outageDuration/maxRenewalWait))
+	} else {
+		requireNoFailure(t, set)
+	}
+}
+
+// maxRenewalWait is the wait after which a gRPC keepalive stream ends, as in etcd.
+const maxRenewalWait = 7 * time.Second
+
+// requireOnlyRenewalTimeouts is requireNoFailure, except for up to maxTimeoutCount renewals that time out.
+func requireOnlyRenewalTimeouts(t *testing.T, set *benchclients.Set, maxTimeoutCount int64) {
+	results, err := set.Stop(harness.NewContext(t))
+	harness.RequireNoError(t, err)
+	result := results[0]
+	t.Logf("%+v", result)
+	if result.FailedCalls > 0 || result.LostLeases > 0 || result.EndedWatches > 0 || result.FailedRenewals > maxTimeoutCount || result.WrongEvents > 0 {
+		t.Errorf("%+v, expected no failure but %d renewals", result, maxTimeoutCount)
+	}
+	for message := range result.Errors {
+		if !strings.Contains(message, "etcd connection failed") { // python-etcd3 gives every Unavailable this text.
+			t.Errorf("error %q, expected the end of a keepalive stream", message)
+		}
+	}
 }
 
 var patroniConfig = benchclients.Config{Kinds: []benchclients.Kind{benchclients.Patroni}, CallInterval: time.Millisecond, CallTimeout: 3 * time.Second}
@@ -68,6 +92,10 @@ func TestPatroniKeepsItsLeaderLockInARollingRestart(t *testing.T) {
 
 func TestPythonGRPCClientWaitsForItsMember(t *testing.T) {
 	runDuringIsolation(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.PythonEtcd3}}, 3*time.Second)
+}
+
+func TestLongIsolationOnlyTimesOutRenewals(t *testing.T) {
+	runDuringIsolation(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.PythonEtcd3}, CallTimeout: harness.Timeout, LeaseTTL: 2 * time.Minute}, 15*time.Second)
 }
 
 func TestJSONClientWaitsForItsMember(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	benchclients "steadykv/internal/bench/clients"
 	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
@@ -33,10 +32,4 @@ func TestSlowInterfaceFailsNoWrite(t *testing.T) {
 			t.Errorf("a write failed: %v", err)
 		}
 	})
-}
-
-// The other tests of an isolation end it before a waiting keepalive stream does.
-func TestLongIsolationFailsNoRenewal(t *testing.T) {
-	knownbug.AllowFailure(t, 508, "expected no failure")
-	runDuringIsolation(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.PythonEtcd3}}, 15*time.Second)
 }

@@ -49,18 +49,22 @@ func TestPausesDoNotCountAgainstLease(t *testing.T) {
 	const ttl, runDuration, electionFlag = 2 * time.Second, 100 * time.Millisecond, "--election-timeout=1000"
 	t.Parallel()
 	for _, test := range []struct {
-		name          string
-		pauseDuration time.Duration
-		pausesLeader  bool
+		name                  string
+		pauseDuration         time.Duration
+		pausesLeader          bool
+		heartbeatMilliseconds int
 	}{
-		{"all members for 30 ms", 30 * time.Millisecond, true},
-		{"all members for 150 ms", 150 * time.Millisecond, true},
-		{"all followers for 100 ms", 100 * time.Millisecond, false},
-		{"all followers for 150 ms", 150 * time.Millisecond, false},
+		{"all members for 30 ms", 30 * time.Millisecond, true, 100},
+		{"all members for 150 ms", 150 * time.Millisecond, true, 100},
+		{"all followers for 100 ms", 100 * time.Millisecond, false, 100},
+		{"all followers for 150 ms", 150 * time.Millisecond, false, 100},
+		{"all members for 30 ms with frequent heartbeats", 30 * time.Millisecond, true, 20},
+		{"all members for 150 ms with frequent heartbeats", 150 * time.Millisecond, true, 20},
+		{"all followers for 150 ms with frequent heartbeats", 150 * time.Millisecond, false, 20},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{electionFlag, "--heartbeat-interval=100"}})
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{electionFlag, fmt.Sprint("--heartbeat-interval=", test.heartbeatMilliseconds)}})
 			leader, paused := cluster.WaitForLeader(), cluster.Members
 			if !test.pausesLeader {
 				paused = cluster.ListOthers(leader)

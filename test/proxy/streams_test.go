@@ -156,15 +156,15 @@ func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
 	requireValue(client.Compact(ctx, revision))
 	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") || hasMoved() })
 	// The member counts a response before it is written.
-	if time.Sleep(100 * time.Millisecond); hasMoved() {
-		return false
+	time.Sleep(100 * time.Millisecond)
+	if hasKilled = !hasMoved(); hasKilled {
+		serving.Kill()
 	}
-	serving.Kill()
 	requireValue(client.Put(ctx, "idle", ""))
 	if response := requireValue(stream.Recv()); len(response.Events) != 1 {
 		t.Errorf("got %v, expected the event", response)
 	}
-	return true
+	return hasKilled
 }
 
 // A proxy is one endpoint, so a new watch must not see a write that the proxy has already acknowledged.
@@ -242,6 +242,8 @@ func TestStreamWithExpiredJWTEndsAtItsMove(t *testing.T) {
 	if err == nil {
 		findMember(t, cluster, response.Header).Kill()
 		response, err = stream.Recv()
+	} else if cluster.ReadMetric(proxy, "steadykv_proxy_stream_moves_total") == 0 {
+		t.Errorf("the stream ended with %v before any move", err)
 	}
 	if !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		t.Errorf("got %v and %v, expected %v", response, err, rpctypes.ErrGRPCInvalidAuthToken)
