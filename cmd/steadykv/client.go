@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"os"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"steadykv/internal/api"
 	"steadykv/internal/config"
 	"steadykv/internal/member"
 	"steadykv/internal/wait"
@@ -92,7 +94,7 @@ type endpointStatus struct {
 	Status   *member.Status `json:"status,omitempty"`
 	Error    string         `json:"error,omitempty"`
 	// isUnreachable means that no process serves the endpoint, and isRefused that the error is errRefused.
-	isUnreachable, isRefused bool
+	isUnreachable, isRefused, hasTimedOut bool
 }
 
 // errRefused is the answer of a member whose present state forbids the request.
@@ -105,12 +107,16 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 	for i, endpoint := range f.endpoints {
 		requests.Go(func() {
 			var isConnected atomic.Bool
-			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { isConnected.CompareAndSwap(false, err == nil) }})
+			ctx := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+				GetConn:     func(string) { isConnected.Store(false) },
+				ConnectDone: func(_, _ string, err error) { isConnected.CompareAndSwap(false, err == nil) },
+				GotConn:     func(httptrace.GotConnInfo) { isConnected.Store(true) }, // A reused connection has no ConnectDone.
+			})
 			client, baseURL := f.resolveEndpoint(client, endpoint)
 			status, err := f.requestStatusWithRetries(ctx, client, method, baseURL+path, endpoint)
 			answers[i] = endpointStatus{Endpoint: endpoint, Status: status}
 			if err != nil {
-				answers[i].Error, answers[i].isRefused = err.Error(), errors.Is(err, errRefused)
+				answers[i].Error, answers[i].isRefused, answers[i].hasTimedOut = err.Error(), errors.Is(err, errRefused), os.IsTimeout(err)
 				// A TCP proxy accepts the connection to a stopped member, and then closes it.
 				answers[i].isUnreachable = !isConnected.Load() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 			}
@@ -145,14 +151,26 @@ func (f *clientFlags) requestStatusWithRetries(ctx context.Context, client *http
 	return status, err
 }
 
+// setCredentials reads --user as etcdctl does: it is NAME:PASSWORD only without --password.
+func (f *clientFlags) setCredentials(request *http.Request) {
+	name, password := f.user, f.password
+	if password == "" {
+		name, password, _ = strings.Cut(f.user, ":")
+	}
+	if strings.Contains(name, ":") {
+		request.Header.Set(api.UserHeader, url.QueryEscape(name))
+		request.SetBasicAuth("", password)
+	} else if name != "" {
+		request.SetBasicAuth(name, password)
+	}
+}
+
 func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, method, url string) (*member.Status, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	if name, password, _ := strings.Cut(f.user, ":"); name != "" {
-		request.SetBasicAuth(name, cmp.Or(password, f.password))
-	}
+	f.setCredentials(request)
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err

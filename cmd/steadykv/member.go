@@ -25,8 +25,7 @@ const (
 )
 
 func newMemberCommand() *cobra.Command {
-	var flags clientFlags
-	var leaderTimeout time.Duration
+	var flags acceptOptions
 	accept := &cobra.Command{
 		Use:   "accept-unverified-disks",
 		Short: "Let a majority that cannot verify its disks elect a leader",
@@ -37,18 +36,20 @@ compare their logs and elect a leader. Otherwise it changes nothing.
 Start every member that you can, and list them in --endpoints. If a data directory was
 replaced by an older one, acknowledged writes that no running voter has are lost. The command
 fails while a running member's log is unknown, or the member with the longest log cannot lead.
+It asks the voters outside --endpoints at their advertised client URLs.
 A recovery skips revisions and compacts the history, so every watch ends as compacted.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			flags.user = cmp.Or(flags.user, os.Getenv("ETCDCTL_USER"))
 			flags.password = cmp.Or(flags.password, os.Getenv("ETCDCTL_PASSWORD"))
-			return acceptDisks(command.Context(), &flags, leaderTimeout, command.OutOrStdout())
+			return acceptDisks(command.Context(), &flags, command.OutOrStdout())
 		},
 	}
 	flags.register(accept)
 	accept.Flags().StringVar(&flags.user, "user", "", "NAME:PASSWORD of a user with the root role, if auth is enabled (ETCDCTL_USER)")
 	accept.Flags().StringVar(&flags.password, "password", "", "password, if --user has only a name (ETCDCTL_PASSWORD)")
-	accept.Flags().DurationVar(&leaderTimeout, "leader-timeout", 15*time.Second, "how long to wait for a leader")
+	accept.Flags().DurationVar(&flags.leaderTimeout, "leader-timeout", 15*time.Second, "how long to wait for a leader")
+	accept.Flags().StringSliceVar(&flags.ignoredMembers, "ignore-members", nil, "names of members outside --endpoints that count as stopped, which gives up the writes that only they have")
 	command := &cobra.Command{
 		Use:   "member",
 		Short: "Recovery operations (use etcdctl to add, list and remove members)",
@@ -61,12 +62,12 @@ A recovery skips revisions and compacts the history, so every watch ends as comp
 
 // acceptDisks sends the command and waits for a leader. It repeats the command until
 // a member needs it, because one that has just started has not polled its peers yet.
-func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Duration, output io.Writer) error {
+func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) error {
 	client, err := flags.newHTTPClient()
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(leaderTimeout)
+	deadline := time.Now().Add(flags.leaderTimeout)
 	repeatUntil := func(isDone func() bool) {
 		for !isDone() && time.Now().Before(deadline) {
 			if wait.Sleep(ctx, acceptPollInterval) != nil {
@@ -75,7 +76,7 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 		}
 	}
 	var answers []endpointStatus
-	var minLog raft.LogEnd
+	var minLog voterLog
 	repeatUntil(func() bool {
 		if answers, err = sendAcceptance(ctx, flags, client, &minLog); err != nil {
 			return false
@@ -97,7 +98,7 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 		return fmt.Errorf("all %d endpoints failed", failureCount)
 	}
 	if slices.ContainsFunc(answers, needsAcceptance) {
-		deadline = time.Now().Add(leaderTimeout)
+		deadline = time.Now().Add(flags.leaderTimeout)
 	}
 	sentAt := time.Now()
 	repeatUntil(func() bool {
@@ -109,14 +110,15 @@ func acceptDisks(ctx context.Context, flags *clientFlags, leaderTimeout time.Dur
 		return hasQuorum(answers)
 	})
 	if !hasQuorum(answers) {
-		return fmt.Errorf("no leader within --leader-timeout=%v; only the running voter with the longest log may win%s", leaderTimeout, formatStatusErrors(answers))
+		return fmt.Errorf("no leader within --leader-timeout=%v; only the running voter with the longest log may win, which is %s%s",
+			flags.leaderTimeout, escapeText(cmp.Or(minLog.endpoint, "unknown")), formatStatusErrors(answers))
 	}
 	fmt.Fprintln(output, "the cluster has a leader")
 	return nil
 }
 
 // sendAcceptance raises minLog to the longest log of the running voters, and sends the command with it. After an error it has sent nothing.
-func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client, minLog *raft.LogEnd) ([]endpointStatus, error) {
+func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Client, minLog *voterLog) ([]endpointStatus, error) {
 	answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
 	if countFailures(answers) == len(answers) {
 		return answers, nil
@@ -124,15 +126,13 @@ func sendAcceptance(ctx context.Context, flags *clientFlags, client *http.Client
 	if err := checkSingleCluster(answers); err != nil {
 		return nil, err
 	}
-	longest, err := findLongestLog(slices.Concat(answers, findStartingPeers(ctx, client, answers)))
+	longest, err := findLongestLog(slices.Concat(answers, flags.findUnlistedVoters(ctx, client, answers)), *minLog)
 	if err != nil && hasQuorum(answers) {
 		return answers, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if longest.Compare(*minLog) > 0 {
-		*minLog = longest
-	}
+	*minLog = longest
 	path := fmt.Sprintf("%s?%s=%d&%s=%d", api.AcceptUnverifiedDisksPath, api.MinLogTermParameter, minLog.Term, api.MinLogIndexParameter, minLog.Index)
 	return flags.requestAll(ctx, client, http.MethodPost, path), nil
 }

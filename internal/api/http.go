@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -33,6 +34,9 @@ const (
 	MinLogTermParameter  = "min_log_term"
 	MinLogIndexParameter = "min_log_index"
 )
+
+// UserHeader has a query-escaped user name that replaces that of basic authentication, which cannot contain a colon.
+const UserHeader = "Steadykv-User"
 
 // Faults is the body of PUT /debug/faults. It replaces all injected faults.
 type Faults struct {
@@ -115,6 +119,9 @@ func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error
 			_, err = s.authorizer.checkIdentity(current, identity, (*caller).checkRoot)
 		}
 		return err
+	}
+	if escapedName := request.Header.Get(UserHeader); escapedName != "" {
+		name, _ = url.QueryUnescape(escapedName) // An invalid name becomes "", which no user has.
 	}
 	user := current.GetUser(name)
 	if err := s.authorizer.passwords.Verify(ctx, user, password, auth.PriorityNew); err != nil {

@@ -71,7 +71,7 @@ type Handoff struct {
 type MemberStatus struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
-	// ClientURLs is set only while the reporting member needs the operator.
+	// ClientURLs is set only while the reporting member has no leader or needs the operator.
 	ClientURLs []string `json:"client_urls,omitempty"`
 	// Release is empty if the reporting member does not hear from this one. The leader hears from all.
 	Release string `json:"release,omitempty"`
@@ -149,7 +149,7 @@ func (n *node) isLearner(status raft.Status) bool {
 
 func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {
 	status := MemberStatus{ID: member.ID, Name: member.Name, Role: "follower"}
-	if current.Raft.Recovery.NeedsOperator() {
+	if current.Raft.Leader == 0 || current.Raft.Recovery.NeedsOperator() {
 		status.ClientURLs = member.ClientURLs
 	}
 	for _, known := range current.Members {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,21 @@ func TestHTTPEndpointsRequireCredentials(t *testing.T) {
 		expectGatewayAccess(t, cluster, header, http.StatusOK, secretCode)
 		if code, content := postJSON(t, cluster, "/steadykv/accept-unverified-disks", "", header); (code == http.StatusForbidden) != (user == "agent") {
 			t.Errorf("accept-unverified-disks as %s: status %d with %s", user, code, content)
+		}
+	}
+}
+
+func TestRecoveryCommandAcceptsUserNameWithColon(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{})
+	for _, command := range []string{"user add a:b --new-user-password=c", "user grant-role a:b root"} {
+		harness.RunCommand(t, cluster.NewEtcdctl(strings.Fields(command+" --user=root:"+password)...))
+	}
+	member := cluster.Members[0]
+	for value, isValid := range map[string]bool{"c": true, "wrong": false} {
+		output, err := exec.Command(member.Binary, "member", "accept-unverified-disks", "--command-timeout=1m", "--endpoints="+member.ClientURL, "--user=a:b", "--password="+value).CombinedOutput()
+		if (err == nil) != isValid {
+			t.Errorf("--password=%s returned %v, expected success=%t: %s", value, err, isValid, output)
 		}
 	}
 }

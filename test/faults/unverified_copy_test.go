@@ -49,7 +49,8 @@ func TestRecoveryReusesNoRevision(t *testing.T) {
 	requireKey(t, cluster, "third", recovered...)
 }
 
-func TestRecoveryFailsWhileLogOfRunningMemberIsUnknown(t *testing.T) {
+// startWithPausedVoter starts the cluster of stopWithUnverifiedCopy, and pauses the member with the key "lost".
+func startWithPausedVoter(t *testing.T) *harness.Cluster {
 	cluster, _ := stopWithUnverifiedCopy(t)
 	current := cluster.Members[2]
 	startWithoutWaiting(t, current)
@@ -57,12 +58,29 @@ func TestRecoveryFailsWhileLogOfRunningMemberIsUnknown(t *testing.T) {
 	harness.RequireNoError(t, current.Pause())
 	startWithoutWaiting(t, cluster.Members[:2]...)
 	cluster.WaitForStatus(cluster.Members[1], "names the operator's command", harness.NeedsOperator)
-	output, err := exec.Command(current.Binary, "member", "accept-unverified-disks", "--leader-timeout=3s",
-		"--endpoints="+strings.Join(harness.ListEndpoints(cluster.Members), ",")).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), "no disk was accepted") {
-		t.Fatalf("the command returned %v, expected a refusal: %s", err, output)
+	return cluster
+}
+
+func newAcceptCommand(listed []*harness.Member, flag string) *exec.Cmd {
+	return exec.Command(listed[0].Binary, "member", "accept-unverified-disks", flag, "--endpoints="+strings.Join(harness.ListEndpoints(listed), ","))
+}
+
+func TestRecoveryFailsWhileLogOfRunningMemberIsUnknown(t *testing.T) {
+	cluster := startWithPausedVoter(t)
+	for _, listed := range [][]*harness.Member{cluster.Members, cluster.Members[:2]} {
+		output, err := newAcceptCommand(listed, "--leader-timeout=3s").CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "no disk was accepted") {
+			t.Fatalf("with %d endpoints, the command returned %v, expected a refusal: %s", len(listed), err, output)
+		}
 	}
-	harness.RequireNoError(t, current.Resume())
+	harness.RequireNoError(t, cluster.Members[2].Resume())
 	requireRecovery(t, cluster, cluster.Members...)
 	requireKey(t, cluster, "lost", cluster.Members...)
+}
+
+func TestRecoveryProceedsWithoutIgnoredMember(t *testing.T) {
+	cluster := startWithPausedVoter(t)
+	recovered := cluster.Members[:2]
+	harness.RunCommand(t, newAcceptCommand(recovered, "--ignore-members="+cluster.Members[2].Name))
+	requireRecovery(t, cluster, recovered...)
 }

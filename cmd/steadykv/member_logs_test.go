@@ -1,0 +1,57 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"steadykv/internal/member"
+	"steadykv/internal/raft"
+)
+
+func newStatusHandler(status member.Status) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(status) }
+}
+
+func TestOnlyAnUnlistedVoterOfTheClusterCounts(t *testing.T) {
+	end := raft.LogEnd{Index: 9, Term: 2}
+	voter := newStatusHandler(member.Status{ID: 2, ClusterID: 7, LogEnd: end})
+	for name, test := range map[string]struct {
+		handler  http.Handler
+		role     string
+		expected raft.LogEnd
+	}{
+		"cut-off voter":   {voter, "follower", end},
+		"learner":         {voter, "learner", raft.LogEnd{}},
+		"another cluster": {newStatusHandler(member.Status{ID: 2, ClusterID: 8, LogEnd: end}), "follower", raft.LogEnd{}},
+		"another program": {http.NotFoundHandler(), "follower", raft.LogEnd{}},
+	} {
+		server := httptest.NewServer(test.handler)
+		answers := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Role: test.role, ClientURLs: []string{server.URL}}}}}}
+		longest, err := findLongestLog(new(acceptOptions).findUnlistedVoters(t.Context(), server.Client(), answers), voterLog{})
+		server.Close()
+		if err != nil || longest.LogEnd != test.expected {
+			t.Errorf("%s: the longest log is %+v with error %v, expected %+v", name, longest, err, test.expected)
+		}
+	}
+}
+
+func TestTimeoutOnReusedConnectionIsNoStoppedMember(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) > 1 {
+			<-request.Context().Done()
+		}
+		newStatusHandler(member.Status{Phase: "loading"})(writer, request)
+	}))
+	defer server.Close()
+	flags, client := clientFlags{endpoints: []string{server.URL}}, server.Client()
+	flags.requestAll(t.Context(), client, http.MethodGet, "/")
+	client.Timeout = 2 * time.Second
+	if answer := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]; answer.isUnreachable || !answer.hasTimedOut {
+		t.Errorf("the answer is %+v, expected a timeout of a reachable member", answer)
+	}
+}
