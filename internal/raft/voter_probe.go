@@ -1,18 +1,24 @@
 package raft
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// probeTimeouts is how many election timeouts the voters have to sync the entry of a VoterProbe.
-const probeTimeouts = 15
+// probeTimeouts is how many election timeouts the voters have to sync the entry of a VoterProbe after the leader.
+// By default that covers two syncs of 2 s, and the refusal precedes etcdctl's timeout of 5 s.
+const probeTimeouts = 21
 
 // VoterProbe is the state of one request to ProposeProbedChange. Its zero value has appended nothing.
 type VoterProbe struct {
-	index     uint64
-	startTime time.Duration
+	index uint64
+	// firstUnsyncedIndex is the first entry that no member had synced at the time of the request.
+	firstUnsyncedIndex uint64
+	startTime          time.Duration
 }
 
 // ProposeProbedChange is ProposeChange, but changes the voters only after a quorum of the resulting
-// ones has synced an entry that follows the request. A member that answers heartbeats may have
+// ones has synced an entry since the request. A member that answers heartbeats may have
 // a hung or full disk, and one that has just stopped still counts as active.
 func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 	if err := c.checkCanAppend(); err != nil {
@@ -31,9 +37,21 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 			return c.ProposeChange(change)
 		}
 		c.appendEntry(EntryNoop, nil)
-		*probe = VoterProbe{index: c.log.getLastIndex(), startTime: c.clock}
+		*probe = VoterProbe{index: c.log.getLastIndex(), firstUnsyncedIndex: c.log.disk.durableIndex + 1, startTime: c.clock}
+		for _, peer := range c.peers {
+			probe.firstUnsyncedIndex = max(probe.firstUnsyncedIndex, peer.durableIndex+1)
+		}
 	}
-	err := c.checkVoterChange(change, next, probe.index)
+	minDurableIndex := probe.index
+	// A sync that was in progress suffices, unless its report could come from a member that has stopped since.
+	if !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.isVoter && c.isActive(p) && p.receivedIndex < probe.index }) {
+		minDurableIndex = min(minDurableIndex, probe.firstUnsyncedIndex)
+	}
+	if c.log.disk.durableIndex < minDurableIndex {
+		// All disks may be slow. The caller's request timeout bounds this wait.
+		probe.startTime = c.clock
+	}
+	err := c.checkVoterChange(change, next, minDurableIndex)
 	switch {
 	case err == nil:
 		return c.ProposeChange(change)

@@ -33,6 +33,18 @@ type changeMember struct {
 	cluster               *changeCluster
 	writeID               uint64
 	isStopped, isDiskHung bool
+	// A sync of the writes up to syncingID began at syncStartTime, and takes syncDuration.
+	syncingID                   uint64
+	syncStartTime, syncDuration time.Duration
+}
+
+func (m *changeMember) advanceSync(now time.Duration) {
+	if m.syncDuration == 0 {
+		m.ReportSynced(m.writeID)
+	} else if now-m.syncStartTime >= m.syncDuration {
+		m.ReportSynced(m.syncingID)
+		m.syncingID, m.syncStartTime = m.writeID, now
+	}
 }
 
 func (*changeMember) GetAppendAllowance() int64 { return 1 << 40 }
@@ -94,7 +106,7 @@ func (c *changeCluster) runFor(duration time.Duration) {
 				continue
 			}
 			if !m.isDiskHung {
-				m.ReportSynced(m.writeID)
+				m.advanceSync(c.now)
 			}
 			for m.Step(c.now); m.HasUnappliedEntries(); {
 				if _, _, err := m.ApplyNext(); err != nil {
@@ -239,6 +251,24 @@ func TestRemovalIsRefusedBesideVoterThatCannotSync(t *testing.T) {
 			c.runFor(time.Second)
 			c.requireResult(c.startChange(1, removal), nil)
 		})
+	}
+}
+
+func TestStoppedVoterIsRemovedBesideSlowDisks(t *testing.T) {
+	const syncDuration = 2 * time.Second
+	for delay := syncDuration / 10; delay < syncDuration; delay += syncDuration / 10 {
+		c := newChangeCluster(t, 3)
+		c.members[2].isStopped = true
+		c.runFor(time.Second)
+		// The sync that is in progress at the time of the request holds this change.
+		c.members[0].isDiskHung, c.members[1].isDiskHung = true, true
+		c.startChange(2, newUpdate("unsynced"))
+		c.runFor(5 * TickInterval)
+		for _, m := range c.members[:2] {
+			m.isDiskHung, m.syncingID, m.syncStartTime, m.syncDuration = false, m.writeID, c.now, syncDuration
+		}
+		c.runFor(delay)
+		c.requireResult(c.startChange(1, raft.Change{Type: raft.ChangeRemove, Member: raft.Member{ID: 3}}), nil)
 	}
 }
 
