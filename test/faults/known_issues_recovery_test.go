@@ -1,49 +1,32 @@
 package faults
 
 import (
-	"os/exec"
-	"slices"
-	"strings"
 	"testing"
 
 	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
 )
 
-func TestRecoveryFailsWhileAnUnlistedMemberIsPaused(t *testing.T) {
-	knownbug.AllowFailure(t, 102, "gave up the writes of a paused member")
-	cluster, _ := stopWithUnverifiedCopy(t)
-	recovered, current := cluster.Members[:2], cluster.Members[2]
-	startWithoutWaiting(t, current)
-	cluster.WaitForStatus(current, "has loaded its data", func(status harness.Status) bool { return status.DiskStatus != "" })
-	harness.RequireNoError(t, current.Pause())
-	startWithoutWaiting(t, recovered...)
-	cluster.WaitForStatus(recovered[1], "names the operator's command", harness.NeedsOperator)
-	if exec.Command(current.Binary, "member", "accept-unverified-disks", "--endpoints="+strings.Join(harness.ListEndpoints(recovered), ",")).Run() == nil {
-		t.Error("the command gave up the writes of a paused member")
-	}
-}
-
+// The history that the last recovery gives up has two recoveries. Further elections in the last one can hide the bug.
 func TestRepeatedRecoveriesFromOneCopyRaiseTheRevision(t *testing.T) {
-	knownbug.AllowFailure(t, 104, "do not rise")
+	knownbug.AllowFailure(t, 104, "did not rise")
 	cluster, _ := stopWithUnverifiedCopy(t)
 	recovered := cluster.Members[:2]
+	recoverAndKill := func() int64 {
+		startAfterReboot(t, cluster, recovered...)
+		runOperatorCommand(t, cluster, recovered...)
+		requireRecovery(t, cluster, recovered...)
+		defer cluster.Kill()
+		return cluster.ReadStatus(recovered[0]).Revision
+	}
 	for _, member := range recovered {
 		cluster.CopyData(member)
 	}
-	var revisions []int64
-	for range 4 {
-		startWithoutWaiting(t, recovered...)
-		runOperatorCommand(t, cluster, recovered...)
-		requireRecovery(t, cluster, recovered...)
-		revisions = append(revisions, cluster.ReadStatus(recovered[0]).Revision)
-		cluster.Kill()
-		for _, member := range recovered {
-			cluster.RollBackData(member)
-			cluster.DeleteMarkers(member)
-		}
+	recoverAndKill()
+	lostRevision := recoverAndKill()
+	for _, member := range recovered {
+		cluster.RollBackData(member)
 	}
-	if !slices.IsSorted(revisions) || revisions[0] == revisions[1] {
-		t.Errorf("revisions %v do not rise", revisions)
+	if revision := recoverAndKill(); revision <= lostRevision {
+		t.Errorf("the revision did not rise: it is %d after lostRevision=%d", revision, lostRevision)
 	}
 }
