@@ -1,6 +1,7 @@
 package proxy_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -64,7 +65,10 @@ func TestStreamsBeyondTheLimitOfTheMembersAreServed(t *testing.T) {
 	for _, limit := range []int{1, 10} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			cluster, proxy := startProxiedCluster(t, 3, fmt.Sprint("--max-concurrent-streams=", limit))
-			ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
+			// After 20 s the proxy closes a connection whose pings wait for a slot, which also ends the wait of a call.
+			ctx, cancel := context.WithTimeout(t.Context(), 18*time.Second)
+			defer cancel()
+			conn := dialWithoutRetries(t, proxy)
 			var streams []pb.Watch_WatchClient
 			var created *pb.WatchResponse
 			for range 30 {
