@@ -6,3 +6,4 @@
 - **Fix:** Acceptance is a flag of the process. Every election that needs it skips terms and records a recovery entry.
 - **Test:** `raft.TestRecoveryWithUnverifiedCopyRepeatsNoTerm`. The model now accepts an unverified copy, and has counterexamples for both old rules.
 - **Cost and limits:** The election waits one poll for absent voters. A member of an earlier release still verifies its own disk at the command. The simulator's oracle cannot forget commits, so it runs only recoveries that must lose nothing.
+- **Expected failure:** `TestRecoveryBesideEarlierReleaseRepeatsNoTerm`: the recovery repeats a term if the member with the unverified copy runs 04687cf.

@@ -16,3 +16,5 @@ It does not catch up: had it once elected itself, it would have other entries th
 
 **Limit.** If the flags list no member that the copy lacks, and no peer is reachable, the start equals the reboot of a cluster of one. The member serves until
 it is dialed, for the reason in [bug 112](bug-112-wiped-founders.md).
+
+**Expected failure.** `TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown`.

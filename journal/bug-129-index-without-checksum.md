@@ -15,3 +15,5 @@ Found by a model reviewer (`safety-review.md`).
 **Limit.** The tree's counts and pointers, the lease lists, and a link that becomes 0 or names another version of its key are not verified. No check in software covers all memory, because the checker's code, stack and buffers are memory too; that needs ECC.
 
 **Tests.** `TestInvertedBitInIndexIsNeitherServedNorSaved` and `TestLookupOfKeyWithInvertedBit` in `internal/mvcc`.
+
+**Expected failure.** `mvcc.TestInvertedBitInTreeCountIsNotServed`, for the tree's counts.

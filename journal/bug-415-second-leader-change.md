@@ -16,3 +16,5 @@ Then 45 of 45 runs had one change. The p99 of acknowledged writes was 86 ms, aga
 
 **Not verified.** The fleet runs were not repeated, and their records do not give the reasons of the changes. On those machines steal also showed as link delay,
 which can still cause a handoff, as can severe starvation. The p99 under such steal is not addressed.
+
+**Expected failure.** `sim.TestDiskStallsUnderSevereStealCauseOneLeaderChange`: a moving share of 65% causes a second leader change.

@@ -12,3 +12,7 @@ on members and on the proxy. The connection and its other calls stay.
 **Cost.** A client that pauses one list or backup for 4 s during a memory shortage has to repeat it. A connection that also carries JSON over HTTP/2 is still judged as a whole.
 
 **Test.** `TestUnreadRangeStreamsBlockNoOtherClient`.
+
+**Open.** 30 RangeStreams that each read one message every 3 s never count as unread. While their connection carries other traffic, they still block another client's large Range.
+
+**Expected failure.** `TestSlowlyReadRangeStreamsBlockNoOtherClient`.

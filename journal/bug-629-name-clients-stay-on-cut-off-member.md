@@ -8,3 +8,4 @@
 - **Tests.** `TestClientOfANameLeavesCutOffMember`, `TestNameRoundsBecomeRareInAnOutage`, `TestRequestOutlastsRefusedConnections`. The tester's script lost no lease in two runs.
 - **Cost.** A probe or another library that connects during a round is refused. Both commands take 1 s longer if an endpoint's member is stopped.
 - **Left.** As in a drain, a listener that JSON clients have used in the last 10 minutes stays open, so its clients of a name stay. A client that connects later waits for the next round.
+- **Expected failure.** `TestClientOfANameLeavesCutOffMemberWithJSONClients`.

@@ -18,3 +18,5 @@ Scripts also passed with learners of both releases, a damaged, wiped or moved le
 
 **Limits.** With flags that list no learner, the copy serves until one returns, as in bug 113. A single promotion that the learner does not know to be committed
 equals one that the voter lost in a crash, so the voter leads. Releases before 0.4.0 report no commit index, so their answers prove only two or more promotions.
+
+**Expected failure.** `TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown`, for flags that list no learner.

@@ -12,3 +12,5 @@
 
 **Limits.** A dialer that lacks the removal, because it was down or its log is in quarantine, or that runs an earlier release, still stops a new cluster with the same token and URL.
 Another `--initial-cluster-token` prevents that. A founder that starts empty within a second of its removal exits once, because its peers still dial it.
+
+**Expected failure.** `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder`, for a dialer that was down.
