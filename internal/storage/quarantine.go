@@ -191,5 +191,12 @@ func (s *Storage) isUnreadableAndReplaceable(err error) bool {
 		return false
 	}
 	quarantines, _, err := s.directory.listQuarantines()
-	return err == nil && len(quarantines) == 0 && s.config.IsReplaceable(s.identity)
+	return err == nil && len(quarantines) == 0 && s.hasSpaceForCopy() && s.config.IsReplaceable(s.identity)
+}
+
+// hasSpaceForCopy reports whether the segments fit on the file system a second time.
+func (s *Storage) hasSpaceForCopy() bool {
+	names, listErr := s.directory.listNames(segmentsName)
+	space, spaceErr := s.config.FS.GetSpace(s.config.Directory)
+	return listErr == nil && spaceErr == nil && space.AvailableBytes >= int64(len(names))*int64(s.config.SegmentBytes)
 }

@@ -170,6 +170,13 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 			t.Fatalf("%s: Open returned %v, expected EIO", name, err)
 		}
 		isReplaceable = true
+		space, err := f.memory.GetSpace(testDirectory)
+		f.requireNoError(err)
+		f.memory.SetCapacity(space.TotalBytes - space.AvailableBytes + testSegmentBytes)
+		if err := f.open(); !vfs.IsDeviceFailure(err) {
+			t.Fatalf("%s: Open returned %v without space for a copy, expected EIO", name, err)
+		}
+		f.memory.SetCapacity(space.TotalBytes)
 		if f.expectStatus(raft.DiskStale); f.storage.GetQuarantineReason() == "" {
 			t.Fatalf("%s: the directory has no quarantine", name)
 		}
