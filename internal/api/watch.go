@@ -110,7 +110,8 @@ func (w *watchSession) sendQueued() error {
 	}
 	// clientv3 gets the revision at which to resume. Other clients do not expect
 	// progress that they did not request: Node's etcd3 throws an uncaught exception.
-	if serving.IsClientV3(w.call.Context()) {
+	// A proxy passes it on after errNeedsLogin.
+	if serving.IsClientV3(w.call.Context()) || errors.Is(w.call.GetCause(), rpctypes.ErrGRPCInvalidAuthToken) {
 		w.stream.Finish()
 		_ = w.sendRemaining()
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -112,7 +113,11 @@ func (s *session) start(protocol watchrelay.Protocol, gracePeriod time.Duration,
 		defer context.AfterFunc(c.service.stopping, func() {
 			time.AfterFunc(gracePeriod, func() { cancel(upstream.ErrClosed) })
 		})()
-		cancel(c.followRoutes(ctx, s.serveRoute))
+		err := c.followRoutes(ctx, s.serveRoute)
+		if relay, isRelay := protocol.(*watchrelay.Relay); isRelay && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && serving.IsClientV3(c.Context()) {
+			s.driver.Update(func() { err = cmp.Or(relay.SendFinalProgress(), err) })
+		}
+		cancel(err)
 		s.driver.Close()
 		release()
 		if s.result = context.Cause(ctx); errors.Is(s.result, watchrelay.ErrFinished) {

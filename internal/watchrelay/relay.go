@@ -134,6 +134,24 @@ func (r *Relay) Close() {
 	}
 }
 
+// SendFinalProgress tells clientv3 where to resume each idle watch. As watch.Stream.Finish
+// explains, a watch gets no progress at the revision of its last event.
+func (r *Relay) SendFinalProgress() error {
+	for _, w := range r.active {
+		r.applyProgress(w)
+	}
+	for _, w := range r.watches {
+		if revision := w.nextRevision - 1; r.fragmented == nil && !w.isCompacted && revision > w.lastEventRevision && revision >= w.request.StartRevision {
+			header := proto.CloneOf(r.header)
+			header.Revision = revision
+			if err := r.sendResponse(&pb.WatchResponse{Header: header, WatchId: w.id}, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Restart creates every watch again.
 func (r *Relay) Restart() {
 	for _, w := range r.active {
@@ -309,7 +327,7 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 		if events = w.filterEvents(events); len(events) == 0 {
 			return nil
 		}
-		if r.sentRevision = max(r.sentRevision, w.nextRevision); response.Fragment {
+		if r.sentRevision, w.lastEventRevision = max(r.sentRevision, w.nextRevision), w.nextRevision; response.Fragment {
 			r.fragmented = w
 		} else {
 			w.recordProgress(w.nextRevision)

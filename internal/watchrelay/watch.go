@@ -16,6 +16,8 @@ type watch struct {
 	// deliveredCount events of nextRevision were delivered in fragments, and the
 	// current upstream has sent receivedCount.
 	deliveredCount, receivedCount int
+	// lastEventRevision is that of the last event that the relay has delivered.
+	lastEventRevision int64
 	// minStartRevision follows a revision that an upstream could not serve.
 	minStartRevision int64
 	// startsEarly is set while the upstream's copy starts at nextRevision-1.

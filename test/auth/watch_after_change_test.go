@@ -28,8 +28,19 @@ func TestSecondWatchThroughTheProxyOutlastsTheJWTOfItsStream(t *testing.T) {
 	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
 	client := newRootClient(t, []string{cluster.StartProxy().ClientURL})
 	watches := openWatches(t, client, 1)
+	// The first watch would resume below this compaction without progress.
+	for range 3 {
+		written, err := client.Put(harness.NewContext(t), "other", "")
+		harness.RequireNoError(t, err)
+		_, err = client.Compact(harness.NewContext(t), written.Header.Revision)
+		harness.RequireNoError(t, err)
+	}
 	time.Sleep(expiryDelay)
-	expectEvent(t, cluster.Members[0], append(watches, openWatches(t, client, 1)...))
+	second := client.Watch(metadata.AppendToOutgoingContext(t.Context(), "stream", "x"), "event", clientv3.WithCreatedNotify())
+	if response := <-second; response.Err() != nil {
+		t.Fatalf("the second watch failed: %v", response.Err())
+	}
+	expectEvent(t, cluster.Members[0], append(watches, second))
 }
 
 func expectRejectionAfterRevocation(t *testing.T, cluster *harness.Cluster, config clientv3.Config) {
