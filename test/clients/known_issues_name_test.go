@@ -39,3 +39,30 @@ func TestClientOfANameLeavesCutOffMemberWithJSONClients(t *testing.T) {
 		t.Errorf("the client stays on the cut-off member: %v", err)
 	}
 }
+
+func TestClientOfANameLeavesTwoCutOffMembers(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 669, "stays on the cut-off members")
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(5))
+	followers := cluster.ListOthers(cluster.WaitForLeader())
+	client := newDialingClient(t, "http://cluster.test:2379", func(ctx context.Context, _ string) (conn net.Conn, err error) {
+		for _, member := range followers {
+			if conn, err = new(net.Dialer).DialContext(ctx, "tcp", getAddress(member)); err == nil {
+				break
+			}
+		}
+		return conn, err
+	})
+	_, err := client.Get(harness.NewContext(t), "key")
+	harness.RequireNoError(t, err)
+	cluster.SetFault(followers[0], harness.NewIsolation())
+	cluster.SetFault(followers[1], harness.NewIsolation())
+	if err := wait.Until(t.Context(), 12*time.Second, "a write succeeds", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		_, err := client.Put(ctx, "key", "")
+		return err == nil
+	}); err != nil {
+		t.Errorf("the client stays on the cut-off members: %v", err)
+	}
+}
