@@ -119,7 +119,10 @@ func (d Directory) LacksPromotion(answer Identity, lastIndex uint64) bool {
 			promotionCount++
 		}
 	}
-	return promotionCount > 1 || promotionCount == 1 && (answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
+	hasUnknownVoter := slices.ContainsFunc(answer.Position.Configuration.Members, func(member raft.Member) bool {
+		return !member.IsLearner && !d.KnowsMember(member.ID)
+	})
+	return promotionCount > 1 || promotionCount == 1 && (hasUnknownVoter || answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
 }
 
 // HasSilentLearner reports whether Others lists a learner, which may have become a voter, and answers has none from it.

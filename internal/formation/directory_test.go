@@ -58,4 +58,9 @@ func TestOnlyCommittedPromotionOutdatesSoleVoter(t *testing.T) {
 			t.Errorf("%s: IsOutdatedBy is %t, expected %t", name, actual, test.expected)
 		}
 	}
+	grown := createConfiguration(2)
+	grown.Members = append(grown.Members, raft.Member{ID: 4})
+	if !directory.IsOutdatedBy(Identity{ID: 2, ClusterID: 9, Position: raft.Position{Index: 50, Configuration: grown}}, lastIndex) {
+		t.Error("a promotion and a voter that the directory lacks do not outdate it")
+	}
 }
