@@ -1,6 +1,6 @@
 # Suspected bugs
 
-Model testers tried these suspicions on real processes of 4198d85. Bugs from 601 on are their finds, and each has a file here.
+Model testers tried these suspicions on real processes of 4198d85 or 3e5d7d0. Bugs from 601 on are their finds, and each has a file here.
 
 | Suspicion | Result |
 |---|---|
@@ -18,15 +18,29 @@ Model testers tried these suspicions on real processes of 4198d85. Bugs from 601
 | `raft.FinishImport` panics | Not by reading: the log is trimmed only to delivered entries and not during an import, whose minimum index covers those. The reading found bug 635. |
 | `raft.trackConfiguration` panics | By reading, only for a stored entry of a later release, with a message that names its version. Received entries are validated, and duplicate founders are refused. |
 | A slow backup reader holds history | It is aborted at the quota |
+| Two running machines of one member are promoted in turn | Yes, 12 times each under alternating cuts; none of 20,706 writes was lost |
+| `EIO` in the checkpoint or the log's tail is retried for ever | Yes; see bug 311 |
+| A restart trusts a repeated directory sync | It continues, and lost none of 146 writes; a power loss after it was not tried |
+| A CPU overload times writes out; reads starve beside the applier | No: 18,536 were shed and none timed out, and reads took at most 31 ms |
+| A filtered Range scans more than was measured | Bugs 625 and 644 |
+| A restart after 10,000 grants is slow | Bug 626 |
+| A moved watch that its new member sheds is canceled | Bug 640 |
+| A slow backup ends as compacted when its member imports | Bug 641 |
+| A login that times out in the proxy ends a watch | No (`TestLoginThatTimesOutInTheProxyEndsNoWatch`) |
+| Blocking UDP on all members causes a handoff | Not in five cycles |
+| Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
-About 265,000 recorded calls under random faults, at four election timeouts, had no lost write or wrong answer.
+About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer.
 
 ## Not tried
 
-- Two running machines of one member are promoted in turn. `EIO` in the checkpoint or the log's tail is retried for ever.
-- A restart trusts a repeated directory sync. A follower stops silently at a batch of an unknown version. An import from a member whose apply has just failed.
-- A CPU overload times writes out. Forwarded watch windows, blocked output and request IDs have no budget. Reads starve beside the applier.
-- A filtered Range scans more than was measured. Large values exceed `vm.max_map_count`. A restart after 10,000 grants is slow. Simulator seed 4507 at 7aa4524.
-- A login that times out in the proxy ends a watch. A moved watch that its new member sheds is canceled. A drain keeps only 127.0.0.1 open, not `::1`.
-- Blocking UDP on all members at once caused one handoff. A slow backup ended as compacted when its member imported. Each was seen once.
-- The limits of scans, one-endpoint clients in a drain, and a real cgroup's memory limit are unchecked.
+- A follower stops silently at a batch of an unknown version. An import from a member whose apply has just failed.
+- Forwarded watch windows, blocked output and request IDs have no budget. A canceled write's result pins history until a garbage collection.
+- A drain keeps only 127.0.0.1 open, not `::1`. Peers of mixed IPv4 and IPv6 use only TCP. With a password and two endpoints, rebalancing ends streams and moves few.
+- Two members that quarantine unreadable data at once. Simulator seed 4507 at 7aa4524. A real cgroup's memory limit.
+- 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
+
+## Tests that failed once at a load average of 180 to 330 on 32 cores
+
+The causes were not traced: `TestSlowMemberRedirectsOnlyClientsWithAlternatives` (then 72 passes), `TestClientsMoveAtABoundedRate`,
+`TestFleetRunsWithAuthAndASharedPrefix` and the comparison of leases in `test/backup`.
