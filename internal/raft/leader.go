@@ -95,6 +95,8 @@ func (c *Core) advanceLeaderCommit() {
 	index := c.getQuorumValue(c.log.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
 	if index > c.log.commitIndex && index >= c.leader.firstIndex {
 		c.leader.progressTime, c.leader.unblockedTime = c.clock, c.clock
+		// The operator's command has had its effect. It does not cover the disks of a later outage.
+		c.acceptance.forwardedAction = RecoveryNone
 		c.commitTo(index)
 	}
 }

@@ -171,3 +171,25 @@ func TestAcceptanceEndsIfQuorumWithoutLongestLogDoesNotNeedIt(t *testing.T) {
 		c.commitCommand()
 	}
 }
+
+func TestCommandAcceptsNoFurtherDiskAfterItsRecovery(t *testing.T) {
+	c := newClusterWithOldDisks(t, 3)
+	c.expectNoLeader()
+	// The leader is elected and promoted between two of its ticks.
+	c.stepDuration = 100 * time.Microsecond
+	for _, node := range c.nodes {
+		node.syncLatency = 0
+		node.core.AcceptUnverifiedDisks()
+	}
+	c.waitUntilPromoted(c.nodes...)
+	leader := c.getLeader()
+	others := c.getOtherNodes(leader)
+	restore := c.copyDisks()
+	c.commitCommand()
+	c.runFor(50 * time.Millisecond)
+	c.crash(others[0])
+	restore(others[1])
+	c.start(others[1])
+	c.runUntil("the leader steps down", 3*time.Second, func() bool { return c.getLeader() == nil })
+	c.expectNoLeader()
+}
