@@ -96,6 +96,10 @@ func (r *Receiver) NextRequest() []byte {
 	if r.IsImporting() {
 		next.chunks = machine.Store().MakeImportRequest()
 		next.importedIndex, next.importedTerm = machine.GetImportedEntry()
+		// A source must also reach what this member had applied before the import.
+		if applied := machine.Applied(); applied.Index > next.importedIndex {
+			next.importedIndex, next.importedTerm = applied.Index, applied.Term
+		}
 		// An interrupted final round continues as an ordinary one.
 		r.isFinalDue = r.isFinalDue && next.chunks.IsAtStart()
 		next.isFinal, r.streamPhase = r.isFinalDue, r.GetPhase()

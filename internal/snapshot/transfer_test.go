@@ -263,3 +263,18 @@ func TestProgressReportsTimeLeftOrASlowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceLearnsTheEntryThatWasAppliedBeforeTheImport(t *testing.T) {
+	log, member := newTestLog(t, 1), newTestMember(t)
+	log.commitPuts(0, 10, 10)
+	member.receiver.BeginImport(1)
+	for member.receiver.IsImporting() {
+		member.transfer(&Source{Machine: log.machine}, 1000, func() {})
+	}
+	member.receiver.BeginImport(11)
+	var observedIndex uint64
+	(&Source{Machine: newMachine(t), ObserveCommitted: func(index, _ uint64) { observedIndex = index }}).Open(member.receiver.NextRequest()).Close()
+	if observedIndex != 10 {
+		t.Fatalf("observed index = %d, expected 10", observedIndex)
+	}
+}
