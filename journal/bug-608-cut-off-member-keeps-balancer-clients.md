@@ -1,6 +1,6 @@
 # Bug 608: A cut-off member kept a balancer's clients
 
-Found by the model tester `tester2`. Behind HAProxy, two of six clients lost their leases and failed every write.
+Found by a model tester. Behind HAProxy, two of six clients lost their leases and failed every write.
 
 **Cause.** Only slowness caused a GOAWAY, so each redirect returned on the same connection.
 

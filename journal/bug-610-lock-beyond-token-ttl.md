@@ -1,6 +1,6 @@
 # Bug 610: A Lock that outlasted its token failed and kept its key
 
-Found by the model tester `tester2`. After a wait beyond `--auth-token-ttl`, Lock returned `invalid auth token`, but its key held the lock.
+Found by a model tester. After a wait beyond `--auth-token-ttl`, Lock returned `invalid auth token`, but its key held the lock.
 
 **Cause.** Each internal call, including the cleanup, verified the token's expiry again.
 

@@ -43,4 +43,4 @@ About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
 
 The causes were not traced: `TestSlowMemberRedirectsOnlyClientsWithAlternatives` (then 72 passes), `TestClientsMoveAtABoundedRate`,
-`TestFleetRunsWithAuthAndASharedPrefix` and the comparison of leases in `test/backup`.
+`TestFleetRunsWithAuthAndASharedPrefix` and `TestRestoredClusterEqualsItsSourceAtEveryRevision`.
