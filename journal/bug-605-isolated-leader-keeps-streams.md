@@ -1,6 +1,6 @@
 # Bug 605: An isolated leader kept its streams
 
-Found by the model tester `tester1`. With `--election-timeout=1000`, a cut-off leader kept its streams for 11 s, and renewed leases expired.
+Found by a model tester. With `--election-timeout=1000`, a cut-off leader kept its streams for 11 s, and renewed leases expired.
 
 **Cause.** It keeps its term for ten election timeouts, and routing took that for contact with a leader.
 

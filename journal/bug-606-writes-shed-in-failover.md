@@ -1,6 +1,6 @@
 # Bug 606: Writes were shed during a long failover
 
-Found by the model tester `tester1`. At 200 writes/s, hundreds failed with `too many requests` in a failover of over 1 s.
+Found by a model tester. At 200 writes/s, hundreds failed with `too many requests` in a failover of over 1 s.
 
 **Cause.** The wait behind a silent leader counted as queue delay.
 
