@@ -5,4 +5,4 @@
 - **Cause.** A read pinned history only for resident values that it had not copied, and the result of a write pinned nothing.
 - **Fix.** Any value that is left to be fetched takes a pin. A `Result` holds it until its response is built.
 - **Tests.** `mvcc.TestCompactionKeepsTheValuesOfARunningRead` and `TestCompactionKeepsThePreviousValuesOfAResult`.
-- **Cost.** The result of an abandoned call delays trimming until the next garbage collection. The simulator therefore runs without the pins of results.
+- **Cost.** A result delays trimming for up to 10 s (bug 673). The simulator runs without the pins of results.

@@ -210,6 +210,7 @@ func (s kvService) write(ctx context.Context, command state.Command, cost mvcc.C
 	if err != nil {
 		return nil, err
 	}
+	defer result.Txn.Release()
 	if err := memory.prepareResponse(mvcc.Cost{MemoryBytes: result.Txn.MeasureResponse()}, encodedCopyCount); err != nil {
 		return nil, cmp.Or(ctx.Err(), status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is too large: %v", err))
 	}

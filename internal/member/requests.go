@@ -60,6 +60,11 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 	select {
 	case <-c.done:
 	case <-ctx.Done():
+		// The replica ends every request within its own timeout.
+		go func() {
+			<-c.done
+			c.result.Txn.Release()
+		}()
 		return state.Result{}, LeaseAnswer{}, rpctypes.ErrGRPCTimeout
 	}
 	result, answer, err := c.result, c.answer, c.err

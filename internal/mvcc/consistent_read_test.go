@@ -3,6 +3,8 @@ package mvcc
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -46,6 +48,26 @@ func TestCompactionKeepsThePreviousValuesOfAResult(t *testing.T) {
 	requireNoError(t, err)
 	if store.trim(); !store.isDiscarded(changeID{revision: 2}) {
 		t.Error("the value is still pinned after Response")
+	}
+}
+
+func TestAbandonedResultPinsNoHistoryForLong(t *testing.T) {
+	for name, abandon := range map[string]func(*Result){"Release": (*Result).Release, "the timeout": func(*Result) { time.Sleep(resultPinTimeout + time.Second) }} {
+		synctest.Test(t, func(t *testing.T) {
+			store := newTestStore(t, Config{PinsResults: true})
+			store.mustApply(t, makePut("key", "first"))
+			store = store.restart(t)
+			deletion := makeDelete("key", "")
+			deletion.GetRequestDeleteRange().PrevKv = true
+			result, err := store.ApplyTxn(AppendTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{deletion}}), 0, ApplyOptions{NeedsResponse: true})
+			requireNoError(t, err)
+			compactAwayValue(t, store)
+			abandon(result)
+			if store.trim(); !store.isDiscarded(changeID{revision: 2}) {
+				t.Errorf("the value is still pinned after %s", name)
+			}
+			result.Release()
+		})
 	}
 }
 

@@ -3,8 +3,7 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"runtime"
-	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,7 +23,7 @@ type stepResult struct {
 	query *rangeQuery
 }
 
-// Result is the outcome of ApplyTxn. It needs no release.
+// Result is the outcome of ApplyTxn.
 type Result struct {
 	store      *Store
 	revision   int64
@@ -50,16 +49,29 @@ func newResult(store *Store, stepCount int) *Result {
 	return result
 }
 
-// pinValues keeps the values that x has not copied into r until Response
-// has read them or, if the call was canceled, r is collected.
+// resultPinTimeout bounds the pin of a Result that gets neither Response nor Release.
+const resultPinTimeout = 10 * time.Second
+
+// pinValues keeps the values that x has not copied into r until Response has read them.
 func (r *Result) pinValues(x *session) {
 	if !x.hasUncopiedValues || !x.config.PinsResults {
 		return
 	}
 	pins, revision := &x.retention, x.baseCompactRevision
 	pins.addPin(revision)
-	r.releasePin = sync.OnceFunc(func() { pins.removePin(revision) })
-	runtime.AddCleanup(r, func(releasePin func()) { releasePin() }, r.releasePin)
+	timer := time.AfterFunc(resultPinTimeout, func() { pins.removePin(revision) })
+	r.releasePin = func() {
+		if timer.Stop() {
+			pins.removePin(revision)
+		}
+	}
+}
+
+// Release ends the pin of r, which may be nil, if Response will not be called.
+func (r *Result) Release() {
+	if r != nil && r.releasePin != nil {
+		r.releasePin()
+	}
 }
 
 // Response decompresses and reads the values of the response. Call it once,
@@ -72,9 +84,7 @@ func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
 	if r.evaluateRepeated(); r.copies != nil {
 		r.copies.release()
 	}
-	if r.releasePin != nil {
-		defer r.releasePin()
-	}
+	defer r.Release()
 	var response *pb.TxnResponse
 	err := r.err
 	if err == nil {

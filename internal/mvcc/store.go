@@ -56,7 +56,7 @@ type ValueWriter func(stored []byte) (address uint64, err error)
 // Config configures a Store. Zero sizes select the defaults.
 type Config struct {
 	// PinsResults keeps the values of a Result from a later compaction. A simulation must
-	// not set it, because the garbage collector ends the pin of an abandoned Result.
+	// not set it, because a timer ends the pin of an abandoned Result.
 	PinsResults bool
 	// Values reads values that are not resident. If it is nil, every value
 	// stays resident and addresses are ignored.
