@@ -4,9 +4,8 @@
 - **Symptom:** An open watch skipped later writes without an error.
 - **Cause:** The store continued from the last surviving revision.
 - **Fix:** In cluster version 3 the recovery entry skips 10^10 revisions, and 1,000 for each second since the previous recovery or the start of 2026, and compacts.
-  A repeated election, whose entry directly follows the previous one's, skips one revision per microsecond between them instead of 10^10.
-  Otherwise about 96 of them would exceed the default bump of a later restore, 10^12 (found by reading).
-- **Test:** `faults.TestRecoveryReusesNoRevision`, `state.TestRecoveryEntrySkipsRevisionsOnce`, `state.TestRepeatedElectionsSkipFewRevisions`. The history checker accepts such a gap only after `ExpectRecovery`.
+  A smaller skip for repeated elections caused bug 672, and was undone.
+- **Test:** `faults.TestRecoveryReusesNoRevision`, `state.TestRecoveryEntrySkipsRevisionsOnce`. The history checker accepts such a gap only after `ExpectRecovery`.
 - **Cost:** A recovery that lost nothing looks the same, so it ends all watches too.
 
 ## Two recoveries from one copy (open)
@@ -17,7 +16,7 @@ If every running disk goes back to before an earlier recovery, the revision can 
 The disks are the same whatever that history did, so only the clock can order the two, and the revision would have to follow it faster than any cluster writes.
 At 200,000 a second it passes 10^12 in 58 days, and then a default restore of an earlier backup goes backwards, which is the more common operation.
 The restore's bump cannot follow the clock, because members restore at different times and must agree. A constant that covers ten years, 6 * 10^13, leaves about 140 restores below a JSON client's 2^53.
-That change of a released default was not made. About 96 separate recoveries since a backup still exceed the default; pass a larger `--bump-revision` then.
+That change of a released default was not made. About 96 recovery elections since a backup still exceed the default; pass a larger `--bump-revision` then.
 
 ## Cluster versions 1 and 2 (open)
 

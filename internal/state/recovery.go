@@ -28,12 +28,7 @@ func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 		return 0
 	}
 	elapsed := max(next.RecoveryEntry.Term, recoveryClockOrigin) - max(earlier.Term, recoveryClockOrigin)
-	margin := uint64(minRecoveryBump)
-	if earlier.Index != 0 && next.RecoveryEntry.Index == earlier.Index+1 {
-		// A repeated election. Any lost write is later than the previous one, and there is less than one per microsecond.
-		margin = min(margin, next.RecoveryEntry.Term-earlier.Term)
-	}
-	return int64(margin + elapsed/termsPerRevision)
+	return minRecoveryBump + int64(elapsed/termsPerRevision)
 }
 
 // applyRecovery keeps the revisions and auth revisions of lost writes from being used again.

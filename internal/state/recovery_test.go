@@ -31,24 +31,6 @@ func TestRecoveryEntrySkipsRevisionsOnce(t *testing.T) {
 	}
 }
 
-func TestRepeatedElectionsSkipFewRevisions(t *testing.T) {
-	const termsPerSecond = 1_000_000
-	previous := &raft.Configuration{Version: version.Cluster3, RecoveryEntry: raft.RecoveryEntry{Index: 5, Term: recoveryClockOrigin}}
-	for _, test := range []struct {
-		index, seconds uint64
-		expected       int64
-	}{
-		{6, 2, 2_002_000},
-		{6, 100_000, minRecoveryBump + 100_000_000},
-		{7, 2, minRecoveryBump + 2_000},
-	} {
-		next := &raft.Configuration{Version: version.Cluster3, RecoveryEntry: raft.RecoveryEntry{Index: test.index, Term: recoveryClockOrigin + test.seconds*termsPerSecond}}
-		if bump := ComputeRecoveryBump(previous, next); bump != test.expected {
-			t.Errorf("an election at index=%d after %d s skips %d revisions, expected %d", test.index, test.seconds, bump, test.expected)
-		}
-	}
-}
-
 func TestPreviewAuthIncludesUnappliedChanges(t *testing.T) {
 	m := newTestMachine(t)
 	entry := &raft.Entry{Type: raft.EntryCommand, Data: encodeCheckedBatch(listAuthSetupCommands()...)}

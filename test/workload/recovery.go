@@ -14,8 +14,8 @@ import (
 	"steadykv/test/history"
 )
 
-// minRevisionGap tells the compaction of a recovery from those that the workload requests. A repeated election skips at least 2^20 revisions.
-const minRevisionGap = 1_000_000
+// minRevisionGap tells the compaction of a recovery from those that the workload requests.
+const minRevisionGap = 1_000_000_000
 
 // expectedRecovery has the end of the change log that a recovery compacts before a watch can receive it.
 type expectedRecovery struct {
