@@ -122,8 +122,12 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 
 // formCluster returns a formed identity, which is not recorded yet.
 func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
-	// After a restore at other addresses, --initial-cluster may still list the former ones.
-	peers := formation.ListRestoredPeers(recorded, m.config.Name, slices.Concat(m.getOwnURLs(), m.config.AdvertisePeerURLs))
+	// After a restore at other addresses, --initial-cluster may still list the former ones. One of another member is a mistake.
+	ownURLs := m.getOwnURLs()
+	if restored := recorded.Position.Configuration; restored != nil && formation.FindByPeerURLs(restored, ownURLs) == nil {
+		ownURLs = slices.Concat(ownURLs, m.config.AdvertisePeerURLs)
+	}
+	peers := formation.ListRestoredPeers(recorded, m.config.Name, ownURLs)
 	if peers == nil {
 		if m.config.FormationError != nil {
 			return recorded, m.config.FormationError
