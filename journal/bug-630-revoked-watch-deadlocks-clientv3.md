@@ -5,5 +5,6 @@
 - **Cause.** The old watch is canceled only when its stream next sends, so its cancellation and the new watch's rejection arrived together. clientv3 then waits for a goroutine that waits for it.
 - **Fix.** If the user may have lost access since the stream's first watch, a denial ends the stream of a clientv3 instead. It logs in, resumes, and gets each answer singly (`api/auth_stream.go`).
   Another tester found that the proxy's clients still hung (bug 649).
+  Revoked watches are canceled before the stream ends: on a busy machine, two rejections in a row after the reconnection deadlocked the client too.
 - **Test.** `TestWatchAfterARevocationIsRejectedWithoutADeadlock`. In the tester's three scripts, none of 20 clients hangs.
 - **Cost.** One reopened stream. A cancellation that an event causes can still coincide with a rejection.

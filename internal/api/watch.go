@@ -111,7 +111,12 @@ func (w *watchSession) sendQueued() error {
 	// clientv3 gets the revision at which to resume. Other clients do not expect
 	// progress that they did not request: Node's etcd3 throws an uncaught exception.
 	// A proxy passes it on after errNeedsLogin.
-	if serving.IsClientV3(w.call.Context()) || errors.Is(w.call.GetCause(), rpctypes.ErrGRPCInvalidAuthToken) {
+	needsLogin := errors.Is(w.call.GetCause(), rpctypes.ErrGRPCInvalidAuthToken)
+	if serving.IsClientV3(w.call.Context()) || needsLogin {
+		// After the reconnection, clientv3 could deadlock on two rejections in a row.
+		if needsLogin && w.authorizer.hasAuthChanged() {
+			w.revokeWatches()
+		}
 		w.stream.Finish()
 		_ = w.sendRemaining()
 	}
@@ -200,10 +205,14 @@ func (w *watchSession) takeResponse() (watch.Message, error) {
 		if !hasChanged {
 			return message, err
 		}
-		w.authMutex.Lock()
-		w.stream.Revoke(w.authorizer.recheckWatch)
-		w.authMutex.Unlock()
+		w.revokeWatches()
 	}
+}
+
+func (w *watchSession) revokeWatches() {
+	w.authMutex.Lock()
+	defer w.authMutex.Unlock()
+	w.stream.Revoke(w.authorizer.recheckWatch)
 }
 
 func (w *watchSession) HandleRequest(data []byte) error {

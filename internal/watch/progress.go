@@ -1,6 +1,9 @@
 package watch
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // progressState is the part of a Stream that answers progress requests.
 //
@@ -146,7 +149,7 @@ func (s *Stream) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	revision := s.getLiveRevision()
-	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
+	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) && !s.hasQueuedRevocation() {
 		s.enqueueStreamProgress(revision)
 	} else {
 		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision }) {
@@ -161,6 +164,12 @@ func (s *Stream) Finish() {
 		}
 	}
 	s.isFinished = true
+}
+
+// hasQueuedRevocation reports whether a cancellation that the client did not request is unsent. clientv3
+// panics if progress for the whole stream follows one at once. The caller holds mutex.
+func (s *Stream) hasQueuedRevocation() bool {
+	return slices.ContainsFunc(s.queue.getResponses(), func(response queuedResponse) bool { return response.kind == kindCanceled && response.reason != "" })
 }
 
 // hasEventAt reports whether a watcher's last event is at revision. The caller holds mutex.

@@ -68,3 +68,21 @@ func TestRevokeReplacesEventsOfEveryWatchByOneCancellation(t *testing.T) {
 		})
 	}
 }
+
+func TestFinishSendsNoStreamProgressAfterARevocation(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	stream.Create(newRequest("a", 0))
+	stream.Create(newRequest("b", 0))
+	source.write(testValue, "c")
+	receiveAll(t, stream)
+	stream.Revoke(func(keys keyrange.Range) error {
+		if string(keys.Key) == "a" {
+			return errors.New("denied")
+		}
+		return nil
+	})
+	stream.Finish()
+	if responses := receiveAll(t, stream); len(responses) != 2 || !responses[0].Canceled || responses[1].WatchId != 1 || responses[1].Header.Revision != 2 {
+		t.Errorf("responses = %v, expected a cancellation and progress at revision 2 for watch 1 alone", responses)
+	}
+}
