@@ -38,6 +38,9 @@ About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d
 - Forwarded watch windows, blocked output and request IDs have no budget. A canceled write's result pins history until a garbage collection.
 - A drain keeps only 127.0.0.1 open, not `::1`. Peers of mixed IPv4 and IPv6 use only TCP. With a password and two endpoints, rebalancing ends streams and moves few.
 - Two members that quarantine unreadable data at once. Simulator seed 4507 at 7aa4524. A real cgroup's memory limit.
+- clientv3 panics if progress for its whole stream directly follows a revoked watch's cancellation. The end of a stream for a login avoids that; a drain or a progress request may not.
+- One member exit in a run with two proxies and `--max-concurrent-streams=40`, whose logs were lost. It did not recur in 18 runs.
+- Simulator seeds 1802 at e224c60 (saturated disks) and 916342 at 0126768 (every quorum needs a stalled leader) fail liveness.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
