@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"steadykv/internal/knownbug"
 )
 
 func TestAppendAllowanceLimitsFollowerAndLeader(t *testing.T) {
@@ -50,4 +52,16 @@ func TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed(t *testing.T) {
 		c.runWithLoad(500*time.Millisecond, 0)
 	}
 	c.expectLeader(leader, term)
+}
+
+func TestCommitsContinueWhileOnlyTheLeaderLacksAllowance(t *testing.T) {
+	knownbug.ExpectFailure(t, 666, "commits paused")
+	const maxPause = 500 * time.Millisecond
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	c.runFor(2 * time.Second)
+	leader.core.SetAppendAllowance(1)
+	c.commitCommand() // This entry exhausts the allowance, and maintenance does not renew it.
+	if pause := c.commitCommand(); pause > maxPause {
+		t.Fatalf("commits paused for %v although both followers accept entries, expected at most maxPause=%v", pause, maxPause)
+	}
 }

@@ -168,3 +168,33 @@ func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingWriteIsRedirectedByAnImport(t *testing.T) {
+	requireRedirectAtImport(t, 0)
+}
+
+func TestWaitingWriteIsRedirectedByAnImportAfterADelayedMessage(t *testing.T) {
+	knownbug.ExpectFailure(t, 676, "request timed out")
+	requireRedirectAtImport(t, 90)
+}
+
+// requireRedirectAtImport ends the isolation of a follower that has an unsent write and is 90 entries behind a trimmed log.
+// The commit index in the leader's first message is staleEntryCount entries old.
+func requireRedirectAtImport(t *testing.T, staleEntryCount uint64) {
+	const commitIndex, leaderCommitIndex = 525, 615
+	r := newFollower(t, discardNetwork{})
+	r.serving.mode, r.status.CommitIndex, r.status.LeaderCommitIndex = routing.ModeServe, commitIndex, commitIndex
+	var writeError error
+	r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) { writeError = err }}})
+	r.sendProposals()
+
+	r.status.Leader, r.status.Term, r.status.LeaderCommitIndex = 2, 1, leaderCommitIndex-staleEntryCount
+	r.sendProposals()
+
+	r.status.LeaderCommitIndex, r.status.NeedsSnapshot = leaderCommitIndex, true
+	r.updateImport()
+	r.sendProposals()
+	if !errors.Is(writeError, ErrRedirect) {
+		t.Fatalf("staleEntryCount=%d: the write ended with %v, expected ErrRedirect", staleEntryCount, writeError)
+	}
+}
