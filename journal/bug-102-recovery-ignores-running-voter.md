@@ -10,3 +10,4 @@
 - **Cost:** There is no leader until that voter is repaired, stopped or named in `--ignore-members`.
 - **Limit:** A voter that neither its peers nor the command can connect to counts as stopped. A suspended or isolated machine and a destroyed one send the same packets, none,
   and the command exists to recover from the second. So does an unlisted voter whose certificate the command rejects, because another program may have taken over its address.
+- **Scripts:** Three scripts of bugs 101 and 103 leave a cut-off, running voter out of `--endpoints`. The command now refuses that, so they end in their set-up. With `--ignore-members` added, all three hold.

@@ -11,3 +11,5 @@ two locks deleted the directory of a running server.
 also in the clean-up. A missing directory is created under a temporary name with that file, and renamed. A restore that is killed before its first file cannot be told from one that never ran.
 
 **Tests.** `TestInterruptedCreationIsRefusedOrComplete` in `internal/storage`, and `TestDirectoryIsLockedAndIncompleteInEveryPhase` in `internal/backup`.
+
+The late case of `kill_restore.py` ends in its set-up, because its read times out. A model tester's reading is that the completed restore now waits for its peers.

@@ -3,7 +3,7 @@
 **Found by** a model that read the history of the tests. Another model, which wrote none of these changes, gave the verdicts.
 "Busy" means a load average of 100 to 300 on 32 cores.
 
-The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is fixed. Three original conditions remain as expected failures:
+The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is partly fixed; bug 676 is the rest. Three original conditions remain as expected failures:
 [bug 120](bug-120-compare-of-lost-value.md), [bug 639](bug-639-load-that-starts-during-slow-syncs.md) and [bug 651](bug-651-wipe-while-a-voter-is-added.md).
 
 ## Tests that changed after they failed
