@@ -16,5 +16,5 @@ The commits ran alternately on an otherwise idle machine with 32 AMD EPYC vCPUs,
 | 04687cf | 14.0 (3%) | 13.1 (3%) | 18.7 (2%) | 1,228 |
 | 869633b | 14.0 (7%) | 15.4 (6%) | 30.5 (6%) | 1,336 |
 
-No run failed a call, lost a lease or had a late watch stream, and each fault caused one leader change. Latency follows the steal, and shows no cost.
+No run had a wrong answer, failed a call, lost a lease or had a late watch stream, and each fault caused one leader change. Latency follows the steal, and shows no cost.
 The median CPU time is 5% higher, which is inside the earlier commit's range.
