@@ -5,5 +5,14 @@
 - **Cause:** An accepted unverified disk became verified, so the election skipped no terms. The model listed an accepted copy as an exceeded assumption and compared no terms across the command. The simulated operator refused whenever a disk was old.
 - **Fix:** Acceptance is a flag of the process. Every election that needs it skips terms and records a recovery entry.
 - **Test:** `raft.TestRecoveryWithUnverifiedCopyRepeatsNoTerm`. The model now accepts an unverified copy, and has counterexamples for both old rules.
-- **Cost and limits:** The election waits one poll for absent voters. A member of an earlier release still verifies its own disk at the command. The simulator's oracle cannot forget commits, so it runs only recoveries that must lose nothing.
-- **Expected failure:** `TestRecoveryBesideEarlierReleaseRepeatsNoTerm`: the recovery repeats a term if the member with the unverified copy runs 04687cf.
+- **Cost and limits:** The election waits one poll for absent voters. The simulator's oracle cannot forget commits, so it runs only recoveries that must lose nothing.
+
+## Beside an earlier release
+
+Such a member still verifies its own disk at the command, and that repeated a term. Now a peer that sees its disk change from unverified to verified without a leader
+skips terms itself, before it answers (`internal/raft/earlier_release.go`). A higher term is always safe, so `model/` is unchanged.
+
+- **Tests:** `raft.TestAcceptanceByEarlierReleaseRepeatsNoTerm`, and `TestRecoveryBesideEarlierReleaseRepeatsNoTerm` with both releases.
+- **Cost:** A token that such a member redeems looks the same, so the term also jumps then.
+- **Limits:** Members of earlier releases that are a majority by themselves run none of this code. A peer that starts only after the command sees a verified disk, exactly as after a
+  process restart, which must count. The election records no recovery entry, so a returning member whose lost writes precede the leader's log imports over them instead of stopping.

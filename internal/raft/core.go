@@ -133,6 +133,10 @@ func (c *Core) Step(now time.Duration, message Message) {
 		c.trust.usesGenerations = true
 	}
 	switch message.Type {
+	case MessagePreVoteRequest, MessagePreVoteResponse, MessageVoteRequest, MessageVoteResponse:
+		c.detectAcceptanceByEarlierRelease(&message)
+	}
+	switch message.Type {
 	case MessagePreVoteRequest:
 		c.handlePreVoteRequest(&message)
 	case MessagePreVoteResponse:

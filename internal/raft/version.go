@@ -26,6 +26,11 @@ type sender struct {
 	maxVersion version.Cluster
 }
 
+// lacksVersion reports whether the sender runs another release than this member, and does not allow the cluster version target.
+func (s sender) lacksVersion(target version.Cluster) bool {
+	return !s.readsExtension || s.maxVersion < target && s.release != "" && s.release != version.Release
+}
+
 // senderTable has one element for each member that has sent a message.
 type senderTable []sender
 
@@ -167,7 +172,7 @@ func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlock
 	// A machine that was replaced and keeps running still regards itself as promoted.
 	isLatestIncarnation := member.Incarnation == process.incarnation || member.Incarnation == 0
 	switch {
-	case !process.readsExtension, process.maxVersion < target && process.release != "" && process.release != version.Release:
+	case process.lacksVersion(target):
 		return BlockerOldRelease
 	case !isPromoted || !isLatestIncarnation || len(disk.generations) == 0:
 		return BlockerNotPromoted

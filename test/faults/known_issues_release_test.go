@@ -5,24 +5,34 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/knownbug"
+	"steadykv/internal/version"
 	"steadykv/test/harness"
 )
 
-// The member with the unverified copy runs the earlier release. Only current has the entries of lostTerm.
 func TestRecoveryBesideEarlierReleaseRepeatsNoTerm(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 101, "the recovery repeated a term")
+	for _, release := range harness.Releases {
+		t.Run(release.Name, func(t *testing.T) { recoverBesideEarlierRelease(t, release) })
+	}
+}
+
+// recoverBesideEarlierRelease runs release on the member with the unverified copy. Only current has the entries of lostTerm.
+func recoverBesideEarlierRelease(t *testing.T, release harness.Release) {
 	cluster := harness.NewCluster(t, harness.NewFaultOptions(3))
 	restored, lagging, current := cluster.Members[0], cluster.Members[1], cluster.Members[2]
-	restored.Binary = harness.Releases[1].Build(t)
+	restored.Binary = release.Build(t)
 	cluster.StartMembers(cluster.Members...)
 	putKey(t, cluster, "first", cluster.Members...)
-	waitForGenerations(cluster)
+	if release.MaxCluster > version.Cluster1 {
+		waitForGenerations(cluster)
+	}
 	cluster.Kill()
 	cluster.CopyData(restored)
 	cluster.StartMembers(restored, current)
-	putKey(t, cluster, "lost", current)
+	// The log records a commit along with a later write.
+	for _, key := range []string{"lost", "later"} {
+		putKey(t, cluster, key, current)
+	}
 	lostTerm := readTerm(t, cluster)
 	cluster.Kill()
 	cluster.RollBackData(restored)
@@ -34,6 +44,11 @@ func TestRecoveryBesideEarlierReleaseRepeatsNoTerm(t *testing.T) {
 	harness.RunCommand(t, exec.Command(lagging.Binary, "member", "accept-unverified-disks", "--endpoints="+endpoints))
 	putKey(t, cluster, "recovered", restored, lagging)
 	if term := readTerm(t, cluster); term <= lostTerm {
-		t.Errorf("the recovery repeated a term: term=%d, expected more than lostTerm=%d", term, lostTerm)
+		t.Fatalf("the recovery repeated a term: term=%d, expected more than lostTerm=%d", term, lostTerm)
+	}
+	startWithoutWaiting(t, current)
+	harness.WaitUntil(t, "the member with the lost writes exits", func() bool { return !current.IsRunning() })
+	if cluster.CountInLog(current, "conflicts with a committed entry") == 0 {
+		t.Error("the member did not fail with an error that names the conflict")
 	}
 }
