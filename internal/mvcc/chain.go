@@ -34,14 +34,14 @@ func (x *index) linkLatest(version *versionRecord) {
 	if rank >= maxSkipRank {
 		return
 	}
-	for id := version.previousID; id != 0; {
+	for id := version.previousID.getID(); id != 0; {
 		older := x.versions.get(id)
 		switch olderRank := older.getRank(); {
 		case olderRank < rank:
 			version.skipID = id
 			return
 		case olderRank >= maxSkipRank:
-			id = older.previousID
+			id = older.previousID.getID()
 		case x.getSkipTarget(older) == nil:
 			return
 		default:
@@ -75,7 +75,7 @@ func (x *index) getPrevious(version *versionRecord) *versionRecord {
 	if version.previousID == 0 {
 		return nil
 	}
-	return x.versions.get(version.previousID)
+	return x.versions.get(version.previousID.getID())
 }
 
 // stepToward returns an older version, or nil, without passing one that is at or below revision.

@@ -248,6 +248,7 @@ func (r *changeReader) addChange(version *versionRecord) {
 		isSelected, needsPrevious = r.selectKey(r.getKey(version.keyID))
 	}
 	if !isSelected {
+		r.verifyVersion(version)
 		return
 	}
 	r.addItem(version)

@@ -13,7 +13,8 @@ const maxLoggedBatches = 1024
 type existenceChange struct {
 	revision int64
 	keyID    uint32
-	delta    int32
+	delta    int16
+	checksum uint16
 }
 
 // existenceLog has every create and delete above floor, in order. Elements are
@@ -26,7 +27,11 @@ type existenceLog struct {
 }
 
 func (l *existenceLog) getChange(index int) *existenceChange {
-	return &l.chunks[index/len(l.chunks[0])][index%len(l.chunks[0])]
+	change := &l.chunks[index/len(l.chunks[0])][index%len(l.chunks[0])]
+	if change.checksum != change.computeChecksum() {
+		panic("mvcc: the log of creates and deletes is damaged in memory")
+	}
+	return change
 }
 
 // logExistence records version, a change by the applier, unless it is an update.
@@ -41,7 +46,9 @@ func (s *Store) logExistence(version *versionRecord) {
 	if log.length == len(log.chunks)*chunkLength {
 		log.chunks = append(log.chunks, make([]existenceChange, chunkLength))
 	}
-	*log.getChange(log.length) = existenceChange{version.modRevision, version.keyID, int32(2*version.version - 1)}
+	change := existenceChange{revision: version.modRevision, keyID: version.keyID, delta: int16(2*version.version - 1)}
+	change.checksum = change.computeChecksum()
+	log.chunks[log.length/chunkLength][log.length%chunkLength] = change
 	log.length++
 }
 
@@ -56,7 +63,7 @@ func (x *session) countLatest(keys keyrange.Range) int64 {
 		}
 		return 1
 	case keys.IsUnbounded():
-		return x.stats.Keys - x.tree.countLiveBelow(keys.Key)
+		return sumLiveCounts(x.tree.root.entries) - x.tree.countLiveBelow(keys.Key)
 	}
 	return x.tree.countLiveBelow(keys.End) - x.tree.countLiveBelow(keys.Key)
 }
@@ -69,7 +76,7 @@ func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, e
 		firstLater := sort.Search(log.length, func(i int) bool { return log.getChange(i).revision > revision })
 		if int64(log.length-firstLater) <= 2*count+minBatchWork {
 			for i := firstLater; i < log.length && err == nil; i++ {
-				if change := log.getChange(i); keys.Contains(x.getKey(change.keyID)) {
+				if change := log.getChange(i); keys.Contains(x.getVerifiedKey(change.keyID)) {
 					count -= int64(change.delta)
 				}
 				err = x.yieldIfDue()

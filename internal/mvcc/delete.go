@@ -66,7 +66,7 @@ func (s *Store) beginRevocation(leaseID int64) (x session, keyIDs []uint32, err 
 	s.markMutex.Lock()
 	defer s.markMutex.Unlock()
 	x, err = s.beginSession(modeApply)
-	unordered := x.leases.lists[leaseID].keyIDs
+	unordered := x.leases.getKeyIDs(leaseID)
 	if err != nil || len(unordered) <= 1 {
 		return x, unordered, err
 	}
@@ -83,6 +83,9 @@ func (s *Store) beginRevocation(leaseID int64) (x session, keyIDs []uint32, err 
 			err = x.yieldIfDue()
 		}
 	})
+	if err == nil {
+		x.leases.verifyKeyIDs(leaseID, keyIDs) // A damaged mark adds or hides keys.
+	}
 	return x, keyIDs, err
 }
 
@@ -116,7 +119,7 @@ func (x *index) prefetchDeletes(keyIDs []uint32) (sum uint32) {
 	}
 	for _, value := range evicted {
 		if version := x.versions.get(value.versionID); version.isResident() {
-			sum += x.keys.get(version.keyID).latestID + uint32(x.values.getBytes(version.resident, 1)[0])
+			sum += uint32(x.keys.get(version.keyID).latestID) + uint32(x.values.getBytes(version.resident, 1)[0])
 		}
 	}
 	return sum
@@ -163,4 +166,4 @@ func (x *index) prefetchChangedKeys(change changeID) (sum uint32) {
 }
 
 // prefetch loads both cache lines of v.
-func (v *versionRecord) prefetch() uint32 { return uint32(v.modRevision) + v.timelineNext }
+func (v *versionRecord) prefetch() uint32 { return uint32(v.modRevision) + uint32(v.timelineNext) }

@@ -47,9 +47,9 @@ type versionRecord struct {
 	digest         uint32 // CRC32C of the uncompressed value
 	sequence       uint32
 	keyID          uint32
-	previousID     uint32 // the next older version of the key
-	skipID         uint32 // see chain.go
-	timelineNext   uint32
+	previousID     recordLink // the next older version of the key
+	skipID         uint32     // see chain.go
+	timelineNext   recordLink
 	condition      valueCondition
 	checksum       uint16 // see computeChecksum
 }
@@ -82,9 +82,9 @@ func (v *versionRecord) computeHash(key []byte) uint64 {
 type keyRecord struct {
 	bytes    block
 	length   uint32
-	latestID uint32
+	latestID recordLink
 	hash     uint32
-	hashNext uint32
+	hashNext recordLink
 	// leaseOffset is the key's index in the leaseList of its lease, if it has one.
 	leaseOffset uint32
 	leafID      uint32 // see keyTree
@@ -142,12 +142,14 @@ func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, l
 		blocks.hasSmallSlabs = limit.maxBytes < minBytesForHugeSlabs
 	}
 	x.tree.keys, x.tree.getKey, x.tree.verifyKey, x.tree.prefetch = &x.keys, x.getKey, x.verifyKey, x.prefetchKeys
-	x.keyIndex.getLink = func(id uint32) (uint32, *uint32) {
+	x.keyIndex.getLink = func(id uint32) (uint32, *recordLink) {
+		x.verifyKey(id)
 		key := x.keys.get(id)
 		return key.hash, &key.hashNext
 	}
-	x.timeline.getLink = func(id uint32) (uint32, *uint32) {
+	x.timeline.getLink = func(id uint32) (uint32, *recordLink) {
 		version := x.versions.get(id)
+		version.verifyChecksum()
 		return version.getChangeID().getHash(), &version.timelineNext
 	}
 }
@@ -167,7 +169,7 @@ func (x *index) prefetchKeys(entries []treeEntry) (sum uint32) {
 	}
 	for _, entry := range entries {
 		key, version := x.getKey(entry.keyID), x.getLatest(entry.keyID)
-		sum += uint32(key[0]) + uint32(key[len(key)-1]) + uint32(version.modRevision) + version.previousID
+		sum += uint32(key[0]) + uint32(key[len(key)-1]) + uint32(version.modRevision) + uint32(version.previousID)
 	}
 	return sum
 }
@@ -181,7 +183,7 @@ func (x *index) findKey(key []byte) uint32 {
 			return id
 		}
 		x.verifyMismatch(id, hash)
-		id = record.hashNext
+		id = record.hashNext.getID()
 	}
 	return 0
 }
@@ -190,21 +192,21 @@ func (x *index) findKey(key []byte) uint32 {
 func (x *index) findChange(change changeID) *versionRecord {
 	for id := x.timeline.getFirst(change.getHash()); id != 0; {
 		version := x.versions.get(id)
-		if version.getChangeID() == change {
+		if version.verifyChecksum(); version.getChangeID() == change {
 			return version
 		}
-		id = version.timelineNext
+		id = version.timelineNext.getID()
 	}
 	return nil
 }
 
 func (x *index) getLatest(keyID uint32) *versionRecord {
-	return x.versions.get(x.keys.get(keyID).latestID)
+	return x.versions.get(x.keys.get(keyID).latestID.getID())
 }
 
-// findLiveVersion returns nil if keyID is 0 or the key is absent at revision.
+// findLiveVersion returns nil if keyID is 0 or free, or the key is absent at revision.
 func (x *index) findLiveVersion(keyID uint32, revision int64) *versionRecord {
-	if keyID == 0 {
+	if keyID == 0 || x.keys.get(keyID).latestID == 0 {
 		return nil
 	}
 	version := x.seekRevision(x.getLatest(keyID), revision)
@@ -242,7 +244,7 @@ func (x *index) addKey(key []byte, record *versionRecord, isLargest bool) *versi
 	x.keyIndex.insert(&x.memory, keyID)
 	record.keyID, record.previousID = keyID, 0
 	id, version := x.addVersion(record)
-	head.latestID = id
+	head.latestID = makeRecordLink(id)
 	x.moveLease(keyID, 0, version.lease)
 	x.tree.insert(keyID, x.addLive(version), isLargest)
 	return version
@@ -260,11 +262,12 @@ func (x *index) pushVersion(keyID uint32, key []byte, record *versionRecord) *ve
 // supersedeLatest is pushVersion for an existing key, without the change of its lease's list.
 func (x *index) supersedeLatest(keyID uint32, record *versionRecord) *versionRecord {
 	head := x.keys.get(keyID)
-	supersededID := head.latestID
+	supersededID := head.latestID.getID()
 	superseded := x.versions.get(supersededID)
-	record.keyID, record.previousID = keyID, supersededID
+	superseded.verifyChecksum()
+	record.keyID, record.previousID = keyID, head.latestID
 	id, version := x.addVersion(record)
-	head.latestID = id
+	head.latestID = makeRecordLink(id)
 	x.linkLatest(version)
 	removed := x.removeLive(superseded)
 	if delta := x.addLive(version) - removed; delta != 0 {
@@ -280,14 +283,14 @@ func (x *index) supersedeLatest(keyID uint32, record *versionRecord) *versionRec
 func (x *index) insertPrevious(newer, record *versionRecord) *versionRecord {
 	record.keyID, record.previousID = newer.keyID, newer.previousID
 	id, version := x.addVersion(record)
-	newer.previousID = id
+	newer.previousID = makeRecordLink(id)
 	x.linkOldest(id, version)
 	return version
 }
 
 // removePrevious frees the version directly below newer, which must exist.
 func (x *index) removePrevious(newer *versionRecord) {
-	id := newer.previousID
+	id := newer.previousID.getID()
 	newer.previousID = x.versions.get(id).previousID
 	x.freeVersion(id)
 }
@@ -300,7 +303,7 @@ func (x *index) removeKey(keyID uint32) {
 	}
 	x.moveLease(keyID, latest.lease, 0)
 	x.removeLive(latest)
-	x.freeVersion(head.latestID)
+	x.freeVersion(head.latestID.getID())
 	x.tree.remove(keyID)
 	x.keyIndex.remove(keyID)
 	x.keyBytes.free(head.bytes)
@@ -392,7 +395,7 @@ func (x *index) evictOldestRecentValue() {
 	x.recentValues.DropFirst(1)
 	x.recentBytes -= int64(oldest.cost)
 	// The ID may have been trimmed and reused since it was queued.
-	if version := x.versions.get(oldest.versionID); version.keyID != 0 && x.keys.get(version.keyID).latestID != oldest.versionID {
+	if version := x.versions.get(oldest.versionID); version.keyID != 0 && x.keys.get(version.keyID).latestID.getID() != oldest.versionID {
 		x.evictValue(version)
 	}
 }

@@ -11,8 +11,15 @@ import (
 
 // computeChecksum covers the fields that never change. It is a parity, so it detects every single inverted bit.
 func (v *versionRecord) computeChecksum() uint16 {
-	parity := uint64(v.modRevision^v.lease) ^ bits.RotateLeft64(uint64(v.createRevision), 5) ^ bits.RotateLeft64(uint64(v.version), 10) ^
-		uint64(v.length^v.digest^v.sequence^v.keyID)
+	return foldParity(uint64(v.modRevision^v.lease) ^ bits.RotateLeft64(uint64(v.createRevision), 5) ^ bits.RotateLeft64(uint64(v.version), 10) ^
+		uint64(v.length^v.digest^v.sequence^v.keyID))
+}
+
+func (c *existenceChange) computeChecksum() uint16 {
+	return foldParity(uint64(c.revision) ^ uint64(c.keyID) ^ uint64(uint16(c.delta)))
+}
+
+func foldParity(parity uint64) uint16 {
 	parity ^= parity >> 32
 	return uint16(parity ^ parity>>16)
 }
@@ -33,6 +40,12 @@ func (x *index) verifyKey(keyID uint32) {
 	if x.keys.get(keyID).hash != uint32(maphash.Bytes(x.keySeed, x.getKey(keyID))) {
 		panic(fmt.Sprintf("mvcc: the key with ID %d is damaged in memory", keyID))
 	}
+}
+
+// getVerifiedKey is getKey after verifyKey.
+func (x *index) getVerifiedKey(keyID uint32) []byte {
+	x.verifyKey(keyID)
+	return x.getKey(keyID)
 }
 
 // verifyMismatch panics if keyID, which a lookup of hash passes in its bucket, may be the requested key

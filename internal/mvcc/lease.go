@@ -13,13 +13,17 @@ type leaseList struct {
 	keyIDs []uint32
 	// prefixLength is the length of a prefix, not always the longest, that all the keys share.
 	prefixLength int
+	// keyIDSum is the checksum of keyIDs.
+	keyIDSum uint64
 }
 
-// leaseIndex finds the keys of a lease. The map changes under both mutex and
-// Store.mutex, and is read under either. The elements of keyIDs need Store.mutex.
+// leaseIndex finds the keys of a lease. The maps change under both mutex and
+// Store.mutex, and are read under either. The elements of keyIDs need Store.mutex.
 type leaseIndex struct {
 	mutex sync.Mutex
 	lists map[int64]leaseList
+	// checksums is a second map, so that a damaged lease ID does not read as a lease without keys.
+	checksums map[int64]uint64
 }
 
 func (l *leaseIndex) setList(leaseID int64, list leaseList) {
@@ -27,15 +31,16 @@ func (l *leaseIndex) setList(leaseID int64, list leaseList) {
 	defer l.mutex.Unlock()
 	if len(list.keyIDs) == 0 {
 		delete(l.lists, leaseID)
+		delete(l.checksums, leaseID)
 	} else {
-		l.lists[leaseID] = list
+		l.lists[leaseID], l.checksums[leaseID] = list, list.computeChecksum()
 	}
 }
 
 func (l *leaseIndex) reset() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lists = map[int64]leaseList{}
+	l.lists, l.checksums = map[int64]leaseList{}, map[int64]uint64{}
 }
 
 // moveLease moves a key between the lists of two leases; 0 is no lease.
@@ -49,19 +54,22 @@ func (x *index) moveLease(keyID uint32, from, to int64) {
 }
 
 func (x *index) attachKey(keyID uint32, leaseID int64) {
-	list, key := x.leases.lists[leaseID], x.getKey(keyID)
+	list, key := x.leases.getList(leaseID), x.getKey(keyID)
 	if len(list.keyIDs) == 0 {
 		list.prefixLength = len(key)
 	} else {
-		list.prefixLength = countSharedBytes(x.getKey(list.keyIDs[0])[:list.prefixLength], key)
+		list.prefixLength = countSharedBytes(x.getVerifiedKey(list.keyIDs[0])[:list.prefixLength], key)
 	}
 	x.keys.get(keyID).leaseOffset, list.keyIDs = uint32(len(list.keyIDs)), append(list.keyIDs, keyID)
+	list.keyIDSum += uint64(keyID)
 	x.leases.setList(leaseID, list)
 }
 
 // detachKey moves other keys only to lower offsets, which scanLeaseKeys relies on.
 func (x *index) detachKey(keyID uint32, leaseID int64) {
-	list, offset := x.leases.lists[leaseID], x.keys.get(keyID).leaseOffset
+	list, offset := x.leases.getList(leaseID), x.keys.get(keyID).leaseOffset
+	requireIntactLeaseList(leaseID, int(offset) < len(list.keyIDs) && list.keyIDs[offset] == keyID)
+	list.keyIDSum -= uint64(keyID)
 	if lastID := pop(&list.keyIDs); lastID != keyID {
 		list.keyIDs[offset], x.keys.get(lastID).leaseOffset = lastID, offset
 	}
@@ -74,12 +82,12 @@ func (x *index) detachKey(keyID uint32, leaseID int64) {
 // scanLeaseKeys calls visit for the keys of leaseID until it returns false. If the applier
 // runs meanwhile, it visits at least the keys that stay attached, possibly more than once.
 func (x *session) scanLeaseKeys(leaseID int64, visit func(key []byte) bool) {
-	for _, keyID := range slices.Backward(x.leases.lists[leaseID].keyIDs) {
+	for _, keyID := range slices.Backward(x.leases.getKeyIDs(leaseID)) {
 		version := x.getLatest(keyID)
 		if version.lease != leaseID {
 			version = x.findLiveVersion(keyID, x.baseRevision)
 		}
-		if version != nil && version.lease == leaseID && !visit(x.getKey(keyID)) || x.yieldIfDue() != nil {
+		if version != nil && version.lease == leaseID && !visit(x.getVerifiedKey(keyID)) || x.yieldIfDue() != nil {
 			return
 		}
 	}
@@ -97,7 +105,7 @@ func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
 	keys = slices.Grow(keys, s.CountLeaseKeys(leaseID))
 	x, _ := s.beginSession(modeInspect) // a closed store has no keys
 	// The list changes while this session yields, and lacks the keys that an unpublished revision has detached.
-	keyIDs := slices.Clone(x.leases.lists[leaseID].keyIDs)
+	keyIDs := slices.Clone(x.leases.getKeyIDs(leaseID))
 	if pendingCount := x.pendingChanges; pendingCount > 0 {
 		_, _ = x.scanChanges(changeID{revision: x.baseRevision + 1}, func(version *versionRecord) bool {
 			keyIDs = append(keyIDs, version.keyID)
@@ -106,7 +114,7 @@ func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
 	}
 	for i := 0; i < len(keyIDs) && !x.isClosed && x.epoch == x.baseEpoch; i++ {
 		if version := x.findLiveVersion(keyIDs[i], x.baseRevision); version != nil && version.lease == leaseID {
-			keys = append(keys, x.buffer.clone(x.getKey(keyIDs[i])))
+			keys = append(keys, x.buffer.clone(x.getVerifiedKey(keyIDs[i])))
 		}
 		_ = x.yieldIfDue()
 	}
@@ -121,7 +129,7 @@ func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
 func (s *Store) AreLeaseKeysCovered(leaseID int64, isCovered func(keyrange.Range) bool) bool {
 	x, _ := s.beginSession(modeInspect) // a closed store has no keys
 	defer x.end()
-	if list := x.leases.lists[leaseID]; len(list.keyIDs) > 1 && isCovered(makePrefixRange(x.getKey(list.keyIDs[0])[:list.prefixLength])) {
+	if list := x.leases.getList(leaseID); len(list.keyIDs) > 1 && isCovered(makePrefixRange(x.getVerifiedKey(list.keyIDs[0])[:list.prefixLength])) {
 		return true
 	}
 	areCovered := true

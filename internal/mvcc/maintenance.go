@@ -83,7 +83,7 @@ func (s *Store) TrimStep() bool {
 			}
 		}
 		// A tombstone below a newer version stays until that one is compacted.
-		if version.isTombstone() && x.keys.get(version.keyID).latestID == id {
+		if version.isTombstone() && x.keys.get(version.keyID).latestID.getID() == id {
 			x.removeKey(version.keyID)
 			return !x.addWork()
 		}

@@ -115,6 +115,7 @@ func (x *session) findLiveVersion(keyID uint32, revision int64) *versionRecord {
 	}
 	version := x.seekRevision(x.getLatest(keyID), revision)
 	for version != nil && version.modRevision == revision && version.sequence >= x.firstHidden.sequence {
+		version.verifyChecksum()
 		version = x.getPrevious(version)
 	}
 	if version == nil || version.isTombstone() {

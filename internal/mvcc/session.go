@@ -177,9 +177,8 @@ func (x *session) scanKeys(keys keyrange.Range, visit func(keyID uint32, key []b
 	for {
 		isPaused := false
 		x.tree.ascendBelow(&x.tree.root, start, x.skipsDeletedKeys, func(keyID uint32) bool {
-			key := x.getKey(keyID)
+			key := x.getVerifiedKey(keyID)
 			if !isUnbounded && bytes.Compare(key, keys.End) >= 0 {
-				x.verifyKey(keyID)
 				return false
 			}
 			if !visit(keyID, key) {

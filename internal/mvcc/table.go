@@ -75,15 +75,15 @@ func (t *table[T]) free(memory *arena, id uint32) {
 // records. It grows by linear hashing, one bucket per insert, so it never
 // pauses to rehash.
 type hashIndex struct {
-	buckets table[uint32]
+	buckets table[recordLink]
 	count   uint32
 	// isDeferred is set while an empty index is bulk loaded. Only insert may be called.
 	isDeferred bool
-	// getLink returns a record's hash and its link to the next record.
-	getLink func(id uint32) (hash uint32, next *uint32)
+	// getLink verifies a record, and returns its hash and its link to the next record.
+	getLink func(id uint32) (hash uint32, next *recordLink)
 }
 
-func (h *hashIndex) getBucket(hash uint32) *uint32 {
+func (h *hashIndex) getBucket(hash uint32) *recordLink {
 	mask := uint32(1)<<bits.Len32(h.buckets.length-1) - 1
 	index := hash & mask
 	if index >= h.buckets.length {
@@ -97,7 +97,7 @@ func (h *hashIndex) getFirst(hash uint32) uint32 {
 	if h.buckets.length == 0 {
 		return 0
 	}
-	return *h.getBucket(hash)
+	return h.getBucket(hash).getID()
 }
 
 // linkDeferred links the records that were inserted while isDeferred, whose IDs
@@ -108,7 +108,7 @@ func (h *hashIndex) linkDeferred(memory *arena) {
 	for h.buckets.length < h.count {
 		h.buckets.grow(memory)
 	}
-	var buckets [64]*uint32
+	var buckets [64]*recordLink
 	for first := uint32(1); first <= h.count; first += uint32(len(buckets)) {
 		group := buckets[:min(uint32(len(buckets)), h.count+1-first)]
 		for i := range group {
@@ -118,7 +118,7 @@ func (h *hashIndex) linkDeferred(memory *arena) {
 		prefetchBuckets(group)
 		for i, bucket := range group {
 			_, next := h.getLink(first + uint32(i))
-			*next, *bucket = *bucket, first+uint32(i)
+			*next, *bucket = *bucket, makeRecordLink(first+uint32(i))
 		}
 	}
 }
@@ -126,9 +126,9 @@ func (h *hashIndex) linkDeferred(memory *arena) {
 // prefetchBuckets is not inlined, so that its loads are not optimized away.
 //
 //go:noinline
-func prefetchBuckets(buckets []*uint32) (sum uint32) {
+func prefetchBuckets(buckets []*recordLink) (sum uint32) {
 	for _, bucket := range buckets {
-		sum += *bucket
+		sum += uint32(*bucket)
 	}
 	return sum
 }
@@ -147,7 +147,7 @@ func (h *hashIndex) insert(memory *arena, id uint32) {
 func (h *hashIndex) link(id uint32) (formerNext uint32) {
 	hash, next := h.getLink(id)
 	bucket := h.getBucket(hash)
-	formerNext, *next, *bucket = *next, *bucket, id
+	formerNext, *next, *bucket = next.getID(), *bucket, makeRecordLink(id)
 	return formerNext
 }
 
@@ -162,7 +162,7 @@ func (h *hashIndex) splitBucket(memory *arena) {
 		return
 	}
 	source := h.buckets.get(added &^ (1 << (bits.Len32(added) - 1)))
-	id := *source
+	id := source.getID()
 	*source = 0
 	for id != 0 {
 		id = h.link(id)
@@ -172,8 +172,8 @@ func (h *hashIndex) splitBucket(memory *arena) {
 func (h *hashIndex) remove(id uint32) {
 	hash, next := h.getLink(id)
 	link := h.getBucket(hash)
-	for *link != id {
-		_, link = h.getLink(*link)
+	for link.getID() != id {
+		_, link = h.getLink(link.getID())
 	}
 	*link = *next
 	h.count--

@@ -28,6 +28,7 @@ type treeNode struct {
 	leafID uint32
 	// marks has a bit for each entry that covers a key of markKey.
 	marks    uint64
+	checksum int64 // see tree_checksum.go
 	children []*treeNode
 }
 
@@ -47,6 +48,7 @@ type keyTree struct {
 }
 
 func (n *treeNode) summarize() treeEntry {
+	n.verifyChecksum()
 	return treeEntry{keyID: n.entries[0].keyID, liveCount: int32(sumLiveCounts(n.entries))}
 }
 
@@ -58,8 +60,11 @@ func sumLiveCounts(entries []treeEntry) (sum int64) {
 }
 
 // search returns the index of the first entry at or above key in a leaf, and of
-// the child that covers key in an inner node.
+// the child that covers key in an inner node. It verifies node.
 func (t *keyTree) search(node *treeNode, key []byte) int {
+	if node.verifyChecksum(); len(key) == 0 {
+		return 0
+	}
 	low, high := 0, len(node.entries)
 	for low < high {
 		middle := (low + high) / 2
@@ -99,6 +104,7 @@ func (t *keyTree) insert(keyID uint32, liveCount int32, isLargest bool) {
 			entries:  []treeEntry{first.summarize(), sibling.summarize()},
 			children: []*treeNode{&first, sibling},
 		}
+		t.root.checksum = t.root.computeChecksum()
 		t.relinkNode(&first)
 		t.relinkNode(&t.root)
 	}
@@ -150,18 +156,17 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 		index--
 	}
 	if node.children == nil {
-		node.entries = slices.Insert(node.entries, index, entry)
+		node.insertEntry(index, entry)
 		t.keys.get(entry.keyID).leafID = node.leafID
 	} else {
-		child := node.children[index]
+		child := node.getChild(index)
 		if sibling := t.insertBelow(child, entry, isLargest); sibling != nil {
-			node.entries[index] = child.summarize()
-			node.entries = slices.Insert(node.entries, index+1, sibling.summarize())
+			node.setEntry(index, child.summarize())
+			node.insertEntry(index+1, sibling.summarize())
 			node.children = slices.Insert(node.children, index+1, sibling)
 			t.linkEntries(node, index+1)
 		} else {
-			node.entries[index].keyID = child.entries[0].keyID
-			node.entries[index].liveCount += entry.liveCount
+			node.setEntry(index, treeEntry{child.entries[0].keyID, node.entries[index].liveCount + entry.liveCount})
 		}
 	}
 	if len(node.entries) < maxNodeEntries {
@@ -171,8 +176,10 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 	if isLargest {
 		kept = maxNodeEntries * 7 / 8
 	}
+	node.verifyChecksum()
 	sibling := &treeNode{entries: append(make([]treeEntry, 0, maxNodeEntries), node.entries[kept:]...)}
 	node.entries = node.entries[:kept]
+	node.checksum, sibling.checksum = node.computeChecksum(), sibling.computeChecksum()
 	if node.children != nil {
 		sibling.children = slices.Clone(node.children[kept:])
 		node.children = slices.Delete(node.children, kept, len(node.children))
@@ -187,29 +194,32 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 func (t *keyTree) remove(keyID uint32) {
 	node, index := t.locateKey(keyID)
 	liveCount := node.entries[index].liveCount
-	node.entries = slices.Delete(node.entries, index, index+1)
-	for parent := node.parent; parent != nil; node, parent = parent, parent.parent {
+	node.deleteEntry(index)
+	for parent := node.getParent(); parent != nil; node, parent = parent, parent.getParent() {
+		node.verifyChecksum()
 		index = int(node.indexInParent)
 		if len(node.entries) > 0 {
-			parent.entries[index] = treeEntry{node.entries[0].keyID, parent.entries[index].liveCount - liveCount}
+			parent.setEntry(index, treeEntry{node.entries[0].keyID, parent.entries[index].liveCount - liveCount})
 			if index == 0 || len(parent.children[index-1].entries)+len(node.entries) > maxNodeEntries/2 {
 				continue
 			}
-			left := parent.children[index-1]
+			left := parent.getChild(index - 1)
+			left.checksum += node.checksum
 			left.entries = append(left.entries, node.entries...)
 			left.children = append(left.children, node.children...)
 			t.linkEntries(left, len(left.entries)-len(node.entries))
-			parent.entries[index-1] = left.summarize()
+			parent.setEntry(index-1, left.summarize())
 		}
 		if node.children == nil {
 			t.leaves[node.leafID], t.freeLeafIDs = nil, append(t.freeLeafIDs, node.leafID)
 		}
 		parent.children = slices.Delete(parent.children, index, index+1)
-		parent.entries = slices.Delete(parent.entries, index, index+1)
+		parent.deleteEntry(index)
 		t.linkEntries(parent, index)
 	}
 	for len(t.root.children) == 1 {
-		t.root = *t.root.children[0]
+		t.root.verifyChecksum()
+		t.root = *t.root.getChild(0)
 		t.root.parent = nil
 		t.relinkNode(&t.root)
 	}
@@ -217,8 +227,8 @@ func (t *keyTree) remove(keyID uint32) {
 
 // addLiveCount adds delta to the live count of keyID, which must be present.
 func (t *keyTree) addLiveCount(keyID uint32, delta int32) {
-	for node, index := t.locateKey(keyID); node != nil; node, index = node.parent, int(node.indexInParent) {
-		node.entries[index].liveCount += delta
+	for node, index := t.locateKey(keyID); node != nil; node, index = node.getParent(), int(node.indexInParent) {
+		node.setEntry(index, treeEntry{node.entries[index].keyID, node.entries[index].liveCount + delta})
 	}
 }
 
@@ -230,7 +240,7 @@ func (t *keyTree) countLiveBelow(key []byte) (count int64) {
 		if node.children == nil {
 			return count
 		}
-		node = node.children[index]
+		node = node.getChild(index)
 	}
 }
 
@@ -241,11 +251,7 @@ func (t *keyTree) ascend(start []byte, visit func(keyID uint32) bool) bool {
 }
 
 func (t *keyTree) ascendBelow(node *treeNode, start []byte, skipsDeletedKeys bool, visit func(keyID uint32) bool) bool {
-	index := 0
-	if len(start) > 0 {
-		index = t.search(node, start)
-	}
-	for ; index < len(node.entries); index++ {
+	for index := t.search(node, start); index < len(node.entries); index++ {
 		isSkipped := skipsDeletedKeys && node.entries[index].liveCount == 0
 		if node.children == nil {
 			if index%prefetchEntries == 0 {
@@ -254,7 +260,7 @@ func (t *keyTree) ascendBelow(node *treeNode, start []byte, skipsDeletedKeys boo
 			if !isSkipped && !visit(node.entries[index].keyID) {
 				return false
 			}
-		} else if !isSkipped && !t.ascendBelow(node.children[index], start, skipsDeletedKeys, visit) {
+		} else if !isSkipped && !t.ascendBelow(node.getChild(index), start, skipsDeletedKeys, visit) {
 			return false
 		}
 		start = nil

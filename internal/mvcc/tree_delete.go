@@ -9,15 +9,11 @@ const entriesPerCacheLine = 8
 func (t *keyTree) listLive(start []byte, keyIDs []uint32) { t.listLiveBelow(&t.root, start, keyIDs) }
 
 func (t *keyTree) listLiveBelow(node *treeNode, start []byte, keyIDs []uint32) (count int) {
-	index := 0
-	if len(start) > 0 {
-		index = t.search(node, start)
-	}
-	for ; index < len(node.entries) && count < len(keyIDs); index, start = index+1, nil {
+	for index := t.search(node, start); index < len(node.entries) && count < len(keyIDs); index, start = index+1, nil {
 		switch entry := node.entries[index]; {
 		case entry.liveCount == 0:
 		case node.children != nil:
-			count += t.listLiveBelow(node.children[index], start, keyIDs[count:])
+			count += t.listLiveBelow(node.getChild(index), start, keyIDs[count:])
 		default:
 			keyIDs[count] = entry.keyID
 			count++
@@ -28,7 +24,7 @@ func (t *keyTree) listLiveBelow(node *treeNode, start []byte, keyIDs []uint32) (
 
 // markKey marks the path to keyID. No key may be inserted or removed until takeMarked.
 func (t *keyTree) markKey(keyID uint32) {
-	for node, index := t.locateKey(keyID); node != nil; node, index = node.parent, int(node.indexInParent) {
+	for node, index := t.locateKey(keyID); node != nil; node, index = node.getParent(), int(node.indexInParent) {
 		isPathMarked := node.marks != 0
 		if node.marks |= 1 << index; isPathMarked {
 			return
@@ -42,7 +38,7 @@ func (n *treeNode) takeMarked(keyIDs *[]uint32, afterNode func()) {
 		if index := bits.TrailingZeros64(n.marks); n.children == nil {
 			*keyIDs = append(*keyIDs, n.entries[index].keyID)
 		} else {
-			n.children[index].takeMarked(keyIDs, afterNode)
+			n.getChild(index).takeMarked(keyIDs, afterNode)
 		}
 	}
 	afterNode()
