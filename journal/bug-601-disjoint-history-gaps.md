@@ -17,6 +17,20 @@ not compacted, and reads of it wait until a client compacts.
 
 **Tests.** `TestDisjointGapsLoseNoHistory` and `TestMembersWithDisjointGapsBackfillEachOther`.
 
-**Left.** A member has one gap. If it imports again before its backfill ends, the gap also covers what it applied in between. Should every member
-do that, the leader can still compact revisions that some disks hold. `TestRevisionsBetweenTwoImportsAreNoGap` is an expected failure. A fix needs
-a list of gaps in the checkpoint, and a backfill of part of a gap.
+## Repeated imports
+
+**Symptom and cause.** A member had one gap. If it imported again before its backfill ended, the gap also covered what it had applied in between.
+With two of three members doing so, the leader compacted revisions that were on two disks.
+
+**Fix.** From cluster version 3, the store and its checkpoint list the intervals applied between imports. A member reports and backfills its lowest gap only.
+That gap ends at an earlier cutover, so the request and its chunks keep their formats. The lowest gaps suffice: take the one that ends first. Either its last
+revision is in every member's lowest gap and is lost, or some member's lowest gap starts above it, and that member can serve all of it.
+
+**Cost.** A backfill scans the keys once for each gap.
+
+**Tests.** `TestRevisionsBetweenTwoImportsAreNoGap` and `TestMembersWithInterleavedGapsBackfillEachOther`. Three processes with 1 MiB/s links imported
+in the order 1, 2, 3, 1, 2: a read of revision 2 then failed as compacted before the fix, and succeeded in both runs with it.
+
+**Left.** Gaps still merge below cluster version 3, because an earlier release would quarantine a checkpoint with the list, and the replay of its log has
+backfills of merged gaps. `TestRevisionsBetweenTwoImportsAreNoGapInClusterVersion2` is an expected failure. They also merge beyond 4,096 pending gaps, and when
+an import on a nearly full disk discards keys, which really removes their history.

@@ -288,13 +288,13 @@ func TestCatchUpTransfersPlaceholderForUnavailableValue(t *testing.T) {
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
 	requireNoError(t, err)
-	rejection, isRejected := errors.AsType[*ChunkValueError](receiver.ImportChunk(chunk, 0))
+	rejection, isRejected := errors.AsType[*ChunkValueError](receiver.ImportChunk(chunk, 0, true))
 	if !isRejected {
 		t.Fatal("a chunk without a value was not rejected")
 	}
 	chunk = rejection.InsertPlaceholders(chunk)
 	address, _ := receiver.log.write(chunk)
-	requireNoError(t, receiver.ImportChunk(chunk, address))
+	requireNoError(t, receiver.ImportChunk(chunk, address, true))
 	requireNoError(t, receiver.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
 	for _, store := range []testStore{receiver.restart(t), receiver} {
 		_, err = store.getValue("a")

@@ -32,5 +32,6 @@ func (s *Store) DiscardUnvisitedKeys() error {
 		return errors.New("mvcc: keys can be discarded only during an import")
 	}
 	t.current, t.history, t.staged = t.current.assign(t.cursor.key, nil, emptyRevision), t.history.assign(t.cursor.key, nil, emptyRevision), nil
+	t.appliedIntervals = nil
 	return x.removeUnlistedKeys(&transferHeader{startCursor: t.cursor, isLast: true}, nil)
 }

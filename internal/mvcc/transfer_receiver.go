@@ -84,7 +84,8 @@ func (s *Store) getImportState() transferState {
 // ImportChunk applies a chunk of current state, whose first byte is at address.
 // The first one starts an import, which fails all reads until FinishImport. An
 // error changes nothing. No transaction may be applied during an import.
-func (s *Store) ImportChunk(chunk []byte, address uint64) error {
+// separatesGaps needs a checkpoint format of cluster version 3.
+func (s *Store) ImportChunk(chunk []byte, address uint64, separatesGaps bool) error {
 	header, entries, err := decodeChunk(chunk, address)
 	if err != nil {
 		return err
@@ -102,6 +103,9 @@ func (s *Store) ImportChunk(chunk []byte, address uint64) error {
 	}
 	if !s.transfer.isImporting {
 		s.epoch++
+		if separatesGaps {
+			t.appliedIntervals = s.transfer.addAppliedInterval(s.Revision())
+		}
 	}
 	t.current = t.current.assign(header.startCursor.key, header.endCursor.key, header.revision)
 	t.highestRevision, t.cursor, t.staged = header.revision, header.endCursor, nil
@@ -190,7 +194,7 @@ func (s *Store) FinishImport(revision, compactRevision int64, hash uint64, insta
 		return fmt.Errorf("%w: hash %#x at revision %d, expected %#x", ErrImportMismatch, s.liveHash, revision, hash)
 	}
 	install()
-	*t = transferState{history: t.history, cutoverRevision: revision, historyFloor: t.historyFloor}
+	*t = transferState{history: t.history, cutoverRevision: revision, historyFloor: t.historyFloor, appliedIntervals: t.appliedIntervals}
 	s.endCompleteBackfill()
 	s.publish(revision)
 	s.existenceLog = existenceLog{floor: revision}
@@ -198,6 +202,7 @@ func (s *Store) FinishImport(revision, compactRevision int64, hash uint64, insta
 }
 
 func (s *Store) endCompleteBackfill() {
+	s.transfer.skipFinishedGaps(s.CompactRevision())
 	if t := &s.transfer; t.history.getLowestRevision() >= t.cutoverRevision {
 		t.history, t.cursor = nil, scanCursor{}
 		s.trimmer.isRequested = true
@@ -214,12 +219,13 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 	x, err := s.beginSession(modeMaintain)
 	defer x.end()
 	t := &s.transfer
-	if err != nil || t.history == nil { // a compaction may have ended the backfill
+	// A compaction may have ended the backfill, or the gap of this chunk.
+	if err != nil || t.history == nil || header.revision < min(t.getLowestGapEnd(), t.historyFloor) {
 		return err
 	}
-	if header.kind != chunkHistory || t.isImporting || header.revision != t.cutoverRevision || !header.startCursor.isEqual(t.cursor) {
+	if header.kind != chunkHistory || t.isImporting || header.revision != t.getLowestGapEnd() || !header.startCursor.isEqual(t.cursor) {
 		return fmt.Errorf("mvcc: chunk of kind %d from key %q for revision %d does not continue the backfill at key %q, revision %d",
-			header.kind, header.startCursor.key, header.revision, t.cursor.key, t.cutoverRevision)
+			header.kind, header.startCursor.key, header.revision, t.cursor.key, t.getLowestGapEnd())
 	}
 	// The floor rises first, because the loop yields the lock while it removes versions below it.
 	t.historyFloor = max(t.historyFloor, header.compactRevision)
@@ -228,7 +234,7 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 			return err
 		}
 	}
-	if t.history != nil {
+	if t.history != nil && header.revision == t.getLowestGapEnd() {
 		t.history = t.history.assign(nil, header.endCursor.key, header.revision)
 		t.cursor = header.endCursor
 		s.endCompleteBackfill()

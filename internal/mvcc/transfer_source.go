@@ -53,7 +53,7 @@ func (s *Store) MakeHistoryRequest() (request ChunkRequest, isPending bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	t := &s.transfer
-	request = ChunkRequest{IsHistory: true, revision: t.cutoverRevision, compactRevision: noCompaction, ranges: t.history, cursor: t.cursor}
+	request = ChunkRequest{IsHistory: true, revision: t.getLowestGapEnd(), compactRevision: noCompaction, ranges: t.history, cursor: t.cursor}
 	return request, !t.isImporting && t.history != nil
 }
 

@@ -136,11 +136,13 @@ type transferState struct {
 	// history has, while a backfill is pending, a revision per key up to which
 	// its chain is complete. It is nil otherwise.
 	history rangeMap
-	// cutoverRevision is the end of the gap in history.
+	// cutoverRevision is the end of the last gap in history.
 	cutoverRevision int64
 	// historyFloor is the highest compact revision of a source of history. This
 	// member may reach that compaction later, and has gaps below it until then.
 	historyFloor int64
+	// appliedIntervals separate the gaps, in ascending order. They exist from cluster version 3.
+	appliedIntervals []appliedInterval
 }
 
 // hasChangesFrom reports whether the events from revision on are complete,
@@ -163,6 +165,8 @@ func (s *Store) discardCompactedGap() {
 	if t := &s.transfer; !t.isImporting && t.cutoverRevision > 0 && s.CompactRevision() > t.cutoverRevision {
 		s.retention.markDiscarded(t.cutoverRevision + 1)
 		*t = transferState{}
+	} else if !t.isImporting && len(t.appliedIntervals) > 0 {
+		s.endCompleteBackfill()
 	}
 }
 
@@ -171,7 +175,7 @@ func (t *transferState) appendTo(destination []byte) []byte {
 	destination = t.current.appendTo(wire.AppendBool(destination, t.isImporting))
 	destination = t.cursor.appendTo(binary.AppendUvarint(destination, uint64(t.highestRevision)))
 	destination = binary.AppendUvarint(t.history.appendTo(destination), uint64(t.cutoverRevision))
-	return binary.AppendUvarint(destination, uint64(t.historyFloor))
+	return t.appendAppliedIntervals(binary.AppendUvarint(destination, uint64(t.historyFloor)))
 }
 
 func readTransferState(reader *wire.Reader) transferState {
@@ -179,6 +183,7 @@ func readTransferState(reader *wire.Reader) transferState {
 		isImporting: reader.Bool(), current: readRangeMap(reader), highestRevision: readRevision(reader), cursor: readCursor(reader),
 		history: readRangeMap(reader), cutoverRevision: readRevision(reader), historyFloor: readRevision(reader),
 	}
+	t.readAppliedIntervals(reader)
 	if t.isImporting && (t.current == nil || t.history == nil) {
 		reader.Fail("import without ranges")
 	}
@@ -192,15 +197,15 @@ func (s *Store) HasCompleteHistory() bool {
 	return !s.transfer.isImporting && s.transfer.hasChangesFrom(max(s.CompactRevision(), 1))
 }
 
-// GetHistoryGap returns the first and last revision whose changes a pending backfill
-// may lack, or zeros without one and during an import. A compaction above last ends the backfill.
+// GetHistoryGap returns the first and last revision of the lowest gap of a pending
+// backfill, or zeros without one and during an import. A compaction above last ends that gap.
 func (s *Store) GetHistoryGap() (first, last int64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.transfer.history == nil || s.transfer.isImporting {
 		return 0, 0
 	}
-	return s.transfer.history.getLowestRevision() + 1, s.transfer.cutoverRevision
+	return s.transfer.history.getLowestRevision() + 1, s.transfer.getLowestGapEnd()
 }
 
 // IsImporting reports whether the content is between two consistent states.

@@ -15,6 +15,7 @@ import (
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/storage"
+	"steadykv/internal/version"
 	"steadykv/internal/vfs"
 )
 
@@ -31,6 +32,8 @@ type testLog struct {
 	random  *rand.Rand
 	entries [][]byte
 	machine *state.Machine
+	// configurationIndex is the index of the entry of raiseClusterVersion, or 0.
+	configurationIndex uint64
 }
 
 func newMachine(t testing.TB) *state.Machine {
@@ -46,7 +49,17 @@ func newTestLog(t testing.TB, seed uint64) *testLog {
 func (l *testLog) getLastIndex() uint64 { return uint64(len(l.entries)) }
 
 func (l *testLog) getEntry(index uint64) *raft.Entry {
-	return &raft.Entry{Index: index, Term: 1, Type: raft.EntryCommand, Data: l.entries[index-1]}
+	entry := &raft.Entry{Index: index, Term: 1, Type: raft.EntryCommand, Data: l.entries[index-1]}
+	if index == l.configurationIndex {
+		entry.Type = raft.EntryConfiguration
+	}
+	return entry
+}
+
+func (l *testLog) raiseClusterVersion(clusterVersion version.Cluster) {
+	l.entries = append(l.entries, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: clusterVersion}))
+	l.configurationIndex = l.getLastIndex()
+	l.advance(l.machine, l.configurationIndex)
 }
 
 func (l *testLog) commit(command state.Command) {

@@ -13,6 +13,7 @@ import (
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/state"
+	"steadykv/internal/version"
 )
 
 var seedCount = flag.Uint64("transfer-seeds", 24, "number of seeds for TestInterruptedTransfersConverge")
@@ -28,11 +29,20 @@ type transferScenario struct {
 	phaseCounts map[Phase]int
 }
 
-func TestInterruptedTransfersConverge(t *testing.T) {
+func TestInterruptedTransfersConverge(t *testing.T) { runTransferScenarios(t, version.Cluster1) }
+
+func TestInterruptedTransfersConvergeWithSeveralGaps(t *testing.T) {
+	runTransferScenarios(t, version.Cluster3)
+}
+
+func runTransferScenarios(t *testing.T, clusterVersion version.Cluster) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			s := transferScenario{testLog: newTestLog(t, seed), phaseCounts: map[Phase]int{}}
+			if clusterVersion > version.Cluster1 {
+				s.raiseClusterVersion(clusterVersion)
+			}
 			s.keyCount, s.compactionPercent = 4<<s.random.IntN(5), []int{0, 1, 1, 6}[s.random.IntN(4)]
 			for i := range s.members {
 				s.members[i], s.references[i] = newTestMember(t), newMachine(t)

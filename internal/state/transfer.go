@@ -90,7 +90,7 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	m.store.EvictExcessValues()
-	err := m.store.ImportChunk(chunk, address)
+	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
 	if err == nil && source.index > m.transfer.index {
 		m.transfer = source
 	}
