@@ -1,4 +1,4 @@
-# Bug 666: a leader with a nearly full disk pauses commits (open)
+# Bug 666: a leader with a nearly full disk paused commits
 
 **Found by** a model tester on separate processes. It came with the fix of [bug 302](bug-302-disks-fill.md), and was in no release.
 
@@ -10,9 +10,14 @@ Since the fix of [bug 664](bug-664-hung-leader-without-allowance.md), no call fa
 before a handoff with 1,000,000 keys, and 0.78 s without a handoff with 400,000.
 
 **Cause.** `raft.Core.Propose` returns `ErrBusy` while the append allowance is exhausted, until maintenance has finished a checkpoint and a cleaning.
-That prevents the `ENOSPC` that used to cause a handoff, and health does not see it. The leader hands off only after five election timeouts without allowance.
+That prevents the `ENOSPC` that used to cause a handoff, and health does not see it. The leader handed off only after five election timeouts without allowance.
 
-**Fix.** None was built. The tester proposed to report an allowance that is exhausted for about 100 ms as a disk condition, so that the leader hands off sooner.
+**Fix.** The leader hands off after half an election timeout, 100 ms, if a majority of successors reports a window that no allowance restricts.
 
-**Test.** `raft.TestCommitsContinueWhileOnlyTheLeaderLacksAllowance` is an expected failure: commits pause for 1.011 s of simulated time, and it allows 0.5 s.
-It covers the pause before a handoff. Repeated shorter pauses without a handoff have no test.
+**Cost.** A follower's window shows only an allowance below 16 MiB. If all disks are large and nearly full, the handoff therefore gains nothing, and each new leader
+would repeat it. So a leader that took over for lack of room waits the full second during its first 10 minutes, even if only two disks are nearly full.
+
+**Tests.** `raft.TestCommitsContinueWhileOnlyTheLeaderLacksAllowance` and `TestRepeatedAllowancePausesCauseOneHandoff`.
+
+**Replaced test.** `TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed` required the bug: ten pauses of 500 ms without a handoff, beside unrestricted followers.
+Its followers now have nearly full disks too.

@@ -2,8 +2,15 @@ package raft
 
 import "time"
 
-// allowanceTimeouts is how many election timeouts a leader waits for more allowance before it hands off.
-const allowanceTimeouts = 5
+const (
+	// allowanceTimeouts is how many election timeouts a leader waits for more allowance before it hands off.
+	allowanceTimeouts = 5
+	// earlyAllowanceTimeouts replaces it if no allowance restricts a majority of successors.
+	earlyAllowanceTimeouts = 0.5
+	// earlyHandoffHoldDown is the time after a handoff for lack of room in which there is no early one.
+	// If all disks are large and nearly full, each follower seems unrestricted for most of its step.
+	earlyHandoffHoldDown = 10 * time.Minute
+)
 
 // appendAllowance limits the log's growth on a nearly full disk. The zero value sets no limit.
 type appendAllowance struct {
@@ -26,14 +33,24 @@ func (c *Core) SetAppendAllowance(allowanceBytes int64) {
 	allowance.isLimited, allowance.remainingBytes = true, allowanceBytes
 }
 
-// isBlockedByAllowance reports whether this leader has long been unable to append, while a majority of successors can.
+// isBlockedByAllowance reports whether this leader has been unable to append, while a majority of successors can.
 // Its disk may hang in maintenance. It then has no pending write or uncommitted entry that would show the fault.
 func (c *Core) isBlockedByAllowance() bool {
 	allowance := &c.log.disk.allowance
-	if !allowance.isExhausted() || c.clock-max(allowance.grantTime, c.leader.startTime) <= c.getTimeout(allowanceTimeouts) {
+	blockedDuration := c.clock - max(allowance.grantTime, c.leader.startTime)
+	if !allowance.isExhausted() || blockedDuration <= c.getTimeout(earlyAllowanceTimeouts) {
 		return false
 	}
-	votes := c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return DiskVerified, c.canSucceed(p) && p.freeBufferBytes > 0 })
+	minFreeBytes := 1
+	if blockedDuration <= c.getTimeout(allowanceTimeouts) {
+		if c.changeReason == ReasonBufferFull && c.clock-c.leader.startTime < earlyHandoffHoldDown {
+			return false
+		}
+		minFreeBytes = min(c.config.MaxInflightBytes, c.config.MaxUnsyncedBytes*3/4)
+	}
+	votes := c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) {
+		return DiskVerified, c.canSucceed(p) && p.freeBufferBytes >= minFreeBytes
+	})
 	return votes[DiskVerified] > c.members.voterCount/2
 }
 

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"steadykv/internal/knownbug"
 )
 
 func TestAppendAllowanceLimitsFollowerAndLeader(t *testing.T) {
@@ -44,18 +42,38 @@ func TestLeaderWithoutAppendAllowanceHandsOff(t *testing.T) {
 	c.commitCommand()
 }
 
+// The followers' disks are nearly full too, so a handoff would gain nothing.
 func TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	term := leader.core.term
 	for range 10 {
+		for _, follower := range c.getOtherNodes(leader) {
+			follower.core.SetAppendAllowance(1 << 20)
+		}
 		leader.core.SetAppendAllowance(1)
 		c.runWithLoad(500*time.Millisecond, 0)
 	}
 	c.expectLeader(leader, term)
 }
 
+// Whichever member leads has short pauses, as if all disks were large and nearly full.
+func TestRepeatedAllowancePausesCauseOneHandoff(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	expectedTerm := leader.core.term + 1
+	for range 40 {
+		for _, node := range c.nodes {
+			if node.core.SetAppendAllowance(1 << 40); node.core.role == RoleLeader {
+				node.core.SetAppendAllowance(1)
+			}
+		}
+		c.runWithLoad(500*time.Millisecond, 0)
+	}
+	if leader.core.term != expectedTerm || leader.core.role == RoleLeader {
+		t.Fatalf("the first leader has term %d and role %v, expected a follower in term %d", leader.core.term, leader.core.role, expectedTerm)
+	}
+}
+
 func TestCommitsContinueWhileOnlyTheLeaderLacksAllowance(t *testing.T) {
-	knownbug.ExpectFailure(t, 666, "commits paused")
 	const maxPause = 500 * time.Millisecond
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	c.runFor(2 * time.Second)
