@@ -56,6 +56,9 @@ func (c *call) openSession() (grpcserver.Session, error) {
 		return nil, member.ErrRedirect
 	}
 	local := s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}})
+	if serving.IsClientV3(c.ctx) {
+		local.stream.MarkClientV3()
+	}
 	if c.watchStream = local.stream; c.isResumedByCaller() {
 		return local, nil
 	}

@@ -84,7 +84,7 @@ func (c *call) serveWatch() error {
 	s := &session{call: c}
 	relay := watchrelay.New(watchrelay.Config{
 		Send: s.sendResponse, Budget: c.service.watchBudget, GetSeenRevision: c.service.seenRevision.Load,
-		SetIdleTimeout: func(timeout time.Duration) { s.route.SetIdleTimeout(timeout) },
+		SetIdleTimeout: func(timeout time.Duration) { s.route.SetIdleTimeout(timeout) }, IsClientV3: serving.IsClientV3(c.Context()),
 	})
 	return s.start(relay, 0, relay.Close)
 }

@@ -169,14 +169,20 @@ func (s *Stream) takeResponse(isBlocked func() bool) queuedResponse {
 		return response
 	}
 	for response.kind == kindDiscarded && q.storage != nil {
+		switch head := &q.getResponses()[0]; {
+		case s.progress.isSplit && head.kind == kindProgress && head.watchID == noWatchID:
+			response = s.takeSplitProgress(head.revision)
 		// head.bytes exceeds the encoded size.
-		if head := &q.getResponses()[0]; head.kind != kindEvents || head.list != nil && head.bytes < min(maxCopiedBytes, s.hub.config.MaxFragmentBytes) {
+		case head.kind != kindEvents || head.list != nil && head.bytes < min(maxCopiedBytes, s.hub.config.MaxFragmentBytes):
 			response = s.popResponse()
-		} else {
+		default:
 			head.isPartial, q.openSequence = true, max(q.openSequence, q.headSequence+1)
 			response = *head
 			response.list = nil
 		}
+	}
+	if response.kind == kindCanceled && response.reason != "" {
+		s.progress.isSplit = s.progress.isClientV3
 	}
 	s.publishQueue(wakeImmediate)
 	s.scheduleReplay()

@@ -1,9 +1,6 @@
 package watch
 
-import (
-	"slices"
-	"sync"
-)
+import "sync"
 
 // progressState is the part of a Stream that answers progress requests.
 //
@@ -18,6 +15,10 @@ type progressState struct {
 	// upper bound of it if isMaxStartStale.
 	maxStart        int64
 	isMaxStartStale bool
+	// isSplit is set once a stream with isClientV3 has sent a cancellation that its client did not request.
+	isClientV3, isSplit bool
+	// recipientIDs are the watches that have yet to get the first queued response, if that is split progress.
+	recipientIDs []int64
 }
 
 // maxProgressRequests bounds the unanswered progress requests of a stream. The
@@ -149,7 +150,7 @@ func (s *Stream) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	revision := s.getLiveRevision()
-	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) && !s.hasQueuedRevocation() {
+	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
 		s.enqueueStreamProgress(revision)
 	} else {
 		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision }) {
@@ -164,12 +165,6 @@ func (s *Stream) Finish() {
 		}
 	}
 	s.isFinished = true
-}
-
-// hasQueuedRevocation reports whether a cancellation that the client did not request is unsent. clientv3
-// panics if progress for the whole stream follows one at once. The caller holds mutex.
-func (s *Stream) hasQueuedRevocation() bool {
-	return slices.ContainsFunc(s.queue.getResponses(), func(response queuedResponse) bool { return response.kind == kindCanceled && response.reason != "" })
 }
 
 // hasEventAt reports whether a watcher's last event is at revision. The caller holds mutex.

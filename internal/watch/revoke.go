@@ -19,6 +19,8 @@ func (s *Stream) Revoke(check func(keyrange.Range) error) {
 			s.lockWithHub()
 			if w := s.resolveReference(reference); w != nil && !s.isFinished && s.watchers.find(s.hub, w.id) == w {
 				s.cancelWatcher(w, reasons[reference])
+			} else if w != nil {
+				s.endWatcher(w) // No progress may follow the cancellation by discardEvents.
 			}
 			s.unlockWithHub()
 		}

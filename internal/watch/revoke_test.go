@@ -71,6 +71,7 @@ func TestRevokeReplacesEventsOfEveryWatchByOneCancellation(t *testing.T) {
 
 func TestFinishSendsNoStreamProgressAfterARevocation(t *testing.T) {
 	source, stream := newTestStream(Config{})
+	stream.MarkClientV3()
 	stream.Create(newRequest("a", 0))
 	stream.Create(newRequest("b", 0))
 	source.write(testValue, "c")

@@ -51,6 +51,8 @@ type Config struct {
 	GetSeenRevision func() int64
 	// SetIdleTimeout, unless nil, learns how often each stream of the upstream member may probe it.
 	SetIdleTimeout func(time.Duration)
+	// IsClientV3 has the effect of watch.Stream.MarkClientV3.
+	IsClientV3 bool
 }
 
 // Handover describes the watches that a client has created before a Relay takes its stream.
@@ -90,6 +92,8 @@ type Relay struct {
 	sentRevision int64
 	// seenRevision is the one that it had seen elsewhere at its last request. After a restore it can be too high.
 	seenRevision int64
+	// isProgressSplit is set once clientv3 has received a cancellation that it did not request.
+	isProgressSplit bool
 }
 
 // upstreamState is the part of a Relay that Restart replaces.
@@ -323,6 +327,7 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 	case response.Canceled:
 		delete(r.active, w.upstreamID)
 		r.removeWatch(w)
+		r.isProgressSplit = r.config.IsClientV3
 	case len(events) > 0:
 		if events = w.filterEvents(events); len(events) == 0 {
 			return nil
@@ -363,6 +368,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 		return rpctypes.ErrGRPCInvalidAuthToken
 	}
 	r.removeWatch(w)
+	r.isProgressSplit = r.config.IsClientV3
 	return r.sendResponse(&pb.WatchResponse{Header: response.Header, WatchId: w.id, Canceled: true, CancelReason: response.CancelReason}, nil)
 }
 
@@ -390,7 +396,7 @@ func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse) error {
 	return r.sendResponse(response, nil)
 }
 
-// handleProgress takes constant time, because kube-apiserver requests progress ten times a second.
+// handleProgress takes constant time unless isProgressSplit, because kube-apiserver requests progress ten times a second.
 func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 	revision := response.Header.Revision
 	// etcd, which reports no stream count, lets a "created" response overtake progress that does not cover its watch.
@@ -411,7 +417,23 @@ func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 		return nil
 	}
 	r.progressCount, r.sentRevision = r.progressCount-1, revision
+	if r.isProgressSplit {
+		return r.sendSplitProgress(response.Header)
+	}
 	return r.sendResponse(response, nil)
+}
+
+// sendSplitProgress replaces progress for the whole stream by one response for each watch.
+func (r *Relay) sendSplitProgress(header *pb.ResponseHeader) error {
+	for _, id := range slices.Sorted(maps.Keys(r.watches)) {
+		if r.watches[id].isCompacted {
+			continue
+		}
+		if err := r.sendResponse(&pb.WatchResponse{Header: header, WatchId: id}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // applyProgress passes the stream's progress on to w, which is active.
