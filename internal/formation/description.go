@@ -13,13 +13,15 @@ const descriptionVersion = 2
 
 // AppendDescription appends identity with the fields that no data directory records:
 //
-//	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration | is-serving byte
+//	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
+//	is-serving byte | has-unconfirmed-addition byte
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
 	destination = appendUint64s(append(destination, descriptionVersion, byte(identity.MaxVersion)), identity.CommitIndex)
 	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
-	return wire.AppendBool(wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration))), identity.IsServing)
+	destination = wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
+	return wire.AppendBool(wire.AppendBool(destination, identity.IsServing), identity.HasUnconfirmedAddition)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -31,7 +33,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	reader := wire.NewReader(data[1:])
 	maxVersion, commitIndex, encodedIdentity, encodedConfiguration := reader.Byte(), reader.Uint64(), reader.Text(), reader.Text()
-	isServing := reader.Bool()
+	isServing, hasUnconfirmedAddition := reader.Bool(), reader.Bool()
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}
@@ -43,7 +45,14 @@ func DecodeDescription(data []byte) (Identity, error) {
 		return Identity{}, err
 	}
 	identity.MaxVersion, identity.CommitIndex, identity.IsServing = version.Cluster(maxVersion), commitIndex, isServing
+	identity.HasUnconfirmedAddition = hasUnconfirmedAddition
 	return identity, nil
+}
+
+// IsAddedBy reports whether the member is an initial one, or committed has its addition. Until a member that
+// joined commits a configuration, committed is that of Position, which a peer may have reported before its commit.
+func (i Identity) IsAddedBy(committed *raft.Configuration) bool {
+	return i.Position.Index == 0 || committed != i.Position.Configuration && (committed.FindMember(i.ID) != nil || committed.IsRemoved(i.ID))
 }
 
 // HasToken reports whether the ID of a present or former member shows that the

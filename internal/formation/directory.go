@@ -105,9 +105,17 @@ func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
 	return d.LacksSender(answer) || answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || d.LacksPromotion(answer, lastIndex))
 }
 
-// LacksSender reports whether answer is from a member of the directory's cluster whose addition the directory lacks.
+// LacksSender reports whether answer is from a member of the directory's cluster whose committed addition the directory lacks.
+// A member can join by an addition that a crash then loses, so an unconfirmed one counts only beside another unknown voter.
 func (d Directory) LacksSender(answer Identity) bool {
-	return answer.ClusterID == d.Identity.ClusterID && !d.KnowsMember(answer.ID)
+	return answer.ClusterID == d.Identity.ClusterID && !d.KnowsMember(answer.ID) && (!answer.HasUnconfirmedAddition || d.lacksVoter(answer, answer.ID))
+}
+
+// lacksVoter reports whether answer has a voter other than excludedID whose addition the directory lacks.
+func (d Directory) lacksVoter(answer Identity, excludedID uint64) bool {
+	return slices.ContainsFunc(answer.Position.Configuration.Members, func(member raft.Member) bool {
+		return !member.IsLearner && member.ID != excludedID && !d.KnowsMember(member.ID)
+	})
 }
 
 // LacksPromotion reports whether answer proves that a learner of the directory, which ends at lastIndex, has become a voter.
@@ -119,10 +127,7 @@ func (d Directory) LacksPromotion(answer Identity, lastIndex uint64) bool {
 			promotionCount++
 		}
 	}
-	hasUnknownVoter := slices.ContainsFunc(answer.Position.Configuration.Members, func(member raft.Member) bool {
-		return !member.IsLearner && !d.KnowsMember(member.ID)
-	})
-	return promotionCount > 1 || promotionCount == 1 && (hasUnknownVoter || answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
+	return promotionCount > 1 || promotionCount == 1 && (d.lacksVoter(answer, 0) || answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
 }
 
 // HasSilentLearner reports whether Others lists a learner, which may have become a voter, and answers has none from it.

@@ -64,3 +64,26 @@ func TestOnlyCommittedPromotionOutdatesSoleVoter(t *testing.T) {
 		t.Error("a promotion and a voter that the directory lacks do not outdate it")
 	}
 }
+
+func TestOnlyCommittedAdditionOutdatesSoleVoter(t *testing.T) {
+	sole := &raft.Configuration{Members: []raft.Member{{ID: 1}}}
+	directory := Directory{Identity: Identity{ID: 1, ClusterID: 9}, Latest: sole}
+	joined := &raft.Configuration{Members: []raft.Member{{ID: 1}, {ID: 2}, {ID: 3, IsLearner: true}}}
+	grown := &raft.Configuration{Members: []raft.Member{{ID: 1}, {ID: 2}, {ID: 3}}}
+	for name, test := range map[string]struct {
+		joined, committed *raft.Configuration
+		expected          bool
+	}{
+		"no commit":                  {joined: joined, committed: joined},
+		"commit before the addition": {joined: joined, committed: sole},
+		"committed addition":         {joined: joined, committed: &raft.Configuration{Members: joined.Members}, expected: true},
+		"another unknown voter":      {joined: grown, committed: grown, expected: true},
+	} {
+		sender := Identity{ID: 2, ClusterID: 9, Position: raft.Position{Index: 101, Configuration: test.joined}, FirstConfiguration: sole}
+		sender.HasUnconfirmedAddition = !sender.IsAddedBy(test.committed)
+		answer, err := DecodeDescription(AppendDescription(nil, sender))
+		if err != nil || directory.IsOutdatedBy(answer, 100) != test.expected {
+			t.Errorf("%s: err=%v, expected IsOutdatedBy to be %t", name, err, test.expected)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type Identity struct {
 	FirstConfiguration *raft.Configuration
 	// IsServing is true while the member has a leader, a verified and working disk, and its whole history.
 	IsServing bool
+	// HasUnconfirmedAddition is true until a member that joined knows that its own addition is committed.
+	HasUnconfirmedAddition bool
 }
 
 // AppendIdentity appends the encoding of identity:

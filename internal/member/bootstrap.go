@@ -247,7 +247,7 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		status := n.replica.GetRaftStatus()
-		identity.IsServing = n.isServing(status)
+		identity.IsServing, identity.HasUnconfirmedAddition = n.isServing(status), !n.identity.IsAddedBy(status.CommittedConfiguration)
 		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
 		// A member whose addition a sole voter lost in a crash would make that voter's directory look outdated.
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {

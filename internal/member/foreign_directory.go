@@ -11,11 +11,15 @@ import (
 	"steadykv/internal/formation"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
+	"steadykv/internal/transport"
 	"steadykv/internal/wait"
 )
 
 // directoryCheckInterval is the period at which a member asks its peers about a directory that they have not confirmed.
 const directoryCheckInterval = time.Second
+
+// maxUnaddedDialers bounds node.unaddedDialerIDs.
+const maxUnaddedDialers = 64
 
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
 	return formation.Directory{Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
@@ -120,6 +124,30 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 
 func (n *node) canElectItself(status raft.Status) bool {
 	return status.DiskStatus != raft.DiskStale && n.describeDirectory(status).IsSoleVoter()
+}
+
+// rejectsUnknownMembers holds for a sole voter. It needs no unknown leader, and only a rejected dialer describes its log.
+func (m *Member) rejectsUnknownMembers() bool {
+	n := m.node.Load()
+	return n != nil && n.canElectItself(n.replica.GetRaftStatus())
+}
+
+// checkUnknownDialer stops a sole voter if the dialer, a member of its cluster that directory lacks, shows that it is an old copy.
+func (n *node) checkUnknownDialer(dial transport.ForeignDial, directory formation.Directory) error {
+	dialer, err := formation.DecodeDescription(dial.Description)
+	if err == nil && !directory.LacksSender(dialer) {
+		if !slices.Contains(n.unaddedDialerIDs, dial.DialerID) && len(n.unaddedDialerIDs) < maxUnaddedDialers {
+			n.unaddedDialerIDs = append(n.unaddedDialerIDs, dial.DialerID)
+			n.logger.Warn("a peer has joined by an addition that this member lacks; add it again, and start it on an empty directory",
+				"peer", replica.FormatID(dial.DialerID), "name", dialer.Name)
+		}
+		return nil
+	}
+	// Releases before 0.4.0 send no description, and a broken connection loses it.
+	if err != nil && slices.Contains(n.unaddedDialerIDs, dial.DialerID) {
+		return nil
+	}
+	return n.refuseOutdatedDirectory(dial.DialerID)
 }
 
 // refuseOutdatedDirectory does not let the directory catch up: if it has ever elected itself,

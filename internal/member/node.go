@@ -40,6 +40,8 @@ type node struct {
 	isRepair bool
 	// startStatus describes the log as the directory had it.
 	startStatus raft.Status
+	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
+	unaddedDialerIDs []uint64
 
 	storage *storage.Storage
 	machine *state.Machine

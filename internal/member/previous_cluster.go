@@ -100,7 +100,7 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 	}
 	if dial.ClusterID == n.identity.ClusterID {
 		if n.canElectItself(status) {
-			return n.refuseOutdatedDirectory(dial.DialerID)
+			return n.checkUnknownDialer(dial, directory)
 		}
 		return nil
 	}

@@ -57,7 +57,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 			// The dialer may be gone, and the rejection is the more useful error.
 			_ = writeResponse(stream, &request, handshakeResponse{rejection: rejection})
 			if isValid {
-				t.receiveForeignDial(stream, &request)
+				t.receiveForeignDial(stream, &request, rejection)
 			}
 		}
 		return err
@@ -105,6 +105,7 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *
 
 // admitPeer checks the IDs in request, and returns the dialer's link.
 func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
+	rejectsUnlisted := t.config.RejectsUnlisted != nil && t.config.RejectsUnlisted()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	identity := t.identity.Load()
@@ -117,13 +118,10 @@ func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
 		return nil, RejectionRemoved
 	case request.to != identity.id || request.from == identity.id || request.from == 0:
 		return nil, RejectionMember
-	case slices.Contains(t.deferred, request.from):
+	case slices.Contains(t.deferred, request.from), rejectsUnlisted && t.peerURLs[request.from] == nil:
 		return nil, RejectionUnavailable
 	case t.links[request.from] == nil && len(t.links) >= len(t.peerURLs)+maxUnlistedPeers:
 		return nil, RejectionUnavailable
-	}
-	if t.peerURLs[request.from] == nil {
-		t.reportForeignDial(request, nil)
 	}
 	return t.ensureLink(request.from), nil
 }

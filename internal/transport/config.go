@@ -107,6 +107,8 @@ type Config struct {
 	Discover func() []byte
 	// Describe, if set, replaces Discover for Transport.Query, and returns the Description of this member's ForeignDials.
 	Describe func() []byte
+	// RejectsUnlisted, if set, reports whether the dials of members that SetPeers did not list are rejected, and go to ForeignDials.
+	RejectsUnlisted func() bool
 	// LocalAddress, if valid, is the source address of TCP connections to addresses of its family.
 	LocalAddress netip.Addr
 	// MaxQueuedBytes bounds the unacknowledged sequenced messages for each peer.

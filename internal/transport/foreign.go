@@ -17,7 +17,7 @@ const (
 	dialPeriod = slowRedialInterval + maxRedialInterval
 )
 
-// ForeignDial is a connection from a member of another cluster, or from one that is deferred or that SetPeers did not list.
+// ForeignDial is a rejected connection from a member of another cluster, or from one that is deferred or that SetPeers did not list.
 type ForeignDial struct {
 	ClusterID, DialerID uint64
 	// ExpectedID is the member that the dialer expects at this address.
@@ -34,9 +34,10 @@ func (t *Transport) sendDescription(stream io.Writer) {
 	}
 }
 
-// receiveForeignDial reports a rejected session request, unless it has this transport's cluster ID and is not deferred.
-func (t *Transport) receiveForeignDial(stream io.Reader, request *handshakeRequest) {
-	if own := t.identity.Load(); request.purpose != purposeSession || own != nil && own.clusterID == request.clusterID && !t.IsDeferred(request.from) {
+// receiveForeignDial reports a rejected session request, unless it has this transport's cluster ID, is not deferred, and rejection is permanent.
+func (t *Transport) receiveForeignDial(stream io.Reader, request *handshakeRequest, rejection Rejection) {
+	own := t.identity.Load()
+	if request.purpose != purposeSession || own != nil && own.clusterID == request.clusterID && rejection != RejectionUnavailable && !t.IsDeferred(request.from) {
 		return
 	}
 	received, _ := io.ReadAll(io.LimitReader(stream, maxDescriptionBytes))
@@ -44,10 +45,6 @@ func (t *Transport) receiveForeignDial(stream io.Reader, request *handshakeReque
 	if !isValid {
 		description = nil
 	}
-	t.reportForeignDial(request, description)
-}
-
-func (t *Transport) reportForeignDial(request *handshakeRequest, description []byte) {
 	select {
 	case t.foreignDials <- ForeignDial{ClusterID: request.clusterID, DialerID: request.from, ExpectedID: request.to, Description: description}:
 	default:

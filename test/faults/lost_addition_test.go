@@ -1,0 +1,61 @@
+package faults
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"steadykv/internal/localcluster"
+	"steadykv/internal/vfs"
+	"steadykv/test/harness"
+)
+
+func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+	voter := cluster.Members[0]
+	client := cluster.NewClient(voter)
+	createJoiner := func() *harness.Member {
+		member, err := cluster.NewMember()
+		harness.RequireNoError(t, err)
+		member.InitialCluster, member.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+		return member
+	}
+	learner := createJoiner()
+	_, err := client.MemberAddAsLearner(harness.NewContext(t), []string{learner.PeerURL})
+	harness.RequireNoError(t, err)
+	startWithoutWaiting(t, learner)
+	cluster.WaitForStatus(learner, "is promoted", func(status harness.Status) bool { return status.DiskStatus == "verified" })
+	putKey(t, cluster, "before", voter)
+
+	// The addition waits in memory behind the write of a put, so only the learner stores it.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	cluster.SetFault(voter, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	go func() { _, _ = client.Put(ctx, "pending", "") }()
+	cluster.WaitForStatus(voter, "has an unsynced entry", func(status harness.Status) bool { return status.UnsyncedBytes > 0 })
+	added := createJoiner()
+	go func() { _, _ = client.MemberAddAsLearner(ctx, []string{added.PeerURL}) }()
+	startWithoutWaiting(t, added)
+	harness.WaitUntil(t, "the added member has taken its ID", func() bool { return cluster.CountInLog(added, "became a member") > 0 })
+	cancel()
+
+	for _, isRebooted := range []bool{false, true} {
+		if voter.Kill(); isRebooted {
+			cluster.DeleteMarkers(voter)
+		}
+		harness.RequireNoError(t, voter.Start())
+		select {
+		case <-voter.Exited():
+			t.Fatalf("isRebooted=%t: the only voter refused its current directory", isRebooted)
+		case <-time.After(3 * time.Second):
+		}
+		cluster.WaitForMembers(voter)
+		requireKey(t, cluster, "before", voter)
+	}
+	list, err := client.MemberList(harness.NewContext(t))
+	harness.RequireNoError(t, err)
+	if len(list.Members) != 2 {
+		t.Errorf("the cluster has %d members, expected 2 after the loss of the addition", len(list.Members))
+	}
+}
