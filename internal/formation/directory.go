@@ -63,16 +63,33 @@ func (d Directory) CheckCluster(answers []Identity) error {
 		if !answer.IsFormed || clusterID == d.Identity.ClusterID || FindByPeerURLs(configuration, d.OwnURLs) == nil {
 			continue
 		}
+		if d.isRestoredAtOwnURLs() && !d.isClaimedBy(answer) {
+			continue
+		}
 		counts[clusterID]++
 		if sender := configuration.FindMember(answer.ID); sender != nil && FindByPeerURLs(d.Latest, sender.PeerURLs) == nil {
 			outsiderCounts[clusterID]++
 		}
 		if counts[clusterID] > (len(d.Others)+1)/2 || outsiderCounts[clusterID] > d.CountConfirmations(answers) {
-			return fmt.Errorf("belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; "+
-				"use this member's own directory, or an empty one", d.Identity.ClusterID, clusterID)
+			advice := "use this member's own directory, or an empty one"
+			if d.isRestoredAtOwnURLs() {
+				advice = "if a restore has replaced that cluster, stop those members or remove them from --initial-cluster, and keep this directory; otherwise " + advice
+			}
+			return fmt.Errorf("belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; %s", d.Identity.ClusterID, clusterID, advice)
 		}
 	}
 	return nil
+}
+
+// isRestoredAtOwnURLs reports whether Others may still list the cluster that the directory's own has replaced.
+func (d Directory) isRestoredAtOwnURLs() bool {
+	return d.Identity.StateDigest != 0 && !d.HasOtherAddress()
+}
+
+// isClaimedBy reports whether the cluster of answer, which has a member at OwnURLs, is more than the remains of a replaced one:
+// it serves, or has added a member there that has not started. A sole voter accepts any answer, because no peer confirms its directory.
+func (d Directory) isClaimedBy(answer Identity) bool {
+	return answer.IsServing || FindByPeerURLs(answer.Position.Configuration, d.OwnURLs).Name == "" || d.IsSoleVoter()
 }
 
 // CheckMember fails if the flags describe another member of the directory's cluster: one at OwnURLs that has

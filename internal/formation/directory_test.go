@@ -87,3 +87,29 @@ func TestOnlyCommittedAdditionOutdatesSoleVoter(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLiveClusterContradictsRestoredDirectory(t *testing.T) {
+	peers := listPeers(8)
+	for name, test := range map[string]struct {
+		members                          []Peer
+		stateDigest                      uint64
+		isServing, isUnstarted, expected bool
+	}{
+		"remains of the former cluster": {members: peers[:2], stateDigest: 1},
+		"serving cluster":               {members: peers[:2], stateDigest: 1, isServing: true, expected: true},
+		"added to that cluster":         {members: peers[:2], stateDigest: 1, isUnstarted: true, expected: true},
+		"sole voter":                    {members: peers[:1], stateDigest: 1, expected: true},
+		"volume of another machine":     {members: peers[5:], stateDigest: 1, expected: true},
+		"not restored":                  {members: peers[:2], expected: true},
+	} {
+		identity, answer := createIdentity(t, test.members, 0, 1, test.stateDigest), createIdentity(t, peers[:5], 3, 2, 0)
+		identity.ClusterID, answer.ClusterID, answer.IsFormed, answer.IsServing = 7, 9, true, test.isServing
+		if test.isUnstarted {
+			FindByPeerURLs(answer.Position.Configuration, peers[0].PeerURLs).Name = ""
+		}
+		directory := Directory{Identity: identity, Latest: identity.Position.Configuration, OwnURLs: peers[0].PeerURLs, Others: peers[1:5]}
+		if err := directory.CheckCluster([]Identity{answer}); (err != nil) != test.expected {
+			t.Errorf("%s: CheckCluster returned %v, expected an error: %t", name, err, test.expected)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package backup_test
+
+import (
+	"testing"
+	"time"
+
+	"steadykv/internal/localcluster"
+	"steadykv/test/harness"
+)
+
+// Two survivors of five are restored with a new machine, and keep their flags. Two lost machines then boot again.
+func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	path, formerList := saveSnapshot(t, cluster), cluster.Members[0].InitialCluster
+	cluster.Kill()
+	added, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	survivors, lost := cluster.Members[:2], cluster.Members[2:4]
+	restored := []*harness.Member{survivors[0], survivors[1], added}
+	for _, member := range restored {
+		member.InitialCluster = localcluster.FormatInitialCluster(restored)
+	}
+	restoreMembers(t, path, restored)
+	for _, member := range survivors {
+		member.InitialCluster = formerList
+	}
+	cluster.StartMembers(restored...)
+	for _, member := range lost {
+		harness.RequireNoError(t, member.Start())
+		cluster.WaitForStatus(member, "has loaded its directory", func(status harness.Status) bool { return len(status.Members) == 5 })
+	}
+	select {
+	case <-survivors[0].Exited():
+		t.Fatal("two members of the former cluster stopped a restored member")
+	case <-time.After(4 * time.Second):
+	}
+	survivors[0].Kill()
+	cluster.StartMembers(survivors[0])
+	cluster.WaitForMembers(restored...)
+	_, err = cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
+	harness.RequireNoError(t, err)
+}
