@@ -3,7 +3,9 @@
 - **Found by:** the model tester `access`.
 - **Symptom:** After a restore or a recovery, a token survived a password change.
 - **Cause:** The auth revision went backwards, so the change got a lower revision than the token had.
-- **Fix:** A recovery skips auth revisions as it skips revisions. A restore adds `--bump-revision` to it.
-- **Test:** `state.TestRecoveryEntrySkipsRevisionsOnce`, `backup.TestRestoreSkipsAuthRevisions`.
-- **Cost and limits:** All members must be restored by one release. A second restore of one file needs a larger `--bump-revision`, as it does for keys. `--bump-revision 0` promises an exact copy, so it keeps the auth revision; replace the JWT key if auth changes followed that backup.
-- **Expected failure:** `backup.TestPasswordChangeAfterRestoreWithoutBumpInvalidatesJWT`, for `--bump-revision 0`.
+- **Fix:** A recovery skips auth revisions as it skips revisions. A restore adds `--bump-revision` to it. That left a bump of 0 and a second restore of one file,
+  so a JWT also has the claim `credential_id`, a digest of the password's bcrypt hash and of the revision that set it. A restore already ends simple tokens.
+- **Test:** `state.TestRecoveryEntrySkipsRevisionsOnce`, `backup.TestRestoreSkipsAuthRevisions`, `backup.TestPasswordChangeAfterRestoreWithoutBumpInvalidatesJWT`.
+- **Cost:** All members must be restored by one release. A JWT is about 50 bytes longer. A member that has not applied a new password confirms its token with the leader, as it does for a new user.
+  A relay did not, and ended the stream; it now leaves the user to its upstream (`TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied`).
+- **Limit:** JWTs of etcd, of earlier releases and of other issuers lack the claim, and rely on the bump.

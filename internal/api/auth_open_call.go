@@ -2,13 +2,11 @@ package api
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/auth"
@@ -63,8 +61,10 @@ func (c *call) checkRelayedCreation(request []byte) error {
 	if !a.tokens.HasFixedExpiry() || !wasTokenVerified(c.ctx) || decodeRequest(request, &decoded) != nil || decoded.GetCreateRequest() == nil {
 		return nil
 	}
-	if _, err := a.checkLocally(c.ctx, acceptAnyUser); errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-		return err
+	if !c.server.isAuthEnabled() {
+		return nil
 	}
-	return nil
+	// The upstream checks the user, whose creation or new password this member may not have applied.
+	_, err := a.identify(c.ctx, a.loadState())
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/golang-jwt/jwt/v5"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -27,7 +28,15 @@ type jwtClaims struct {
 	Username string `json:"username"`
 	Revision uint64 `json:"revision"`
 	Proof    string `json:"login_proof,omitempty"`
+	// CredentialID is a string, because many JSON parsers round large numbers.
+	CredentialID uint64 `json:"credential_id,omitempty,string"`
 	jwt.RegisteredClaims
+}
+
+// computeCredentialID identifies one setting of the password of u. A JWT outlives a restore, after which auth
+// revisions can repeat. The result does not help to guess the password, because it depends on the secret salt.
+func (u *User) computeCredentialID() uint64 {
+	return xxhash.Sum64(u.PasswordHash) + u.credentialRevision
 }
 
 // newJWTSigner parses a comma-separated list of name=value options.
@@ -103,7 +112,7 @@ func (s *jwtSigner) sign(identity Identity, proof string, now time.Time) (string
 	if s.privateKey == nil {
 		return "", rpctypes.ErrGRPCNotCapable
 	}
-	claims := jwtClaims{Username: identity.Name, Revision: identity.Revision, Proof: proof}
+	claims := jwtClaims{Username: identity.Name, Revision: identity.Revision, Proof: proof, CredentialID: identity.credentialID}
 	claims.ExpiresAt = jwt.NewNumericDate(now.Add(s.ttl))
 	return jwt.NewWithClaims(s.method, claims).SignedString(s.privateKey)
 }
@@ -117,5 +126,6 @@ func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
 	if err != nil && !errors.Is(err, jwt.ErrTokenExpired) {
 		return nil
 	}
-	return &verifiedToken{identity: Identity{Name: claims.Username, Revision: claims.Revision}, expiry: claims.ExpiresAt.Time, proof: claims.Proof}
+	identity := Identity{Name: claims.Username, Revision: claims.Revision, credentialID: claims.CredentialID}
+	return &verifiedToken{identity: identity, expiry: claims.ExpiresAt.Time, proof: claims.Proof}
 }

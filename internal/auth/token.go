@@ -30,6 +30,8 @@ type Identity struct {
 	Name string
 	// Revision is the auth revision at which the credentials were checked.
 	Revision uint64
+	// credentialID is the user's computeCredentialID at the issue of a JWT, or 0 if the token has none.
+	credentialID uint64
 }
 
 // NewCertificateIdentity returns the identity of a client certificate, which no
@@ -39,10 +41,10 @@ func NewCertificateIdentity(commonName string) Identity {
 }
 
 // FindUser returns the user of identity. It returns ErrGRPCInvalidAuthToken if
-// the user was deleted or got a new password after identity.Revision.
+// the user was deleted or got a new password after identity.Revision, or has another password than the token names.
 func (s *State) FindUser(identity Identity) (*User, error) {
 	user := s.GetUser(identity.Name)
-	if user == nil || user.credentialRevision > identity.Revision {
+	if user == nil || user.credentialRevision > identity.Revision || identity.credentialID != 0 && identity.credentialID != user.computeCredentialID() {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return user, nil
@@ -115,6 +117,9 @@ func (t *Tokens) HasFixedExpiry() bool { return t.jwt != nil }
 // Issue returns a token for identity. proof is "" or a result of ComputeProof.
 func (t *Tokens) Issue(state *State, identity Identity, proof string, now time.Time) (string, error) {
 	if t.jwt != nil {
+		if user := state.GetUser(identity.Name); user != nil {
+			identity.credentialID = user.computeCredentialID()
+		}
 		return t.jwt.sign(identity, proof, now)
 	}
 	if t.NeedsTokenKey(state) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"steadykv/internal/auth"
-	"steadykv/internal/knownbug"
 	"steadykv/internal/state"
 )
 
@@ -17,7 +16,6 @@ func applyChangeAsRoot(t *testing.T, machine *state.Machine, change auth.Change)
 }
 
 func TestPasswordChangeAfterRestoreWithoutBumpInvalidatesJWT(t *testing.T) {
-	knownbug.ExpectFailure(t, 211, "survived a password change")
 	keyPath := filepath.Join(t.TempDir(), "key")
 	requireNoError(t, os.WriteFile(keyPath, auth.GenerateKey(), 0o600))
 	tokens, err := auth.NewTokens("jwt,sign-method=HS256,priv-key="+keyPath, 0)
@@ -32,8 +30,12 @@ func TestPasswordChangeAfterRestoreWithoutBumpInvalidatesJWT(t *testing.T) {
 	requireNoError(t, err)
 
 	restored := restoreAndOpen(t, RestoreOptions{Source: backupSource, BumpRevision: 0})
-	applyChangeAsRoot(t, restored, auth.Change{Kind: auth.ChangePassword, User: auth.Root, Secret: []byte("new hash")})
 	identity, err := tokens.Verify(restored.Auth(), token, now)
+	requireNoError(t, err)
+	_, err = restored.Auth().FindUser(identity)
+	requireNoError(t, err)
+	applyChangeAsRoot(t, restored, auth.Change{Kind: auth.ChangePassword, User: auth.Root, Secret: []byte("new hash")})
+	identity, err = tokens.Verify(restored.Auth(), token, now)
 	if err == nil {
 		_, err = restored.Auth().FindUser(identity)
 	}

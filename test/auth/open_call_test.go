@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
@@ -171,4 +172,29 @@ func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) { expectTokenAfterR
 func TestTokenInUseSurvivesRebootOfAllMembers(t *testing.T) {
 	knownbug.AllowFailure(t, 403, "a token in use was refused")
 	expectTokenAfterRestart(t, 3, true)
+}
+
+func TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)+",ttl=1h", harness.SmallBufferFlag))
+	leader := findLeaderAsRoot(t, cluster)
+	follower, root := cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL})
+	cluster.HangDiskWithWriter(follower, root)
+	// These entries overfill the follower's buffer.
+	value := make([]byte, 1<<20)
+	rand.Read(value)
+	for range 16 {
+		_, err := root.Put(harness.NewContext(t), "large", string(value))
+		harness.RequireNoError(t, err)
+	}
+	_, err := root.UserChangePassword(harness.NewContext(t), "agent", password)
+	harness.RequireNoError(t, err)
+	stream, err := pb.NewWatchClient(connect(t, cluster, follower.Index)).Watch(logIn(t, connect(t, cluster, leader.Index), "agent"))
+	harness.RequireNoError(t, err)
+	for range 2 {
+		harness.RequireNoError(t, stream.Send(newWatchRequest("agent/key", "")))
+		if response, err := stream.Recv(); !response.GetCreated() || response.GetCanceled() {
+			t.Fatalf("response=%v, err=%v, expected a new watch", response, err)
+		}
+	}
 }
