@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/auth"
 	"steadykv/internal/member"
 )
 
@@ -23,9 +24,10 @@ func serveLocalRead[Request, Response any](ctx context.Context, a *authorizer, c
 }
 
 // needsCurrentAuthState reports whether a new watch or a renewal must wait for every acknowledged auth change.
+// Auth cannot be enabled without the root user, so a cluster that has none does not wait.
 func (c *call) needsCurrentAuthState() bool {
 	a := c.server.authorizer
-	return a.loadState().IsEnabled() || a.backend.getCredentials(c.ctx).Token != ""
+	return a.loadState().GetUser(auth.Root) != nil || a.backend.getCredentials(c.ctx).Token != ""
 }
 
 // queueConfirmation queues a renewal until the member's auth state is current. It does not block.

@@ -54,12 +54,29 @@ func TestLaggingMemberRefusesTheStreamsOfARevokedUser(t *testing.T) {
 }
 
 func TestLaggingMemberRefusesAnonymousStreamsAfterAuthEnable(t *testing.T) {
-	knownbug.AllowFailure(t, 213, "after auth enable")
+	t.Parallel()
 	_, _, leader, follower := startLaggingCluster(t)
 	anonymous := harness.NewContext(t)
 	canWatch, canRenew := checkStreamAccess(anonymous, t, follower, func() {
 		expectError(t, nil, invoke(logIn(t, leader, "root"), leader, "Auth/AuthDisable", &pb.AuthDisableRequest{}))
 		expectError(t, nil, invoke(anonymous, follower, "KV/Range", readSecret))
+		expectError(t, nil, invoke(anonymous, leader, "Auth/AuthEnable", &pb.AuthEnableRequest{}))
+	})
+	if canWatch || canRenew {
+		t.Errorf("canWatch=%t and canRenew=%t after auth enable", canWatch, canRenew)
+	}
+}
+
+func TestMemberThatLacksTheRootUserRefusesAnonymousStreams(t *testing.T) {
+	knownbug.AllowFailure(t, 213, "after auth enable")
+	_, _, leader, follower := startLaggingCluster(t)
+	anonymous := harness.NewContext(t)
+	canWatch, canRenew := checkStreamAccess(anonymous, t, follower, func() {
+		expectError(t, nil, invoke(logIn(t, leader, "root"), leader, "Auth/AuthDisable", &pb.AuthDisableRequest{}))
+		expectError(t, nil, invoke(anonymous, leader, "Auth/UserDelete", &pb.AuthUserDeleteRequest{Name: "root"}))
+		expectError(t, nil, invoke(anonymous, follower, "KV/Range", readSecret))
+		expectError(t, nil, invoke(anonymous, leader, "Auth/UserAdd", &pb.AuthUserAddRequest{Name: "root", Password: password}))
+		expectError(t, nil, invoke(anonymous, leader, "Auth/UserGrantRole", &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}))
 		expectError(t, nil, invoke(anonymous, leader, "Auth/AuthEnable", &pb.AuthEnableRequest{}))
 	})
 	if canWatch || canRenew {
