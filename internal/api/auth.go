@@ -26,6 +26,8 @@ type authorizer struct {
 	queuedLoginCount atomic.Int64
 	// hasImportedTokens is set once a peer has listed its extensions, or waitForTokenImport has timed out.
 	hasImportedTokens atomic.Bool
+	// hasLoadedTokenFile is the same for loadTokenFile.
+	hasLoadedTokenFile atomic.Bool
 }
 
 func newAuthorizer(source *backend) (*authorizer, error) {

@@ -103,11 +103,6 @@ func (s *Server) newServices() (_ services, err error) {
 	if s.authorizer, err = newAuthorizer(&s.backend); err != nil {
 		return services{}, err
 	}
-	if !s.authorizer.tokens.HasFixedExpiry() {
-		if err := s.authorizer.loadTokenFile(); err != nil {
-			s.logger.Warn("cannot load the uses of tokens from --marker-dir", "error", err)
-		}
-	}
 	return s.authorizer.protectServices(services{
 		kv:          kvService{backend: &s.backend},
 		lease:       leaseService{backend: &s.backend},

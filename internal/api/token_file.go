@@ -2,41 +2,81 @@ package api
 
 import (
 	"errors"
-	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"steadykv/internal/auth"
-	"steadykv/internal/storage"
+	"steadykv/internal/vfs"
 )
 
-// The extensions of simple tokens are saved beside the restart marker, for a restart after which no peer knows them.
+// The extensions of simple tokens are saved in the data directory, for a restart after which no peer knows them.
+// Nothing is synced: a sync could consume an I/O error that the log must see, and a lost file costs only a login.
+const (
+	tokenFileName = "token-uses"
+	// tokenSaveTimeout bounds the time for which a hung disk delays a stop.
+	tokenSaveTimeout = time.Second
+)
 
-// getTokenPath needs no cluster ID, because an extension is useless without a signature of the current cluster.
 func (a *authorizer) getTokenPath() string {
-	settings := a.backend.config
-	directory, _ := filepath.Abs(settings.DataDirectory) // After an error, members share one file.
-	return filepath.Join(settings.MarkerDirectory, fmt.Sprintf("tokens-%016x", xxhash.Sum64String(directory)))
+	return filepath.Join(a.backend.config.DataDirectory, tokenFileName)
+}
+
+// runTokenFile loads the file, and saves it for each of saveRequests. It is the only goroutine that waits for that file.
+func (s *Server) runTokenFile(saveRequests <-chan struct{}) {
+	if err := s.authorizer.loadTokenFile(); err != nil {
+		s.logger.Warn("cannot load the uses of tokens", "error", err)
+	}
+	s.authorizer.hasLoadedTokenFile.Store(true)
+	for range saveRequests {
+		if err := s.authorizer.saveTokenFile(); err != nil {
+			s.logger.Warn("cannot save the uses of tokens", "error", err)
+		}
+	}
+}
+
+// startTokenFile starts runTokenFile. stop waits for the requested saves, for at most tokenSaveTimeout.
+func (s *Server) startTokenFile() (_ chan<- struct{}, stop func()) {
+	saveRequests, finished := make(chan struct{}, 1), make(chan struct{})
+	go func() {
+		defer close(finished)
+		s.runTokenFile(saveRequests)
+	}()
+	return saveRequests, func() {
+		close(saveRequests)
+		select {
+		case <-finished:
+		case <-time.After(tokenSaveTimeout):
+		}
+	}
 }
 
 func (a *authorizer) loadTokenFile() error {
-	saved, err := storage.ReadPrivateFile(a.getTokenPath(), auth.MaxSavedExtensionBytes)
+	file, err := os.Open(a.getTokenPath())
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	saved, err := io.ReadAll(io.LimitReader(file, auth.MaxSavedExtensionBytes))
+	if err != nil {
 		return err
 	}
 	return a.tokens.LoadExtensions(saved, time.Now())
 }
 
 func (a *authorizer) saveTokenFile() error {
+	path := a.getTokenPath()
 	if saved := a.tokens.SaveExtensions(time.Now()); saved != nil {
-		return storage.WritePrivateFile(a.getTokenPath(), saved)
+		temporaryPath := path + vfs.TemporarySuffix
+		if err := os.WriteFile(temporaryPath, saved, 0o600); err != nil {
+			return errors.Join(err, os.Remove(temporaryPath))
+		}
+		return os.Rename(temporaryPath, path)
 	}
-	if err := os.Remove(a.getTokenPath()); !errors.Is(err, os.ErrNotExist) {
+	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -17,7 +17,7 @@ const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
 
 // waitForTokenImport delays the refusal of an expired simple token until a member that has just started knows its uses elsewhere.
 func (a *authorizer) waitForTokenImport(ctx context.Context) {
-	if a.hasImportedTokens.Load() || a.tokens.HasFixedExpiry() || len(a.backend.member.ListServingPeers()) == 0 {
+	if a.tokens.HasFixedExpiry() || a.hasTokenUses() {
 		return
 	}
 	current, token := a.loadState(), strings.TrimPrefix(serving.GetToken(ctx), "Bearer ")
@@ -27,9 +27,14 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) {
 	if _, err := a.identify(ctx, current); err == nil {
 		return
 	}
-	if wait.Until(ctx, maxTokenImportWait, "a peer lists its token extensions", a.hasImportedTokens.Load) != nil && ctx.Err() == nil {
+	if wait.Until(ctx, maxTokenImportWait, "the token extensions are imported", a.hasTokenUses) != nil && ctx.Err() == nil {
 		a.hasImportedTokens.Store(true)
+		a.hasLoadedTokenFile.Store(true)
 	}
+}
+
+func (a *authorizer) hasTokenUses() bool {
+	return a.hasLoadedTokenFile.Load() && (a.hasImportedTokens.Load() || len(a.backend.member.ListServingPeers()) == 0)
 }
 
 // shareTokens makes a use of a simple token on any member extend it on all, until ctx ends.
@@ -39,13 +44,13 @@ func (s *Server) shareTokens(ctx context.Context) {
 	if tokens.HasFixedExpiry() {
 		return
 	}
+	s.supervisor.Go(func() { s.publishTokens(ctx) })
 	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceTokens, func(request []byte) ([]byte, error) {
 		return tokens.ListExtensions(request, time.Now())
 	})
 	if err != nil {
 		return
 	}
-	s.supervisor.Go(func() { s.publishTokens(ctx) })
 	var mutex sync.Mutex
 	cursors := make(map[uint64]auth.ExtensionCursor)
 	s.pollPeers(ctx, s.isAuthEnabled, func(id uint64) error {
@@ -73,6 +78,8 @@ func (s *Server) isAuthEnabled() bool {
 
 // publishTokens also uses the token of each open stream, including those on which Lock and Election calls wait.
 func (s *Server) publishTokens(ctx context.Context) {
+	saveRequests, stopTokenFile := s.startTokenFile()
+	defer stopTokenFile()
 	for a, isStopping := s.authorizer, false; !isStopping; {
 		isStopping = wait.Sleep(ctx, a.tokens.GetPublicationInterval()) != nil
 		if !s.isAuthEnabled() {
@@ -83,8 +90,6 @@ func (s *Server) publishTokens(ctx context.Context) {
 			_, _ = a.checkLocally(c.ctx, acceptAnyUser) // The stream's own checks report a failure.
 		}
 		a.tokens.PublishExtensions(time.Now())
-		if err := a.saveTokenFile(); err != nil {
-			s.logger.Warn("cannot save the uses of tokens in --marker-dir", "error", err)
-		}
+		wait.Notify(saveRequests)
 	}
 }

@@ -169,10 +169,7 @@ func TestTokenInUseSurvivesRestartOfItsMember(t *testing.T) { expectTokenAfterRe
 
 func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) { expectTokenAfterRestart(t, 3, false) }
 
-func TestTokenInUseSurvivesRebootOfAllMembers(t *testing.T) {
-	knownbug.AllowFailure(t, 403, "a token in use was refused")
-	expectTokenAfterRestart(t, 3, true)
-}
+func TestTokenInUseSurvivesRebootOfAllMembers(t *testing.T) { expectTokenAfterRestart(t, 3, true) }
 
 func TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied(t *testing.T) {
 	t.Parallel()
