@@ -114,7 +114,9 @@ func (s *session) start(protocol watchrelay.Protocol, gracePeriod time.Duration,
 			time.AfterFunc(gracePeriod, func() { cancel(upstream.ErrClosed) })
 		})()
 		err := c.followRoutes(ctx, s.serveRoute)
-		if relay, isRelay := protocol.(*watchrelay.Relay); isRelay && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && serving.IsClientV3(c.Context()) {
+		// A failed send sets the call's cause. Progress would then claim the delivery of its events.
+		isResumable := c.GetCause() == nil && (errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(context.Cause(ctx), upstream.ErrClosed))
+		if relay, isRelay := protocol.(*watchrelay.Relay); isRelay && isResumable && serving.IsClientV3(c.Context()) {
 			s.driver.Update(func() { err = cmp.Or(relay.SendFinalProgress(), err) })
 		}
 		cancel(err)

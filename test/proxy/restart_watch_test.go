@@ -1,0 +1,29 @@
+package proxy_test
+
+import (
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv/test/harness"
+)
+
+func TestIdleWatchGetsNoEarlierWriteAfterAGracefulRestart(t *testing.T) {
+	cluster, proxy := startProxiedCluster(t, 1)
+	ctx, direct := harness.NewContext(t), cluster.NewClient(cluster.Members[0])
+	requireValue(direct.Put(ctx, "key", "before"))
+	responses := cluster.NewClient(proxy).Watch(ctx, "key", clientv3.WithCreatedNotify())
+	if !(<-responses).Created {
+		t.Fatal("the watch was not created")
+	}
+	harness.RequireNoError(t, proxy.Terminate(harness.Timeout))
+	requireValue(direct.Put(ctx, "key", "after"))
+	cluster.StartMembers(proxy)
+	response := <-responses
+	for response.IsProgressNotify() {
+		response = <-responses
+	}
+	if len(response.Events) != 1 || string(response.Events[0].Kv.Value) != "after" {
+		t.Errorf("got events %v and error %v, expected only the value \"after\"", response.Events, response.Err())
+	}
+}
