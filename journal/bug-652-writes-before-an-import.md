@@ -13,7 +13,7 @@
 **Cost.** Such writes commit after the catch-up instead of during it. Their answers needed that catch-up already. The latency was not measured.
 
 **Left.** A write that was sent before the isolation still has an unknown outcome after an import, as in etcd.
-So can a waiting one, if the first message from the leader is a delayed one with an old commit index.
+A delayed first message from the leader caused [bug 676](bug-676-waiting-write-after-delayed-message.md).
 
 **Seeds.** With the fix, 2,499 of 2,500 seeds passed. In seed 1802, members with a buffer of 8 KiB and syncs of 15 ms kept switching between `serve` and `forward` under load,
 so they never all served at once, even in the 3 s without a leader change, when the fix is inactive. Its parameters passed 240 other schedules both with and without the fix.

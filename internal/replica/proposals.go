@@ -69,6 +69,9 @@ type proposals struct {
 	// hasLeader says whether it had one in the previous Step. They belong to Step too.
 	resumeIndex uint64
 	hasLeader   bool
+	// leaderSeenAt is the last Step with a leader, or 0. It and resumeQuery belong to Step too.
+	leaderSeenAt time.Duration
+	resumeQuery  resumeQuery
 
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex
@@ -128,10 +131,7 @@ func (r *Replica) sendProposals() {
 	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
 		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
 	}
-	if !p.hasLeader {
-		p.resumeIndex = r.status.LeaderCommitIndex
-	}
-	if p.hasLeader = r.status.Leader != 0; !p.hasLeader {
+	if r.updateResumeIndex(); !p.hasLeader {
 		return
 	}
 	p.mutex.Lock()
@@ -144,7 +144,7 @@ func (r *Replica) sendProposals() {
 	if len(p.sent) > 0 && r.links.isCommitPathStalled {
 		return
 	}
-	if r.mayNeedImport() {
+	if r.mayNeedImport() || r.awaitsResumeQuery() {
 		p.outageAt = r.now // The wait is not overload.
 		return
 	}

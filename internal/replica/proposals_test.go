@@ -170,17 +170,16 @@ func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 }
 
 func TestWaitingWriteIsRedirectedByAnImport(t *testing.T) {
-	requireRedirectAtImport(t, 0)
+	requireRedirectAtImport(t, 0, 0)
 }
 
 func TestWaitingWriteIsRedirectedByAnImportAfterADelayedMessage(t *testing.T) {
-	knownbug.ExpectFailure(t, 676, "request timed out")
-	requireRedirectAtImport(t, 90)
+	requireRedirectAtImport(t, 90, minOutageDuration)
 }
 
 // requireRedirectAtImport ends the isolation of a follower that has an unsent write and is 90 entries behind a trimmed log.
 // The commit index in the leader's first message is staleEntryCount entries old.
-func requireRedirectAtImport(t *testing.T, staleEntryCount uint64) {
+func requireRedirectAtImport(t *testing.T, staleEntryCount uint64, isolationDuration time.Duration) {
 	const commitIndex, leaderCommitIndex = 525, 615
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.CommitIndex, r.status.LeaderCommitIndex = routing.ModeServe, commitIndex, commitIndex
@@ -188,6 +187,7 @@ func requireRedirectAtImport(t *testing.T, staleEntryCount uint64) {
 	r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) { writeError = err }}})
 	r.sendProposals()
 
+	r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+isolationDuration
 	r.status.Leader, r.status.Term, r.status.LeaderCommitIndex = 2, 1, leaderCommitIndex-staleEntryCount
 	r.sendProposals()
 
@@ -196,5 +196,29 @@ func requireRedirectAtImport(t *testing.T, staleEntryCount uint64) {
 	r.sendProposals()
 	if !errors.Is(writeError, ErrRedirect) {
 		t.Fatalf("staleEntryCount=%d: the write ended with %v, expected ErrRedirect", staleEntryCount, writeError)
+	}
+}
+
+func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
+	const readIndex = 615
+	for _, isAnswered := range []bool{true, false} {
+		r := newFollower(t, discardNetwork{})
+		r.serving.mode, r.status.Leader = routing.ModeServe, 2
+		r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+minOutageDuration
+		r.acceptProposals([]proposal{{command: state.NewCompactCommand(1)}})
+		checkSent := func(step string, expected bool) {
+			if r.sendProposals(); r.proposals.hasSent() != expected {
+				t.Fatalf("isAnswered=%v, %s: hasSent=%v, expected %v", isAnswered, step, !expected, expected)
+			}
+		}
+		checkSent("before the answer", false)
+		if isAnswered {
+			r.handleAnswer(queryResponse{id: r.queries.nextID, index: readIndex})
+			checkSent("before the commit of the read index", false)
+			r.status.CommitIndex, r.status.LeaderCommitIndex = readIndex, readIndex+1
+		} else {
+			r.now += resumeQueryTimeout
+		}
+		checkSent("at the end", true)
 	}
 }

@@ -126,13 +126,17 @@ func (r *Replica) sendQueries() {
 			r.enqueueQuery(r.id, request)
 			continue
 		}
-		frame := sealFrame(appendQueryRequest(r.outbox.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request))
+		frame := r.newQueryFrame(request)
 		if pending.usesDatagrams() {
 			r.sendDatagram(r.status.Leader, frame)
 		} else {
 			r.outbox.add(r, r.status.Leader, frame)
 		}
 	}
+}
+
+func (r *Replica) newQueryFrame(request queryRequest) []byte {
+	return sealFrame(appendQueryRequest(r.outbox.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request))
 }
 
 func (b *queryBatch) buildRequest() queryRequest {
@@ -156,6 +160,7 @@ func (r *Replica) receiveAnswer(payload []byte) error {
 }
 
 func (r *Replica) handleAnswer(response queryResponse) {
+	r.proposals.recordResumeAnswer(response)
 	index := slices.IndexFunc(r.queries.pending, func(pending *queryBatch) bool { return pending.id == response.id })
 	if index < 0 {
 		return
