@@ -32,6 +32,7 @@ type supervisor struct {
 	hasEndedStreams bool
 	// lockWaitStartTime is when the member last had a route, or ended the watches of locks.
 	lockWaitStartTime time.Time
+	watchReserve      watchReserve
 }
 
 // supervise runs a supervisor until ctx ends.
@@ -59,8 +60,10 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	if !s.member.IsLoading() {
 		s.endLoading()
 	}
+	peers := s.member.ListServingPeers()
+	v.updateWatchReserve(now, len(peers))
 	// The fault that causes a drain may also keep this member from hearing its peers.
-	if peers := s.member.ListServingPeers(); len(peers) > 0 || !decision.IsDrained {
+	if len(peers) > 0 || !decision.IsDrained {
 		s.frontend.GetCensus().SetServingPeers(peers)
 	}
 	s.frontend.SetCheckTurn(s.selectCheckTurn(decision))

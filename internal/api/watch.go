@@ -223,7 +223,11 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	// Like etcd, it ignores a request of an unknown type.
 	switch {
 	case request.GetCreateRequest() != nil:
-		if c, isMemberCall := w.call.(*call); isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState() && !w.confirmations.isShared(time.Now())) {
+		c, isMemberCall := w.call.(*call)
+		if isMemberCall {
+			c.waitForWatchMemory(w.stream, request.GetCreateRequest())
+		}
+		if isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState() && !w.confirmations.isShared(time.Now())) {
 			if err := c.waitForCurrentRevision(); err != nil {
 				return err
 			}

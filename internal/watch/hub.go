@@ -147,6 +147,7 @@ type Hub struct {
 	streamCount, watcherCount, laggingCount atomic.Int64
 	queuedBytes, eventCount, demotionCount  atomic.Int64
 	watcherBytes, unloadCount               atomic.Int64
+	isReserveOpen                           atomic.Bool
 }
 
 // NewHub returns a Hub that dispatches the changes after Source's current revision.

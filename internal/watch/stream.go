@@ -116,7 +116,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		return
 	}
 	h := s.hub
-	if !s.canAddWatcher(getWatcherBytes(keys)) {
+	if !s.HasMemoryFor(request) {
 		s.Reject(reasonTooManyWatches)
 		return
 	}

@@ -21,9 +21,12 @@ func getWatcherBytes(keys keyrange.Range) int64 {
 
 // canAddWatcher keeps the last quarter of Config.MaxWatcherBytes for streams that hold less than is
 // free. A rejection ends a watch for good, so one client's leak must not cause those of others.
-func (s *Stream) canAddWatcher(byteCount int64) bool {
+func (s *Stream) canAddWatcher(byteCount int64, hasStartRevision bool) bool {
 	limitBytes := int64(s.hub.config.MaxWatcherBytes)
 	freeBytes := limitBytes - s.hub.watcherBytes.Load() - byteCount
+	if hasStartRevision && s.hub.isReserveOpen.Load() {
+		freeBytes += limitBytes
+	}
 	return freeBytes >= min(limitBytes/4, s.watcherBytes.Load())
 }
 
