@@ -29,6 +29,8 @@ const (
 	leaderlessReconnectionDelay = 5 * time.Second
 	// balancerDetectionTimeout is how long a balancer may keep selecting a member that fails /readyz. HAProxy's defaults take 6 s.
 	balancerDetectionTimeout = 8 * time.Second
+	// minJoinDelay is the time without a route before which no new connection starts a name round.
+	minJoinDelay = reconnectionDelay / 2
 	// reconnectionRate, per second, bounds the handshakes while no member has a quorum.
 	reconnectionRate = 500
 )
@@ -92,10 +94,15 @@ func (c *call) reconnectIfStalled() bool {
 	}
 	duration, returnTime := c.getRetryTracker().recordStall(time.Now())
 	isKeepAlive, isIndirect := c.method.stream.ClientStreams && !c.isWatch(), conn.MayReachOtherServer()
+	state := c.server.routes.state.Load()
+	blockedDuration := time.Since(state.blockedTime)
+	if isIndirect && state.isBlocked() && blockedDuration >= minJoinDelay && !c.server.member.IsClusterLeaderless() && conn.JoinNameRound() {
+		return true
+	}
 	switch {
 	case isKeepAlive && !conn.HasReconnectedWithin(leaderlessReconnectionDelay):
 		// gRPC does not repeat a refused keepalive stream of clientv3, and its lease is running out.
-	case isIndirect && (isKeepAlive || c.isStreamLogin()) && time.Since(c.server.routes.state.Load().blockedTime) < balancerDetectionTimeout:
+	case isIndirect && (isKeepAlive || c.isStreamLogin()) && blockedDuration < balancerDetectionTimeout:
 		// The balancer may return the client several times within one TTL.
 	case !isIndirect && !isKeepAlive && (!c.isWatch() || !returnTime.IsZero()):
 		return false

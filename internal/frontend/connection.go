@@ -29,6 +29,8 @@ type Connection struct {
 	grpc                  *grpcserver.Connection
 	frontend              *Frontend
 	isSampled, isDraining atomic.Bool
+	// startOffset is when the gRPC server got the connection, as an offset from clockOrigin.
+	startOffset time.Duration
 	// polled is nil unless a poller reads the connection.
 	polled  *polledSocket
 	records recordBuffer

@@ -373,6 +373,7 @@ func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	conn.frontend, f.connections[conn] = f, struct{}{}
+	conn.startOffset = time.Since(clockOrigin)
 	f.addedCount++
 	f.census.addConnection(conn)
 	if ctx := f.config.NewContext(conn); len(f.pollers) > 0 && f.pollers[f.addedCount%len(f.pollers)].addConnection(conn) == nil {

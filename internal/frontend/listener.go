@@ -26,9 +26,8 @@ type listener struct {
 	gatewayTime atomic.Pointer[time.Time]
 	// acceptMutex is held during a pause.
 	acceptMutex sync.Mutex
-	// The last startNameRound, and the time until the next. Frontend.drainMutex guards them.
-	nameRoundTime     time.Time
-	nameRoundInterval time.Duration
+	// The schedules of RequestReconnection and JoinNameRound. Frontend.drainMutex guards them.
+	nameRounds, joinedNameRounds nameRoundSchedule
 
 	mutex    sync.Mutex
 	socket   net.Listener

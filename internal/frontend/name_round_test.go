@@ -6,16 +6,16 @@ import (
 )
 
 func TestNameRoundsBecomeRareInAnOutage(t *testing.T) {
-	l, now, roundCount := new(listener), time.Now(), 0
+	s, now, roundCount := new(nameRoundSchedule), time.Now(), 0
 	for range 600 {
-		if now = now.Add(time.Second); l.takeNameRoundTurn(now) {
+		if now = now.Add(time.Second); s.takeTurn(now, false) {
 			roundCount++
 		}
 	}
 	if roundCount != 14 {
 		t.Errorf("%d rounds in 10 minutes, expected 14", roundCount)
 	}
-	if now = now.Add(2 * maxIndirectInterval); !l.takeNameRoundTurn(now) || l.nameRoundInterval != minNameRoundInterval {
-		t.Errorf("the next outage starts with the interval %v, expected %v", l.nameRoundInterval, minNameRoundInterval)
+	if now = now.Add(2 * maxIndirectInterval); !s.takeTurn(now, false) || s.interval != minNameRoundInterval {
+		t.Errorf("the next outage starts with the interval %v, expected %v", s.interval, minNameRoundInterval)
 	}
 }

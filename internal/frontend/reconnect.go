@@ -45,7 +45,7 @@ func (c *Connection) RequestReconnection() bool {
 	if c.IsOnTrial() {
 		return false
 	}
-	if c.startNameRound() {
+	if c.startNameRound(false) {
 		return true
 	}
 	f.reconnections.Store(source, &endTime)
