@@ -13,6 +13,7 @@ on members and on the proxy. The connection and its other calls stay.
 
 **Test.** `TestUnreadRangeStreamsBlockNoOtherClient`.
 
-**Open.** 30 RangeStreams that each read one message every 3 s never count as unread. While their connection carries other traffic, they still block another client's large Range.
-
-**Expected failure.** `TestSlowlyReadRangeStreamsBlockNoOtherClient`.
+**Slow readers.** 30 RangeStreams that each read one message every 3 s never counted as unread, and still blocked another client's large Range.
+A stream now adds up its waits for its own window. If it took under 0.5 MiB for each second of them, the rate that a connection needs, it fails.
+That applies only while another connection waits, and this one holds over an eighth of the memory for large responses. `TestSlowlyReadRangeStreamsBlockNoOtherClient` fails without it.
+A cap on each connection's streams was rejected: a proxy has many clients on one connection.

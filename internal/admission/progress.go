@@ -14,6 +14,8 @@ const (
 	minProgressBytes = 1 << 20
 	// UnreadTimeout is the same limit for one stream that makes no progress. It leaves a stalled connection to the eviction.
 	UnreadTimeout = 2 * progressInterval
+	// MinProgressRate is that limit in bytes per second.
+	MinProgressRate = minProgressBytes / int(progressInterval/time.Second)
 	// The checks that begin within progressBatchDuration share a timer.
 	progressBatchDuration = progressInterval / 32
 )
@@ -92,6 +94,13 @@ func (b *progressBatch) runChecks() {
 func (a *Account) BlocksOthers() bool {
 	c := a.clients
 	return c.Bodies.isBlockedBy(a) || c.Decoded.isBlockedBy(a) || c.Responses.isBlockedBy(a) || a.HasManyCalls() && !a.canCharge(CallWorking, 0)
+}
+
+// BlocksOtherConnections reports whether a holds over an eighth of the memory for large responses, and another
+// connection waits for that memory. Up to an eighth, any reservation fits.
+func (a *Account) BlocksOtherConnections() bool {
+	responses := a.clients.Responses
+	return a.heldBytes[responsesIndex][classLarge].Load() > responses.classes[classLarge].limitBytes/8 && responses.turns[classLarge].hasOtherAccount(a)
 }
 
 func (c progressCheck) evictIfStalled() {

@@ -151,6 +151,13 @@ func (t *turns) runInTurn(ctx context.Context, account *Account, wait func() err
 	return wait()
 }
 
+// hasOtherAccount reports whether a call of another connection than that of account waits.
+func (t *turns) hasOtherAccount(account *Account) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.queues) > 1 || len(t.queues) == 1 && t.queues[account] == nil
+}
+
 func (t *turns) countCalls(account *Account, delta int) *Budget {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -176,6 +176,7 @@ func (s *stream) addDataFrame(message *outgoingMessage, frameBytes int) {
 	c.output.StartFrame(http2.FrameData, 0, s.id, frameBytes)
 	message.moveTo(&c.output, frameBytes)
 	s.isInsideMessage = message.byteCount > 0 || message.isContinued
+	s.progressBytes += frameBytes
 	c.countResponseBytes(frameBytes)
 }
 

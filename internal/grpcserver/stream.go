@@ -1,6 +1,9 @@
 package grpcserver
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // stream is the callTransport of a call on a Connection.
 type stream struct {
@@ -22,6 +25,9 @@ type stream struct {
 	receivedBytes int64
 	// sendWindowOffset is the stream's window less Connection.initialSendWindow.
 	sendWindowOffset int
+	// windowWaitDuration is how long SendReserved has waited for the stream's own window, while it sent progressBytes.
+	windowWaitDuration time.Duration
+	progressBytes      int
 }
 
 func (s *stream) getSendWindow() int { return s.connection.initialSendWindow + s.sendWindowOffset }

@@ -13,8 +13,11 @@ import (
 var errUnread = status.Errorf(codes.Unavailable,
 	"steadykv: the client read nothing of this response for %v while others waited for its memory", admission.UnreadTimeout)
 
+var errSlowlyRead = status.Errorf(codes.Unavailable,
+	"steadykv: the client read this response at under %d bytes/s while others waited for its memory", admission.MinProgressRate)
+
 // SendReserved is Send for a response that holds memory of account. While others wait
-// for that memory, it fails if the client reads other streams of the connection, but not this one.
+// for that memory, it fails if the client reads other streams of the connection, but this one too slowly.
 func (c *Call) SendReserved(body mem.BufferSlice, account *admission.Account) error {
 	account.StartSend()
 	defer account.FinishSend()
@@ -34,13 +37,26 @@ func (s *stream) waitForWindow() error {
 			return err
 		} else if isExpired && account.BlocksOthers() {
 			return errUnread
+		} else if s.detectSlowReader() && account.BlocksOtherConnections() {
+			return errSlowlyRead
 		}
 	}
 	return nil
 }
 
+// detectSlowReader evaluates and restarts the measurement once the waits add up to admission.UnreadTimeout.
+func (s *stream) detectSlowReader() (isSlow bool) {
+	if s.windowWaitDuration >= admission.UnreadTimeout {
+		isSlow = int(float64(s.progressBytes)/s.windowWaitDuration.Seconds()) < admission.MinProgressRate
+		s.windowWaitDuration, s.progressBytes = 0, 0
+	}
+	return isSlow
+}
+
 func (s *stream) waitForWindowWithin(timeout time.Duration) (isExpired bool, err error) {
-	deadline := time.Now().Add(timeout)
+	startTime := time.Now()
+	defer func() { s.windowWaitDuration += time.Since(startTime) }()
+	deadline := startTime.Add(timeout)
 	defer time.AfterFunc(timeout, s.handleDeadline).Stop()
 	for err == nil && s.getSendWindow() <= 0 {
 		if time.Until(deadline) <= 0 {

@@ -10,14 +10,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
 // Each stream opens its window within admission.UnreadTimeout, so none counts as unread.
 func TestSlowlyReadRangeStreamsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 609, "the call has no answer")
 	cluster, ctx := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-inflight-response-bytes=268435456"}}), harness.NewContext(t)
 	putRandomValues(t, cluster.NewClient(), 500, 500, 40<<10)
 	conn, err := grpc.NewClient(strings.TrimPrefix(cluster.Members[0].ClientURL, "http://"),
