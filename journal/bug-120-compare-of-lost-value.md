@@ -10,15 +10,26 @@ Found by a model tester (known issues).
 
 **Cost.** An entry with a value compare can cause one more sync, for which its own response does not wait.
 
-**Open.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decides equality by CRC32C, and `<` and `>` wait for a peer that has applied the entry.
+**Without the record.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decided equality by CRC32C. On three processes with a colliding operand, a member that was down during the Txn served the other branch, and all did if none had written the record.
 
-**Why no recovery can do better.** Take two runs that differ only in the value: in one it equals the operand, and in the other it has the operand's length and CRC32C. Their Txns are acknowledged with opposite results. Once the value is destroyed everywhere and no record is durable, their disks are identical, so any recovery is wrong in one of them, or stops in both. "Equal" is wrong only for a CRC32C collision. A fix must therefore store more before the acknowledgement. None of these was built:
+**Why no recovery can do better.** Take two runs that differ only in the value: in one it equals the operand, and in the other it has the operand's length and CRC32C. Their Txns are acknowledged with opposite results. Once the value is destroyed everywhere and no record is durable, their disks are identical, so any recovery is wrong in one of them, or stops in both. "Equal" is wrong only for a CRC32C collision. A recovery that never stops must therefore store more before the acknowledgement. None of these was built:
 
 - A result that the proposer adds to the entry says nothing if the key changes between the proposal and the entry.
 - A longer digest changes every stored value and the state hash, and still does not decide `<` or `>`.
 - A response that waits until a majority has the record adds a second commit to every such Txn.
 
-**Tests.** `TestReplayRepeatsComparesOfDamagedValue` and, expected to fail, `TestCompareOfLostValueWithoutLoggedResult` in `internal/storage`.
+**Second fix.** From cluster version 3, an equal CRC32C decides nothing if a peer has applied the entry; the member imports from that peer instead.
+An export still assumes equality, so that it keeps the later writes, but lists that under `Missing:`.
+The cost is that import, and an exit if such a value becomes unreadable within its entry and no peer supplies it.
+
+**Open.** Equality is still assumed in two cases. Never assuming it was built and tried:
+
+- If no member has applied the entry, the three processes then gave no wrong answer, but served nothing until a restore. So does every ordinary compare-and-swap
+  in that state, and the fault test `sim.TestCompareOfLostValueStopsNoWrites` failed. To get that behavior, make `Replica.isCompareResultLost` return false.
+- At cluster version 2, the log of release 04687cf has no results, and `TestReplayOfCompareOfDamagedValueKeepsTheDirectory` ended in a quarantine.
+
+**Tests.** `TestReplayRepeatsComparesOfDamagedValue` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`, and `sim.TestLaggingMemberImportsResultOfCollidingCompare`.
+`TestCompareOfLostValueWithoutLoggedResult` is expected to fail.
 
 **Replaced tests.** The new record changes the simulator's schedules. `TestOperatorLosesNoWriteOfMemberWithHungDisk` no longer reached the operator's command with its seed; it now runs that seed and seven more.
 In `TestLossyFollowerRedirectsCallsAfterOneStall`, a simulated watch client had read 1,977 of 2,049 revisions at the limit, while the member waited for room in its queue. Such a client now polls faster after the workload; the limit is unchanged.

@@ -21,3 +21,8 @@ unchanged keys and their history again. The discard is a new catch-up record, wh
 **Open.** A disk that another program has filled, or that is smaller than the others' data, has no room for the checkpoint that would free its
 garbage (`TestFullDiskFreesItsGarbage`, expected to fail). Deleting compacted segments without a checkpoint was tried, and
 [removed](bug-657-segments-deleted-without-checkpoint.md) because it lost data.
+
+**A reserve that is released at the first `ENOSPC`** was tried on the simulated disk, with 38 segments in use. A checkpoint waits until the log is durable, so the
+buffered entries take the reserve first: with 2, 6 and 18 segments buffered, reserves of 2, 4 and 16 segments gave no checkpoint, and 4, 8 and 32 did. No size helped
+once another program took the released space. It was not kept: it would permanently take more than `--max-unsynced-bytes`, up to 512 MiB, plus a checkpoint from every disk,
+and fix neither a program that keeps writing nor a disk that is too small.

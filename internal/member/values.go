@@ -66,7 +66,7 @@ func (n *node) describeUnavailableValues() (descriptions []string) {
 	}
 	if value, isBlocked := errors.AsType[*mvcc.ValueError](n.replica.GetApplyError()); isBlocked && errors.Is(value, mvcc.ErrDamaged) {
 		descriptions = append(descriptions, fmt.Sprintf("the next entry compares the damaged value of revision %d, so this member applies nothing; "+
-			"start all members, and use `steadykv snapshot restore` if all report this", value.Revision))
+			"start all members, and use `steadykv snapshot export` and `steadykv snapshot restore` if all report this", value.Revision))
 	}
 	return descriptions
 }

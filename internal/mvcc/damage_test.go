@@ -128,7 +128,7 @@ func TestTransientReadErrorIsNotDamage(t *testing.T) {
 	store.SetPeers(NoPeers{})
 	store.config.Values = failingReader{syscall.EMFILE}
 	_, err := store.getValue("a")
-	for _, err := range []error{err, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "x")), true)} {
+	for _, err := range []error{err, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "x")), DigestAssumesEquality)} {
 		if !errors.Is(err, syscall.EMFILE) || errors.Is(err, ErrDamaged) || store.Stats().DamagedValues != 0 {
 			t.Errorf("error = %v with %d damaged values, expected only %v", err, store.Stats().DamagedValues, syscall.EMFILE)
 		}
@@ -242,20 +242,23 @@ func TestCommittedCompareOfLostValueUsesItsDigest(t *testing.T) {
 	} {
 		store := newRestartedStore(t).damageValue("value-a")
 		encoded := AppendTxn(nil, makeValueCompare("a", test.result, test.operand))
-		requireValueError(t, store.PrepareTxn(encoded, true), "a", false)
+		requireValueError(t, store.PrepareTxn(encoded, DigestAssumesEquality), "a", false)
 		store.SetPeers(NoPeers{})
-		requireValueError(t, store.PrepareTxn(encoded, false), "a", true)
-		if err := store.PrepareTxn(encoded, true); (err == nil) != test.isDecided {
+		requireValueError(t, store.PrepareTxn(encoded, DigestUnused), "a", true)
+		if err := store.PrepareTxn(encoded, DigestAssumesEquality); (err == nil) != test.isDecided {
 			t.Errorf("%+v: error = %v", test, err)
-		} else if err == nil && store.applyCompare(t, encoded, true) != test.holds {
+		} else if err == nil && store.applyCompare(t, encoded, DigestAssumesEquality) != test.holds {
 			t.Errorf("%+v: the compare has the opposite result", test)
+		}
+		if err := store.PrepareTxn(encoded, DigestProvesInequality); (err == nil) != (test.isDecided && test.operand != "value-a") {
+			t.Errorf("%+v: error = %v with DigestProvesInequality", test, err)
 		}
 	}
 }
 
-func (s testStore) applyCompare(t testing.TB, encoded []byte, comparesDigests bool) (holds bool) {
+func (s testStore) applyCompare(t testing.TB, encoded []byte, policy DigestPolicy) (holds bool) {
 	t.Helper()
-	result, err := s.ApplyTxn(encoded, 0, ApplyOptions{NeedsResponse: true, ComparesDigests: comparesDigests})
+	result, err := s.ApplyTxn(encoded, 0, ApplyOptions{NeedsResponse: true, DigestPolicy: policy})
 	requireNoError(t, err)
 	response, err := result.Response()
 	requireNoError(t, err)
@@ -277,7 +280,7 @@ func TestValueDamagedInItsEntryIsComparedButNotServed(t *testing.T) {
 	_, err = store.getValue("a")
 	requireValueError(t, err, "a", true)
 	compare := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "count=3"))
-	if requireNoError(t, store.PrepareTxn(compare, false)); !store.applyCompare(t, compare, false) {
+	if requireNoError(t, store.PrepareTxn(compare, DigestUnused)); !store.applyCompare(t, compare, DigestUnused) {
 		t.Error("the compare fails, but it holds in release 0.2.0")
 	}
 }
@@ -348,10 +351,10 @@ func TestCompareOfValueEvictedAfterPrepareTxnReadsTheDisk(t *testing.T) {
 	value, colliding := "header"+appendOwnChecksum("first"), "header"+appendOwnChecksum("other")
 	store.mustApply(t, makePut("a", value))
 	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, colliding))
-	requireNoError(t, store.PrepareTxn(encoded, true))
+	requireNoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
 	store.getResidentValue(store.getLatest(store.findKey([]byte("a"))))[storedHeaderBytes] ^= 1
 	store.requireValue(t, "a", value)
-	if store.applyCompare(t, encoded, true) {
+	if store.applyCompare(t, encoded, DigestAssumesEquality) {
 		t.Error("the value equals a different operand with the same digest")
 	}
 }
@@ -361,7 +364,7 @@ func TestDigestDoesNotDecideCompareOfValuesThatEndInTheirChecksum(t *testing.T) 
 	store.mustApply(t, makePut("a", appendOwnChecksum("first")))
 	store = store.restart(t).damageValue("first")
 	store.SetPeers(NoPeers{})
-	requireValueError(t, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, appendOwnChecksum("second"))), true), "a", true)
+	requireValueError(t, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, appendOwnChecksum("second"))), DigestAssumesEquality), "a", true)
 }
 
 func TestReadableHistoryStartsAfterUnavailableValue(t *testing.T) {
@@ -386,9 +389,9 @@ func TestCompareOfLostValueIsDecidedAfterPeerBecomesUnreachable(t *testing.T) {
 	store := newRestartedStore(t).damageValue("value-a")
 	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "value-a"))
 	store.SetPeers(NoPeers{})
-	requireNoError(t, store.PrepareTxn(encoded, true))
+	requireNoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
 	store.SetPeers(testPeers{nil})
-	if store.repair(t); !store.applyCompare(t, encoded, true) {
+	if store.repair(t); !store.applyCompare(t, encoded, DigestAssumesEquality) {
 		t.Error("the compare fails")
 	}
 }

@@ -133,7 +133,7 @@ func TestValuesBeyondMemoryLimitAreReadOnDemand(t *testing.T) {
 		Key: []byte("key/"), RangeEnd: []byte("key0"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL,
 		TargetUnion: &pb.Compare_Value{Value: []byte(makeSeededValue(keyCount-1, valueBytes))},
 	}}}
-	requireNoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), true))
+	requireNoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality))
 	if response, err := store.apply(compareAll); err != nil || response.Succeeded {
 		t.Fatalf("the compare returned %v, %v, expected that it finds the last value", response, err)
 	}

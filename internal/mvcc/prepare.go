@@ -24,12 +24,12 @@ const checksumResidue = 0x48674bc7
 func (s *Store) HasUnloadedValues() bool { return s.isLoading.Load() || s.damagedCount.Load() > 0 }
 
 // PrepareTxn loads the values that encoded may compare in any branch. Once it has
-// succeeded, ApplyTxn with the same comparesDigests reads nothing for encoded, even
+// succeeded, ApplyTxn with the same policy reads nothing for encoded, even
 // after other transactions, unless the values far exceed Config.MemoryBytes.
 // It ignores a malformed encoding.
-func (s *Store) PrepareTxn(encoded []byte, comparesDigests bool) error {
+func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy) error {
 	return s.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
-		_, isDecided := s.compareUnreadableItem(it, compare, comparesDigests)
+		_, isDecided := s.compareUnreadableItem(it, compare, policy)
 		return isDecided && it.record.condition == conditionLost
 	})
 }
@@ -117,24 +117,24 @@ func (s *Store) listUnloadedValues(compare *comparison) (items []item, err error
 
 // compareWithoutValue evaluates compare for a committed transaction whose value every
 // member has lost since it was proposed. The result is that of a member that applied
-// the transaction earlier, unless the operand has the digest of a different value.
-func (x *index) compareWithoutValue(record *versionRecord, compare *comparison, comparesDigests bool) (holds, isDecided bool) {
-	if !comparesDigests {
+// the transaction earlier, unless DigestAssumesEquality meets a collision.
+func (x *index) compareWithoutValue(record *versionRecord, compare *comparison, policy DigestPolicy) (holds, isDecided bool) {
+	if policy == DigestUnused {
 		value, isLogged := x.loggedValues[record.address]
 		return compare.accepts(bytes.Compare(value, compare.value)), isLogged
 	}
 	if crc32.Checksum(compare.value, castagnoli) == record.digest {
-		return compare.accepts(0), record.digest != checksumResidue
+		return compare.accepts(0), policy == DigestAssumesEquality && record.digest != checksumResidue
 	}
 	// A stored value is not empty, so it follows an empty operand.
 	return compare.accepts(1), len(compare.value) == 0 || compare.accepts(1) == compare.accepts(-1)
 }
 
 // compareUnreadableItem is compareWithoutValue for a caller that holds no lock.
-func (s *Store) compareUnreadableItem(it *item, compare *comparison, comparesDigests bool) (holds, isDecided bool) {
+func (s *Store) compareUnreadableItem(it *item, compare *comparison, policy DigestPolicy) (holds, isDecided bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.compareWithoutValue(&it.record, compare, comparesDigests)
+	return s.compareWithoutValue(&it.record, compare, policy)
 }
 
 // keepLoggedValue adds a put's value, which fails its checksum, to loggedValues.

@@ -35,8 +35,8 @@ type ApplyOptions struct {
 	// transactions waits for readers once. The caller must call ReleaseLock
 	// before it blocks or calls any other method that locks.
 	KeepsLock bool
-	// ComparesDigests decides a compare of a lost value by its digest.
-	ComparesDigests bool
+	// DigestPolicy applies to compares of lost values.
+	DigestPolicy DigestPolicy
 	// CompareResults, unless nil, records or supplies the results of value compares.
 	CompareResults *CompareResults
 	// MaxComparedKeys, unless 0, fails a transaction once its successful compares have covered more keys.
@@ -255,7 +255,7 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 			}
 			isDecided := false
 			if keyCount++; t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
-				holds, isDecided = t.compareWithoutValue(version, compare, t.options.ComparesDigests)
+				holds, isDecided = t.compareWithoutValue(version, compare, t.options.DigestPolicy)
 			}
 			if !isDecided {
 				holds, items = true, append(items, item{record: *version})
@@ -297,7 +297,7 @@ func (t *transaction) compareValue(items []item, compare *comparison) (holds boo
 	}
 	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
 	if t.mode == modeApply && errors.Is(err, ErrDamaged) {
-		if holds, isDecided := t.compareUnreadableItem(&items[0], compare, t.options.ComparesDigests); isDecided {
+		if holds, isDecided := t.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
 			return holds, nil
 		}
 	}

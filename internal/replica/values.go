@@ -36,6 +36,25 @@ func (r *Replica) GetApplyError() error {
 	return nil
 }
 
+// isCompareResultLost reports whether the next entry needs a value that no member has, and no member has applied it.
+// Otherwise the value or an import gives the right result, which an equal digest does not prove.
+func (r *Replica) isCompareResultLost() bool {
+	blocked := r.applier.blocked.Load()
+	if blocked == nil {
+		return false
+	}
+	if value, isValueError := errors.AsType[*mvcc.ValueError](blocked.cause); !isValueError || !value.IsLost {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.hasPeerApplied(blocked.index)
+}
+
+func (r *Replica) hasPeerApplied(index uint64) bool {
+	return slices.ContainsFunc(r.rankPeers(false), func(peer health.MemberStatus) bool { return peer.Report.AppliedIndex >= index })
+}
+
 // importPastDamagedValue starts an import if the applier has waited too long for a
 // damaged value, and a peer has applied the entry that needs it. It also releases an import that waits for the applier.
 func (r *Replica) importPastDamagedValue() {
@@ -45,8 +64,7 @@ func (r *Replica) importPastDamagedValue() {
 		return
 	}
 	minIndex := max(blocked.index, r.status.BaseIndex)
-	hasApplied := func(peer health.MemberStatus) bool { return peer.Report.AppliedIndex >= minIndex }
-	if r.runningTime-i.applierProgressAt < blockedApplyTimeout || !slices.ContainsFunc(r.rankPeers(false), hasApplied) {
+	if r.runningTime-i.applierProgressAt < blockedApplyTimeout || !r.hasPeerApplied(minIndex) {
 		return
 	}
 	r.logger.Warn("no peer supplies a damaged value that an entry needs; importing state from a peer", "min_index", minIndex, "error", blocked.cause)

@@ -165,7 +165,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
 			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE), KeepsLock: true,
-			CompareResults: &m.compares.current, ComparesDigests: m.comparesDigests(), MaxComparedKeys: m.getMaxComparedKeys(),
+			CompareResults: &m.compares.current, DigestPolicy: m.getDigestPolicy(), MaxComparedKeys: m.getMaxComparedKeys(),
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())

@@ -16,6 +16,8 @@ type compareLog struct {
 	// recorded has, by index, the encoded results of entries that an earlier run applied and this one has not.
 	recorded     map[uint64][]byte
 	appendRecord func(index uint64, record []byte)
+	// assumesEquality is set by SetAssumesEqualDigests.
+	assumesEquality bool
 }
 
 // SetCompareLogger makes Apply call appendRecord after each entry with a value compare, before any

@@ -13,8 +13,22 @@ import (
 // compares a value that cannot be read now. The caller repeats the call.
 var ErrValueNeeded = errors.New("the entry compares a value that is not readable")
 
-// comparesDigests is false while members of release 0.2.0 may apply the same entry.
-func (m *Machine) comparesDigests() bool { return m.ClusterVersion() >= version.Cluster2 }
+// getDigestPolicy follows the earlier releases while they may apply the same entry. Their logs have no compare results.
+func (m *Machine) getDigestPolicy() mvcc.DigestPolicy {
+	switch clusterVersion := m.ClusterVersion(); {
+	case clusterVersion < version.Cluster2:
+		return mvcc.DigestUnused
+	case clusterVersion == version.Cluster2 || m.compares.assumesEquality:
+		return mvcc.DigestAssumesEquality
+	}
+	return mvcc.DigestProvesInequality
+}
+
+// SetAssumesEqualDigests makes Apply take a lost value for equal to an operand with its CRC32C.
+// It is for an entry whose result no member has. Only the caller of Apply may call it.
+func (m *Machine) SetAssumesEqualDigests(assumesEquality bool) {
+	m.compares.assumesEquality = assumesEquality
+}
 
 // getMaxComparedKeys is 0, for no limit, while members of release 0.2.0 may apply the same entry.
 func (m *Machine) getMaxComparedKeys() int {
@@ -32,7 +46,7 @@ func (m *Machine) loadValues(entry *raft.Entry) error {
 	}
 	for command := range iterateCommands(entry) {
 		if encoded := command.getTxn(); encoded != nil {
-			if err := m.store.PrepareTxn(encoded, m.comparesDigests()); err != nil {
+			if err := m.store.PrepareTxn(encoded, m.getDigestPolicy()); err != nil {
 				return fmt.Errorf("%w: %w", ErrValueNeeded, err)
 			}
 		}

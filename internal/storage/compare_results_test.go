@@ -3,6 +3,9 @@ package storage
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +14,7 @@ import (
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/version"
+	"steadykv/internal/vfs"
 )
 
 const comparedValue = "compared value"
@@ -61,8 +65,37 @@ func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
 	f.restartWithDamagedValue()
 	machine := f.storage.Machine()
 	machine.Store().SetPeers(mvcc.NoPeers{})
+	machine.SetAssumesEqualDigests(true) // as the replica does if no peer has applied the entry
 	if _, err := machine.Apply(f.restored.Entries[0], 0); err == nil && machine.Store().Revision() != expectedRevision {
 		t.Fatal("the result of the Txn changed")
+	}
+}
+
+func TestExportReportsAssumedCompareAndKeepsLaterWrites(t *testing.T) {
+	f := newCompareFixture(t, version.MaxCluster)
+	f.storage.Machine().SetCompareLogger(nil)
+	f.commitPutIf("b", "value", &pb.Compare{Key: []byte("a"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(comparedValue)}})
+	f.commitPutIf("c", "later")
+	expectedHash := f.storage.Machine().Store().Hash()
+	f.restartWithDamagedValue()
+	exportedDirectory := t.TempDir()
+	segmentNames, err := f.memory.List(filepath.Join(testDirectory, segmentsName))
+	f.requireNoError(err)
+	f.requireNoError(os.Mkdir(filepath.Join(exportedDirectory, segmentsName), 0o700))
+	paths := []string{formatName, checkpointName}
+	for _, name := range segmentNames {
+		paths = append(paths, filepath.Join(segmentsName, name))
+	}
+	for _, path := range paths {
+		content, err := vfs.ReadFile(f.memory, filepath.Join(testDirectory, path))
+		f.requireNoError(err)
+		f.requireNoError(os.WriteFile(filepath.Join(exportedDirectory, path), content, 0o600))
+	}
+	opened, err := OpenReadOnly(ReadOnlyOptions{Directory: exportedDirectory})
+	f.requireNoError(err)
+	defer opened.Close()
+	if hash := opened.Machine.Store().Hash(); hash != expectedHash || len(opened.Losses) != 1 || !strings.Contains(opened.Losses[0], "the result of log entry 3") {
+		t.Fatalf("hash %x and losses %q, expected hash %x and the result of log entry 3", hash, opened.Losses, expectedHash)
 	}
 }
 

@@ -34,6 +34,8 @@ type tolerantReplay struct {
 	end uint64
 	// hasApplyFailed means that the machine may hold a part of an entry's effects.
 	hasApplyFailed bool
+	// assumptions describe the entries that applyWithAssumptions could not decide.
+	assumptions []string
 }
 
 // recoverState replays the log, as far as it can, on a machine that load has filled.
@@ -68,6 +70,7 @@ func (r *directoryReader) recoverState(load func(*ReadOnly) (replayPlan, error))
 	case t.hasApplyFailed:
 		err = errors.New("two replays of the log failed at different entries: " + cause.Error())
 	default:
+		opened.Losses = append(opened.Losses, t.assumptions...)
 		err = t.describeUnreachable(opened, r, cause)
 	}
 	if err != nil {
@@ -119,7 +122,7 @@ func (t *tolerantReplay) applyAllowed(index uint64) error {
 	if t.plan.stopCause != nil {
 		maxIndex = t.plan.stopIndex
 	}
-	if err := t.applyThrough(min(index, maxIndex)); err != nil {
+	if err := t.applyWithAssumptions(min(index, maxIndex)); err != nil {
 		t.hasApplyFailed = true
 		return err
 	}
@@ -127,6 +130,26 @@ func (t *tolerantReplay) applyAllowed(index uint64) error {
 		return t.plan.stopCause
 	}
 	return nil
+}
+
+// applyWithAssumptions is applyThrough, but continues past a compare of a lost value with an operand that has its CRC32C.
+func (t *tolerantReplay) applyWithAssumptions(index uint64) error {
+	for {
+		cause := t.applyThrough(index)
+		value, isValueError := errors.AsType[*mvcc.ValueError](cause)
+		if !isValueError || !value.IsLost || !errors.Is(cause, state.ErrValueNeeded) {
+			return cause
+		}
+		blockedIndex := t.machine.Applied().Index + 1
+		t.machine.SetAssumesEqualDigests(true)
+		err := t.applyThrough(blockedIndex)
+		t.machine.SetAssumesEqualDigests(false)
+		if err != nil {
+			return err
+		}
+		t.assumptions = append(t.assumptions, fmt.Sprintf("the result of log entry %d, which compares the lost value of key %q; "+
+			"the export takes that value for equal to an operand with the same CRC32C", blockedIndex, value.Key))
+	}
 }
 
 // applyUnconfirmed applies the entries after the last applied index in the log. A member

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// One member is down during a compare whose operand has the CRC32C of a different value. Every copy of that value is then lost.
+func TestLaggingMemberImportsResultOfCollidingCompare(t *testing.T) {
+	runConfigured(t, 3, func(p *parameters) { p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0 }, func(s *simulation) {
+		var segments [][]segmentFile
+		var lost *mvccpb.KeyValue
+		s.waitUntil("a current value can be damaged", func() bool {
+			var values [][]byte
+			segments, values = s.listDamageableValues()
+			for _, current := range s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision) {
+				if containsValue(values, current.Value) {
+					lost = current
+				}
+			}
+			return lost != nil
+		})
+		s.workload.isPaused, s.faults.values.lost = true, [][]byte{lost.Value}
+		for i, h := range s.hosts {
+			h.process.maintenance.starvedUntil = s.now + time.Hour
+			s.damageValue(segments[i], lost.Value)
+		}
+		s.findFollower().process.applier.starvedUntil = s.now + time.Hour
+		leader, operand := s.findLeader(), bytes.Clone(lost.Value)
+		binary.LittleEndian.PutUint64(operand, binary.LittleEndian.Uint64(operand)^(crc32.Castagnoli<<1|1))
+		leader.submitTxnRequest(&pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: lost.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: operand}}},
+			Success: []*pb.RequestOp{newPutOperation(&pb.PutRequest{Key: lost.Key, Value: operand})},
+		})
+		s.runFor(100 * time.Millisecond)
+		for _, h := range s.hosts {
+			h.killProcess()
+			h.downUntil = 0
+		}
+		s.runFor(5 * time.Second)
+		s.workload.isPaused = false
+	})
+}
