@@ -24,9 +24,8 @@ type authorizer struct {
 	passwords *auth.Passwords
 	// queuedLoginCount counts the calls in verifyPassword.
 	queuedLoginCount atomic.Int64
-	// hasImportedTokens is set once a peer has listed its extensions, or waitForTokenImport has timed out.
-	hasImportedTokens atomic.Bool
-	// hasLoadedTokenFile is the same for loadTokenFile.
+	imports          tokenImports
+	// hasLoadedTokenFile is set once loadTokenFile has returned, or waitForTokenImport has timed out.
 	hasLoadedTokenFile atomic.Bool
 }
 

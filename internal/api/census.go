@@ -31,14 +31,14 @@ func (s *Server) fetchCensuses(ctx context.Context) {
 		census.RetainPeers(ids)
 		return true
 	}
-	s.pollPeers(ctx, retainMembers, func(id uint64) error {
+	s.pollPeers(ctx, s.member.ListServingPeers, retainMembers, func(id uint64) error {
 		return census.UpdatePeer(id, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) })
 	})
 }
 
-// pollPeers calls fetch for each serving peer in each round that beginRound accepts, until ctx ends.
+// pollPeers calls fetch for each of listPeers in each round that beginRound accepts, until ctx ends.
 // A slow peer delays only its own.
-func (s *Server) pollPeers(ctx context.Context, beginRound func() bool, fetch func(id uint64) error) {
+func (s *Server) pollPeers(ctx context.Context, listPeers func() []uint64, beginRound func() bool, fetch func(id uint64) error) {
 	isFetching, finished := make(map[uint64]bool), make(chan uint64)
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
@@ -63,7 +63,7 @@ func (s *Server) pollPeers(ctx context.Context, beginRound func() bool, fetch fu
 			if !beginRound() {
 				continue
 			}
-			for _, id := range s.member.ListServingPeers() {
+			for _, id := range listPeers() {
 				if !isFetching[id] {
 					isFetching[id] = true
 					fetches.Go(func() { fetchFromPeer(id) })

@@ -3,10 +3,8 @@ package api
 import (
 	"context"
 	"strings"
-	"sync"
 	"time"
 
-	"steadykv/internal/auth"
 	"steadykv/internal/serving"
 	"steadykv/internal/transport"
 	"steadykv/internal/wait"
@@ -15,9 +13,9 @@ import (
 // maxTokenImportWait covers a fetch and its first retry.
 const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
 
-// waitForTokenImport delays the refusal of an expired simple token until a member that has just started knows its uses elsewhere.
+// waitForTokenImport delays the refusal of an expired simple token until a member that has just started or returned knows its uses elsewhere.
 func (a *authorizer) waitForTokenImport(ctx context.Context) {
-	if a.tokens.HasFixedExpiry() || a.hasTokenUses() {
+	if a.tokens.HasFixedExpiry() {
 		return
 	}
 	current, token := a.loadState(), strings.TrimPrefix(serving.GetToken(ctx), "Bearer ")
@@ -28,13 +26,13 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) {
 		return
 	}
 	if wait.Until(ctx, maxTokenImportWait, "the token extensions are imported", a.hasTokenUses) != nil && ctx.Err() == nil {
-		a.hasImportedTokens.Store(true)
+		a.imports.recordTimeout(a.backend.member.ListHeardPeers())
 		a.hasLoadedTokenFile.Store(true)
 	}
 }
 
 func (a *authorizer) hasTokenUses() bool {
-	return a.hasLoadedTokenFile.Load() && (a.hasImportedTokens.Load() || len(a.backend.member.ListServingPeers()) == 0)
+	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.backend.member.ListHeardPeers())
 }
 
 // shareTokens makes a use of a simple token on any member extend it on all, until ctx ends.
@@ -51,22 +49,17 @@ func (s *Server) shareTokens(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	var mutex sync.Mutex
-	cursors := make(map[uint64]auth.ExtensionCursor)
-	s.pollPeers(ctx, s.isAuthEnabled, func(id uint64) error {
-		mutex.Lock()
-		cursor, requestTime := cursors[id], time.Now()
-		mutex.Unlock()
-		response, err := callPeer(ctx, id, cursor.EncodeRequest())
-		if err == nil {
-			cursor, err = tokens.ImportExtensions(response, requestTime)
+	imports := &s.authorizer.imports
+	s.pollPeers(ctx, s.member.ListHeardPeers, s.isAuthEnabled, func(id uint64) error {
+		requestTime := time.Now()
+		response, err := callPeer(ctx, id, imports.getCursor(id).EncodeRequest())
+		if err != nil {
+			return err
 		}
+		cursor, err := tokens.ImportExtensions(response, requestTime)
 		if err == nil {
-			s.authorizer.hasImportedTokens.Store(true)
+			imports.recordImport(id, cursor, requestTime)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		cursors[id] = cursor
 		return err
 	})
 }

@@ -34,6 +34,14 @@ func (m *Member) ListServingPeers() (ids []uint64) {
 	return ids
 }
 
+// ListHeardPeers returns the peers that this member hears, whether or not they serve.
+func (m *Member) ListHeardPeers() (ids []uint64) {
+	if n := m.node.Load(); n != nil {
+		n.replica.VisitPeerReports(func(id uint64, _ health.Report) { ids = append(ids, id) })
+	}
+	return ids
+}
+
 // IsClusterLeaderless is described in package replica.
 func (m *Member) IsClusterLeaderless() bool {
 	n := m.node.Load()

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"steadykv/internal/auth"
+)
+
+// maxTokenImportAge is the age at which the extensions from a peer no longer justify the refusal of a token.
+const maxTokenImportAge = 5 * time.Second
+
+// tokenImports records how far and when each peer's token extensions were read. It is safe for concurrent use.
+type tokenImports struct {
+	mutex sync.Mutex
+	peers map[uint64]*tokenImport
+}
+
+type tokenImport struct {
+	cursor      auth.ExtensionCursor
+	requestTime time.Time
+	// hasTimedOut is set from a timeout of waitForTokenImport until an import that takes at most fetchInterval.
+	hasTimedOut bool
+}
+
+func (i *tokenImport) isAwaited() bool {
+	return !i.hasTimedOut && time.Since(i.requestTime) > maxTokenImportAge
+}
+
+// ensurePeer requires mutex.
+func (t *tokenImports) ensurePeer(id uint64) *tokenImport {
+	if t.peers == nil {
+		t.peers = make(map[uint64]*tokenImport)
+	}
+	if t.peers[id] == nil {
+		t.peers[id] = new(tokenImport)
+	}
+	return t.peers[id]
+}
+
+func (t *tokenImports) getCursor(id uint64) auth.ExtensionCursor {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.ensurePeer(id).cursor
+}
+
+func (t *tokenImports) recordImport(id uint64, cursor auth.ExtensionCursor, requestTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.ensurePeer(id)
+	peer.cursor, peer.requestTime = cursor, requestTime
+	// A peer that keeps answering slowly must not delay refusals again and again.
+	peer.hasTimedOut = peer.hasTimedOut && time.Since(requestTime) > fetchInterval
+}
+
+// areCurrent reports whether no import from the peers with ids is awaited.
+func (t *tokenImports) areCurrent(ids []uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !slices.ContainsFunc(ids, func(id uint64) bool { return t.ensurePeer(id).isAwaited() })
+}
+
+func (t *tokenImports) recordTimeout(ids []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range ids {
+		if peer := t.ensurePeer(id); peer.isAwaited() {
+			peer.hasTimedOut = true
+		}
+	}
+}
