@@ -14,6 +14,8 @@ const (
 	commitIndexVerifies
 	voteVerifies
 	restartVerifies
+	formerLeaderOmitsCommitted
+	followerOmitsUncommitted
 
 	noGenerationCheck
 	foreignIsUnverified
@@ -82,6 +84,8 @@ var quickCases = []checkCase{
 	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksLiveness: true}},
 	{"3 voters, operator with an unverified copy", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
 	{"3 voters, tags", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: taggedFaults, hasTags: true}},
+	{"3 voters, a former leader's vote", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
+	{"3 voters, 2 former leaders' votes", findingNone, parameters{voters: 3, elections: 2, entries: 4, hasFormerLeaderVotes: true}},
 	{"5 voters", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
 	{"2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults}},
 	{"2 voters, 2 elections", findingNone, parameters{voters: 2, elections: 2, entries: 4, faults: 1, kinds: allFaults}},
@@ -98,6 +102,7 @@ var sampledCases = []checkCase{
 	{"sampled: 3 voters, tags", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: taggedFaults, hasTags: true, hasImports: true, walks: 20_000}},
 	{"sampled: 1 to 4 voters", findingNone, parameters{voters: 2, learners: 2, changes: 3, elections: 3, entries: 10, faults: 3, kinds: allFaults &^ faultCopy, stops: 2, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
+	{"sampled: 2 to 5 voters, former leaders' votes", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, hasFormerLeaderVotes: true, walks: 20_000}},
 	{"sampled: operator with old disks", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, walks: 20_000}},
 	{"sampled: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
 }
@@ -112,6 +117,9 @@ var largeCases = []checkCase{
 	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld}},
 	{"large: 3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 2, checksLiveness: true}},
 	{"large: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: intactDiskFaults, stops: 1, checksLiveness: true}},
+	{"large: 5 voters, a former leader's vote", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
+	{"large: 3 voters, 2 former leaders' votes", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, hasFormerLeaderVotes: true}},
+	{"large: 1 change, a former leader's vote", findingNone, parameters{voters: 3, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: faultCopy, hasFormerLeaderVotes: true}},
 	{"large: 2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
 	{"large: 1 voter, unsynced state", findingNone, parameters{voters: 1, elections: 2, entries: 4, faults: 2, kinds: allFaults &^ faultCopy, hasUnsyncedState: true}},
 	{"large: from 4 voters, 1 change", findingNone, parameters{voters: 4, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
@@ -126,6 +134,8 @@ var weakenedCases = []checkCase{
 	{"reaching the commit index verifies", findingLostWrite, parameters{weakened: commitIndexVerifies, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
 	{"a vote for the winner verifies", findingLostWrite, parameters{weakened: voteVerifies, voters: 3, elections: 2, entries: 2, faults: 1, kinds: faultCopy}},
 	{"a process restart verifies", findingLostWrite, parameters{weakened: restartVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+	{"a former leader votes without its committed entries", findingLostWrite, parameters{weakened: formerLeaderOmitsCommitted, voters: 3, elections: 1, entries: 2, hasFormerLeaderVotes: true}},
+	{"a follower votes like a former leader", findingLostWrite, parameters{weakened: followerOmitsUncommitted, voters: 3, elections: 1, entries: 2, hasFormerLeaderVotes: true}},
 
 	{"no generations are checked", findingLostWrite, parameters{weakened: noGenerationCheck, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
 	{"a foreign disk counts as unverified", findingLostWrite, parameters{weakened: foreignIsUnverified, voters: 3, elections: 1, entries: 4, faults: 2, kinds: faultReplacement, walks: 100_000}},

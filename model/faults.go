@@ -4,7 +4,7 @@ package main
 // the disk is verified. Process crashes are unbounded, so the model leaves that to faultReboot.
 func (m *model) restartProcess(d *disk) {
 	m.next.endOwnCampaign(d)
-	d.record, d.isAccepted = d.durable, false
+	d.record, d.isAccepted, d.ownCampaigns = d.durable, false, 0
 	if m.weakened != tokenStaysOnDisk {
 		d.offeredToken = 0
 	}

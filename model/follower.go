@@ -21,9 +21,29 @@ func (m *model) visitCandidacies(i, k uint8) {
 			b.votes[c] = d.status
 		}
 		if m.tracksLeaders {
-			candidate.ownCampaign = c + 1
+			m.assignCampaign(candidate, c)
 		}
 		m.emitStep("m#.# campaigns as L# in term #", i, k, c, term)
+	}
+}
+
+func (m *model) assignCampaign(d *disk, c uint8) {
+	if d.ownCampaign = c + 1; m.hasFormerLeaderVotes {
+		d.ownCampaigns |= 1 << c
+	}
+}
+
+// getVoteEntry returns the log that a candidate needs for the vote of d. The code
+// leaves out a former leader's entries only while a voter is unverified.
+func (m *model) getVoteEntry(s *state, d *disk) uint8 {
+	c := d.lastEntry / entryStride
+	switch {
+	case d.lastEntry == 0 || d.ownCampaigns&(1<<c) == 0 && m.weakened != followerOmitsUncommitted:
+		return d.lastEntry
+	case m.weakened == formerLeaderOmitsCommitted:
+		return s.getEntry(c, 0)
+	default:
+		return s.getEntry(c, min(s.campaigns[c].commitLength, d.lastEntry%entryStride))
 	}
 }
 
@@ -38,7 +58,7 @@ func (m *model) countVote(s *state, candidateEntry uint8, b *member, d *disk) di
 	case status == statusStale && s.countVoters(candidateEntry) == 2:
 		// A stale disk compares no logs.
 		return statusStale
-	case status == statusStale || s.getLogRank(candidateEntry) < s.getLogRank(d.lastEntry):
+	case status == statusStale || s.getLogRank(candidateEntry) < s.getLogRank(m.getVoteEntry(s, d)):
 		return statusNone
 	default:
 		return status
@@ -99,7 +119,7 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 		m.startWrite(follower)
 		// Otherwise the loss of an acknowledgement would only disable steps.
 		replacesAnswer := earlier.length > 0 && earlier.generations.getNewest() != d.generations.getNewest()
-		if (m.hasUnsyncedState || leader.hasEnded || replacesAnswer) && *follower != *d {
+		if (m.hasUnsyncedState || m.hasFormerLeaderVotes || leader.hasEnded || replacesAnswer) && *follower != *d {
 			m.emitStep("m#.# receives entry # of L#", i, k, length, c)
 		}
 		if leader.hasEnded {

@@ -52,6 +52,8 @@ type parameters struct {
 	hasImports       bool
 	// hasTags replaces the generations by the directory tags of cluster version 1. See tags.go.
 	hasTags bool
+	// hasFormerLeaderVotes lets a leader vote without the entries of its term that it has not committed.
+	hasFormerLeaderVotes bool
 	// checksLiveness adds the invariants of the recovery table.
 	checksLiveness bool
 	// checksRecovery starts with the faults, which overwrite the disks, and with no leader.
@@ -67,8 +69,8 @@ type parameters struct {
 // indexes of members, k and l of their disks, and c of a campaign.
 type model struct {
 	parameters
-	// tracksLeaders ties each campaign to a process. Only one and two voters depend
-	// on that; with more, a campaign continues even after its process has ended.
+	// tracksLeaders ties each campaign to a process. Only one and two voters, and hasFormerLeaderVotes,
+	// depend on that; otherwise a campaign continues even after its process has ended.
 	tracksLeaders bool
 
 	current *state
@@ -77,7 +79,7 @@ type model struct {
 }
 
 func newModel(p parameters) *model {
-	return &model{parameters: p, tracksLeaders: p.voters <= 2+p.changes}
+	return &model{parameters: p, tracksLeaders: p.voters <= 2+p.changes || p.hasFormerLeaderVotes}
 }
 
 func (m *model) getInitialState() (s state) {
@@ -93,7 +95,7 @@ func (m *model) getInitialState() (s state) {
 	if m.checksRecovery {
 		s.firstLiveCampaign = 1
 	} else if m.tracksLeaders {
-		s.members[0].disks[0].ownCampaign = 1
+		m.assignCampaign(&s.members[0].disks[0], 0)
 	}
 	return s
 }

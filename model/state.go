@@ -47,6 +47,8 @@ type disk struct {
 	offeredToken uint8
 	// ownCampaign is 1 + the campaign that the process runs, or 0. See model.tracksLeaders.
 	ownCampaign uint8
+	// ownCampaigns is a bit mask of all campaigns of the process. It is 0 unless model.hasFormerLeaderVotes.
+	ownCampaigns uint8
 	// isReplaced is set once another disk of the member has answered after this one. See model.tracksLeaders.
 	hasAnswered, isReplaced bool
 	// isAccepted is the effect of the operator's command.

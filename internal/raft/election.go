@@ -159,7 +159,8 @@ func (c *Core) isAcceptableCandidate(request *Message) bool {
 		// An empty disk cannot prove a removal to the candidate, but need not elect it.
 		return request.Flags.has(FlagTwoVoters) && !c.members.getLatest().IsRemoved(request.From)
 	}
-	return c.log.compareWith(request) >= 0 && c.hasRequiredLog(LogEnd{request.Index, request.LogTerm})
+	end := LogEnd{request.Index, request.LogTerm}
+	return end.Compare(c.getVoteLogEnd()) >= 0 && c.hasRequiredLog(end)
 }
 
 func (c *Core) handlePreVoteRequest(request *Message) {

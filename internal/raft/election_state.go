@@ -24,6 +24,8 @@ type electionState struct {
 	// longerLog is the latest report of a log that was longer than this member's.
 	longerLog      observedLog
 	recoverySuffix recoverySuffix
+	// firstOwnEntry is the first entry of the latest term that this process has led, or zero.
+	firstOwnEntry LogEnd
 	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
 	commandTime time.Duration
 	requiredLog requiredLog

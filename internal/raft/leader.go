@@ -36,6 +36,7 @@ func (c *Core) becomeLeader() {
 	c.role, c.leaderID, c.changeReason, c.recoveryAction = RoleLeader, c.config.ID, c.election.reason, RecoveryNone
 	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
 	c.leader.quorumTime, c.leader.quorumConnectedTime = c.clock, c.detector.connected.now
+	c.election.firstOwnEntry = LogEnd{c.leader.firstIndex, c.term}
 	c.observeLeader(c.config.Incarnation)
 	for _, peer := range c.peers {
 		peer.resetProgress(&c.log, &c.timing)

@@ -1,0 +1,21 @@
+package raft
+
+import "slices"
+
+// getVoteLogEnd returns the log that a candidate needs for this member's vote. While a voter is unverified, every quorum
+// can include a faulty leader, whose log no other member can get. That leader then leaves out the entries of its own term
+// that it has not committed. No other member can have counted its copy of them, so a crash before their sync has the same effect.
+func (c *Core) getVoteLogEnd() LogEnd {
+	first := c.election.firstOwnEntry
+	// The addition of a second voter is answered before its commit.
+	if first.Index == 0 || c.log.getLastTerm() != first.Term || c.members.getCommitted().CountVoters() <= 2 || !c.hasUnverifiedVoter() {
+		return c.log.getEnd()
+	}
+	index := max(c.log.commitIndex, first.Index-1)
+	return LogEnd{index, c.log.getTerm(index)}
+}
+
+// hasUnverifiedVoter uses the responses of this member's latest term as leader.
+func (c *Core) hasUnverifiedVoter() bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.isVoter && p.incarnation != 0 && p.getQuorumStatus() == DiskUnverified })
+}

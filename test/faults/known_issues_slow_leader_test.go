@@ -1,0 +1,43 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/transport"
+	"steadykv/test/harness"
+)
+
+// Of five voters, one is down and two have rebooted, so every quorum includes the member whose interface is saturated.
+func TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 671, "no put succeeded")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	leader := cluster.WaitForLeader()
+	others := cluster.ListOthers(leader)
+	client, rebooted := cluster.NewClient(others[3]), others[1:3]
+	others[0].Kill()
+	cluster.SetFault(leader, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 500_000}})
+	for _, member := range rebooted {
+		member.Kill()
+		cluster.DeleteMarkers(member)
+	}
+	for index := range 100 {
+		go func() { _, _ = client.Put(t.Context(), fmt.Sprint("load", index), harness.NewRandomValue(30_000)) }()
+	}
+	startWithoutWaiting(t, rebooted...)
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := client.Put(ctx, "key", "value")
+		if cancel(); err == nil {
+			return
+		}
+	}
+	if !slices.ContainsFunc([]*harness.Member{leader, others[3]}, func(member *harness.Member) bool { return harness.NeedsOperator(cluster.ReadStatus(member)) }) {
+		t.Error("no put succeeded in 10 s, and status does not ask for the operator")
+	}
+}
