@@ -243,7 +243,10 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 		r.keeper.Extend(r.leaseClock.Now())
 	}
 	if pause := gap - TickInterval; pause > 0 {
-		r.serving.pause = max(r.serving.pause, pause)
+		// Before its first tick, the member waited for its peers or its disk, and not for a processor.
+		if r.nextTickAt != 0 {
+			r.serving.pause = max(r.serving.pause, pause)
+		}
 		r.monitor.ObservePause(pause)
 	}
 	return gap
