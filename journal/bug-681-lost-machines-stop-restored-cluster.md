@@ -8,9 +8,11 @@
 
 **Fix** (`formation.Directory.CheckCluster`). A directory of a restored cluster, at its own peer URL, is contradicted only by members that serve, or whose cluster has added an unstarted member at that URL.
 A sole voter keeps the strict rule. The error now first advises to stop the replaced cluster and keep the directory.
+An emptied survivor joined whichever cluster had the longer log. Of several that list it, it now joins the only one that serves, and otherwise waits (`formation.SelectCluster`).
 
 **Tests.** `TestReturnOfLostMachinesDoesNotStopRestoredCluster` and `formation.TestOnlyLiveClusterContradictsRestoredDirectory`. The tester's script holds.
 
 **Cost.** Such a member on the wrong directory exits only once the other cluster serves, and releases before 0.4.0 do not report that. It cannot serve without a quorum of its own cluster.
 
 **Limit.** If the former cluster regains a quorum and serves, the restored members that list it still exit, because clients would otherwise reach two stores.
+An empty member whose only running listed peers belong to the former cluster joins that one.

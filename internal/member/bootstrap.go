@@ -189,6 +189,8 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			answers, err = dropOtherTokens(answers, m.config.InitialClusterToken, peers)
 			mayForm, failures = mayForm && time.Since(expectedAt) > discoveryTimeout, errors.Join(failures, err)
 		}
+		answers, err = formation.SelectCluster(identity, answers)
+		failures = errors.Join(failures, err)
 		identity, err = formation.Advance(identity, answers, !mayForm)
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.

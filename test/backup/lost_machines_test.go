@@ -12,6 +12,12 @@ import (
 func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	// The former cluster gets the longer log.
+	client := cluster.NewClient()
+	for range 100 {
+		_, err := client.Put(harness.NewContext(t), "key", "")
+		harness.RequireNoError(t, err)
+	}
 	path, formerList := saveSnapshot(t, cluster), cluster.Members[0].InitialCluster
 	cluster.Kill()
 	added, err := cluster.NewMember()
@@ -40,4 +46,7 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	cluster.WaitForMembers(restored...)
 	_, err = cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
 	harness.RequireNoError(t, err)
+	// An empty member that joined the former cluster, which has no quorum, would never be ready.
+	harness.RequireNoError(t, survivors[0].Wipe())
+	cluster.StartMembers(survivors[0])
 }
