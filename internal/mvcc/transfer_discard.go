@@ -35,3 +35,10 @@ func (s *Store) DiscardUnvisitedKeys() error {
 	t.appliedIntervals = nil
 	return x.removeUnlistedKeys(&transferHeader{startCursor: t.cursor, isLast: true}, nil)
 }
+
+// GetImportedHash returns the hash that FinishImport would compare with the source's.
+func (s *Store) GetImportedHash() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.liveHash
+}

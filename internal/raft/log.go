@@ -20,6 +20,8 @@ type memoryLog struct {
 	baseOffset int
 	// trimmed has the entries that trimPrefix dropped, until they are applied.
 	trimmed pool.Queue[*Entry]
+	// trimmedRecoveries describes the entries that trimPrefix dropped and that skipped terms, oldest first.
+	trimmedRecoveries []RecoveryEntry
 }
 
 // restore loads the recovered entries, unless they end before applied or conflict with it.
@@ -115,6 +117,9 @@ func (l *memoryLog) truncateAfter(index uint64) {
 func (l *memoryLog) trimPrefix(maxIndex uint64, maxBytes int) {
 	for l.baseIndex < maxIndex && l.getBytesAfter(l.baseIndex) > maxBytes {
 		first := l.entries.Items()[0]
+		if MaySpanRecovery(l.baseTerm, first.Term) && len(l.trimmedRecoveries) < maxEarlierRecoveries {
+			l.trimmedRecoveries = append(l.trimmedRecoveries, RecoveryEntry{first.Index, first.Term, l.baseTerm})
+		}
 		l.baseIndex, l.baseTerm, l.baseOffset = l.baseIndex+1, first.Term, l.endOffsets.Items()[0]
 		l.trimmed.Push(first)
 		l.entries.DropFirst(1)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"steadykv/internal/version"
 )
 
 // acceptColdCopy restores nodes to the copy that has commitCount entries, and recovers them as the operator does.
@@ -121,4 +123,13 @@ func TestMemberWithLostWritesStopsIfItsLogEndsBeforeRecoveryEntry(t *testing.T) 
 	c.acceptColdCopy(restore, commitCount, c.getOtherNodes(c.replaceMachine(current))...)
 	c.runWithLoad(300*time.Millisecond, 100)
 	c.expectStopWithLostWrites(current)
+}
+
+func TestMemberWithLostWritesStopsAfterTrimInClusterVersion1(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newCopyScenario(t, seed, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
+		s.recoverWithoutCurrent()
+		s.runWithLoad(300*time.Millisecond, 100)
+		s.expectStopWithLostWrites(s.current)
+	}
 }

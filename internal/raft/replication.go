@@ -1,5 +1,7 @@
 package raft
 
+import "steadykv/internal/version"
+
 // ReportLinkReset says that sequenced messages to peer may have been lost. It
 // only speeds up the repair: the core also finds losses by itself.
 func (c *Core) ReportLinkReset(peer uint64) {
@@ -115,6 +117,10 @@ func (c *Core) sendAppend(peer *peer, entries []*Entry) {
 		message.Flags |= FlagLogStart
 		latest := c.members.getLatest()
 		message.Extension.RecoveryEntry, message.Extension.EarlierRecoveries = latest.RecoveryEntry, latest.EarlierRecoveries
+		if latest.GetVersion() < version.Cluster3 {
+			// The configuration records at most one recovery.
+			message.Extension.EarlierRecoveries = c.log.trimmedRecoveries
+		}
 	}
 	c.send(message)
 	peer.sentIndex += uint64(len(entries))

@@ -34,6 +34,8 @@ type testLog struct {
 	machine *state.Machine
 	// configurationIndex is the index of the entry of raiseClusterVersion, or 0.
 	configurationIndex uint64
+	// recoveryIndex is the first index with recoveryTerm, or 0.
+	recoveryIndex uint64
 }
 
 func newMachine(t testing.TB) *state.Machine {
@@ -52,6 +54,9 @@ func (l *testLog) getEntry(index uint64) *raft.Entry {
 	entry := &raft.Entry{Index: index, Term: 1, Type: raft.EntryCommand, Data: l.entries[index-1]}
 	if index == l.configurationIndex {
 		entry.Type = raft.EntryConfiguration
+	}
+	if l.recoveryIndex != 0 && index >= l.recoveryIndex {
+		entry.Term = recoveryTerm
 	}
 	return entry
 }

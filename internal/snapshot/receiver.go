@@ -47,6 +47,8 @@ type Receiver struct {
 	roundBytes, previousRoundBytes int64
 	// checkedCompactRevision is the compact revision at the last call of NeedsRewind.
 	checkedCompactRevision int64
+	// discardTerm is the term of the source for which this import last discarded all keys, or 0.
+	discardTerm uint64
 
 	lastRejection *mvcc.ChunkValueError
 
@@ -108,7 +110,7 @@ func (r *Receiver) NextRequest() []byte {
 		if next.chunks, isPending = machine.Store().MakeHistoryRequest(); !isPending {
 			return nil
 		}
-		r.streamPhase = PhaseHistory
+		r.streamPhase, next.importedTerm = PhaseHistory, machine.Applied().Term
 	}
 	if next.chunks.IsAtStart() {
 		r.beginRound()
@@ -135,6 +137,9 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 		if record, err = r.decompress(record); err != nil {
 			return true, fmt.Errorf("decompress catch-up record: %w", err)
 		}
+	}
+	if hasDiscarded, err := r.discardAbandonedVersions(record); hasDiscarded || err != nil {
+		return true, err
 	}
 	if err := r.applyRecord(record); err != nil {
 		return true, err

@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
 	"steadykv/internal/state"
 )
 
@@ -107,6 +108,9 @@ func (s *Stream) buildRecord() (summary mvcc.ChunkSummary, err error) {
 		defer s.Close()
 	} else if index := s.capture.Position.Index; index < s.request.minIndex {
 		return summary, fmt.Errorf("applied index %d is below the minimum index %d", index, s.request.minIndex)
+	}
+	if term := s.capture.Position.Term; raft.MaySpanRecovery(term, s.request.importedTerm) {
+		return summary, fmt.Errorf("applied term %d precedes a recovery, and the receiver has state of term %d", term, s.request.importedTerm)
 	}
 	if s.request.chunks.IsHistory {
 		s.record, chunkBytes = state.AppendHistoryRecordHeader(s.record[:0]), chunkBytes/historyChunkDivisor

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -61,29 +62,53 @@ func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash 
 // address. Only history records may be applied concurrently with Apply. Replay
 // rejects the same records again, and a rejected one changes no key or position.
 func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
+	header, body, err := DecodeTransferHeader(record)
+	if err != nil {
+		return err
+	}
+	address += uint64(len(record) - len(body))
+	switch header.kind {
+	case transferKeys:
+		return m.importKeys(transferState{header.sourceIndex, header.SourceTerm}, body, address)
+	case transferMetadata:
+		return m.importMetadata(header.offset, body, header.IsCutover, header.KeyHash)
+	case transferHistory:
+		return m.store.BackfillChunk(body, address)
+	default:
+		m.applyMutex.Lock()
+		defer m.applyMutex.Unlock()
+		return m.store.DiscardUnvisitedKeys()
+	}
+}
+
+// TransferHeader has the fields of a catch-up record before its body. Those of other kinds of record are zero.
+type TransferHeader struct {
+	kind                    byte
+	sourceIndex, SourceTerm uint64
+	offset, KeyHash         uint64
+	IsCutover               bool
+}
+
+// DecodeTransferHeader splits a catch-up record. body aliases record.
+func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, err error) {
 	reader := wire.NewReader(record)
 	reader.Version("cluster", byte(version.MaxCluster))
-	switch reader.Byte() {
+	switch header.kind = reader.Byte(); header.kind {
 	case transferKeys:
-		if source := (transferState{reader.Uvarint(), reader.Uvarint()}); reader.Err() == nil {
-			return m.importKeys(source, record[reader.Offset():], address+uint64(reader.Offset()))
-		}
+		header.sourceIndex, header.SourceTerm = reader.Uvarint(), reader.Uvarint()
 	case transferMetadata:
-		if offset, isLast, keyHash := reader.Uvarint(), reader.Bool(), reader.Uint64(); reader.Err() == nil {
-			return m.importMetadata(offset, record[reader.Offset():], isLast, keyHash)
-		}
-	case transferHistory:
-		return m.store.BackfillChunk(record[reader.Offset():], address+uint64(reader.Offset()))
-	case transferDiscard:
-		if reader.Finish() == nil {
-			m.applyMutex.Lock()
-			defer m.applyMutex.Unlock()
-			return m.store.DiscardUnvisitedKeys()
-		}
+		header.offset, header.IsCutover, header.KeyHash = reader.Uvarint(), reader.Bool(), reader.Uint64()
+	case transferHistory, transferDiscard:
 	default:
 		reader.Fail("unknown kind")
 	}
-	return fmt.Errorf("decode catch-up record: %w", reader.Err())
+	if header.kind != transferDiscard {
+		body = reader.Raw(reader.Remaining())
+	}
+	if err := reader.Finish(); err != nil {
+		return TransferHeader{}, nil, fmt.Errorf("decode catch-up record: %w", err)
+	}
+	return header, body, nil
 }
 
 func (m *Machine) importKeys(source transferState, chunk []byte, address uint64) error {
@@ -91,7 +116,7 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	defer m.applyMutex.Unlock()
 	m.store.EvictExcessValues()
 	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
-	if err == nil && source.index > m.transfer.index {
+	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
 		m.transfer = source
 	}
 	return err

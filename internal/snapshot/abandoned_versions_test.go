@@ -1,0 +1,107 @@
+package snapshot
+
+import (
+	"errors"
+	"testing"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/version"
+)
+
+const recoveryTerm = 1 << 50
+
+// newDivergentLogs returns two logs with a common prefix. recovered overwrites the first overwrittenCount of the 10 keys that abandoned has changed.
+func newDivergentLogs(t *testing.T, clusterVersion version.Cluster, overwrittenCount int) (abandoned, recovered *testLog) {
+	abandoned, recovered = newTestLog(t, 1), newTestLog(t, 1)
+	for _, log := range []*testLog{abandoned, recovered} {
+		if clusterVersion > version.Cluster1 {
+			log.raiseClusterVersion(clusterVersion)
+		}
+		log.commitPuts(0, 20, 10)
+	}
+	abandoned.commitPuts(0, 10, 20)
+	recovered.recoveryIndex = recovered.getLastIndex() + 1
+	for range 2 {
+		recovered.commitPuts(20, 35, 30)
+	}
+	recovered.commitPuts(0, overwrittenCount, 30)
+	return abandoned, recovered
+}
+
+// runStream returns the first error of one whole stream from the machine of log.
+func (m *testMember) runStream(log *testLog) (err error) {
+	stream := (&Source{Machine: log.machine}).Open(m.receiver.NextRequest())
+	defer stream.Close()
+	for isLast := false; !isLast; {
+		message, _ := stream.Next()
+		isLast, err = m.receiver.HandleResponse(0, message)
+	}
+	return err
+}
+
+// importWithRestart loses power after restartCount streams, and requires the state and history of log.
+func (m *testMember) importWithRestart(log *testLog, restartCount int) {
+	for streamCount := range 20 {
+		if streamCount == restartCount {
+			m.sync()
+			m.losePower(log.random)
+		}
+		if m.getMachine().Applied().Term != recoveryTerm {
+			m.receiver.BeginImport(log.getLastIndex())
+		}
+		if m.receiver.GetPhase() != PhaseNone {
+			requireNoError(m.t, m.runStream(log))
+		}
+	}
+	requireSameState(m.t, m.getMachine(), log.machine)
+	for revision := range log.machine.Store().Revision() {
+		compareAt(m.t, m.getMachine().Store(), log.machine.Store(), revision+1)
+	}
+}
+
+func TestImportKeepsNoAppliedVersionThatRecoveryAbandoned(t *testing.T) {
+	for restartCount := range 8 {
+		abandoned, recovered := newDivergentLogs(t, version.Cluster1, 10)
+		member := newTestMember(t)
+		member.follow(abandoned, abandoned.getLastIndex())
+		member.importWithRestart(recovered, restartCount)
+	}
+}
+
+func TestImportKeepsNoImportedVersionThatRecoveryAbandoned(t *testing.T) {
+	for restartCount := range 8 {
+		abandoned, recovered := newDivergentLogs(t, version.Cluster3, 10)
+		member := newTestMember(t)
+		member.receiver.BeginImport(abandoned.getLastIndex())
+		member.transfer(&Source{Machine: abandoned.machine, ChunkBytes: 100}, 2, func() {})
+		member.importWithRestart(recovered, restartCount)
+	}
+}
+
+func TestAbandonedLatestVersionFailsTheCutover(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 9)
+	member := newTestMember(t)
+	member.follow(abandoned, abandoned.getLastIndex())
+	member.receiver.BeginImport(recovered.getLastIndex())
+	for member.receiver.GetPhase() != PhaseFinal {
+		requireNoError(t, member.runStream(recovered))
+	}
+	if err := member.runStream(recovered); !errors.Is(err, mvcc.ErrImportMismatch) {
+		t.Fatalf("error = %v, expected %v", err, mvcc.ErrImportMismatch)
+	}
+}
+
+func TestSourceFromBeforeRecoveryRefusesLaterReceiver(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 10)
+	abandoned.commitPuts(0, 100, 20)
+	member := newTestMember(t)
+	member.receiver.BeginImport(recovered.getLastIndex())
+	for _, phase := range []Phase{PhaseFinal, PhaseHistory} {
+		for member.receiver.GetPhase() != phase {
+			requireNoError(t, member.runStream(recovered))
+		}
+		if err := member.runStream(abandoned); !errors.Is(err, ErrRefused) {
+			t.Fatalf("error = %v in phase %v, expected %v", err, phase, ErrRefused)
+		}
+	}
+}
