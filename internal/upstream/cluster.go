@@ -46,6 +46,7 @@ type Cluster struct {
 	lastErr                       error
 	warningTime, routeFailureTime time.Time
 	unknownOutcomeCount           uint64
+	leaderSearch                  leaderSearch
 }
 
 // New returns a Cluster that connects in the background.

@@ -45,8 +45,11 @@ func (c *Cluster) OpenRoute(ctx context.Context, caller Metadata) (*Route, error
 func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime time.Time) (*Route, error) {
 	c.mutex.Lock()
 	defer c.unlock()
-	m := c.policy.SelectMember()
-	if m == nil || c.ctx.Err() != nil || m.IsSuspect() && max(time.Since(c.routeFailureTime), time.Since(startTime)) < routeRetryDelay {
+	m, retryDelay := c.policy.SelectMember(), routeRetryDelay
+	if caller.RequiresLeader && c.leaderSearch.isActive(time.Now()) {
+		retryDelay = leaderSearchRetryDelay
+	}
+	if m == nil || c.ctx.Err() != nil || m.IsSuspect() && max(time.Since(c.routeFailureTime), time.Since(startTime)) < retryDelay {
 		return nil, context.Cause(c.ctx)
 	}
 	r := &Route{link: c.findLink(m), metadata: caller, clusterID: c.policy.GetClusterID(), acceptsRedirect: !m.IsSuspect()}
@@ -86,7 +89,11 @@ func (r *Route) ShouldMove(err error) (shouldMove bool) {
 		return false
 	}
 	c.update(func(now time.Time) {
-		shouldMove = !errors.Is(err, rpctypes.ErrGRPCNoLeader) || r.acceptsRedirect
+		isLeaderless := errors.Is(err, rpctypes.ErrGRPCNoLeader)
+		if isLeaderless {
+			c.leaderSearch.recordError(now, c.policy.GetStallTimeout())
+		}
+		shouldMove = !isLeaderless || r.acceptsRedirect || c.leaderSearch.isActive(now)
 		c.routeFailureTime = now
 		c.policy.SuspectMember(r.link.member, now)
 	})
