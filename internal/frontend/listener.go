@@ -32,6 +32,8 @@ type listener struct {
 	mutex    sync.Mutex
 	socket   net.Listener
 	isClosed bool
+	// ipv6LoopbackSocket is open only while socket is the one of refuseConnections.
+	ipv6LoopbackSocket net.Listener
 }
 
 // open replaces the socket with one that is bound to address. After close it does nothing.
@@ -41,10 +43,8 @@ func (l *listener) open(address string) error {
 	if l.isClosed {
 		return nil
 	}
-	if l.socket != nil {
-		l.socket.Close()
-	}
-	socket, err := (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: l.configureSocket}).Listen(l.frontend.ctx, l.network, address)
+	l.closeSockets()
+	socket, err := l.bindSocket(address)
 	if mode := l.getFileMode(); err == nil && mode != 0 {
 		if err = os.Chmod(address, mode); err != nil {
 			socket.Close()
@@ -55,6 +55,32 @@ func (l *listener) open(address string) error {
 		go l.frontend.acceptConnections(socket, l)
 	}
 	return err
+}
+
+func (l *listener) bindSocket(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: l.configureSocket}).Listen(l.frontend.ctx, l.network, address)
+}
+
+// openIPv6Loopback accepts on ::1 too, until the next open or close. It does nothing on a machine without that address.
+func (l *listener) openIPv6Loopback(port int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return
+	}
+	if socket, err := l.bindSocket(net.JoinHostPort("::1", strconv.Itoa(port))); err == nil {
+		l.ipv6LoopbackSocket = socket
+		go l.frontend.acceptConnections(socket, l)
+	}
+}
+
+// closeSockets requires the mutex.
+func (l *listener) closeSockets() {
+	for _, socket := range []net.Listener{l.socket, l.ipv6LoopbackSocket} {
+		if socket != nil {
+			socket.Close()
+		}
+	}
 }
 
 // getFileMode returns 0 unless the socket is a file with a Config.SocketMode.
@@ -88,7 +114,7 @@ func (l *listener) hasGatewayClients() bool {
 }
 
 // refuseConnections closes a TCP socket, and returns the function that opens it again. With
-// keepsLoopback, the socket of a wildcard address accepts on 127.0.0.1 meanwhile.
+// keepsLoopback, the socket of a wildcard address accepts on 127.0.0.1 and ::1 meanwhile.
 func (l *listener) refuseConnections(keepsLoopback bool) (reopen func()) {
 	f, socket := l.frontend, l.getSocket()
 	address := socket.Addr().(*net.TCPAddr)
@@ -97,6 +123,7 @@ func (l *listener) refuseConnections(keepsLoopback bool) (reopen func()) {
 		if err := l.open(net.JoinHostPort("127.0.0.1", strconv.Itoa(address.Port))); err != nil {
 			f.LogWarning("cannot listen on loopback during a drain", address, err)
 		}
+		l.openIPv6Loopback(address.Port)
 	}
 	return func() {
 		for err := l.open(address.String()); err != nil && wait.Sleep(f.ctx, acceptRetryDelay) == nil; err = l.open(address.String()) {
@@ -131,5 +158,5 @@ func (l *listener) close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isClosed = true
-	l.socket.Close()
+	l.closeSockets()
 }
