@@ -25,14 +25,23 @@ type receiver struct {
 // its peers' silence would otherwise measure that queue. The Handler runs during the call.
 func (t *Transport) ReceivePending() {
 	for _, r := range t.receivers {
-		if r.mutex.TryLock() {
-			_ = r.socket.raw.Control(func(descriptor uintptr) { // It fails only after Close.
-				for count := 0; count < maxPendingBatches && r.receiveBatch(descriptor); {
-					count++
-				}
-			})
-			r.mutex.Unlock()
+		r.receivePending()
+	}
+	for index := range t.dialerSockets.receivers {
+		if r := t.dialerSockets.receivers[index].Load(); r != nil {
+			r.receivePending()
 		}
+	}
+}
+
+func (r *receiver) receivePending() {
+	if r.mutex.TryLock() {
+		_ = r.socket.raw.Control(func(descriptor uintptr) { // It fails only after Close.
+			for count := 0; count < maxPendingBatches && r.receiveBatch(descriptor); {
+				count++
+			}
+		})
+		r.mutex.Unlock()
 	}
 }
 

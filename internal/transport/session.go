@@ -110,7 +110,7 @@ func (s *session) attachConnection(c *connection, isDialer bool) {
 	if isDialer {
 		// The acceptor learns the address from the first authenticated packet.
 		s.udpAddress = getAddress(c.socket.RemoteAddr())
-		s.udpSocket = t.selectUDPSocket(getAddress(c.socket.LocalAddr()).Addr())
+		s.udpSocket = t.ensureUDPSocket(getAddress(c.socket.LocalAddr()).Addr())
 	}
 	s.mutex.Unlock()
 

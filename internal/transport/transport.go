@@ -48,6 +48,7 @@ type Transport struct {
 	identity   atomic.Pointer[identity]
 
 	hasCreatedLink atomic.Bool
+	dialerSockets  dialerSockets
 
 	foreignDials  chan ForeignDial
 	tunnelPackets chan tunnelPacket
