@@ -156,6 +156,8 @@ type call struct {
 	watchStream *watch.Stream
 	// startTime is the result of serving.MethodCounters.Start.
 	startTime time.Time
+	// pinTime is when isPinned becomes true, or nil.
+	pinTime *time.Time
 }
 
 func (c *call) Context() context.Context { return c.ctx }

@@ -118,7 +118,7 @@ func (m *mover) endStream(c *call) bool {
 // mustLeaveConnection reports whether the stream is on a drained connection, and its client can
 // resume it on another. The streams of other clients continue there, in spite of the GOAWAY.
 func (c *call) mustLeaveConnection() bool {
-	return c.connection != nil && c.connection.IsDraining() && !c.connection.MustKeepStream(c.isWatch()) && serving.IsClientV3(c.ctx)
+	return c.connection != nil && c.connection.IsDraining() && !c.connection.MustKeepStream(c.isWatch()) && serving.IsClientV3(c.ctx) && !c.isPinned()
 }
 
 // getDeferralTime returns the zero value unless c is a watch stream of clientv3 on a connection whose GOAWAY a drain has deferred.
@@ -130,7 +130,9 @@ func (c *call) getDeferralTime() time.Time {
 }
 
 // precedesDeferral selects the watch streams that end once in a drain. A client without another endpoint resumes on the same connection.
-func (c *call) precedesDeferral() bool { return c.startTime.Before(c.getDeferralTime()) }
+func (c *call) precedesDeferral() bool {
+	return c.startTime.Before(c.getDeferralTime()) && !c.isPinned()
+}
 
 // refuseDeferredWatch reports whether it has refused c, which has just arrived. With two endpoints, the login before a
 // stream returns the round robin to this member. gRPC repeats a refused stream on the next endpoint, and it is served if it returns.
@@ -148,7 +150,7 @@ func (c *call) refuseDeferredWatch() bool {
 
 // isMovableWatch reports whether the stream is a watch that its client would resume on another member.
 func (c *call) isMovableWatch(now time.Time) bool {
-	return c.isWatch() && c.connection != nil && serving.IsClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSoleEndpoint(now)
+	return c.isWatch() && c.connection != nil && serving.IsClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSoleEndpoint(now) && !c.isPinned()
 }
 
 // drainAllConnections drains the gRPC connections and ends their streams, at

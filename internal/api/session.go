@@ -75,7 +75,7 @@ func (c *call) moveStream(now time.Time) bool {
 	// A watch cannot outlast the state that it was created on.
 	needsPeer := decision.HasNoState || !canServeLocally(decision.Mode) && c.server.member.SelectForwardTarget(false) != 0
 	switch {
-	case decision.Mode < routing.ModeRedirectAll:
+	case decision.Mode < routing.ModeRedirectAll, c.isPinned() && canServeLocally(decision.Mode) && !decision.HasNoState:
 		return false
 	case c.isBetterServedElsewhere(decision) && c.canRedirect(now), c.isForwarded() && !canServeLocally(decision.Mode):
 	case decision.MayRedirect && c.isLocalWatch.Load() && c.isRetriedByClient() && c.server.isBlocked(decision.Mode):
@@ -97,6 +97,7 @@ func (c *call) serveLongLived() error {
 		return rpctypes.ErrGRPCInvalidClientAPIVersion
 	}
 	c.startTime = time.Now() // endForShutdown needs it without latency metrics too.
+	c.setPinTime()
 	// Registering before the mode is read leaves no gap in which a change is missed.
 	if !c.server.streams.add(c) || c.mustLeaveConnection() {
 		return errStreamMoved

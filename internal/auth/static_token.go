@@ -1,0 +1,21 @@
+package auth
+
+import (
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// GetStaticExpiry returns the expiry of a JWT without a login proof, whose client may be unable
+// to replace it. For any other token it returns the zero time. It does not verify token.
+func (t *Tokens) GetStaticExpiry(token string) time.Time {
+	if t.jwt == nil || token == "" {
+		return time.Time{}
+	}
+	var claims jwtClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimPrefix(token, "Bearer "), &claims); err != nil || claims.Proof != "" || claims.ExpiresAt == nil {
+		return time.Time{}
+	}
+	return claims.ExpiresAt.Time
+}

@@ -1,0 +1,76 @@
+package auth_test
+
+import (
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/transport"
+	"steadykv/test/harness"
+)
+
+// openStaticWatches returns once the Config.Token of each watch has expired.
+func openStaticWatches(t *testing.T, cluster *harness.Cluster, endpoints []string) (watches []clientv3.WatchChan) {
+	conn := connect(t, cluster, 1)
+	for range 18 {
+		sent, _ := metadata.FromOutgoingContext(logIn(t, conn, "root"))
+		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Token: sent.Get("token")[0], Logger: zap.NewNop()})
+		harness.RequireNoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		watches = append(watches, openWatches(t, client, 3)...)
+	}
+	time.Sleep(expiryDelay)
+	return watches
+}
+
+func expectEventsDuring(t *testing.T, duration time.Duration, writer *harness.Member, watches []clientv3.WatchChan) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(500 * time.Millisecond) {
+		expectEvent(t, writer, watches)
+	}
+}
+
+func TestRebalancingKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
+	cluster.Members[0].Kill()
+	watches := openStaticWatches(t, cluster, cluster.Endpoints())
+	cluster.StartMembers(cluster.Members[0])
+	expectEventsDuring(t, 25*time.Second, cluster.Members[1], watches)
+}
+
+func TestSlowMemberKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
+	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
+	cluster.SetFault(cluster.ListOthers(leader)[0], harness.Fault{Link: transport.LinkFault{Delay: 130 * time.Millisecond}})
+	expectEventsDuring(t, 8*time.Second, leader, watches)
+}
+
+func TestDrainKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
+	t.Parallel()
+	harness.RunInPrivateNetwork(t, func() {
+		options := harness.NewFaultOptions(3, formatJWTFlag(t))
+		options.UseNamespaces = true
+		cluster := startCluster(t, options)
+		watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
+		victim := cluster.ListOthers(leader)[0]
+		cluster.SetFault(victim, harness.Fault{Process: harness.ProcessFault{PauseDuration: 150 * time.Millisecond, PausePeriod: 250 * time.Millisecond}})
+		harness.WaitUntil(t, "the member drains", func() bool {
+			expectEventsDuring(t, time.Second, leader, watches)
+			return cluster.ReadMetric(victim, "steadykv_client_drains_total") > 0
+		})
+		expectEventsDuring(t, 8*time.Second, leader, watches)
+	})
+}
+
+func TestWatchesWithExpiredStaticTokensOutlastAHungDisk(t *testing.T) {
+	knownbug.AllowFailure(t, 689, "invalid auth token")
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), harness.SmallBufferFlag))
+	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
+	cluster.HangDiskWithWriter(cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL}))
+	expectEventsDuring(t, 5*time.Second, leader, watches)
+}
