@@ -13,11 +13,12 @@ before a handoff with 1,000,000 keys, and 0.78 s without a handoff with 400,000.
 That prevents the `ENOSPC` that used to cause a handoff, and health does not see it. The leader handed off only after five election timeouts without allowance.
 
 **Fix.** The leader hands off after half an election timeout, 100 ms, if a majority of successors reports a window that no allowance restricts.
+It prefers those successors: a model tester showed that with two nearly full disks of five it chose the other one, and paused for 1.15 s.
 
 **Cost.** A follower's window shows only an allowance below 16 MiB. If all disks are large and nearly full, the handoff therefore gains nothing, and each new leader
-would repeat it. So a leader that took over for lack of room waits the full second during its first 10 minutes, even if only two disks are nearly full.
+would repeat it. So a leader that took over for lack of room waits the full second during its first 10 minutes.
 
-**Tests.** `raft.TestCommitsContinueWhileOnlyTheLeaderLacksAllowance` and `TestRepeatedAllowancePausesCauseOneHandoff`.
+**Tests.** `raft.TestCommitsContinueWhileOnlyTheLeaderLacksAllowance`, `TestHandoffForLackOfRoomSkipsANearlyFullFollower` and `TestRepeatedAllowancePausesCauseOneHandoff`.
 
 **Replaced test.** `TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed` required the bug: ten pauses of 500 ms without a handoff, beside unrestricted followers.
 Its followers now have nearly full disks too.

@@ -46,7 +46,7 @@ func (c *Core) isBlockedByAllowance() bool {
 		if c.changeReason == ReasonBufferFull && c.clock-c.leader.startTime < earlyHandoffHoldDown {
 			return false
 		}
-		minFreeBytes = min(c.config.MaxInflightBytes, c.config.MaxUnsyncedBytes*3/4)
+		minFreeBytes = c.getUnrestrictedBytes()
 	}
 	votes := c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) {
 		return DiskVerified, c.canSucceed(p) && p.freeBufferBytes >= minFreeBytes
@@ -68,4 +68,9 @@ func (l *raftLog) getWindowBytes(config *Config) uint64 {
 		windowBytes = min(windowBytes, allowance.remainingBytes)
 	}
 	return uint64(max(0, windowBytes))
+}
+
+// getUnrestrictedBytes returns the freeBufferBytes from which no allowance seems to restrict a peer.
+func (c *Core) getUnrestrictedBytes() int {
+	return min(c.config.MaxInflightBytes, c.config.MaxUnsyncedBytes*3/4)
 }

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -81,5 +82,21 @@ func TestCommitsContinueWhileOnlyTheLeaderLacksAllowance(t *testing.T) {
 	c.commitCommand() // This entry exhausts the allowance, and maintenance does not renew it.
 	if pause := c.commitCommand(); pause > maxPause {
 		t.Fatalf("commits paused for %v although both followers accept entries, expected at most maxPause=%v", pause, maxPause)
+	}
+}
+
+func TestHandoffForLackOfRoomSkipsANearlyFullFollower(t *testing.T) {
+	for followerIndex := range 4 {
+		c, leader := newRunningCluster(t, 5, 1, Config{})
+		nearlyFull := slices.DeleteFunc(slices.Clone(c.nodes), func(other *testNode) bool { return other == leader })[followerIndex]
+		nearlyFull.core.SetAppendAllowance(1 << 10)
+		c.runFor(2 * time.Second)
+		expectedTerm := leader.core.term + 1
+		leader.core.SetAppendAllowance(1)
+		c.commitCommand()
+		c.commitCommand()
+		if leader.core.term != expectedTerm || nearlyFull.core.role == RoleLeader {
+			t.Errorf("follower %d has the role %v in term %d, expected a follower in term %d", followerIndex, nearlyFull.core.role, leader.core.term, expectedTerm)
+		}
 	}
 }

@@ -55,7 +55,12 @@ func (c *Core) StartHandoff(now time.Duration, successors []uint64) bool {
 
 func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool {
 	if len(successors) == 0 {
-		byLogLength := func(a, b *peer) int { return cmp.Compare(b.durableIndex, a.durableIndex) }
+		byLogLength := func(a, b *peer) int {
+			if reason == ReasonBufferFull && min(a.freeBufferBytes, b.freeBufferBytes) < c.getUnrestrictedBytes() {
+				return cmp.Compare(b.freeBufferBytes, a.freeBufferBytes) // A successor without room would pause too.
+			}
+			return cmp.Compare(b.durableIndex, a.durableIndex)
+		}
 		for _, peer := range slices.SortedStableFunc(slices.Values(c.peers), byLogLength) {
 			successors = append(successors, peer.id)
 		}
