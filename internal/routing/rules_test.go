@@ -124,7 +124,8 @@ func TestSelectMode(t *testing.T) {
 			"outbound partition": {runTick(addCode(health.CodeSendBlocked))},
 		},
 		ModeForward: {
-			"full buffer": {runTick(setFill(0.8)), runTick(setFill(0.4)), runTick(startImport), runTick(setLag(time.Second))},
+			"unsynced term": {runTick(addCode(health.CodeDiskStalled), loseLeader, setLeaderSilence(1100*millisecond), func(s *Signals) { s.Self.Report.Term++ })},
+			"full buffer":   {runTick(setFill(0.8)), runTick(setFill(0.4)), runTick(startImport), runTick(setLag(time.Second))},
 		},
 		ModeUnavailable: {
 			"removed":                 {runTick(removeMember)},
