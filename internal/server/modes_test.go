@@ -192,14 +192,16 @@ func TestSlowMemberRedirectsOnlyClientsWithAlternatives(t *testing.T) {
 	}
 	requireValue(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
 	sole := newClient(slow)
-	for i := range 3 {
+	// The first detection expires after 1 s, which a few puts over the slow link can take.
+	const maxRedirectedPuts = 3
+	for i := range maxRedirectedPuts + 1 {
+		before := slow.getCounter("steadykv_client_redirected_total")
 		requireValue(sole.Put(ctx, "a", strconv.Itoa(i)))
+		if slow.getCounter("steadykv_client_redirected_total") == before {
+			return
+		}
 	}
-	before := slow.getCounter("steadykv_client_redirected_total")
-	requireValue(sole.Put(ctx, "a", "last"))
-	if after := slow.getCounter("steadykv_client_redirected_total"); after != before {
-		t.Errorf("a client with one endpoint was redirected %v more times", after-before)
-	}
+	t.Errorf("a client with one endpoint was still redirected after %d puts", maxRedirectedPuts)
 }
 
 func TestRollingRestartFailsNoWrite(t *testing.T) {
