@@ -18,13 +18,16 @@ Five members in namespaces, each with `tbf` and a queue of 50 ms, on a busy mach
 | 32 Mbit/s | 6 of 1.4 MB | 20 terms, all puts failed | 2 terms, none failed |
 | 400 Mbit/s | 4 of 30 MB | 15 terms, all puts failed | 1 term, none failed |
 
-**Tests.** `raft.TestPartialProgressKeepsTheLeaderOnlyWhileItLasts`, `routing.TestLargeWriteCausesNoHandoff`,
+A put of 30 MB still silenced the leader: one step copied it six times, which took 120 to 200 ms. The leader now sends heartbeats after each copy of 4 MiB or more
+(`replica/large_copy.go`). They carry no confirmation round, which later reads could still join. `TestPutOf30MegabytesCausesNoElection` failed 12 of 15 runs before, and none of 15 after.
+
+**Tests.** `replica.TestLeaderSendsHeartbeatsBetweenCopiesOfLargeEntry`, `raft.TestPartialProgressKeepsTheLeaderOnlyWhileItLasts`, `routing.TestLargeWriteCausesNoHandoff`,
 `routing.TestLargeWritesExcuseAFaultOnlyForTheirBudget` and `TestLargeWriteKeepsTheLeader`.
 
 **Cost.** While entries above 512 KiB are in transit, a leader with faulty links hands off up to 7 s later.
 
 **Open.** A put can still cause a single leader change, after which it commits.
 
-- The first put of 30 MB silenced the leader for 110 ms, probably while its consensus loop copied the entry. `TestPutOf30MegabytesCausesNoElection` is an expected failure.
+- On a busy machine, one copy alone may outlast the silence timeout, so `TestPutOf30MegabytesCausesNoElection` is allowed to fail.
 - Puts that saturate the links for over 7 s, or that are below 512 KiB on very slow links, can cause a handoff, as other load does.
 - The leader sees only the first link of a relayed route.

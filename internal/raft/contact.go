@@ -20,6 +20,20 @@ func (c *Core) MeasureQuorumSilence(now time.Duration) time.Duration {
 // RequestHeartbeats makes a leader send its heartbeats at the next Tick, even if they are not due.
 func (c *Core) RequestHeartbeats() { c.leader.nextHeartbeatTime = 0 }
 
+// ListExtraHeartbeats returns, on a leader, heartbeats that may be sent before or within an Output. It does
+// not change the core. They carry no round, because further requests can join one that no Output has carried.
+func (c *Core) ListExtraHeartbeats() (heartbeats []Message) {
+	if c.role != RoleLeader || c.isIsolated() {
+		return nil
+	}
+	for _, peer := range c.peers {
+		heartbeat := c.newLeaderMessage(MessageHeartbeat, peer)
+		heartbeat.Round = 0
+		heartbeats = append(heartbeats, c.stampMessage(heartbeat))
+	}
+	return heartbeats
+}
+
 // isIsolated reports whether this leader lacks a quorum and hears no peer. It then sends
 // nothing, so that followers that still hear it, and each other, replace it.
 func (c *Core) isIsolated() bool {

@@ -207,6 +207,7 @@ func (m *outgoingMessage) send(r *Replica) {
 		// new session, or after resendInterval.
 		r.core.ReportLinkReset(m.to)
 	}
+	r.sendHeartbeatsAfterCopy(m.byteCount)
 	clear(m.frames)
 	m.frames, m.byteCount = m.frames[:0], 0
 }

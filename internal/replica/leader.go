@@ -59,6 +59,7 @@ func (r *Replica) receiveProposal(payload []byte) error {
 	header, err := state.DecodeBatchHeader(payload)
 	if err == nil && r.isLeader() {
 		r.leadership.addToBacklog(header, payload)
+		r.sendHeartbeatsAfterCopy(len(payload))
 	}
 	return err
 }
@@ -115,6 +116,7 @@ func (r *Replica) startRequests() bool {
 		if r.applier.isFull() || r.core.Propose(buffer.Data) != nil {
 			break
 		}
+		r.sendHeartbeatsAfterCopy(len(buffer.Data))
 		appendedCount, l.backlogBytes = appendedCount+1, l.backlogBytes-len(buffer.Data)
 		buffer.Release()
 	}
