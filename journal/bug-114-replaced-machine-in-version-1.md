@@ -24,5 +24,6 @@ Simulator seed 932 showed that with every process held at version 1, and the sim
 **Open.** Under version 1 the write can still be lost if either machine ran an earlier release, or if a member of such a release counts the votes. That member's code cannot be changed.
 A replacement's untagged incarnation looks the same in the log as a restart of the old machine, after which that machine must count.
 `raft.TestMachineReplacedByEarlierReleaseCannotLoseWrite` is the expected failure.
-It can also be lost if the replacement began with a copy of the old machine's disk, because a copy has the same tag. The hard state of version 1 has no field that could tell them apart,
-and a tag of the machine would make every disk foreign after a reboot. `raft.TestMachineReplacedByCopyCannotLoseWriteInClusterVersion1` is the expected failure.
+It can also be lost if the replacement began with a copy of the old machine's disk, because a copy has the same tag.
+An attempt drew a new tag at each start without a marker. It kept the write, but after a power loss three of three members elected no leader, because a rebooted disk looks like a copy.
+Counting it needs a stored list of its earlier tags, and a new one whenever it is replaced. Those are the generations of version 2, whose hard state release 0.2.0 cannot read. `raft.TestMachineReplacedByCopyCannotLoseWriteInClusterVersion1` is the expected failure.

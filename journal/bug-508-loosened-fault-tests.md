@@ -45,6 +45,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 |---|---|
 | a9251f6, directory tag | **Yes for safety.** It extends the foreign copy above to cluster version 1, where the operator is a recorded cost of the fix of bug 114. |
 | 2ea9386, the operator stops a member | **No, for liveness.** Without it 3 of 3,000 seeds fail. In each, status asks for the command and names a faulty member with a longer log. Waiting for that member is the cost of the fix of bug 102. Its other case, `RecoveryAcceptOld`, stops a member that status does not name; none of those seeds needed it. |
+| The operator beside a stale disk with the longest log | **No, for liveness.** Phase 2 stops that member even if another faulty one has its whole log. Phase 3 obeys `accept_old` without checking that the others lack a quorum, so it can hide a needless request. Neither case occurred in 1,500 seeds. |
 | `TestCompareOfDamagedValueIsApplied` | **Not alone.** The replay uses the logged result, so no real process needs the damaged value any more. `storage.TestReplayOfCompareOfDamagedValueKeepsTheDirectory` and the new `sim.TestCompareOfLostValueStopsNoWrites` cover an entry without a result. |
 | `TestDeletedKeysCostAWriteNothing` | **Now yes.** Its bound counted the new key; it also requires the cost of an empty store. |
 | ba7ec42, watch model | **Yes.** The wider condition applies only to a begun message whose revision is compacted, in the concurrent test. Every event is still required. |

@@ -13,4 +13,7 @@
 **Limits.** A dialer that lacks the removal, because it was down or its log is in quarantine, or that runs an earlier release, still stops a new cluster with the same token and URL.
 Another `--initial-cluster-token` prevents that. A founder that starts empty within a second of its removal exits once, because its peers still dial it.
 
+No fix is possible for a dialer that missed the removal. It and the empty founder have the same files, flags and messages if the founder was never removed, only wiped.
+Then the founder must stop, or it serves an empty store in place of its cluster's.
+
 **Expected failure.** `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder`, for a dialer that was down.

@@ -17,3 +17,4 @@ A delayed first message from the leader caused [bug 676](bug-676-waiting-write-a
 
 **Seeds.** With the fix, 2,499 of 2,500 seeds passed. In seed 1802, members with a buffer of 8 KiB and syncs of 15 ms kept switching between `serve` and `forward` under load,
 so they never all served at once, even in the 3 s without a leader change, when the fix is inactive. Its parameters passed 240 other schedules both with and without the fix.
+It is an overload of a log of 4 KiB, which holds about three entries, and no outage: at e224c60, 757 writes were acknowledged in 8 s, at most 150 ms apart. All members served 0.6 s after the load paused.
