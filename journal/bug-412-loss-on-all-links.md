@@ -30,14 +30,11 @@ In one run of 60 s, that machine's kube-apiserver failed no call, its write p99 
 
 These runs did not reproduce the lost leases or the lasting silence, so they do not confirm the first two causes.
 
-**Second cause.** A moved stream sent all its queued events before its end, megabytes on some connections. Each needed room in the HTTP/2 window,
+**Second cause.** A moved stream sends all its queued events before its end, megabytes on some connections. Each needs room in the HTTP/2 window,
 and so a `WINDOW_UPDATE` from the client, whose retransmission timeout the server cannot cap. `ss` showed drained connections that had nothing in the kernel and had sent nothing for seconds.
 
-**Second fix.** On a drained clientv3 connection, a moved stream has 0.5-1 s for its backlog. Then a send that would wait fails, and the stream ends with its status,
-or with `RST_STREAM` inside a message. Neither needs a window (`grpcserver/abort.go`). A stream without queued events still gets its progress if the window has room.
-
-**Its cost.** An aborted stream gets no progress, as if its connection had broken. So its idle watches can end as compacted,
-and a watch without a start revision that has had no event can get the change just before its creation.
+**Second fix, undone.** On a drained clientv3 connection, a moved stream had 0.5-1 s for its backlog. Then a send that would wait failed, and the stream ended with its status,
+or with `RST_STREAM` inside a message. Neither needs a window. But such a stream got no progress, so its idle watches resumed wrongly ([bug 697](bug-697-drain-omits-final-progress.md)).
 
 Seconds until all 992 streams of `TestLossOnAllLinksDelaysNoWatch` had the last event, each run, on a shared machine with a load average of 50-160.
 The last four rows add to a first version of the fix, which applied only to connections that had lost a packet, and took 1-11 s in 12 runs.
@@ -51,12 +48,11 @@ The last four rows add to a first version of the fix, which applied only to conn
 | Not kept: a minimum retransmission timeout of 8 ms | 1, 2, 5, 7, 10, 12 |
 | Not kept: a TCP reset after 2.5 s | 1, 1, 27, 29, 30, 35 |
 
-**Open.** The end of a stream still waits behind the bytes that were written before it. Lost acknowledgements inflate TCP's round-trip estimate, so the slowest connections
+**Open.** The end of a stream waits behind its backlog. Even with the second fix it waited behind the bytes that were written before it. Lost acknowledgements inflate TCP's round-trip estimate, so the slowest connections
 send one packet per timeout of 0.7-1 s, and Linux allows no cap below 1 s. Only a reset overtakes that data, and it is sent once: a client that misses it waits until it sends something itself.
 The runs at the reference load on an idle machine have not been made. Loss is not masked without UDP.
 
 **Tests.** `TestNoTrialBeginsWhileStreamsOfItsAddressMove`, `TestServedConnectionIsDrainedWhenItStalls` and `TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete` fail at 04687cf.
 `TestProxyPrefersTheMemberOnItsMachine` and `TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer` cover the proxy.
-`TestDrainMovesWatchesWithoutWindowUpdates` fails without the second fix, and `TestAbortInterruptedStreams` checks its frames.
 
 **Expected failure.** `TestLossOnAllLinksDelaysNoWatch`: some of 992 watch streams are more than 5 s late.

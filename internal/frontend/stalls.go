@@ -29,9 +29,6 @@ func (d *drain) drainStalledConnections() {
 		pingCount := 0
 		for _, conn := range d.frontend.ListConnections() {
 			switch state := &conn.client.stall; {
-			case conn.IsDraining() && conn.getClientKind() == ClientRetrying:
-				// A moved stream has one interval for its backlog. The client gets the rest from its next endpoint.
-				conn.grpc.AbortInterruptedStreams()
 			case conn.IsDraining() || conn.IsOnTrial() || conn.getClientKind() == ClientOther || conn.client.check.hasReturned.Load():
 			case state.awaitsAnswer.Load():
 				if state.checkCount++; d.isStalled(conn) {

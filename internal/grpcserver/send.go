@@ -140,16 +140,11 @@ func (s *stream) sendMessage(message outgoingMessage) error {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.abort == abortComplete {
-		return s.call.GetCause()
-	}
 	if s.isInsideMessage && message.prefixOffset == 0 {
 		return status.Error(codes.Internal, "the previous message of this stream is incomplete")
 	}
 	for message.byteCount > 0 {
-		if err := s.waitForTurn(); err != nil && s.abort == abortActive {
-			return s.sendFinalMessage(&message)
-		} else if err != nil {
+		if err := s.waitForTurn(); err != nil {
 			return err
 		}
 		if !s.hasSentHeaders {
@@ -157,7 +152,13 @@ func (s *stream) sendMessage(message outgoingMessage) error {
 			c.output.AddHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.call.compressor))
 		}
 		for message.byteCount > 0 && s.getSendWindow() > 0 && c.canSendData() {
-			s.addDataFrame(&message, min(message.byteCount, grpcwire.MaxFrameBytes, s.getSendWindow(), c.sendWindow))
+			frameBytes := min(message.byteCount, grpcwire.MaxFrameBytes, s.getSendWindow(), c.sendWindow)
+			s.sendWindowOffset, c.sendWindow = s.sendWindowOffset-frameBytes, c.sendWindow-frameBytes
+			c.output.StartFrame(http2.FrameData, 0, s.id, frameBytes)
+			message.moveTo(&c.output, frameBytes)
+			s.isInsideMessage = message.byteCount > 0 || message.isContinued
+			s.progressBytes += frameBytes
+			c.countResponseBytes(frameBytes)
 		}
 		// The end of a single response shares a write with its trailers.
 		// Without room for another message, the client must see what it has to acknowledge.
@@ -167,17 +168,6 @@ func (s *stream) sendMessage(message outgoingMessage) error {
 		}
 	}
 	return nil
-}
-
-// addDataFrame moves the next frameBytes of message to the output.
-func (s *stream) addDataFrame(message *outgoingMessage, frameBytes int) {
-	c := s.connection
-	s.sendWindowOffset, c.sendWindow = s.sendWindowOffset-frameBytes, c.sendWindow-frameBytes
-	c.output.StartFrame(http2.FrameData, 0, s.id, frameBytes)
-	message.moveTo(&c.output, frameBytes)
-	s.isInsideMessage = message.byteCount > 0 || message.isContinued
-	s.progressBytes += frameBytes
-	c.countResponseBytes(frameBytes)
 }
 
 func (s *stream) flush() {

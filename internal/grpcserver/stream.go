@@ -17,7 +17,6 @@ type stream struct {
 	isRemoved                       bool
 	isRequestComplete               bool
 	hasSentHeaders, isInsideMessage bool
-	abort                           abortState
 	// changed is signaled when waitForMessage or sendMessage may be able to continue.
 	changed sync.Cond
 	input   input
@@ -36,9 +35,6 @@ func (s *stream) getSendWindow() int { return s.connection.initialSendWindow + s
 func (s *stream) waitForChange() error {
 	if s.isRemoved || s.call.HasExpired() {
 		return s.call.getEndError()
-	}
-	if s.abort >= abortActive {
-		return s.call.GetCause()
 	}
 	s.changed.Wait()
 	return nil

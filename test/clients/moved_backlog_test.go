@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,54 +16,73 @@ import (
 	"steadykv/test/harness"
 )
 
-// discardingConn loses all writes while isDiscarding is set, like a socket in a long retransmission backoff.
-type discardingConn struct {
+// blockingConn delays all writes while writeMutex is held, like a socket in a long retransmission backoff.
+type blockingConn struct {
 	net.Conn
-	isDiscarding *atomic.Bool
+	writeMutex *sync.RWMutex
 }
 
-func (c discardingConn) Write(data []byte) (int, error) {
-	if c.isDiscarding.Load() {
-		return len(data), nil
-	}
+func (c blockingConn) Write(data []byte) (int, error) {
+	c.writeMutex.RLock()
+	defer c.writeMutex.RUnlock()
 	return c.Conn.Write(data)
 }
 
-func TestDrainMovesWatchesWithoutWindowUpdates(t *testing.T) {
+// Each stream has a busy watch, whose backlog waits for window updates during the drain, and an idle one without a start revision.
+func TestDrainOfABackloggedStreamDeliversNoEarlierWrite(t *testing.T) {
 	const clientCount, streamsPerClient, eventCount = 8, 6, 60
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		leader := cluster.WaitForLeader()
 		ctx, writer, victim := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
-		var isDiscarding atomic.Bool
+		_, err := writer.Put(ctx, "idle", "before")
+		harness.RequireNoError(t, err)
+		var writeMutex sync.RWMutex
 		dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 			if err == nil && address == getAddress(victim) {
-				conn = discardingConn{conn, &isDiscarding}
+				conn = blockingConn{conn, &writeMutex}
 			}
 			return conn, err
 		})
-		var watches []clientv3.WatchChan
+		watches := make(map[string][]clientv3.WatchChan)
 		for range clientCount {
 			client, err := clientv3.New(clientv3.Config{Endpoints: harness.ListEndpoints(cluster.Members), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dialer}})
 			harness.RequireNoError(t, err)
 			t.Cleanup(func() { client.Close() })
 			for index := range streamsPerClient {
-				watch := client.Watch(metadata.AppendToOutgoingContext(ctx, "stream", fmt.Sprint(index)), "key", clientv3.WithCreatedNotify())
-				if watches = append(watches, watch); !(<-watch).Created {
-					t.Fatalf("watch %d was not created", index)
+				for _, key := range []string{"busy", "idle"} {
+					watch := client.Watch(metadata.AppendToOutgoingContext(ctx, "stream", fmt.Sprint(index)), key, clientv3.WithCreatedNotify())
+					if watches[key] = append(watches[key], watch); !(<-watch).Created {
+						t.Fatalf("watch %d of key %q was not created", index, key)
+					}
 				}
 			}
 		}
 		time.Sleep(censusDelay)
-		isDiscarding.Store(true)
+		writeMutex.Lock()
+		unblockWrites := sync.OnceFunc(writeMutex.Unlock)
+		defer unblockWrites()
 		for range eventCount {
-			_, err := writer.Put(ctx, "key", harness.NewRandomValue(8<<10))
+			_, err := writer.Put(ctx, "busy", harness.NewRandomValue(8<<10))
 			harness.RequireNoError(t, err)
 		}
 		reader := cluster.NewClient(victim)
 		cluster.SetFault(victim, newDelayFault())
 		waitForDrain(t, cluster, victim, func() { _, _ = reader.Get(ctx, "absent") })
-		for index, watch := range watches {
+		time.Sleep(3 * time.Second)
+		unblockWrites()
+		_, err = writer.Put(ctx, "idle", "after")
+		harness.RequireNoError(t, err)
+		for index, watch := range watches["idle"] {
+			response := <-watch
+			for response.IsProgressNotify() {
+				response = <-watch
+			}
+			if len(response.Events) != 1 || string(response.Events[0].Kv.Value) != "after" {
+				t.Fatalf("idle watch %d: events=%v, expected only the put after its creation: %v", index, response.Events, response.Err())
+			}
+		}
+		for index, watch := range watches["busy"] {
 			for version := int64(0); version < eventCount; {
 				response, isOpen := <-watch
 				if !isOpen || response.Err() != nil {

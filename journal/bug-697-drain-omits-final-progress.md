@@ -1,0 +1,10 @@
+# Bug 697: a drain gave idle watches an earlier write, or ended them as compacted
+
+- **Found by** a model tester of the second fix of [bug 412](bug-412-loss-on-all-links.md). No release has it.
+- **Symptom.** About 16 streams on a follower with 10 Mbit/s each had a busy watch, and an idle one without a start revision.
+  14 idle watches got a put from before their creation. After a compaction, 11 ended as compacted.
+- **Cause.** That fix ended a moved stream without its backlog, and so without the progress behind it. clientv3 resumes a watch that has received nothing *at* its "created" revision.
+- **Fix.** That fix is undone.
+- **Not built.** Progress for the idle watches ahead of the backlog. It needs room in the HTTP/2 window and the end of a partly sent message, so it waits for the same window updates.
+- **Cost.** Under 30% loss, moved streams can again be over 40 s late.
+- **Test.** `TestDrainOfABackloggedStreamDeliversNoEarlierWrite` fails with the undone fix.
