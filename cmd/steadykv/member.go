@@ -110,6 +110,10 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 		return hasQuorum(answers)
 	})
 	if !hasQuorum(answers) {
+		// The status of release 0.2.0 has neither its release nor its log.
+		if slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.Status != nil && answer.Status.Release == "" }) {
+			minLog.endpoint = ""
+		}
 		return fmt.Errorf("no leader within --leader-timeout=%v; only the running voter with the longest log may win, which is %s%s",
 			flags.leaderTimeout, escapeText(cmp.Or(minLog.endpoint, "unknown")), formatStatusErrors(answers))
 	}

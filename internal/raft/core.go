@@ -138,6 +138,7 @@ func (c *Core) Step(now time.Duration, message Message) {
 	}
 	switch message.Type {
 	case MessagePreVoteRequest:
+		c.skipTermsForFirstRelease(&message)
 		c.handlePreVoteRequest(&message)
 	case MessagePreVoteResponse:
 		c.handlePreVoteResponse(&message)

@@ -89,6 +89,8 @@ type diskTrust struct {
 	isAccepted bool
 	// isUnverifiedAccepted is set while the operator makes it count as verified if it is merely unverified.
 	isUnverifiedAccepted bool
+	// hasSkippedTerms is set from skipTermsForFirstRelease until the acceptance ends.
+	hasSkippedTerms bool
 
 	isPromoted bool
 	// promotionIndex is the committed entry that names this process, until it is durable. Otherwise it is 0.

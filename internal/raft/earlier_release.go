@@ -22,3 +22,31 @@ func (c *Core) detectAcceptanceByEarlierRelease(message *Message) {
 	c.enterTerm(c.term)
 	c.config.Logger.Info("skipped terms, because a member of an earlier release verified its disk without a leader", "peer", formatID(peer.id), "term", c.term)
 }
+
+// isAcceptedForFirstRelease reports whether the member with id runs release 0.2.0, which knows
+// no accepted disks, and this member's unverified disk counts because of the operator's command.
+func (c *Core) isAcceptedForFirstRelease(id uint64) bool {
+	return c.trust.status == DiskUnverified && c.getOwnVoteStatus() == DiskVerified && c.senders.find(id).release == firstRelease
+}
+
+// skipTermsForFirstRelease takes a poll. A candidate of release 0.2.0 skips no terms, so each accepted disk that can elect it does.
+func (c *Core) skipTermsForFirstRelease(request *Message) {
+	if c.leaderID != 0 || c.trust.hasSkippedTerms || !c.isAcceptedForFirstRelease(request.From) || !c.isAcceptableCandidate(request) {
+		return
+	}
+	c.skipTerms()
+	c.enterTerm(c.term)
+	c.trust.hasSkippedTerms = true
+}
+
+// isVerifiedForFirstRelease reports whether message must show this member's accepted disk as verified.
+func (c *Core) isVerifiedForFirstRelease(message *Message) bool {
+	switch message.Type {
+	case MessagePreVoteResponse, MessageVoteResponse:
+		return c.trust.hasSkippedTerms && c.isAcceptedForFirstRelease(message.To)
+	case MessageAppendResponse, MessageHeartbeatResponse:
+		return c.isAcceptedForFirstRelease(message.To)
+	default:
+		return false
+	}
+}

@@ -102,6 +102,9 @@ func (c *Core) stampMessage(message Message) Message {
 		FlagUnhealthy.selectIf(isUnhealthy) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
 	// An earlier release knows only this flag, for which it also skips terms and compares all logs.
 	message.Flags |= FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))
+	if c.isVerifiedForFirstRelease(&message) {
+		message.DiskStatus = DiskVerified
+	}
 	c.addExtension(&message)
 	return message
 }

@@ -253,6 +253,7 @@ func (c *Core) endBlockingAcceptance() {
 
 func (c *Core) endAcceptance() {
 	c.acceptance, c.trust.isAccepted, c.trust.isUnverifiedAccepted = acceptance{}, false, false
+	c.trust.hasSkippedTerms = false
 }
 
 // observedLog is the end of another member's log, and when that member reported it.
