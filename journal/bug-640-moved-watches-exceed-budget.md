@@ -8,5 +8,6 @@
 - **Rejected.** Ending the stream would make all its other watches resume in a loop. A reserve that is always open would fill, because Kubernetes gives every watch a start revision.
 - **Cost.** Up to a thirty-second of the memory limit, from the quarter that has no budget. A rejection on a new stream takes up to 2 s.
 - **Limit.** The reserve is bounded too. New watches with a start revision, or the streams of two full members that all choose one peer, can fill it.
+- **Later.** Since [bug 696](bug-696-watch-leak-fills-reserve.md) the reserve is counted apart from the budget.
 - **Tests.** `TestMovedWatchesFitOnAMemberWhoseWatchMemoryIsFull` kills one of two full members, and fails without the fix. It replaces `TestResumedWatchIsNotRejectedForMemory`,
   which put six times the budget on one member and so excluded any bound. `TestReserveAdmitsOnlyWatchesWithAStartRevision` and `TestWatchReserveIsOpenOnlyAfterThePeerCountFalls` cover the rules.

@@ -146,7 +146,7 @@ type Hub struct {
 
 	streamCount, watcherCount, laggingCount atomic.Int64
 	queuedBytes, eventCount, demotionCount  atomic.Int64
-	watcherBytes, unloadCount               atomic.Int64
+	watcherBytes, reserveBytes, unloadCount atomic.Int64
 	isReserveOpen                           atomic.Bool
 }
 

@@ -19,3 +19,28 @@ func TestReserveAdmitsOnlyWatchesWithAStartRevision(t *testing.T) {
 		}
 	}
 }
+
+func TestLeakIntoTheReserveLeavesMemoryForOthers(t *testing.T) {
+	const maxWatchCount = 100
+	_, leaking := newTestStream(Config{MaxWatcherBytes: maxWatchCount * (watcherOverheadBytes + 1)})
+	hub := leaking.hub
+	hub.SetReserveOpen(true)
+	for range 3 * maxWatchCount {
+		leaking.Create(newRequest("a", 2))
+	}
+	if count := hub.watcherCount.Load(); count <= maxWatchCount {
+		t.Fatalf("the stream has %d watches, expected over %d with the reserve", count, maxWatchCount)
+	}
+	for _, isOpen := range []bool{true, false} {
+		hub.SetReserveOpen(isOpen)
+		other := hub.NewStream(nil)
+		other.Create(newRequest("a", 0))
+		other.Create(newRequest("a", 2))
+		expectResponses(t, other, "0@1 created", "1@1 created")
+		other.Close()
+	}
+	leaking.Close()
+	if watcherBytes, reserveBytes := hub.watcherBytes.Load(), hub.reserveBytes.Load(); watcherBytes != 0 || reserveBytes != 0 {
+		t.Errorf("watcherBytes=%d and reserveBytes=%d without a stream, expected 0", watcherBytes, reserveBytes)
+	}
+}

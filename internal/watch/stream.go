@@ -37,7 +37,7 @@ type Stream struct {
 	firstMatch, lastMatch int32
 
 	wake wakeState
-	// watcherBytes is the stream's part of Hub.watcherBytes.
+	// watcherBytes is the stream's part of Hub.watcherBytes and Hub.reserveBytes.
 	watcherBytes atomic.Int64
 	// reader belongs to the consumer. It is set while the first response is partial.
 	reader *EventReader
@@ -116,7 +116,8 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		return
 	}
 	h := s.hub
-	if !s.HasMemoryFor(request) {
+	usesReserve, hasMemory := s.selectBudget(request)
+	if !hasMemory {
 		s.Reject(reasonTooManyWatches)
 		return
 	}
@@ -145,7 +146,8 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 	w := s.allocateWatcher(id, request)
 	s.watchers.add(h, w)
 	s.activeCount++
-	s.addWatcherBytes(getWatcherBytes(keys))
+	w.usesReserve = usesReserve
+	s.addWatcherBytes(getWatcherBytes(keys), usesReserve)
 	h.watcherCount.Add(1)
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision})
 	s.progress.observeCreation(w, revision)

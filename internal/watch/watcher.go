@@ -21,18 +21,15 @@ func getWatcherBytes(keys keyrange.Range) int64 {
 
 // canAddWatcher keeps the last quarter of Config.MaxWatcherBytes for streams that hold less than is
 // free. A rejection ends a watch for good, so one client's leak must not cause those of others.
-func (s *Stream) canAddWatcher(byteCount int64, hasStartRevision bool) bool {
+func (s *Stream) canAddWatcher(byteCount int64, usesReserve bool) bool {
 	limitBytes := int64(s.hub.config.MaxWatcherBytes)
-	freeBytes := limitBytes - s.hub.watcherBytes.Load() - byteCount
-	if hasStartRevision && s.hub.isReserveOpen.Load() {
-		freeBytes += limitBytes
-	}
+	freeBytes := limitBytes - s.hub.getBudgetCounter(usesReserve).Load() - byteCount
 	return freeBytes >= min(limitBytes/4, s.watcherBytes.Load())
 }
 
-func (s *Stream) addWatcherBytes(byteCount int64) {
+func (s *Stream) addWatcherBytes(byteCount int64, usesReserve bool) {
 	s.watcherBytes.Add(byteCount)
-	s.hub.watcherBytes.Add(byteCount)
+	s.hub.getBudgetCounter(usesReserve).Add(byteCount)
 }
 
 type watcherState uint8
@@ -66,6 +63,8 @@ type watcher struct {
 
 	state                                    watcherState
 	allowsFragments, notifiesIdle, hasEvents bool
+	// usesReserve means that Hub.reserveBytes counts the watcher.
+	usesReserve bool
 }
 
 // eventFilter selects the events of a watcher among those of its range.
@@ -123,7 +122,7 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 // releaseWatcher frees the row of w, which is in no index, set or queue. The caller holds mutex.
 func (s *Stream) releaseWatcher(w *watcher) {
 	h, row := s.hub, w.row
-	s.addWatcherBytes(-getWatcherBytes(h.buckets.getRange(w.bucket)))
+	s.addWatcherBytes(-getWatcherBytes(h.buckets.getRange(w.bucket)), w.usesReserve)
 	h.buckets.release(w.bucket)
 	h.watchers.get(row).generation.Add(1)
 	*w = watcher{row: poisonID, streamIndex: poisonID, bucket: poisonID, previous: poisonID, next: poisonID, nextInSlot: poisonID}
