@@ -8,5 +8,5 @@
 - **Tests.** `TestClientOfANameLeavesCutOffMember`, `TestNameRoundsBecomeRareInAnOutage`, `TestRequestOutlastsRefusedConnections`. The tester's script lost no lease in two runs.
 - **Cost.** A probe or another library that connects during a round is refused. Both commands take 1 s longer if an endpoint's member is stopped.
 - **JSON clients.** At first a listener that JSON clients had used in the last 10 minutes stayed open, as in a drain, so its clients of a name stayed. It now closes too
-  (`TestClientOfANameLeavesCutOffMemberWithJSONClients`). A JSON call that connects during a round is refused; it would have waited up to 10 s for the links to heal.
+  (`TestClientOfANameLeavesCutOffMemberWithJSONClients`). A JSON call that connects during a round is refused; it would have waited up to 10 s for the links to heal ([bug 698](bug-698-name-round-refuses-json-calls.md)).
 - **Later.** [Bug 669](bug-669-name-with-two-cut-off-members.md) lengthened a round to 0.8 s, and added rounds for new connections.
