@@ -1,6 +1,6 @@
 # Suspected bugs
 
-Model testers tried these suspicions on real processes of 4198d85 or 3e5d7d0. Bugs from 601 on are their finds, and each has a file here.
+Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0 or 869633b. Bugs from 601 on are their finds, and each has a file here.
 
 | Suspicion | Result |
 |---|---|
@@ -27,20 +27,27 @@ Model testers tried these suspicions on real processes of 4198d85 or 3e5d7d0. Bu
 | A moved watch that its new member sheds is canceled | Bug 640 |
 | A slow backup ends as compacted when its member imports | Bug 641 |
 | A login that times out in the proxy ends a watch | No (`TestLoginThatTimesOutInTheProxyEndsNoWatch`) |
+| clientv3 panics if progress follows a revoked watch | Bugs 680 and 683 |
+| A drain closes `::1`; peers of mixed IPv4 and IPv6 use only TCP | Bugs 690 and 691 |
+| With a password and two endpoints, rebalancing moves few streams | No: it reached 90% |
+| A retried `Lock` gets `session is expired` while its lease lives | Yes, if an abandoned call with that lease overlaps it; etcd answers the same |
+| Simulator seeds 1802 at e224c60 and 916342 at 0126768 | An overload of a 4 KiB log (see bug 652), and bug 671 |
+| `TestLeasesExpireWithRareHeartbeatsOnLongLinks` fails on other seeds | Its workload then renews or revokes the lease. In 30 seeds, each expiry was at most 450 ms late. |
 | Blocking UDP on all members causes a handoff | Not in five cycles |
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
-About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer.
+About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692.
 
 ## Not tried
 
 - A follower stops silently at a batch of an unknown version. An import from a member whose apply has just failed.
-- Forwarded watch windows, blocked output and request IDs have no budget. A canceled write's result pins history until a garbage collection.
-- A drain keeps only 127.0.0.1 open, not `::1`. Peers of mixed IPv4 and IPv6 use only TCP. With a password and two endpoints, rebalancing ends streams and moves few.
+- Forwarded watch windows, blocked output and request IDs have no budget.
 - Two members that quarantine unreadable data at once. Simulator seed 4507 at 7aa4524. A real cgroup's memory limit.
-- clientv3 panics if progress for its whole stream directly follows a revoked watch's cancellation. The end of a stream for a login avoids that; a drain or a progress request may not.
 - One member exit in a run with two proxies and `--max-concurrent-streams=40`, whose logs were lost. It did not recur in 18 runs.
-- Simulator seeds 1802 at e224c60 (saturated disks) and 916342 at 0126768 (every quorum needs a stalled leader) fail liveness.
+- A member that joined on a lost addition may keep that ID. Members that different releases restored may have unequal auth revisions.
+- With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
+- Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
+- Unary calls that require a leader get `no leader` from the proxy without a search for another member.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
