@@ -17,6 +17,8 @@ type progressState struct {
 	isMaxStartStale bool
 	// isSplit is set once a stream with isClientV3 has sent a cancellation that its client did not request.
 	isClientV3, isSplit bool
+	// hasQueuedSplitAnswer makes further requests wait, because each answer takes one response for each watch.
+	hasQueuedSplitAnswer bool
 	// recipientIDs are the watches that have yet to get the first queued response, if that is split progress.
 	recipientIDs []int64
 }
@@ -66,14 +68,19 @@ func (s *Stream) RequestProgress() {
 // answerProgress answers the waiting requests if it can. The caller holds mutex.
 func (s *Stream) answerProgress() {
 	p := &s.progress
-	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished {
-		return // the end of the replay calls it again
+	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished || p.hasQueuedSplitAnswer {
+		return // the end of the replay, or of that answer, calls it again
 	}
 	if s.isProgressWaiter = s.isProgressWaiter || s.hub.addProgressWaiter(s, p.minRevision); s.isProgressWaiter {
 		return
 	}
 	revision := s.getLiveRevision()
 	if s.activeCount > 0 && !s.startsAfter(revision) {
+		if p.isSplit {
+			s.enqueueStreamProgress(revision)
+			p.requestCount, p.hasQueuedSplitAnswer = p.requestCount-1, true
+			return
+		}
 		for range p.requestCount {
 			s.enqueueStreamProgress(revision)
 		}

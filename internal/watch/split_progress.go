@@ -23,6 +23,9 @@ func (s *Stream) takeSplitProgress(revision int64) queuedResponse {
 	if len(p.recipientIDs) == 0 {
 		p.recipientIDs = nil
 		s.popResponse()
+		s.publishQueue(wakeImmediate)
+		p.hasQueuedSplitAnswer = false
+		s.answerProgress()
 	}
 	return response
 }

@@ -55,3 +55,15 @@ func TestRequestedCancellationDoesNotSplitProgress(t *testing.T) {
 	stream.RequestProgress()
 	expectResponses(t, stream, "0@2 canceled()", "-1@2")
 }
+
+func TestEventWaitsForOnlyOneSplitAnswer(t *testing.T) {
+	source, stream := newClientV3Stream(t)
+	stream.Revoke(denySecret)
+	expectResponses(t, stream, "0@2 canceled(denied)")
+	for range 3 {
+		stream.RequestProgress()
+	}
+	source.write(testValue, "a")
+	runSteps(t, stream.hub)
+	expectResponses(t, stream, "1@2", "2@2", "1@3 PUT:a@3", "1@3", "2@3", "1@3", "2@3")
+}
