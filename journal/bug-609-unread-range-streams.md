@@ -17,3 +17,6 @@ on members and on the proxy. The connection and its other calls stay.
 A stream now adds up its waits for its own window. If it took under 0.5 MiB for each second of them, the rate that a connection needs, it fails.
 That applies only while another connection waits, and this one holds over an eighth of the memory for large responses. `TestSlowlyReadRangeStreamsBlockNoOtherClient` fails without it.
 A cap on each connection's streams was rejected: a proxy has many clients on one connection.
+
+**Open.** A model tester still blocked another client's 20 MB Range with 30 RangeStreams that use 10 connections, share a proxy with that client, or pause 2 s instead of 3 s.
+`TestRangeStreamsWithShorterPausesBlockNoOtherClient` is an expected failure.

@@ -17,3 +17,7 @@ own commit index, about 90 entries behind the leader. So `mayNeedImport` was fal
 **Cost.** A follower's first writes after such an outage wait for one read index. Shorter elections are unaffected.
 
 **Tests.** `replica.TestWaitingWriteIsRedirectedByAnImportAfterADelayedMessage`, whose isolation now lasts 0.7 s instead of no time, and `TestWriteAfterAnOutageWaitsForAReadIndex`.
+
+**Open.** After a cut of up to 0.8 s the follower asks for no read index. A model tester saw timeouts in 6 of 16 heals after cuts of 0.5-0.9 s, and in 0 of 48 after 1.2-5 s.
+Asking after every loss of the leader was not tried; it would delay the writes at each leader change.
+The test with no isolation time, `replica.TestWaitingWriteIsRedirectedByAnImportAfterAShortCut`, is an expected failure.

@@ -177,6 +177,11 @@ func TestWaitingWriteIsRedirectedByAnImportAfterADelayedMessage(t *testing.T) {
 	requireRedirectAtImport(t, 90, minOutageDuration)
 }
 
+func TestWaitingWriteIsRedirectedByAnImportAfterAShortCut(t *testing.T) {
+	knownbug.ExpectFailure(t, 676, "request timed out")
+	requireRedirectAtImport(t, 90, 0)
+}
+
 // requireRedirectAtImport ends the isolation of a follower that has an unsent write and is 90 entries behind a trimmed log.
 // The commit index in the leader's first message is staleEntryCount entries old.
 func requireRedirectAtImport(t *testing.T, staleEntryCount uint64, isolationDuration time.Duration) {

@@ -10,12 +10,23 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
 // Each stream opens its window within admission.UnreadTimeout, so none counts as unread.
 func TestSlowlyReadRangeStreamsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
+	requireAnswerBesideSlowRangeStreams(t, 3*time.Second)
+}
+
+func TestRangeStreamsWithShorterPausesBlockNoOtherClient(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 609, "the call has no answer")
+	requireAnswerBesideSlowRangeStreams(t, 2*time.Second)
+}
+
+func requireAnswerBesideSlowRangeStreams(t *testing.T, readInterval time.Duration) {
 	cluster, ctx := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-inflight-response-bytes=268435456"}}), harness.NewContext(t)
 	putRandomValues(t, cluster.NewClient(), 500, 500, 40<<10)
 	conn, err := grpc.NewClient(strings.TrimPrefix(cluster.Members[0].ClientURL, "http://"),
@@ -27,7 +38,7 @@ func TestSlowlyReadRangeStreamsBlockNoOtherClient(t *testing.T) {
 		harness.RequireNoError(t, err)
 		go func() {
 			for _, err := stream.Recv(); err == nil; _, err = stream.Recv() {
-				time.Sleep(3 * time.Second)
+				time.Sleep(readInterval)
 			}
 		}()
 	}
