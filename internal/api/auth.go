@@ -25,7 +25,7 @@ type authorizer struct {
 	// queuedLoginCount counts the calls in verifyPassword.
 	queuedLoginCount atomic.Int64
 	imports          tokenImports
-	// hasLoadedTokenFile is set once loadTokenFile has returned, or waitForTokenImport has timed out.
+	// hasLoadedTokenFile is set once loadTokenFile has returned.
 	hasLoadedTokenFile atomic.Bool
 }
 

@@ -45,7 +45,10 @@ func (a *authorizer) verifyToken(ctx context.Context, current *auth.State, prese
 // delegateOpenCall is delegateCredentials for the calls that continue the open call of ctx.
 func (s *Server) delegateOpenCall(ctx context.Context) context.Context {
 	if !wasTokenVerified(ctx) && s.getCredentials(ctx).Token != "" {
-		_, _ = s.authorizer.authorize(ctx, acceptAnyUser) // The delegated call reports a failure.
+		// The delegated call checks the user, and reports a failure.
+		if _, err := s.authorizer.checkLocally(ctx, acceptAnyUser); err != nil && !wasTokenVerified(ctx) {
+			_, _ = s.authorizer.checkLinearizably(ctx, acceptAnyUser)
+		}
 	}
 	delegated := s.delegateCredentials(ctx)
 	if wasTokenVerified(ctx) {

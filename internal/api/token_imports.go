@@ -15,17 +15,17 @@ const maxTokenImportAge = 5 * time.Second
 type tokenImports struct {
 	mutex sync.Mutex
 	peers map[uint64]*tokenImport
+	// waitDeadline ends all waits for imports.
+	waitDeadline time.Time
 }
 
 type tokenImport struct {
 	cursor      auth.ExtensionCursor
 	requestTime time.Time
-	// hasTimedOut is set from a timeout of waitForTokenImport until an import that takes at most fetchInterval.
-	hasTimedOut bool
 }
 
 func (i *tokenImport) isAwaited() bool {
-	return !i.hasTimedOut && time.Since(i.requestTime) > maxTokenImportAge
+	return time.Since(i.requestTime) > maxTokenImportAge
 }
 
 // ensurePeer requires mutex.
@@ -50,8 +50,6 @@ func (t *tokenImports) recordImport(id uint64, cursor auth.ExtensionCursor, requ
 	defer t.mutex.Unlock()
 	peer := t.ensurePeer(id)
 	peer.cursor, peer.requestTime = cursor, requestTime
-	// A peer that keeps answering slowly must not delay refusals again and again.
-	peer.hasTimedOut = peer.hasTimedOut && time.Since(requestTime) > fetchInterval
 }
 
 // areCurrent reports whether no import from the peers with ids is awaited.
@@ -61,12 +59,14 @@ func (t *tokenImports) areCurrent(ids []uint64) bool {
 	return !slices.ContainsFunc(ids, func(id uint64) bool { return t.ensurePeer(id).isAwaited() })
 }
 
-func (t *tokenImports) recordTimeout(ids []uint64) {
+func (t *tokenImports) recordUnavailability() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, id := range ids {
-		if peer := t.ensurePeer(id); peer.isAwaited() {
-			peer.hasTimedOut = true
-		}
-	}
+	t.waitDeadline = time.Now().Add(maxTokenImportWait)
+}
+
+func (t *tokenImports) getRemainingWait() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Until(t.waitDeadline)
 }

@@ -5,17 +5,23 @@ import (
 	"strings"
 	"time"
 
+	"steadykv/internal/routing"
 	"steadykv/internal/serving"
 	"steadykv/internal/transport"
 	"steadykv/internal/wait"
 )
 
-// maxTokenImportWait covers a fetch and its first retry.
+// maxTokenImportWait counts from the last time that the member was unavailable. It covers a fetch and its first retry.
 const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
 
 // waitForTokenImport delays the refusal of an expired simple token until a member that has just started or returned knows its uses elsewhere.
+// It takes at most half of the time that ctx has left, so that the client can log in and repeat its call.
 func (a *authorizer) waitForTokenImport(ctx context.Context) {
-	if a.tokens.HasFixedExpiry() {
+	timeout := a.imports.getRemainingWait()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	if a.tokens.HasFixedExpiry() || timeout <= 0 {
 		return
 	}
 	current, token := a.loadState(), strings.TrimPrefix(serving.GetToken(ctx), "Bearer ")
@@ -25,10 +31,7 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) {
 	if _, err := a.identify(ctx, current); err == nil {
 		return
 	}
-	if wait.Until(ctx, maxTokenImportWait, "the token extensions are imported", a.hasTokenUses) != nil && ctx.Err() == nil {
-		a.imports.recordTimeout(a.backend.member.ListHeardPeers())
-		a.hasLoadedTokenFile.Store(true)
-	}
+	_ = wait.Until(ctx, timeout, "the token extensions are imported", a.hasTokenUses) // After a timeout the token is refused.
 }
 
 func (a *authorizer) hasTokenUses() bool {
@@ -50,7 +53,14 @@ func (s *Server) shareTokens(ctx context.Context) {
 		return
 	}
 	imports := &s.authorizer.imports
-	s.pollPeers(ctx, s.member.ListHeardPeers, s.isAuthEnabled, func(id uint64) error {
+	imports.recordUnavailability()
+	beginRound := func() bool {
+		if decision, _ := s.member.GetDecision(); decision.Mode == routing.ModeUnavailable {
+			imports.recordUnavailability()
+		}
+		return s.isAuthEnabled()
+	}
+	s.pollPeers(ctx, s.member.ListHeardPeers, beginRound, func(id uint64) error {
 		requestTime := time.Now()
 		response, err := callPeer(ctx, id, imports.getCursor(id).EncodeRequest())
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
@@ -169,8 +170,8 @@ func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) { expectTokenAfterR
 
 func TestTokenInUseSurvivesRebootOfAllMembers(t *testing.T) { expectTokenAfterRestart(t, 3, true) }
 
-func TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied(t *testing.T) {
-	t.Parallel()
+// logInWithUnappliedPassword returns a connection to a member with a hung disk, and a context that ends before that member's request timeout.
+func logInWithUnappliedPassword(t *testing.T) (context.Context, *grpc.ClientConn) {
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)+",ttl=1h", harness.SmallBufferFlag))
 	leader := findLeaderAsRoot(t, cluster)
 	follower, root := cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL})
@@ -184,7 +185,24 @@ func TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied(t *testing.T) {
 	}
 	_, err := root.UserChangePassword(harness.NewContext(t), "agent", password)
 	harness.RequireNoError(t, err)
-	stream, err := pb.NewWatchClient(connect(t, cluster, follower.Index)).Watch(logIn(t, connect(t, cluster, leader.Index), "agent"))
+	ctx, cancel := context.WithTimeout(logIn(t, connect(t, cluster, leader.Index), "agent"), 6500*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx, connect(t, cluster, follower.Index)
+}
+
+func TestStatusAcceptsJWTOfAnUnappliedPassword(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 701, "Status failed")
+	ctx, conn := logInWithUnappliedPassword(t)
+	if err := invoke(ctx, conn, "Maintenance/Status", &pb.StatusRequest{}); err != nil {
+		t.Errorf("Status failed: %v", err)
+	}
+}
+
+func TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied(t *testing.T) {
+	t.Parallel()
+	ctx, conn := logInWithUnappliedPassword(t)
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	harness.RequireNoError(t, err)
 	for range 2 {
 		harness.RequireNoError(t, stream.Send(newWatchRequest("agent/key", "")))

@@ -1,6 +1,7 @@
 package auth_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
 
@@ -32,4 +34,19 @@ func TestReturningMemberAcceptsTokenThatWasUsedElsewhere(t *testing.T) {
 			t.Fatalf("a token in use was refused: %v", err)
 		}
 	}
+}
+
+func TestExpiredTokenIsRefusedDuringAOneWayCut(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, simpleTokenFlag))
+	leader := findLeaderAsRoot(t, cluster)
+	conn := connect(t, cluster, leader.Index)
+	ctx := logIn(t, conn, "agent")
+	cluster.SetFault(cluster.ListOthers(leader)[0], harness.Fault{Link: transport.LinkFault{BlockedIn: []uint64{0}}})
+	time.Sleep(expiryDelay + 2*time.Second)
+	harness.WaitUntil(t, "a call with a short timeout learns that its token has expired", func() bool {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		return errors.Is(invoke(ctx, conn, "KV/Range", readSecret), rpctypes.ErrGRPCInvalidAuthToken)
+	})
 }
