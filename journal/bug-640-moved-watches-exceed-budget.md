@@ -9,5 +9,6 @@
 - **Cost.** Up to a thirty-second of the memory limit, from the quarter that has no budget. A rejection on a new stream takes up to 2 s.
 - **Limit.** The reserve is bounded too. New watches with a start revision, or the streams of two full members that all choose one peer, can fill it.
 - **Later.** Since [bug 696](bug-696-watch-leak-fills-reserve.md) the reserve is counted apart from the budget.
+  Its tester also saw one moved watch canceled in 14 runs. By reading, another stream could take the memory between the wait and the creation, so the creation is now repeated (`TestTryCreateQueuesNoRejectionForMemory`).
 - **Tests.** `TestMovedWatchesFitOnAMemberWhoseWatchMemoryIsFull` kills one of two full members, and fails without the fix. It replaces `TestResumedWatchIsNotRejectedForMemory`,
   which put six times the budget on one member and so excluded any bound. `TestReserveAdmitsOnlyWatchesWithAStartRevision` and `TestWatchReserveIsOpenOnlyAfterThePeerCountFalls` cover the rules.

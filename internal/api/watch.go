@@ -224,16 +224,15 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	switch {
 	case request.GetCreateRequest() != nil:
 		c, isMemberCall := w.call.(*call)
-		if isMemberCall {
-			c.waitForWatchMemory(w.stream, request.GetCreateRequest())
-		}
 		if isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState() && !w.confirmations.isShared(time.Now())) {
 			if err := c.waitForCurrentRevision(); err != nil {
 				return err
 			}
 			w.confirmations.record(time.Now())
 		}
-		w.createWatch(request.GetCreateRequest())
+		for !w.createWatch(request.GetCreateRequest(), isMemberCall && c.mayWaitForWatchMemory(request.GetCreateRequest())) {
+			c.waitForWatchMemory(w.stream, request.GetCreateRequest())
+		}
 	case request.GetCancelRequest() != nil:
 		w.stream.Cancel(request.GetCancelRequest().WatchId)
 	case request.GetProgressRequest() != nil:
@@ -260,27 +259,32 @@ func (w *watchSession) HandleEOF() {
 	}
 }
 
-func (w *watchSession) createWatch(request *pb.WatchCreateRequest) {
+// createWatch returns false only with mayWait, instead of rejecting the watch for a lack of memory.
+func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool) (isHandled bool) {
 	w.authMutex.Lock()
 	defer w.authMutex.Unlock()
 	if w.call.GetCause() != nil {
 		// The client would match this watch's response to a request that was left unanswered.
-		return
+		return true
 	}
 	if err := w.authorizer.checkWatch(watch.GetRange(request)); errors.Is(err, member.ErrRedirect) {
 		// The member could not confirm a denial. A client repeats a stream, but not a rejected watch.
 		w.call.Interrupt(errStreamMoved)
-		return
+		return true
 	} else if errors.Is(err, errNeedsLogin) {
 		// A proxy would move the stream after errStreamMoved. serving.PreserveWatches converts this error for clientv3.
 		w.call.Interrupt(rpctypes.ErrGRPCInvalidAuthToken)
-		return
+		return true
 	} else if err != nil {
 		w.stream.Reject(err.Error())
-		return
+		return true
 	}
 	if request.ProgressNotify {
 		w.needsIdleTimer.Store(true)
 	}
+	if mayWait {
+		return w.stream.TryCreate(request)
+	}
 	w.stream.Create(request)
+	return true
 }

@@ -32,7 +32,7 @@ func TestWatchRequestsContinueAfterBacklogOfDiscardedResponses(t *testing.T) {
 		session := newWatchService(func(*pb.ResponseHeader) {}, 0).newSession(f.hub, yieldingCall{}, authorizer)
 		defer session.close()
 		for !session.stream.IsBacklogged() {
-			session.createWatch(&pb.WatchCreateRequest{Key: []byte("secret")})
+			session.createWatch(&pb.WatchCreateRequest{Key: []byte("secret")}, false)
 		}
 		f.write("secret", []byte("1"))
 		authorizer.deniedKey.Store(new("secret"))

@@ -38,9 +38,12 @@ func (v *supervisor) updateWatchReserve(now time.Time, servingCount int) {
 	}
 }
 
-// waitForWatchMemory delays a rejection on a new stream, because a client notices the death of a peer before this member does.
+// mayWaitForWatchMemory is true on a new stream, because a client notices the death of a peer before this member does.
+func (c *call) mayWaitForWatchMemory(request *pb.WatchCreateRequest) bool {
+	return request.StartRevision > 0 && time.Since(c.startTime) < peerLossDetectionTimeout && c.ctx.Err() == nil
+}
+
+// waitForWatchMemory reserves nothing, so another stream may take the memory first.
 func (c *call) waitForWatchMemory(stream *watch.Stream, request *pb.WatchCreateRequest) {
-	if request.StartRevision > 0 && !stream.HasMemoryFor(request) {
-		_ = wait.Until(c.ctx, peerLossDetectionTimeout-time.Since(c.startTime), "the watch fits", func() bool { return stream.HasMemoryFor(request) })
-	}
+	_ = wait.Until(c.ctx, peerLossDetectionTimeout-time.Since(c.startTime), "the watch fits", func() bool { return stream.HasMemoryFor(request) })
 }

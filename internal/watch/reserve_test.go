@@ -44,3 +44,14 @@ func TestLeakIntoTheReserveLeavesMemoryForOthers(t *testing.T) {
 		t.Errorf("watcherBytes=%d and reserveBytes=%d without a stream, expected 0", watcherBytes, reserveBytes)
 	}
 }
+
+func TestTryCreateQueuesNoRejectionForMemory(t *testing.T) {
+	_, stream := newTestStream(Config{MaxWatcherBytes: watcherOverheadBytes + 1})
+	stream.hub.NewStream(nil).Create(newRequest("a", 2))
+	for _, isOpen := range []bool{false, true} {
+		if stream.hub.SetReserveOpen(isOpen); stream.TryCreate(newRequest("a", 2)) != isOpen {
+			t.Fatalf("TryCreate returned %v with isOpen=%v", !isOpen, isOpen)
+		}
+	}
+	expectResponses(t, stream, "0@1 created")
+}

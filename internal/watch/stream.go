@@ -106,20 +106,26 @@ func GetRange(request *pb.WatchCreateRequest) keyrange.Range {
 // watch without a start revision gets exactly the changes after the revision in
 // that response.
 func (s *Stream) Create(request *pb.WatchCreateRequest) {
+	if !s.TryCreate(request) {
+		s.Reject(reasonTooManyWatches)
+	}
+}
+
+// TryCreate is Create, but returns false and queues nothing if the watch does not fit in memory.
+func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	keys := GetRange(request)
 	if request.StartRevision < 0 {
 		s.Reject(rpctypes.ErrCompacted.Error())
-		return
+		return true
 	}
 	if keys.IsEmpty() {
 		s.Reject(reasonEmptyRange)
-		return
+		return true
 	}
 	h := s.hub
 	usesReserve, hasMemory := s.selectBudget(request)
 	if !hasMemory {
-		s.Reject(reasonTooManyWatches)
-		return
+		return false
 	}
 	// A watch that resumes does not enter the live index yet.
 	if request.StartRevision > 0 && request.StartRevision <= h.revision.Load() {
@@ -130,7 +136,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		defer s.unlockWithHub()
 	}
 	if s.isFinished {
-		return
+		return true
 	}
 	id, revision := request.WatchId, h.config.Source.Revision()
 	if id == 0 {
@@ -141,7 +147,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 		s.nextID++
 	} else if s.watchers.find(h, id) != nil {
 		s.enqueueControl(queuedResponse{kind: kindRejected, watchID: noWatchID, revision: revision, reason: reasonDuplicateID})
-		return
+		return true
 	}
 	w := s.allocateWatcher(id, request)
 	s.watchers.add(h, w)
@@ -167,6 +173,7 @@ func (s *Stream) Create(request *pb.WatchCreateRequest) {
 	if w.startRevision > 0 && w.startRevision < compactRevision {
 		s.endCompacted(w, compactRevision)
 	}
+	return true
 }
 
 // Reject queues the response to a create request that fails with reason.
