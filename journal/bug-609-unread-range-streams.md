@@ -19,4 +19,4 @@ That applies only while another connection waits, and this one holds over an eig
 A cap on each connection's streams was rejected: a proxy has many clients on one connection.
 
 **Open.** A model tester still blocked another client's 20 MB Range with 30 RangeStreams that use 10 connections, share a proxy with that client, or pause 2 s instead of 3 s.
-`TestRangeStreamsWithShorterPausesBlockNoOtherClient` is an expected failure.
+`TestRangeStreamsWithShorterPausesBlockNoOtherClient` and `TestSlowRangeStreamsOnManyConnectionsBlockNoOtherClient` are expected failures.
