@@ -48,6 +48,9 @@ type Core struct {
 	// quorumSyncDuration is the argument of SetQuorumSyncDuration.
 	quorumSyncDuration time.Duration
 
+	// importedEntry is the highest argument of ObserveImportedEntry in the current import.
+	importedEntry LogEnd
+
 	isDegraded        bool
 	isLeaderCongested bool
 	isImporting       bool

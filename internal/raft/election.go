@@ -136,7 +136,7 @@ func (c *Core) sendVoteRequests() {
 	}
 	request := Message{
 		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
-		Extension: Extension{RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: election.accessDigest},
+		Extension: Extension{RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: election.accessDigest, ImportedEntry: c.importedEntry},
 		Flags:     FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2) | FlagCannotCampaign.selectIf(!c.canCampaign()),
 	}
 	for _, peer := range c.peers {
@@ -155,11 +155,14 @@ func (c *Core) sendVoteRequests() {
 // isAcceptableCandidate applies the election restriction. A stale log says
 // nothing, and a stale member's vote matters only to hasTwoVoterQuorum.
 func (c *Core) isAcceptableCandidate(request *Message) bool {
+	end := LogEnd{request.Index, request.LogTerm}
+	if end.Compare(c.importedEntry) < 0 {
+		return false
+	}
 	if c.trust.status == DiskStale && !c.trust.isAccepted {
 		// An empty disk cannot prove a removal to the candidate, but need not elect it.
 		return request.Flags.has(FlagTwoVoters) && !c.members.getLatest().IsRemoved(request.From)
 	}
-	end := LogEnd{request.Index, request.LogTerm}
 	return end.Compare(c.getVoteLogEnd()) >= 0 && c.hasRequiredLog(end)
 }
 
@@ -201,7 +204,7 @@ func (c *Core) newPreVoteResponse(request *Message, isGranted, hasLeader bool) M
 	return Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
 		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), CommitIndex: c.log.commitIndex,
-		Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: c.election.accessDigest},
+		Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: c.election.accessDigest, ImportedEntry: c.importedEntry},
 		Flags:     FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	}
 }

@@ -28,10 +28,12 @@ type Extension struct {
 	EarlierRecoveries []RecoveryEntry
 	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its answer.
 	AccessDigest uint64
+	// ImportedEntry is the newest entry of the sender's import in progress, in a poll or its answer.
+	ImportedEntry LogEnd
 }
 
 func (e *Extension) getSizeBound() int {
-	return 4 + 3 + (9+3*len(e.EarlierRecoveries))*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
+	return 4 + 3 + (11+3*len(e.EarlierRecoveries))*binary.MaxVarintLen64 + len(e.Release) + 8*len(e.Generations)
 }
 
 // appendExtension appends the following. A reader ignores any later fields.
@@ -39,7 +41,8 @@ func (e *Extension) getSizeBound() int {
 //	length of the rest uint32 | min version byte | max version byte | release |
 //	generation count uvarint | generations uint64 | recovery action byte |
 //	token uvarint | named generation uvarint | foreign generation uvarint |
-//	recovery entry | unless both are zero: access digest uvarint | earlier recovery count uvarint | recovery entries
+//	recovery entry | unless the rest is zero: access digest uvarint | earlier recovery count uvarint | recovery entries |
+//	unless it is zero: imported entry's index uvarint | term uvarint
 func appendExtension(destination []byte, extension *Extension) []byte {
 	start := len(destination) + 4
 	destination = append(destination, 0, 0, 0, 0, byte(extension.MinVersion), byte(extension.MaxVersion))
@@ -47,8 +50,11 @@ func appendExtension(destination []byte, extension *Extension) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(extension.Recovery)), extension.Token)
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, extension.NamedGeneration), extension.ForeignGeneration)
 	destination = appendRecoveryEntry(destination, extension.RecoveryEntry)
-	if extension.AccessDigest != 0 || len(extension.EarlierRecoveries) > 0 {
+	if extension.AccessDigest != 0 || len(extension.EarlierRecoveries) > 0 || extension.ImportedEntry != (LogEnd{}) {
 		destination = appendRecoveryEntries(binary.AppendUvarint(destination, extension.AccessDigest), extension.EarlierRecoveries)
+	}
+	if entry := extension.ImportedEntry; entry != (LogEnd{}) {
+		destination = binary.AppendUvarint(binary.AppendUvarint(destination, entry.Index), entry.Term)
 	}
 	binary.LittleEndian.PutUint32(destination[start-4:], uint32(len(destination)-start))
 	return destination
@@ -64,6 +70,9 @@ func readExtension(message *wire.Reader) Extension {
 	}
 	if reader.Remaining() > 0 {
 		extension.AccessDigest, extension.EarlierRecoveries = reader.Uvarint(), readRecoveryEntries(reader)
+	}
+	if reader.Remaining() > 0 {
+		extension.ImportedEntry = LogEnd{reader.Uvarint(), reader.Uvarint()}
 	}
 	if reader.Err() != nil || len(extension.Generations) > maxGenerations || extension.Recovery >= recoveryActionCount {
 		message.Fail("invalid extension")

@@ -265,6 +265,9 @@ func (c *testCluster) isolate(nodes ...*testNode) {
 // flush executes the output of node.
 func (c *testCluster) flush(node *testNode) {
 	core := node.core
+	if index := node.disk.observedIndex; core.isImporting && index > 0 && index <= uint64(len(c.committed)) {
+		core.ObserveImportedEntry(LogEnd{index, c.committed[index-1].Term})
+	}
 	output := core.TakeOutput()
 	if errors.Is(core.failure, ErrCommittedConflict) && !c.hasLostWrites {
 		c.failf("member %d failed: %v", node.id, core.failure)

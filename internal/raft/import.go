@@ -39,7 +39,7 @@ func (c *Core) FinishImport(position Position) {
 	}
 	c.log.disk.writtenIndex = max(c.log.disk.writtenIndex, position.Index)
 	c.log.disk.durableIndex = max(c.log.disk.durableIndex, position.Index)
-	c.isImporting, c.log.deliveredIndex = false, position.Index
+	c.isImporting, c.importedEntry, c.log.deliveredIndex = false, LogEnd{}, position.Index
 	c.follower.minSnapshotIndex, c.follower.needsResponse = 0, true
 	c.trust.verifyPromotedDisk()
 }

@@ -80,14 +80,24 @@ func (c *Core) hasData() bool { return c.log.getLastIndex() > 0 || c.trust.statu
 func (c *Core) findRecoveryAction() RecoveryAction {
 	// An earlier command is left out, because it has not had its effect yet and may have to be repeated.
 	ownStatus := c.trust.getReport().classifyDisk(c.members.namedGeneration)
+	// A voter whose import is beyond every candidate votes for none, so it counts like a foreign disk, even if it is accepted.
+	if c.isBeyondCandidates(c.importedEntry) {
+		ownStatus = diskForeign
+	}
 	getStatus := func(p *peer) DiskStatus {
+		if c.isBeyondCandidates(p.logReport.importedEntry) {
+			return diskForeign
+		}
 		if p.preVote.hasLongerLog {
 			// This member's configuration may name an outdated generation.
 			return p.preVote.diskStatus
 		}
 		return p.preVote.classifyDisk(p.namedGeneration)
 	}
-	getAcceptedStatus := func(hasData bool) DiskStatus {
+	getAcceptedStatus := func(hasData bool, importedEntry LogEnd) DiskStatus {
+		if c.isBeyondCandidates(importedEntry) {
+			return diskForeign
+		}
 		if hasData {
 			return DiskVerified
 		}
@@ -112,8 +122,8 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		}
 	}
 	// An importing member cannot lead, and votes for no shorter log.
-	withData := c.countVoters(getAcceptedStatus(c.hasData() && (!c.isImporting || !isLongest)), func(p *peer) (DiskStatus, bool) {
-		return getAcceptedStatus(p.preVote.hasData && (!p.preVote.flags.has(FlagImporting) || !p.preVote.hasLongerLog)), canVote(p)
+	withData := c.countVoters(getAcceptedStatus(c.hasData() && (!c.isImporting || !isLongest), c.importedEntry), func(p *peer) (DiskStatus, bool) {
+		return getAcceptedStatus(p.preVote.hasData && (!p.preVote.flags.has(FlagImporting) || !p.preVote.hasLongerLog), p.logReport.importedEntry), canVote(p)
 	})
 	switch {
 	case c.members.hasQuorum(votes, false), informedAction == RecoveryAcceptOld:
@@ -125,7 +135,7 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		return RecoveryAcceptUnverified
 	case hasLeader:
 		return RecoveryNone
-	case c.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale] <= c.members.voterCount/2:
+	case c.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale]+withData[diskForeign] <= c.members.voterCount/2:
 		return RecoveryStartMembers
 	case c.members.hasQuorum(withData, true):
 		return RecoveryAcceptOld

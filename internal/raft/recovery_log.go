@@ -34,15 +34,16 @@ func (c *Core) getWriteEnd() LogEnd {
 
 // logReport is what a peer's latest poll, or answer to one, said about its log.
 type logReport struct {
-	writeEnd     LogEnd
-	flags        MessageFlags
-	accessDigest uint64
-	time         time.Duration
+	writeEnd      LogEnd
+	importedEntry LogEnd
+	flags         MessageFlags
+	accessDigest  uint64
+	time          time.Duration
 }
 
 func newLogReport(message *Message, clock time.Duration) logReport {
 	writeEnd := LogEnd{message.Index, message.LogTerm}.trimRecoverySuffix(message.Extension.RecoveryEntry)
-	return logReport{writeEnd, message.Flags, message.Extension.AccessDigest, clock}
+	return logReport{writeEnd, message.Extension.ImportedEntry, message.Flags, message.Extension.AccessDigest, clock}
 }
 
 // getReportLifetime returns for how long a report of a log shows that its member is running.

@@ -67,6 +67,10 @@ func (r *Replica) updateImport() {
 		r.proposals.failSent(func(*batch) bool { return true }, rpctypes.ErrGRPCTimeout)
 		i.changed.notify()
 	}
+	if i.isDrained {
+		index, term := r.config.Machine.GetImportedEntry()
+		r.core.ObserveImportedEntry(raft.LogEnd{Index: index, Term: term})
+	}
 }
 
 // ImportNeeded receives a value when GetImport starts to return true.

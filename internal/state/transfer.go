@@ -29,7 +29,7 @@ const (
 )
 
 // transferState is the newest entry whose effects an import in progress holds.
-// The rest of the progress is in the key store. It is guarded by applyMutex.
+// The rest of the progress is in the key store. It is guarded by appliedMutex, so that a reader waits for no chunk. A writer also holds applyMutex.
 type transferState struct {
 	index, term uint64
 }
@@ -117,7 +117,7 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	m.store.EvictExcessValues()
 	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
 	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
-		m.transfer = source
+		m.setTransferState(source)
 	}
 	return err
 }
@@ -138,7 +138,7 @@ func (m *Machine) importMetadata(offset uint64, part []byte, isLast bool, keyHas
 	}
 	return m.store.FinishImport(capture.Revision, capture.CompactRevision, keyHash, func() {
 		m.installLocked(capture)
-		m.transfer = transferState{}
+		m.setTransferState(transferState{})
 	})
 }
 
@@ -148,9 +148,15 @@ func (m *Machine) IsImporting() bool { return m.store.IsImporting() }
 // GetImportedEntry returns the newest entry whose effects the import in
 // progress holds, which is therefore committed, or zeros.
 func (m *Machine) GetImportedEntry() (index, term uint64) {
-	m.applyMutex.Lock()
-	defer m.applyMutex.Unlock()
+	m.appliedMutex.Lock()
+	defer m.appliedMutex.Unlock()
 	return m.transfer.index, m.transfer.term
+}
+
+func (m *Machine) setTransferState(transfer transferState) {
+	m.appliedMutex.Lock()
+	defer m.appliedMutex.Unlock()
+	m.transfer = transfer
 }
 
 // appendTransferProgress appends m.transfer for a checkpoint. It requires applyMutex.

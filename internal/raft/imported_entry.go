@@ -1,0 +1,23 @@
+package raft
+
+import "slices"
+
+// ObserveImportedEntry says that the import in progress holds the effects of entry, which is committed.
+// The import cannot end under a leader that lacks it, so no such candidate gets this member's vote.
+func (c *Core) ObserveImportedEntry(entry LogEnd) {
+	if entry.Compare(c.importedEntry) > 0 {
+		c.importedEntry = entry
+	}
+}
+
+// isBeyondCandidates reports whether entry, which a voter has imported or which is zero, is beyond the log of every running voter that can lead.
+func (c *Core) isBeyondCandidates(entry LogEnd) bool {
+	if entry.Index == 0 || !c.isImporting && c.log.getEnd().Compare(entry) >= 0 {
+		return false
+	}
+	return !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		// The answers of release 0.2.0 have no log.
+		mayHaveEntry := p.logReport.writeEnd.Compare(entry) >= 0 || c.senders.find(p.id).release == firstRelease
+		return c.hasCurrentReport(p) && !p.logReport.flags.has(FlagImporting) && mayHaveEntry
+	})
+}

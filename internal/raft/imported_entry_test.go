@@ -1,0 +1,71 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// cutPowerDuringImport returns a stopped cluster whose first member is importing. restore returns disks to before that member fell behind.
+func cutPowerDuringImport(t *testing.T, voterCount int, seed uint64) (c *testCluster, restore func(...*testNode), commitCount int) {
+	c, _ = newRunningCluster(t, voterCount, seed, Config{MaxLogBytes: 4000})
+	restore, commitCount = c.copyDisks(), len(c.committed)
+	importer := c.nodes[0]
+	c.crash(importer)
+	c.commitCommand()
+	c.runWithLoad(300*time.Millisecond, 100)
+	c.runFor(50 * time.Millisecond)
+	c.start(importer)
+	c.runUntil("the import has begun", time.Second, func() bool {
+		c.stepImport(importer, c.getLeader())
+		return importer.disk.isImporting
+	})
+	c.cutPower(c.nodes...)
+	c.packets = nil
+	return c, restore, commitCount
+}
+
+func TestRecoveryThatNeedsImporterElectsNoLogBehindItsImport(t *testing.T) {
+	for seed := range uint64(10) {
+		c, restore, _ := cutPowerDuringImport(t, 3, seed)
+		running, copied := c.nodes[:2], c.nodes[1]
+		restore(copied)
+		c.cutPower(copied)
+		c.start(running...)
+		c.expectNoLeader()
+		c.expectRecovery(RecoveryRestore, running...)
+		for _, node := range running {
+			node.core.acceptOwnDisk(RecoveryAcceptUnverified, requiredLog{commandTime: node.core.clock})
+		}
+		c.expectNoLeader()
+		c.start(c.nodes[2])
+		c.waitUntilPromoted(c.nodes...)
+	}
+}
+
+func TestImporterCountsInRecoveryBesideCurrentLog(t *testing.T) {
+	for seed := range uint64(10) {
+		c, _, _ := cutPowerDuringImport(t, 3, seed)
+		running := c.nodes[:2]
+		c.start(running...)
+		c.expectNoLeader()
+		c.expectRecovery(RecoveryAcceptUnverified, running...)
+		running[1].core.AcceptUnverifiedDisks()
+		c.waitUntilPromoted(running...)
+	}
+}
+
+func TestOldCopiesRecoverWithoutImporter(t *testing.T) {
+	for seed := range uint64(10) {
+		c, restore, commitCount := cutPowerDuringImport(t, 5, seed)
+		copied := c.nodes[1:4]
+		restore(copied...)
+		c.cutPower(copied...)
+		c.start(c.nodes[:4]...)
+		c.expectNoLeader()
+		c.expectRecovery(RecoveryAcceptUnverified, c.nodes[:4]...)
+		c.forgetCommitsAfter(commitCount)
+		copied[0].core.AcceptUnverifiedDisks()
+		c.runUntil("a recovery entry is committed", 5*time.Second, func() bool { return len(c.committed) > commitCount })
+		c.commitCommand()
+	}
+}
