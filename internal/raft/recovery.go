@@ -239,7 +239,7 @@ func (c *Core) acceptOwnDisk(action RecoveryAction, required requiredLog) {
 // tickAcceptance ends the operator's command. An accepted disk counts for as long as
 // it has a leader, because its promotion can need an import.
 func (c *Core) tickAcceptance() {
-	if c.trust.isAccepted && c.leaderID != 0 {
+	if c.trust.isAccepted && c.leaderID != 0 && c.acceptance.forwardedAction != RecoveryAcceptUnverified {
 		c.acceptance = acceptance{deadline: c.clock + c.getTimeout(acceptTimeouts)}
 	} else if c.trust.hasAcceptance() && c.leaderID != 0 {
 		// A leader may still have to pass the command on.
