@@ -226,8 +226,6 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return ModeUnavailable, "removed from the cluster"
 	case s.Now-p.quorumAt > isolationTimeout && (s.LeaderSilence > isolationTimeout || remainsLeaderless):
 		return ModeUnavailable, "no contact with a quorum"
-	case s.LeaderSilence > leaderlessTimeout && s.isWaitingForTermSync():
-		return ModeForward, "the local disk has not synced a new term"
 	case s.LeaderSilence > leaderlessTimeout:
 		return ModeUnavailable, "no leader"
 	case s.LeaderUnacknowledgedAge > leaderlessTimeout && s.LeaderSilence < electionTimeout && s.Now >= p.pauseUntil:
@@ -248,14 +246,6 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return ModeRedirectCalls, CauseLoss
 	}
 	return ModeServe, ""
-}
-
-// isWaitingForTermSync reports whether a disk fault keeps this member from announcing a term that is
-// above a serving peer's. It ignores that peer's leader meanwhile.
-func (s *Signals) isWaitingForTermSync() bool {
-	return s.Self.Verdict.HasDiskFault() && s.countPeers(func(peer *health.MemberStatus) bool {
-		return peer.Report.IsServing && peer.Report.LeaderID != 0 && peer.Report.Term < s.Self.Report.Term
-	}) > 0
 }
 
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients

@@ -124,13 +124,13 @@ func TestSelectMode(t *testing.T) {
 			"outbound partition": {runTick(addCode(health.CodeSendBlocked))},
 		},
 		ModeForward: {
-			"unsynced term": {runTick(addCode(health.CodeDiskStalled), loseLeader, setLeaderSilence(1100*millisecond), func(s *Signals) { s.Self.Report.Term++ })},
-			"full buffer":   {runTick(setFill(0.8)), runTick(setFill(0.4)), runTick(startImport), runTick(setLag(time.Second))},
+			"full buffer": {runTick(setFill(0.8)), runTick(setFill(0.4)), runTick(startImport), runTick(setLag(time.Second))},
 		},
 		ModeUnavailable: {
 			"removed":                 {runTick(removeMember)},
 			"no quorum":               {runFor(300*millisecond, loseQuorum, setLeaderSilence(300*millisecond))},
 			"no leader":               {runTick(setLeaderSilence(1100 * millisecond))},
+			"unsynced term":           {runTick(addCode(health.CodeDiskStalled), loseLeader, setLeaderSilence(1100*millisecond), func(s *Signals) { s.Self.Report.Term++ })},
 			"leader receives nothing": {runTick(blockLeaderLink)},
 			"import during a drain":   {repeatedPauses, runTick(startImport)},
 			"not promoted":            {runTick(func(s *Signals) { s.Self.Report.IsPromoted = false })},

@@ -95,6 +95,12 @@ func hangDiskUntilForwarding(hung *testMember, writer *clientv3.Client) {
 	rand.Read(value)
 	for ctx := newContext(hung.t); hung.getStatus().Mode != routing.ModeForward.String(); {
 		requireValue(writer.Put(ctx, "large", string(value)))
+		// A member that has campaigned during a pause of the leader follows nobody until its new term is synced.
+		if status := hung.getStatus(); status.Leader == 0 && status.Mode == routing.ModeUnavailable.String() {
+			hung.setFaults(api.Faults{})
+			hung.waitForMode(routing.ModeServe)
+			hung.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
+		}
 	}
 }
 
