@@ -47,10 +47,11 @@ About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d
 - A member that joined on a lost addition may keep that ID. Members that different releases restored may have unequal auth revisions.
 - With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
 - Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
+- A remembered password is accepted before bcrypt, so response times may allow fast online guessing.
 - Unary calls that require a leader get `no leader` from the proxy without a search for another member.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
 
-The causes were not traced: `TestSlowMemberRedirectsOnlyClientsWithAlternatives` (then 72 passes), `TestClientsMoveAtABoundedRate`,
+The causes were not traced: `TestClientsMoveAtABoundedRate`,
 `TestFleetRunsWithAuthAndASharedPrefix` and `TestRestoredClusterEqualsItsSourceAtEveryRevision`.

@@ -3,7 +3,11 @@ package api
 import (
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/grpcserver"
 	"steadykv/internal/serving"
+	"steadykv/internal/version"
 )
 
 // resumptionMargin is the lifetime that a token needs for its client to resume a stream's watches on another member.
@@ -11,12 +15,23 @@ const resumptionMargin = 30 * time.Second
 
 // setPinTime must precede the registration of the stream.
 func (c *call) setPinTime() {
-	if !c.isWatch() || !c.isRetriedByClient() {
+	if !c.isWatch() || !c.isRetriedByClient() || !c.canDetectStaticToken() {
 		return
 	}
 	if expiry := c.server.authorizer.tokens.GetStaticExpiry(serving.GetToken(c.ctx)); !expiry.IsZero() {
 		c.pinTime = new(expiry.Add(-resumptionMargin))
 	}
+}
+
+// canDetectStaticToken reports whether a JWT without a login proof indicates clientv3's Config.Token.
+// Releases before 3.7 lack that field, and cluster version 1 has no proofs.
+func (c *call) canDetectStaticToken() bool {
+	switch grpcserver.GetMetadata(c.ctx).Get(rpctypes.MetadataClientAPIVersionKey) {
+	case "3.2", "3.3", "3.4", "3.5", "3.6":
+		return false
+	}
+	machine := c.server.member.Machine()
+	return machine == nil || machine.ClusterVersion() >= version.Cluster2
 }
 
 // isPinned reports whether a move would end the stream's watches permanently, because its

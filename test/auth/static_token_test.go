@@ -1,12 +1,17 @@
 package auth_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"steadykv/internal/knownbug"
 	"steadykv/internal/transport"
@@ -73,4 +78,28 @@ func TestWatchesWithExpiredStaticTokensOutlastAHungDisk(t *testing.T) {
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
 	cluster.HangDiskWithWriter(cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL}))
 	expectEventsDuring(t, 5*time.Second, leader, watches)
+}
+
+func TestSlowMemberMovesWatchesOfClientsThatGetNoLoginProof(t *testing.T) {
+	t.Parallel()
+	for apiVersion, clusterVersion := range map[string]string{"3.4": "3", "3.7": "1"} {
+		t.Run(apiVersion, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), "--max-cluster-version="+clusterVersion))
+			slow := cluster.ListOthers(findLeaderAsRoot(t, cluster))[0]
+			conn := connect(t, cluster, slices.Index(cluster.Members, slow))
+			stream, err := pb.NewWatchClient(conn).Watch(metadata.AppendToOutgoingContext(logIn(t, conn, "root"), rpctypes.MetadataClientAPIVersionKey, apiVersion))
+			harness.RequireNoError(t, err)
+			harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+			_, err = stream.Recv()
+			harness.RequireNoError(t, err)
+			cluster.SetFault(slow, harness.Fault{Link: transport.LinkFault{Delay: 130 * time.Millisecond}})
+			for err == nil { // Progress precedes the end.
+				_, err = stream.Recv()
+			}
+			if status.Code(err) != codes.Unavailable {
+				t.Fatalf("the stream ended with %v, expected Unavailable", err)
+			}
+		})
+	}
 }
