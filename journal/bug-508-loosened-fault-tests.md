@@ -34,7 +34,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 | d6c3acc, 4a40f25, tests that run apart | **Not restored.** A member drains only if its peers are faster, and the abuse test forbids an election, so both depend on free processors and would be intermittent. Each passed once on the busy machine. `routing.TestSharedSlownessMovesNothing` covers saturated processors. |
 | `TestSlowSyncsAloneShedNothing` | **Expected failure** of bug 639: `TestSyncsThatAreSlowFromTheStartShedNothing`. |
 | Seed 61012190 | **Restored** from cluster version 2 on: a pause no longer extends the exclusion, and `TestWipeWhileAVoterIsAddedNeedsNoOperator` scripts the case. In version 1 it is an **expected failure** of bug 651. |
-| Seed 7001372, "no value is lost" | **Check wrong, and not changed.** Two of three members had been wiped and lacked revision 18, so a random corrupt byte hit its only copy. The check counts only the faults that target a value. |
+| Seed 7001372, "no value is lost" | **Original wrong.** Two of three members had been wiped and lacked revision 18, so a random corrupt byte hit its only copy. The simulator now takes such a value as lost, if no other member's segments have it. The seed passes with the same faults. |
 | Values load on a full disk | **Restored** as `TestValuesLoadOnAFullDisk`, from the journal's description. It passes. |
 | 9bf3bc8, `pollBacklog` | **Original wrong.** It still fails, at revision 1,978 of 2,050. That run's queue has 1 KiB, so each of the client's 2,000 polls gets at most about one revision, and the member waits for room. The limit and the member's step times are unchanged. |
 | 9bf3bc8, eight seeds | **As strict.** Every seed has every check, and at least one must reach the command. |

@@ -323,6 +323,7 @@ func (h *host) injectCorruption() bool {
 	}
 	path, offset := h.disk.CorruptRandomByte(h.random)
 	h.logger.Info("corrupted a byte", "member", h.id, "path", path, "offset", offset)
+	h.recordLossOfOnlyCopy(path, offset)
 	h.damage.isCorrupt = true
 	if h.drawBool(0.5) {
 		h.injectCrash()

@@ -171,6 +171,36 @@ func (h *host) injectValueLoss() bool {
 	return h.injectOnEach(choose(h.simulation, 0.5, 1), (*host).injectCrash)
 }
 
+// recordLossOfOnlyCopy marks a value as lost if the corrupt byte at offset is in it, and every other member runs without that version.
+func (h *host) recordLossOfOnlyCopy(path string, offset int64) {
+	content, err := vfs.ReadFile(h.disk.Clone(), path)
+	if err != nil || slices.ContainsFunc(h.listMembers(), func(p *process) bool { return p == nil || p.host != h && p.machine.Store().HasCompleteHistory() }) {
+		return
+	}
+	content[offset] ^= 0xff
+	m := &h.oracle.model
+	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), m.compactRevision, m.revision) {
+		value := event.Kv.Value
+		if len(bytes.TrimRight(value, "\x00")) < minDamagedValueBytes {
+			continue
+		}
+		surrounding := content[max(0, int(offset)-len(value)+1):min(len(content), int(offset)+len(value))]
+		if bytes.Contains(surrounding, value) && !slices.ContainsFunc(h.listMembers(), func(p *process) bool { return p.host != h && p.hasStoredValue(value) }) {
+			h.faults.values.lost = append(h.faults.values.lost, value)
+			h.count("corruption of the only copy")
+		}
+	}
+}
+
+func (h *host) hasStoredValue(value []byte) bool {
+	clone, directory := h.disk.Clone(), filepath.Join(h.parameters.storage.Directory, "segments")
+	names, _ := clone.List(directory) // The clone has no faults.
+	return slices.ContainsFunc(names, func(name string) bool {
+		content, _ := vfs.ReadFile(clone, filepath.Join(directory, name))
+		return bytes.Contains(content, value)
+	})
+}
+
 // isLostValueError reports whether err is about a value that a fault has damaged on every member.
 func (s *simulation) isLostValueError(err error) bool {
 	unreadable, isValueError := errors.AsType[*mvcc.ValueError](err)
