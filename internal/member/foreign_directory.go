@@ -143,8 +143,8 @@ func (n *node) checkUnknownDialer(dial transport.ForeignDial, directory formatio
 		}
 		return nil
 	}
-	// Releases before 0.4.0 send no description, and a broken connection loses it.
-	if err != nil && slices.Contains(n.unaddedDialerIDs, dial.DialerID) {
+	// Releases before 0.4.0 send no description, and a broken connection loses it. Before it serves, this member takes no risk.
+	if err != nil && (slices.Contains(n.unaddedDialerIDs, dial.DialerID) || n.node.Load() != nil && !n.undescribedDials.observeDial(dial.DialerID, n.getTime())) {
 		return nil
 	}
 	return n.refuseOutdatedDirectory(dial.DialerID)

@@ -42,6 +42,7 @@ type node struct {
 	startStatus raft.Status
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
+	undescribedDials undescribedDials
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -66,7 +67,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n := &node{
 		Member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
-		isRepair: store.GetQuarantineReason() != "",
+		isRepair: store.GetQuarantineReason() != "", undescribedDials: undescribedDials{},
 	}
 	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)

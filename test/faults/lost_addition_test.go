@@ -40,14 +40,24 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	harness.WaitUntil(t, "the added member has taken its ID", func() bool { return cluster.CountInLog(added, "became a member") > 0 })
 	cancel()
 
-	for _, isRebooted := range []bool{false, true} {
-		if voter.Kill(); isRebooted {
+	for _, fault := range []string{"restart", "reboot", "pause"} {
+		if voter.Kill(); fault == "reboot" {
 			cluster.DeleteMarkers(voter)
 		}
-		harness.RequireNoError(t, voter.Start())
+		if fault == "pause" {
+			// The first dial that this process gets has exceeded the handshake timeout, so it has no description.
+			added.Kill()
+			cluster.StartMembers(voter)
+			harness.RequireNoError(t, voter.Pause())
+			startWithoutWaiting(t, added)
+			time.Sleep(13 * time.Second)
+			harness.RequireNoError(t, voter.Resume())
+		} else {
+			startWithoutWaiting(t, voter)
+		}
 		select {
 		case <-voter.Exited():
-			t.Fatalf("isRebooted=%t: the only voter refused its current directory", isRebooted)
+			t.Fatalf("after a %s, the only voter refused its current directory", fault)
 		case <-time.After(3 * time.Second):
 		}
 		cluster.WaitForMembers(voter)
