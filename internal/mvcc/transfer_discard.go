@@ -1,6 +1,9 @@
 package mvcc
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+)
 
 // The first round of an import keeps the member's earlier keys until its cursor reaches them.
 // If the source has replaced them by keys that sort before them, the disk holds both sets.
@@ -32,7 +35,9 @@ func (s *Store) DiscardUnvisitedKeys() error {
 		return errors.New("mvcc: keys can be discarded only during an import")
 	}
 	t.current, t.history, t.staged = t.current.assign(t.cursor.key, nil, emptyRevision), t.history.assign(t.cursor.key, nil, emptyRevision), nil
-	t.appliedIntervals = nil
+	if t.appliedIntervals = nil; t.isAtFirstKey() {
+		t.cutoverRevision = 0
+	}
 	return x.removeUnlistedKeys(&transferHeader{startCursor: t.cursor, isLast: true}, nil)
 }
 
@@ -41,4 +46,21 @@ func (s *Store) GetImportedHash() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.liveHash
+}
+
+func (t *transferState) isAtFirstKey() bool { return bytes.Compare(t.cursor.key, lowestKey) <= 0 }
+
+// IsImportAtFirstKey reports whether DiscardUnvisitedKeys covers every key.
+func (s *Store) IsImportAtFirstKey() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.transfer.isAtFirstKey()
+}
+
+// HasOnlyImportedVersions reports whether an import is in progress that began without keys or has discarded all of them.
+func (s *Store) HasOnlyImportedVersions() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	t := &s.transfer
+	return t.isImporting && t.cutoverRevision == 0 && t.history[t.history.find(lowestKey):].isUniform(emptyRevision)
 }

@@ -6,24 +6,20 @@ import (
 	"steadykv/internal/version"
 )
 
-// discardAbandonedVersions restarts the import without keys if record would combine versions from both sides
+// discardAbandonedVersions restarts the import without keys if record is a cutover that would combine versions from both sides
 // of a recovery. The recovery may have abandoned the earlier ones, and the cutover's hash covers no history.
 func (r *Receiver) discardAbandonedVersions(record []byte) (hasDiscarded bool, err error) {
 	header, _, err := state.DecodeTransferHeader(record)
-	if err != nil || r.streamPhase == PhaseHistory {
+	machine := r.config.Machine
+	// A member with other latest versions fails the cutover, and keeps them.
+	if err != nil || !header.IsCutover || header.KeyHash != machine.Store().GetImportedHash() {
 		return false, err
 	}
-	machine := r.config.Machine
-	_, importedTerm := machine.GetImportedEntry()
-	sourceTerm := max(header.SourceTerm, importedTerm)
-	precedesRecovery := func(term uint64) bool {
-		return term != 0 && raft.MaySpanRecovery(max(term, r.discardTerm), sourceTerm)
-	}
-	// From cluster version 3 on, a member that has applied abandoned entries stops before an import.
-	// Below it, the discard waits for the cutover, so that a member with other latest versions stops and keeps them.
-	hasUnverifiedHistory := header.IsCutover && machine.ClusterVersion() < version.Cluster3 &&
-		precedesRecovery(machine.Applied().Term) && header.KeyHash == machine.Store().GetImportedHash()
-	if !hasUnverifiedHistory && !precedesRecovery(importedTerm) {
+	_, sourceTerm := machine.GetImportedEntry()
+	// A recovery in cluster version 3 is recorded, so a member that has applied abandoned entries begins no import after it.
+	hasUnverifiedEntries := min(header.SourceVersion, machine.ClusterVersion()) < version.Cluster3 &&
+		raft.MaySpanRecovery(machine.Applied().Term, sourceTerm) && !machine.Store().HasOnlyImportedVersions()
+	if !hasUnverifiedEntries && !machine.ImportSpansRecovery() {
 		return false, nil
 	}
 	if err := r.rewindCursor(); err != nil {
@@ -32,6 +28,6 @@ func (r *Receiver) discardAbandonedVersions(record []byte) (hasDiscarded bool, e
 	if err := r.config.ApplyTransfer(state.NewDiscardRecord()); err != nil {
 		return false, err
 	}
-	r.discardTerm, r.isFinalDue, r.previousRoundBytes = sourceTerm, false, 0
+	r.isFinalDue, r.previousRoundBytes = false, 0
 	return true, nil
 }

@@ -105,3 +105,46 @@ func TestSourceFromBeforeRecoveryRefusesLaterReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedImportKeepsAbandonedLatestVersion(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster3, 9)
+	member := newTestMember(t)
+	member.follow(abandoned, abandoned.getLastIndex())
+	member.receiver.BeginImport(0)
+	requireNoError(t, member.runStream(abandoned))
+	var err error
+	for err == nil && member.receiver.IsImporting() {
+		err = member.runStream(recovered)
+	}
+	if !errors.Is(err, mvcc.ErrImportMismatch) {
+		t.Fatalf("error = %v, expected %v", err, mvcc.ErrImportMismatch)
+	}
+}
+
+func TestRestartDoesNotRepeatDiscardOfAbandonedVersions(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 10)
+	member := newTestMember(t)
+	// A pending backfill from revision 1 must not pass for a discard.
+	for member.receiver.BeginImport(0); member.receiver.IsImporting(); {
+		requireNoError(t, member.runStream(abandoned))
+	}
+	for _, expectsDiscard := range []bool{true, false} {
+		for member.receiver.BeginImport(0); member.receiver.GetPhase() != PhaseFinal; {
+			requireNoError(t, member.runStream(recovered))
+		}
+		if requireNoError(t, member.runStream(recovered)); member.receiver.IsImporting() != expectsDiscard {
+			t.Fatalf("IsImporting() = %t after the final round, expected %t", !expectsDiscard, expectsDiscard)
+		}
+		member.maintain(1000)
+		member.sync()
+		member.losePower(recovered.random)
+	}
+}
+
+func TestMemberOfClusterVersion3KeepsNoVersionAbandonedInVersion1(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 10)
+	abandoned.raiseClusterVersion(version.Cluster3)
+	member := newTestMember(t)
+	member.follow(abandoned, abandoned.getLastIndex())
+	member.importWithRestart(recovered, 0)
+}

@@ -47,8 +47,6 @@ type Receiver struct {
 	roundBytes, previousRoundBytes int64
 	// checkedCompactRevision is the compact revision at the last call of NeedsRewind.
 	checkedCompactRevision int64
-	// discardTerm is the term of the source for which this import last discarded all keys, or 0.
-	discardTerm uint64
 
 	lastRejection *mvcc.ChunkValueError
 

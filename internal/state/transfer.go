@@ -32,6 +32,8 @@ const (
 // The rest of the progress is in the key store. It is guarded by appliedMutex, so that a reader waits for no chunk. A writer also holds applyMutex.
 type transferState struct {
 	index, term uint64
+	// spansRecovery is set while the store has chunks from both sides of a recovery.
+	spansRecovery bool
 }
 
 // AppendKeysRecordHeader starts a record of current state that was read at position.
@@ -69,24 +71,34 @@ func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 	address += uint64(len(record) - len(body))
 	switch header.kind {
 	case transferKeys:
-		return m.importKeys(transferState{header.sourceIndex, header.SourceTerm}, body, address)
+		return m.importKeys(header.source, body, address)
 	case transferMetadata:
 		return m.importMetadata(header.offset, body, header.IsCutover, header.KeyHash)
 	case transferHistory:
 		return m.store.BackfillChunk(body, address)
 	default:
-		m.applyMutex.Lock()
-		defer m.applyMutex.Unlock()
-		return m.store.DiscardUnvisitedKeys()
+		return m.discardKeys()
 	}
+}
+
+func (m *Machine) discardKeys() error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	err := m.store.DiscardUnvisitedKeys()
+	if err == nil && m.store.IsImportAtFirstKey() {
+		m.setTransferState(transferState{index: m.transfer.index, term: m.transfer.term})
+	}
+	return err
 }
 
 // TransferHeader has the fields of a catch-up record before its body. Those of other kinds of record are zero.
 type TransferHeader struct {
-	kind                    byte
-	sourceIndex, SourceTerm uint64
-	offset, KeyHash         uint64
-	IsCutover               bool
+	kind   byte
+	source transferState
+	// SourceVersion is meaningful for keys and metadata.
+	SourceVersion   version.Cluster
+	offset, KeyHash uint64
+	IsCutover       bool
 }
 
 // DecodeTransferHeader splits a catch-up record. body aliases record.
@@ -95,7 +107,7 @@ func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, er
 	reader.Version("cluster", byte(version.MaxCluster))
 	switch header.kind = reader.Byte(); header.kind {
 	case transferKeys:
-		header.sourceIndex, header.SourceTerm = reader.Uvarint(), reader.Uvarint()
+		header.source.index, header.source.term = reader.Uvarint(), reader.Uvarint()
 	case transferMetadata:
 		header.offset, header.IsCutover, header.KeyHash = reader.Uvarint(), reader.Bool(), reader.Uint64()
 	case transferHistory, transferDiscard:
@@ -108,6 +120,7 @@ func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, er
 	if err := reader.Finish(); err != nil {
 		return TransferHeader{}, nil, fmt.Errorf("decode catch-up record: %w", err)
 	}
+	header.SourceVersion = version.Cluster(record[0])
 	return header, body, nil
 }
 
@@ -117,6 +130,7 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	m.store.EvictExcessValues()
 	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
 	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
+		source.spansRecovery = m.transfer.spansRecovery || m.transfer.term != 0 && raft.MaySpanRecovery(m.transfer.term, source.term)
 		m.setTransferState(source)
 	}
 	return err
@@ -153,6 +167,13 @@ func (m *Machine) GetImportedEntry() (index, term uint64) {
 	return m.transfer.index, m.transfer.term
 }
 
+// ImportSpansRecovery reports whether the import in progress holds chunks from both sides of a recovery.
+func (m *Machine) ImportSpansRecovery() bool {
+	m.appliedMutex.Lock()
+	defer m.appliedMutex.Unlock()
+	return m.transfer.spansRecovery
+}
+
 func (m *Machine) setTransferState(transfer transferState) {
 	m.appliedMutex.Lock()
 	defer m.appliedMutex.Unlock()
@@ -160,13 +181,19 @@ func (m *Machine) setTransferState(transfer transferState) {
 }
 
 // appendTransferProgress appends m.transfer for a checkpoint. It requires applyMutex.
+//
+//	index uvarint | term uvarint | from cluster version 3, if set: spans-recovery byte
 func (m *Machine) appendTransferProgress(destination []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(destination, m.transfer.index), m.transfer.term)
+	destination = binary.AppendUvarint(binary.AppendUvarint(destination, m.transfer.index), m.transfer.term)
+	if m.transfer.spansRecovery && m.ClusterVersion() >= version.Cluster3 {
+		destination = wire.AppendBool(destination, true)
+	}
+	return destination
 }
 
 // loadTransferProgress restores m.transfer after the rest of a checkpoint was loaded.
 func (m *Machine) loadTransferProgress(progress []byte) error {
 	reader := wire.NewReader(progress)
-	m.transfer = transferState{reader.Uvarint(), reader.Uvarint()}
+	m.transfer = transferState{reader.Uvarint(), reader.Uvarint(), reader.Remaining() > 0 && reader.Bool()}
 	return reader.Finish()
 }
