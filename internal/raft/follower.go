@@ -17,6 +17,8 @@ type followerState struct {
 	round         uint64
 	// minSnapshotIndex is not 0 while the leader's log starts after this one ends.
 	minSnapshotIndex uint64
+	// minSnapshotTerm is the term of the entry that last set minSnapshotIndex.
+	minSnapshotTerm uint64
 	// hasHeardLeader stays set when the leader times out.
 	hasHeardLeader, hasLeaderResigned bool
 	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
@@ -188,6 +190,7 @@ func (c *Core) rejectAppend(message *Message) {
 	// After a conflict, an import would overwrite the only copy of the lost writes.
 	if message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && follower.conflictIndex == 0 {
 		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
+		follower.minSnapshotTerm = max(follower.minSnapshotTerm, message.LogTerm)
 	}
 }
 

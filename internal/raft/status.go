@@ -92,9 +92,10 @@ type Status struct {
 	Failure error
 
 	// NeedsSnapshot is true while the leader lacks the entries that this member
-	// needs. The member must import state at MinSnapshotIndex or later.
+	// needs. The member must import state at MinSnapshotIndex and MinSnapshotTerm, or later.
 	NeedsSnapshot    bool
 	MinSnapshotIndex uint64
+	MinSnapshotTerm  uint64
 	IsImporting      bool
 }
 
@@ -126,7 +127,7 @@ func (c *Core) Status() Status {
 		BlockingMember: c.findBlockingMember(), WriteEnd: c.getWriteEnd(), MayHaveAbandonedEntries: c.mayHaveAbandonedEntries(),
 
 		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
-		IsImporting: c.isImporting,
+		MinSnapshotTerm: c.follower.minSnapshotTerm, IsImporting: c.isImporting,
 	}
 	if c.role == RoleLeader {
 		status.LastLeaderContact = c.now

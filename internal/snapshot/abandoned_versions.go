@@ -1,19 +1,20 @@
 package snapshot
 
 import (
+	"fmt"
+
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
 	"steadykv/internal/version"
 )
 
-// discardAbandonedVersions restarts the import without keys if record is a cutover that would combine versions from both sides
+// discardAbandonedVersions restarts the import without keys if header is that of a cutover that would combine versions from both sides
 // of a recovery. The recovery may have abandoned the earlier ones, and the cutover's hash covers no history.
-func (r *Receiver) discardAbandonedVersions(record []byte) (hasDiscarded bool, err error) {
-	header, _, err := state.DecodeTransferHeader(record)
+func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDiscarded bool, err error) {
 	machine := r.config.Machine
 	// A member with other latest versions fails the cutover, and keeps them.
-	if err != nil || !header.IsCutover || header.KeyHash != machine.Store().GetImportedHash() {
-		return false, err
+	if !header.IsCutover || header.KeyHash != machine.Store().GetImportedHash() {
+		return false, nil
 	}
 	_, sourceTerm := machine.GetImportedEntry()
 	// A recovery in cluster version 3 is recorded, so a member that has applied abandoned entries begins no import after it.
@@ -30,4 +31,15 @@ func (r *Receiver) discardAbandonedVersions(record []byte) (hasDiscarded bool, e
 	}
 	r.isFinalDue, r.previousRoundBytes = false, 0
 	return true, nil
+}
+
+// checkSourceTerm rejects a source whose state precedes a recovery that the import must pass. Its index proves nothing then.
+func (r *Receiver) checkSourceTerm(sourceTerm uint64) error {
+	if sourceTerm == 0 || r.config.GetMinTerm == nil {
+		return nil
+	}
+	if minTerm := r.config.GetMinTerm(); raft.MaySpanRecovery(sourceTerm, minTerm) {
+		return fmt.Errorf("the source's term %d precedes a recovery, expected at least %d", sourceTerm, minTerm)
+	}
+	return nil
 }

@@ -148,3 +148,14 @@ func TestMemberOfClusterVersion3KeepsNoVersionAbandonedInVersion1(t *testing.T) 
 	member.follow(abandoned, abandoned.getLastIndex())
 	member.importWithRestart(recovered, 0)
 }
+
+func TestImportBeyondRecoveryRejectsAbandonedSource(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster3, 10)
+	member := newTestMember(t)
+	member.receiver.config.GetMinTerm = func() uint64 { return recoveryTerm }
+	member.receiver.BeginImport(recovered.recoveryIndex)
+	if err := member.runStream(abandoned); err == nil || member.getMachine().IsImporting() {
+		t.Fatalf("error = %v, expected a rejection of the first chunk", err)
+	}
+	member.importWithRestart(recovered, -1)
+}

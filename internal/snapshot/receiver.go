@@ -25,6 +25,8 @@ type ReceiverConfig struct {
 	Machine *state.Machine
 	// ApplyTransfer logs a record, which it may retain, and applies it to Machine.
 	ApplyTransfer func(record []byte) error
+	// GetMinTerm, unless nil, returns the term of the entry that the import must reach, or 0.
+	GetMinTerm func() uint64
 	// SmallRoundBytes is the size of a round after which the final one starts, and
 	// the least unconfirmed data that causes a rewind. Zero selects the default.
 	SmallRoundBytes int64
@@ -136,7 +138,11 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 			return true, fmt.Errorf("decompress catch-up record: %w", err)
 		}
 	}
-	if hasDiscarded, err := r.discardAbandonedVersions(record); hasDiscarded || err != nil {
+	header, _, err := state.DecodeTransferHeader(record)
+	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm())); err != nil {
+		return true, err
+	}
+	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {
 		return true, err
 	}
 	if err := r.applyRecord(record); err != nil {

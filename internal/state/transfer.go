@@ -101,6 +101,9 @@ type TransferHeader struct {
 	IsCutover       bool
 }
 
+// GetSourceTerm returns the term at which the source read a record of keys, or 0.
+func (h TransferHeader) GetSourceTerm() uint64 { return h.source.term }
+
 // DecodeTransferHeader splits a catch-up record. body aliases record.
 func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, err error) {
 	reader := wire.NewReader(record)
