@@ -29,3 +29,16 @@ func TestAcceptanceByEarlierReleaseRepeatsNoTerm(t *testing.T) {
 		s.expectStopWithLostWrites(s.current)
 	}
 }
+
+func TestCommandFromFirstReleaseKeepsRequiredLog(t *testing.T) {
+	s := newCopyScenario(t, 1, Config{MaxVersion: version.Cluster1})
+	required := s.current.core.log.getEnd()
+	s.crash(s.current)
+	s.start(s.restored, s.lagging)
+	s.expectNoLeader()
+	core := s.restored.core
+	core.AcceptDisksForLog(required)
+	s.expectNoLeader()
+	core.Step(s.now, Message{Type: MessageAcceptDisk, From: s.lagging.id, To: s.restored.id, Incarnation: s.lagging.core.config.Incarnation})
+	s.expectNoLeader()
+}
