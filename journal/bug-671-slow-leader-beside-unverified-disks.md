@@ -17,9 +17,12 @@ Only it can have counted its copy of them, so this equals a crash before their s
 | Processes, 30% loss and 150 ms delay, first put | 1.8, 9.5 and 5.8 s | 2.2, 1.5 and 2.0 s |
 
 **Tests.** `sim.TestSlowLeaderBesideUnverifiedDisksIsReplaced`, `raft.TestStalledLeaderBesideUnverifiedDiskIsReplaced` and `raft.TestFormerLeaderElectsNoLogWithoutCommittedEntry`.
-The former expected failure in `raft` lacked the handoff that the routing policy requests, and passes with it. `model/` has the rule, with counterexamples for two wider ones.
+`raft.TestSlowLeaderBesideUnverifiedDisksHandsOff` is the original case with the handoff that the routing policy requests. `model/` has the rule, with counterexamples for two wider ones.
 6,000 seeds of the simulator, and as many of raft's random faults, passed.
 
 **Open.** The promotions still need that member's acknowledgement. If the load saturates its interface (3 MB of puts at 500 KB/s), its answers are so late that each leader steps down.
 No put then succeeded within 10 s in all three runs, and in two of three before the fix. Without that member the others are a bare majority, which looks like a lost write.
 Repair its links, start the fifth member, or stop it and run `accept-unverified-disks`. `TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported` is the expected failure.
+
+The bug also remains where the routing policy requests no handoff, as in a hold-down: a leader that commits slowly does not step down by itself.
+`raft.TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported` is still an expected failure.

@@ -4,10 +4,19 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv/internal/knownbug"
 )
 
-// Of five voters, one is down and two have rebooted, so every quorum includes the leader until it promotes them.
+func TestSlowLeaderBesideUnverifiedDisksHandsOff(t *testing.T) { runSlowLeader(t, true) }
+
 func TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) {
+	knownbug.ExpectFailure(t, 671, "waiting until a rebooted member is promoted, or status asks")
+	runSlowLeader(t, false)
+}
+
+// Of five voters, one is down and two have rebooted, so every quorum includes the leader until it promotes them.
+func runSlowLeader(t *testing.T, requestsHandoff bool) {
 	c, leader := newRunningCluster(t, 5, 1, Config{MaxInflightBytes: 2000})
 	others := c.getOtherNodes(leader)
 	c.crash(others[0])
@@ -20,8 +29,9 @@ func TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) {
 	c.runWithLoad(time.Second, 1000)
 	c.cutPower(others[1], others[2])
 	c.start(others[1], others[2])
-	// The routing policy, which package sim includes, asks a slow leader for that.
-	leader.core.StartHandoff(c.now, []uint64{others[3].id})
+	if requestsHandoff {
+		leader.core.StartHandoff(c.now, []uint64{others[3].id})
+	}
 	c.runUntil("a rebooted member is promoted, or status asks for the operator", 10*time.Second, func() bool {
 		return others[1].core.trust.isPromoted || slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 			return node.core != nil && node.core.Status().Recovery.NeedsOperator()
