@@ -3,6 +3,8 @@ package raft
 import (
 	"testing"
 	"time"
+
+	"steadykv/internal/knownbug"
 )
 
 // cutPowerDuringImport returns a stopped cluster whose first member is importing. restore returns disks to before that member fell behind.
@@ -68,4 +70,13 @@ func TestOldCopiesRecoverWithoutImporter(t *testing.T) {
 		c.runUntil("a recovery entry is committed", 5*time.Second, func() bool { return len(c.committed) > commitCount })
 		c.commitCommand()
 	}
+}
+
+func TestImporterWithLostWritesStops(t *testing.T) {
+	knownbug.ExpectFailure(t, 717, "to stop at index")
+	s := newCopyScenario(t, 1, Config{})
+	s.current.core.BeginImport()
+	s.recoverWithoutCurrent()
+	s.commitCommand()
+	s.expectStopWithLostWrites(s.current)
 }
