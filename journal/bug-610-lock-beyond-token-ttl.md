@@ -10,10 +10,7 @@ Found by a model tester. After a wait beyond `--auth-token-ttl`, Lock returned `
 
 **Cost.** None measured.
 
-**The proxy.** Members treat it as a client, so it cannot vouch for a JWT. Repeating the call on a member caused bug 648, and was undone.
-From 10 s before the expiry, the call now waits on one watch of all contenders, which outlasts the token and shows when its key is the oldest (`lockservice/token_expiry.go`).
-The tests are `TestWaitingLockOnProxyOutlastsItsJWT` and those in `test/auth/proxy_lock_test.go`.
-With that watch for every call, 1,000 contenders took 24 to 26 s instead of 3.6 to 4.6 s, in three alternating runs on a busy machine. So only calls near the expiry use it.
-
-**Open.** After the expiry the proxy has no credential with which to write or to open a stream. A call that is canceled then, loses its member or shares its key with a later call
-fails and leaves its key until the lease ends: `TestCanceledLockWithExpiredJWTDeletesItsKey`. A credential for that would be available to every client, and let it write after its JWT's expiry.
+**Open.** On a proxy, a JWT that expires during the wait still has that effect: `TestWaitingLockOnProxyOutlastsItsJWT`. Members treat a proxy as a client, so it cannot vouch for a token.
+Repeating the call on a member caused bug 648, and was undone.
+So was waiting on one watch of all contenders from 10 s before the expiry, which caused bugs [714](bug-714-lock-waiters-take-quadratic-memory.md) and [715](bug-715-lock-granted-from-old-events.md).
+clientv3 with a password logs in again and repeats the call, so it is not affected.

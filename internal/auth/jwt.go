@@ -129,12 +129,3 @@ func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
 	identity := Identity{Name: claims.Username, Revision: claims.Revision, credentialID: claims.CredentialID}
 	return &verifiedToken{identity: identity, expiry: claims.ExpiresAt.Time, proof: claims.Proof}
 }
-
-// ReadJWTExpiry returns the claim exp of token, without verifying it.
-func ReadJWTExpiry(token string) (_ time.Time, isJWT bool) {
-	var claims jwt.RegisteredClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil || claims.ExpiresAt == nil {
-		return time.Time{}, false
-	}
-	return claims.ExpiresAt.Time, true
-}

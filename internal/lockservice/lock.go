@@ -209,7 +209,7 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 			return state.header, self, err
 		}
 		claimRevision := state.key.ModRevision
-		if state, err = c.waitAcrossTokenExpiry(name, self); err == nil && state.key.ModRevision != claimRevision {
+		if state, err = c.waitForPredecessors(name, self); err == nil && state.key.ModRevision != claimRevision {
 			state, err = c.rewriteKey(name, self)
 		}
 		if err != nil && !errors.Is(err, errSessionExpired) {
@@ -246,18 +246,6 @@ func (c lockCall) waitForPredecessors(name []byte, self contender) (keyState, er
 
 // watchKeys calls handle for each event from startRevision until it reports that it is done, or fails.
 func (c lockCall) watchKeys(key, end []byte, startRevision int64, handle func(*mvccpb.Event) (isDone bool, err error)) error {
-	return c.watchResponses(key, end, startRevision, func(response *pb.WatchResponse) (bool, error) {
-		for _, event := range response.Events {
-			if isDone, err := handle(event); isDone || err != nil {
-				return isDone, err
-			}
-		}
-		return false, nil
-	})
-}
-
-// watchResponses is watchKeys for whole responses, each of which has all events of its revisions.
-func (c lockCall) watchResponses(key, end []byte, startRevision int64, handle func(*pb.WatchResponse) (isDone bool, err error)) error {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	stream, err := pb.NewWatchClient(c.conn).Watch(ctx)
@@ -280,8 +268,10 @@ func (c lockCall) watchResponses(key, end []byte, startRevision int64, handle fu
 		case response.Canceled:
 			return status.Errorf(codes.Aborted, "steadykv: the watch of %q was canceled: %s", key, response.CancelReason)
 		}
-		if isDone, err := handle(response); isDone || err != nil {
-			return err
+		for _, event := range response.Events {
+			if isDone, err := handle(event); isDone || err != nil {
+				return err
+			}
 		}
 	}
 }

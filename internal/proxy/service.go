@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"runtime"
-	"strings"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,11 +13,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"steadykv/internal/admission"
-	"steadykv/internal/auth"
 	"steadykv/internal/config"
 	"steadykv/internal/gateway"
 	"steadykv/internal/grpcserver"
-	"steadykv/internal/lockservice"
 	"steadykv/internal/serving"
 	"steadykv/internal/upstream"
 )
@@ -135,11 +132,7 @@ func (s *service) getCallAccount(ctx context.Context, fullMethodName string) (*a
 
 // delegateToken returns a context in which calls on the pipe have the token of the caller in ctx.
 func delegateToken(ctx context.Context) context.Context {
-	token := serving.GetToken(ctx)
-	if expiry, isJWT := auth.ReadJWTExpiry(strings.TrimPrefix(token, "Bearer ")); isJWT {
-		ctx = lockservice.WithTokenExpiry(ctx, expiry)
-	}
-	return metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, token))
+	return metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, serving.GetToken(ctx)))
 }
 
 // recordRevision takes the revision of a linearizable response to a call that began when seenRevision

@@ -97,6 +97,7 @@ func TestWaitingLockOutlastsItsToken(t *testing.T) {
 }
 
 func TestWaitingLockOnProxyOutlastsItsJWT(t *testing.T) {
+	knownbug.ExpectFailure(t, 610, "the waiting Lock failed")
 	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
 	expectLockAfterExpiry(t, cluster, cluster.NewClient(cluster.StartProxy()).ActiveConnection())
 }
