@@ -8,4 +8,4 @@ With such silences injected, 8 of 24 clusters reached that state.
 **Cause.** The follower won a pre-vote and entered the next term. It may not announce a term that is not durable, and ignores the leader of the previous one.
 That is the documented state of a member without a leader: it fails `/readyz`, redirects clients and forwards other calls. The test was wrong to exclude it.
 
-**Fix.** `hangDiskUntilForwarding` lets such a member sync, and hangs its disk again. No assertion changed. Forwarding in that state was tried first, and caused [bug 704](bug-704-ready-without-a-leader.md).
+**Fix.** `hangDiskUntilForwarding` and `harness.HangDiskWithWriter` let such a member sync, and hang its disk again. No assertion changed. Forwarding in that state was tried first, and caused [bug 704](bug-704-ready-without-a-leader.md).

@@ -9,13 +9,24 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv/internal/knownbug"
 	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
 
 func TestReturningMemberAcceptsTokenThatWasUsedElsewhere(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, harness.NewFaultOptions(3, "--auth-token-ttl=10"))
+	expectValidTokenAfterCut(t, "--auth-token-ttl=10", 14*time.Second)
+}
+
+func TestReturningMemberAcceptsTokenWithAShortTTL(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 716, "a token in use was refused")
+	expectValidTokenAfterCut(t, "--auth-token-ttl=4", 7*time.Second)
+}
+
+func expectValidTokenAfterCut(t *testing.T, ttlFlag string, cutDuration time.Duration) {
+	cluster := startCluster(t, harness.NewFaultOptions(3, ttlFlag))
 	leader := findLeaderAsRoot(t, cluster)
 	follower := cluster.ListOthers(leader)[0]
 	leaderConn, followerConn := connect(t, cluster, leader.Index), connect(t, cluster, follower.Index)
@@ -24,7 +35,7 @@ func TestReturningMemberAcceptsTokenThatWasUsedElsewhere(t *testing.T) {
 	_, err := pb.NewWatchClient(leaderConn).Watch(ctx)
 	harness.RequireNoError(t, err)
 	cluster.SetFault(follower, harness.NewIsolation())
-	time.Sleep(14 * time.Second)
+	time.Sleep(cutDuration)
 	cluster.SetFault(follower, harness.Fault{})
 	// The first calls may be forwarded.
 	for successCount := 0; successCount < 500; time.Sleep(2 * time.Millisecond) {

@@ -39,5 +39,11 @@ func (c *Cluster) HangDiskWithWriter(hung *Member, writer *clientv3.Client) {
 	for ctx := NewContext(c.t); c.ReadStatus(hung).Mode != "forward"; {
 		_, err := writer.Put(ctx, "large", string(value))
 		RequireNoError(c.t, err)
+		// A member that has campaigned during a pause of the leader follows nobody until its new term is synced.
+		if status := c.ReadStatus(hung); status.Leader == 0 && status.Mode == "unavailable" {
+			c.SetFault(hung, Fault{})
+			WaitUntil(c.t, "the member serves again", func() bool { return c.ReadStatus(hung).Mode == "serve" })
+			c.SetFault(hung, Fault{Disk: vfs.DiskFault{Hang: true}})
+		}
 	}
 }
