@@ -56,3 +56,12 @@ The runs at the reference load on an idle machine have not been made. Loss is no
 `TestProxyPrefersTheMemberOnItsMachine` and `TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer` cover the proxy.
 
 **Expected failure.** `TestLossOnAllLinksDelaysNoWatch`: some of 992 watch streams are more than 5 s late.
+
+**At the reference load.** Four runs at fc17961, on a nearly idle machine with at most 3% CPU steal, lost no lease. The goal of no late stream is missed in each.
+
+    steadykv-bench faults --keys 400000 --compaction-interval 20s --data-root /dev/shm --warmup 5s --duration 60s --faults loss-all --fresh-clusters --runs 2
+
+| Victim | Write p99, ms | Failed calls | Streams over 5 s late |
+|---|---|---|---|
+| Leader | 29 and 65 | 21 and 0 | 1 and 3 |
+| Follower | 19 and 12 | 178 and 0 | 4 and 1 |

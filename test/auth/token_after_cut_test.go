@@ -16,16 +16,17 @@ import (
 
 func TestReturningMemberAcceptsTokenThatWasUsedElsewhere(t *testing.T) {
 	t.Parallel()
-	expectValidTokenAfterCut(t, "--auth-token-ttl=10", 14*time.Second)
+	expectValidTokenAfterCut(t, "--auth-token-ttl=10", 0, 14*time.Second)
 }
 
 func TestReturningMemberAcceptsTokenWithAShortTTL(t *testing.T) {
 	t.Parallel()
 	knownbug.AllowFailure(t, 716, "a token in use was refused")
-	expectValidTokenAfterCut(t, "--auth-token-ttl=4", 7*time.Second)
+	expectValidTokenAfterCut(t, "--auth-token-ttl=4", 3*time.Second, 7*time.Second)
 }
 
-func expectValidTokenAfterCut(t *testing.T, ttlFlag string, cutDuration time.Duration) {
+// expectValidTokenAfterCut gives the members cutDelay to connect for their fetches of token uses.
+func expectValidTokenAfterCut(t *testing.T, ttlFlag string, cutDelay, cutDuration time.Duration) {
 	cluster := startCluster(t, harness.NewFaultOptions(3, ttlFlag))
 	leader := findLeaderAsRoot(t, cluster)
 	follower := cluster.ListOthers(leader)[0]
@@ -34,6 +35,7 @@ func expectValidTokenAfterCut(t *testing.T, ttlFlag string, cutDuration time.Dur
 	// The open stream keeps the token in use.
 	_, err := pb.NewWatchClient(leaderConn).Watch(ctx)
 	harness.RequireNoError(t, err)
+	time.Sleep(cutDelay)
 	cluster.SetFault(follower, harness.NewIsolation())
 	time.Sleep(cutDuration)
 	cluster.SetFault(follower, harness.Fault{})
