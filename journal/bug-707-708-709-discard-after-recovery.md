@@ -13,5 +13,10 @@
 
 **Cost.** From cluster version 3, the checkpoint of an import that spans a recovery has one more byte.
 
-**Limit.** Earlier checkpoint formats have no room for it. A member that has not applied version 3 and had no keys before the import forgets that the import
-spans a recovery if it writes a checkpoint and restarts before the cutover. If every abandoned key was overwritten too, it can keep abandoned history. This is from reading the code.
+## An importer that began without keys
+
+A model developer found by reading that bug 694 remained for such a member, and a unit test confirmed it. The member has not applied version 3, so its checkpoint has no room for that byte.
+After a restart before the cutover it kept abandoned history, if every abandoned key had been overwritten.
+
+The store now records an earlier cutover at the empty revision, which every checkpoint format holds. The member then discards like one that began with keys.
+`snapshot.TestCheckpointOfEmptyImporterRecordsRecovery` shows it.

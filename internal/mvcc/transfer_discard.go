@@ -57,10 +57,19 @@ func (s *Store) IsImportAtFirstKey() bool {
 	return s.transfer.isAtFirstKey()
 }
 
-// HasOnlyImportedVersions reports whether an import is in progress that began without keys or has discarded all of them.
+// HasOnlyImportedVersions reports whether an import is in progress that began without keys or has discarded all of them,
+// and MarkImportForDiscard has not been called since.
 func (s *Store) HasOnlyImportedVersions() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	t := &s.transfer
 	return t.isImporting && t.cutoverRevision == 0 && t.history[t.history.find(lowestKey):].isUniform(emptyRevision)
+}
+
+// MarkImportForDiscard makes HasOnlyImportedVersions false until the import in progress discards all keys.
+// It records an earlier cutover of an empty store, which every checkpoint format can hold.
+func (s *Store) MarkImportForDiscard() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.transfer.cutoverRevision = max(s.transfer.cutoverRevision, emptyRevision)
 }

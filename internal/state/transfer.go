@@ -134,6 +134,10 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
 	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
 		source.spansRecovery = m.transfer.spansRecovery || m.transfer.term != 0 && raft.MaySpanRecovery(m.transfer.term, source.term)
+		if source.spansRecovery && m.ClusterVersion() < version.Cluster3 {
+			// appendTransferProgress cannot record spansRecovery.
+			m.store.MarkImportForDiscard()
+		}
 		m.setTransferState(source)
 	}
 	return err
