@@ -1,11 +1,19 @@
-# Bug 717: a resumed import drops keys that a recovery abandoned (open)
+# Bug 717: a resumed import drops keys that a recovery abandoned
 
 **Found by** a model tester.
 
 **Symptom.** A member had applied writes of new keys, and was importing when the others recovered without them. On its return it deleted those keys and became ready, instead of stopping and keeping them.
 
-**Cause.** An importer compares its log with no recovery entry. A recovery in cluster version 3 compacts, so the source lists its keys, the importer drops the others, and the hash matches.
+**Cause.** An importer compared its log with no recovery entry. A recovery in cluster version 3 compacts, so the source lists its keys, the importer drops the others, and the hash matches.
 
-**Fix.** None was attempted. The importer must compare its committed log with the leader's recovery entries before it applies a chunk from after a recovery.
+**Fix.** After a recovery, a leader sends each importer the start of its log and its recovery entries with every heartbeat. The importer makes the same comparison as any follower, and stops on a conflict.
+Until that comparison has passed, it rejects chunks of cluster version 3 from after a recovery. `model/` is unchanged, because no rule of votes or commits changes.
 
-**Test.** `raft.TestImporterWithLostWritesStops` is an expected failure. It shows the missing comparison.
+**Tests.** `raft.TestImporterWithLostWritesStops`, `raft.TestImporterWithoutLostWritesContinuesAfterRecovery` and `snapshot.TestImportAcrossRecoveryWaitsForLogComparison`.
+
+**Cost and limits.** An import that resumes across a recovery waits until it hears a leader. No format changes, and an importer of an earlier release ignores the recovery entries.
+Below cluster version 3 an importer does not wait, because an earlier release may lead. A recovery does not compact there.
+
+**Still open.** A member that has abandoned writes only from the chunks of its unfinished import, and applied none, drops them in cluster version 3 and serves the recovered state.
+In earlier cluster versions its hash differs and it stops. No fix was attempted: it needs the imported entry in the comparison, and the wait in members without an applied entry too.
+`raft.TestImporterWithOnlyImportedLostWritesStops` is an expected failure.

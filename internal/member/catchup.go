@@ -27,9 +27,12 @@ type catchUp struct {
 // history in between.
 func (n *node) runCatchUp(ctx context.Context) error {
 	client := &snapshot.Client{
-		Receiver: snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: n.machine, ApplyTransfer: func(record []byte) error {
-			return n.storage.ApplyTransferWithinSpace(ctx, record)
-		}, GetMinTerm: func() uint64 { return n.replica.GetRaftStatus().MinSnapshotTerm }}),
+		Receiver: snapshot.NewReceiver(snapshot.ReceiverConfig{
+			Machine:         n.machine,
+			ApplyTransfer:   func(record []byte) error { return n.storage.ApplyTransferWithinSpace(ctx, record) },
+			GetMinTerm:      func() uint64 { return n.replica.GetRaftStatus().MinSnapshotTerm },
+			GetComparedTerm: func() uint64 { return n.replica.GetRaftStatus().ComparedTerm },
+		}),
 		ListSources:      n.replica.ListSources,
 		Dial:             n.dialCatchUp,
 		GetUnsyncedBytes: func() int64 { return n.storage.GetActivity().UnsyncedBytes },

@@ -50,6 +50,8 @@ type Core struct {
 
 	// importedEntry is the highest argument of ObserveImportedEntry in the current import.
 	importedEntry LogEnd
+	// comparedTerm is the latest term in which compareRecoveries had all recovery entries and found no conflict.
+	comparedTerm uint64
 
 	isDegraded        bool
 	isLeaderCongested bool

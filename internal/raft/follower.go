@@ -130,7 +130,9 @@ func (c *Core) handleAppend(message *Message) {
 	}
 	follower := &c.follower
 	follower.needsResponse = follower.needsResponse || message.Flags.has(FlagProbe)
-	if !c.isImporting && c.clock >= follower.freezeDeadline && !c.acceptEntries(message) {
+	if c.isImporting {
+		c.compareRecoveries(message)
+	} else if c.clock >= follower.freezeDeadline && !c.acceptEntries(message) {
 		c.rejectAppend(message)
 	}
 	c.followCommit(message.CommitIndex)
@@ -181,16 +183,24 @@ func (c *Core) rejectAppend(message *Message) {
 		follower.rejection = rejection{message.Epoch, hintIndex, c.log.getTerm(hintIndex)}
 	}
 	c.detectConflict(message.Index, message.LogTerm)
+	c.compareRecoveries(message)
+	// After a conflict, an import would overwrite the only copy of the lost writes.
+	if message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && follower.conflictIndex == 0 {
+		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
+		follower.minSnapshotTerm = max(follower.minSnapshotTerm, message.LogTerm)
+	}
+}
+
+// compareRecoveries compares the committed log with the recovery entries in message, an append.
+func (c *Core) compareRecoveries(message *Message) {
 	for _, entry := range message.Extension.EarlierRecoveries {
 		c.detectAbandonedEntries(entry)
 	}
 	if entry := message.Extension.RecoveryEntry; entry.Index != 0 {
 		c.detectAbandonedEntries(entry)
 	}
-	// After a conflict, an import would overwrite the only copy of the lost writes.
-	if message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && follower.conflictIndex == 0 {
-		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
-		follower.minSnapshotTerm = max(follower.minSnapshotTerm, message.LogTerm)
+	if message.Flags.has(FlagLogStart) && c.follower.conflictIndex == 0 {
+		c.comparedTerm = c.term
 	}
 }
 

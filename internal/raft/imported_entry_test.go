@@ -3,8 +3,6 @@ package raft
 import (
 	"testing"
 	"time"
-
-	"steadykv/internal/knownbug"
 )
 
 // cutPowerDuringImport returns a stopped cluster whose first member is importing. restore returns disks to before that member fell behind.
@@ -73,10 +71,29 @@ func TestOldCopiesRecoverWithoutImporter(t *testing.T) {
 }
 
 func TestImporterWithLostWritesStops(t *testing.T) {
-	knownbug.ExpectFailure(t, 717, "to stop at index")
 	s := newCopyScenario(t, 1, Config{})
 	s.current.core.BeginImport()
 	s.recoverWithoutCurrent()
 	s.commitCommand()
 	s.expectStopWithLostWrites(s.current)
+	if term := s.current.core.Status().ComparedTerm; MaySpanRecovery(0, term) {
+		s.failf("ComparedTerm=%d, expected a term before the recovery", term)
+	}
+}
+
+func TestImporterWithoutLostWritesContinuesAfterRecovery(t *testing.T) {
+	for seed := range uint64(10) {
+		c, _, _ := cutPowerDuringImport(t, 3, seed)
+		importer, recovered := c.nodes[0], c.nodes[1:]
+		c.start(recovered...)
+		c.expectNoLeader()
+		recovered[0].core.AcceptUnverifiedDisks()
+		c.waitUntilPromoted(recovered...)
+		c.start(importer)
+		c.runFor(time.Second)
+		if status, term := importer.core.Status(), c.getLeader().core.term; status.Failure != nil || status.ComparedTerm != term {
+			c.failf("expected member %d to continue with ComparedTerm=%d", importer.id, term)
+		}
+		c.waitUntilPromoted(importer)
+	}
 }

@@ -208,6 +208,7 @@ func (c *Core) sendHeartbeats() {
 	for _, peer := range c.peers {
 		c.send(c.newLeaderMessage(MessageHeartbeat, peer))
 		c.notifyIfForeign(peer)
+		c.sendRecoveriesToImporter(peer)
 	}
 }
 

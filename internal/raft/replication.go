@@ -114,15 +114,31 @@ func (c *Core) sendAppend(peer *peer, entries []*Entry) {
 	message.Epoch, message.Entries = peer.epoch, entries
 	message.Flags = FlagProbe.selectIf(peer.needsProbe)
 	if peer.sentIndex == c.log.baseIndex {
-		message.Flags |= FlagLogStart
-		latest := c.members.getLatest()
-		message.Extension.RecoveryEntry, message.Extension.EarlierRecoveries = latest.RecoveryEntry, latest.EarlierRecoveries
-		if latest.GetVersion() < version.Cluster3 {
-			// The configuration records at most one recovery.
-			message.Extension.EarlierRecoveries = c.log.trimmedRecoveries
-		}
+		c.markLogStart(&message)
 	}
 	c.send(message)
 	peer.sentIndex += uint64(len(entries))
 	peer.needsProbe, peer.sentRound, peer.sentCommit = false, c.round, min(c.log.commitIndex, peer.sentIndex)
+}
+
+// markLogStart adds FlagLogStart and the recovery entries to message, an append that follows the log's base index.
+func (c *Core) markLogStart(message *Message) {
+	message.Flags |= FlagLogStart
+	latest := c.members.getLatest()
+	message.Extension.RecoveryEntry, message.Extension.EarlierRecoveries = latest.RecoveryEntry, latest.EarlierRecoveries
+	if latest.GetVersion() < version.Cluster3 {
+		// The configuration records at most one recovery.
+		message.Extension.EarlierRecoveries = c.log.trimmedRecoveries
+	}
+}
+
+// sendRecoveriesToImporter sends the recovery entries to peer if it is importing, because it gets no other append then.
+// The message has epoch 0, so no rejection answers it.
+func (c *Core) sendRecoveriesToImporter(peer *peer) {
+	if peer.flags.has(FlagImporting) && c.isActive(peer) && MaySpanRecovery(0, c.term) {
+		message := c.newLeaderMessage(MessageAppend, peer)
+		message.Index, message.LogTerm = c.log.baseIndex, c.log.baseTerm
+		c.markLogStart(&message)
+		c.send(message)
+	}
 }

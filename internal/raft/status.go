@@ -84,6 +84,8 @@ type Status struct {
 	WriteEnd LogEnd
 	// MayHaveAbandonedEntries is true from a recovery until the leader's log is known to have the committed entries.
 	MayHaveAbandonedEntries bool
+	// ComparedTerm is the latest term up to which no recorded recovery has abandoned an entry of the committed log.
+	ComparedTerm uint64
 	// IsStopped is true once the process may exit after BeginStop.
 	IsStopped bool
 	// IsRemoved is true once this member knows that its removal is committed.
@@ -127,7 +129,7 @@ func (c *Core) Status() Status {
 		BlockingMember: c.findBlockingMember(), WriteEnd: c.getWriteEnd(), MayHaveAbandonedEntries: c.mayHaveAbandonedEntries(),
 
 		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
-		MinSnapshotTerm: c.follower.minSnapshotTerm, IsImporting: c.isImporting,
+		MinSnapshotTerm: c.follower.minSnapshotTerm, IsImporting: c.isImporting, ComparedTerm: max(c.comparedTerm, c.log.getLastTerm()),
 	}
 	if c.role == RoleLeader {
 		status.LastLeaderContact = c.now

@@ -48,6 +48,7 @@ type transfer struct {
 func (p *process) initializeCatchUp() {
 	p.catchUp.receiver = snapshot.NewReceiver(snapshot.ReceiverConfig{
 		Machine: p.machine, ApplyTransfer: p.storage.ApplyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes,
+		GetComparedTerm: func() uint64 { return p.replica.GetRaftStatus().ComparedTerm },
 	})
 }
 

@@ -43,3 +43,17 @@ func (r *Receiver) checkSourceTerm(sourceTerm uint64) error {
 	}
 	return nil
 }
+
+// checkLogCompared rejects keys from after a recovery until the leader has shown that it abandoned no applied entry.
+// A recovery in cluster version 3 compacts, so such a chunk would delete abandoned keys, and the cutover's hash would match.
+func (r *Receiver) checkLogCompared(header state.TransferHeader) error {
+	applied, sourceTerm := r.config.Machine.Applied(), header.GetSourceTerm()
+	// Below cluster version 3, the leader may run a release that sends importers no recovery entries.
+	if applied.Index == 0 || header.SourceVersion < version.Cluster3 || r.config.GetComparedTerm == nil {
+		return nil
+	}
+	if raft.MaySpanRecovery(max(applied.Term, r.config.GetComparedTerm()), sourceTerm) {
+		return fmt.Errorf("the source's term %d follows a recovery, and no leader has confirmed that it kept applied index %d", sourceTerm, applied.Index)
+	}
+	return nil
+}

@@ -159,3 +159,32 @@ func TestImportBeyondRecoveryRejectsAbandonedSource(t *testing.T) {
 	}
 	member.importWithRestart(recovered, -1)
 }
+
+func TestCheckpointOfEmptyImporterRecordsRecovery(t *testing.T) {
+	for clusterVersion := version.Cluster1; clusterVersion <= version.Cluster3; clusterVersion++ {
+		abandoned, recovered := newDivergentLogs(t, clusterVersion, 10)
+		member := newTestMember(t)
+		member.receiver.BeginImport(abandoned.getLastIndex())
+		member.transfer(&Source{Machine: abandoned.machine, ChunkBytes: 100}, 2, func() {})
+		// These values exceed MinReplayBytes, so maintenance writes a checkpoint.
+		recovered.commitPuts(40, 100, 1000)
+		for range 2 {
+			requireNoError(t, member.runStream(recovered))
+		}
+		member.maintain(1000)
+		member.importWithRestart(recovered, 0)
+	}
+}
+
+func TestImportAcrossRecoveryWaitsForLogComparison(t *testing.T) {
+	_, recovered := newDivergentLogs(t, version.Cluster3, 10)
+	member, comparedTerm := newTestMember(t), uint64(1)
+	member.follow(recovered, recovered.recoveryIndex-1)
+	member.receiver.config.GetComparedTerm = func() uint64 { return comparedTerm }
+	member.receiver.BeginImport(0)
+	if err := member.runStream(recovered); err == nil || member.getMachine().IsImporting() {
+		t.Fatalf("error = %v, expected a rejection of the first chunk", err)
+	}
+	comparedTerm = recoveryTerm
+	member.importWithRestart(recovered, -1)
+}

@@ -27,6 +27,8 @@ type ReceiverConfig struct {
 	ApplyTransfer func(record []byte) error
 	// GetMinTerm, unless nil, returns the term of the entry that the import must reach, or 0.
 	GetMinTerm func() uint64
+	// GetComparedTerm, unless nil, returns raft.Status.ComparedTerm.
+	GetComparedTerm func() uint64
 	// SmallRoundBytes is the size of a round after which the final one starts, and
 	// the least unconfirmed data that causes a rewind. Zero selects the default.
 	SmallRoundBytes int64
@@ -139,7 +141,7 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 		}
 	}
 	header, _, err := state.DecodeTransferHeader(record)
-	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm())); err != nil {
+	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkLogCompared(header)); err != nil {
 		return true, err
 	}
 	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {
