@@ -16,3 +16,4 @@ skips terms itself, before it answers (`internal/raft/earlier_release.go`). A hi
 - **Cost:** A token that such a member redeems looks the same, so the term also jumps then.
 - **Limits:** Members of earlier releases that are a majority by themselves run none of this code. A peer that starts only after the command sees a verified disk, exactly as after a
   process restart, which must count. The election records no recovery entry, so a returning member whose lost writes precede the leader's log imports over them instead of stopping.
+`raft.TestUnobservedAcceptanceByEarlierReleaseRepeatsNoTerm` is an expected failure for the first two limits.

@@ -16,3 +16,4 @@ If no running voter has it, status does not count the importer, and asks for the
 
 **Cost and limits.** A poll has two more optional fields, which earlier releases ignore. An importer of such a release still votes by its old log.
 A copy that other voters elected gets the importer's vote from then on, because of its term.
+`raft.TestImporterOfEarlierReleaseElectsNoLogBehindItsImport` and `raft.TestImporterDoesNotReelectLogBehindItsImport` are expected failures for these limits.

@@ -20,3 +20,4 @@ the latest versions, and the backfill starts above the member's old revision.
 
 **Cost and limits.** No format changes. Below cluster version 3, the first import after a recovery transfers all data. Bugs 707 to 709 corrected this fix.
 In the second case above, the member does not keep the abandoned versions of keys that have been overwritten since. Earlier releases neither discard nor refuse.
+`raft.TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1` is an expected failure for the second case.

@@ -13,3 +13,4 @@ It imported that member's state. When the links returned, it stopped with a conf
 
 **Cost and limit.** It costs nothing. While the leader's log still starts before the recovery, such a source is accepted, and the member then stops as before.
 A rejection there would also exclude a leader whose first commit needs the importer.
+`snapshot.TestImportToIndexBeforeRecoveryRejectsAbandonedSource` is an expected failure.

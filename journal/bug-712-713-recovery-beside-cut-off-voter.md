@@ -12,3 +12,4 @@
 **Cost.** There is no leader until that voter is reconnected or stopped.
 
 **Limit.** A member that is not in `--endpoints` and gets the command only through 0.2.0 learns no required log.
+`raft.TestCommandOnlyFromFirstReleaseKeepsWritesOfRunningVoter` is an expected failure.
