@@ -16,3 +16,4 @@ An emptied survivor joined whichever cluster had the longer log. Of several that
 
 **Limit.** If the former cluster regains a quorum and serves, the restored members that list it still exit, because clients would otherwise reach two stores.
 An empty member whose only running listed peers belong to the former cluster joins that one.
+`TestReturnOfFormerQuorumDoesNotStopRestoredCluster` is the expected failure of the first case.

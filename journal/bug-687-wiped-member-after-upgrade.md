@@ -7,3 +7,5 @@
 **Cause.** The only trace of the token is its hash with a founder's first peer URL, and no directory has such a URL any more.
 
 **Why it stays.** The member gets the same answers whether or not its token is the cluster's. Joining would restore bug 115, and waiting loses nothing. The flag is an upgrade step for such clusters.
+
+**Test.** `TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder` is an expected failure.

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"steadykv/internal/knownbug"
 	"steadykv/internal/localcluster"
 	"steadykv/test/harness"
 )
 
-// Two survivors of five are restored with a new machine, and keep their flags. Two lost machines then boot again.
-func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+// restoreSurvivors restores two survivors of five, which keep their flags, and a new machine, which is last in restored.
+func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []*harness.Member) {
+	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5})
 	// The former cluster gets the longer log.
 	client := cluster.NewClient()
 	for range 100 {
@@ -22,8 +22,8 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	cluster.Kill()
 	added, err := cluster.NewMember()
 	harness.RequireNoError(t, err)
-	survivors, lost := cluster.Members[:2], cluster.Members[2:4]
-	restored := []*harness.Member{survivors[0], survivors[1], added}
+	survivors, lost := cluster.Members[:2], cluster.Members[2:5]
+	restored = []*harness.Member{survivors[0], survivors[1], added}
 	for _, member := range restored {
 		member.InitialCluster = localcluster.FormatInitialCluster(restored)
 	}
@@ -32,7 +32,14 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 		member.InitialCluster = formerList
 	}
 	cluster.StartMembers(restored...)
-	for _, member := range lost {
+	return cluster, restored, lost
+}
+
+func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
+	t.Parallel()
+	cluster, restored, lost := restoreSurvivors(t)
+	survivors := restored[:2]
+	for _, member := range lost[:2] {
 		harness.RequireNoError(t, member.Start())
 		cluster.WaitForStatus(member, "has loaded its directory", func(status harness.Status) bool { return len(status.Members) == 5 })
 	}
@@ -44,9 +51,22 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	survivors[0].Kill()
 	cluster.StartMembers(survivors[0])
 	cluster.WaitForMembers(restored...)
-	_, err = cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
+	_, err := cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
 	harness.RequireNoError(t, err)
 	// An empty member that joined the former cluster, which has no quorum, would never be ready.
 	harness.RequireNoError(t, survivors[0].Wipe())
 	cluster.StartMembers(survivors[0])
+}
+
+func TestReturnOfFormerQuorumDoesNotStopRestoredCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, 681, "if a restore has replaced that cluster")
+	cluster, restored, lost := restoreSurvivors(t)
+	cluster.StartMembers(lost...)
+	select {
+	case <-restored[0].Exited():
+		t.Fatal("a quorum of the former cluster stopped a restored member")
+	case <-time.After(harness.Timeout):
+	}
+	_, err := cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
+	harness.RequireNoError(t, err)
 }

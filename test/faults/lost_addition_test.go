@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"steadykv/internal/knownbug"
 	"steadykv/internal/localcluster"
 	"steadykv/internal/vfs"
 	"steadykv/test/harness"
 )
 
-func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+// joinByUnsyncedAddition adds a learner to a sole voter, and then starts binary as a member whose addition a kill of that voter loses.
+func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster, binary string) *harness.Member {
 	voter := cluster.Members[0]
 	client := cluster.NewClient(voter)
 	createJoiner := func() *harness.Member {
@@ -35,11 +35,17 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	go func() { _, _ = client.Put(ctx, "pending", "") }()
 	cluster.WaitForStatus(voter, "has an unsynced entry", func(status harness.Status) bool { return status.UnsyncedBytes > 0 })
 	added := createJoiner()
+	added.Binary = binary
 	go func() { _, _ = client.MemberAddAsLearner(ctx, []string{added.PeerURL}) }()
 	startWithoutWaiting(t, added)
 	harness.WaitUntil(t, "the added member has taken its ID", func() bool { return cluster.CountInLog(added, "became a member") > 0 })
-	cancel()
+	return added
+}
 
+func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+	voter, added := cluster.Members[0], joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
 	for _, fault := range []string{"restart", "reboot", "pause"} {
 		if voter.Kill(); fault == "reboot" {
 			cluster.DeleteMarkers(voter)
@@ -63,9 +69,24 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 		cluster.WaitForMembers(voter)
 		requireKey(t, cluster, "before", voter)
 	}
-	list, err := client.MemberList(harness.NewContext(t))
+	list, err := cluster.NewClient(voter).MemberList(harness.NewContext(t))
 	harness.RequireNoError(t, err)
 	if len(list.Members) != 2 {
 		t.Errorf("the cluster has %d members, expected 2 after the loss of the addition", len(list.Members))
 	}
+}
+
+func TestSoleVoterServesBesideEarlierReleaseWhoseAdditionWasLost(t *testing.T) {
+	knownbug.ExpectFailure(t, 684, "refused its current directory")
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=2"}})
+	voter := cluster.Members[0]
+	joinByUnsyncedAddition(t, cluster, harness.Releases[1].Build(t))
+	voter.Kill()
+	startWithoutWaiting(t, voter)
+	select {
+	case <-voter.Exited():
+		t.Fatal("the only voter refused its current directory")
+	case <-time.After(harness.Timeout):
+	}
+	requireKey(t, cluster, "before", voter)
 }

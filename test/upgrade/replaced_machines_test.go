@@ -1,0 +1,52 @@
+package upgrade_test
+
+import (
+	"net/http"
+	"testing"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/localcluster"
+	"steadykv/test/harness"
+)
+
+// Only the wiped directory has the founder's peer URL, because the other two members joined after the founder's removal.
+func TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder(t *testing.T) {
+	knownbug.ExpectFailure(t, 687, "rejects its cluster despite the same --initial-cluster-token")
+	u := startRelease(t, harness.Releases[1], harness.Options{})
+	founder := u.Members[0]
+	members := []*harness.Member{founder}
+	for range 3 {
+		added, err := u.NewMember()
+		harness.RequireNoError(t, err)
+		client := u.NewClient(members...)
+		harness.WaitUntil(t, "the addition succeeds", func() bool {
+			_, err := client.MemberAdd(harness.NewContext(t), []string{added.PeerURL})
+			return err == nil
+		})
+		members = append(members, added)
+		added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(members), "existing"
+		u.StartMembers(added)
+		if members[0] == founder {
+			client, founderID := u.NewClient(added), u.GetMemberID(founder)
+			harness.WaitUntil(t, "the removal succeeds", func() bool {
+				_, err := client.MemberRemove(harness.NewContext(t), founderID)
+				return err == nil
+			})
+			members = members[1:]
+		}
+	}
+	for _, member := range members {
+		member.InitialCluster, member.InitialClusterState = localcluster.FormatInitialCluster(members), "new"
+		u.restartWithBinary(member, u.current)
+	}
+	wiped := members[0]
+	harness.RequireNoError(t, wiped.Wipe())
+	harness.RequireNoError(t, wiped.Start())
+	harness.WaitUntil(t, "the wiped member is ready", func() bool {
+		if u.CountInLog(wiped, "knows no founder") > 0 {
+			t.Fatal("the wiped member rejects its cluster despite the same --initial-cluster-token")
+		}
+		_, err := wiped.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
+		return err == nil
+	})
+}
