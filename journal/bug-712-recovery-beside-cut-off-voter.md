@@ -13,3 +13,4 @@
 
 **Limit.** A member that is not in `--endpoints` and gets the command only through 0.2.0 learns no required log.
 `raft.TestCommandOnlyFromFirstReleaseKeepsWritesOfRunningVoter` is an expected failure.
+If every recovering member runs an earlier release, the command also gives up those writes, as it did in four of four runs.
