@@ -220,6 +220,9 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 			return nil
 		} else if err != nil && isRecalled.Load() {
 			return errStreamMoved
+		} else if c.method.stream.ClientStreams && errors.Is(err, member.ErrRedirect) {
+			// forwardRequests has consumed requests, so only the client can repeat the stream.
+			return errStreamMoved
 		} else if isUpstreamLoss(err) && !hasSent && c.isRange() {
 			return member.ErrRedirect
 		} else if err != nil && c.hasRequestID {
