@@ -48,6 +48,8 @@ About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d
 - With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
 - Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
 - A remembered password is accepted before bcrypt, so response times may allow fast online guessing.
+- `TestRandomFaults/3` with seed 1799485841001 at fc17961 had no leader after the holder of a stop token was wiped. By reading that needs the operator,
+  but `requireProgress` counts the stopped member's disk as verified.
 - Unary calls that require a leader get `no leader` from the proxy without a search for another member.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
