@@ -50,6 +50,7 @@ About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d
 - A remembered password is accepted before bcrypt, so response times may allow fast online guessing.
 - `TestRandomFaults/3` with seed 1799485841001 at fc17961 had no leader after the holder of a stop token was wiped. By reading that needs the operator,
   but `requireProgress` counts the stopped member's disk as verified.
+- After a member's pause, watches of clients with only that endpoint stalled for over 15 s in 7 of 26 runs. They shared an address with a client of five endpoints, so a drain probably held them (bug 414).
 - Unary calls that require a leader get `no leader` from the proxy without a search for another member.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
