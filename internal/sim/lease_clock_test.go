@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv/internal/state"
 	"steadykv/internal/watch"
 )
 
@@ -69,8 +70,14 @@ func requireTimelyExpiry(t *testing.T, stallDuration time.Duration) {
 		for _, h := range s.hosts {
 			h.degradeLinks(time.Hour, 0, 0, 40*time.Millisecond)
 		}
-		s.findLeader().submitGrant()
-		client := s.workload.leases[0]
+		// The client of submitGrant would renew or revoke its lease at random.
+		const ttlSeconds = 2
+		client := &leaseClient{id: 1, ttl: ttlSeconds * time.Second, renewedAt: s.now}
+		s.workload.leases = append(s.workload.leases, client)
+		s.findLeader().submitWrite(&write{
+			command: state.NewLeaseGrantCommand(client.id, ttlSeconds),
+			execute: func() outcome { return s.oracle.model.grantLease(client.id) },
+		})
 		for end := s.now + client.ttl + time.Second; s.now < end; s.runFor(100 * time.Millisecond) {
 			for _, sender := range s.hosts {
 				for _, receiver := range s.hosts {
