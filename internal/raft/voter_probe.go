@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// probeTimeouts is how many election timeouts the voters have to sync the entry of a VoterProbe after the leader.
+// probeTimeouts is how many margin units the voters have to sync the entry of a VoterProbe after the leader.
 // By default that covers two syncs of 2 s, and the refusal precedes etcdctl's timeout of 5 s.
 const probeTimeouts = 21
 
@@ -55,7 +55,7 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 	switch {
 	case err == nil:
 		return c.ProposeChange(change)
-	case c.clock-probe.startTime < c.getTimeout(probeTimeouts):
+	case c.clock-probe.startTime < probeTimeouts*c.config.getMarginUnit()+c.getTimeout(0):
 		return ErrBusy
 	default:
 		return err
