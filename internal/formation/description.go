@@ -14,14 +14,15 @@ const descriptionVersion = 2
 // AppendDescription appends identity with the fields that no data directory records:
 //
 //	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
-//	is-serving byte | has-unconfirmed-addition byte
+//	is-serving byte | has-unconfirmed-addition byte | token digest uint64
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
 	destination = appendUint64s(append(destination, descriptionVersion, byte(identity.MaxVersion)), identity.CommitIndex)
 	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
 	destination = wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
-	return wire.AppendBool(wire.AppendBool(destination, identity.IsServing), identity.HasUnconfirmedAddition)
+	destination = wire.AppendBool(wire.AppendBool(destination, identity.IsServing), identity.HasUnconfirmedAddition)
+	return appendUint64s(destination, identity.TokenDigest)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -33,7 +34,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	reader := wire.NewReader(data[1:])
 	maxVersion, commitIndex, encodedIdentity, encodedConfiguration := reader.Byte(), reader.Uint64(), reader.Text(), reader.Text()
-	isServing, hasUnconfirmedAddition := reader.Bool(), reader.Bool()
+	isServing, hasUnconfirmedAddition, tokenDigest := reader.Bool(), reader.Bool(), reader.Uint64()
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}
@@ -45,7 +46,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 		return Identity{}, err
 	}
 	identity.MaxVersion, identity.CommitIndex, identity.IsServing = version.Cluster(maxVersion), commitIndex, isServing
-	identity.HasUnconfirmedAddition = hasUnconfirmedAddition
+	identity.HasUnconfirmedAddition, identity.TokenDigest = hasUnconfirmedAddition, tokenDigest
 	return identity, nil
 }
 

@@ -39,6 +39,8 @@ type Identity struct {
 	IsServing bool
 	// HasUnconfirmedAddition is true until a member that joined knows that its own addition is committed.
 	HasUnconfirmedAddition bool
+	// TokenDigest identifies the --initial-cluster-token of the process, which need not be the cluster's. It is 0 if unknown.
+	TokenDigest uint64
 }
 
 // AppendIdentity appends the encoding of identity:

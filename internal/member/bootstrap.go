@@ -86,9 +86,11 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		m.loadedNode.Store(n)
 		m.identity.Store(&recorded)
 		n.deferLearners()
+		n.loadReplacedCluster()
 		return n, n.validateDirectory()
 	}
-	identity, err := m.formCluster(store, recorded)
+	predecessor := m.readHostRecord(m.getMembershipRecordPath())
+	identity, err := m.formCluster(store, recorded, predecessor)
 	if err != nil {
 		return nil, err
 	}
@@ -117,11 +119,14 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsFounder())
 	n := newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified)
 	n.startPeerURLHistory(nil)
+	if identity.StateDigest != 0 && identity.IsFounder() && predecessor.ClusterID != identity.ClusterID {
+		n.replaced.candidateID = predecessor.ClusterID
+	}
 	return n, nil
 }
 
 // formCluster returns a formed identity, which is not recorded yet.
-func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
+func (m *Member) formCluster(store *storage.Storage, recorded, predecessor formation.Identity) (formation.Identity, error) {
 	// After a restore at other addresses, --initial-cluster may still list the former ones. One of another member is a mistake.
 	ownURLs := m.getOwnURLs()
 	if restored := recorded.Position.Configuration; restored != nil && formation.FindByPeerURLs(restored, ownURLs) == nil {
@@ -165,6 +170,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 	}
 	startedAt, loggedAt := time.Now(), time.Now()
 	var expectedAt time.Time
+	formerPeers := formation.ListFormerPeers(predecessor, m.config.InitialClusterToken, peers)
 	for !identity.IsFormed {
 		// Until the cluster is formed, a stored digest marks the restore's list, which a start with wrong flags must not replace.
 		stored := identity
@@ -180,7 +186,9 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		if mayForm {
 			if identity.StateDigest == 0 && !slices.ContainsFunc(answers, func(answer formation.Identity) bool { return answer.IsFormed }) {
 				// All founders may have been wiped after their cluster grew.
-				mayForm = m.transport.GetRemainingDialWait() == 0
+				formerAnswers, formerErr := m.queryFormerPeers(predecessor, formerPeers, time.Since(startedAt))
+				answers, failures = append(answers, formerAnswers...), errors.Join(failures, formerErr)
+				mayForm = m.transport.GetRemainingDialWait() == 0 && formerErr == nil
 				dialers, expectation := m.takeDialers(identity)
 				if answers, failures = append(answers, dialers...), errors.Join(failures, expectation); expectation != nil {
 					expectedAt = time.Now()
@@ -188,6 +196,10 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			}
 			answers, err = dropOtherTokens(answers, m.config.InitialClusterToken, peers)
 			mayForm, failures = mayForm && time.Since(expectedAt) > discoveryTimeout, errors.Join(failures, err)
+			if identity.StateDigest == 0 {
+				answers, err = formation.DropReplacedClusters(identity, predecessor, answers)
+				mayForm, failures = mayForm && err == nil, errors.Join(failures, err)
+			}
 		}
 		answers, err = formation.SelectCluster(identity, answers)
 		failures = errors.Join(failures, err)
@@ -225,7 +237,7 @@ func (m *Member) recordIdentity(store *storage.Storage, stored, identity formati
 // dropOtherTokens removes the answers of clusters that were not formed with token, and describes them in the error.
 func dropOtherTokens(answers []formation.Identity, token string, peers []formation.Peer) (kept []formation.Identity, err error) {
 	for _, answer := range answers {
-		if !answer.IsFormed || answer.HasToken(token, peers) {
+		if !answer.IsFormed || answer.HasToken(token, peers) || answer.IsConfiguredWithToken(token, answers) {
 			kept = append(kept, answer)
 		} else {
 			err = fmt.Errorf("member %q runs cluster %x, which knows no founder with --initial-cluster-token=%q; "+
@@ -247,6 +259,7 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 	}
 	identity := *recorded
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
+	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		status := n.replica.GetRaftStatus()
 		identity.IsServing, identity.HasUnconfirmedAddition = n.isServing(status), !n.identity.IsAddedBy(status.CommittedConfiguration)

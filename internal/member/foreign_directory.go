@@ -22,7 +22,10 @@ const directoryCheckInterval = time.Second
 const maxUnaddedDialers = 64
 
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
-	return formation.Directory{Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
+	return formation.Directory{
+		Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster),
+		ReplacedClusterID: n.replaced.id.Load(),
+	}
 }
 
 // confirmDirectory delays the start of a member that could serve without any member
@@ -77,6 +80,9 @@ func (n *node) detectForeignDirectory(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			if hasLeader {
+				n.recordReplacedCluster()
+			}
 			confirmationCount = n.describeDirectory(n.replica.GetRaftStatus()).CountConfirmations(answers)
 			needsCurrentMembers = needsCurrentMembers && !hasLeader
 		}
@@ -106,6 +112,7 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 	if err != nil {
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
 	}
+	n.logReplacedClusterReturn(answers)
 	for _, answer := range answers {
 		if err := n.checkDeferredLearner(answer); err != nil {
 			return nil, err
@@ -143,8 +150,8 @@ func (n *node) checkUnknownDialer(dial transport.ForeignDial, directory formatio
 		}
 		return nil
 	}
-	// Releases before 0.4.0 send no description, and a broken connection loses it. Before it serves, this member takes no risk.
-	if err != nil && (slices.Contains(n.unaddedDialerIDs, dial.DialerID) || n.node.Load() != nil && !n.undescribedDials.observeDial(dial.DialerID, n.getTime())) {
+	// Releases before 0.4.0 send no description, and a broken connection loses it.
+	if err != nil && (slices.Contains(n.unaddedDialerIDs, dial.DialerID) || !n.undescribedDials.observeDial(dial.DialerID, n.getTime())) {
 		return nil
 	}
 	return n.refuseOutdatedDirectory(dial.DialerID)

@@ -69,7 +69,7 @@ func (n *node) checkPreviousCluster() error {
 			return err
 		}
 	}
-	return nil
+	return n.waitForDescriptions(dialerIDs)
 }
 
 func (n *node) detectPreviousCluster(ctx context.Context) error {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -30,4 +31,29 @@ func (d undescribedDials) observeDial(dialerID uint64, now time.Duration) bool {
 		d[dialerID] = period
 	}
 	return period.last-period.first >= minUndescribedPeriod
+}
+
+// waitForDescriptions delays the start of a sole voter until each unknown member that has dialed without a description
+// has sent one. Before it serves, this member takes no risk, so one that sends none shows the directory to be an old copy.
+func (n *node) waitForDescriptions(dialerIDs map[uint64]bool) error {
+	// A pause of this process uses up only one tick.
+	ticker := time.NewTicker(directoryCheckInterval)
+	defer ticker.Stop()
+	for _, id := range slices.Collect(maps.Keys(n.undescribedDials)) {
+		for remaining := maxUndescribedGap; !slices.Contains(n.unaddedDialerIDs, id); {
+			select {
+			case dial := <-n.transport.ForeignDials():
+				if err := n.checkForeignDial(dial, dialerIDs); err != nil {
+					return err
+				}
+			case <-ticker.C:
+				if remaining -= directoryCheckInterval; remaining <= 0 {
+					return n.refuseOutdatedDirectory(id)
+				}
+			case <-n.ctx.Done():
+				return n.ctx.Err()
+			}
+		}
+	}
+	return nil
 }

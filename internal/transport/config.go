@@ -109,6 +109,8 @@ type Config struct {
 	Describe func() []byte
 	// RejectsUnlisted, if set, reports whether the dials of members that SetPeers did not list are rejected, and go to ForeignDials.
 	RejectsUnlisted func() bool
+	// IgnoresDial, if set, reports whether a dial that expects this member of this cluster is omitted from ForeignDials.
+	IgnoresDial func(clusterID, expectedID uint64) bool
 	// LocalAddress, if valid, is the source address of TCP connections to addresses of its family.
 	LocalAddress netip.Addr
 	// MaxQueuedBytes bounds the unacknowledged sequenced messages for each peer.

@@ -40,6 +40,9 @@ func (t *Transport) receiveForeignDial(stream io.Reader, request *handshakeReque
 	if request.purpose != purposeSession || own != nil && own.clusterID == request.clusterID && rejection != RejectionUnavailable && !t.IsDeferred(request.from) {
 		return
 	}
+	if t.config.IgnoresDial != nil && t.config.IgnoresDial(request.clusterID, request.to) {
+		return
+	}
 	received, _ := io.ReadAll(io.LimitReader(stream, maxDescriptionBytes))
 	description, isValid := cutChecksum(received)
 	if !isValid {

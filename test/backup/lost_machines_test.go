@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 )
 
 // restoreSurvivors restores two survivors of five, which keep their flags, and a new machine, which is last in restored.
-func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []*harness.Member) {
+func restoreSurvivors(t *testing.T, isRebooted bool) (cluster *harness.Cluster, restored, lost []*harness.Member) {
 	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5})
 	// The former cluster gets the longer log.
 	client := cluster.NewClient()
@@ -29,7 +31,9 @@ func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []
 	}
 	restoreMembers(t, path, restored)
 	for _, member := range survivors {
-		member.InitialCluster = formerList
+		if member.InitialCluster = formerList; isRebooted {
+			cluster.DeleteMarkers(member)
+		}
 	}
 	cluster.StartMembers(restored...)
 	return cluster, restored, lost
@@ -37,7 +41,7 @@ func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []
 
 func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t)
+	cluster, restored, lost := restoreSurvivors(t, false)
 	survivors := restored[:2]
 	for _, member := range lost[:2] {
 		harness.RequireNoError(t, member.Start())
@@ -58,15 +62,90 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	cluster.StartMembers(survivors[0])
 }
 
-func TestReturnOfFormerQuorumDoesNotStopRestoredCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, 681, "if a restore has replaced that cluster")
-	cluster, restored, lost := restoreSurvivors(t)
-	cluster.StartMembers(lost...)
+func requireRestoredClusterServes(t *testing.T, cluster *harness.Cluster, restored []*harness.Member, duration time.Duration) {
+	t.Helper()
 	select {
 	case <-restored[0].Exited():
 		t.Fatal("a quorum of the former cluster stopped a restored member")
-	case <-time.After(harness.Timeout):
+	case <-time.After(duration):
 	}
 	_, err := cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
 	harness.RequireNoError(t, err)
+}
+
+func waitForReplacement(t *testing.T, cluster *harness.Cluster, survivors []*harness.Member) {
+	t.Helper()
+	for _, member := range survivors {
+		harness.WaitUntil(t, member.Name+" has recorded the replaced cluster", func() bool { return cluster.CountInLog(member, "has replaced another") > 0 })
+	}
+}
+
+func TestReturnOfFormerQuorumDoesNotStopRestoredCluster(t *testing.T) {
+	t.Parallel()
+	cluster, restored, lost := restoreSurvivors(t, false)
+	waitForReplacement(t, cluster, restored[:2])
+	cluster.StartMembers(lost...)
+	requireRestoredClusterServes(t, cluster, restored, 4*time.Second)
+	harness.WaitUntil(t, "a survivor reports the former cluster", func() bool { return cluster.CountInLog(restored[0], "serves again, so its clients") > 0 })
+	restored[0].Kill()
+	cluster.DeleteMarkers(restored[0])
+	cluster.StartMembers(restored[0])
+	requireRestoredClusterServes(t, cluster, restored, 4*time.Second)
+}
+
+// No survivor knows which of the two clusters is the older one.
+func TestReturnOfFormerQuorumDoesNotStopClusterRestoredAfterReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, 681, "if a restore has replaced that cluster")
+	cluster, restored, lost := restoreSurvivors(t, true)
+	cluster.StartMembers(lost...)
+	requireRestoredClusterServes(t, cluster, restored, harness.Timeout)
+}
+
+func TestRestoredMembersExitIfFormerClusterNeverStopped(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	path, formerList, restored := saveSnapshot(t, cluster), cluster.Members[0].InitialCluster, cluster.ListOthers(cluster.WaitForLeader())[:2]
+	for _, member := range restored {
+		member.Kill()
+		member.InitialCluster = localcluster.FormatInitialCluster(restored)
+	}
+	restoreMembers(t, path, restored)
+	for _, member := range restored {
+		member.InitialCluster = formerList
+		harness.RequireNoError(t, member.Start())
+	}
+	harness.WaitUntil(t, "the restored cluster has lost its quorum", func() bool {
+		return slices.ContainsFunc(restored, func(member *harness.Member) bool {
+			return !member.IsRunning() && cluster.CountInLog(member, "if a restore has replaced that cluster") > 0
+		})
+	})
+}
+
+func TestEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
+	t.Parallel()
+	startEmptySurvivorBesideLostMachines(t, false)
+}
+
+// Its files, flags and answers equal those of a wiped member of a cluster that was never restored.
+func TestRebootedEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, 681, "has joined the former cluster")
+	startEmptySurvivorBesideLostMachines(t, true)
+}
+
+func startEmptySurvivorBesideLostMachines(t *testing.T, isRebooted bool) {
+	cluster, restored, lost := restoreSurvivors(t, false)
+	waitForReplacement(t, cluster, restored[:2])
+	survivor := restored[0]
+	cluster.Kill()
+	if harness.RequireNoError(t, survivor.Wipe()); isRebooted {
+		cluster.DeleteMarkers(survivor)
+	}
+	joinCount := cluster.CountInLog(survivor, "became a member")
+	harness.RequireNoError(t, errors.Join(lost[0].Start(), survivor.Start()))
+	harness.WaitUntil(t, "the survivor waits for the restored cluster", func() bool {
+		if cluster.CountInLog(survivor, "became a member") > joinCount {
+			t.Fatal("the empty survivor has joined the former cluster")
+		}
+		return cluster.CountInLog(survivor, "was last in the restored cluster") > 0
+	})
 }

@@ -61,7 +61,16 @@ func TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown(t *testing.T
 }
 
 func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder(t *testing.T) {
+	returnToRemovedFounder(t, false)
+}
+
+func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRebootedFounder(t *testing.T) {
 	knownbug.AllowFailure(t, 646, "stopped the founder's new cluster")
+	returnToRemovedFounder(t, true)
+}
+
+// returnToRemovedFounder starts a member that lacks the removal of a founder, which now runs a new cluster.
+func returnToRemovedFounder(t *testing.T, isRebooted bool) {
 	cluster, founder, joiners := startGrownCluster(t)
 	cluster.StartMembers(cluster.Members...)
 	lagging := joinAsKubeadm(t, cluster, cluster.Members)
@@ -69,6 +78,9 @@ func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder(t *testing
 	removeMember(t, cluster, cluster.NewClient(joiners...), founder)
 	cluster.Kill()
 	harness.RequireNoError(t, founder.Wipe())
+	if isRebooted {
+		cluster.DeleteMarkers(founder)
+	}
 	cluster.StartMembers(founder)
 	putKey(t, cluster, "new", founder)
 	startWithoutWaiting(t, lagging)

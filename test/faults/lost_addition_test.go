@@ -76,6 +76,26 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	}
 }
 
+func TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+	added := joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
+	voter, learner := cluster.Members[0], cluster.Members[1]
+	cluster.Kill()
+	// After a reboot, the start lasts until the listed learner answers.
+	cluster.DeleteMarkers(voter)
+	voter.InitialCluster = learner.InitialCluster
+	startWithoutWaiting(t, voter)
+	harness.WaitUntil(t, "the voter waits for its learner", func() bool { return cluster.CountInLog(voter, "lacks members of --initial-cluster") > 0 })
+	harness.RequireNoError(t, voter.Pause())
+	startWithoutWaiting(t, added)
+	// The first dial exceeds the handshake timeout, so it has no description.
+	time.Sleep(13 * time.Second)
+	harness.RequireNoError(t, voter.Resume())
+	startWithoutWaiting(t, learner)
+	requireKey(t, cluster, "before", voter)
+}
+
 func TestSoleVoterServesBesideEarlierReleaseWhoseAdditionWasLost(t *testing.T) {
 	knownbug.ExpectFailure(t, 684, "refused its current directory")
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=2"}})
