@@ -114,6 +114,7 @@ type target struct {
 	isCopyOutdated, mayBeForeign bool
 	// The rest is about this window. mayBeOld means that the disk can lack writes and look intact.
 	wasRebooted, wasDamaged, mayBeOld bool
+	token                             *stopToken
 }
 
 func newRun(t *testing.T, voterCount, proxyCount int) *run {
@@ -220,7 +221,7 @@ func (r *run) requireProgress() {
 	})
 	if r.replacement == nil && len(verified) > r.voterCount/2 {
 		r.recordStep("progress check")
-		r.load.WaitForWrites(progressWrites)
+		r.load.WaitForWritesUnless(progressWrites, func() bool { return r.needsOperatorForLostTokens(verified) })
 	}
 }
 
@@ -260,6 +261,7 @@ func (r *run) recoverCluster() {
 	r.waitForDrainsToEnd()
 	for _, current := range r.targets {
 		current.wasRebooted, current.wasDamaged, current.mayBeOld, current.mayBeForeign = false, false, false, false
+		current.token = nil
 	}
 	r.waitForValueRepair()
 	r.load.WaitForWrites(progressWrites)

@@ -146,11 +146,20 @@ func (r *run) injectFault(current *target) {
 }
 
 // terminate kills the member if its graceful stop takes longer than controlTimeout.
-func (r *run) terminate(current *target) {
+func (r *run) terminate(current *target) { r.terminateWithin(current, controlTimeout) }
+
+func (r *run) terminateWithin(current *target, timeout time.Duration) {
 	current.isCopyOutdated = true
 	r.recordStep("terminate", current.Name)
-	_ = current.Terminate(controlTimeout)
+	tokenCounts := r.countTokens(current)
+	err := current.Terminate(timeout)
 	r.stop(current)
+	for holder, tokenCount := range r.countTokens(current) {
+		if tokenCount > tokenCounts[holder] {
+			r.recordStep("token", current.Name, holder.Name)
+			current.token = &stopToken{holder, r.cluster.CountInLog(current.Member, startLogText), err != nil}
+		}
+	}
 }
 
 func (r *run) reboot(current *target) {

@@ -194,8 +194,14 @@ func (w *Workload) GetRevision() (revision int64) {
 // WaitForWrites waits until count more writes are acknowledged.
 func (w *Workload) WaitForWrites(count int64) {
 	w.t.Helper()
+	w.WaitForWritesUnless(count, func() bool { return false })
+}
+
+// WaitForWritesUnless is WaitForWrites, but also returns once isOutageExpected returns true.
+func (w *Workload) WaitForWritesUnless(count int64, isOutageExpected func() bool) {
+	w.t.Helper()
 	target := w.writeCount.Load() + count
-	harness.WaitUntil(w.t, fmt.Sprintf("%d more writes are acknowledged", count), func() bool { return w.writeCount.Load() >= target })
+	harness.WaitUntil(w.t, fmt.Sprintf("%d more writes are acknowledged", count), func() bool { return w.writeCount.Load() >= target || isOutageExpected() })
 }
 
 // Fill writes keyCount keys of valueBytes incompressible bytes each.
