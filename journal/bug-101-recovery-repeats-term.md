@@ -14,6 +14,9 @@ skips terms itself, before it answers (`internal/raft/earlier_release.go`). A hi
 
 - **Tests:** `raft.TestAcceptanceByEarlierReleaseRepeatsNoTerm`, and `TestRecoveryBesideEarlierReleaseRepeatsNoTerm` with both releases.
 - **Cost:** A token that such a member redeems looks the same, so the term also jumps then.
-- **Limits:** Members of earlier releases that are a majority by themselves run none of this code. A peer that starts only after the command sees a verified disk, exactly as after a
-  process restart, which must count. The election records no recovery entry, so a returning member whose lost writes precede the leader's log imports over them instead of stopping.
-`raft.TestUnobservedAcceptanceByEarlierReleaseRepeatsNoTerm` is an expected failure for the first two limits.
+
+That was incomplete. Members of earlier releases that are a majority by themselves run none of this code, and the election records no recovery entry.
+So the command now [fails while a running voter has an earlier release](bug-712-recovery-beside-cut-off-voter.md), which `faults.TestRecoveryWaitsForUpgradeOfEarlierRelease` shows.
+
+The bug remains with the command of an earlier release, or a direct POST. No fix is possible: either no code of this release runs, or a peer that starts after the command sees a verified disk,
+exactly as after a process restart, which must count. `raft.TestUnobservedAcceptanceByEarlierReleaseRepeatsNoTerm` is the expected failure.

@@ -16,7 +16,8 @@ If every running disk goes back to before an earlier recovery, the revision can 
 The disks are the same whatever that history did, so only the clock can order the two, and the revision would have to follow it faster than any cluster writes.
 At 200,000 a second it passes 10^12 in 58 days, and then a default restore of an earlier backup goes backwards, which is the more common operation.
 The restore's bump cannot follow the clock, because members restore at different times and must agree. A constant that covers ten years, 6 * 10^13, leaves about 140 restores below a JSON client's 2^53.
-That change of a released default was not made. About 96 recovery elections since a backup still exceed the default; pass a larger `--bump-revision` then.
+A skip that follows the clock only from the time of the copy would stay small, but then a later recovery from a newer copy gets lower revisions than an earlier one from an older copy, even without writes.
+So every fix breaks the promised bump of 10^12, or the order of a restore after a recovery. About 96 recovery elections since a backup still exceed the default; pass a larger `--bump-revision` then.
 
 ## Cluster versions 1 and 2 (open)
 

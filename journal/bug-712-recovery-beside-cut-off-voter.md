@@ -9,8 +9,13 @@
 | 712 | Release 0.2.0 passes the command on without its age or the required log. Each such message counted as a new command that requires no log. | It does not replace a command of the last 100 election timeouts. | `raft.TestCommandFromFirstReleaseKeepsRequiredLog` |
 | 713 | The status of an earlier release has no log position, which counted as an empty log. | The command fails if a member that asks for it does not hear such a voter. | `TestLogOfUnheardEarlierReleaseIsUnknown` |
 
-**Cost.** There is no leader until that voter is reconnected or stopped.
+Both fixes were incomplete. A member could get the command only through 0.2.0, and if every recovering member ran an earlier release, the command gave up those writes in four of four runs.
 
-**Limit.** A member that is not in `--endpoints` and gets the command only through 0.2.0 learns no required log.
-`raft.TestCommandOnlyFromFirstReleaseKeepsWritesOfRunningVoter` is an expected failure.
-If every recovering member runs an earlier release, the command also gives up those writes, as it did in four of four runs.
+**Second fix.** Earlier releases ignore the required log, so the command now fails while any running voter has one (`cmd/steadykv/member_releases.go`). This replaced the fix of bug 713 and its test.
+A member ignores a command from 0.2.0 unless it has a recent one. The tester's script passes with five combinations of releases, three of them with only earlier releases on the recovering members.
+
+**Tests.** `faults.TestRecoveryWaitsForUpgradeOfEarlierRelease`, `TestOnlyRunningVoterOfEarlierReleasePreventsRecovery` and `raft.TestCommandOnlyFromFirstReleaseKeepsWritesOfRunningVoter`.
+
+**Cost.** During an upgrade, the operator must start this release on the running voters before a recovery. On processes, with both releases, the absent member then rejoined on its earlier release, and the others could go back.
+
+**What cannot be fixed.** The command of an earlier release, or a direct POST, makes members of that release accept their disks without any code of this one.

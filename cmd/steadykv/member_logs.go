@@ -11,7 +11,6 @@ import (
 	"steadykv/internal/api"
 	"steadykv/internal/member"
 	"steadykv/internal/raft"
-	"steadykv/internal/version"
 )
 
 // acceptOptions has the flags of accept-unverified-disks.
@@ -30,6 +29,9 @@ type voterLog struct {
 // findLongestLog returns the longest of minLog and the logs of the voters in answers. It fails
 // if the log of a running member is unknown, because a recovery could give up its writes.
 func findLongestLog(answers []endpointStatus, minLog voterLog) (voterLog, error) {
+	if err := checkVoterReleases(answers); err != nil {
+		return minLog, err
+	}
 	longest := minLog
 	for _, answer := range answers {
 		switch status := answer.Status; {
@@ -39,26 +41,11 @@ func findLongestLog(answers []endpointStatus, minLog voterLog) (voterLog, error)
 		case isStarting(answer):
 			return minLog, fmt.Errorf("the log of %s is unknown, because it is still %s; wait for that member%s",
 				escapeText(answer.Endpoint), escapeText(status.Phase), formatStatusErrors([]endpointStatus{answer}))
-		case status != nil && isUnheardEarlierRelease(status, answers):
-			return minLog, fmt.Errorf("the log of %s is unknown, because its release does not report it and a member does not hear it; "+
-				"repair its peer links, upgrade it or stop it", escapeText(answer.Endpoint))
 		case status != nil && status.LogEnd.Compare(longest.LogEnd) > 0:
 			longest = voterLog{status.LogEnd, answer.Endpoint}
 		}
 	}
 	return longest, nil
-}
-
-// isUnheardEarlierRelease reports whether status is that of a voter that shows its log
-// only in polls, and a member that asks for the command does not hear it.
-func isUnheardEarlierRelease(status *member.Status, answers []endpointStatus) bool {
-	isUnheard := func(peer member.MemberStatus) bool {
-		return peer.ID == status.ID && peer.Role != "learner" && !peer.Health.IsHeard
-	}
-	return status.Release != version.Release && status.LogEnd.Index == 0 && status.DurableIndex > 0 &&
-		slices.ContainsFunc(answers, func(other endpointStatus) bool {
-			return needsAcceptance(other) && other.Status.ID != status.ID && slices.ContainsFunc(other.Status.Members, isUnheard)
-		})
 }
 
 func isStarting(answer endpointStatus) bool {

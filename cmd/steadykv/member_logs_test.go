@@ -55,17 +55,3 @@ func TestTimeoutOnReusedConnectionIsNoStoppedMember(t *testing.T) {
 		t.Errorf("the answer is %+v, expected a timeout of a reachable member", answer)
 	}
 }
-
-func TestLogOfUnheardEarlierReleaseIsUnknown(t *testing.T) {
-	for _, isHeard := range []bool{false, true} {
-		peer := member.MemberStatus{ID: 2, Role: "follower"}
-		peer.Health.IsHeard = isHeard
-		answers := []endpointStatus{
-			{Status: &member.Status{ID: 1, Recovery: raft.RecoveryAcceptUnverified.String(), Members: []member.MemberStatus{peer}}},
-			{Status: &member.Status{ID: 2, DurableIndex: 20}},
-		}
-		if _, err := findLongestLog(answers, voterLog{}); (err == nil) != isHeard {
-			t.Errorf("isHeard=%t: error = %v", isHeard, err)
-		}
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"steadykv/internal/api"
 	"steadykv/internal/health"
 	"steadykv/internal/member"
+	"steadykv/internal/version"
 )
 
 func executeCommand(t *testing.T, arguments ...string) (string, error) {
@@ -36,7 +37,7 @@ func newLossyClusterStatus() member.Status {
 		return known
 	}
 	status := member.Status{
-		Name: "b", ID: 2, Term: 5, Leader: 1, LastHandoff: &member.Handoff{Term: 4, Age: time.Minute, Reason: "send_loss"},
+		Name: "b", ID: 2, Release: version.Release, Term: 5, Leader: 1, LastHandoff: &member.Handoff{Term: 4, Age: time.Minute, Reason: "send_loss"},
 		Errors: []string{"first\nsecond"}, Alarms: []string{"NOSPACE"},
 		Members: []member.MemberStatus{
 			describe(1, "a\x1b[2J\t", "leader", 100, map[uint64]float64{2: 0.2, 3: 0}),

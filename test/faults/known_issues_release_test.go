@@ -13,12 +13,47 @@ import (
 func TestRecoveryBesideEarlierReleaseRepeatsNoTerm(t *testing.T) {
 	t.Parallel()
 	for _, release := range harness.Releases {
-		t.Run(release.Name, func(t *testing.T) { recoverBesideEarlierRelease(t, release) })
+		t.Run(release.Name, func(t *testing.T) { recoverBesideEarlierRelease(t, release, runCommandOfEarlierRelease) })
 	}
 }
 
+func TestRecoveryWaitsForUpgradeOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	for _, release := range harness.Releases {
+		t.Run(release.Name, func(t *testing.T) { recoverBesideEarlierRelease(t, release, upgradeAndRunCommand) })
+	}
+}
+
+// runCommandOfEarlierRelease uses the executable of the first member, whose command refuses no release.
+func runCommandOfEarlierRelease(t *testing.T, cluster *harness.Cluster, members ...*harness.Member) {
+	for _, member := range members {
+		// The command of release 0.2.0 is sent only once.
+		cluster.WaitForStatus(member, "names the operator's command", harness.NeedsOperator)
+	}
+	harness.RunCommand(t, newAcceptCommand(members, "--command-timeout=30s"))
+}
+
+// upgradeAndRunCommand runs the release of the first of two members on both, and requires a refusal until both are upgraded.
+func upgradeAndRunCommand(t *testing.T, cluster *harness.Cluster, members ...*harness.Member) {
+	members[1].Binary = members[0].Binary
+	harness.RequireNoError(t, members[1].Restart())
+	endpoints := strings.Join(harness.ListEndpoints(members), ",")
+	for _, upgraded := range members {
+		for _, member := range members {
+			cluster.WaitForStatus(member, "names the operator's command", harness.NeedsOperator)
+		}
+		upgraded.Binary = harness.BuildSteadykv(t)
+		output, err := exec.Command(upgraded.Binary, "member", "accept-unverified-disks", "--endpoints="+endpoints).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "runs a release before 0.4.0") {
+			t.Fatalf("the command returned %v, expected a refusal: %s", err, output)
+		}
+		harness.RequireNoError(t, upgraded.Restart())
+	}
+	runOperatorCommand(t, cluster, members...)
+}
+
 // recoverBesideEarlierRelease runs release on the member with the unverified copy. Only current has the entries of lostTerm.
-func recoverBesideEarlierRelease(t *testing.T, release harness.Release) {
+func recoverBesideEarlierRelease(t *testing.T, release harness.Release, runCommand func(*testing.T, *harness.Cluster, ...*harness.Member)) {
 	cluster := harness.NewCluster(t, harness.NewFaultOptions(3))
 	restored, lagging, current := cluster.Members[0], cluster.Members[1], cluster.Members[2]
 	restored.Binary = release.Build(t)
@@ -41,8 +76,7 @@ func recoverBesideEarlierRelease(t *testing.T, release harness.Release) {
 
 	startWithoutWaiting(t, restored, lagging)
 	cluster.WaitForStatus(lagging, "names the operator's command", harness.NeedsOperator)
-	endpoints := strings.Join(harness.ListEndpoints([]*harness.Member{restored, lagging}), ",")
-	harness.RunCommand(t, exec.Command(lagging.Binary, "member", "accept-unverified-disks", "--endpoints="+endpoints))
+	runCommand(t, cluster, restored, lagging)
 	putKey(t, cluster, "recovered", restored, lagging)
 	if term := readTerm(t, cluster); term <= lostTerm {
 		t.Fatalf("the recovery repeated a term: term=%d, expected more than lostTerm=%d", term, lostTerm)
@@ -76,7 +110,7 @@ func TestRecoveryElectsEarlierReleaseWithLongestLog(t *testing.T) {
 			startWithoutWaiting(t, recovered...)
 			cluster.WaitForStatus(upgraded, "names the operator's command", harness.NeedsOperator)
 			cluster.WaitForStatus(earlier, "has loaded its data", func(status harness.Status) bool { return status.DiskStatus != "" })
-			harness.RunCommand(t, newAcceptCommand(recovered, "--leader-timeout=30s"))
+			runCommandOfEarlierRelease(t, cluster, earlier, upgraded)
 			requireRecovery(t, cluster, recovered...)
 			if term := readTerm(t, cluster); !raft.MaySpanRecovery(0, term) {
 				t.Fatalf("term=%d, expected the recovery to skip terms", term)
