@@ -14,10 +14,10 @@ own commit index, about 90 entries behind the leader. So `mayNeedImport` was fal
 
 **Measured.** In network namespaces, with 25 MB written in each isolation, puts failed in 9 of 24 heals before the fix and in 0 of 24 with it.
 
-**Cost.** A follower's first writes after such an outage wait for one read index. Shorter elections are unaffected.
+**Cost.** A follower's first writes after such an outage wait for one read index.
 
 **Tests.** `replica.TestWaitingWriteIsRedirectedByAnImportAfterADelayedMessage`, whose isolation now lasts 0.7 s instead of no time, and `TestWriteAfterAnOutageWaitsForAReadIndex`.
 
-**Open.** After a cut of up to 0.8 s the follower asks for no read index. A model tester saw timeouts in 6 of 16 heals after cuts of 0.5-0.9 s, and in 0 of 48 after 1.2-5 s.
-Asking after every loss of the leader was not tried; it would delay the writes at each leader change.
-The test with no isolation time, `replica.TestWaitingWriteIsRedirectedByAnImportAfterAShortCut`, is an expected failure.
+**Short cuts.** After a cut of up to 0.8 s the follower asked for no read index. A model tester saw timeouts in 6 of 16 heals after cuts of 0.5-0.9 s, and in 0 of 48 after 1.2-5 s.
+It now asks after every loss of the leader except a handoff, so its first new writes after an election wait for one read index too.
+`replica.TestWaitingWriteIsRedirectedByAnImportAfterAShortCut` and `TestWriteAfterHandoffWaitsForNoReadIndex` show it.

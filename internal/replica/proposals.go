@@ -69,9 +69,10 @@ type proposals struct {
 	// hasLeader says whether it had one in the previous Step. They belong to Step too.
 	resumeIndex uint64
 	hasLeader   bool
-	// leaderSeenAt is the last Step with a leader, or 0. It and resumeQuery belong to Step too.
-	leaderSeenAt time.Duration
-	resumeQuery  resumeQuery
+	// leaderSeenAt is the last Step with a leader, or 0, and leaderSeenTerm its term. They and resumeQuery belong to Step too.
+	leaderSeenAt   time.Duration
+	leaderSeenTerm uint64
+	resumeQuery    resumeQuery
 
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex

@@ -178,7 +178,6 @@ func TestWaitingWriteIsRedirectedByAnImportAfterADelayedMessage(t *testing.T) {
 }
 
 func TestWaitingWriteIsRedirectedByAnImportAfterAShortCut(t *testing.T) {
-	knownbug.ExpectFailure(t, 676, "request timed out")
 	requireRedirectAtImport(t, 90, 0)
 }
 
@@ -225,5 +224,18 @@ func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 			r.now += resumeQueryTimeout
 		}
 		checkSent("at the end", true)
+	}
+}
+
+func TestWriteAfterHandoffWaitsForNoReadIndex(t *testing.T) {
+	// In the same term, the reason is that of an earlier change.
+	for term, expected := range map[uint64]bool{1: false, 2: true} {
+		r := newFollower(t, discardNetwork{})
+		r.proposals.leaderSeenAt, r.proposals.leaderSeenTerm, r.now = TickInterval, 1, 2*TickInterval
+		r.serving.mode, r.status.Leader, r.status.Term, r.status.LeaderChangeReason = routing.ModeServe, 2, term, raft.ReasonHandoff
+		r.acceptProposals([]proposal{{command: state.NewCompactCommand(1)}})
+		if r.sendProposals(); r.proposals.hasSent() != expected {
+			t.Errorf("term=%d: hasSent=%v, expected %v", term, !expected, expected)
+		}
 	}
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"steadykv/internal/raft"
+)
 
 // resumeQueryTimeout bounds how long a resumeQuery delays writes.
 const resumeQueryTimeout = 2 * time.Second
@@ -27,14 +31,21 @@ func (r *Replica) updateResumeIndex() {
 		return
 	}
 	// A new process has new links, without old messages.
-	if !hadLeader && p.leaderSeenAt != 0 && r.now-p.leaderSeenAt >= minOutageDuration && !r.isLeader() {
+	if !hadLeader && p.leaderSeenAt != 0 && !r.isAfterHandoff() && !r.isLeader() {
 		r.queries.nextID++
 		q.id, q.deadline = r.queries.nextID, r.now+resumeQueryTimeout
 		r.sendResumeQuery()
 	} else if q.id != 0 && r.needsResend(q.sentAt) {
 		r.sendResumeQuery()
 	}
-	p.leaderSeenAt = r.now
+	p.leaderSeenAt, p.leaderSeenTerm = r.now, r.status.Term
+}
+
+// isAfterHandoff reports whether only a handoff has separated the present leader from the last one. Writes must not wait then.
+func (r *Replica) isAfterHandoff() bool {
+	p, reason := &r.proposals, r.status.LeaderChangeReason
+	return r.now-p.leaderSeenAt < minOutageDuration && r.status.Term != p.leaderSeenTerm &&
+		(reason == raft.ReasonHandoff || reason == raft.ReasonBufferFull || reason == raft.ReasonLeaderRemoved || reason == raft.ReasonNoCommitProgress)
 }
 
 func (r *Replica) sendResumeQuery() {
