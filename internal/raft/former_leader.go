@@ -19,3 +19,17 @@ func (c *Core) getVoteLogEnd() LogEnd {
 func (c *Core) hasUnverifiedVoter() bool {
 	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.isVoter && p.incarnation != 0 && p.getQuorumStatus() == DiskUnverified })
 }
+
+// isBacklogDelayingPromotions reports whether an entry has waited for blockedCommitTimeouts while the commits needed unverified disks.
+// A successor promotes those with its first entry, so it does not step down for the same reason.
+func (c *Core) isBacklogDelayingPromotions() bool {
+	leader, commitIndex := &c.leader, c.log.commitIndex
+	votes := c.countVoters(c.getOwnQuorumStatus(), func(p *peer) (DiskStatus, bool) {
+		return p.getQuorumStatus(), c.isActive(p) && p.durableIndex >= commitIndex
+	})
+	needsUnverified := votes[DiskVerified] <= c.members.voterCount/2 && c.hasQuorum(votes)
+	if !needsUnverified || commitIndex < leader.firstIndex || commitIndex >= leader.backlogIndex {
+		leader.backlogIndex, leader.backlogTime = c.log.getLastIndex(), c.clock
+	}
+	return c.clock-leader.backlogTime > c.getTimeout(blockedCommitTimeouts)
+}

@@ -174,3 +174,12 @@ func TestSlowDisksDoNotExcuseAnUnusableSuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowersWithSmallerBuffersDoNotKeepStuckLeader(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	leader.core.config.MaxUnsyncedBytes *= 2
+	c.block(func(m *Message) bool { return m.From == leader.id && !m.IsDatagram() })
+	c.runWithLoad(time.Millisecond, 1)
+	c.runUntil("another member leads", 1500*time.Millisecond, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+	c.commitCommand()
+}

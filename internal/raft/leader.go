@@ -19,6 +19,9 @@ type leaderState struct {
 	progressTime time.Duration
 	// unblockedTime is the last time at which no commit was waiting only because of unverified disks.
 	unblockedTime time.Duration
+	// backlogIndex was the last index at backlogTime. isBacklogDelayingPromotions sets both.
+	backlogIndex uint64
+	backlogTime  time.Duration
 	// resizeDeadline is when an unused Configuration.IsResizing is withdrawn.
 	resizeDeadline time.Duration
 	// voterChangeTime is when the voters last changed. The new quorum has a full
@@ -170,10 +173,11 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	if c.log.commitIndex == c.log.getLastIndex() {
 		c.leader.progressTime = c.clock
 	}
+	delaysPromotions := c.isBacklogDelayingPromotions()
 	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
 	replacementCount, successorCount := 0, 0
 	for _, peer := range c.peers {
-		if c.canReplaceLeader(peer) && peer.freeBufferBytes > c.config.MaxUnsyncedBytes*3/4 {
+		if c.canReplaceLeader(peer) && c.hasFreeBuffer(peer) {
 			if replacementCount++; c.canSucceed(peer) {
 				successorCount++
 			}
@@ -190,11 +194,17 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		// That one needs only one successor, but it must serve clients, request no drain
 		// and have sent a recent probe. This one needs a quorum, and none of those.
 		return ReasonBufferFull
-	case c.clock-c.leader.progressTime > c.getTimeout(2)+c.getCongestionMargin():
+	case c.clock-c.leader.progressTime > c.getTimeout(2)+c.getCongestionMargin(), delaysPromotions:
 		return ReasonNoCommitProgress
 	default:
 		return ReasonNone
 	}
+}
+
+// hasFreeBuffer reports whether three quarters of peer's buffer of unsynced entries are free. Its limit may be below this member's.
+func (c *Core) hasFreeBuffer(peer *peer) bool {
+	unsyncedBytes := c.log.getBytesAfter(max(peer.durableIndex, c.log.baseIndex)) - c.log.getBytesAfter(max(peer.receivedIndex, c.log.baseIndex))
+	return peer.freeBufferBytes > min(c.config.MaxUnsyncedBytes*3/4, max(c.getUnrestrictedBytes(), 3*unsyncedBytes))
 }
 
 func (c *Core) sendHeartbeats() {

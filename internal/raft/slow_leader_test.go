@@ -4,14 +4,11 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"steadykv/internal/knownbug"
 )
 
 func TestSlowLeaderBesideUnverifiedDisksHandsOff(t *testing.T) { runSlowLeader(t, true) }
 
 func TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) {
-	knownbug.ExpectFailure(t, 671, "waiting until a rebooted member is promoted, or status asks")
 	runSlowLeader(t, false)
 }
 
