@@ -14,6 +14,8 @@ If no running voter has it, status does not count the importer, and asks for the
 
 **Tests.** `faults.TestRecoveryElectsNoCopyThatIsBehindAnImport` and `internal/raft/imported_entry_test.go`. The tester's script expects writes after the command, which is now refused; with the third member started, every write is back.
 
-**Cost and limits.** A poll has two more optional fields, which earlier releases ignore. An importer of such a release still votes by its old log.
-A copy that other voters elected gets the importer's vote from then on, because of its term.
-`raft.TestImporterOfEarlierReleaseElectsNoLogBehindItsImport` and `raft.TestImporterDoesNotReelectLogBehindItsImport` are expected failures for these limits.
+A copy that other voters had elected still got the importer's vote from then on, because of its term. A candidate now counts no importer whose newest entry a recovery in its own log gave up.
+`raft.TestImporterDoesNotReelectLogBehindItsImport` shows it.
+
+**Cost and limit.** A poll has two more optional fields, which earlier releases ignore. An importer of such a release votes by its old log and reports no imported entry, so no peer can correct that.
+The command now refuses such a voter (bug 712). `raft.TestImporterOfEarlierReleaseElectsNoLogBehindItsImport` is the expected failure for the command of an earlier release.

@@ -19,5 +19,14 @@ the latest versions, and the backfill starts above the member's old revision.
 **Tests.** `raft.TestMemberWithLostWritesStopsAfterTrimInClusterVersion1` and `internal/snapshot/abandoned_versions_test.go`.
 
 **Cost and limits.** No format changes. Below cluster version 3, the first import after a recovery transfers all data. Bugs 707 to 709 corrected this fix.
-In the second case above, the member does not keep the abandoned versions of keys that have been overwritten since. Earlier releases neither discard nor refuse.
-`raft.TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1` is an expected failure for the second case.
+
+## A leader that has restarted or imported
+
+In the second case above, the member did not keep the abandoned versions of keys that had been overwritten since. Below cluster version 3, each member now stores the committed entries that skipped terms
+in the file `recoveries`, which earlier releases ignore, and an import takes them over from the leader (`raft/trimmed_recoveries.go`).
+
+**Tests.** `raft.TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1`, `raft.TestMemberWithLostWritesStopsUnderLeaderThatImportedInClusterVersion1`
+and `faults.TestRestartedLeaderRemembersRecoveryInClusterVersion1`.
+
+**What remains.** An earlier release forgets those entries when it trims its log. If it leads, or led the present leader's import, the member can still drop overwritten versions. It serves none of them.
+No general fix exists: once that leader has compacted, its log and state are the same whether the member's last entries were kept or given up.

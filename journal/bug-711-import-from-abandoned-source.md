@@ -9,8 +9,10 @@ It imported that member's state. When the links returned, it stopped with a conf
 
 **Fix.** The member rejects a source whose term precedes a recovery before that entry.
 
-**Test.** `snapshot.TestImportBeyondRecoveryRejectsAbandonedSource`.
+**Tests.** `snapshot.TestImportBeyondRecoveryRejectsAbandonedSource`.
 
-**Cost and limit.** It costs nothing. While the leader's log still starts before the recovery, such a source is accepted, and the member then stops as before.
-A rejection there would also exclude a leader whose first commit needs the importer.
-`snapshot.TestImportToIndexBeforeRecoveryRejectsAbandonedSource` is an expected failure.
+**Second fix.** While the leader's log started before the recovery, such a source was still accepted, because a rejection by term would also exclude a leader whose first commit needs the importer.
+The member now compares the index and term of each chunk with the leader's recovery entries, which tell the two apart (`raft/abandoned_entry.go`). Below cluster version 3, the leader adds the entries of its log that skipped terms.
+`snapshot.TestImportToIndexBeforeRecoveryRejectsAbandonedSource` and `raft.TestLaggingMemberLearnsWhichEntriesRecoveryAbandoned` show it.
+
+**Cost and limit.** It costs nothing. A member that has heard no leader since its start or its last change of term knows no recovery entry. If it then reaches only such a source, it resumes its import there, and stops later.

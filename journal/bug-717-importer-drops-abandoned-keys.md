@@ -14,6 +14,7 @@ Until that comparison has passed, it rejects chunks of cluster version 3 from af
 **Cost and limits.** An import that resumes across a recovery waits until it hears a leader. No format changes, and an importer of an earlier release ignores the recovery entries.
 Below cluster version 3 an importer does not wait, because an earlier release may lead. A recovery does not compact there.
 
-**Still open.** A member that has abandoned writes only from the chunks of its unfinished import, and applied none, drops them in cluster version 3 and serves the recovered state.
-In earlier cluster versions its hash differs and it stops. No fix was attempted: it needs the imported entry in the comparison, and the wait in members without an applied entry too.
-`raft.TestImporterWithOnlyImportedLostWritesStops` is an expected failure.
+## Writes that were only imported
+
+A member that had abandoned writes only from the chunks of its unfinished import still dropped them. The comparison now includes the newest imported entry (`raft/abandoned_entry.go`), and a member without an applied entry waits for it too.
+`raft.TestImporterWithOnlyImportedLostWritesStops` and `snapshot.TestResumedImportOfEmptyMemberWaitsForLogComparison` show it. Such a member now needs the operator, like any other with abandoned writes.

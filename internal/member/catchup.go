@@ -32,6 +32,7 @@ func (n *node) runCatchUp(ctx context.Context) error {
 			ApplyTransfer:   func(record []byte) error { return n.storage.ApplyTransferWithinSpace(ctx, record) },
 			GetMinTerm:      func() uint64 { return n.replica.GetRaftStatus().MinSnapshotTerm },
 			GetComparedTerm: func() uint64 { return n.replica.GetRaftStatus().ComparedTerm },
+			IsAbandoned:     n.replica.IsAbandoned,
 		}),
 		ListSources:      n.replica.ListSources,
 		Dial:             n.dialCatchUp,

@@ -73,6 +73,13 @@ func FuzzDecodePosition(f *testing.F) {
 	fuzzCodec(f, Position{Index: 300, Term: 2, Configuration: newSampleConfiguration()}, AppendPosition, DecodePosition, nil)
 }
 
+func FuzzDecodeRecoveries(f *testing.F) {
+	encode := func(destination []byte, recoveries []RecoveryEntry) []byte {
+		return append(destination, EncodeRecoveries(recoveries)...)
+	}
+	fuzzCodec(f, []RecoveryEntry{{20, 1 << 50, 3}, {300, 1 << 51, 1 << 50}}, encode, DecodeRecoveries, nil)
+}
+
 func FuzzDecodeChange(f *testing.F) {
 	fuzzCodec(f, Change{ChangePublish, newSampleConfiguration().Members[1]}, AppendChange, DecodeChange, nil)
 }

@@ -86,4 +86,6 @@ type Restored struct {
 	// Entries is contiguous and starts at or before Applied.Index+1. All of it is durable.
 	Entries     []*Entry
 	IsImporting bool
+	// Recoveries is an earlier result of Core.ListUnrecordedRecoveries.
+	Recoveries []RecoveryEntry
 }

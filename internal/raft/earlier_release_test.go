@@ -53,3 +53,13 @@ func TestCommandFromFirstReleaseKeepsRequiredLog(t *testing.T) {
 	core.Step(s.now, Message{Type: MessageAcceptDisk, From: s.lagging.id, To: s.restored.id, Incarnation: s.lagging.core.config.Incarnation})
 	s.expectNoLeader()
 }
+
+// restored is not among the command's endpoints, and lagging passes the command on as release 0.2.0 does.
+func TestCommandOnlyFromFirstReleaseKeepsWritesOfRunningVoter(t *testing.T) {
+	s := newCopyScenario(t, 1, Config{MaxVersion: version.Cluster1})
+	s.isolate(s.current)
+	s.start(s.restored, s.lagging)
+	s.expectNoLeader()
+	s.restored.core.Step(s.now, Message{Type: MessageAcceptDisk, From: s.lagging.id, To: s.restored.id, Incarnation: s.lagging.core.config.Incarnation})
+	s.expectNoLeader()
+}

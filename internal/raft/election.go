@@ -222,6 +222,8 @@ func (c *Core) handlePreVoteResponse(response *Message) {
 	c.observeLog(response)
 	c.forwardAcceptance(response.From, response.Incarnation)
 	peer.preVote = newVoteRecord(response)
+	// The importer cannot tell from the end of this log that it would never acknowledge an entry of it.
+	peer.preVote.isGranted = peer.preVote.isGranted && !c.log.hasAbandoned(response.Extension.ImportedEntry)
 	peer.preVote.pollID, peer.preVote.blocksOldDisks = response.Round, c.blocksOldDisks(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
 	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.log.compareWith(response) > 0, response.Extension.Recovery

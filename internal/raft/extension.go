@@ -24,7 +24,7 @@ type Extension struct {
 	// or its answer, unless zero, it starts a suffix of the sender's log that holds no write.
 	RecoveryEntry RecoveryEntry
 	// EarlierRecoveries is that of the leader's configuration, in an append with FlagLogStart. It is immutable.
-	// Below cluster version 3 it has the recoveries that the leader's process has trimmed from its log.
+	// Below cluster version 3 it has the entries of the leader's history that are known to have skipped terms.
 	EarlierRecoveries []RecoveryEntry
 	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its answer.
 	AccessDigest uint64

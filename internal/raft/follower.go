@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -23,6 +24,8 @@ type followerState struct {
 	hasHeardLeader, hasLeaderResigned bool
 	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
 	conflictIndex uint64
+	// leaderRecoveries has the recovery entries of the latest append with FlagLogStart.
+	leaderRecoveries []RecoveryEntry
 
 	// freezeDeadline is the time until which a handoff keeps the log unchanged.
 	freezeDeadline time.Duration
@@ -110,7 +113,7 @@ func (c *Core) followLeader(message *Message) bool {
 func (c *Core) followCommit(commitIndex uint64) {
 	if index := c.follower.conflictIndex; index != 0 && index <= commitIndex {
 		c.failure = fmt.Errorf("%w: leader %x of term %d has committed another entry at index %d, and this member's commit index is %d",
-			ErrCommittedConflict, c.leaderID, c.term, index, c.log.commitIndex)
+			ErrCommittedConflict, c.leaderID, c.term, index, max(c.log.commitIndex, c.importedEntry.Index))
 		c.becomeFollower()
 	} else if !c.isImporting {
 		c.commitTo(min(commitIndex, c.follower.receivedIndex))
@@ -191,15 +194,20 @@ func (c *Core) rejectAppend(message *Message) {
 	}
 }
 
-// compareRecoveries compares the committed log with the recovery entries in message, an append.
+// compareRecoveries compares the committed log and the import with the recovery entries in message, an append.
 func (c *Core) compareRecoveries(message *Message) {
-	for _, entry := range message.Extension.EarlierRecoveries {
-		c.detectAbandonedEntries(entry)
-	}
+	recoveries := message.Extension.EarlierRecoveries
 	if entry := message.Extension.RecoveryEntry; entry.Index != 0 {
-		c.detectAbandonedEntries(entry)
+		recoveries = append(slices.Clip(recoveries), entry)
 	}
-	if message.Flags.has(FlagLogStart) && c.follower.conflictIndex == 0 {
+	for _, entry := range recoveries {
+		c.detectAbandonedEntries(entry)
+		c.detectAbandonedImport(entry)
+	}
+	if !message.Flags.has(FlagLogStart) {
+		return
+	}
+	if c.follower.leaderRecoveries = recoveries; c.follower.conflictIndex == 0 {
 		c.comparedTerm = c.term
 	}
 }
@@ -216,7 +224,13 @@ func (c *Core) detectAbandonedEntries(entry RecoveryEntry) {
 // an invariant only once the leader commits that entry: a deposed one never does.
 func (c *Core) detectConflict(index, term uint64) {
 	isPossible := index > c.log.commitIndex || c.log.contains(index, term) || index < c.log.baseIndex && term <= c.log.baseTerm
-	if !isPossible && c.follower.conflictIndex == 0 {
+	if !isPossible {
+		c.recordConflict(index)
+	}
+}
+
+func (c *Core) recordConflict(index uint64) {
+	if c.follower.conflictIndex == 0 {
 		c.follower.conflictIndex = index
 		c.config.Logger.Error(ErrCommittedConflict.Error()+"; this member stops if the leader commits its own entry",
 			"leader", formatID(c.leaderID), "term", c.term, "index", index, "commit_index", c.log.commitIndex)

@@ -23,6 +23,7 @@ type testDisk struct {
 	isImporting bool
 	// observedIndex is the highest applied index of a source of the current import.
 	observedIndex uint64
+	recoveries    []RecoveryEntry
 	// sequence counts syncs. It is 0 on an empty disk.
 	sequence int
 	nonce    uint64
@@ -205,7 +206,7 @@ func (c *testCluster) start(nodes ...*testNode) {
 func (c *testCluster) startCore(node *testNode, isFounder bool) {
 	disk := &node.disk
 	node.appliedIndex = max(disk.baseIndex, min(disk.commitHint, disk.getLastIndex()))
-	restored := Restored{HardState: disk.hardState, Applied: c.getPosition(node.appliedIndex), IsImporting: disk.isImporting}
+	restored := Restored{HardState: disk.hardState, Applied: c.getPosition(node.appliedIndex), IsImporting: disk.isImporting, Recoveries: disk.recoveries}
 	restored.Entries = slices.Clone(disk.entries[c.random.Uint64N(node.appliedIndex-disk.baseIndex+1):])
 	switch {
 	case disk.sequence == 0 || disk.sequence < node.marker:
@@ -269,6 +270,7 @@ func (c *testCluster) flush(node *testNode) {
 		core.ObserveImportedEntry(LogEnd{index, c.committed[index-1].Term})
 	}
 	output := core.TakeOutput()
+	node.disk.recoveries = core.ListUnrecordedRecoveries()
 	if errors.Is(core.failure, ErrCommittedConflict) && !c.hasLostWrites {
 		c.failf("member %d failed: %v", node.id, core.failure)
 	}

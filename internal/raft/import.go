@@ -1,6 +1,9 @@
 package raft
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // BeginImport stops the member from campaigning, accepting entries and
 // outputting entries until FinishImport. It still votes by its old log.
@@ -31,10 +34,11 @@ func (c *Core) FinishImport(position Position) {
 	} else {
 		previous := c.members.getCommitted()
 		c.log.reset(position.Index, position.Term)
+		c.log.setTrimmedRecoveries(c.follower.leaderRecoveries)
 		c.log.disk.truncateAfter(position.Index)
 		c.follower.receivedIndex, c.follower.reportedDurableIndex, c.follower.rejection = 0, 0, rejection{}
 		c.log.commitIndex = position.Index
-		c.members.reset(position.Index, position.Configuration)
+		c.members.reset(position.Index, cmp.Or(position.Configuration, previous))
 		c.handleConfigurationCommit(previous)
 	}
 	c.log.disk.writtenIndex = max(c.log.disk.writtenIndex, position.Index)

@@ -12,12 +12,16 @@ func (c *Core) ObserveImportedEntry(entry LogEnd) {
 
 // isBeyondCandidates reports whether entry, which a voter has imported or which is zero, is beyond the log of every running voter that can lead.
 func (c *Core) isBeyondCandidates(entry LogEnd) bool {
-	if entry.Index == 0 || !c.isImporting && c.log.getEnd().Compare(entry) >= 0 {
+	isAbandoned := c.log.hasAbandoned(entry)
+	if entry.Index == 0 || !c.isImporting && !isAbandoned && c.log.getEnd().Compare(entry) >= 0 {
 		return false
 	}
 	return !slices.ContainsFunc(c.peers, func(p *peer) bool {
 		// The answers of release 0.2.0 have no log.
 		mayHaveEntry := p.logReport.writeEnd.Compare(entry) >= 0 || c.senders.find(p.id).release == firstRelease
+		if isAbandoned && MaySpanRecovery(entry.Term, p.logReport.writeEnd.Term) {
+			return false
+		}
 		return c.hasCurrentReport(p) && !p.logReport.flags.has(FlagImporting) && mayHaveEntry
 	})
 }

@@ -97,3 +97,43 @@ func TestImporterWithoutLostWritesContinuesAfterRecovery(t *testing.T) {
 		c.waitUntilPromoted(importer)
 	}
 }
+
+// Three old copies elect a leader, and one fails before the first commit. The next quorum needs the importer, which no copy can serve.
+func TestImporterDoesNotReelectLogBehindItsImport(t *testing.T) {
+	c, restore, commitCount := cutPowerDuringImport(t, 5, 1)
+	importer, copied := c.nodes[0], c.nodes[1:4]
+	restore(copied...)
+	c.cutPower(copied...)
+	c.start(copied...)
+	c.expectNoLeader()
+	imported := c.getPosition(importer.disk.observedIndex)
+	c.start(importer)
+	importer.core.ObserveImportedEntry(LogEnd{imported.Index, imported.Term})
+	c.isolate(importer)
+	c.forgetCommitsAfter(commitCount)
+	copied[0].core.AcceptUnverifiedDisks()
+	c.runUntil("a copy leads", 5*time.Second, func() bool { return c.getLeader() != nil })
+	elected := c.getLeader()
+	c.crash(c.getOtherNodes(importer, elected)[0])
+	c.expectNoLeader()
+	c.heal()
+	for end := c.now + 5*time.Second; c.now < end; c.step() {
+		if c.now%time.Second == 0 {
+			elected.core.AcceptUnverifiedDisks()
+		}
+		if leader := c.getLeader(); leader != nil {
+			c.failf("member %d was elected behind the import at index %d", leader.id, imported.Index)
+		}
+	}
+}
+
+// The importer has applied no abandoned entry, but its chunks hold the only copy of some.
+func TestImporterWithOnlyImportedLostWritesStops(t *testing.T) {
+	c, restore, commitCount := cutPowerDuringImport(t, 3, 1)
+	importer := c.nodes[0]
+	imported := c.getPosition(importer.disk.observedIndex)
+	c.acceptColdCopy(restore, commitCount, c.nodes[1:]...)
+	c.start(importer)
+	importer.core.ObserveImportedEntry(LogEnd{imported.Index, imported.Term})
+	c.expectStopWithLostWrites(importer)
+}

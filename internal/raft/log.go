@@ -20,7 +20,7 @@ type memoryLog struct {
 	baseOffset int
 	// trimmed has the entries that trimPrefix dropped, until they are applied.
 	trimmed pool.Queue[*Entry]
-	// trimmedRecoveries describes the entries that trimPrefix dropped and that skipped terms, oldest first.
+	// trimmedRecoveries describes the entries up to baseIndex that are known to have skipped terms.
 	trimmedRecoveries []RecoveryEntry
 }
 

@@ -133,3 +133,59 @@ func TestMemberWithLostWritesStopsAfterTrimInClusterVersion1(t *testing.T) {
 		s.expectStopWithLostWrites(s.current)
 	}
 }
+
+func TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newCopyScenario(t, seed, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
+		s.recoverWithoutCurrent()
+		s.runWithLoad(300*time.Millisecond, 100)
+		s.crash(s.restored, s.lagging)
+		s.start(s.restored, s.lagging)
+		s.commitCommand()
+		s.expectStopWithLostWrites(s.current)
+	}
+}
+
+func TestMemberWithLostWritesStopsUnderLeaderThatImportedInClusterVersion1(t *testing.T) {
+	for seed := range uint64(10) {
+		c, _ := newRunningCluster(t, 5, seed, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
+		restore, commitCount := c.copyDisks(), len(c.committed)
+		c.runWithLoad(20*time.Millisecond, 0)
+		current, others := c.detachFollower()
+		c.acceptColdCopy(restore, commitCount, others...)
+		importer := others[0]
+		c.wipe(importer)
+		c.commitCommand()
+		c.runWithLoad(300*time.Millisecond, 100)
+		c.start(importer)
+		c.waitUntilPromoted(importer)
+		c.block(func(m *Message) bool { return m.Type == MessagePreVoteRequest && m.From != importer.id })
+		c.runFor(50 * time.Millisecond)
+		c.crash(others[1:]...)
+		c.start(others[1:]...)
+		c.commitCommand()
+		c.expectStopWithLostWrites(current)
+	}
+}
+
+// The leader's log starts before its recovery entry.
+func TestLaggingMemberLearnsWhichEntriesRecoveryAbandoned(t *testing.T) {
+	for maxVersion := version.Cluster1; maxVersion <= version.Cluster3; maxVersion++ {
+		c, leader := newRunningCluster(t, 3, 1, Config{MaxVersion: maxVersion, MaxLogBytes: 4000})
+		lagging := c.getOtherNodes(leader)[0]
+		c.crash(lagging)
+		c.runWithLoad(300*time.Millisecond, 100)
+		c.runFor(50 * time.Millisecond)
+		restore, kept := c.copyDisks(), leader.core.log.getEnd()
+		c.runWithLoad(20*time.Millisecond, 0)
+		abandoned := leader.core.log.getEnd()
+		c.acceptColdCopy(restore, int(kept.Index), c.getOtherNodes(lagging)...)
+		c.start(lagging)
+		c.runUntil("the member needs an import", time.Second, func() bool { return lagging.core.Status().NeedsSnapshot })
+		for entry, expected := range map[LogEnd]bool{kept: false, abandoned: true, c.getLeader().core.log.getEnd(): false} {
+			if lagging.core.IsAbandoned(entry) != expected {
+				c.failf("maxVersion=%d: IsAbandoned(%+v) = %t", maxVersion, entry, !expected)
+			}
+		}
+	}
+}

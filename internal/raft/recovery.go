@@ -210,8 +210,11 @@ func (c *Core) handleAcceptDisk(message *Message) {
 	if c.leaderID == 0 || c.leaderID == message.From {
 		commandTime := c.clock - time.Duration(min(message.Round, uint64(c.clock)))
 		required := requiredLog{LogEnd{message.Index, message.LogTerm}, commandTime}
-		// Release 0.2.0 sends neither the age nor the log of a command, so its message must not replace a recent one.
-		if c.senders.find(message.From).release == firstRelease && c.clock-c.election.requiredLog.commandTime < c.getTimeout(2*acceptTimeouts) {
+		// Release 0.2.0 sends neither the age nor the log of a command, so its message can only extend a recent one.
+		if c.senders.find(message.From).release == firstRelease {
+			if c.clock-c.election.requiredLog.commandTime >= c.getTimeout(2*acceptTimeouts) {
+				return
+			}
 			required = c.election.requiredLog
 		}
 		c.acceptOwnDisk(message.Extension.Recovery, required)

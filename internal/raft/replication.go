@@ -128,7 +128,7 @@ func (c *Core) markLogStart(message *Message) {
 	message.Extension.RecoveryEntry, message.Extension.EarlierRecoveries = latest.RecoveryEntry, latest.EarlierRecoveries
 	if latest.GetVersion() < version.Cluster3 {
 		// The configuration records at most one recovery.
-		message.Extension.EarlierRecoveries = c.log.trimmedRecoveries
+		message.Extension.EarlierRecoveries = c.log.listRecoveries(c.log.getLastIndex())
 	}
 }
 

@@ -65,3 +65,17 @@ func (r *Replica) AcceptDisksForLog(minLog raft.LogEnd) error {
 	r.core.AcceptDisksForLog(minLog)
 	return nil
 }
+
+// IsAbandoned is raft.Core.IsAbandoned.
+func (r *Replica) IsAbandoned(entry raft.LogEnd) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.IsAbandoned(entry)
+}
+
+// ListUnrecordedRecoveries is raft.Core.ListUnrecordedRecoveries.
+func (r *Replica) ListUnrecordedRecoveries() []raft.RecoveryEntry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.ListUnrecordedRecoveries()
+}

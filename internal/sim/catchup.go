@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
 	"steadykv/internal/snapshot"
 	"steadykv/internal/state"
 	"steadykv/internal/version"
@@ -49,6 +50,7 @@ func (p *process) initializeCatchUp() {
 	p.catchUp.receiver = snapshot.NewReceiver(snapshot.ReceiverConfig{
 		Machine: p.machine, ApplyTransfer: p.storage.ApplyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes,
 		GetComparedTerm: func() uint64 { return p.replica.GetRaftStatus().ComparedTerm },
+		IsAbandoned:     func(entry raft.LogEnd) bool { return p.replica.IsAbandoned(entry) },
 	})
 }
 

@@ -44,10 +44,21 @@ func (r *Receiver) checkSourceTerm(sourceTerm uint64) error {
 	return nil
 }
 
-// checkLogCompared rejects keys from after a recovery until the leader has shown that it abandoned no applied entry.
+// checkSourceEntry rejects a source that has applied an entry that a recovery gave up.
+func (r *Receiver) checkSourceEntry(entry raft.LogEnd) error {
+	if entry.Index != 0 && r.config.IsAbandoned != nil && r.config.IsAbandoned(entry) {
+		return fmt.Errorf("a recovery has abandoned the source's entry at index %d of term %d", entry.Index, entry.Term)
+	}
+	return nil
+}
+
+// checkLogCompared rejects keys from after a recovery until the leader has shown that it abandoned no applied or imported entry.
 // A recovery in cluster version 3 compacts, so such a chunk would delete abandoned keys, and the cutover's hash would match.
 func (r *Receiver) checkLogCompared(header state.TransferHeader) error {
 	applied, sourceTerm := r.config.Machine.Applied(), header.GetSourceTerm()
+	if applied.Index == 0 {
+		applied.Index, applied.Term = r.config.Machine.GetImportedEntry()
+	}
 	// Below cluster version 3, the leader may run a release that sends importers no recovery entries.
 	if applied.Index == 0 || header.SourceVersion < version.Cluster3 || r.config.GetComparedTerm == nil {
 		return nil

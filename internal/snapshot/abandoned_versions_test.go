@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
 	"steadykv/internal/version"
 )
 
@@ -187,4 +188,33 @@ func TestImportAcrossRecoveryWaitsForLogComparison(t *testing.T) {
 	}
 	comparedTerm = recoveryTerm
 	member.importWithRestart(recovered, -1)
+}
+
+// The leader's log starts before its recovery entry, and the member reaches only a source that missed the recovery.
+func TestImportToIndexBeforeRecoveryRejectsAbandonedSource(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster3, 10)
+	member, logStart := newTestMember(t), recovered.getEntry(recovered.recoveryIndex-1)
+	member.receiver.config.GetMinTerm = func() uint64 { return logStart.Term }
+	member.receiver.config.GetComparedTerm = func() uint64 { return recoveryTerm }
+	member.receiver.config.IsAbandoned = func(entry raft.LogEnd) bool { return entry.Index > logStart.Index && entry.Term < recoveryTerm }
+	member.receiver.BeginImport(logStart.Index)
+	var err error
+	for err == nil && member.receiver.IsImporting() {
+		err = member.runStream(abandoned)
+	}
+	if index := member.getMachine().Applied().Index; index > logStart.Index {
+		t.Fatalf("imported abandoned entries up to index %d, expected at most index %d", index, logStart.Index)
+	}
+	member.importWithRestart(recovered, -1)
+}
+
+func TestResumedImportOfEmptyMemberWaitsForLogComparison(t *testing.T) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster3, 10)
+	member := newTestMember(t)
+	member.receiver.config.GetComparedTerm = func() uint64 { return 0 }
+	member.receiver.BeginImport(0)
+	requireNoError(t, member.runStream(abandoned))
+	if err := member.runStream(recovered); err == nil || member.getMachine().ImportSpansRecovery() {
+		t.Fatalf("error = %v, expected a rejection of the first chunk", err)
+	}
 }

@@ -29,6 +29,8 @@ type ReceiverConfig struct {
 	GetMinTerm func() uint64
 	// GetComparedTerm, unless nil, returns raft.Status.ComparedTerm.
 	GetComparedTerm func() uint64
+	// IsAbandoned, unless nil, is raft.Core.IsAbandoned.
+	IsAbandoned func(raft.LogEnd) bool
 	// SmallRoundBytes is the size of a round after which the final one starts, and
 	// the least unconfirmed data that causes a rewind. Zero selects the default.
 	SmallRoundBytes int64
@@ -141,7 +143,7 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 		}
 	}
 	header, _, err := state.DecodeTransferHeader(record)
-	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkLogCompared(header)); err != nil {
+	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkSourceEntry(header.GetSourceEntry()), r.checkLogCompared(header)); err != nil {
 		return true, err
 	}
 	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {

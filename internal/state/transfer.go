@@ -104,6 +104,11 @@ type TransferHeader struct {
 // GetSourceTerm returns the term at which the source read a record of keys, or 0.
 func (h TransferHeader) GetSourceTerm() uint64 { return h.source.term }
 
+// GetSourceEntry returns the entry at which the source read a record of keys, or zero.
+func (h TransferHeader) GetSourceEntry() raft.LogEnd {
+	return raft.LogEnd{Index: h.source.index, Term: h.source.term}
+}
+
 // DecodeTransferHeader splits a catch-up record. body aliases record.
 func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, err error) {
 	reader := wire.NewReader(record)

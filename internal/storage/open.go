@@ -141,6 +141,11 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	s.restored = raft.Restored{
 		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),
 	}
+	if s.restored.Recoveries, err = s.ReadRecoveries(); errors.Is(err, ErrCorrupt) || vfs.IsDeviceFailure(err) && s.config.DeletesUnreadableFiles {
+		s.config.Logger.Warn("cannot read the recovery entries; a member with writes that a recovery gave up may import over them", "error", err)
+	} else if err != nil {
+		return end, err
+	}
 	for _, entry := range replay.entries.Items() {
 		s.restored.Entries = append(s.restored.Entries, entry.Entry)
 		s.unapplied.add(makeEntryReference(entry.Entry))

@@ -1,0 +1,33 @@
+package raft
+
+import "slices"
+
+// excludesEntry reports whether no log has both r and entry.
+func (r RecoveryEntry) excludesEntry(entry LogEnd) bool {
+	if entry.Index < r.Index {
+		return entry.Term > r.PreviousTerm
+	}
+	return entry.Term < r.Term
+}
+
+func isExcludedByAny(entry LogEnd, recoveries []RecoveryEntry) bool {
+	return slices.ContainsFunc(recoveries, func(recovery RecoveryEntry) bool { return recovery.excludesEntry(entry) })
+}
+
+// IsAbandoned reports whether the leader of the current term has shown a recovery that gave up entry, which was committed.
+// That leader's log says nothing about an entry of a later term.
+func (c *Core) IsAbandoned(entry LogEnd) bool {
+	return entry.Term <= c.term && isExcludedByAny(entry, c.follower.leaderRecoveries)
+}
+
+// detectAbandonedImport is detectAbandonedEntries for the entry whose effects the import in progress holds.
+func (c *Core) detectAbandonedImport(recovery RecoveryEntry) {
+	if c.importedEntry.Term <= c.term && recovery.excludesEntry(c.importedEntry) {
+		c.recordConflict(min(c.importedEntry.Index, recovery.Index))
+	}
+}
+
+// hasAbandoned reports whether a recovery in this log gave up entry, which was committed or is zero.
+func (l *memoryLog) hasAbandoned(entry LogEnd) bool {
+	return entry.Index != 0 && isExcludedByAny(entry, l.listRecoveries(l.getLastIndex()))
+}
