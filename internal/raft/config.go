@@ -14,6 +14,8 @@ const (
 	defaultElectionTimeout   = 200 * time.Millisecond
 	// minHeartbeatsPerTimeout is etcd's lowest ratio of the election timeout to the heartbeat interval.
 	minHeartbeatsPerTimeout = 5
+	// maxHeartbeatGap bounds the time between heartbeats, so that a follower with the default timeouts keeps any leader.
+	maxHeartbeatGap = defaultElectionTimeout / 2
 )
 
 // Config holds a core's parameters. A zero duration or size selects the default.

@@ -209,7 +209,7 @@ func (c *Core) hasFreeBuffer(peer *peer) bool {
 
 func (c *Core) sendHeartbeats() {
 	// Keeping the phase prevents a tick period near the interval from halving the rate.
-	interval := c.config.HeartbeatInterval
+	interval := min(c.config.HeartbeatInterval, maxHeartbeatGap)
 	c.leader.nextHeartbeatTime = max(c.leader.nextHeartbeatTime+interval, c.clock+interval/2)
 	c.log.replicatedIndex = c.log.disk.durableIndex
 	for _, peer := range c.peers {

@@ -27,3 +27,23 @@ func TestUnsafeRemovalIsRefusedInTimeWithAnyElectionTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowerWithDefaultTimeoutsKeepsLeaderWithRaisedOnes(t *testing.T) {
+	c := newTestCluster(t, 3, 1, Config{HeartbeatInterval: 500 * time.Millisecond, ElectionTimeout: 5 * time.Second})
+	c.runUntil("a leader is elected", time.Minute, func() bool { return c.getLeader() != nil })
+	c.commitCommand()
+	leader := c.getLeader()
+	term := leader.core.term
+	c.template = Config{}
+	for _, follower := range c.getOtherNodes(leader) {
+		c.crash(follower)
+		c.start(follower)
+		c.runUntil("the follower knows the leader", time.Second, func() bool { return follower.core.leaderID == leader.id })
+		for deadline := c.now + 10*time.Second; c.now < deadline; c.step() {
+			if follower.core.leaderID != leader.id {
+				t.Fatalf("member %d has leaderID=%d, expected %d", follower.id, follower.core.leaderID, leader.id)
+			}
+		}
+	}
+	c.expectLeader(leader, term)
+}
