@@ -17,3 +17,4 @@ With packet filters between three namespaces (MTU 1500), the first put succeeded
 **Open.** A member that restarts within the ring has no session, because the handshake needs TCP. With three members, writes then stop until a link heals.
 A fix needs a handshake, with TLS, over datagrams that a third member forwards without a session of its own, and was not attempted.
 `TestRestartInARingOfOneWayCutsStopsNoWrites` is an expected failure.
+The restarted member could instead forward the other two members' packets without a session. That was rejected unbuilt, because any host could then send packets to the peers through it.

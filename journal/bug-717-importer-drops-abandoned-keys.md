@@ -18,3 +18,4 @@ Below cluster version 3 an importer does not wait, because an earlier release ma
 
 A member that had abandoned writes only from the chunks of its unfinished import still dropped them. The comparison now includes the newest imported entry (`raft/abandoned_entry.go`), and a member without an applied entry waits for it too.
 `raft.TestImporterWithOnlyImportedLostWritesStops` and `snapshot.TestResumedImportOfEmptyMemberWaitsForLogComparison` show it. Such a member now needs the operator, like any other with abandoned writes.
+On processes, it became ready before this change and stops after it, in one run each.
