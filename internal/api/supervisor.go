@@ -78,6 +78,9 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 		s.logger.Info("accepting clients again", "drained_for", now.Sub(v.drainTime).String())
 		v.drainTime = time.Time{}
 	}
+	if decision.HasResumed {
+		s.frontend.ReleasePresumedClients()
+	}
 	if decision.MustPaceArrivals {
 		s.overload.startPacing(now)
 	}

@@ -60,6 +60,8 @@ type holdTable struct {
 	mutex sync.Mutex
 	// addresses is bounded by the keys in the peers' census.
 	addresses map[clientKey]*heldAddress
+	// releaseOnce runs releaseAllAddresses.
+	releaseOnce sync.Once
 }
 
 func (t *holdTable) initialize() {
@@ -211,7 +213,7 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 		return nil, false
 	}
 	counts, _ := d.frontend.census.countConnections(key)
-	next = &trial{drain: d, key: key, kind: trialRegular}
+	next = &trial{drain: d, key: key, kind: trialRegular, released: held.released}
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
 	d.holds.update(key, func(address *heldAddress) {
 		hasSurplus := address.hasIndirectClients || address.countAway() > counts.peer

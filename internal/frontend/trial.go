@@ -35,6 +35,8 @@ type trial struct {
 	acceptsAnyCall bool
 	// hasSurplus means that the address probably has a client without an alternative.
 	hasSurplus bool
+	// released is that of the preceding hold.
+	released <-chan struct{}
 }
 
 // abort follows a failed handshake, after which the client connects again.
@@ -72,7 +74,7 @@ func (t *trial) finish(conn *Connection) {
 	for count := timing.retryDelay / timing.trialDuration; count > 0 && t.hasSurplus && !t.acceptsAnyCall && hasUndecidedCall(conn); count-- {
 		time.Sleep(timing.trialDuration)
 	}
-	if _, hasCall := conn.grpc.GetAuthority(); hasCall && t.acceptsAnyCall || t.isClientWaiting(conn) || t.drain.ctx.Err() != nil {
+	if _, hasCall := conn.grpc.GetAuthority(); hasCall && t.acceptsAnyCall || t.isClientWaiting(conn) || t.isReleased() {
 		conn.client.trial.Store(nil)
 		conn.client.redirect.Store(nil)
 		holds.recordTrial(t.key, conn.client.hasStream.Load())

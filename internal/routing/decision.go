@@ -53,6 +53,8 @@ type Decision struct {
 	// IsDrained means that the member fails readiness, takes no client that has an
 	// alternative, and sends GOAWAY to those that it has, once MoveRate is positive.
 	IsDrained bool
+	// HasResumed means that pauses of the process caused the drain, and have ended.
+	HasResumed bool
 	// GoAwayRate is the number of GOAWAYs per second. It is constant during a drain.
 	GoAwayRate float64
 	// HasNoState means that the member replaces its state or was removed. All streams end at once.

@@ -97,6 +97,8 @@ type Policy struct {
 	severeTime time.Duration
 	// isDrainedAsLeader says that the member led when its latest drain began.
 	isDrainedAsLeader bool
+	// isDrainedForPauses says that pauses of the process were the main cause of that drain.
+	isDrainedForPauses bool
 	// drainChangedAt is when isDrained last changed.
 	drainChangedAt, drainDuration time.Duration
 	goAwayRate                    float64
@@ -155,6 +157,7 @@ func (p *Policy) Update(s *Signals) Output {
 	decision := Decision{
 		Mode: p.mode, Cause: cause, MayRedirect: budget.mayRedirect || isDraining, IsDrained: p.isDrained, HasNoState: s.IsImporting || s.IsRemoved,
 		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
+		HasResumed: p.isDrained && p.isDrainedForPauses && (s.Now >= p.slow.clientSymptomUntil+recoveryDelay || !p.slow.isSlow()),
 	}
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
@@ -271,7 +274,7 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 		if s.Now-p.drainChangedAt > p.drainDuration {
 			p.drainDuration = 0
 		}
-		if p.slow.getCode() != health.CodeCPUStarved { // A link that is too slow looks healthy without clients.
+		if p.isDrainedForPauses = p.slow.getCode() == health.CodeCPUStarved; !p.isDrainedForPauses { // A link that is too slow looks healthy without clients.
 			minimum *= 2
 		}
 		if p.goAwayRate = gradualGoAwayRate; p.severeTime >= urgentSevereTime {
