@@ -8,8 +8,12 @@ import (
 	"steadykv/internal/auth"
 )
 
-// maxTokenImportAge is the age at which the extensions from a peer no longer justify the refusal of a token.
 const maxTokenImportAge = 5 * time.Second
+
+// getMaxImportAge returns the age at which the extensions from a peer no longer justify the refusal of a token.
+func (a *authorizer) getMaxImportAge() time.Duration {
+	return min(maxTokenImportAge, a.tokens.GetPublicationInterval())
+}
 
 // tokenImports records how far and when each peer's token extensions were read. It is safe for concurrent use.
 type tokenImports struct {
@@ -22,10 +26,6 @@ type tokenImports struct {
 type tokenImport struct {
 	cursor      auth.ExtensionCursor
 	requestTime time.Time
-}
-
-func (i *tokenImport) isAwaited() bool {
-	return time.Since(i.requestTime) > maxTokenImportAge
 }
 
 // ensurePeer requires mutex.
@@ -52,11 +52,11 @@ func (t *tokenImports) recordImport(id uint64, cursor auth.ExtensionCursor, requ
 	peer.cursor, peer.requestTime = cursor, requestTime
 }
 
-// areCurrent reports whether no import from the peers with ids is awaited.
-func (t *tokenImports) areCurrent(ids []uint64) bool {
+// areCurrent reports whether each of the peers with ids has answered a request from minRequestTime or later.
+func (t *tokenImports) areCurrent(ids []uint64, minRequestTime time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !slices.ContainsFunc(ids, func(id uint64) bool { return t.ensurePeer(id).isAwaited() })
+	return !slices.ContainsFunc(ids, func(id uint64) bool { return t.ensurePeer(id).requestTime.Before(minRequestTime) })
 }
 
 func (t *tokenImports) recordUnavailability() {

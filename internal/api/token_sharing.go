@@ -31,11 +31,12 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) {
 	if _, err := a.identify(ctx, current); err == nil {
 		return
 	}
-	_ = wait.Until(ctx, timeout, "the token extensions are imported", a.hasTokenUses) // After a timeout the token is refused.
+	minRequestTime := time.Now().Add(-a.getMaxImportAge())
+	_ = wait.Until(ctx, timeout, "the token extensions are imported", func() bool { return a.hasTokenUses(minRequestTime) }) // After a timeout the token is refused.
 }
 
-func (a *authorizer) hasTokenUses() bool {
-	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.backend.member.ListHeardPeers())
+func (a *authorizer) hasTokenUses(minRequestTime time.Time) bool {
+	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.backend.member.ListHeardPeers(), minRequestTime)
 }
 
 // shareTokens makes a use of a simple token on any member extend it on all, until ctx ends.
@@ -67,7 +68,8 @@ func (s *Server) shareTokens(ctx context.Context) {
 			return err
 		}
 		cursor, err := tokens.ImportExtensions(response, requestTime)
-		if err == nil {
+		// The extensions count from requestTime, so those of a late response are fetched again.
+		if err == nil && time.Since(requestTime) <= tokens.GetPublicationInterval() {
 			imports.recordImport(id, cursor, requestTime)
 		}
 		return err

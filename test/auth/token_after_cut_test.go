@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/knownbug"
 	"steadykv/internal/transport"
 	"steadykv/test/harness"
 )
@@ -21,7 +20,6 @@ func TestReturningMemberAcceptsTokenThatWasUsedElsewhere(t *testing.T) {
 
 func TestReturningMemberAcceptsTokenWithAShortTTL(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 716, "a token in use was refused")
 	expectValidTokenAfterCut(t, "--auth-token-ttl=4", 3*time.Second, 7*time.Second)
 }
 
