@@ -20,6 +20,7 @@ import (
 //   - a read is checked again after it ran, against state at least as new.
 type authorizer struct {
 	backend   *backend
+	forwarder *forwarder
 	tokens    *auth.Tokens
 	passwords *auth.Passwords
 	// queuedLoginCount counts the calls in verifyPassword.
@@ -29,9 +30,9 @@ type authorizer struct {
 	hasLoadedTokenFile atomic.Bool
 }
 
-func newAuthorizer(source *backend) (*authorizer, error) {
+func newAuthorizer(source *backend, peers *forwarder) (*authorizer, error) {
 	tokens, err := auth.NewTokens(source.config.AuthToken, source.config.AuthTokenTTL)
-	return &authorizer{backend: source, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost)}, err
+	return &authorizer{backend: source, forwarder: peers, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost)}, err
 }
 
 // protectServices returns services that check permissions before they call those of inner.

@@ -112,7 +112,7 @@ type protectedMaintenance struct {
 
 // Status answers without a leader, unless the member has no auth state or that state denies the call.
 func (p protectedMaintenance) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
-	response, err := serveLocalRead(ctx, p.authorizer, acceptAnyUser, p.inner.Status, request)
+	response, err := serveMemberRead(ctx, p.authorizer, userPermission, p.inner.Status, request)
 	if errors.Is(err, member.ErrRedirect) {
 		return nil, errAuthStateUnknown
 	}
@@ -127,15 +127,15 @@ func (p protectedMaintenance) Alarm(ctx context.Context, request *pb.AlarmReques
 }
 
 func (p protectedMaintenance) Defragment(ctx context.Context, request *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	return serveLocalRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.Defragment, request)
+	return serveMemberRead(ctx, p.authorizer, rootPermission, p.inner.Defragment, request)
 }
 
 func (p protectedMaintenance) Hash(ctx context.Context, request *pb.HashRequest) (*pb.HashResponse, error) {
-	return serveLocalRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.Hash, request)
+	return serveMemberRead(ctx, p.authorizer, rootPermission, p.inner.Hash, request)
 }
 
 func (p protectedMaintenance) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	return serveLocalRead(ctx, p.authorizer, (*caller).checkRoot, p.inner.HashKV, request)
+	return serveMemberRead(ctx, p.authorizer, rootPermission, p.inner.HashKV, request)
 }
 
 func (p protectedMaintenance) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {

@@ -100,7 +100,7 @@ type services struct {
 }
 
 func (s *Server) newServices() (_ services, err error) {
-	if s.authorizer, err = newAuthorizer(&s.backend); err != nil {
+	if s.authorizer, err = newAuthorizer(&s.backend, &s.forwarder); err != nil {
 		return services{}, err
 	}
 	return s.authorizer.protectServices(services{

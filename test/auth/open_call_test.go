@@ -172,7 +172,7 @@ func TestTokenInUseSurvivesRestartOfAllMembers(t *testing.T) { expectTokenAfterR
 func TestTokenInUseSurvivesRebootOfAllMembers(t *testing.T) { expectTokenAfterRestart(t, 3, true) }
 
 // logInWithUnappliedPassword returns a connection to a member with a hung disk, and a context that ends before that member's request timeout.
-func logInWithUnappliedPassword(t *testing.T) (context.Context, *grpc.ClientConn) {
+func logInWithUnappliedPassword(t *testing.T, userName string) (context.Context, *grpc.ClientConn) {
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)+",ttl=1h", harness.SmallBufferFlag))
 	leader := findLeaderAsRoot(t, cluster)
 	follower, root := cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL})
@@ -184,25 +184,33 @@ func logInWithUnappliedPassword(t *testing.T) (context.Context, *grpc.ClientConn
 		_, err := root.Put(harness.NewContext(t), "large", string(value))
 		harness.RequireNoError(t, err)
 	}
-	_, err := root.UserChangePassword(harness.NewContext(t), "agent", password)
+	_, err := root.UserChangePassword(harness.NewContext(t), userName, password)
 	harness.RequireNoError(t, err)
-	ctx, cancel := context.WithTimeout(logIn(t, connect(t, cluster, leader.Index), "agent"), 6500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(logIn(t, connect(t, cluster, leader.Index), userName), 6500*time.Millisecond)
 	t.Cleanup(cancel)
 	return ctx, connect(t, cluster, follower.Index)
 }
 
 func TestStatusAcceptsJWTOfAnUnappliedPassword(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 701, "Status failed")
-	ctx, conn := logInWithUnappliedPassword(t)
+	ctx, conn := logInWithUnappliedPassword(t, "agent")
 	if err := invoke(ctx, conn, "Maintenance/Status", &pb.StatusRequest{}); err != nil {
 		t.Errorf("Status failed: %v", err)
 	}
+	expectError(t, rpctypes.ErrGRPCPermissionDenied, invoke(ctx, conn, "Maintenance/Defragment", &pb.DefragmentRequest{}))
+	forged := metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, "forged"))
+	expectError(t, rpctypes.ErrGRPCInvalidAuthToken, invoke(forged, conn, "Maintenance/Status", &pb.StatusRequest{}))
+}
+
+func TestDefragmentAcceptsJWTOfAnUnappliedPassword(t *testing.T) {
+	t.Parallel()
+	ctx, conn := logInWithUnappliedPassword(t, "root")
+	expectError(t, nil, invoke(ctx, conn, "Maintenance/Defragment", &pb.DefragmentRequest{}))
 }
 
 func TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied(t *testing.T) {
 	t.Parallel()
-	ctx, conn := logInWithUnappliedPassword(t)
+	ctx, conn := logInWithUnappliedPassword(t, "agent")
 	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	harness.RequireNoError(t, err)
 	for range 2 {
