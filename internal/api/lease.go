@@ -244,6 +244,9 @@ func (k *keepAliveSession) SendResponses() (bool, error) {
 func (k *keepAliveSession) sendAnswers(answers []renewal) error {
 	response := &pb.LeaseKeepAliveResponse{Header: k.call.server.newCurrentHeader()}
 	for _, answer := range answers {
+		if conn := k.call.connection; conn != nil && answer.ttl > 0 {
+			conn.RecordRenewal(answer.ttl)
+		}
 		response.ID, response.TTL = answer.id, answer.ttl
 		if err := k.call.SendMsg(response); err != nil {
 			return err

@@ -94,9 +94,12 @@ func (c *call) reconnectIfStalled() bool {
 	}
 	duration, returnTime := c.getRetryTracker().recordStall(time.Now())
 	isKeepAlive, isIndirect := c.method.stream.ClientStreams && !c.isWatch(), conn.MayReachOtherServer()
+	if isKeepAlive || c.isStreamLogin() {
+		conn.RecordBlockedRenewal()
+	}
 	state := c.server.routes.state.Load()
 	blockedDuration := time.Since(state.blockedTime)
-	if isIndirect && state.isBlocked() && blockedDuration >= minJoinDelay && !c.server.member.IsClusterLeaderless() && conn.JoinNameRound() {
+	if isIndirect && state.isBlocked() && blockedDuration >= minJoinDelay && !c.server.member.IsClusterLeaderless() && conn.JoinNameRound(blockedDuration) {
 		return true
 	}
 	switch {
@@ -115,7 +118,10 @@ func (c *call) reconnectIfStalled() bool {
 	if isIndirect && c.server.member.IsClusterLeaderless() {
 		return false
 	}
-	return c.server.routes.reconnections.Allow() && conn.RequestReconnection()
+	if !state.isBlocked() { // blockedTime is that of an earlier outage.
+		blockedDuration = 0
+	}
+	return c.server.routes.reconnections.Allow() && conn.RequestReconnection(blockedDuration)
 }
 
 // getStreamWaitTimeout returns how long a stream of clientv3 waits on a blocked member.

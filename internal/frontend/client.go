@@ -32,6 +32,8 @@ type client struct {
 	isSoleEndpoint     atomic.Bool
 	// hasStream is set by the first watch or keepalive stream.
 	hasStream atomic.Bool
+	// hasRenewed is set by RecordRenewal.
+	hasRenewed atomic.Bool
 	// lastRequestTime is the time of the latest RecordRequest, as an offset from clockOrigin.
 	lastRequestTime atomic.Int64
 	// redirect is the redirected request whose return is awaited, or nil.

@@ -24,6 +24,8 @@ type listener struct {
 
 	// gatewayTime is when a JSON client last called, or nil.
 	gatewayTime atomic.Pointer[time.Time]
+	// shortLeaseTime is when a client of a name last renewed a lease below minDelayableTTL, or nil.
+	shortLeaseTime atomic.Pointer[time.Time]
 	// acceptMutex is held during a pause.
 	acceptMutex sync.Mutex
 	// The schedules of RequestReconnection and JoinNameRound. Frontend.drainMutex guards them.

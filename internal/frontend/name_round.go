@@ -30,8 +30,8 @@ func (c *Connection) isNew() bool {
 
 // JoinNameRound is startNameRound for a new connection. A dialer begins at the first
 // address of a name, so it passes two servers only if both refuse at the same time.
-func (c *Connection) JoinNameRound() bool {
-	return c.isNew() && !c.IsOnTrial() && c.startNameRound(true)
+func (c *Connection) JoinNameRound(blockedDuration time.Duration) bool {
+	return c.isNew() && !c.IsOnTrial() && !c.listener.delaysNameRound(blockedDuration) && c.startNameRound(true)
 }
 
 // startNameRound reports whether it has sent GOAWAY to c. If so, the listener of c refuses

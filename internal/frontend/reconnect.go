@@ -40,12 +40,12 @@ func (c *Connection) MayReachOtherServer() bool {
 }
 
 // RequestReconnection sends GOAWAY, and reports whether it did. A drain does not expect the client's next connection, so it does not hold it.
-func (c *Connection) RequestReconnection() bool {
+func (c *Connection) RequestReconnection(blockedDuration time.Duration) bool {
 	f, source, endTime := c.frontend, c.getSource(), time.Now().Add(reconnectionHold)
 	if c.IsOnTrial() {
 		return false
 	}
-	if c.startNameRound(false) {
+	if !c.listener.delaysNameRound(blockedDuration) && c.startNameRound(false) {
 		return true
 	}
 	f.reconnections.Store(source, &endTime)

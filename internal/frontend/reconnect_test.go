@@ -13,7 +13,7 @@ func TestReconnectionDuringADrainIsNotHeld(t *testing.T) {
 	conn.SetSoleEndpoint(true)
 	f.startDrain()
 	f.waitUntil("the drain has selected its connections", f.drained.drain.Load().hasSentGoAways.Load)
-	if !conn.RequestReconnection() {
+	if !conn.RequestReconnection(0) {
 		t.Fatal("RequestReconnection returned false during a drain")
 	}
 	f.waitUntil("the connection is closed", conn.IsClosed)
