@@ -180,9 +180,21 @@ func (r *Relay) sendRequest(request *pb.WatchRequest) {
 
 // RequestProgress advances the idle watches. The client does not get the response.
 func (r *Relay) RequestProgress() {
+	if r.isProgressSplit && r.progressCount == 0 && r.streamCount > 0 {
+		// A request that the member has dropped would count for ever. Only etcd needs the exact count.
+		r.unansweredCount = 0
+	}
 	if len(r.active) > 0 && len(r.requests) < 2*maxPendingRequests {
 		r.unansweredCount = min(r.unansweredCount+1, maxPendingRequests)
 		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	}
+}
+
+// forwardProgressRequest sends one of the client's requests. A split answer takes one response for each watch, so
+// only one is awaited at a time. If the upstream drops that request, the next periodic one replaces it.
+func (r *Relay) forwardProgressRequest() {
+	if r.progressCount > 0 && (!r.isProgressSplit || r.unansweredCount == 0) {
+		r.RequestProgress()
 	}
 }
 
@@ -264,7 +276,7 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 		return true, r.cancelWatch(r.watches[cancel.WatchId])
 	case request.GetProgressRequest() != nil && len(r.active) > 0:
 		r.progressCount, r.minProgressRevision = min(r.progressCount+1, maxProgressRequests), r.seenRevision
-		r.RequestProgress()
+		r.forwardProgressRequest()
 	}
 	return true, nil
 }
@@ -355,7 +367,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 	}
 	if r.sendCreations(); len(r.pending) == 0 {
 		for range r.progressCount {
-			r.RequestProgress()
+			r.forwardProgressRequest()
 		}
 	}
 	switch {
@@ -418,6 +430,7 @@ func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 	}
 	r.progressCount, r.sentRevision = r.progressCount-1, revision
 	if r.isProgressSplit {
+		r.forwardProgressRequest()
 		return r.sendSplitProgress(response.Header)
 	}
 	return r.sendResponse(response, nil)

@@ -41,3 +41,48 @@ func TestProgressOfClientV3IsSplitAfterAnUnrequestedCancellation(t *testing.T) {
 		}
 	}
 }
+
+// The client makes two requests in the time of one answer. An event follows the answers to all earlier upstream requests.
+func TestBacklogOfSplitProgressIsBounded(t *testing.T) {
+	r := newSteppedRelay(t, 2)
+	r.config.IsClientV3 = true
+	r.respond(5, &pb.WatchResponse{WatchId: 1, Canceled: true, CancelReason: "denied"})
+	queuedCount := 0
+	runStep := func() {
+		r.submit(progressRequest, true)
+		r.submit(progressRequest, true)
+		queuedCount += len(r.TakeRequests()) - 1
+		r.respond(5, &pb.WatchResponse{WatchId: noWatchID})
+	}
+	for range 100 {
+		runStep()
+	}
+	r.responses = nil
+	for range queuedCount {
+		runStep()
+	}
+	if len(r.responses) > maxProgressRequests {
+		t.Errorf("an event waits for %d answers, expected at most %d", len(r.responses), maxProgressRequests)
+	}
+}
+
+func TestEverySplitProgressRequestIsAnsweredAfterADroppedOne(t *testing.T) {
+	const requestCount = 3
+	r := newSteppedRelay(t, 2)
+	r.config.IsClientV3 = true
+	r.respond(5, &pb.WatchResponse{WatchId: 1, Canceled: true, CancelReason: "denied"})
+	for range requestCount {
+		r.submit(progressRequest, true)
+	}
+	r.TakeRequests()
+	r.responses = nil
+	for range requestCount {
+		r.RequestProgress()
+		for range r.TakeRequests() {
+			r.respond(5, &pb.WatchResponse{WatchId: noWatchID})
+		}
+	}
+	if len(r.responses) != requestCount {
+		t.Errorf("got %d answers, expected %d", len(r.responses), requestCount)
+	}
+}
