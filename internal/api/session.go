@@ -59,7 +59,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 	if serving.IsClientV3(c.ctx) {
 		local.stream.MarkClientV3()
 	}
-	if c.watchStream = local.stream; c.isResumedByCaller() {
+	if c.watchStream = local.stream; c.isResumedByCaller() && c.pinTime == nil {
 		return local, nil
 	}
 	return newRelayedWatch(c, local), nil
@@ -74,14 +74,15 @@ func (c *call) moveStream(now time.Time) bool {
 	decision, _ := c.server.member.GetDecision()
 	// A watch cannot outlast the state that it was created on.
 	needsPeer := decision.HasNoState || !canServeLocally(decision.Mode) && c.server.member.SelectForwardTarget(false) != 0
+	mayEnd := !c.hasExpiredStaticToken()
 	switch {
 	case decision.Mode < routing.ModeRedirectAll, c.isPinned() && canServeLocally(decision.Mode) && !decision.HasNoState:
 		return false
-	case c.isBetterServedElsewhere(decision) && c.canRedirect(now), c.isForwarded() && !canServeLocally(decision.Mode):
-	case decision.MayRedirect && c.isLocalWatch.Load() && c.isRetriedByClient() && c.server.isBlocked(decision.Mode):
+	case mayEnd && c.isBetterServedElsewhere(decision) && c.canRedirect(now), c.isForwarded() && !canServeLocally(decision.Mode):
+	case mayEnd && decision.MayRedirect && c.isLocalWatch.Load() && c.isRetriedByClient() && c.server.isBlocked(decision.Mode):
 	case !needsPeer || !c.isLocalWatch.Swap(false):
 		return false
-	case !c.isResumedByCaller():
+	case !c.isResumedByCaller() || !mayEnd:
 		c.mustRelay.Store(true)
 		c.Wake()
 		return true

@@ -37,3 +37,9 @@ func (c *call) canDetectStaticToken() bool {
 // isPinned reports whether a move would end the stream's watches permanently, because its
 // client cannot replace its JWT. Such a stream stays while this member can serve it.
 func (c *call) isPinned() bool { return c.pinTime != nil && time.Now().After(*c.pinTime) }
+
+// hasExpiredStaticToken reports whether no member would accept the stream again. Such a
+// stream is relayed, or waits, while this member cannot serve it.
+func (c *call) hasExpiredStaticToken() bool {
+	return c.pinTime != nil && time.Since(*c.pinTime) > resumptionMargin
+}

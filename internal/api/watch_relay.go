@@ -11,10 +11,11 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"steadykv/internal/serving"
 	"steadykv/internal/watchrelay"
 )
 
-// relayedWatch is the session of a watch stream whose client does not resume it. It starts
+// relayedWatch is the session of a watch stream whose client may not resume it. It starts
 // as a watchSession if the member can serve, and becomes a relay once the member cannot.
 type relayedWatch struct {
 	call *call
@@ -34,7 +35,10 @@ func newRelayedWatch(c *call, local *watchSession) *relayedWatch {
 }
 
 func (w *relayedWatch) newRelay(handover watchrelay.Handover) *watchrelay.Driver {
-	return watchrelay.NewDriver(watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover}))
+	// The local stream may have sent, or may still send, a cancellation that clientv3 did not request.
+	isClientV3 := serving.IsClientV3(w.call.ctx)
+	handover.IsProgressSplit = isClientV3
+	return watchrelay.NewDriver(watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover, IsClientV3: isClientV3}))
 }
 
 func (w *relayedWatch) HandleRequest(data []byte) error {

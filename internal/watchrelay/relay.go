@@ -66,6 +66,8 @@ type Handover struct {
 	// ProgressCount progress requests are unanswered. The last one arrived at MinProgressRevision.
 	ProgressCount       int
 	MinProgressRevision int64
+	// IsProgressSplit initializes Relay.isProgressSplit.
+	IsProgressSplit bool
 }
 
 // Relay is the Protocol of a watch stream. It does not decode or copy events.
@@ -121,7 +123,7 @@ func New(config Config) *Relay {
 	config.Handover = Handover{}
 	r := &Relay{
 		config: config, watches: make(map[int64]*watch), nextID: handover.NextID,
-		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision,
+		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision, isProgressSplit: handover.IsProgressSplit,
 		progressCount: handover.ProgressCount, minProgressRevision: handover.MinProgressRevision, seenRevision: handover.MinProgressRevision,
 	}
 	for _, request := range handover.Watches {

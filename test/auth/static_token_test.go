@@ -49,7 +49,11 @@ func TestRebalancingKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 
 func TestSlowMemberKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
+	expectStaticWatchesOnSlowMember(t)
+}
+
+func expectStaticWatchesOnSlowMember(t *testing.T, flags ...string) {
+	cluster := startCluster(t, harness.NewFaultOptions(3, append(flags, formatJWTFlag(t))...))
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
 	cluster.SetFault(cluster.ListOthers(leader)[0], harness.Fault{Link: transport.LinkFault{Delay: 130 * time.Millisecond}})
 	expectEventsDuring(t, 8*time.Second, leader, watches)
@@ -73,11 +77,30 @@ func TestDrainKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 }
 
 func TestWatchesWithExpiredStaticTokensOutlastAHungDisk(t *testing.T) {
-	knownbug.AllowFailure(t, 689, "invalid auth token")
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), harness.SmallBufferFlag))
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
-	cluster.HangDiskWithWriter(cluster.ListOthers(leader)[0], newRootClient(t, []string{leader.ClientURL}))
+	victim := cluster.ListOthers(leader)[0]
+	cluster.HangDiskWithWriter(victim, newRootClient(t, []string{leader.ClientURL}))
 	expectEventsDuring(t, 5*time.Second, leader, watches)
+	cluster.SetFault(victim, harness.Fault{})
+	expectEventsDuring(t, 5*time.Second, leader, watches)
+}
+
+func TestWatchesWithExpiredStaticTokensOutlastACut(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
+	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
+	victim := cluster.ListOthers(leader)[0]
+	cluster.SetFault(victim, harness.NewIsolation())
+	time.Sleep(3 * time.Second)
+	cluster.SetFault(victim, harness.Fault{})
+	expectEventsDuring(t, 3*time.Second, leader, watches)
+}
+
+func TestSlowMemberKeepsWatchesWithExpiredStaticTokensInVersion1(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 689, "invalid auth token")
+	expectStaticWatchesOnSlowMember(t, "--max-cluster-version=1")
 }
 
 func TestSlowMemberMovesWatchesOfClientsThatGetNoLoginProof(t *testing.T) {
