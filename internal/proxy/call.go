@@ -111,7 +111,7 @@ func (c *call) serveUnary() error {
 // callCluster makes a unary call with the caller's credentials.
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
 	previous := c.service.seenRevision.Load()
-	response, err := c.cluster.Call(c.Context(), upstream.Request{
+	response, err := c.cluster.CallWithLeaderSearch(c.Context(), upstream.Request{
 		Method: fullMethodName, Metadata: c.getMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.reserveResponse,
 	})
 	if name := c.method.serviceName; err == nil && (name == pb.KV_ServiceDesc.ServiceName || name == pb.Lease_ServiceDesc.ServiceName) {

@@ -99,6 +99,7 @@ type execution struct {
 	state   hedging.Call
 	copies  [hedging.MaxCopies]struct {
 		stream   *grpcclient.Stream
+		member   *hedging.Member
 		response *pool.Buffer
 	}
 	// response and err are those of the latest copy that ended.
@@ -215,6 +216,7 @@ func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue strin
 	if x.id != (requestid.ID{}) {
 		preamble = requestid.AppendID(preamble, x.id)
 	}
+	x.copies[step.CopyIndex].member = step.Target
 	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, proxyValue, step.LateAfter), preamble, x.Body, x.changed)
 }
 
@@ -263,7 +265,14 @@ func (x *execution) endCopy(index int, err error) hedging.Outcome {
 		}
 	}
 	x.closeCopy(index)
-	x.cluster.update(func(now time.Time) { x.cluster.policy.RecordOutcome(&x.state, index, outcome, now) })
+	c := x.cluster
+	c.update(func(now time.Time) {
+		if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			c.leaderSearch.recordError(now, c.policy.GetStallTimeout())
+			c.policy.SuspectMember(sent.member, now)
+		}
+		c.policy.RecordOutcome(&x.state, index, outcome, now)
+	})
 	return outcome
 }
 
