@@ -103,6 +103,9 @@ func (b *SizedBudget) ReserveForStream(ctx context.Context, account *Account, by
 	return b.reserveInClass(ctx, account, classLarge, byteCount)
 }
 
+// HasLargeWaiters reports whether a large reservation, or that of a stream, waits.
+func (b *SizedBudget) HasLargeWaiters() bool { return b.classes[classLarge].waitingCount.Load() > 0 }
+
 func (b *SizedBudget) reserveInClass(ctx context.Context, account *Account, class int, byteCount int64) (Reservation, error) {
 	if err := b.turns[class].runInTurn(ctx, account, func() error { return b.classes[class].Reserve(ctx, byteCount) }); err != nil {
 		return Reservation{}, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -138,7 +139,10 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 // rangeStreamBytes is the memory of two chunks of a RangeStream.
 const rangeStreamBytes = 6 << 20
 
-// streamRangeAhead is store.RangeStream, but reads the next chunk while send writes one.
+// slowChunkDuration is the time for one chunk from which a RangeStream yields its memory to the calls that wait for it.
+const slowChunkDuration = 500 * time.Millisecond
+
+// streamRangeAhead is store.RangeStream, but reads the next chunk while send writes one, unless the client is slow.
 func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	var sender errgroup.Group
 	// A chunk is read only after the one before the previous one has been sent.
@@ -148,13 +152,33 @@ func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRe
 		current.Release()
 		return current
 	}
+	// isSlow is read only after sender.Wait.
+	isSlow := false
+	sendTimed := func(chunk *pb.RangeResponse) error {
+		defer func(startTime time.Time) { isSlow = time.Since(startTime) >= slowChunkDuration }(time.Now())
+		return send(chunk)
+	}
+	yieldMemory := func() error {
+		if err := sender.Wait(); err != nil || !memory.call.server.clients.Responses.HasLargeWaiters() {
+			return err
+		}
+		current.Release()
+		previous.Release()
+		return memory.reserveStream(rangeStreamBytes)
+	}
 	readErr := store.RangeStreamInto(swapScratch, request, func(chunk *pb.RangeResponse) error {
 		memory.processor.Release()
 		if err := sender.Wait(); err != nil {
 			return err
 		}
-		if sender.Go(func() error { return send(chunk) }); chunk.Header != nil {
+		mustYield := isSlow
+		if sender.Go(func() error { return sendTimed(chunk) }); chunk.Header != nil {
 			return nil
+		}
+		if mustYield {
+			if err := yieldMemory(); err != nil {
+				return err
+			}
 		}
 		return memory.waitForProcessor()
 	})
