@@ -18,5 +18,9 @@ A stream now adds up its waits for its own window. If it took under 0.5 MiB for 
 That applies only while another connection waits, and this one holds over an eighth of the memory for large responses. `TestSlowlyReadRangeStreamsBlockNoOtherClient` fails without it.
 A cap on each connection's streams was rejected: a proxy has many clients on one connection.
 
-**Open.** A model tester still blocked another client's 20 MB Range with 30 RangeStreams that use 10 connections, share a proxy with that client, or pause 2 s instead of 3 s.
-`TestRangeStreamsWithShorterPausesBlockNoOtherClient` and `TestSlowRangeStreamsOnManyConnectionsBlockNoOtherClient` are expected failures.
+**Yielding.** A model tester still blocked another client's 20 MB Range with 30 RangeStreams that use 10 connections, share a proxy with that client, or pause 2 s instead of 3 s.
+The cause was that a stream kept its memory for as long as its client chose. After a chunk that took 0.5 s, a stream now reads none ahead, and between chunks it queues for its memory again if others wait.
+`TestRangeStreamsWithShorterPausesBlockNoOtherClient`, `TestSlowRangeStreamsOnManyConnectionsBlockNoOtherClient` and `TestSlowRangeStreamsBlockNoOtherClientOfTheirProxy` fail without that.
+
+During a shortage, slow streams therefore take turns and last longer, so a compaction overtakes more of them. Faster ones do not yield, or all lists of a burst would finish last.
+Backups, and streams that a member forwards, do not yield either.

@@ -9,3 +9,5 @@ With such silences injected, 8 of 24 clusters reached that state.
 That is the documented state of a member without a leader: it fails `/readyz`, redirects clients and forwards other calls. The test was wrong to exclude it.
 
 **Fix.** `hangDiskUntilForwarding` and `harness.HangDiskWithWriter` let such a member sync, and hang its disk again. No assertion changed. Forwarding in that state was tried first, and caused [bug 704](bug-704-ready-without-a-leader.md).
+
+**Cost.** None; only tests changed.

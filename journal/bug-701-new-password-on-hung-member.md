@@ -4,5 +4,7 @@
 - **Cause.** Before it relayed a watch or ran a Lock, the member confirmed its denial of the user with a read that it could not apply.
 - **Fix.** It needs only the token's signature and expiry there; its upstream checks the user.
 - **Test.** `TestRelayAcceptsJWTOfAPasswordThatItHasNotApplied`.
-- **Open.** `Status` and `Defragment` are not forwarded, and fail with such a token, as they do for a user that was created during the hang: `TestStatusAcceptsJWTOfAnUnappliedPassword`.
-  By its own state the member cannot distinguish that token from one of a history that a restore discarded. The claim stays, because a token that survives a password change is worse.
+- **Second fix.** `Status`, `Defragment`, `Hash` and `HashKV` are not forwarded, and failed with such a token, or that of a user who was created during the hang.
+  If a member that cannot serve denies such a call, it now makes a linearizable read on a peer with the caller's credentials, which needs the same permission (`api/auth_peer.go`).
+- **Tests.** `TestStatusAcceptsJWTOfAnUnappliedPassword`, which also checks two denials, and `TestDefragmentAcceptsJWTOfAnUnappliedPassword`.
+- **Cost.** Each such denial takes one call to a peer, of at most 3 s.

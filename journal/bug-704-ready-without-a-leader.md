@@ -7,3 +7,5 @@
 **Fix.** That change was undone. The tester had measured no gain from it.
 
 **Test.** The case "unsynced term" of `routing.TestSelectMode`.
+
+**Cost.** None against a release. Such a member fails `/readyz` until its disk has synced the term.
