@@ -69,14 +69,14 @@ func TestPausedProxyGrantsNoLockAfterItsLeaseHasEnded(t *testing.T) {
 	go func() { result <- acquireLock(ctx, conn, firstWaiterLease) }()
 	waitForLockKeys(t, root, 2)
 	time.Sleep(expiryDelay)
-	proxy.Pause()
+	harness.RequireNoError(t, proxy.Pause())
 	time.Sleep(time.Second) // The signal is asynchronous.
 	_, err = root.Delete(harness.NewContext(t), "lock/holder")
 	harness.RequireNoError(t, err)
 	time.Sleep(time.Second) // The two deletions reach the proxy in separate responses.
 	_, err = root.Revoke(harness.NewContext(t), firstWaiterLease)
 	harness.RequireNoError(t, err)
-	if proxy.Resume(); <-result == nil {
+	if harness.RequireNoError(t, proxy.Resume()); <-result == nil {
 		t.Error("Lock succeeded after its lease had ended")
 	}
 }

@@ -42,9 +42,9 @@ func TestDrainAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint(t *testing.T) 
 	}
 	time.Sleep(censusDelay)
 	victim := cluster.ListOthers(leader)[0]
-	victim.Pause()
+	harness.RequireNoError(t, victim.Pause())
 	time.Sleep(1500 * time.Millisecond)
-	victim.Resume()
+	harness.RequireNoError(t, victim.Resume())
 	time.Sleep(ttlSeconds * time.Second)
 	listed, err := cluster.NewClient(leader).Leases(ctx)
 	if harness.RequireNoError(t, err); len(listed.Leases) != len(cluster.Members) {
