@@ -24,7 +24,7 @@ Only it can have counted its copy of them, so this equals a crash before their s
 No put then succeeded within 10 s in all three runs, and in two of three before the fix. Without that member the others are a bare majority, which looks like a lost write.
 Repair its links, start the fifth member, or stop it and run `accept-unverified-disks`. `TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported` is the expected failure.
 
-Dropping a former leader's queued entries from its links might shorten this, and was not tried.
+It failed in 4 of 6 later runs. In one, the saturated leader lost 65% of its incoming packets, and no handoff succeeded. A window that yields to such loss earlier might help, but could weaken the masking of 30% loss, and was not tried.
 
 **Without a handoff.** The bug also remained where the routing policy requests no handoff, as in a hold-down. A leader now steps down by itself if an entry has waited for 10 election timeouts
 while its commits need unverified disks. Its successor promotes them with its first entry, so this costs one leader change. `raft.TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported` shows it.
