@@ -15,7 +15,7 @@ import (
 	"steadykv/internal/version"
 )
 
-// maxQueuedLogins bounds the logins that wait for bcrypt. As many again are reserved for established clients.
+// maxQueuedLogins bounds the logins that wait for bcrypt. As many again are reserved for established clients, and throttled callers get half.
 const maxQueuedLogins = 20000
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
@@ -34,8 +34,12 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	if s.tokens.RecognizeUser(checked, s.backend.getCredentials(ctx).Token, request.Name, time.Now()) {
 		priority = auth.PriorityEstablished
 	}
-	if !s.tokens.IsProven(checked, user, request.Password) {
-		if err := s.verifyPassword(ctx, user, request.Password, priority); err != nil {
+	login := auth.Login{
+		User: user, Password: request.Password, IsProven: s.tokens.IsProven(checked, user, request.Password), Priority: priority,
+		Source: parseSource(getClientAddress(ctx)),
+	}
+	if !s.passwords.AcceptRemembered(&login) {
+		if err := s.verifyPassword(ctx, login); err != nil {
 			return nil, err
 		}
 	}
@@ -62,15 +66,18 @@ func actsForClientV3(ctx context.Context) bool {
 
 // verifyPassword moves its call from --max-inflight-requests to maxQueuedLogins,
 // so that a wave of logins causes no other call to be shed.
-func (s authService) verifyPassword(ctx context.Context, user *auth.User, password string, priority auth.Priority) error {
+func (s authService) verifyPassword(ctx context.Context, login auth.Login) error {
 	limit := int64(maxQueuedLogins)
-	if priority == auth.PriorityEstablished {
+	switch login.Priority {
+	case auth.PriorityEstablished:
 		limit += maxQueuedLogins
+	case auth.PriorityThrottled:
+		limit /= 2
 	}
 	defer s.queuedLoginCount.Add(-1)
 	if s.queuedLoginCount.Add(1) > limit {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	getCallMemory(ctx).setWorking(false)
-	return s.passwords.Verify(ctx, user, password, priority)
+	return s.passwords.Verify(ctx, login)
 }

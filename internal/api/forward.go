@@ -174,7 +174,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	ctx := c.server.delegateCredentials(c.ctx)
 	if c.method.fullName == pb.Auth_Authenticate_FullMethodName {
 		// The request has the password itself, so the token's login proof reveals nothing more.
-		ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, c.server.getCredentials(c.ctx).Token))
+		ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, c.server.getCredentials(c.ctx).Token, loginSourceKey, parseSource(getClientAddress(c.ctx)).String()))
 	}
 	if serving.IsClientV3(c.ctx) {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.EtcdCluster)

@@ -124,8 +124,11 @@ func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error
 		name, _ = url.QueryUnescape(escapedName) // An invalid name becomes "", which no user has.
 	}
 	user := current.GetUser(name)
-	if err := s.authorizer.passwords.Verify(ctx, user, password, auth.PriorityNew); err != nil {
-		return err
+	login := auth.Login{User: user, Password: password, Priority: auth.PriorityNew, Source: parseSource(request.RemoteAddr)}
+	if !s.authorizer.passwords.AcceptRemembered(&login) {
+		if err := s.authorizer.passwords.Verify(ctx, login); err != nil {
+			return err
+		}
 	}
 	return requirePermission(user.IsRoot())
 }

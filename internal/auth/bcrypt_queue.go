@@ -17,6 +17,8 @@ const (
 	PriorityEstablished Priority = iota
 	// PriorityNew is for any other caller.
 	PriorityNew
+	// PriorityThrottled is set by AcceptRemembered.
+	PriorityThrottled
 	priorityCount
 )
 

@@ -62,7 +62,7 @@ func TestConcurrentLoginsShareOneComparison(t *testing.T) {
 		_ = passwords.queue.runInSlot(t.Context(), PriorityNew, func() {
 			for _, password := range append(slices.Repeat([]string{"right"}, 50), "wrong") {
 				logins.Go(func() {
-					if err := passwords.Verify(t.Context(), user, password, PriorityNew); (err == nil) != (password == "right") {
+					if err := passwords.Verify(t.Context(), Login{User: user, Password: password}); (err == nil) != (password == "right") {
 						t.Errorf("password=%q: error is %v", password, err)
 					}
 				})

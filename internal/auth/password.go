@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,16 +23,26 @@ type Passwords struct {
 	// verified holds the digest of each user's last accepted password.
 	digestKey []byte
 	verified  digestTable
+	guesses   guessTable
 
 	mutex sync.Mutex
-	// groups holds the calls of Verify in progress, by digest.
-	groups map[string]*loginGroup
+	// groups holds the calls of Verify in progress.
+	groups map[groupKey]*loginGroup
 }
 
 // loginGroup lets the concurrent logins with one user and password take turns, so that they share one computation.
 type loginGroup struct {
 	callerCount int
 	turn        chan struct{}
+	// The holder of turn owns these fields.
+	isCompared, isCorrect bool
+}
+
+// groupKey has a password's digest, and guessKey if the logins are throttled. The group of a connection has only that.
+type groupKey struct {
+	digest     string
+	guessKey   guessKey
+	connection netip.AddrPort
 }
 
 // NewPasswords returns a Passwords whose new hashes have the given bcrypt cost.
@@ -39,7 +50,7 @@ type loginGroup struct {
 func NewPasswords(cost int) *Passwords {
 	return &Passwords{
 		cost: cost, queue: bcryptQueue{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/4)},
-		digestKey: GenerateKey(), groups: map[string]*loginGroup{},
+		digestKey: GenerateKey(), groups: map[groupKey]*loginGroup{},
 	}
 }
 
@@ -58,54 +69,84 @@ func (p *Passwords) Hash(ctx context.Context, password string) (hash []byte, err
 
 func (u *User) hasPassword() bool { return u != nil && !u.NoPassword && len(u.PasswordHash) > 0 }
 
-// Verify returns ErrGRPCAuthFailed unless user is not nil and has password.
-func (p *Passwords) Verify(ctx context.Context, user *User, password string, priority Priority) error {
+// Verify returns ErrGRPCAuthFailed unless login has a user and its password. AcceptRemembered must precede it.
+func (p *Passwords) Verify(ctx context.Context, login Login) error {
+	user, isThrottled := login.User, login.Priority == PriorityThrottled
 	if !user.hasPassword() {
 		return rpctypes.ErrGRPCAuthFailed
 	}
-	digest := computePasswordDigest(p.digestKey, user, password)
-	if p.verified.hasDigest(user.Name, digest) {
-		return nil
+	key := groupKey{digest: computePasswordDigest(p.digestKey, user, login.Password)}
+	// The throttled logins of a connection take one position in the queue, so that other connections get their turns.
+	var connectionGroup *loginGroup
+	if isThrottled {
+		connectionKey := groupKey{connection: login.Source}
+		joined, callerCount := p.joinGroup(connectionKey)
+		defer p.leaveGroup(connectionKey, joined)
+		// A refusal is immediate, so it must not depend on the password.
+		if callerCount > maxThrottledLogins {
+			return rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		connectionGroup, key.guessKey = joined, login.getGuessKey()
 	}
-	group := p.joinGroup(digest)
-	defer p.leaveGroup(digest, group)
+	group, _ := p.joinGroup(key)
+	defer p.leaveGroup(key, group)
+	compare := func() {
+		p.comparisonCount.Add(1)
+		group.isCompared, group.isCorrect = true, bcrypt.CompareHashAndPassword(user.PasswordHash, []byte(login.Password)) == nil
+		if group.isCorrect {
+			p.verified.setDigest(user.Name, key.digest)
+		}
+		p.closeGroup(key)
+	}
+	return group.runInTurn(ctx, func() (err error) {
+		switch {
+		case group.isCompared:
+		case isThrottled:
+			err = connectionGroup.runInTurn(ctx, func() error { return p.queue.runInSlot(ctx, login.Priority, compare) })
+		case p.verified.hasDigest(user.Name, key.digest):
+			return nil
+		default:
+			err = p.queue.runInSlot(ctx, login.Priority, compare)
+		}
+		if err == nil && !group.isCorrect {
+			return rpctypes.ErrGRPCAuthFailed
+		}
+		return err
+	})
+}
+
+func (g *loginGroup) runInTurn(ctx context.Context, run func() error) error {
 	select {
-	case group.turn <- struct{}{}:
-		defer func() { <-group.turn }()
+	case g.turn <- struct{}{}:
+		defer func() { <-g.turn }()
+		return run()
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
 	}
-	if p.verified.hasDigest(user.Name, digest) {
-		return nil
-	}
-	isCorrect := false
-	if err := p.queue.runInSlot(ctx, priority, func() {
-		p.comparisonCount.Add(1)
-		isCorrect = bcrypt.CompareHashAndPassword(user.PasswordHash, []byte(password)) == nil
-	}); err != nil {
-		return err
-	}
-	if !isCorrect {
-		return rpctypes.ErrGRPCAuthFailed
-	}
-	p.verified.setDigest(user.Name, digest)
-	return nil
 }
 
-func (p *Passwords) joinGroup(digest string) *loginGroup {
+func (p *Passwords) joinGroup(key groupKey) (group *loginGroup, callerCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.groups[digest] == nil {
-		p.groups[digest] = &loginGroup{turn: make(chan struct{}, 1)}
+	if p.groups[key] == nil {
+		p.groups[key] = &loginGroup{turn: make(chan struct{}, 1)}
 	}
-	p.groups[digest].callerCount++
-	return p.groups[digest]
+	group = p.groups[key]
+	group.callerCount++
+	return group, group.callerCount
 }
 
-func (p *Passwords) leaveGroup(digest string, group *loginGroup) {
+// closeGroup keeps later callers from a finished computation, whose result they would get at once.
+func (p *Passwords) closeGroup(key groupKey) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if group.callerCount--; group.callerCount == 0 {
-		delete(p.groups, digest)
+	delete(p.groups, key)
+}
+
+func (p *Passwords) leaveGroup(key groupKey, group *loginGroup) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if group.callerCount--; group.callerCount == 0 && p.groups[key] == group {
+		delete(p.groups, key)
 	}
 }

@@ -135,13 +135,13 @@ func TestVerifiedPasswordIsNotAcceptedAfterAChange(t *testing.T) {
 	passwords := NewPasswords(bcrypt.MinCost)
 	user := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "first"))}
 	for range 2 {
-		if passwords.Verify(t.Context(), user, "first", PriorityNew) != nil || passwords.Verify(t.Context(), user, "second", PriorityNew) == nil {
+		if passwords.Verify(t.Context(), Login{User: user, Password: "first"}) != nil || passwords.Verify(t.Context(), Login{User: user, Password: "second"}) == nil {
 			t.Fatal("rejected the right password or accepted a wrong one")
 		}
 	}
 	changed := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "second"))}
 	for _, other := range []*User{changed, {Name: "agent"}, nil} {
-		if err := passwords.Verify(t.Context(), other, "first", PriorityNew); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
+		if err := passwords.Verify(t.Context(), Login{User: other, Password: "first"}); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 			t.Errorf("Verify(%+v) = %v", other, err)
 		}
 	}

@@ -50,8 +50,9 @@ type Gateway struct {
 
 // Caller describes the connection of a JSON request.
 type Caller struct {
-	Account    *admission.Account
-	CommonName string
+	Account       *admission.Account
+	CommonName    string
+	ClientAddress string
 }
 
 // metadataKey is the context key of the metadata.MD that the Gateway adds to a call.

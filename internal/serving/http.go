@@ -145,7 +145,7 @@ func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Requ
 	conn.RecordGatewayCall(time.Now())
 	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
 	defer cancel()
-	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName()})
+	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName(), ClientAddress: request.RemoteAddr})
 }
 
 // GetMaxBodyBytes returns the limit of an HTTP request's body.

@@ -148,4 +148,6 @@ func startEmptySurvivorBesideLostMachines(t *testing.T, isRebooted bool) {
 		}
 		return cluster.CountInLog(survivor, "was last in the restored cluster") > 0
 	})
+	cluster.StartMembers(restored[1:]...)
+	cluster.WaitForMembers(restored...)
 }
