@@ -15,6 +15,11 @@ It does not catch up: had it once elected itself, it would have other entries th
 **Cost.** After a reboot a sole voter listens for 600 ms, and an unreachable learner delays any start by 2 s.
 
 **Limit.** If the flags list no member that the copy lacks, and no peer is reachable, the start equals the reboot of a cluster of one. The member serves until
-it is dialed, for the reason in [bug 112](bug-112-wiped-founders.md).
+it is dialed. No fix is possible, because it must serve in the second of these histories, and has the same disk, flags and messages in both:
+
+1. The volume was copied, the cluster grew, and the machine rebooted on that copy while the others are down.
+2. The power failed at the time of the copy.
+
+A block-level copy keeps inode numbers and file times, and an image of the machine includes any file outside the data directory. Without a reboot, the marker makes the copy stale.
 
 **Expected failure.** `TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown`.

@@ -23,6 +23,8 @@ Simulator seed 932 showed that with every process held at version 1, and the sim
 
 **Open.** Under version 1 the write can still be lost if either machine ran an earlier release, or if a member of such a release counts the votes. That member's code cannot be changed.
 A replacement's untagged incarnation looks the same in the log as a restart of the old machine, after which that machine must count.
+An attempt counted a tagged process as unverified while its member's promotion is untagged. The returning machine then elected nobody. But neither did two of three or three of five members,
+if one had just been upgraded and the leader was down, so one crash during a rolling upgrade became an outage.
 `raft.TestMachineReplacedByEarlierReleaseCannotLoseWrite` is the expected failure.
 It can also be lost if the replacement began with a copy of the old machine's disk, because a copy has the same tag.
 An attempt drew a new tag at each start without a marker. It kept the write, but after a power loss three of three members elected no leader, because a rebooted disk looks like a copy.

@@ -11,6 +11,6 @@ the ID of a present or removed member. It tries the URLs of its flags, and of th
 
 **Test.** `TestMembersWithNewTokenDoNotJoinOldCluster`. The testers' two cases hold.
 
-**Cost.** Without the cluster's token, or once no peer [remembers](bug-633-wiped-member-after-url-change.md) a founder's URL, an empty member needs `--initial-cluster-state=existing`, as it always does with etcd.
+**Cost.** Without the cluster's token, or if no peer can [confirm](bug-687-wiped-member-after-upgrade.md) it, an empty member needs `--initial-cluster-state=existing`, as it always does with etcd.
 
 The script `join_with_other_token.py` ends in its set-up, because it calls `Status` on a member that waits to form (bug 214).

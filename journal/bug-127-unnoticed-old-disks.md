@@ -13,4 +13,7 @@ The others stay open. In each, the running members have the same disks, markers 
 | A and C commit a write. A resumes from a snapshot of its running VM beside B, and C is down. | A was paused at the time of the snapshot. |
 | Of two voters, A's replaced machine returns beside an empty B. | A was never replaced, and B was wiped. |
 
+No local record helps, because a copy of the whole machine includes it, and the clock shows the same gap in both histories. Every peer that knows more is down.
+Only a hypervisor's generation ID could reveal the third. It was not tried: it needs VMs, and the member can vote before the notification arrives.
+
 `raft.TestTwoCopiesLoseNoWriteOfAbsentMember` shows the first as an expected failure.

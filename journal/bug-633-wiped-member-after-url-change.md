@@ -10,4 +10,4 @@
 
 **Test.** `TestWipedMembersRejoinAfterAllPeerURLsHaveChanged`.
 
-**Limit.** Releases before 0.4.0 pass nothing on. If every directory was replaced with one of them running, after all URLs had changed, an empty member needs `--initial-cluster-state=existing`.
+**Limit.** Releases before 0.4.0 pass nothing on. If every directory was replaced with one of them running, after all URLs had changed, an empty member relies on [its peers' flags](bug-687-wiped-member-after-upgrade.md).

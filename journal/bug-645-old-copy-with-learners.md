@@ -19,4 +19,8 @@ Scripts also passed with learners of both releases, a damaged, wiped or moved le
 **Limits.** With flags that list no learner, the copy serves until one returns, as in bug 113. A single promotion that the learner does not know to be committed
 equals one that the voter lost in a crash, so the voter leads. Releases before 0.4.0 report no commit index, so their answers prove only two or more promotions.
 
+**Failed attempt.** A build waited after a reboot for every learner in the log. The expected-failure test passed, but `TestSoleVoterWithLearnerServesAfterRestartAndReboot` failed:
+a sole voter whose learner had never started did not serve, so the learner could not be removed either. A failed `kubeadm join` and a reboot lead there.
+That member has the same disk, flags and messages as the copy.
+
 **Expected failure.** `TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown`, for flags that list no learner.

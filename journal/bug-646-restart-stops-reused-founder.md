@@ -10,10 +10,13 @@
 
 **Test.** `TestRestartedMemberDoesNotStopNewClusterOfRemovedFounder`.
 
-**Limits.** A dialer that lacks the removal, because it was down or its log is in quarantine, or that runs an earlier release, still stops a new cluster with the same token and URL.
-Another `--initial-cluster-token` prevents that. A founder that starts empty within a second of its removal exits once, because its peers still dial it.
+**Second fix** (`internal/member/host_record.go`). A dialer that was down lacks the removal, but the founder knew of it. A member that exits as removed now records that in `--marker-dir`,
+and a later member of another cluster ignores dials that expect it. `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder` fails without it. It costs one small file for each removal, until a reboot.
 
-No fix is possible for a dialer that missed the removal. It and the empty founder have the same files, flags and messages if the founder was never removed, only wiped.
+**Limit.** A dialer that lacks the removal still stops a new cluster with the same token and URL if the founder has rebooted, was down at its removal, or ran an earlier release then.
+Another `--initial-cluster-token` prevents that.
+
+No fix is possible then. Both have the same files, flags and messages if the founder was never removed, only wiped.
 Then the founder must stop, or it serves an empty store in place of its cluster's.
 
-**Expected failure.** `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder`, for a dialer that was down.
+**Expected failure.** `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRebootedFounder`.

@@ -14,5 +14,7 @@ If not, that member proves nothing, unless it knows another voter that the direc
 
 **Cost.** One more byte in the description, which no release has. A member that has not caught up to its addition no longer stops an old copy.
 
+A pause of the voter, also during its start, is [bug 702](bug-702-lost-description.md).
+
 **Limits.** The member with the lost ID must be added again and emptied, as before. If it runs a release before 0.4.0, it describes nothing and looks like a real member, so it still stops a sole voter.
 `TestSoleVoterServesBesideEarlierReleaseWhoseAdditionWasLost` is the expected failure of that case.

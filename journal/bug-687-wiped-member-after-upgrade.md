@@ -6,6 +6,11 @@
 
 **Cause.** The only trace of the token is its hash with a founder's first peer URL, and no directory has such a URL any more.
 
-**Why it stays.** The member gets the same answers whether or not its token is the cluster's. Joining would restore bug 115, and waiting loses nothing. The flag is an upgrade step for such clusters.
+**Fix** (`formation.Identity.IsConfiguredWithToken`). A description now has a digest of its process's `--initial-cluster-token`. If no answer has the founders' configuration,
+an empty member joins when all of them run with its token, and are a serving quorum. A leftover member, as in bug 115, is no such quorum.
 
-**Test.** `TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder` is an expected failure.
+**Tests.** `TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder` and `formation.TestConfiguredTokenCountsOnlyForServingQuorumWithoutFounders`. The tester's script holds.
+
+**Cost.** Eight more bytes in the description, which no release has. In such a cluster, a new token separates nothing once a quorum has been restarted with it on the old data.
+
+**Limit.** Without a serving quorum of upgraded peers, as with two voters, the member still needs `--initial-cluster-state=existing`.

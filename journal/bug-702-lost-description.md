@@ -12,4 +12,5 @@
 
 **Cost.** Those peers stop a serving old copy about 1 s later.
 
-**Limit.** A member that has not begun to serve still believes one dial, so such a pause during its start has the old effect.
+**Second fix.** A member that had not begun to serve still believed one dial. It now delays its start by up to 5 s, until that dialer has described itself
+(`TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition`). A dialer that never does still stops it.
