@@ -121,7 +121,14 @@ func (c *call) reconnectIfStalled() bool {
 	if !state.isBlocked() { // blockedTime is that of an earlier outage.
 		blockedDuration = 0
 	}
-	return c.server.routes.reconnections.Allow() && conn.RequestReconnection(blockedDuration)
+	routes := c.server.routes
+	if !routes.reconnections.Allow() || !conn.RequestReconnection(blockedDuration) {
+		return false
+	}
+	if isKeepAlive && !isIndirect && serving.GetToken(c.ctx) != "" {
+		conn.ExtendReconnectionHold(func() bool { return !routes.state.Load().isBlocked() })
+	}
+	return true
 }
 
 // getStreamWaitTimeout returns how long a stream of clientv3 waits on a blocked member.

@@ -87,6 +87,8 @@ type Frontend struct {
 	checkLimiter *rate.Limiter
 	// reconnections has a *time.Time for the source address of each RequestReconnection within reconnectionHold.
 	reconnections sync.Map
+	// holdExtensions has a *holdExtension for the source address of each ExtendReconnectionHold within extendedReconnectionHold.
+	holdExtensions sync.Map
 	// drain is nil except between StartDrain and EndDrain.
 	drain        atomic.Pointer[drain]
 	drainMutex   sync.Mutex

@@ -11,6 +11,9 @@ import (
 // reconnectionHold exceeds the 0.5 s after which clientv3 reopens a keepalive stream, and its login.
 const reconnectionHold = 800 * time.Millisecond
 
+// extendedReconnectionHold also covers the client's attempts on two other servers without a route.
+const extendedReconnectionHold = 2 * time.Second
+
 // IsPolled reports whether the gRPC server of the Frontend serves c, and not net/http. The other methods in this file require that.
 func (c *Connection) IsPolled() bool { return c.frontend != nil }
 
@@ -54,10 +57,28 @@ func (c *Connection) RequestReconnection(blockedDuration time.Duration) bool {
 	return true
 }
 
+// holdExtension lasts until endTime, or until hasRoute returns true.
+type holdExtension struct {
+	endTime  time.Time
+	hasRoute func() bool
+}
+
+// ExtendReconnectionHold follows RequestReconnection for a client that logs in before each stream. Its stream
+// opens on the endpoint after the one that answered the login, so all that have no route must be held at once.
+func (c *Connection) ExtendReconnectionHold(hasRoute func() bool) {
+	f, source, extension := c.frontend, c.getSource(), &holdExtension{time.Now().Add(extendedReconnectionHold), hasRoute}
+	f.holdExtensions.Store(source, extension)
+	time.AfterFunc(extendedReconnectionHold, func() { f.holdExtensions.CompareAndDelete(source, extension) })
+}
+
 // delayReconnection keeps conn out of its client's round robin, so that the next stream opens on another endpoint.
 func (f *Frontend) delayReconnection(conn *Connection) {
 	if endTime, isExpected := f.reconnections.Load(conn.getSource()); isExpected {
 		_ = wait.Sleep(f.ctx, time.Until(*endTime.(*time.Time)))
+		if stored, isExtended := f.holdExtensions.Load(conn.getSource()); isExtended {
+			extension := stored.(*holdExtension)
+			_ = wait.Until(f.ctx, time.Until(extension.endTime), "the server has a route", extension.hasRoute)
+		}
 		conn.readmissionTime = time.Now()
 	}
 }

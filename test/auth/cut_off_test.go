@@ -93,10 +93,21 @@ func TestStreamsWithPasswordLeaveMemberThatCannotSend(t *testing.T) {
 
 // expectStreamsToLeave requires that clients of both followers keep their leases and watches after injectFault on one of them.
 func expectStreamsToLeave(t *testing.T, injectFault func(*harness.Cluster, *harness.Member)) {
+	expectStreamsToLeaveMinority(t, 1, injectFault)
+}
+
+func TestStreamsWithPasswordLeaveTwoCutOffMembers(t *testing.T) {
+	expectStreamsToLeaveMinority(t, 2, func(cluster *harness.Cluster, member *harness.Member) {
+		cluster.SetFault(member, harness.NewIsolation())
+	})
+}
+
+// expectStreamsToLeaveMinority gives the clients faultyCount followers that get injectFault, and one more.
+func expectStreamsToLeaveMinority(t *testing.T, faultyCount int, injectFault func(*harness.Cluster, *harness.Member)) {
 	const leaseTTL = 15
-	cluster := startCluster(t, harness.NewFaultOptions(3))
+	cluster := startCluster(t, harness.NewFaultOptions(2*faultyCount+1))
 	leader := findLeaderAsRoot(t, cluster)
-	followers := cluster.ListOthers(leader)
+	followers := cluster.ListOthers(leader)[:faultyCount+1]
 	var watches []clientv3.WatchChan
 	var leases []clientv3.LeaseID
 	for index := range 16 {
@@ -115,7 +126,9 @@ func expectStreamsToLeave(t *testing.T, injectFault func(*harness.Cluster, *harn
 		harness.RequireNoError(t, err)
 		leases = append(leases, granted.ID)
 	}
-	injectFault(cluster, followers[0])
+	for _, follower := range followers[:faultyCount] {
+		injectFault(cluster, follower)
+	}
 	time.Sleep((leaseTTL + 2) * time.Second)
 	listed, err := newRootClient(t, []string{leader.ClientURL}).Leases(harness.NewContext(t))
 	harness.RequireNoError(t, err)
