@@ -12,7 +12,7 @@ is opened again when its member has passed its trials. A renewal or `RangeStream
 If all connected members are suspect and none has passed a trial, the proxy dials another within 0.5 to 1 s, and the streams without redirects move to it.
 
 **Cost.** An outage of over half a second can cause one dial by each proxy that has calls meanwhile. While the whole cluster has no quorum, a proxy with callers replaces a connection every few seconds. Streams move once more after an outage,
-except those with a JWT, which may have expired.
+at first except those with a JWT ([bug 727](bug-727-proxy-keeps-jwt-watch.md)).
 
 **Tests.** `TestProxyWithoutAServingMemberIgnoresTheHoldDown`, `TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember` and `TestRangeStreamLeavesAnIsolatedMember`.
 The second failed in one of two runs without the fix. `TestProxyDialsOnceBothMembersAreSuspect` covers the early dial. The five reproductions hold.

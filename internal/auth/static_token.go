@@ -13,6 +13,11 @@ func (t *Tokens) GetStaticExpiry(token string) time.Time {
 	if t.jwt == nil || token == "" {
 		return time.Time{}
 	}
+	return ReadStaticExpiry(token)
+}
+
+// ReadStaticExpiry is Tokens.GetStaticExpiry for a caller that does not know the kind of the cluster's tokens.
+func ReadStaticExpiry(token string) time.Time {
 	var claims jwtClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimPrefix(token, "Bearer "), &claims); err != nil || claims.Proof != "" || claims.ExpiresAt == nil {
 		return time.Time{}

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"net"
 	"slices"
@@ -105,6 +106,21 @@ func TestRouteWithJWTOutlastsAShortSilence(t *testing.T) {
 			t.Errorf("simpleErr=%v and jwtErr=%v, expected only the first route to end", simpleErr, jwtErr)
 		}
 	})
+}
+
+func TestRouteWithJWTIsReopenedToAcceptRedirects(t *testing.T) {
+	t.Parallel()
+	for claims, isMoveExpected := range map[string]bool{`{"exp":99999999999}`: true, `{"exp":1,"login_proof":"a"}`: true, `{"exp":1}`: false} {
+		cluster, _ := startFakeCluster(t)
+		route := openRoute(t, cluster, "eyJhbGciOiJIUzI1NiJ9."+base64.RawURLEncoding.EncodeToString([]byte(claims))+".c2lnbmF0dXJl")
+		cluster.update(func(now time.Time) {
+			route.acceptsRedirect, route.link.hasFinalRoutes = false, true
+			route.link.moveRoutes(now)
+		})
+		if hasMoved := errors.Is(context.Cause(route.Context()), ErrMoved); hasMoved != isMoveExpected {
+			t.Errorf("claims=%s: hasMoved is %v", claims, hasMoved)
+		}
+	}
 }
 
 func TestReplacementOfALostMemberIsFoundBeforeTheNextRefresh(t *testing.T) {

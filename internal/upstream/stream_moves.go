@@ -3,6 +3,8 @@ package upstream
 import (
 	"strings"
 	"time"
+
+	"steadykv/internal/auth"
 )
 
 const (
@@ -13,11 +15,19 @@ const (
 	minIdleTimeout, maxIdleTimeout = 50 * time.Millisecond, 500 * time.Millisecond
 	// jwtPrefix is the encoding of the `{"` and the letter with which a JWT's header begins.
 	jwtPrefix = "eyJ"
+	// minTokenLifetime is the time for which a JWT must remain valid, so that a move can create its watches again.
+	minTokenLifetime = 2 * time.Second
 )
 
 // hasJWT reports whether the token may have expired while its stream was open, so that a move would end the stream.
 func (m Metadata) hasJWT() bool {
 	return strings.HasPrefix(strings.TrimPrefix(m.Token, "Bearer "), jwtPrefix) && strings.Count(m.Token, ".") >= 2
+}
+
+// survivesMove reports whether a stream's token is still valid after a move at now, or its client can log in again.
+func (m Metadata) survivesMove(now time.Time) bool {
+	expiry := auth.ReadStaticExpiry(m.Token)
+	return expiry.IsZero() || expiry.Sub(now) > minTokenLifetime
 }
 
 // moveRoutes ends the routes that should leave the member. It requires the mutex.
@@ -30,17 +40,17 @@ func (l *link) moveRoutes(now time.Time) {
 		l.endRoutes(ErrMoved)
 	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
 		l.hasMovableRoutes = false
-		l.moveRoutesWhere(func(*Route) bool { return true })
+		l.moveRoutesWhere(func(r *Route) bool { return !r.metadata.hasJWT() })
 	} else if l.hasFinalRoutes && !c.policy.SelectMember().IsSuspect() {
 		// The member keeps these streams while it has no quorum, now or later.
 		l.hasFinalRoutes = false
-		l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect })
+		l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect && r.metadata.survivesMove(now.Add(moveDuration)) })
 	}
 }
 
 func (l *link) moveRoutesWhere(isSelected func(*Route) bool) {
 	for r := range l.routes {
-		if !r.metadata.hasJWT() && isSelected(r) {
+		if isSelected(r) {
 			r.cancel(ErrMoved)
 			delete(l.routes, r)
 		}
