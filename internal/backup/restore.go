@@ -79,7 +79,12 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 	}
 	defer opened.file.Close()
 	// Members form a cluster only if their origins are equal.
-	origin := xxhash.Sum64(binary.LittleEndian.AppendUint64(opened.digest, options.BumpRevision)) | 1
+	originInput := binary.LittleEndian.AppendUint64(opened.digest, options.BumpRevision)
+	if options.BumpRevision > 0 {
+		// Releases before 0.4.0 restore another state, because they do not bump the auth revision.
+		originInput = append(originInput, "auth"...)
+	}
+	origin := xxhash.Sum64(originInput) | 1
 	var encodedIdentity []byte
 	if len(options.Peers) > 1 {
 		// The nonce stays 0, so that copies of the directory each draw their own.

@@ -151,7 +151,7 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 			return own, fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
 		}
 		if answer.StateDigest != own.StateDigest {
-			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file", answer.Name)
+			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file, with the same release and --bump-revision", answer.Name)
 		}
 	}
 	all := append([]Identity{own}, answers...)
