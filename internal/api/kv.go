@@ -93,12 +93,13 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 	if len(request.RangeEnd) == 0 || request.Limit > 0 && request.Limit < minSharingKeys {
 		copyCount = encodedCopyCount
 	}
-	if err := memory.prepareResponse(store.MeasureRange(&memory.scratch, request), copyCount); err != nil {
-		return nil, err
-	}
-	response, err := store.RangeInto(&memory.scratch, request)
+	var response *pb.RangeResponse
+	err = memory.runReservedRead(copyCount, func() mvcc.Cost { return store.MeasureRange(&memory.scratch, request) }, func() (err error) {
+		response, err = store.RangeInto(&memory.scratch, request)
+		return err
+	})
 	if err != nil {
-		return nil, convertReadError(err)
+		return nil, err
 	}
 	s.fillHeader(response.Header)
 	return response, nil
@@ -235,7 +236,7 @@ func (s kvService) write(ctx context.Context, command state.Command, cost mvcc.C
 		return nil, err
 	}
 	defer result.Txn.Release()
-	if err := memory.prepareResponse(mvcc.Cost{MemoryBytes: result.Txn.MeasureResponse()}, encodedCopyCount); err != nil {
+	if err := memory.prepareResult(result.Txn); err != nil {
 		return nil, cmp.Or(ctx.Err(), status.Errorf(codes.Unavailable, "steadykv: the request was committed, but its response is too large: %v", err))
 	}
 	response, err := result.Txn.ResponseInto(&memory.scratch)
@@ -307,12 +308,13 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		return nil, err
 	}
 	memory := getCallMemory(ctx)
-	if err := memory.prepareResponse(store.MeasureTxn(&memory.scratch, request), encodedCopyCount); err != nil {
-		return nil, err
-	}
-	response, err := store.ReadTxnInto(&memory.scratch, request)
+	var response *pb.TxnResponse
+	err = memory.runReservedRead(encodedCopyCount, func() mvcc.Cost { return store.MeasureTxn(&memory.scratch, request) }, func() (err error) {
+		response, err = store.ReadTxnInto(&memory.scratch, request)
+		return err
+	})
 	if err != nil {
-		return nil, convertReadError(err)
+		return nil, err
 	}
 	s.fillHeader(response.Header)
 	return response, nil

@@ -56,6 +56,9 @@ func (r *changeReader) makeEvents(waitsForDisk bool, onLostValue func(*mvccpb.Ke
 	if err = r.fetchValuesWithin(r.items, &r.buffer, timeouts); err != nil {
 		return nil, err
 	}
+	if r.recordValueLengths(r.items) {
+		r.truncateItems()
+	}
 	r.keyValues = slices.Grow(r.keyValues, len(r.items))[:len(r.items)]
 	for i := range r.items {
 		it, message := &r.items[i], &r.keyValues[i]

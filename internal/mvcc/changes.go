@@ -71,7 +71,7 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 		remainingChanges: cmp.Or(query.MaxChanges, defaultMaxChanges),
 		remainingBytes:   cmp.Or(query.MaxBytes, defaultMaxChangeBytes),
 	}
-	if reader.splitsRevisions {
+	if reader.maxBytes = reader.remainingBytes; reader.splitsRevisions {
 		reader.nextSequence = *query.Sequence
 	}
 	if reader.ChangeBuffer == nil {
@@ -107,6 +107,7 @@ type changeReader struct {
 	selectKey                           func(key []byte) (isSelected, needsPrevious bool)
 	nextRevision, lastRevision          int64
 	remainingChanges, remainingBytes    int
+	maxBytes                            int
 	nextSequence                        uint32
 	splitsRevisions, isNextLarge        bool
 	maxRevisionEvents, maxRevisionBytes int

@@ -49,6 +49,10 @@ func (s *Store) makeKeyValuesInto(scratch *Scratch, items []item, includeValues 
 	err := s.decodeValues(scratch, items, messages)
 	if err == nil && !areDecoded(items) {
 		if err = s.fetchAvailableValues(items, &byteBuffer{scratch: scratch}); err == nil {
+			s.recordValueLengths(items)
+			err = scratch.checkReservation(items)
+		}
+		if err == nil {
 			err = s.decodeValues(scratch, items, messages)
 		}
 		for i := 0; i < len(items) && err == nil; i++ {
@@ -133,7 +137,7 @@ func (s *Store) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.Ke
 	for i := 0; i < len(items) && err == nil; i++ {
 		if it := &items[i]; !it.isDecoded && !it.needsFetch() {
 			messages[i].Value, err = it.decodeValue(&buffer)
-			it.stored, it.isDecoded = nil, true
+			it.stored, it.valueBytes, it.isDecoded = nil, uint32(len(messages[i].Value)), true
 		}
 	}
 	return err

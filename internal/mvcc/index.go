@@ -42,7 +42,7 @@ type versionRecord struct {
 	version        int64 // 0 in a tombstone
 	lease          int64
 	address        uint64
-	resident       block
+	resident       block  // without a slab, its offset holds the length that getValueLength returns
 	length         uint32 // of the stored value; 0 if the value is empty
 	digest         uint32 // CRC32C of the uncompressed value
 	sequence       uint32
@@ -55,7 +55,7 @@ type versionRecord struct {
 }
 
 func (v *versionRecord) isTombstone() bool     { return v.version == 0 }
-func (v *versionRecord) isResident() bool      { return v.resident != block{} }
+func (v *versionRecord) isResident() bool      { return v.resident.slab != 0 }
 func (v *versionRecord) getChangeID() changeID { return changeID{v.modRevision, v.sequence} }
 
 func (v *versionRecord) needsLoad() bool { return v.length > 0 && !v.isResident() }
@@ -228,7 +228,7 @@ func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
 	id := x.versions.allocate(&x.memory)
 	version := x.versions.get(id)
 	*version = *record
-	version.resident, version.skipID, version.checksum = block{}, 0, version.computeChecksum()
+	version.resident, version.skipID, version.checksum = block{offset: record.getValueLength()}, 0, version.computeChecksum()
 	x.timeline.insert(&x.memory, id)
 	x.countCondition(version.condition, 1)
 	x.stats.Versions++
@@ -370,8 +370,9 @@ func (x *index) setResidentValue(version *versionRecord, stored []byte) {
 
 func (x *index) evictValue(version *versionRecord) {
 	if version.isResident() {
-		x.values.free(version.resident)
-		version.resident = block{}
+		evicted := version.resident
+		version.setValueLength(x.getResidentValue(version))
+		x.values.free(evicted)
 		x.stats.ResidentBytes -= int64(version.length)
 	}
 }

@@ -348,6 +348,15 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 		chunk.Count += stream.sentCount
 	}
 	x.unlock()
+	if !query.isKeysOnly {
+		if err := s.fetchValueLengths(items, scratch); err != nil {
+			return nil, err
+		}
+		if count := s.countChunkItems(items); count < len(items) {
+			query.keys.Key, stream.sentCount = bytes.Clone(items[count].key), stream.sentCount-int64(len(items)-count)
+			items, chunk = items[:count], &pb.RangeResponse{}
+		}
+	}
 	stream.maxChunkKeys = max(stream.maxChunkKeys, len(items))
 	chunk.Kvs, err = s.makeKeyValuesInto(scratch, items, !query.isKeysOnly)
 	return chunk, err

@@ -24,6 +24,9 @@ const (
 type Scratch struct {
 	// Governor, unless nil, admits the reads that use this Scratch.
 	Governor Governor
+	// MaxResponseBytes, unless 0, bounds responseBytes, the memory of the ranges that read the disk.
+	MaxResponseBytes int64
+	responseBytes    int64
 	// mutex orders the decoders of one response.
 	mutex       sync.Mutex
 	allocations []interface{ Release() }
@@ -40,6 +43,7 @@ func (s *Scratch) Release() {
 	}
 	clear(s.allocations)
 	s.allocations, s.byteCount = s.allocations[:0], 0
+	s.MaxResponseBytes, s.responseBytes = 0, 0
 }
 
 // AllocateBytes returns at least minLength bytes of any content.

@@ -271,7 +271,7 @@ type item struct {
 	key    []byte
 	// stored is nil if the value is empty or has not been fetched.
 	stored []byte
-	// valueBytes is the uncompressed size of a resident value that was not copied.
+	// valueBytes is the uncompressed size of a decoded value, or of a resident one that was not copied.
 	valueBytes uint32
 	// isDecoded means that the value is in a response. stored is then nil.
 	isDecoded bool

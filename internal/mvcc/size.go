@@ -22,8 +22,8 @@ const (
 
 // Cost is what a request needs, in the store's current state.
 type Cost struct {
-	// MemoryBytes estimates the memory of the sort and the response. A value that is not
-	// resident counts with its stored size.
+	// MemoryBytes estimates the memory of the sort and the response. A value that has not been
+	// read since a restart counts with its stored size.
 	MemoryBytes int64
 	// MinEncodedBytes is a lower bound of the encoded response.
 	MinEncodedBytes int64
@@ -132,6 +132,8 @@ func (x *session) estimateValueBytes(version *versionRecord) int64 {
 	return int64(measured.estimateValueBytes())
 }
 
+func (v *versionRecord) countReadBytes() int64 { return int64((&item{record: *v}).countReadBytes()) }
+
 func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	if request.CountOnly && !m.isWrite {
 		return Cost{}
@@ -197,7 +199,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	}
 	// The read continues to one more match, which filters can put at the end of the range.
 	needsNextMatch := query.hasFilters() && scanLimit < query.getScanLimit()
-	var work, count, keyBytes, valueBytes, maxItemBytes int64
+	var work, count, keyBytes, valueBytes, readBytes, maxItemBytes int64
 	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
 		work++
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
@@ -206,7 +208,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 			}
 			var length int64
 			if query.needsValues() {
-				length = x.estimateValueBytes(version)
+				length, readBytes = x.estimateValueBytes(version), readBytes+version.countReadBytes()
 			}
 			count, keyBytes, valueBytes = count+1, keyBytes+int64(len(key)), valueBytes+length
 			maxItemBytes = max(maxItemBytes, length+responseItemBytes)
@@ -223,7 +225,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	if !isTruncatedAfterSort && !query.isKeysOnly {
 		cost.MinEncodedBytes = keyBytes + valueBytes - count*storedHeaderBytes
 	}
-	cost.MemoryBytes, cost.ApplierBytes = keyBytes+valueBytes+count*responseItemBytes, work*bytesPerWork
+	cost.MemoryBytes, cost.ApplierBytes = keyBytes+valueBytes+readBytes+count*responseItemBytes, work*bytesPerWork
 	if isTruncatedAfterSort && !query.isSortedByValue() && query.limit < count {
 		cost.MemoryBytes = min(cost.MemoryBytes, keyBytes+min(count, query.getMaxItemCount())*sortItemBytes+query.limit*maxItemBytes)
 		if count >= query.getMaxItemCount() && query.sortTarget != pb.RangeRequest_KEY {
@@ -240,7 +242,7 @@ func (r *Result) MeasureResponse() (memoryBytes int64) {
 		step := &r.steps[i]
 		for j := range step.items {
 			if memoryBytes += int64(len(step.items[j].key) + responseItemBytes); step.query == nil || step.query.needsValues() {
-				memoryBytes += int64(step.items[j].estimateValueBytes())
+				memoryBytes += int64(step.items[j].estimateValueBytes() + step.items[j].countReadBytes())
 			}
 		}
 	}

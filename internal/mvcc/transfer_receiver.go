@@ -43,6 +43,7 @@ func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries [
 			record.address = address + uint64(reader.Offset())
 			entry.record, entry.stored = record, reader.Raw(int(record.length))
 			rejection.checkValue(&entry.item, reader.Remaining())
+			entry.record.setValueLength(entry.stored)
 			if record.modRevision > header.revision || isHistory && record.getChangeID().compare(entry.newer) >= 0 {
 				reader.Fail("version is out of order")
 			}

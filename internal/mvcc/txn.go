@@ -401,7 +401,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 		}
 		if step.flags&flagIgnoreValue != 0 {
 			record.address, record.length, record.digest = previous.address, previous.length, previous.digest
-			record.condition = previous.condition
+			record.condition, record.resident.offset = previous.condition, previous.getValueLength()
 			// pushVersion may evict the previous value.
 			stored = bytes.Clone(t.getResidentValue(previous))
 		}

@@ -129,13 +129,12 @@ func (it *item) isCompressed() bool {
 	return len(it.stored) > storedHeaderBytes && it.stored[checksumBytes] == codecS2
 }
 
-// estimateValueBytes returns the uncompressed size if the value was resident or
-// has been fetched, and the stored size otherwise.
+// estimateValueBytes returns the uncompressed size or, if that is unknown, the stored size.
 func (it *item) estimateValueBytes() int {
 	if len(it.stored) > storedHeaderBytes {
 		return getDecodedLength(it.stored)
 	}
-	return int(cmp.Or(it.valueBytes, it.record.length))
+	return int(cmp.Or(it.valueBytes, it.record.getValueLength(), it.record.length))
 }
 
 func (it *item) needsFetch() bool { return it.stored == nil && it.record.length > 0 && !it.isDecoded }

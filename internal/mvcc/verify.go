@@ -20,6 +20,7 @@ func (s *Store) evictWrongValue(change changeID) {
 	defer x.end()
 	if version := x.findChange(change); version != nil && version.isResident() && !isStoredValueValid(x.getResidentValue(version), version.digest) {
 		x.evictValue(version)
+		version.setValueLength(nil) // The damage may be in the length.
 		x.setCondition(version, conditionDamaged)
 		address := version.address
 		if x.unlock(); s.config.OnDamage != nil {

@@ -1,0 +1,143 @@
+package mvcc
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Memory is reserved, and pages are sized, by the uncompressed length of values. A version keeps that
+// length while its value is only on the disk. A checkpoint lacks it, so the first read of a value after a
+// restart is planned with the stored length. It checks its size again before it decompresses anything.
+
+// getValueLength returns the uncompressed length of a value that is not resident, or 0 if that is unknown.
+func (v *versionRecord) getValueLength() uint32 {
+	if v.isResident() {
+		return 0
+	}
+	return v.resident.offset
+}
+
+func (v *versionRecord) isValueLengthUnknown() bool { return v.needsLoad() && v.getValueLength() == 0 }
+
+// setValueLength records the length of the value in stored. v must own no block.
+func (v *versionRecord) setValueLength(stored []byte) {
+	if v.resident = (block{}); len(stored) > storedHeaderBytes {
+		v.resident.offset = uint32(getDecodedLength(stored))
+	}
+}
+
+// recordValueLengths copies the lengths of the fetched values of items to their versions, and
+// reports whether any was unknown. The caller holds no lock.
+func (s *Store) recordValueLengths(items []item) (hasNewLengths bool) {
+	if !slices.ContainsFunc(items, func(it item) bool { return it.record.isValueLengthUnknown() && it.stored != nil }) {
+		return false
+	}
+	x, err := s.beginSession(modeMaintain)
+	defer x.end()
+	for i := 0; i < len(items) && err == nil; i++ {
+		it := &items[i]
+		if version := x.findChange(it.record.getChangeID()); version != nil && version.isValueLengthUnknown() && version.digest == it.record.digest {
+			version.setValueLength(it.stored)
+		}
+		err = x.yieldIfDue()
+	}
+	return true
+}
+
+// fetchValueLengths fetches the values of items if the length of any is unknown.
+// They take no more memory than was estimated. The caller holds no lock.
+func (s *Store) fetchValueLengths(items []item, scratch *Scratch) error {
+	if !slices.ContainsFunc(items, func(it item) bool { return it.record.isValueLengthUnknown() }) {
+		return nil
+	}
+	err := s.fetchAvailableValues(items, &byteBuffer{scratch: scratch})
+	s.recordValueLengths(items)
+	return err
+}
+
+// FetchValueLengths reads the values of r whose length is unknown, and reports whether MeasureResponse has grown.
+// The caller must have reserved its earlier result.
+func (r *Result) FetchValueLengths() (hasGrown bool) {
+	earlierBytes := r.MeasureResponse()
+	for i := 0; i < len(r.steps) && r.err == nil; i++ {
+		if step := &r.steps[i]; step.query == nil {
+			r.err = r.store.fetchValueLengths(step.items, nil)
+		} else if step.query.needsValues() {
+			r.err = r.store.fetchValueLengths(step.query.dropSurplus(step.items), nil)
+		}
+	}
+	if r.err != nil || r.MeasureResponse() <= max(earlierBytes, uncountedResultBytes) {
+		return false
+	}
+	// A call holds no reservation while it waits for a larger one.
+	for _, step := range r.steps {
+		for i := range step.items {
+			if it := &step.items[i]; it.stored != nil && !it.record.isResident() {
+				it.valueBytes = uint32(it.estimateValueBytes())
+				it.stored = nil
+			}
+		}
+	}
+	return true
+}
+
+// countReadBytes returns the memory of the compressed copy that a response reads from the disk.
+func (it *item) countReadBytes() int {
+	if it.record.isResident() || it.estimateValueBytes() <= int(it.record.length) {
+		return 0
+	}
+	return int(it.record.length)
+}
+
+// ReservationError (returned as a pointer) ends a read that exceeds Scratch.MaxResponseBytes.
+type ReservationError struct {
+	// MemoryBytes is a lower bound of the read's Cost.MemoryBytes.
+	MemoryBytes int64
+}
+
+func (e *ReservationError) Error() string {
+	return fmt.Sprintf("mvcc: the response needs at least %d bytes of memory, which exceeds its reservation", e.MemoryBytes)
+}
+
+// checkReservation counts items before those from the disk are decompressed. s may be nil.
+func (s *Scratch) checkReservation(items []item) error {
+	if s == nil || s.MaxResponseBytes == 0 {
+		return nil
+	}
+	for i := range items {
+		s.responseBytes += int64(len(items[i].key) + responseItemBytes + items[i].estimateValueBytes() + items[i].countReadBytes())
+	}
+	if s.responseBytes > s.MaxResponseBytes {
+		return &ReservationError{s.responseBytes}
+	}
+	return nil
+}
+
+// countChunkItems returns how many of items, at least one, make up a chunk of RangeStream.
+func (s *Store) countChunkItems(items []item) (count int) {
+	for chunkBytes := 0; count < len(items) && chunkBytes < s.config.StepBytes; count++ {
+		chunkBytes += len(items[count].key) + versionOverheadBytes + items[count].estimateValueBytes()
+	}
+	return count
+}
+
+// truncateItems applies the byte limits of visitChange again, to the fetched values.
+func (r *changeReader) truncateItems() {
+	var start revisionStart
+	itemIndex, remainingBytes := 0, r.maxBytes
+	for eventIndex, hasPrevious := range r.hasPrevious {
+		change := r.items[itemIndex].record.getChangeID()
+		if r.splitsRevisions || change.revision != start.revision {
+			start = revisionStart{change.revision, itemIndex, eventIndex, remainingBytes}
+		}
+		for end := itemIndex + 1 + int(getFlag(hasPrevious, 1)); itemIndex < end; itemIndex++ {
+			remainingBytes -= len(r.items[itemIndex].key) + r.items[itemIndex].estimateValueBytes()
+		}
+		isFull := start.remainingBytes <= 0
+		if isFull || !r.splitsRevisions && start.remainingBytes-remainingBytes > r.maxRevisionBytes {
+			r.items, r.hasPrevious = slices.Delete(r.items, start.itemCount, len(r.items)), r.hasPrevious[:start.eventCount]
+			r.nextRevision, r.nextSequence, r.isNextLarge = change.revision, change.sequence, !isFull
+			return
+		}
+	}
+}
