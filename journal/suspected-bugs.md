@@ -1,6 +1,6 @@
 # Suspected bugs
 
-Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0 or 869633b. Bugs from 601 on are their finds, and each has a file here.
+Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0, 869633b or ae9a675. Bugs from 601 on are their finds, and each has a file here.
 
 | Suspicion | Result |
 |---|---|
@@ -34,27 +34,34 @@ Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0 or 86
 | Simulator seeds 1802 at e224c60 and 916342 at 0126768 | An overload of a 4 KiB log (see bug 652), and bug 671 |
 | `TestLeasesExpireWithRareHeartbeatsOnLongLinks` fails on other seeds | Its workload then renews or revokes the lease. In 30 seeds, each expiry was at most 450 ms late. |
 | Blocking UDP on all members causes a handoff | Not in five cycles |
+| A real cgroup's memory limit | Bug 726; 56 rounds of fills and faults at 512 MiB had no kill |
+| Response times allow fast password guessing | Yes; see bug 217 |
+| A pause stalls one-endpoint clients | Bug 719 |
+| The proxy answers `no leader` without a search | Bug 725 |
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
-About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692.
+About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692, and 1,201,199 at ae9a675 showed nothing.
 
 ## Not tried
 
 - A follower stops silently at a batch of an unknown version. An import from a member whose apply has just failed.
 - Forwarded watch windows, blocked output and request IDs have no budget.
-- Two members that quarantine unreadable data at once. Simulator seed 4507 at 7aa4524. A real cgroup's memory limit.
+- Two members that quarantine unreadable data at once. Simulator seed 4507 at 7aa4524.
 - One member exit in a run with two proxies and `--max-concurrent-streams=40`, whose logs were lost. It did not recur in 18 runs.
-- A member that joined on a lost addition may keep that ID. Members that different releases restored may have unequal auth revisions.
+- A member that joined on a lost addition may keep that ID.
 - With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
 - Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
-- A remembered password is accepted before bcrypt, so response times may allow fast online guessing.
-- `TestRandomFaults/3` with seed 1799485841001 at fc17961 had no leader after the holder of a stop token was wiped. By reading that needs the operator,
-  but `requireProgress` counts the stopped member's disk as verified.
-- After a member's pause, watches of clients with only that endpoint stalled for over 15 s in 7 of 26 runs. They shared an address with a client of five endpoints, so a drain probably held them (bug 414).
-- Unary calls that require a leader get `no leader` from the proxy without a search for another member.
+- With equal one-CPU quotas on a busy machine, saturating writes caused a `cpu_starved` handoff in 3 of 5 runs, and drains in at least two. No call failed.
+- The record check does not model the revisions that `accept-unverified-disks` skips, so it has not checked the history after that command.
+- Until a value's first read after a restart, a forwarded call reserves its compressed size.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
 
-The causes were not traced: `TestClientsMoveAtABoundedRate`,
-`TestFleetRunsWithAuthAndASharedPrefix` and `TestRestoredClusterEqualsItsSourceAtEveryRevision`.
+Each was repeated on two cores beside 12 busy loops, at ae9a675.
+
+| Test | Result |
+|---|---|
+| `TestClientsMoveAtABoundedRate` | "slow links" failed 4 of 4 runs. All members had seconds of slow time, and by design none drains unless its peers are faster. |
+| `TestFleetRunsWithAuthAndASharedPrefix` | Its etcd case failed 2 of 3 runs, because etcd was overloaded. steadykv passed all three. |
+| `TestRestoredClusterEqualsItsSourceAtEveryRevision` | 10 runs passed, so its cause is unknown. |
