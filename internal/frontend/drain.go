@@ -318,6 +318,9 @@ func (d *drain) sendGoAway(conn *Connection, maxPingTimeout time.Duration) {
 		shortenRetransmissionTimeout(conn.socket.raw)
 	}
 	limitRetransmissionBackoff(conn.socket.raw)
+	if sample, _ := readLinkSample(conn.socket.raw); sample.lossCount > 0 {
+		enableBBR(conn.socket.raw)
+	}
 	if conn.getClientKind() == ClientRetrying {
 		conn.grpc.DrainPromptly(pingTimeout)
 	} else {

@@ -192,6 +192,7 @@ func (m *linkMonitor) sampleLinks(now time.Time) {
 			if link.slowPeriodCount == 1 && link.slowTime.Equal(now) {
 				// The timeout adapts over several round trips, so a drain is too late to start.
 				shortenRetransmissionTimeout(link.connection.socket.raw)
+				enableBBR(link.connection.socket.raw)
 			}
 		}
 		if ok && !link.isExpired(now) && !link.connection.IsDraining() {

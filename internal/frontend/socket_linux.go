@@ -34,6 +34,16 @@ func shortenRetransmissionTimeout(raw descriptorOwner) {
 	})
 }
 
+// enableBBR replaces CUBIC or Reno, which take every lost packet for congestion, and deliver a few KB/s under
+// 30% loss. Errors are ignored, because the kernel may lack BBR or not allow it.
+func enableBBR(raw descriptorOwner) {
+	_ = raw.Control(func(descriptor uintptr) {
+		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "cubic" || name == "reno" {
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		}
+	})
+}
+
 // limitRetransmissionBackoff caps the socket's retransmission timeout at the least
 // that Linux allows. The cap alone would make the kernel abandon the connection after
 // seconds, without telling the client, so TCP_USER_TIMEOUT restores the usual 15 minutes.

@@ -23,4 +23,6 @@ func readNetworkIdentity() string {
 
 func shortenRetransmissionTimeout(descriptorOwner) {}
 
+func enableBBR(descriptorOwner) {}
+
 func limitRetransmissionBackoff(descriptorOwner) {}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"steadykv/internal/testhttp2"
 )
 
@@ -47,4 +49,36 @@ func TestNoTrialBeginsWhileStreamsOfItsAddressMove(t *testing.T) {
 	}
 	f.setAcceptedBytes(client, 1<<20)
 	f.waitForHeld(0)
+}
+
+func TestConnectionThatLosesPacketsSwitchesToBBR(t *testing.T) {
+	t.Parallel()
+	for _, isDrained := range []bool{false, true} {
+		f := newDrainFixture(t, false)
+		client, conn := f.connectRawClient()
+		for _, name := range []string{"bbr", "reno"} {
+			var err error
+			_ = conn.socket.raw.Control(func(descriptor uintptr) {
+				err = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+			})
+			if err != nil {
+				t.Skipf("select the congestion controller %s: %v", name, err)
+			}
+		}
+		conn.RecordStream()
+		conn.client.lastRequestTime.Store(0)
+		if f.losePackets(client, conn); isDrained {
+			f.startDrain()
+		}
+		f.waitUntil("the connection uses BBR", func() bool {
+			if !isDrained {
+				f.drained.MeasureLinks(time.Now())
+			}
+			var name string
+			_ = conn.socket.raw.Control(func(descriptor uintptr) {
+				name, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			})
+			return name == "bbr"
+		})
+	}
 }
