@@ -117,10 +117,20 @@ func (w *watchSession) sendQueued() error {
 		if needsLogin && w.authorizer.hasAuthChanged() {
 			w.revokeWatches()
 		}
-		w.stream.Finish()
+		if c, isMemberCall := w.call.(*call); isMemberCall && c.isMovedByDrain() {
+			w.stream.FinishWithoutBacklog()
+		} else {
+			w.stream.Finish()
+		}
 		_ = w.sendRemaining()
 	}
 	return w.call.GetCause()
+}
+
+// isMovedByDrain reports whether the client resumes the interrupted stream on a member that delivers its events sooner.
+func (c *call) isMovedByDrain() bool {
+	decision, _ := c.server.member.GetDecision()
+	return decision.IsDrained && decision.MayRedirect && errors.Is(c.GetCause(), errStreamMoved)
 }
 
 // sendRemaining sends the responses of a stream that queues no more.

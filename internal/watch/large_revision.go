@@ -111,7 +111,9 @@ func (s *Stream) enqueueUnloaded(w *watcher, revision int64, retained *retainedR
 	if retained != nil {
 		retained.responseCount.Add(1)
 	}
-	w.lastSequence = s.queue.push(queuedResponse{watchID: w.id, watcher: w, firstRevision: revision, revision: revision, retained: retained})
+	w.lastSequence = s.queue.push(queuedResponse{
+		watchID: w.id, watcher: w, firstRevision: revision, isConsecutive: w.lastRevision == revision-1, revision: revision, retained: retained,
+	})
 	w.hasEvents, w.lastRevision = true, revision
 }
 

@@ -156,11 +156,16 @@ func (s *Stream) NotifyIdle() {
 func (s *Stream) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.finishExcept(nil)
+}
+
+// finishExcept is Finish without progress for the watchers in excluded. The caller holds mutex.
+func (s *Stream) finishExcept(excluded map[*watcher]bool) {
 	revision := s.getLiveRevision()
-	if s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
+	if len(excluded) == 0 && s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
 		s.enqueueStreamProgress(revision)
 	} else {
-		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision }) {
+		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision && !excluded[w] }) {
 			switch {
 			case w.state == stateLive && w.startRevision <= revision:
 				s.enqueueProgress(w, max(revision, w.nextRevision-1))

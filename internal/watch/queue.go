@@ -49,7 +49,9 @@ type queuedResponse struct {
 	isPartial bool
 	// ownsWatcher is true in the last response of a canceled watch.
 	ownsWatcher bool
-	watchID     int64
+	// isConsecutive is true if the previous event of the watch is at firstRevision-1.
+	isConsecutive bool
+	watchID       int64
 	// revision is that of the header, or the compact revision for kindCompacted.
 	revision int64
 	// firstRevision is that of the first event.
@@ -186,7 +188,9 @@ func (s *Stream) enqueueEvent(w *watcher, event *sharedEvent) {
 		last = &q.getResponses()[w.lastSequence-q.headSequence]
 	}
 	if last == nil || last.list == nil || last.revision != event.revision && last.bytes+bytes > s.hub.config.MaxResponseBytes {
-		w.lastSequence = q.push(queuedResponse{watchID: w.id, watcher: w, firstRevision: event.revision, list: eventLists.Get().(*eventList)})
+		w.lastSequence = q.push(queuedResponse{
+			watchID: w.id, watcher: w, firstRevision: event.revision, isConsecutive: w.lastRevision == event.revision-1, list: eventLists.Get().(*eventList),
+		})
 		last = &q.getResponses()[w.lastSequence-q.headSequence]
 	}
 	event.referenceCount.Add(1)
