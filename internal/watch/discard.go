@@ -16,7 +16,7 @@ func (s *Stream) FinishWithoutBacklog() {
 		if w := response.watcher; response.kind == kindEvents && !hasDiscardedEvents[w] {
 			hasDiscardedEvents[w] = true
 			// Otherwise the client resumes at firstRevision anyway, and clientv3 up to 3.5.7 would resume before it.
-			if response.firstRevision > w.startRevision && !response.isConsecutive {
+			if response.firstRevision > max(w.startRevision, response.previousRevision+1) {
 				replacement = queuedResponse{kind: kindProgress, watchID: w.id, revision: response.firstRevision - 1}
 			}
 		}

@@ -72,8 +72,7 @@ func (c *resumingClient) checkResumption(t *testing.T, hasRequestedProgress bool
 		case w.isCompacted:
 		case len(w.fragments) > 0:
 			t.Errorf("watch %v ended inside a response", w.request)
-		// A large revision counts as an event even if the filters accept nothing of it.
-		case last == kindCreated && w.request.StartRevision == 0 && len(w.request.Filters) == 0:
+		case last == kindCreated && w.request.StartRevision == 0:
 			t.Errorf("watch %v would resume at the revision of its creation", w.request)
 		case last == kindProgress && !hasRequestedProgress && (w.nextRevision-1 == c.eventRevisions[w] || w.nextRevision <= w.request.StartRevision):
 			t.Errorf("watch %v got progress at revision %d, which clientv3 3.5.7 would repeat", w.request, w.nextRevision-1)
@@ -87,6 +86,7 @@ func TestWatchesResumeExactlyAfterRandomBacklogsAreDiscarded(t *testing.T) {
 		random, source := rand.New(rand.NewPCG(seed, 0)), newFakeSource()
 		hub, requestsProgress := newSmallHub(random, source, nil), seed%2 == 0
 		client := resumingClient{newModelClient(source, hub, map[string]int{}), map[*modelWatch]responseKind{}, map[*modelWatch]int64{}}
+		client.stream.MarkClientV3()
 		for range 20 + random.IntN(150) {
 			switch choice := random.IntN(100); {
 			case choice < 40:

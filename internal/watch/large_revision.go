@@ -112,9 +112,24 @@ func (s *Stream) enqueueUnloaded(w *watcher, revision int64, retained *retainedR
 		retained.responseCount.Add(1)
 	}
 	w.lastSequence = s.queue.push(queuedResponse{
-		watchID: w.id, watcher: w, firstRevision: revision, isConsecutive: w.lastRevision == revision-1, revision: revision, retained: retained,
+		watchID: w.id, watcher: w, firstRevision: revision, previousRevision: w.lastRevision, revision: revision, retained: retained,
 	})
 	w.hasEvents, w.lastRevision = true, revision
+}
+
+// undoEmptyResponse records that the first response has no event. It returns true if Finish has already
+// taken that response for an event, and may therefore have omitted the progress that clientv3 needs.
+func (s *Stream) undoEmptyResponse() (needsProgress bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	responses := s.queue.getResponses()
+	empty, w := &responses[0], responses[0].watcher
+	if w.lastRevision == empty.revision {
+		w.lastRevision = empty.previousRevision
+	} else if index := slices.IndexFunc(responses, func(r queuedResponse) bool { return r.watcher == w && r.previousRevision == empty.revision }); index >= 0 {
+		responses[index].previousRevision = empty.previousRevision
+	}
+	return s.isFinished && s.progress.isClientV3 && w.state != stateEnded
 }
 
 func (h *Hub) releaseRetained(retained *retainedRevision) {

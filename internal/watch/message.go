@@ -152,7 +152,11 @@ func (s *Stream) NextMessage(fillHeader func(*pb.ResponseHeader), isBlocked func
 				return Message{}, newUnreadableError(err.Error())
 			}
 		case s.reader.Len() == 0: // The watch's filter accepts no event of a large revision.
-			s.finishResponse()
+			needsProgress := s.undoEmptyResponse()
+			if s.finishResponse(); needsProgress {
+				progress := queuedResponse{kind: kindProgress, watchID: response.watchID, revision: response.revision}
+				return Message{Head: progress.encode(false, fillHeader)}, nil
+			}
 		default:
 			return Message{Head: response.encode(s.reader.isFragment, fillHeader), Rest: s.reader}, nil
 		}

@@ -49,11 +49,11 @@ type queuedResponse struct {
 	isPartial bool
 	// ownsWatcher is true in the last response of a canceled watch.
 	ownsWatcher bool
-	// isConsecutive is true if the previous event of the watch is at firstRevision-1.
-	isConsecutive bool
-	watchID       int64
+	watchID     int64
 	// revision is that of the header, or the compact revision for kindCompacted.
 	revision int64
+	// previousRevision is that of the watch's event before this response, or 0.
+	previousRevision int64
 	// firstRevision is that of the first event.
 	firstRevision int64
 	bytes         int
@@ -189,7 +189,7 @@ func (s *Stream) enqueueEvent(w *watcher, event *sharedEvent) {
 	}
 	if last == nil || last.list == nil || last.revision != event.revision && last.bytes+bytes > s.hub.config.MaxResponseBytes {
 		w.lastSequence = q.push(queuedResponse{
-			watchID: w.id, watcher: w, firstRevision: event.revision, isConsecutive: w.lastRevision == event.revision-1, list: eventLists.Get().(*eventList),
+			watchID: w.id, watcher: w, firstRevision: event.revision, previousRevision: w.lastRevision, list: eventLists.Get().(*eventList),
 		})
 		last = &q.getResponses()[w.lastSequence-q.headSequence]
 	}
