@@ -21,24 +21,28 @@ type Clock struct {
 
 	// roundAge is the time since the last round, and surplus what recent rounds counted beyond MinRoundTime.
 	roundAge, surplus time.Duration
+	// roundRunningTime is the part of roundAge in which the process may have run. A round counts no more.
+	roundRunningTime time.Duration
 	// confirmed is the time counted before the quorum's last answer, and
 	// unconfirmed the time since, which a long silence cancels.
 	confirmed, unconfirmed time.Duration
 	now, silence           time.Duration
 }
 
-// Advance takes the time elapsed since the previous call, and the age of the quorum's last answer.
-func (c *Clock) Advance(elapsed, silence time.Duration) {
+// Advance takes the time elapsed since the previous call, the part of it in which the process may have run,
+// and the age of the quorum's last answer.
+func (c *Clock) Advance(elapsed, running, silence time.Duration) {
 	if c.silence+elapsed > c.MaxSilence {
 		c.unconfirmed = 0
 	} else if elapsed <= c.MaxStepGap {
-		c.unconfirmed += elapsed
+		c.unconfirmed += running
 	}
 	answered := max(0, c.unconfirmed-silence)
 	c.roundAge, c.surplus = c.roundAge+elapsed, min(c.surplus+answered, maxSurplus)
-	if elapsed > 0 && silence <= c.silence && c.roundAge >= c.MaxSilence {
-		c.confirmed += max(0, c.MinRoundTime-c.surplus)
-		c.roundAge, c.surplus = 0, max(0, c.surplus-c.MinRoundTime)
+	if c.roundRunningTime += running; elapsed > 0 && silence <= c.silence && c.roundAge >= c.MaxSilence {
+		roundTime := min(c.MinRoundTime, c.roundRunningTime)
+		c.confirmed += max(0, roundTime-c.surplus)
+		c.roundAge, c.roundRunningTime, c.surplus = 0, 0, max(0, c.surplus-roundTime)
 	}
 	c.confirmed, c.unconfirmed, c.silence = c.confirmed+answered, c.unconfirmed-answered, silence
 	c.now = max(c.now, c.confirmed+c.unconfirmed)

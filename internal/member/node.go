@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/formation"
+	"steadykv/internal/processors"
 	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/state"
@@ -62,6 +63,7 @@ type node struct {
 	tunnels             *tunnel.Endpoint
 	quota               *quota
 	growth              *growthWindow
+	runningClock        processors.RunningClock
 }
 
 func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isFounder bool) *node {
@@ -80,6 +82,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	}
 	n.network.SetConfiguration(initialPeers.Configuration)
 	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
+	n.runningClock.FirstPauseDuration = replica.MaxLeaseStepGap
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: incarnation, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
@@ -89,7 +92,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
 		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
-		MaxLearners: m.config.MaxLearners,
+		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime,
 	}, restored, 0)
 	n.startStatus = n.replica.GetRaftStatus()
 	n.machine.Store().SetPeers(n.newValuePeers())
@@ -110,7 +113,7 @@ func (n *node) run() {
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
-		n.recordPeerURLHistory, n.recordRecoveries, n.collectMaxVersions, n.updateHostRecords,
+		n.recordPeerURLHistory, n.recordRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

@@ -86,6 +86,8 @@ type Config struct {
 	MaxExpiryCost int
 	// MaxLearners, unless 0, limits the permanent learners that this member adds as leader.
 	MaxLearners int
+	// TakeRunningTime, unless nil, returns for how long the process may have run since its previous call.
+	TakeRunningTime func() time.Duration
 
 	Log     Log
 	Machine *state.Machine
@@ -194,7 +196,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	gap := r.advanceClock(now)
 	r.core.SetAppendAllowance(r.config.Log.GetAppendAllowance())
 	r.drainMessages()
-	r.leaseClock.Advance(gap, r.core.MeasureQuorumSilence(now))
+	r.leaseClock.Advance(gap, r.takeRunningTime(gap), r.core.MeasureQuorumSilence(now))
 	r.absorbApplied()
 	// Ticks that are slightly early count, or every other one would be skipped.
 	isTick := now >= r.nextTickAt-TickInterval/4

@@ -95,3 +95,22 @@ func waitForExpiry(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
 		return err == nil && response.TTL == -1
 	})
 }
+
+// These pauses are shorter than a tick, so no step of the member is late enough to reveal them.
+func TestShortPausesDoNotCountAgainstLease(t *testing.T) {
+	const ttl = 2 * time.Second
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1, Arguments: []string{"--election-timeout=1000"}})
+	client, startedAt := cluster.NewClient(cluster.WaitForLeader()), time.Now()
+	granted, err := client.Grant(harness.NewContext(t), int64(ttl.Seconds()))
+	harness.RequireNoError(t, err)
+	var pausedTime time.Duration
+	for time.Since(startedAt) < ttl {
+		pausedTime += pauseMembers(t, cluster.Members, 3*time.Millisecond)
+		time.Sleep(2 * time.Millisecond)
+	}
+	waitForExpiry(t, client, granted.ID)
+	if servingTime := time.Since(startedAt) - pausedTime; servingTime < ttl {
+		t.Fatalf("the lease expired after %v of service and %v of pauses, expected at least %v of service", servingTime, pausedTime, ttl)
+	}
+}

@@ -1,0 +1,82 @@
+package processors
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// After each SIGCONT, a RunningClock takes resumeSampleCount samples at resumeSampleInterval.
+	resumeSampleCount    = 500
+	resumeSampleInterval = 100 * time.Microsecond
+	// maxSampleGap is the longest interval between two of those samples that counts as running time.
+	maxSampleGap = 500 * time.Microsecond
+)
+
+// RunningClock measures time without the pauses that end with SIGCONT. A process cannot observe the start
+// of a pause, so the clock samples frequently after one, in case more follow. It is safe for concurrent use.
+type RunningClock struct {
+	// FirstPauseDuration is deducted for a pause that began while the clock did not sample.
+	FirstPauseDuration time.Duration
+
+	mutex      sync.Mutex
+	isSampling bool
+	sampleTime time.Time
+	// runningTime is negative while a deduction is outstanding.
+	runningTime time.Duration
+}
+
+// TakeRunningTime returns the running time since its previous call.
+func (c *RunningClock) TakeRunningTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addSample(time.Now())
+	taken := max(c.runningTime, 0)
+	c.runningTime -= taken
+	return taken
+}
+
+// addSample requires mutex.
+func (c *RunningClock) addSample(now time.Time) {
+	if gap := now.Sub(c.sampleTime); !c.sampleTime.IsZero() && (!c.isSampling || gap <= maxSampleGap) {
+		c.runningTime += gap
+	}
+	c.sampleTime = now
+}
+
+// setSampling also takes a sample.
+func (c *RunningClock) setSampling(isSampling bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isSampling && !c.isSampling {
+		c.isSampling, c.runningTime = true, min(c.runningTime, 0)-c.FirstPauseDuration
+	}
+	c.addSample(time.Now())
+	c.isSampling = isSampling
+}
+
+// Run handles SIGCONT until ctx ends, and returns nil.
+func (c *RunningClock) Run(ctx context.Context) error {
+	resumed := make(chan os.Signal, 1)
+	signal.Notify(resumed, unix.SIGCONT)
+	defer signal.Stop(resumed)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-resumed:
+		}
+		for count := 0; count < resumeSampleCount && len(resumed) == 0 && ctx.Err() == nil; count++ {
+			c.setSampling(true)
+			// The runtime rounds a shorter time.Sleep up to 1 ms. An interrupted call only samples earlier.
+			timeout := unix.NsecToTimeval(int64(resumeSampleInterval))
+			_, _ = unix.Select(0, nil, nil, nil, &timeout)
+		}
+		c.setSampling(len(resumed) > 0)
+	}
+}
