@@ -34,3 +34,7 @@ in the order 1, 2, 3, 1, 2: a read of revision 2 then failed as compacted before
 **Left.** Gaps still merge below cluster version 3, because an earlier release would quarantine a checkpoint with the list, and the replay of its log has
 backfills of merged gaps. `TestRevisionsBetweenTwoImportsAreNoGapInClusterVersion2` is an expected failure. They also merge beyond 4,096 pending gaps, and when
 an import on a nearly full disk discards keys, which really removes their history.
+
+**Attempt for cluster version 2.** The leader compacted nothing below version 3. With the three processes above and `--max-cluster-version=2`, the read of revision 2
+then failed with `Unavailable` instead of as compacted, because no member serves a revision inside its merged gap. That saves no history and ends no backfill, so it was not kept.
+Separate gaps need records that 04687cf cannot replay, and going back to it is the purpose of that option. Without the option, version 2 means that a member runs 04687cf, and a leader of this release then compacts nothing.

@@ -5,6 +5,10 @@
 - **Cause.** clientv3, also 3.7.4, resumes such a watch *at* its "created" revision. That request equals the one of a new watch from that revision, which must get the event, so only the first member can help.
 - **Attempt.** A progress response after each such creation made the tester's script pass. But clientv3 passes it on: every such watch began with a response without events,
   and `etcdctl watch` printed `progress notify: 2`. A program that waits for a change with `<-client.Watch(...)` would continue at once, without any fault. That is worse, so it was not kept.
-- **Not tried.** A "created" revision one higher would resume exactly, but a program that reads it with `WithCreatedNotify` and continues after it would lose an event.
+- **Second attempt.** A "created" revision one higher passed both tests below. But a program that continues after that revision loses an event without any fault:
+  a watch through etcd's `grpc-proxy` 3.7.4 missed its first put in 2 of 2 runs, and in 0 of 2 without the attempt.
+- **Why no response can fix it.** The kill can follow the "created" response directly, so that response must set the resume revision. clientv3 takes it from the header's revision
+  or from the last event. A program with `WithCreatedNotify` receives both, and that option is not sent. So the response needs a revision that is too high, or an event from before the creation.
+  An empty revision for each such watch would avoid both, but turn watches into writes, and give later writes other revisions than on etcd.
 - **Test.** `faults.TestIdleWatchGetsNoEarlierWriteAfterAKill` is expected to fail. `faults.TestFirstResponseOfAWatchIsItsFirstEvent` fails with the attempt.
 - **Not affected.** A watch with a start revision, and a graceful stop of a member or the proxy (bug 682).

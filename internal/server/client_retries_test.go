@@ -22,6 +22,17 @@ func TestRepeatedGrantCreatesOneLease(t *testing.T) {
 	}
 }
 
+func TestRepeatedRevokeSucceeds(t *testing.T) {
+	knownbug.ExpectFailure(t, 125, "requested lease not found")
+	leader, _ := findLeader(startCluster(t, 1))
+	ctx, leases := newContext(t), pb.NewLeaseClient(leader.dial())
+	request := &pb.LeaseRevokeRequest{ID: requireValue(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 600})).ID}
+	requireValue(leases.LeaseRevoke(ctx, request))
+	if _, err := leases.LeaseRevoke(ctx, request); err != nil {
+		t.Errorf("the retry of a Revoke that took effect failed: %v", err)
+	}
+}
+
 // A client that has received nothing since the creation of its watch resumes at that revision.
 func TestIdleWatchResumesAfterACompaction(t *testing.T) {
 	knownbug.ExpectFailure(t, 130, "missed nothing")

@@ -12,6 +12,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
@@ -25,8 +26,8 @@ type watchProcess struct {
 	hasExited bool
 }
 
-func startWatchProcess(t *testing.T, release harness.EtcdRelease, endpoints []string, startRevision int64, keys []string) *watchProcess {
-	arguments := []string{"--endpoints=" + strings.Join(endpoints, ",")}
+func startWatchProcess(t *testing.T, release harness.EtcdRelease, endpoints []string, startRevision int64, keys []string, extraArguments ...string) *watchProcess {
+	arguments := append([]string{"--endpoints=" + strings.Join(endpoints, ",")}, extraArguments...)
 	var binary string
 	if release == harness.Etcd34 {
 		binary, arguments = harness.FindEtcd34Program(t, "etcdctl"), append(arguments, "watch", "--interactive")
@@ -175,5 +176,31 @@ func TestGoClientsGetEachEventOnceWhenForwardingEnds(t *testing.T) {
 			f.deliverEvent("busy")
 			f.deliverEvent("idle")
 		})
+	}
+}
+
+func TestClient357RepeatsNoEventAfterRequestedProgress(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 130, "repeated an event")
+	checkResumptionAfterRequestedProgress(t, harness.Etcd357)
+}
+
+func TestLaterClientRepeatsNoEventAfterRequestedProgress(t *testing.T) {
+	t.Parallel()
+	checkResumptionAfterRequestedProgress(t, harness.Etcd35)
+}
+
+func checkResumptionAfterRequestedProgress(t *testing.T, release harness.EtcdRelease) {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	f := &resumeFixture{t: t, writer: cluster.NewClient(), values: map[string][]string{}}
+	revision := f.putKey("key")
+	process := startWatchProcess(t, release, cluster.Endpoints(), revision, []string{"key"}, "--request-progress")
+	process.waitForValue(t, "progress", fmt.Sprint(revision))
+	cluster.Members[0].Kill()
+	cluster.StartMembers(cluster.Members[0])
+	f.writer = cluster.NewClient()
+	f.putKey("key")
+	if actual := process.waitForValue(t, "key", "1"); !slices.Equal(actual, f.values["key"]) {
+		t.Errorf("client %s lost or repeated an event: %v", release, actual)
 	}
 }
