@@ -15,7 +15,7 @@ of their token that dials them. If it dials only later, they exit once half as m
 **Cost.** A new cluster forms no earlier than 600 ms after the start of its last member. One that reuses the addresses and the token of a cluster that still runs joins it or is stopped by it.
 
 **Second fix** (`internal/member/host_record.go`, `former_peers.go`). The first proof said that nothing on the machine tells a wipe from a first start. That holds only after a reboot.
-A member now keeps its membership in `--marker-dir`. Before empty founders form a cluster, they ask those former peers, and rejoin one that still lists them.
+A member now keeps its membership in `--marker-dir`. Before empty founders form a cluster, they ask those former peers, and rejoin one that still lists their names, with the same token.
 They wait while such a peer loads its directory, and for 10 s if it is unreachable. A refused connection, or another token, causes no wait.
 
 `TestWipedSoleFounderRejoinsPeersThatCannotDialIt` and `TestWipedSoleFounderWaitsForPausedPeers` fail without it. The three variants of `wiped_founder.py` hold if they keep the markers.

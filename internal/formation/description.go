@@ -14,7 +14,7 @@ const descriptionVersion = 2
 // AppendDescription appends identity with the fields that no data directory records:
 //
 //	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
-//	is-serving byte | has-unconfirmed-addition byte | token digest uint64
+//	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -34,7 +34,10 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	reader := wire.NewReader(data[1:])
 	maxVersion, commitIndex, encodedIdentity, encodedConfiguration := reader.Byte(), reader.Uint64(), reader.Text(), reader.Text()
-	isServing, hasUnconfirmedAddition, tokenDigest := reader.Bool(), reader.Bool(), reader.Uint64()
+	isServing, hasUnconfirmedAddition, tokenDigest := reader.Bool(), reader.Bool(), uint64(0)
+	if reader.Remaining() > 0 {
+		tokenDigest = reader.Uint64()
+	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}

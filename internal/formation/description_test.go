@@ -43,6 +43,13 @@ func TestMemberWithURLsOfTwoMembersTakesNeitherID(t *testing.T) {
 	}
 }
 
+func TestDescriptionNeedsNoTokenDigest(t *testing.T) {
+	encoded := AppendDescription(nil, createDescription(t, listPeers(3), 0, 7))
+	if identity, err := DecodeDescription(encoded[:len(encoded)-8]); err != nil || identity.ClusterID != 7 || identity.TokenDigest != 0 {
+		t.Errorf("identity=%+v, err=%v; expected cluster 7 without a token digest", identity, err)
+	}
+}
+
 func FuzzDecodeDescription(f *testing.F) {
 	seed := createIdentity(f, listPeers(3), 0, 1, 2)
 	seed.FirstConfiguration = seed.Position.Configuration

@@ -16,7 +16,7 @@ import (
 // formerPeerTimeout is how long an unreachable former peer delays a new cluster. Its machine may no longer exist.
 const formerPeerTimeout = 10 * time.Second
 
-// queryFormerPeers returns the answers of those of peers that still have predecessor as a member.
+// queryFormerPeers returns the answers of those of peers that are in predecessor's cluster, and list this member's name at its peer URLs.
 // While the error is not nil, this member must not form a cluster. elapsed is the time since the first call.
 func (m *Member) queryFormerPeers(predecessor formation.Identity, peers []formation.Peer, elapsed time.Duration) ([]formation.Identity, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, discoveryTimeout)
@@ -28,8 +28,10 @@ func (m *Member) queryFormerPeers(predecessor formation.Identity, peers []format
 			answer, err := m.queryPeer(ctx, peer)
 			isLoading, isDown := errors.Is(err, transport.RejectionUnavailable), errors.Is(err, syscall.ECONNREFUSED)
 			switch {
-			case err == nil && answer.ClusterID == predecessor.ClusterID && formation.FindByPeerURLs(answer.Position.Configuration, m.getOwnURLs()) != nil:
-				answers[i], failures[i] = answer, fmt.Errorf("member %q expects it", answer.Name)
+			case err == nil && answer.ClusterID == predecessor.ClusterID:
+				if member := formation.FindByPeerURLs(answer.Position.Configuration, m.getOwnURLs()); member != nil && member.Name == m.config.Name {
+					answers[i] = answer
+				}
 			case isLoading, err != nil && !isDown && elapsed < formerPeerTimeout:
 				failures[i] = err
 			}

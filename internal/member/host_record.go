@@ -50,6 +50,8 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 			failureLog.Do(func() { n.logger.Warn("cannot record the membership in --marker-dir", "error", err) })
 		}
 	}
+	// The cluster may have gone back to directories from before a removal.
+	writeRecord(n.getRemovalRecordPath(n.identity.ClusterID, n.identity.ID), false)
 	for recorded := (*raft.Configuration)(nil); ctx.Err() == nil; _ = wait.Sleep(ctx, housekeepingInterval) {
 		if current := n.replica.GetRaftStatus().Configuration; current != recorded {
 			recorded = current

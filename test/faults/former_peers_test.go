@@ -23,11 +23,8 @@ func wipeFounderOfRunningCluster(t *testing.T) (cluster *harness.Cluster, founde
 	putKey(t, cluster, "old", cluster.Members...)
 	waitForVerifiedDisks(cluster, cluster.Members...)
 	founder := cluster.Members[0]
-	const markerFlag = "--marker-dir="
-	flagIndex := slices.IndexFunc(founder.Arguments, func(argument string) bool { return strings.HasPrefix(argument, markerFlag) })
 	harness.WaitUntil(t, "the founder has recorded its peers", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(founder.Arguments[flagIndex][len(markerFlag):], "membership-*[0-9a-f]"))
-		return slices.ContainsFunc(paths, func(path string) bool {
+		return slices.ContainsFunc(listHostRecords(founder, "membership"), func(path string) bool {
 			content, _ := os.ReadFile(path)
 			return bytes.Contains(content, []byte(cluster.Members[2].PeerURL))
 		})
@@ -81,4 +78,42 @@ func TestNewClusterFormsAfterAllDirectoriesWereDeleted(t *testing.T) {
 			putKey(t, cluster, "new", cluster.Members[0])
 		})
 	}
+}
+
+func TestEmptiedMachineWithAnotherNameFormsNewCluster(t *testing.T) {
+	cluster, founderID := wipeFounderOfRunningCluster(t)
+	founder := cluster.Members[0]
+	for _, peer := range cluster.Members[1:] {
+		cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{founderID}}})
+	}
+	founder.Name, founder.InitialCluster = "other", "other="+founder.PeerURL
+	startWithoutWaiting(t, founder)
+	harness.WaitUntil(t, "the machine has a cluster again", func() bool { return cluster.CountInLog(founder, "became a member") == 2 })
+	if cluster.CountInLog(founder, `"is_founder":true`) != 2 {
+		t.Fatal("a member with another name has joined the former cluster")
+	}
+}
+
+func TestRemovalRecordEndsWhenItsMemberRunsAgain(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	removed := cluster.Members[0]
+	removed.Kill()
+	cluster.CopyData(removed)
+	cluster.StartMembers(removed)
+	removeMember(t, cluster, cluster.NewClient(cluster.Members[1:]...), removed)
+	if paths := listHostRecords(removed, "removal"); len(paths) != 1 {
+		t.Fatalf("the removal records are %q, expected one", paths)
+	}
+	cluster.Kill()
+	cluster.RollBackData(removed)
+	startWithoutWaiting(t, removed)
+	harness.WaitUntil(t, "the removal record is deleted", func() bool { return len(listHostRecords(removed, "removal")) == 0 })
+}
+
+func listHostRecords(member *harness.Member, kind string) []string {
+	const markerFlag = "--marker-dir="
+	flagIndex := slices.IndexFunc(member.Arguments, func(argument string) bool { return strings.HasPrefix(argument, markerFlag) })
+	paths, _ := filepath.Glob(filepath.Join(member.Arguments[flagIndex][len(markerFlag):], kind+"-*[0-9a-f]"))
+	return paths
 }
