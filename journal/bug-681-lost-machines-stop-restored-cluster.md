@@ -14,16 +14,13 @@ An emptied survivor joined whichever cluster had the longer log. Of several that
 
 **Cost.** Such a member on the wrong directory exits only once the other cluster serves, and releases before 0.4.0 do not report that. It cannot serve without a quorum of its own cluster.
 
-**Second fix** (`internal/member/replaced_cluster.go`, `formation.DropReplacedClusters`). A quorum of the former cluster still stopped the restored one, and an empty survivor joined the former if no other listed peer ran.
-The [record in the marker directory](bug-112-wiped-founders.md) shows which cluster ran at a peer URL last. A restored member stores that ID once its own cluster has a leader and the other does not serve.
-If that one serves later, the member logs an error and keeps running. An empty member of a restored cluster joins no other that does not serve.
-`TestReturnOfFormerQuorumDoesNotStopRestoredCluster` and `TestEmptySurvivorDoesNotJoinFormerCluster` show it.
-A restore beside a cluster that never stopped is still refused (`TestRestoredMembersExitIfFormerClusterNeverStopped`).
+**Second fix** (`formation.DropReplacedClusters`). An empty survivor joined the former cluster if no other listed peer ran.
+The [record in the marker directory](bug-112-wiped-founders.md) shows which cluster ran at a peer URL last, and an empty member of a restored cluster joins no other that does not serve
+(`TestEmptySurvivorDoesNotJoinFormerCluster`).
 
-The cost is that a client with endpoints of both clusters reaches two stores, as on etcd, until the operator stops the former one. Before, it reached only the former.
+**Failed attempt.** Restored members kept running beside the cluster that they had replaced. That was undone, because it caused [bug 735](bug-735-restored-cluster-splits.md).
 
-**Limits.** A survivor that rebooted before the restore, or ran an earlier release, has no record, and still exits. It cannot tell a returning quorum from a newer cluster
-beside its own outdated directory, which [must not serve](bug-110-foreign-directory.md). An empty survivor still joins the former cluster after a reboot, or if that serves or runs an earlier release.
+**Limits.** A quorum of the former cluster stops restored members that list it. An empty survivor still joins the former cluster after a reboot, or if that serves or runs an earlier release.
 After a reboot it has the files, flags and answers of a wiped member of a cluster that was never restored.
 
-**Expected failures.** `TestReturnOfFormerQuorumDoesNotStopClusterRestoredAfterReboot` and `TestRebootedEmptySurvivorDoesNotJoinFormerCluster`.
+**Expected failures.** `TestReturnOfFormerQuorumDoesNotStopRestoredCluster` and `TestRebootedEmptySurvivorDoesNotJoinFormerCluster`.

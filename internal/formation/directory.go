@@ -15,8 +15,6 @@ type Directory struct {
 	// OwnURLs and Others are this member's and the remaining entries of --initial-cluster.
 	OwnURLs []string
 	Others  []Peer
-	// ReplacedClusterID, unless 0, ran at OwnURLs before the directory's restored cluster, and did not serve when that began to.
-	ReplacedClusterID uint64
 }
 
 // IsSoleVoter reports whether the member would serve without a message from any other.
@@ -89,10 +87,9 @@ func (d Directory) isRestoredAtOwnURLs() bool {
 }
 
 // isClaimedBy reports whether the cluster of answer, which has a member at OwnURLs, is more than the remains of a replaced one:
-// it serves and is not ReplacedClusterID, or has added a member there that has not started.
-// A sole voter accepts any answer, because no peer confirms its directory.
+// it serves, or has added a member there that has not started. A sole voter accepts any answer, because no peer confirms its directory.
 func (d Directory) isClaimedBy(answer Identity) bool {
-	return answer.IsServing && answer.ClusterID != d.ReplacedClusterID || FindByPeerURLs(answer.Position.Configuration, d.OwnURLs).Name == "" || d.IsSoleVoter()
+	return answer.IsServing || FindByPeerURLs(answer.Position.Configuration, d.OwnURLs).Name == "" || d.IsSoleVoter()
 }
 
 // CheckMember fails if the flags describe another member of the directory's cluster: one at OwnURLs that has

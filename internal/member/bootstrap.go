@@ -86,7 +86,6 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		m.loadedNode.Store(n)
 		m.identity.Store(&recorded)
 		n.deferLearners()
-		n.loadReplacedCluster()
 		return n, n.validateDirectory()
 	}
 	predecessor := m.readHostRecord(m.getMembershipRecordPath())
@@ -119,9 +118,6 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsFounder())
 	n := newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified)
 	n.startPeerURLHistory(nil)
-	if identity.StateDigest != 0 && identity.IsFounder() && predecessor.ClusterID != identity.ClusterID {
-		n.replaced.candidateID = predecessor.ClusterID
-	}
 	return n, nil
 }
 

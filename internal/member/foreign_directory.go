@@ -22,10 +22,7 @@ const directoryCheckInterval = time.Second
 const maxUnaddedDialers = 64
 
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
-	return formation.Directory{
-		Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster),
-		ReplacedClusterID: n.replaced.id.Load(),
-	}
+	return formation.Directory{Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
 }
 
 // confirmDirectory delays the start of a member that could serve without any member
@@ -80,9 +77,6 @@ func (n *node) detectForeignDirectory(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if hasLeader {
-				n.recordReplacedCluster()
-			}
 			confirmationCount = n.describeDirectory(n.replica.GetRaftStatus()).CountConfirmations(answers)
 			needsCurrentMembers = needsCurrentMembers && !hasLeader
 		}
@@ -112,7 +106,6 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 	if err != nil {
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
 	}
-	n.logReplacedClusterReturn(answers)
 	for _, answer := range answers {
 		if err := n.checkDeferredLearner(answer); err != nil {
 			return nil, err

@@ -44,7 +44,6 @@ type node struct {
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
 	undescribedDials undescribedDials
-	replaced         replacedCluster
 
 	storage *storage.Storage
 	machine *state.Machine

@@ -12,7 +12,7 @@ import (
 )
 
 // restoreSurvivors restores two survivors of five, which keep their flags, and a new machine, which is last in restored.
-func restoreSurvivors(t *testing.T, isRebooted bool) (cluster *harness.Cluster, restored, lost []*harness.Member) {
+func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []*harness.Member) {
 	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5})
 	// The former cluster gets the longer log.
 	client := cluster.NewClient()
@@ -31,9 +31,7 @@ func restoreSurvivors(t *testing.T, isRebooted bool) (cluster *harness.Cluster, 
 	}
 	restoreMembers(t, path, restored)
 	for _, member := range survivors {
-		if member.InitialCluster = formerList; isRebooted {
-			cluster.DeleteMarkers(member)
-		}
+		member.InitialCluster = formerList
 	}
 	cluster.StartMembers(restored...)
 	return cluster, restored, lost
@@ -41,7 +39,7 @@ func restoreSurvivors(t *testing.T, isRebooted bool) (cluster *harness.Cluster, 
 
 func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t, false)
+	cluster, restored, lost := restoreSurvivors(t)
 	survivors := restored[:2]
 	for _, member := range lost[:2] {
 		harness.RequireNoError(t, member.Start())
@@ -62,43 +60,17 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	cluster.StartMembers(survivors[0])
 }
 
-func requireRestoredClusterServes(t *testing.T, cluster *harness.Cluster, restored []*harness.Member, duration time.Duration) {
-	t.Helper()
+func TestReturnOfFormerQuorumDoesNotStopRestoredCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, 681, "if a restore has replaced that cluster")
+	cluster, restored, lost := restoreSurvivors(t)
+	cluster.StartMembers(lost...)
 	select {
 	case <-restored[0].Exited():
 		t.Fatal("a quorum of the former cluster stopped a restored member")
-	case <-time.After(duration):
+	case <-time.After(harness.Timeout):
 	}
 	_, err := cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
 	harness.RequireNoError(t, err)
-}
-
-func waitForReplacement(t *testing.T, cluster *harness.Cluster, survivors []*harness.Member) {
-	t.Helper()
-	for _, member := range survivors {
-		harness.WaitUntil(t, member.Name+" has recorded the replaced cluster", func() bool { return cluster.CountInLog(member, "has replaced another") > 0 })
-	}
-}
-
-func TestReturnOfFormerQuorumDoesNotStopRestoredCluster(t *testing.T) {
-	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t, false)
-	waitForReplacement(t, cluster, restored[:2])
-	cluster.StartMembers(lost...)
-	requireRestoredClusterServes(t, cluster, restored, 4*time.Second)
-	harness.WaitUntil(t, "a survivor reports the former cluster", func() bool { return cluster.CountInLog(restored[0], "serves again, so its clients") > 0 })
-	restored[0].Kill()
-	cluster.DeleteMarkers(restored[0])
-	cluster.StartMembers(restored[0])
-	requireRestoredClusterServes(t, cluster, restored, 4*time.Second)
-}
-
-// No survivor knows which of the two clusters is the older one.
-func TestReturnOfFormerQuorumDoesNotStopClusterRestoredAfterReboot(t *testing.T) {
-	knownbug.ExpectFailure(t, 681, "if a restore has replaced that cluster")
-	cluster, restored, lost := restoreSurvivors(t, true)
-	cluster.StartMembers(lost...)
-	requireRestoredClusterServes(t, cluster, restored, harness.Timeout)
 }
 
 func TestRestoredMembersExitIfFormerClusterNeverStopped(t *testing.T) {
@@ -133,8 +105,7 @@ func TestRebootedEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
 }
 
 func startEmptySurvivorBesideLostMachines(t *testing.T, isRebooted bool) {
-	cluster, restored, lost := restoreSurvivors(t, false)
-	waitForReplacement(t, cluster, restored[:2])
+	cluster, restored, lost := restoreSurvivors(t)
 	survivor := restored[0]
 	cluster.Kill()
 	if harness.RequireNoError(t, survivor.Wipe()); isRebooted {
