@@ -48,16 +48,54 @@ The last four rows add to a first version of the fix, which applied only to conn
 | Not kept: a minimum retransmission timeout of 8 ms | 1, 2, 5, 7, 10, 12 |
 | Not kept: a TCP reset after 2.5 s | 1, 1, 27, 29, 30, 35 |
 
-**Open.** The end of a stream waits behind its backlog. Even with the second fix it waited behind the bytes that were written before it. Lost acknowledgements inflate TCP's round-trip estimate, so the slowest connections
-send one packet per timeout of 0.7-1 s, and Linux allows no cap below 1 s. Only a reset overtakes that data, and it is sent once: a client that misses it waits until it sends something itself.
-The runs at the reference load on an idle machine have not been made. Loss is not masked without UDP.
+**Third cause.** The test machine's default congestion controller is BBR. With CUBIC, the usual default, which takes each loss for congestion, nearly every busy stream stayed behind.
+
+**Third fix.** A connection that loses packets or stalls switches from CUBIC or Reno to BBR. A stream that a drain moves discards its queued events, and each watch
+gets progress up to its own first discarded event (`watch/discard.go`). Unlike in the second fix, no progress is omitted. Compacted events, a message that has been taken for sending,
+and everything before a creation or cancellation are still sent.
+
+Clients with an event that late, of 352, with three members and 30% loss on a follower, at a load average of 100-250. Each row sums two alternating runs of three loads:
+96 clients with 3 streams of 300 KB/s, 48 with 3 of 2 MB/s, and 32 with 62 of 80 KB/s. No watch had a gap or a duplicate.
+
+| Kernel's default | Code | Over 5 s | Over 25 s |
+|---|---|---|---|
+| CUBIC | Before | 351 | 334 |
+| CUBIC | After | 74 | 12 |
+| BBR | Before | 50 | 22 |
+| BBR | After | 51 | 2 |
+
+Single runs of 176 clients. The differences among the last five rows are within the noise, and none of those was kept.
+
+| Kernel's default | Variant | Over 5 s | Over 25 s |
+|---|---|---|---|
+| CUBIC | Only the discard | 128 | 50 |
+| CUBIC | Only the switch | 45 | 14 |
+| CUBIC | Both, but the switch only at the drain | 43 | 9 |
+| BBR | The discard, and `TCP_NOTSENT_LOWAT` of 16 KiB; the kernel still filled its last buffer to 53 KB | 31 | 5 |
+| BBR | The discard, 8 KiB, and `MSG_EOR` against that | 14 | 1 |
+| BBR | The discard, and a minimum retransmission timeout of 8 ms | 12 | 2 |
+| CUBIC | Both, and a ping every 10 ms of the drain | 25 | 5 |
+| CUBIC | Both, and a ping in each packet, to multiply the acknowledgements | 40 | 5 |
+
+Streams over 5 s late in `steadykv-bench faults --faults loss-all --scale 0.3 --keys 60000 --clients 10 --wide-watch-share 0.8 --compaction-interval 20s --duration 35s`,
+twice on the leader and twice on a follower: with CUBIC 3, 13, 12, 8 before and 1, 0, 2, 5 after; with BBR 7, 1, 1, 1 before and 1, 0, 0, 6 after. No run lost a lease.
+Two runs before the fix failed 1 and 12 calls, and none after it failed any. The machine was overloaded, so latencies say nothing.
+
+**Cost of the third fix.** The next member reads the discarded events from its history. A compaction between the discard and the resumption ends such a watch as compacted.
+A connection keeps BBR after a single lossy or stalled period. A drain makes one more system call for each connection.
+
+**Open.** The end of a stream still waits behind the bytes in the kernel, and one message of each stream. `ss` showed the late connections with 2-70 KB left, a congestion window of 1 and a timeout of 1 s,
+while their clients had nothing to send. Lost acknowledgements inflate TCP's round-trip estimate, Linux allows no cap below 1 s, and a packet and its acknowledgement both arrive only 49% of the time.
+Plain TCP with BBR and the drain's options needed over 5 s for 20 KB on 1 of 60 connections, and for 60 KB on 18. Only a reset overtakes that data. It omits the progress,
+and it is sent once: a client that misses it waits until it sends something itself. Loss is not masked without UDP.
 
 **Tests.** `TestNoTrialBeginsWhileStreamsOfItsAddressMove`, `TestServedConnectionIsDrainedWhenItStalls` and `TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete` fail at 04687cf.
 `TestProxyPrefersTheMemberOnItsMachine` and `TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer` cover the proxy.
+`TestConnectionThatLosesPacketsSwitchesToBBR`, `TestDrainedMemberLeavesTheBacklogToTheNextEndpoint` and `watch.TestWatchesResumeExactlyAfterRandomBacklogsAreDiscarded` cover the third fix.
 
 **Expected failure.** `TestLossOnAllLinksDelaysNoWatch`: some of 992 watch streams are more than 5 s late.
 
-**At the reference load.** Four runs at fc17961, on a nearly idle machine with at most 3% CPU steal, lost no lease. The goal of no late stream is missed in each.
+**At the reference load.** Four runs at fc17961, before the third fix, on a nearly idle machine with at most 3% CPU steal, lost no lease. The goal of no late stream is missed in each.
 
     steadykv-bench faults --keys 400000 --compaction-interval 20s --data-root /dev/shm --warmup 5s --duration 60s --faults loss-all --fresh-clusters --runs 2
 

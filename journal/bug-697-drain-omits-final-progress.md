@@ -5,6 +5,5 @@
   14 idle watches got a put from before their creation. After a compaction, 11 ended as compacted.
 - **Cause.** That fix ended a moved stream without its backlog, and so without the progress behind it. clientv3 resumes a watch that has received nothing *at* its "created" revision.
 - **Fix.** That fix is undone.
-- **Not built.** Progress for the idle watches ahead of the backlog. It needs room in the HTTP/2 window and the end of a partly sent message, so it waits for the same window updates.
-- **Cost.** Under 30% loss, moved streams can again be over 40 s late.
+- **Cost.** Under 30% loss, moved streams were again over 40 s late. The third fix of bug 412 discards the backlog but keeps the progress.
 - **Test.** `TestDrainOfABackloggedStreamDeliversNoEarlierWrite` fails with the undone fix.
