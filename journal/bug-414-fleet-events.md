@@ -16,6 +16,11 @@ The counts equal those of six clients with all endpoints, so the drain holds the
 | End the stream once instead | No lease lost without auth; with a password, 8 of 36 | Under 30% loss, the longest gap between renewals rose from 5.1 to 8.1 s, so it was limited to a starved member |
 | Keep the stream on a starved member | None of 72 lost | With pauses of 900 in 910 ms, 20 of 112 lost, against none before |
 
-Not tried: an early first trial on a starved member, or an endpoint check of keepalive streams while the member is healthy. The fleet's cases have had no attempt.
+**Partial fix.** While at most 32 connections are held, a starved member no longer postpones their first trial and its follow-up.
+In five runs each, the reproduction lost none of 30 leases without auth, and 2 of 30 with a password; before, it lost all. Clients with all endpoints lost none, with pauses of 95, 495 or 900 ms.
+
+**Cost.** With pauses of 495 in 500 ms, 91-125 of about 3,000 puts of clients with all endpoints took over 100 ms, against 16-96. Two of ten runs failed some puts, with and without the fix.
+
+Not tried: an endpoint check of keepalive streams while the member is healthy. The fleet's cases have had no attempt.
 
 **Test.** `TestDrainHoldsNoClientWithOneEndpoint` is an expected failure.

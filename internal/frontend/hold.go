@@ -240,8 +240,11 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 			return nil, false
 		}
 	}
-	// A starved process would send the GOAWAY seconds after the preface.
-	for !next.hasSurplus && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {
+	// A starved process would send the GOAWAY seconds after the preface. A few clients get their first
+	// trials nevertheless, because the lease of one without an alternative would not outlast the wait.
+	isRepeated := held.lastTrial != trialNone && next.kind == trialRegular
+	mayWait := !next.hasSurplus && (isRepeated || d.frontend.CountHeldConnections() > maxDoubtfulCount)
+	for mayWait && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {
 		if !d.waitWhileHeld(key, held, d.timing.surplusHold) {
 			return nil, false
 		}
