@@ -6,8 +6,9 @@
 - **Fix.** From 30 s before the expiry of a JWT without a login proof (see [bug 636](bug-636-static-token-ends-open-watches.md)), its watch stream stays while the member can serve it.
 - **Test.** `TestRebalancingKeepsWatchesWithExpiredStaticTokens`, and its counterparts for a drain and a slow member.
 - **Cost.** Those watches share their member's delay. Cluster version 1 has no proofs, so there every stream still moves ([bug 705](bug-705-password-clients-stay.md)).
-- **Second fix.** A member that could not serve still ended them. Once the token has expired, it now continues the stream from a peer with the relay of other clients, and keeps it while it reaches none.
-  `TestWatchesWithExpiredStaticTokensOutlastAHungDisk` and `TestWatchesWithExpiredStaticTokensOutlastACut` show that.
-- **Its cost.** As on etcd, such a watch is silent while its member is cut off, unless it requires a leader. A relayed stream gets progress for each watch.
-- **Still open.** In cluster version 1, a static token looks like that of a client with a password: `TestSlowMemberKeepsWatchesWithExpiredStaticTokensInVersion1` is an expected failure.
+- **Second fix.** A member that could not serve still ended them. Once the token has expired, it now continues the stream from a peer with the relay of other clients:
+  `TestWatchesWithExpiredStaticTokensOutlastAHungDisk`.
+- **Its cost.** A relayed stream gets progress for each watch.
+- **Still open.** A cut ends them: `TestWatchesWithExpiredStaticTokensOutlastACut` is an expected failure. Letting them wait caused [bug 740](bug-740-password-watches-wait-on-cut-off-member.md), and was undone.
+  In cluster version 1, a static token looks like that of a client with a password: `TestSlowMemberKeepsWatchesWithExpiredStaticTokensInVersion1` is an expected failure.
   By reading, a new watch ends a relayed stream, and a stream that began on a forwarding member ends when that member recovers.

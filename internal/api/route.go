@@ -202,7 +202,6 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 	}
 	finalErr := rpctypes.ErrGRPCTimeout
 	switch _, hasDeadline := c.ctx.Deadline(); {
-	case c.session != nil && c.hasExpiredStaticToken():
 	case c.method.stream.ClientStreams && state.isBlocked() && c.isRetriedByClient():
 		finalTimeout, finalErr = time.After(c.getStreamWaitTimeout()-time.Since(w.startTime)), errStreamMoved
 	case c.isWatch():

@@ -72,9 +72,11 @@ func (c *call) isResumedByCaller() bool { return serving.IsClientV3(c.ctx) || c.
 // reports whether it did. A stream that has nowhere to go stays, as it does on etcd, unless clientv3 resumes it.
 func (c *call) moveStream(now time.Time) bool {
 	decision, _ := c.server.member.GetDecision()
+	hasPeer := !canServeLocally(decision.Mode) && c.server.member.SelectForwardTarget(false) != 0
 	// A watch cannot outlast the state that it was created on.
-	needsPeer := decision.HasNoState || !canServeLocally(decision.Mode) && c.server.member.SelectForwardTarget(false) != 0
-	mayEnd := !c.hasExpiredStaticToken()
+	needsPeer := decision.HasNoState || hasPeer
+	// A token may only seem static, so no stream waits for that reason.
+	mayEnd := !hasPeer || !c.hasExpiredStaticToken()
 	switch {
 	case decision.Mode < routing.ModeRedirectAll, c.isPinned() && canServeLocally(decision.Mode) && !decision.HasNoState:
 		return false

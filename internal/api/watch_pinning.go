@@ -39,7 +39,7 @@ func (c *call) canDetectStaticToken() bool {
 func (c *call) isPinned() bool { return c.pinTime != nil && time.Now().After(*c.pinTime) }
 
 // hasExpiredStaticToken reports whether no member would accept the stream again. Such a
-// stream is relayed, or waits, while this member cannot serve it.
+// stream is relayed from a peer while this member cannot serve it.
 func (c *call) hasExpiredStaticToken() bool {
 	return c.pinTime != nil && time.Since(*c.pinTime) > resumptionMargin
 }

@@ -23,6 +23,9 @@ type relayedWatch struct {
 	mutex sync.Mutex
 	local *watchSession
 	relay *watchrelay.Driver
+	// protocol and hasSendFailed are guarded by the mutex of relay.
+	protocol      *watchrelay.Relay
+	hasSendFailed bool
 }
 
 // newRelayedWatch starts with a relay if local is nil.
@@ -38,7 +41,15 @@ func (w *relayedWatch) newRelay(handover watchrelay.Handover) *watchrelay.Driver
 	// The local stream may have sent, or may still send, a cancellation that clientv3 did not request.
 	isClientV3 := serving.IsClientV3(w.call.ctx)
 	handover.IsProgressSplit = isClientV3
-	return watchrelay.NewDriver(watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover, IsClientV3: isClientV3}))
+	w.protocol = watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover, IsClientV3: isClientV3})
+	return watchrelay.NewDriver(w.protocol)
+}
+
+// sendFinalProgress is for a clientv3 that can resume the stream after all.
+func (w *relayedWatch) sendFinalProgress() {
+	if serving.IsClientV3(w.call.ctx) && !w.hasSendFailed {
+		_ = w.protocol.SendFinalProgress() // The stream ends in any case.
+	}
 }
 
 func (w *relayedWatch) HandleRequest(data []byte) error {
@@ -81,6 +92,7 @@ func (w *relayedWatch) SendResponses() (bool, error) {
 		}
 		w.call.Flush()
 	}
+	defer w.relay.Update(w.sendFinalProgress)
 	defer w.relay.Close()
 	for wait := (routeWait{}); ; {
 		state := w.call.server.routes.state.Load()
@@ -156,6 +168,7 @@ func (u *relayUpstream) Receive() ([]byte, error) {
 func (w *relayedWatch) sendResponse(head, events []byte) error {
 	err := w.call.SendMsg(&borrowedMessage{data: append(head, events...)})
 	if w.call.Flush(); err != nil {
+		w.hasSendFailed = true
 		w.call.Interrupt(err)
 	}
 	return err

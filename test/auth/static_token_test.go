@@ -88,6 +88,7 @@ func TestWatchesWithExpiredStaticTokensOutlastAHungDisk(t *testing.T) {
 
 func TestWatchesWithExpiredStaticTokensOutlastACut(t *testing.T) {
 	t.Parallel()
+	knownbug.AllowFailure(t, 689, "invalid auth token")
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
 	victim := cluster.ListOthers(leader)[0]
@@ -95,6 +96,27 @@ func TestWatchesWithExpiredStaticTokensOutlastACut(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	cluster.SetFault(victim, harness.Fault{})
 	expectEventsDuring(t, 3*time.Second, leader, watches)
+}
+
+// After a password change, the next login presents an invalid token and gets no proof.
+func TestWatchesWithPasswordButNoLoginProofLeaveCutOffMember(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
+	leader := findLeaderAsRoot(t, cluster)
+	followers := cluster.ListOthers(leader)
+	var clients []*clientv3.Client
+	for range 16 {
+		clients = append(clients, newRootClient(t, harness.ListEndpoints(followers)))
+	}
+	_, err := newRootClient(t, []string{leader.ClientURL}).UserChangePassword(harness.NewContext(t), "root", password)
+	harness.RequireNoError(t, err)
+	var watches []clientv3.WatchChan
+	for _, client := range clients {
+		watches = append(watches, openWatches(t, client, 1)...)
+	}
+	time.Sleep(expiryDelay)
+	cluster.SetFault(followers[0], harness.NewIsolation())
+	expectEvent(t, leader, watches)
 }
 
 func TestSlowMemberKeepsWatchesWithExpiredStaticTokensInVersion1(t *testing.T) {
