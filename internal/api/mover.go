@@ -141,7 +141,10 @@ func (c *call) refuseDeferredWatch() bool {
 		return false
 	}
 	// redirectIfBlocked takes a stream in the window for a returned one.
-	if c.server.routes.state.Load().isBlocked() || !c.connection.OpenRetryWindow(&c.connection.streamWindow, streamRetryBackoff) {
+	if c.server.routes.state.Load().isBlocked() || c.connection.streamWindow.IsOpen() {
+		return false
+	}
+	if c.waitForReplayedRequest(); !c.connection.OpenRetryWindow(&c.connection.streamWindow, streamRetryBackoff) {
 		return false
 	}
 	c.Refuse()

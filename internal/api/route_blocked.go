@@ -78,6 +78,7 @@ func (c *call) refuseWatchStream() bool {
 	if !c.shouldRedirect(infiniteServeCost) && now.Sub(returnTime) <= maxWatchBackoff && !isPremature {
 		return false
 	}
+	c.waitForReplayedRequest()
 	_ = wait.Sleep(c.ctx, minRetryInterval)
 	c.reconnectIfStalled()
 	conn.OpenRetryWindow(&conn.streamWindow, streamRetryBackoff)

@@ -103,10 +103,12 @@ func (c *call) serveLongLived() error {
 	c.setPinTime()
 	// Registering before the mode is read leaves no gap in which a change is missed.
 	if !c.server.streams.add(c) || c.mustLeaveConnection() {
+		c.waitForReplayedRequest()
 		return errStreamMoved
 	}
 	err := c.route()
 	if errors.Is(err, errStreamMoved) {
+		c.waitForReplayedRequest()
 		// clientv3 has almost no backoff for watches and single renewals.
 		_ = wait.Sleep(c.ctx, minRetryInterval)
 	}

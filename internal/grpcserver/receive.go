@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -228,6 +229,19 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 		s.call.memory.ExpectRequest()
 		if err := s.waitForChange(); err != nil {
 			return receivedMessage{}, err
+		}
+	}
+}
+
+// WaitForRequestData waits up to timeout until a call of a Connection has received a part of a request, or the end of all.
+func (c *Call) WaitForRequestData(timeout time.Duration) {
+	s, deadline := c.transport.(*stream), time.Now().Add(timeout)
+	defer time.AfterFunc(timeout, s.handleDeadline).Stop()
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	for s.receivedBytes == 0 && !s.isRequestComplete && time.Until(deadline) > 0 {
+		if s.waitForChange() != nil {
+			return
 		}
 	}
 }
