@@ -61,6 +61,11 @@ const (
 	recoverySkipsNoTerm
 	formerLeaderIsIgnored
 	recoveryEntryWithoutPreviousTerm
+	importIsNotCompared
+	sourceRejectedByTerm
+	importerVotesByLogEnd
+	trimForgetsRecoveries
+	onlyLatestRecovery
 
 	copiesOfTwoMembers
 	replacedBesideIncomplete
@@ -80,9 +85,9 @@ var quickCases = []checkCase{
 	{"3 voters, imports", findingNone, parameters{voters: 3, elections: 1, entries: 4, faults: 1, kinds: allFaults, hasImports: true}},
 	{"3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 1, hasImports: true, checksLiveness: true}},
 	{"3 voters, operator with intact disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, operator: acceptUnverified}},
-	{"3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
-	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksLiveness: true}},
-	{"3 voters, operator with an unverified copy", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
+	{"3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true}},
+	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksImports: true, checksLiveness: true}},
+	{"3 voters, operator with an unverified copy", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy, checksImports: true}},
 	{"3 voters, tags", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: taggedFaults, hasTags: true}},
 	{"3 voters, a former leader's vote", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
 	{"3 voters, 2 former leaders' votes", findingNone, parameters{voters: 3, elections: 2, entries: 4, hasFormerLeaderVotes: true}},
@@ -103,7 +108,8 @@ var sampledCases = []checkCase{
 	{"sampled: 1 to 4 voters", findingNone, parameters{voters: 2, learners: 2, changes: 3, elections: 3, entries: 10, faults: 3, kinds: allFaults &^ faultCopy, stops: 2, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters, former leaders' votes", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, hasFormerLeaderVotes: true, walks: 20_000}},
-	{"sampled: operator with old disks", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, walks: 20_000}},
+	{"sampled: operator with old disks", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, checksImports: true, walks: 20_000}},
+	{"sampled: 5 voters, operator with old disks", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, checksImports: true, walks: 20_000}},
 	{"sampled: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
 }
 
@@ -114,7 +120,7 @@ var largeCases = []checkCase{
 	{"large: 3 voters, tags", findingNone, parameters{voters: 3, elections: 2, entries: 4, faults: 1, kinds: faultReplacement, hasTags: true}},
 	{"large: 3 voters, 2 tokens", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 2}},
 	{"large: 3 voters, unsynced state", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasUnsyncedState: true, hasImports: true}},
-	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld}},
+	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld, checksImports: true}},
 	{"large: 3 voters, recovery table", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, stops: 2, checksLiveness: true}},
 	{"large: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: intactDiskFaults, stops: 1, checksLiveness: true}},
 	{"large: 5 voters, a former leader's vote", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
@@ -219,6 +225,11 @@ var weakenedCases = []checkCase{
 		"L0 appends a write as its entry 1",
 		"m0.0 acknowledges entry 1 of L0",
 	}}},
+	{"an import is compared with no recovery entry", findingUndetectedImport, parameters{weakened: importIsNotCompared, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"a source is rejected by its term alone", findingRejectedImport, parameters{weakened: sourceRejectedByTerm, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"an importer's vote counts by the end of the log alone", findingUnusableVote, parameters{weakened: importerVotesByLogEnd, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"a leader forgets the recovery entries that it trims", findingUndetectedImport, parameters{weakened: trimForgetsRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"a leader shows only its latest recovery entry", findingUnusableVote, parameters{weakened: onlyLatestRecovery, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 }
 
 // promoteOtherTag replaces a machine that keeps running.

@@ -6,11 +6,14 @@ import "math/bits"
 type finding string
 
 const (
-	findingNone           finding = "no violation"
-	findingTwoLeaders     finding = "a term has two leaders"
-	findingLostWrite      finding = "committed logs diverge"
-	findingBlocked        finding = "members that must recover can elect no leader"
-	findingUndetectedLoss finding = "a member with writes that the operator gave up would import over them"
+	findingNone             finding = "no violation"
+	findingTwoLeaders       finding = "a term has two leaders"
+	findingLostWrite        finding = "committed logs diverge"
+	findingBlocked          finding = "members that must recover can elect no leader"
+	findingUndetectedLoss   finding = "a member with writes that the operator gave up would import over them"
+	findingUndetectedImport finding = "an import of writes that the operator gave up would pass the comparison"
+	findingRejectedImport   finding = "an import of committed writes would fail the comparison"
+	findingUnusableVote     finding = "an importer would elect a log under which its import cannot end"
 	// findingRecovered is the goal of parameters.checksRecovery.
 	findingRecovered finding = "every member is promoted again"
 )
@@ -35,6 +38,8 @@ func (m *model) checkState(s *state) finding {
 		return findingUndetectedLoss
 	case m.checksRecovery && s.faultCount == m.faults && s.isEveryDiskVerified():
 		return findingRecovered
+	case m.checksImports && s.hasOperatorCommand:
+		return m.checkImports(s)
 	default:
 		return findingNone
 	}

@@ -56,6 +56,8 @@ type parameters struct {
 	hasFormerLeaderVotes bool
 	// checksLiveness adds the invariants of the recovery table.
 	checksLiveness bool
+	// checksImports adds the invariants of abandoned_entries.go. It needs an operator who can lose writes.
+	checksImports bool
 	// checksRecovery starts with the faults, which overwrite the disks, and with no leader.
 	checksRecovery bool
 	weakened       weakness
