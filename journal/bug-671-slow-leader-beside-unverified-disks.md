@@ -28,3 +28,4 @@ It failed in 4 of 6 later runs. In one, the saturated leader lost 65% of its inc
 
 **Without a handoff.** The bug also remained where the routing policy requests no handoff, as in a hold-down. A leader now steps down by itself if an entry has waited for 10 election timeouts
 while its commits need unverified disks. Its successor promotes them with its first entry, so this costs one leader change. `raft.TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported` shows it.
+`model/` cannot express that rule, because it has no timers. It already lets any leader stop at any step. `sim.TestLeaderWhoseBacklogDelaysPromotionsStepsDown` reaches the rule, and fails without it.

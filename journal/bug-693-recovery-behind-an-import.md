@@ -10,12 +10,11 @@ The copy's uncommitted recovery entry then won every election by its term.
 
 **Fix.** An importer votes for no log that ends before the newest entry that it has imported, and reports that entry in polls.
 If no running voter has it, status does not count the importer, and asks for the other members or a restore.
-`model/` is unchanged: the rule only withholds votes, and only from candidates that lack a committed entry.
 
 **Tests.** `faults.TestRecoveryElectsNoCopyThatIsBehindAnImport` and `internal/raft/imported_entry_test.go`. The tester's script expects writes after the command, which is now refused; with the third member started, every write is back.
 
 A copy that other voters had elected still got the importer's vote from then on, because of its term. A candidate now counts no importer whose newest entry a recovery in its own log gave up.
-`raft.TestImporterDoesNotReelectLogBehindItsImport` shows it.
+`raft.TestImporterDoesNotReelectLogBehindItsImport` shows it. `model/abandoned_entries.go` checks both rules, and has a counterexample for the first one alone.
 
 **Cost and limit.** A poll has two more optional fields, which earlier releases ignore. An importer of such a release votes by its old log and reports no imported entry, so no peer can correct that.
 The command now refuses such a voter (bug 712). `raft.TestImporterOfEarlierReleaseElectsNoLogBehindItsImport` is the expected failure for the command of an earlier release.

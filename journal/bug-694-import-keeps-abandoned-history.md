@@ -30,3 +30,7 @@ and `faults.TestRestartedLeaderRemembersRecoveryInClusterVersion1`.
 
 **What remains.** An earlier release forgets those entries when it trims its log. If it leads, or led the present leader's import, the member can still drop overwritten versions. It serves none of them.
 No general fix exists: once that leader has compacted, its log and state are the same whether the member's last entries were kept or given up.
+`raft.TestMemberWithLostWritesStopsUnderLeaderOfEarlierRelease` is the expected failure.
+
+`model/` has counterexamples for a leader that forgets its committed recovery entries, or all but the latest. It has no files, and the simulator never wrote this one. It now does, and
+`sim.TestRecoveryEntriesSurviveImportAndRestartInClusterVersion1` fails if a restart or an import forgets the entries.

@@ -16,3 +16,6 @@ The member now compares the index and term of each chunk with the leader's recov
 `snapshot.TestImportToIndexBeforeRecoveryRejectsAbandonedSource` and `raft.TestLaggingMemberLearnsWhichEntriesRecoveryAbandoned` show it.
 
 **Cost and limit.** It costs nothing. A member that has heard no leader since its start or its last change of term knows no recovery entry. If it then reaches only such a source, it resumes its import there, and stops later.
+`raft.TestRestartedImporterWithoutLeaderRejectsAbandonedSource` is the expected failure.
+
+`model/abandoned_entries.go` checks the comparison, and has a counterexample for the rejection by term alone.

@@ -19,3 +19,7 @@ A member ignores a command from 0.2.0 unless it has a recent one. The tester's s
 **Cost.** During an upgrade, the operator must start this release on the running voters before a recovery. On processes, with both releases, the absent member then rejoined on its earlier release, and the others could go back.
 
 **What cannot be fixed.** The command of an earlier release, or a direct POST, makes members of that release accept their disks without any code of this one.
+`raft.TestCommandOfEarlierReleaseKeepsWritesOfRunningVoter` is the expected failure.
+
+`model/` cannot express the rule for messages of 0.2.0: it has no releases, and its command reaches all disks in one step. The simulator's random runs have no earlier release either,
+so `sim.TestCommandOnlyFromFirstReleaseElectsNoOldCopy` injects that message. Without the rule, it loses a committed entry.

@@ -49,6 +49,7 @@ type transfer struct {
 func (p *process) initializeCatchUp() {
 	p.catchUp.receiver = snapshot.NewReceiver(snapshot.ReceiverConfig{
 		Machine: p.machine, ApplyTransfer: p.storage.ApplyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes,
+		GetMinTerm:      func() uint64 { return p.replica.GetRaftStatus().MinSnapshotTerm },
 		GetComparedTerm: func() uint64 { return p.replica.GetRaftStatus().ComparedTerm },
 		IsAbandoned:     func(entry raft.LogEnd) bool { return p.replica.IsAbandoned(entry) },
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -62,6 +63,7 @@ type process struct {
 	clockGaps          []clockGap
 	stats              storage.Stats
 	repairedValueCount int64
+	recordedRecoveries []raft.RecoveryEntry
 }
 
 func (h *host) startProcess(founders *raft.Configuration) error {
@@ -76,7 +78,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		return err
 	}
 	p := &process{host: h, incarnation: h.random.Uint64() | 1, storage: store, machine: store.Machine(), clockOffset: -h.now, lastStepAt: h.now}
-	h.process = p
+	h.process, p.recordedRecoveries = p, restored.Recoveries
 	p.checkRestored(restored)
 	p.plantRestartDefect(&restored)
 	p.SetConfiguration(initial)
@@ -275,6 +277,7 @@ func (p *process) runHousekeeping() {
 	p.observeLostHistory()
 	if p.now >= p.stalledUntil {
 		_ = p.storage.DiscardQuarantinesIfRepaired(p.status) // The next call repeats it.
+		p.recordRecoveries()
 	}
 	stats := p.storage.Stats()
 	p.counters["checkpoint"] += int(stats.CheckpointCount - p.stats.CheckpointCount)
@@ -284,6 +287,13 @@ func (p *process) runHousekeeping() {
 	p.checkValueDamage()
 	p.reportClients()
 	p.maintenance.wake()
+}
+
+func (p *process) recordRecoveries() {
+	if current := p.replica.ListUnrecordedRecoveries(); !slices.Equal(current, p.recordedRecoveries) && p.storage.WriteRecoveries(current) == nil {
+		p.count("recovery entries recorded")
+		p.recordedRecoveries = current
+	}
 }
 
 // stopGracefully is the last step of a clean stop.
