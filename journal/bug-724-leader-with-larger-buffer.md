@@ -11,4 +11,10 @@ The tester's script now measures outages of 0.16 to 0.42 s.
 
 **Test.** `raft.TestFollowersWithSmallerBuffersDoNotKeepStuckLeader`.
 
-**Limit.** A peer whose limit is at most the window of 16 MiB looks like one with a nearly full disk, and still does not count beside a larger leader.
+**Second fix.** A peer with the minimum of 16 MiB, which is also the window, looked like one with a nearly full disk, and still did not count. A follower now compares its free buffer with its own limit,
+and reports the result in a flag that earlier releases ignore. With limits of 512 and 16 MiB, the script's outage fell from 61.7 s to at most 0.43 s in four faults.
+`raft.TestFollowersWithMinimumBuffersDoNotKeepStuckLeader` shows it.
+
+`model/` has no buffers or timers, and already lets any leader stop at any step. The simulator's random runs give all members one limit, so `sim.TestStuckLeaderBesideMinimumBuffersStepsDown` scripts the case. It fails without the flag.
+
+**Limit.** A follower of an earlier release sends no such flag. With the minimum buffer, it counts only once it is upgraded.

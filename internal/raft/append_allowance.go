@@ -3,7 +3,7 @@ package raft
 import "time"
 
 const (
-	// allowanceTimeouts is how many election timeouts a leader waits for more allowance before it hands off.
+	// allowanceTimeouts is how many Config.getMarginUnit a leader waits for more allowance before it hands off.
 	allowanceTimeouts = 5
 	// earlyAllowanceTimeouts replaces it if no allowance restricts a majority of successors.
 	earlyAllowanceTimeouts = 0.5
@@ -38,11 +38,11 @@ func (c *Core) SetAppendAllowance(allowanceBytes int64) {
 func (c *Core) isBlockedByAllowance() bool {
 	allowance := &c.log.disk.allowance
 	blockedDuration := c.clock - max(allowance.grantTime, c.leader.startTime)
-	if !allowance.isExhausted() || blockedDuration <= c.getTimeout(earlyAllowanceTimeouts) {
+	if !allowance.isExhausted() || blockedDuration <= c.getDiskTimeout(earlyAllowanceTimeouts) {
 		return false
 	}
 	minFreeBytes := 1
-	if blockedDuration <= c.getTimeout(allowanceTimeouts) {
+	if blockedDuration <= c.getDiskTimeout(allowanceTimeouts) {
 		if c.changeReason == ReasonBufferFull && c.clock-c.leader.startTime < earlyHandoffHoldDown {
 			return false
 		}

@@ -55,10 +55,11 @@ func (f *followerState) getAcknowledgedIndex(log *raftLog) uint64 {
 }
 
 func (f *followerState) newResponse(log *raftLog, config *Config, messageType MessageType, leaderID uint64) Message {
+	windowBytes := log.getWindowBytes(config)
 	return Message{
 		Type: messageType, To: leaderID, Round: f.round,
 		CommitIndex: log.commitIndex, ReceivedIndex: f.receivedIndex, DurableIndex: f.getAcknowledgedIndex(log),
-		WindowBytes: log.getWindowBytes(config),
+		WindowBytes: windowBytes, Flags: FlagHasFreeBuffer.selectIf(windowBytes > uint64(config.MaxUnsyncedBytes/4*3)),
 	}
 }
 
@@ -71,7 +72,7 @@ func (f *followerState) isResponseDue(log *raftLog, config *Config) bool {
 func (f *followerState) takeAppendResponse(log *raftLog, config *Config, leaderID uint64) Message {
 	response := f.newResponse(log, config, MessageAppendResponse, leaderID)
 	if f.rejection.epoch != 0 {
-		response.Flags, response.Epoch = FlagRejected, f.rejection.epoch
+		response.Flags, response.Epoch = response.Flags|FlagRejected, f.rejection.epoch
 		response.Index, response.LogTerm = f.rejection.hintIndex, f.rejection.hintTerm
 	}
 	f.needsResponse, f.rejection = false, rejection{}

@@ -183,3 +183,13 @@ func TestFollowersWithSmallerBuffersDoNotKeepStuckLeader(t *testing.T) {
 	c.runUntil("another member leads", 1500*time.Millisecond, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
 	c.commitCommand()
 }
+
+// A follower's limit equals MaxInflightBytes, so its window looks like that of a nearly full disk.
+func TestFollowersWithMinimumBuffersDoNotKeepStuckLeader(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{MaxUnsyncedBytes: 16 << 20, MaxInflightBytes: 16 << 20})
+	leader.core.config.MaxUnsyncedBytes = 512 << 20
+	c.block(func(m *Message) bool { return m.From == leader.id && !m.IsDatagram() })
+	c.runWithLoad(time.Millisecond, 1)
+	c.runUntil("another member leads", 1500*time.Millisecond, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+	c.commitCommand()
+}

@@ -203,6 +203,10 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 
 // hasFreeBuffer reports whether three quarters of peer's buffer of unsynced entries are free. Its limit may be below this member's.
 func (c *Core) hasFreeBuffer(peer *peer) bool {
+	if peer.flags.has(FlagHasFreeBuffer) {
+		return true
+	}
+	// An earlier release lacks that flag, so its limit is estimated.
 	unsyncedBytes := c.log.getBytesAfter(max(peer.durableIndex, c.log.baseIndex)) - c.log.getBytesAfter(max(peer.receivedIndex, c.log.baseIndex))
 	return peer.freeBufferBytes > min(c.config.MaxUnsyncedBytes*3/4, max(c.getUnrestrictedBytes(), 3*unsyncedBytes))
 }

@@ -100,6 +100,8 @@ const (
 	// FlagUnverifiedAccepted says that the operator makes the sender's unverified disk count as
 	// verified, unless it is foreign. It overrides FlagAccepted, which is set with it for earlier releases.
 	FlagUnverifiedAccepted MessageFlags = 1 << 16
+	// FlagHasFreeBuffer says that WindowBytes exceeds three quarters of the sender's MaxUnsyncedBytes. Earlier releases neither set nor read it.
+	FlagHasFreeBuffer MessageFlags = 1 << 17
 
 	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted
 )

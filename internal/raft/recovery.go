@@ -160,7 +160,9 @@ func (c *Core) detectUnverifiedCommit() {
 		// A majority has the entry, and another leader would find no quorum either.
 		c.leader.progressTime = c.clock
 	}
-	if c.clock-c.leader.unblockedTime <= c.getTimeout(blockedCommitTimeouts) {
+	// A raised election timeout must not delay the request, but it can keep a deposed leader in office for that long.
+	isWaitingForDisk := c.getQuorumContactTime()-c.leader.unblockedTime > c.getDiskTimeout(blockedCommitTimeouts)
+	if !isWaitingForDisk && c.clock-c.leader.unblockedTime <= c.getTimeout(blockedCommitTimeouts) {
 		c.recoveryAction = RecoveryNone
 		return
 	}

@@ -45,6 +45,11 @@ func (t *timing) getTimeout(count float64) time.Duration {
 	return time.Duration(count*float64(t.config.ElectionTimeout)) + 2*t.roundTrip
 }
 
+// getDiskTimeout is getTimeout for a wait for disks, which a raised ElectionTimeout does not describe.
+func (t *timing) getDiskTimeout(count float64) time.Duration {
+	return time.Duration(count*float64(t.config.getMarginUnit())) + t.getTimeout(0)
+}
+
 // getPeerTimeout is getTimeout for an exchange with peer alone.
 func (t *timing) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
 	return count*t.config.ElectionTimeout + 2*peer.link.roundTrip

@@ -47,3 +47,61 @@ func TestFollowerWithDefaultTimeoutsKeepsLeaderWithRaisedOnes(t *testing.T) {
 	}
 	c.expectLeader(leader, term)
 }
+
+// runWithElectionTimeouts runs test on three voters with the default timeout, etcd's default and a raised one.
+func runWithElectionTimeouts(t *testing.T, test func(c *testCluster, leader *testNode)) {
+	for _, electionTimeout := range []time.Duration{0, time.Second, 5 * time.Second} {
+		t.Run(electionTimeout.String(), func(t *testing.T) {
+			c := newTestCluster(t, 3, 1, Config{ElectionTimeout: electionTimeout})
+			c.runUntil("a leader is elected", time.Minute, func() bool { return c.getLeader() != nil })
+			c.commitCommand()
+			c.runFor(2 * time.Second)
+			test(c, c.getLeader())
+		})
+	}
+}
+
+func TestLeaderWithoutAllowanceHandsOffInTimeWithAnyElectionTimeout(t *testing.T) {
+	for followerAllowance, maxPause := range map[int64]time.Duration{1 << 40: 300 * time.Millisecond, 1 << 20: 1500 * time.Millisecond} {
+		runWithElectionTimeouts(t, func(c *testCluster, leader *testNode) {
+			for _, follower := range c.getOtherNodes(leader) {
+				follower.core.SetAppendAllowance(followerAllowance)
+			}
+			leader.core.SetAppendAllowance(1)
+			c.commitCommand()
+			if pause := c.commitCommand(); pause > maxPause {
+				c.failf("followerAllowance=%d: commits paused for %v, expected at most %v", followerAllowance, pause, maxPause)
+			}
+		})
+	}
+}
+
+// accept-unverified-disks waits 15 s for the request, and otherwise reports the leader as a success.
+func TestBlockedLeaderAsksForOperatorInTimeWithAnyElectionTimeout(t *testing.T) {
+	runWithElectionTimeouts(t, func(c *testCluster, leader *testNode) {
+		followers := c.getOtherNodes(leader)
+		followers[0].isDiskHung = true
+		c.cutPower(followers[1])
+		c.start(followers[1])
+		c.runFor(1500 * time.Millisecond)
+		c.expectRecovery(RecoveryNone, leader)
+		c.runFor(1500 * time.Millisecond)
+		c.expectRecovery(RecoveryAcceptUnverified, leader)
+		leader.core.AcceptUnverifiedDisks()
+		c.waitUntilPromoted(followers[1])
+	})
+}
+
+// A raised timeout keeps such a leader in office, although the silent voter may have entries of a later term.
+func TestLeaderWithoutQuorumDoesNotAskForOperator(t *testing.T) {
+	runWithElectionTimeouts(t, func(c *testCluster, leader *testNode) {
+		followers := c.getOtherNodes(leader)
+		c.isolate(followers[0])
+		c.cutPower(followers[1])
+		c.start(followers[1])
+		c.runUntil("the leader has stepped down", time.Minute, func() bool {
+			c.expectRecovery(RecoveryNone, leader)
+			return leader.core.role != RoleLeader
+		})
+	})
+}

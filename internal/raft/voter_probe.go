@@ -55,7 +55,7 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 	switch {
 	case err == nil:
 		return c.ProposeChange(change)
-	case c.clock-probe.startTime < probeTimeouts*c.config.getMarginUnit()+c.getTimeout(0):
+	case c.clock-probe.startTime < c.getDiskTimeout(probeTimeouts):
 		return ErrBusy
 	default:
 		return err
