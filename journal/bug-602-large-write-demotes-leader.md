@@ -21,10 +21,15 @@ Five members in namespaces, each with `tbf` and a queue of 50 ms, on a busy mach
 A put of 30 MB still silenced the leader: one step copied it six times, which took 120 to 200 ms. The leader now sends heartbeats after each copy of 4 MiB or more
 (`replica/large_copy.go`). They carry no confirmation round, which later reads could still join. `TestPutOf30MegabytesCausesNoElection` failed 12 of 15 runs before, and none of 15 after.
 
+The routing policy then took that step for a lack of CPU time, which caused 12 of 14 leader changes in 19 runs on a busy machine. A pause in which the leader made such a copy now uses the budget of 7 s instead of counting as slow time.
+With the five members on two shared cores, the same test failed 11 of 20 runs before this change and none of 20 after, run alternately.
+`routing.TestLargeCopiesExcusePausesOnlyForTheirBudget` and `replica.TestOnlyThePauseOfLargeCopyIsReportedAsSuch` show it.
+
 **Tests.** `replica.TestLeaderSendsHeartbeatsBetweenCopiesOfLargeEntry`, `raft.TestPartialProgressKeepsTheLeaderOnlyWhileItLasts`, `routing.TestLargeWriteCausesNoHandoff`,
 `routing.TestLargeWritesExcuseAFaultOnlyForTheirBudget` and `TestLargeWriteKeepsTheLeader`.
 
-**Cost.** While entries above 512 KiB are in transit, a leader with faulty links hands off up to 7 s later.
+**Cost.** While entries above 512 KiB are in transit, a leader with faulty links hands off up to 7 s later. So does a starved leader that pauses only while it copies entries of 4 MiB or more;
+if those writes take less than half of its time, it stays.
 
 **Open.** A put can still cause a single leader change, after which it commits.
 

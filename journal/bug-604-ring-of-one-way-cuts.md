@@ -18,3 +18,7 @@ With packet filters between three namespaces (MTU 1500), the first put succeeded
 A fix needs a handshake, with TLS, over datagrams that a third member forwards without a session of its own, and was not attempted.
 `TestRestartInARingOfOneWayCutsStopsNoWrites` is an expected failure.
 The restarted member could instead forward the other two members' packets without a session. That was rejected unbuilt, because any host could then send packets to the peers through it.
+
+**Without a new protocol.** With packet filters between three namespaces, the restarted member had no session in three of three trials, and writes resumed within 0.5 s after any one of the three links healed.
+Every path from one survivor back to the other passes through that member. Peers accept its packets only with a session's token, which only the TCP handshake carries, so no rule of routing or elections can help.
+That leaves storing sessions across a restart, which was also rejected unbuilt. The packet number is the AES-GCM nonce, so an old copy of the disk would repeat nonces under the stored key, and a wiped member would still have no session.

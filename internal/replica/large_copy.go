@@ -9,6 +9,7 @@ func (r *Replica) sendHeartbeatsAfterCopy(byteCount int) {
 	if byteCount < largeCopyBytes {
 		return
 	}
+	r.serving.hasLargeCopy = r.isLeader()
 	for _, heartbeat := range r.core.ListExtraHeartbeats() {
 		r.sendRaftMessage(&heartbeat)
 	}

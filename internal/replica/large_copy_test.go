@@ -43,3 +43,18 @@ func TestExtraHeartbeatStartsNoConfirmationRound(t *testing.T) {
 		t.Errorf("heartbeats=%+v, expected two without round %d", heartbeats, round)
 	}
 }
+
+func TestOnlyThePauseOfLargeCopyIsReportedAsSuch(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	leader := c.members[0]
+	if err := leader.core.Propose(make([]byte, largeCopyBytes)); err != nil {
+		t.Fatal(err)
+	}
+	leader.Step(c.now)
+	for _, expected := range []bool{true, false} {
+		c.now += 5 * TickInterval
+		if leader.Step(c.now); leader.serving.signals.PauseHasLargeCopy != expected {
+			t.Errorf("PauseHasLargeCopy=%t, expected %t", !expected, expected)
+		}
+	}
+}

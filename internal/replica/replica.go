@@ -246,11 +246,12 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	}
 	if pause := gap - TickInterval; pause > 0 {
 		// Before its first tick, the member waited for its peers or its disk, and not for a processor.
-		if r.nextTickAt != 0 {
-			r.serving.pause = max(r.serving.pause, pause)
+		if r.nextTickAt != 0 && pause > r.serving.pause {
+			r.serving.pause, r.serving.signals.PauseHasLargeCopy = pause, r.serving.hasLargeCopy
 		}
 		r.monitor.ObservePause(pause)
 	}
+	r.serving.hasLargeCopy = false
 	return gap
 }
 

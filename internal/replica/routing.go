@@ -23,6 +23,8 @@ type serving struct {
 	// pause and lateness become those of the next routing.Signals.
 	pause    time.Duration
 	lateness atomic.Int64
+	// hasLargeCopy is set from a leader's large copy to the start of the next Step, which measures its duration as a pause.
+	hasLargeCopy bool
 	// isDisabled is the argument of ResetRouting.
 	isDisabled bool
 }

@@ -33,6 +33,7 @@ type fault struct {
 	// isDiskCurrent means that bufferFill comes from a burst of writes.
 	isDiskCurrent       bool
 	isSendingLargeWrite bool
+	pauseHasLargeCopy   bool
 	// The process is stopped for the first stopDuration of each stopPeriod.
 	stopDuration, stopPeriod       time.Duration
 	receiveDelay, clientDelay, lag time.Duration
@@ -211,7 +212,10 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 		s.QuorumSilence = 0
 	}
 	s.HasQuorum, s.Lag, s.CommittedBytes, s.IsDiskBehindQuorum = isQuorum(time.Hour), m.fault.lag, c.committedBytes, !m.fault.isDiskCurrent
-	s.IsSendingLargeWrite = m.fault.isSendingLargeWrite
+	s.IsSendingLargeWrite, s.PauseHasLargeCopy = m.fault.isSendingLargeWrite, m.fault.pauseHasLargeCopy
+	if s.PauseHasLargeCopy {
+		s.Lateness = 0 // A member reports none for a tick that becomes due during a Step.
+	}
 	if s.Successors = s.Successors[:0]; m.id == c.leaderID {
 		s.Successors = m.monitor.RankSuccessors(c.now, s.Successors)
 	}

@@ -171,3 +171,12 @@ func TestLargeWritesExcuseAFaultOnlyForTheirBudget(t *testing.T) {
 		c.expectHandoffs(1)
 	}
 }
+
+func TestLargeCopiesExcusePausesOnlyForTheirBudget(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.setFault(1, fault{pauseHasLargeCopy: true, stopDuration: 300 * millisecond, stopPeriod: 400 * millisecond})
+	c.run(2 * time.Second)
+	c.expectHandoffs(0)
+	c.run(largeWriteBudget)
+	c.expectHandoffs(1)
+}

@@ -12,6 +12,8 @@ type Signals struct {
 	// Pause is the longest time for which the process did not run since the last tick, and
 	// Lateness the total delay of its timers.
 	Pause, Lateness time.Duration
+	// PauseHasLargeCopy means that this leader copied a large request during Pause, unless that is 0.
+	PauseHasLargeCopy bool
 	// Self is the member's own status as of its last probe.
 	Self   health.MemberStatus
 	Peers  []health.MemberStatus

@@ -102,6 +102,9 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 	if s.IsSendingLargeWrite {
 		t.largeWriteUntil = s.Now + recoveryDelay
 	}
+	if s.PauseHasLargeCopy && s.Pause > 0 {
+		t.largeWriteUntil, elapsed = s.Now+recoveryDelay, elapsed+s.Pause
+	}
 	if s.Now >= t.largeWriteUntil {
 		t.largeWriteTime = max(t.largeWriteTime-elapsed, 0)
 		return false
@@ -144,6 +147,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	var pause time.Duration
 	if s.Pause >= slowDelay {
 		pause, t.resumedAt = s.Pause, s.Now
+	}
+	if hasLargeWrite && s.PauseHasLargeCopy { // A successor would make the same copies.
+		pause = 0
 	}
 	// The peers measured a pause as a delay of the links.
 	if t.isLoad || s.Now-t.resumedAt < confirmationTime {
