@@ -14,6 +14,10 @@ func (s *Stream) FinishWithoutBacklog() {
 	for i := range backlog {
 		response, replacement := &backlog[i], queuedResponse{kind: kindDiscarded}
 		if w := response.watcher; response.kind == kindEvents && !hasDiscardedEvents[w] {
+			// firstRevision-1 may be the "created" revision, whose change clientv3 up to 3.5.7 would get after progress there.
+			if w.startRevision == 0 && response.previousRevision == 0 && response.firstRevision <= w.nextRevision {
+				continue
+			}
 			hasDiscardedEvents[w] = true
 			// Otherwise the client resumes at firstRevision anyway, and clientv3 up to 3.5.7 would resume before it.
 			if response.firstRevision > max(w.startRevision, response.previousRevision+1) {

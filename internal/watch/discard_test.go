@@ -38,6 +38,19 @@ func TestFinishWithoutBacklogKeepsCompactedEvents(t *testing.T) {
 	expectResponses(t, stream, "0@2 PUT:a@2", "1@2", "0@3")
 }
 
+func TestFinishWithoutBacklogSendsNoProgressAtRevisionOfCreation(t *testing.T) {
+	source, stream := newTestStream(Config{MaxResponseBytes: 1})
+	source.write(testValue, "a")
+	stream.Create(newRequest("a", 0))
+	receiveAll(t, stream)
+	for _, key := range []string{"a", "b", "a"} {
+		source.write(testValue, key)
+	}
+	runSteps(t, stream.hub)
+	stream.FinishWithoutBacklog()
+	expectResponses(t, stream, "0@3 PUT:a@3", "0@4")
+}
+
 // resumingClient records the last response of each watch, from which clientv3 computes where it resumes.
 type resumingClient struct {
 	*modelClient
