@@ -94,7 +94,7 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 func (c *Core) restoreLog(restored Restored) {
 	applied := restored.Applied
 	c.log.restore(applied, restored.Entries)
-	c.log.setTrimmedRecoveries(restored.Recoveries)
+	c.log.restoreRecoveries(restored.Recoveries)
 	configuration := cmp.Or(applied.Configuration, c.config.InitialConfiguration, &Configuration{})
 	c.members.reset(applied.Index, configuration)
 	c.updatePeers()

@@ -189,3 +189,24 @@ func TestLaggingMemberLearnsWhichEntriesRecoveryAbandoned(t *testing.T) {
 		}
 	}
 }
+
+// An earlier release keeps the stored recovery entries when it imports a history that abandoned them.
+func TestStoredRecoveryOfAbandonedHistoryStopsNoFollower(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
+	c.runWithLoad(20*time.Millisecond, 0)
+	c.runFor(50 * time.Millisecond)
+	term, lagging, others := c.getLeader().core.term, c.nodes[0], c.nodes[1:]
+	restore, commitCount := c.copyDisks(), len(c.committed)
+	c.crash(lagging)
+	c.commitCommand()
+	c.acceptColdCopy(restore, commitCount, others...)
+	c.runWithLoad(300*time.Millisecond, 100)
+	c.crash(others...)
+	for _, node := range others {
+		node.disk.recoveries = []RecoveryEntry{{Index: 5, Term: term + minSkippedTerms, PreviousTerm: term}}
+	}
+	c.start(others...)
+	c.commitCommand()
+	c.start(lagging)
+	c.waitUntilPromoted(lagging)
+}

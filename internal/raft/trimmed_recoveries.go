@@ -33,6 +33,15 @@ func (l *memoryLog) setTrimmedRecoveries(recoveries []RecoveryEntry) {
 	}
 }
 
+// restoreRecoveries is setTrimmedRecoveries for a stored list, which an earlier release does not update. If an
+// unlisted recovery precedes the base, it may have abandoned the listed ones. A full list omits later recoveries anyway.
+func (l *memoryLog) restoreRecoveries(stored []RecoveryEntry) {
+	isLatest := func(entry RecoveryEntry) bool { return !MaySpanRecovery(entry.Term, l.baseTerm) }
+	if len(stored) == maxEarlierRecoveries || slices.ContainsFunc(stored, isLatest) {
+		l.setTrimmedRecoveries(stored)
+	}
+}
+
 // ListUnrecordedRecoveries returns the next value of Restored.Recoveries: the committed and durable
 // recovery entries, unless the configuration records them all. The result is immutable.
 func (c *Core) ListUnrecordedRecoveries() []RecoveryEntry {
