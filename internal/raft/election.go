@@ -196,6 +196,7 @@ func (c *Core) handlePreVoteRequest(request *Message) {
 		if c.election.supportsOtherPoll(&c.timing, request.From) {
 			return
 		}
+		c.recordGrantedPoll(request)
 	}
 	c.send(c.newPreVoteResponse(request, isGranted, hasLeader))
 }
@@ -251,6 +252,7 @@ func (c *Core) evaluatePoll(isFinal bool) bool {
 
 // startCampaign votes for this member in the next term. releaseVotes continues after the sync.
 func (c *Core) startCampaign(isHandoff bool) {
+	c.revokePreVotes()
 	c.enterTerm(c.term + 1)
 	c.trust.prepareGeneration()
 	c.election.campaignCount++

@@ -21,6 +21,8 @@ type electionState struct {
 	// supportedID is the member whose poll this one deferred to, or began itself, at supportTime.
 	supportedID uint64
 	supportTime time.Duration
+	// grantedPolls has the latest granted pre-vote request of each peer.
+	grantedPolls []grantedPoll
 	// longerLog is the latest report of a log that was longer than this member's.
 	longerLog      observedLog
 	recoverySuffix recoverySuffix

@@ -166,3 +166,24 @@ func TestLeaderThatHearsNobodyAfterPauseIsReplaced(t *testing.T) {
 	}
 	c.runUntil("another member leads", 4*time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
 }
+
+// The quorum needs every voter, so two polls wait for the last disk, each with a grant from the other.
+func TestSlowUnverifiedDisksRarelySplitTheVote(t *testing.T) {
+	const seedCount = 100
+	termCount := uint64(0)
+	for seed := range uint64(seedCount) {
+		c, leader := newRunningCluster(t, 3, seed, Config{})
+		term := leader.core.term
+		c.cutPower(c.nodes...)
+		for _, node := range c.nodes {
+			node.syncLatency = 1200 * time.Millisecond
+			c.start(node)
+			c.runFor(time.Second)
+		}
+		c.runUntil("a leader is elected", 5*time.Minute, func() bool { return c.getLeader() != nil })
+		termCount += c.getLeader().core.term - term
+	}
+	if termCount > seedCount*5/4 {
+		t.Errorf("%d elections took %d terms, expected at most %d", seedCount, termCount, seedCount*5/4)
+	}
+}
