@@ -17,6 +17,7 @@ A member ignores a command from 0.2.0 unless it has a recent one. The tester's s
 **Tests.** `faults.TestRecoveryWaitsForUpgradeOfEarlierRelease`, `TestOnlyRunningVoterOfEarlierReleasePreventsRecovery` and `raft.TestCommandOnlyFromFirstReleaseKeepsWritesOfRunningVoter`.
 
 **Cost.** During an upgrade, the operator must start this release on the running voters before a recovery. On processes, with both releases, the absent member then rejoined on its earlier release, and the others could go back.
+A hung voter of an earlier release blocks the command despite `--ignore-members` while its peers hear it. With its peer traffic blocked, the recovery succeeded beside both releases.
 
 **What cannot be fixed.** The command of an earlier release, or a direct POST, makes members of that release accept their disks without any code of this one.
 `raft.TestCommandOfEarlierReleaseKeepsWritesOfRunningVoter` is the expected failure.
