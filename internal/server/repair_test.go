@@ -6,11 +6,13 @@ import (
 	"crypto/rand"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -37,6 +39,9 @@ func corruptValue(m *testMember, value []byte) {
 
 // The test is not parallel, because it counts goroutines.
 func TestRepairUnderOpenCallsLeavesNoGoroutine(t *testing.T) {
+	// The first use of os/signal starts one goroutine for the rest of the process.
+	_, stopNotifications := signal.NotifyContext(t.Context(), syscall.SIGCONT)
+	defer stopNotifications()
 	initialCount := runtime.NumGoroutine()
 	t.Run("repair", testRepairUnderOpenCalls)
 	defer func() {
