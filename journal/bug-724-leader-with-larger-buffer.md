@@ -18,3 +18,4 @@ and reports the result in a flag that earlier releases ignore. With limits of 51
 `model/` has no buffers or timers, and already lets any leader stop at any step. The simulator's random runs give all members one limit, so `sim.TestStuckLeaderBesideMinimumBuffersStepsDown` scripts the case. It fails without the flag.
 
 **Limit.** A follower of an earlier release sends no such flag. With the minimum buffer, it counts only once it is upgraded.
+`raft.TestEarlierReleasesWithMinimumBuffersDoNotKeepStuckLeader` is the expected failure.
