@@ -269,6 +269,19 @@ func (w *watchSession) HandleEOF() {
 	}
 }
 
+// shouldMoveAfterCheck reports whether err, a result of checkWatch, must end the stream instead of rejecting the watch.
+func (w *watchSession) shouldMoveAfterCheck(err error) bool {
+	if status.Code(err) != codes.Unavailable {
+		return false
+	}
+	// A caller that cannot resume the stream would lose its other watches too.
+	canResume := serving.IsClientV3(w.call.Context())
+	if c, isMemberCall := w.call.(*call); isMemberCall {
+		canResume = c.isResumedByCaller() && !c.hasExpiredStaticToken()
+	}
+	return canResume || w.call.GetCause() != nil || errors.Is(err, member.ErrRedirect)
+}
+
 // createWatch returns false only with mayWait, instead of rejecting the watch for a lack of memory.
 func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool) (isHandled bool) {
 	w.authMutex.Lock()
@@ -277,7 +290,7 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool)
 		// The client would match this watch's response to a request that was left unanswered.
 		return true
 	}
-	if err := w.authorizer.checkWatch(watch.GetRange(request)); errors.Is(err, member.ErrRedirect) {
+	if err := w.authorizer.checkWatch(watch.GetRange(request)); w.shouldMoveAfterCheck(err) {
 		// The member could not confirm a denial. A client repeats a stream, but not a rejected watch.
 		w.call.Interrupt(errStreamMoved)
 		return true

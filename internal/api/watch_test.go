@@ -55,8 +55,16 @@ func (s *watchTestStream) hasAuthChanged() bool { return s.hasChanged.Swap(false
 func (s *watchTestStream) recheckWatch(keys keyrange.Range) error { return s.checkWatch(keys) }
 
 func (s *watchTestStream) checkWatch(keys keyrange.Range) error {
-	if string(keys.Key) == "unconfirmed" {
+	switch string(keys.Key) {
+	case "unconfirmed":
 		return member.ErrRedirect
+	case "interrupted":
+		s.cancel(errStreamMoved)
+		return rpctypes.ErrGRPCTimeout
+	case "timeout":
+		return rpctypes.ErrGRPCTimeout
+	case "stopped":
+		return rpctypes.ErrGRPCStopped
 	}
 	if key := s.deniedKey.Load(); key != nil && keys.Contains([]byte(*key)) {
 		return rpctypes.ErrGRPCPermissionDenied
@@ -285,6 +293,28 @@ func TestUnconfirmedDenialEndsTheStreamAndRejectsNoWatch(t *testing.T) {
 	f.check(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("unconfirmed")}}}))
 	if response, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("response=%v and err=%v, expected Unavailable", response, err)
+	}
+}
+
+func TestFailedConfirmationRejectsNoWatchOfClientV3(t *testing.T) {
+	f := newWatchFixture(t, watch.Config{})
+	for _, key := range []string{"interrupted", "timeout", "stopped"} {
+		stream := f.openStream()
+		f.check(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}}))
+		if response, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s: response=%v and err=%v, expected Unavailable", key, response, err)
+		}
+	}
+}
+
+func TestConfirmationTimeoutKeepsTheStreamOfOtherClients(t *testing.T) {
+	f := newWatchFixture(t, watch.Config{})
+	stream, err := pb.NewWatchClient(f.connection).Watch(metadata.NewOutgoingContext(f.ctx, nil))
+	f.check(err)
+	for _, key := range []string{"timeout", "permitted"} {
+		if response := f.create(stream, &pb.WatchCreateRequest{Key: []byte(key)}); response.Canceled != (key == "timeout") {
+			t.Errorf("%s: response=%v, expected a rejection only after the timeout", key, response)
+		}
 	}
 }
 
