@@ -25,6 +25,9 @@ const (
 
 var errUnexpectedResponse = status.Error(codes.Internal, "steadykv: a member answered a request that was not sent")
 
+// errUnconfirmedRejection ends Driver.Run like the loss of the upstream, so that the next one creates the watch.
+var errUnconfirmedRejection = status.Error(codes.Unavailable, "steadykv: a member could not check the permission of a watch")
+
 // ReadMinRevision reports whether an encoded WatchRequest comes from a Relay, and returns a revision that
 // its client has seen. A member below that revision catches up before it handles the request.
 func ReadMinRevision(request []byte) (minRevision int64, isRelayed bool) {

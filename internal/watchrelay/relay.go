@@ -6,6 +6,7 @@ package watchrelay
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,6 +33,8 @@ const (
 	// reasonDuplicateID is etcd's text.
 	reasonDuplicateID    = "mvcc: duplicate watch ID provided on the WatchStream"
 	reasonTooManyWatches = "etcdserver: too many requests: watches fill their share of the proxy's memory"
+	// unavailableReasonPrefix starts the cancel_reason of a member that could not confirm a denial.
+	unavailableReasonPrefix = "rpc error: code = Unavailable "
 )
 
 // Budget limits the memory of watches.
@@ -361,6 +364,9 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 	if len(r.pending) == 0 {
 		return errUnexpectedResponse
+	}
+	if response.Canceled && strings.HasPrefix(response.CancelReason, unavailableReasonPrefix) {
+		return errUnconfirmedRejection
 	}
 	w := takeFirst(&r.pending)
 	r.earlyCount, r.createdRevision = r.unansweredCount, response.Header.Revision

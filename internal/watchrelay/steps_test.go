@@ -8,6 +8,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 var (
@@ -75,6 +78,30 @@ func TestWatchBeyondTheBudgetIsRejectedInOrder(t *testing.T) {
 	r.submit(createRequest, true)
 	if r.Close(); len(r.responses) != 3 || r.freeBytes != 2*watchOverheadBytes {
 		t.Errorf("got %v and freeBytes=%d, expected a cancellation and the whole budget", r.responses[2:], r.freeBytes)
+	}
+}
+
+func TestUnconfirmedRejectionMovesTheWatch(t *testing.T) {
+	for _, reason := range []error{status.Error(codes.Unavailable, "there is no connection available"), rpctypes.ErrGRPCTimeout} {
+		// The rejection concerns the new watch if establishedCount is 0.
+		for establishedCount := range int64(2) {
+			r := newSteppedRelay(t, establishedCount)
+			r.submit(createRequest, true)
+			r.Restart()
+			err := r.HandleResponse(encodeMessage(&pb.WatchResponse{
+				Header: &pb.ResponseHeader{Revision: 5}, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason.Error(),
+			}))
+			if status.Code(err) != codes.Unavailable || len(r.responses) != 0 {
+				t.Fatalf("reason %q gave err=%v and responses %v, expected Unavailable and none", reason, err, r.responses)
+			}
+			r.Restart()
+			for id := range establishedCount + 1 {
+				r.respond(5, &pb.WatchResponse{WatchId: id + 1, Created: true})
+			}
+			if int64(len(r.active)) != establishedCount+1 || len(r.responses) != 1 || r.responses[0].WatchId != establishedCount {
+				t.Errorf("got %d active watches and responses %v, expected %d and one creation", len(r.active), r.responses, establishedCount+1)
+			}
+		}
 	}
 }
 
