@@ -11,4 +11,5 @@
 - **Its cost.** A relayed stream gets progress for each watch.
 - **Still open.** A cut ends them: `TestWatchesWithExpiredStaticTokensOutlastACut` is an expected failure. Letting them wait caused [bug 740](bug-740-password-watches-wait-on-cut-off-member.md), and was undone.
   In cluster version 1, a static token looks like that of a client with a password: `TestSlowMemberKeepsWatchesWithExpiredStaticTokensInVersion1` is an expected failure.
-  By reading, a new watch ends a relayed stream, and a stream that began on a forwarding member ends when that member recovers.
+  A stream that began on a forwarding member ends when that member recovers: `TestForwardedWatchesWithExpiredStaticTokensOutlastRecovery` is an expected failure.
+  By reading, a new watch ends a relayed stream.

@@ -98,6 +98,18 @@ func TestWatchesWithExpiredStaticTokensOutlastACut(t *testing.T) {
 	expectEventsDuring(t, 3*time.Second, leader, watches)
 }
 
+func TestForwardedWatchesWithExpiredStaticTokensOutlastRecovery(t *testing.T) {
+	knownbug.AllowFailure(t, 689, "invalid auth token")
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), harness.SmallBufferFlag))
+	leader := findLeaderAsRoot(t, cluster)
+	forwarder := cluster.ListOthers(leader)[0]
+	cluster.HangDiskWithWriter(forwarder, newRootClient(t, []string{leader.ClientURL}))
+	watches := openStaticWatches(t, cluster, []string{forwarder.ClientURL})
+	expectEvent(t, leader, watches)
+	cluster.SetFault(forwarder, harness.Fault{})
+	expectEventsDuring(t, 30*time.Second, leader, watches)
+}
+
 // After a password change, the next login presents an invalid token and gets no proof.
 func TestWatchesWithPasswordButNoLoginProofLeaveCutOffMember(t *testing.T) {
 	t.Parallel()
