@@ -7,7 +7,8 @@
   A reservation also counts the compressed copy that is read from the disk.
 - **After a restart.** A checkpoint has no such length, and its format stays, so the first read of a value records it before decompressing. A Range or read-only Txn that exceeds
   its reservation frees everything and starts again (`api/reserved_read.go`). A write reserves again for its response. [Streams](bug-730-compressed-history.md) shorten their page.
-- **Cost.** Such a first read can read the disk twice. A list of values on disk reaches the limit earlier, by their compressed size.
+- **Cost.** Such a first Range can read the disk twice. A read-only Txn can start again many times, because each repetition may reserve only an eighth more:
+  one of 127 ranges read 4.3 times the bytes (55 MB instead of 13 MB). The compressed copy also counted toward the limit, which was [bug 742](bug-742-refused-after-restart.md).
 - **Limits**, by reading. Until that first read, a forwarded call reserves too little, though its peer bounds each response, and a write can commit before its response proves too large.
 - **Tests.** `mvcc.TestRangeOfUnloadedValuesStaysWithinItsReservation`, `mvcc.TestPreviousValuesOnDiskAreMeasuredUncompressed` and `server.TestReadAfterARestartReservesTheUncompressedValue`.
   The tester's script now ends in `ResourceExhausted`. A member also survived a list, 12 concurrent pages and a delete with `prev_kv`, each just after a kill.

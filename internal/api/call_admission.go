@@ -46,6 +46,8 @@ type callAdmission struct {
 	processor         admission.Processor
 	scannedKeyCount   int
 	requestBytes      int64
+	// responseBytes is the memory of the sorts and of all copies of the response. readBytes is their mvcc.Cost.ReadBytes.
+	responseBytes, readBytes int64
 	// isWorking is set while the call counts against the in-flight limits. One that
 	// waits for its client, a budget or a lock does not.
 	isWorking bool
@@ -168,7 +170,15 @@ func (a *callAdmission) reserveResponse(cost mvcc.Cost, copyCount int64) error {
 	if cost.MinEncodedBytes > math.MaxInt32 {
 		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", cost.MinEncodedBytes, math.MaxInt32)
 	}
-	return a.growResponse(a.countCopies(copyCount) * cost.MemoryBytes)
+	a.responseBytes, a.readBytes = 0, 0
+	return a.addResponseMemory(a.countCopies(copyCount)*cost.MemoryBytes, cost.ReadBytes)
+}
+
+// addResponseMemory reserves responseBytes and readBytes more. Only responseBytes can cause a refusal, so the
+// outcome does not depend on which values are resident. A reservation of the maximum excludes all other large ones.
+func (a *callAdmission) addResponseMemory(responseBytes, readBytes int64) error {
+	a.responseBytes, a.readBytes = a.responseBytes+responseBytes, a.readBytes+readBytes
+	return a.growResponse(max(a.responseBytes, min(a.responseBytes+a.readBytes, a.call.server.clients.GetMaxResponseBytes())))
 }
 
 // countCopies adds the copies of the call's encoding to copyCount.
@@ -227,9 +237,9 @@ func (a *callAdmission) PaceScan(keyCount int) error {
 	return a.waitForProcessor()
 }
 
-// ReserveSort adds memoryBytes to the reservation of the response.
-func (a *callAdmission) ReserveSort(memoryBytes int64) error {
-	return a.growResponse(a.response.GetByteCount() + memoryBytes)
+// ReserveSort adds cost to the reservation of the response.
+func (a *callAdmission) ReserveSort(cost mvcc.Cost) error {
+	return a.addResponseMemory(cost.MemoryBytes, cost.ReadBytes)
 }
 
 // reserveForwardedResponse reserves what a peer will send, as far as this member's older state tells.

@@ -13,28 +13,28 @@ const reservationSlackDivisor = 8
 // runReservedRead calls read, which uses m.scratch, once the call holds the memory that measure returns.
 // It repeats both if values from the disk exceed that, until the response fits or is refused.
 func (m *callMemory) runReservedRead(copyCount int64, measure func() mvcc.Cost, read func() error) error {
-	for minBytes := int64(0); ; {
+	for minCost := (mvcc.Cost{}); ; {
 		cost := measure()
-		cost.MemoryBytes = max(cost.MemoryBytes, minBytes)
+		cost.MemoryBytes, cost.ReadBytes = max(cost.MemoryBytes, minCost.MemoryBytes), max(cost.ReadBytes, minCost.ReadBytes)
 		if err := m.prepareResponse(cost, copyCount); err != nil {
 			return err
 		}
-		m.scratch.MaxResponseBytes = cost.MemoryBytes + cost.MemoryBytes/reservationSlackDivisor + admission.IncludedResponseBytes
+		m.scratch.MaxResponseBytes = cost.GetTotalBytes() + cost.GetTotalBytes()/reservationSlackDivisor + admission.IncludedResponseBytes
 		err := read()
 		excess, isExceeded := errors.AsType[*mvcc.ReservationError](err)
 		if !isExceeded {
 			return convertReadError(err)
 		}
 		m.scratch.Release()
-		minBytes = excess.MemoryBytes
+		minCost = excess.MinCost
 	}
 }
 
 // prepareResult is prepareResponse for the result of a committed write.
 func (m *callMemory) prepareResult(result *mvcc.Result) error {
-	err := m.prepareResponse(mvcc.Cost{MemoryBytes: result.MeasureResponse()}, encodedCopyCount)
+	err := m.prepareResponse(result.MeasureResponse(), encodedCopyCount)
 	if err == nil && result.FetchValueLengths() {
-		err = m.prepareResponse(mvcc.Cost{MemoryBytes: result.MeasureResponse()}, encodedCopyCount)
+		err = m.prepareResponse(result.MeasureResponse(), encodedCopyCount)
 	}
 	return err
 }

@@ -13,8 +13,8 @@ import (
 type Governor interface {
 	// PaceScan follows each batch of keyCount keys, and may wait.
 	PaceScan(keyCount int) error
-	// ReserveSort precedes a sort that the measured cost does not include. It needs memoryBytes more.
-	ReserveSort(memoryBytes int64) error
+	// ReserveSort precedes a sort that the measured cost does not include. It needs the memory of cost in addition.
+	ReserveSort(cost Cost) error
 }
 
 // beginRead is beginSession for a read with the memory and the Governor of scratch, which may be nil.
@@ -43,7 +43,7 @@ func (x *session) reserveSort(query *rangeQuery, revision int64) error {
 	if err != nil {
 		return err
 	}
-	return x.askGovernor(func(g Governor) error { return g.ReserveSort(cost.MemoryBytes) })
+	return x.askGovernor(func(g Governor) error { return g.ReserveSort(cost) })
 }
 
 // MaxComparedKeys is the ApplyOptions.MaxComparedKeys of cluster version 2. It ends a transaction

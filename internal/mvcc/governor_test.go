@@ -23,8 +23,8 @@ func (g *testGovernor) PaceScan(int) error {
 	return g.err
 }
 
-func (g *testGovernor) ReserveSort(memoryBytes int64) error {
-	g.sortBytes += memoryBytes
+func (g *testGovernor) ReserveSort(cost Cost) error {
+	g.sortBytes += cost.MemoryBytes
 	return nil
 }
 
@@ -103,7 +103,7 @@ func TestWaitingResultsHoldBoundedCopies(t *testing.T) {
 		t.Errorf("the results hold %d bytes, expected about %d", copiedBytes, maxResultBytes)
 	}
 	for i, result := range results {
-		measuredBytes := result.MeasureResponse()
+		measuredBytes := result.MeasureResponse().MemoryBytes
 		response, err := result.Response()
 		requireNoError(t, err)
 		if measuredBytes < int64(len(value)) || !slices.Equal(response.Responses[0].GetResponseRange().Kvs[0].Value, value) {

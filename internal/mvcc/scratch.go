@@ -24,9 +24,9 @@ const (
 type Scratch struct {
 	// Governor, unless nil, admits the reads that use this Scratch.
 	Governor Governor
-	// MaxResponseBytes, unless 0, bounds responseBytes, the memory of the ranges that read the disk.
+	// MaxResponseBytes, unless 0, bounds responseCost, the memory of the ranges that read the disk.
 	MaxResponseBytes int64
-	responseBytes    int64
+	responseCost     Cost
 	// mutex orders the decoders of one response.
 	mutex       sync.Mutex
 	allocations []interface{ Release() }
@@ -43,7 +43,7 @@ func (s *Scratch) Release() {
 	}
 	clear(s.allocations)
 	s.allocations, s.byteCount = s.allocations[:0], 0
-	s.MaxResponseBytes, s.responseBytes = 0, 0
+	s.MaxResponseBytes, s.responseCost = 0, Cost{}
 }
 
 // AllocateBytes returns at least minLength bytes of any content.

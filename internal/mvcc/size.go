@@ -25,11 +25,17 @@ type Cost struct {
 	// MemoryBytes estimates the memory of the sort and the response. A value that has not been
 	// read since a restart counts with its stored size.
 	MemoryBytes int64
+	// ReadBytes is the memory of the compressed values that are read from the disk. They exist
+	// once, however often the response is copied.
+	ReadBytes int64
 	// MinEncodedBytes is a lower bound of the encoded response.
 	MinEncodedBytes int64
 	// ApplierBytes is the work of the compares and ranges of a write, in bytes that take as long to copy.
 	ApplierBytes int64
 }
+
+// GetTotalBytes returns the memory that the store itself allocates.
+func (c Cost) GetTotalBytes() int64 { return c.MemoryBytes + c.ReadBytes }
 
 // MeasureRange returns the cost of request without copying anything. It is zero for a request that fails.
 func (s *Store) MeasureRange(scratch *Scratch, request *pb.RangeRequest) Cost {
@@ -95,13 +101,17 @@ func (m *meter) measureTxn(request *pb.TxnRequest, includesSingleKeys bool) Cost
 				part = m.measureTxn(variant.RequestTxn, true)
 			}
 			sums[branchIndex].MemoryBytes += part.MemoryBytes
+			sums[branchIndex].ReadBytes += part.ReadBytes
 			sums[branchIndex].MinEncodedBytes += part.MinEncodedBytes
 		}
 	}
 	if len(request.Compare) == 0 {
 		return sums[0]
 	}
-	return Cost{MemoryBytes: max(sums[0].MemoryBytes, sums[1].MemoryBytes), MinEncodedBytes: min(sums[0].MinEncodedBytes, sums[1].MinEncodedBytes)}
+	return Cost{
+		MemoryBytes: max(sums[0].MemoryBytes, sums[1].MemoryBytes), ReadBytes: max(sums[0].ReadBytes, sums[1].ReadBytes),
+		MinEncodedBytes: min(sums[0].MinEncodedBytes, sums[1].MinEncodedBytes),
+	}
 }
 
 // measureCompare counts the keys up to the first that fails a compare of numbers, and all keys for one of values.
@@ -170,6 +180,7 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	m.work += cost.ApplierBytes / bytesPerWork
 	if query.selectsExtremum() && !needsSort {
 		cost.MemoryBytes = x.findMaxItemBytes(&query, revision)
+		cost.ReadBytes = min(cost.ReadBytes, cost.MemoryBytes)
 	}
 	if m.isWrite && !query.keys.IsSingleKey() {
 		cost.MemoryBytes += m.measureOwnPuts(query.keys)
@@ -225,9 +236,10 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	if !isTruncatedAfterSort && !query.isKeysOnly {
 		cost.MinEncodedBytes = keyBytes + valueBytes - count*storedHeaderBytes
 	}
-	cost.MemoryBytes, cost.ApplierBytes = keyBytes+valueBytes+readBytes+count*responseItemBytes, work*bytesPerWork
+	cost.MemoryBytes, cost.ReadBytes, cost.ApplierBytes = keyBytes+valueBytes+count*responseItemBytes, readBytes, work*bytesPerWork
 	if isTruncatedAfterSort && !query.isSortedByValue() && query.limit < count {
 		cost.MemoryBytes = min(cost.MemoryBytes, keyBytes+min(count, query.getMaxItemCount())*sortItemBytes+query.limit*maxItemBytes)
+		cost.ReadBytes = min(cost.ReadBytes, query.limit*maxItemBytes)
 		if count >= query.getMaxItemCount() && query.sortTarget != pb.RangeRequest_KEY {
 			cost.MemoryBytes += count * rankedKeyBytes
 		}
@@ -235,18 +247,19 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	return cost, nil
 }
 
-// MeasureResponse returns the Cost.MemoryBytes of Response, which must not have been called.
-func (r *Result) MeasureResponse() (memoryBytes int64) {
+// MeasureResponse returns the memory cost of Response, which must not have been called.
+func (r *Result) MeasureResponse() (cost Cost) {
 	r.evaluateRepeated()
 	for i := range r.steps {
 		step := &r.steps[i]
 		for j := range step.items {
-			if memoryBytes += int64(len(step.items[j].key) + responseItemBytes); step.query == nil || step.query.needsValues() {
-				memoryBytes += int64(step.items[j].estimateValueBytes() + step.items[j].countReadBytes())
+			if cost.MemoryBytes += int64(len(step.items[j].key) + responseItemBytes); step.query == nil || step.query.needsValues() {
+				cost.MemoryBytes += int64(step.items[j].estimateValueBytes())
+				cost.ReadBytes += int64(step.items[j].countReadBytes())
 			}
 		}
 	}
-	return memoryBytes
+	return cost
 }
 
 // MeasureLeaseKeys returns the cost of GetLeaseKeys. It takes the mean length of a key from a sample.

@@ -58,7 +58,7 @@ func (s *Store) fetchValueLengths(items []item, scratch *Scratch) error {
 // FetchValueLengths reads the values of r whose length is unknown, and reports whether MeasureResponse has grown.
 // The caller must have reserved its earlier result.
 func (r *Result) FetchValueLengths() (hasGrown bool) {
-	earlierBytes := r.MeasureResponse()
+	earlierBytes := r.MeasureResponse().GetTotalBytes()
 	for i := 0; i < len(r.steps) && r.err == nil; i++ {
 		if step := &r.steps[i]; step.query == nil {
 			r.err = r.store.fetchValueLengths(step.items, nil)
@@ -66,7 +66,7 @@ func (r *Result) FetchValueLengths() (hasGrown bool) {
 			r.err = r.store.fetchValueLengths(step.query.dropSurplus(step.items), nil)
 		}
 	}
-	if r.err != nil || r.MeasureResponse() <= max(earlierBytes, uncountedResultBytes) {
+	if r.err != nil || r.MeasureResponse().GetTotalBytes() <= max(earlierBytes, uncountedResultBytes) {
 		return false
 	}
 	// A call holds no reservation while it waits for a larger one.
@@ -91,12 +91,12 @@ func (it *item) countReadBytes() int {
 
 // ReservationError (returned as a pointer) ends a read that exceeds Scratch.MaxResponseBytes.
 type ReservationError struct {
-	// MemoryBytes is a lower bound of the read's Cost.MemoryBytes.
-	MemoryBytes int64
+	// MinCost has lower bounds of the read's MemoryBytes and ReadBytes.
+	MinCost Cost
 }
 
 func (e *ReservationError) Error() string {
-	return fmt.Sprintf("mvcc: the response needs at least %d bytes of memory, which exceeds its reservation", e.MemoryBytes)
+	return fmt.Sprintf("mvcc: the response needs at least %d bytes of memory, which exceeds its reservation", e.MinCost.GetTotalBytes())
 }
 
 // checkReservation counts items before those from the disk are decompressed. s may be nil.
@@ -105,10 +105,11 @@ func (s *Scratch) checkReservation(items []item) error {
 		return nil
 	}
 	for i := range items {
-		s.responseBytes += int64(len(items[i].key) + responseItemBytes + items[i].estimateValueBytes() + items[i].countReadBytes())
+		s.responseCost.MemoryBytes += int64(len(items[i].key) + responseItemBytes + items[i].estimateValueBytes())
+		s.responseCost.ReadBytes += int64(items[i].countReadBytes())
 	}
-	if s.responseBytes > s.MaxResponseBytes {
-		return &ReservationError{s.responseBytes}
+	if s.responseCost.GetTotalBytes() > s.MaxResponseBytes {
+		return &ReservationError{s.responseCost}
 	}
 	return nil
 }

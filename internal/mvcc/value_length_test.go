@@ -44,13 +44,13 @@ func newPrefixRequest() *pb.RangeRequest {
 func TestRangeOfUnloadedValuesStaysWithinItsReservation(t *testing.T) {
 	forEachUnloadedStore(t, func(t *testing.T, store, _ testStore) {
 		const minBytes = compressibleKeyCount * compressibleValueBytes
-		if measuredBytes := store.MeasureRange(nil, newPrefixRequest()).MemoryBytes; measuredBytes < minBytes {
+		if measuredBytes := store.MeasureRange(nil, newPrefixRequest()).GetTotalBytes(); measuredBytes < minBytes {
 			_, err := store.RangeInto(&Scratch{MaxResponseBytes: measuredBytes}, newPrefixRequest())
-			if excess, isExceeded := errors.AsType[*ReservationError](err); !isExceeded || excess.MemoryBytes < minBytes {
+			if excess, isExceeded := errors.AsType[*ReservationError](err); !isExceeded || excess.MinCost.MemoryBytes < minBytes {
 				t.Fatalf("a read of %d bytes with a reservation of %d ended with %v", minBytes, measuredBytes, err)
 			}
 		}
-		measuredBytes := store.MeasureRange(nil, newPrefixRequest()).MemoryBytes
+		measuredBytes := store.MeasureRange(nil, newPrefixRequest()).GetTotalBytes()
 		if _, err := store.RangeInto(&Scratch{MaxResponseBytes: measuredBytes}, newPrefixRequest()); err != nil || measuredBytes < minBytes {
 			t.Fatalf("measured %d bytes, expected at least %d; the read ended with %v", measuredBytes, minBytes, err)
 		}
@@ -61,9 +61,9 @@ func TestPreviousValuesOnDiskAreMeasuredUncompressed(t *testing.T) {
 	forEachUnloadedStore(t, func(t *testing.T, store, reference testStore) {
 		result, err := store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), PrevKv: true}), 0, ApplyOptions{NeedsResponse: true})
 		requireNoError(t, err)
-		reservedBytes := result.MeasureResponse()
+		reservedBytes := result.MeasureResponse().MemoryBytes
 		if result.FetchValueLengths() {
-			reservedBytes = result.MeasureResponse()
+			reservedBytes = result.MeasureResponse().MemoryBytes
 		}
 		if reservedBytes < compressibleKeyCount*compressibleValueBytes {
 			t.Errorf("reserved %d bytes for %d values of %d", reservedBytes, compressibleKeyCount, compressibleValueBytes)
@@ -72,6 +72,26 @@ func TestPreviousValuesOnDiskAreMeasuredUncompressed(t *testing.T) {
 		requireNoError(t, err)
 		expected, err := reference.Range(newPrefixRequest())
 		requireSameOutcome(t, nil, &pb.RangeResponse{Kvs: response.Responses[0].GetResponseDeleteRange().PrevKvs}, &pb.RangeResponse{Kvs: expected.Kvs}, nil, err)
+	})
+}
+
+func TestCompressedCopyIsMeasuredSeparately(t *testing.T) {
+	forEachUnloadedStore(t, func(t *testing.T, store, reference testStore) {
+		_, err := store.Range(newPrefixRequest()) // It records the lengths.
+		requireNoError(t, err)
+		costs := map[string]Cost{
+			"range": store.MeasureRange(nil, newPrefixRequest()),
+			"txn":   store.MeasureTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: newPrefixRequest()}}}}),
+		}
+		result, err := store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), PrevKv: true}), 0, ApplyOptions{NeedsResponse: true})
+		requireNoError(t, err)
+		costs["delete"] = result.MeasureResponse()
+		expectedBytes, expectedReadBytes := reference.MeasureRange(nil, newPrefixRequest()).MemoryBytes, reference.Stats().ResidentBytes
+		for name, cost := range costs {
+			if cost.MemoryBytes != expectedBytes || cost.ReadBytes != expectedReadBytes {
+				t.Errorf("%s: cost is %+v, expected MemoryBytes %d and ReadBytes %d", name, cost, expectedBytes, expectedReadBytes)
+			}
+		}
 	})
 }
 
