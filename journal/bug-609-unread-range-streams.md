@@ -24,3 +24,5 @@ The cause was that a stream kept its memory for as long as its client chose. Aft
 
 During a shortage, slow streams therefore take turns and last longer, so a compaction overtakes more of them. Faster ones do not yield, or all lists of a burst would finish last.
 Backups, and streams that a member forwards, do not yield either.
+With 256 MiB for responses, 10 backups read at 0.8 MiB/s, or 30 forwarded RangeStreams that pause 2 s after each chunk, delay a list of 20 MB by over 10 s.
+`TestSlowlyReadBackupsBlockNoOtherClient` and `TestSlowForwardedRangeStreamsBlockNoOtherClient` are the expected failures. Each showed it in 20 of 20 runs.
