@@ -37,7 +37,11 @@ func (r *Replica) hasDamagedBatch(from uint64, frame []byte) bool {
 		message, err := raft.DecodeMessage(payload)
 		return err == nil && r.hasDamagedEntry(from, message.Entries)
 	}
-	return kind == frameProposal && r.isBatchDamaged(from, payload)
+	if kind != frameProposal && kind != frameDeadlineProposal {
+		return false
+	}
+	data, _, err := r.decodeProposal(kind, payload)
+	return err == nil && r.isBatchDamaged(from, data)
 }
 
 // ErrDamagedEntry says that an entry was damaged in this member's memory. A restart reads it from the disk.

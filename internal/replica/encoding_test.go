@@ -51,6 +51,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
 	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
 	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
+	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameDeadlineProposal, 0), make([]byte, deadlineBytes)...), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
 	f.Add(sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), raft.NewConfiguration([]raft.Member{{ID: 2}}))))
 	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))

@@ -31,6 +31,8 @@ const (
 	frameConfiguration                      // raft.AppendConfiguration
 	frameRelayRequest                       // destination uint64 | is datagram byte | one frame
 	frameRelayed                            // source uint64 | one frame
+	// frameDeadlineProposal requires cluster version 3. It is valid wherever frameProposal is.
+	frameDeadlineProposal // leader's incarnation uint64 | deadline in nanoseconds uint64 | state.AppendBatch
 )
 
 // newFrame returns a frame header with capacity for payloadBytes. The caller
@@ -63,14 +65,14 @@ func isUrgentMessage(message []byte) bool {
 }
 
 // receive handles each frame of message. It stops at the first one that is
-// malformed or has a kind above maxKind. It does not retain message.
+// malformed or has a kind above maxKind, other than frameDeadlineProposal. It does not retain message.
 func (r *Replica) receive(from uint64, message []byte, maxKind frameKind) error {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		version, kind := reader.Byte(), frameKind(reader.Byte())
 		if version != frameVersion {
 			return fmt.Errorf("frame version %d, expected %d", version, frameVersion)
 		}
-		if kind > maxKind {
+		if kind > maxKind && kind != frameDeadlineProposal {
 			return fmt.Errorf("frame kind %d, expected at most %d", kind, maxKind)
 		}
 		payload := reader.Raw(int(reader.Uint32()))
@@ -90,11 +92,12 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		return r.receiveRaftMessage(from, payload)
 	case frameProbe:
 		return r.receiveProbe(from, payload)
-	case frameProposal:
-		if r.isBatchDamaged(from, payload) {
-			return nil
+	case frameProposal, frameDeadlineProposal:
+		data, deadline, err := r.decodeProposal(kind, payload)
+		if err != nil || r.isBatchDamaged(from, data) {
+			return err
 		}
-		return r.receiveProposal(payload)
+		return r.receiveProposal(data, deadline)
 	case frameQuery:
 		return r.receiveQuery(from, payload)
 	case frameAnswer:

@@ -19,7 +19,7 @@ const (
 
 // leadership is the state of a leader for one term.
 type leadership struct {
-	backlog      []*pool.Buffer
+	backlog      []backlogBatch
 	backlogBytes int
 	// receivedBatches has an element for each member that has proposed in this term.
 	receivedBatches map[uint64]receivedPrefix
@@ -40,7 +40,17 @@ type leadership struct {
 
 // receivedPrefix says that each batch of incarnation below nextSequence is in the
 // backlog or the log, or is no longer pending on its member.
-type receivedPrefix struct{ incarnation, nextSequence uint64 }
+type receivedPrefix struct {
+	incarnation, nextSequence uint64
+	// expiredSequence is the highest one that was dropped at its deadline. Batches up to it are an exception.
+	expiredSequence uint64
+}
+
+type backlogBatch struct {
+	header   state.BatchHeader
+	buffer   *pool.Buffer
+	deadline time.Duration
+}
 
 type leaderQuery struct {
 	queryRequest
@@ -55,10 +65,10 @@ type leaderQuery struct {
 
 func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
 
-func (r *Replica) receiveProposal(payload []byte) error {
+func (r *Replica) receiveProposal(payload []byte, deadline time.Duration) error {
 	header, err := state.DecodeBatchHeader(payload)
 	if err == nil && r.isLeader() {
-		r.leadership.addToBacklog(header, payload)
+		r.leadership.addToBacklog(header, payload, deadline)
 		r.sendHeartbeatsAfterCopy(len(payload))
 	}
 	return err
@@ -67,13 +77,13 @@ func (r *Replica) receiveProposal(payload []byte) error {
 // addToBacklog drops a batch that it has already received. Members repeat batches
 // when commits are slow, and appending the copies would make commits slower still.
 // After a lost batch, the following ones can be appended once more.
-func (l *leadership) addToBacklog(header state.BatchHeader, data []byte) {
+func (l *leadership) addToBacklog(header state.BatchHeader, data []byte, deadline time.Duration) {
 	prefix := l.receivedBatches[header.Member]
 	if prefix.incarnation != header.Incarnation {
 		prefix = receivedPrefix{incarnation: header.Incarnation}
 	}
 	prefix.nextSequence = max(prefix.nextSequence, header.Floor)
-	if header.Sequence < prefix.nextSequence || l.backlogBytes >= maxBacklogBytes {
+	if header.Sequence > prefix.expiredSequence && header.Sequence < prefix.nextSequence || l.backlogBytes >= maxBacklogBytes {
 		return
 	}
 	if header.Sequence == prefix.nextSequence {
@@ -83,7 +93,15 @@ func (l *leadership) addToBacklog(header state.BatchHeader, data []byte) {
 		l.receivedBatches = map[uint64]receivedPrefix{}
 	}
 	l.receivedBatches[header.Member] = prefix
-	l.backlog, l.backlogBytes = append(l.backlog, pool.Clone(data)), l.backlogBytes+len(data)
+	l.backlog, l.backlogBytes = append(l.backlog, backlogBatch{header, pool.Clone(data), deadline}), l.backlogBytes+len(data)
+}
+
+// markExpired makes addToBacklog accept another copy of the batch with header.
+func (l *leadership) markExpired(header state.BatchHeader) {
+	if prefix := l.receivedBatches[header.Member]; prefix.incarnation == header.Incarnation {
+		prefix.expiredSequence = max(prefix.expiredSequence, header.Sequence)
+		l.receivedBatches[header.Member] = prefix
+	}
 }
 
 func (r *Replica) receiveQuery(from uint64, payload []byte) error {
@@ -111,17 +129,20 @@ func (r *Replica) startRequests() bool {
 	for i := len(l.queries) - 1; i >= 0 && l.queries[i].round == 0; i-- {
 		l.queries[i].round, hasQueries = r.core.RequestConfirmation(), true
 	}
-	appendedCount := 0
-	for _, buffer := range l.backlog {
-		if r.applier.isFull() || r.core.Propose(buffer.Data) != nil {
+	removedCount := 0
+	for _, pending := range l.backlog {
+		buffer := pending.buffer
+		if r.now > pending.deadline {
+			l.markExpired(pending.header)
+		} else if r.applier.isFull() || r.core.Propose(buffer.Data) != nil {
 			break
 		}
 		r.sendHeartbeatsAfterCopy(len(buffer.Data))
-		appendedCount, l.backlogBytes = appendedCount+1, l.backlogBytes-len(buffer.Data)
+		removedCount, l.backlogBytes = removedCount+1, l.backlogBytes-len(buffer.Data)
 		buffer.Release()
 	}
-	l.backlog = slices.Delete(l.backlog, 0, appendedCount)
-	return hasQueries || appendedCount > 0
+	l.backlog = slices.Delete(l.backlog, 0, removedCount)
+	return hasQueries || removedCount > 0
 }
 
 // serveAsLeader advances membership changes and lease expiry.

@@ -233,11 +233,12 @@ func (r *Replica) sendBatch(pending *batch) {
 	for _, request := range pending.requests {
 		commands = append(commands, request.command)
 	}
-	frame := sealFrame(state.AppendBatch(r.outbox.newFrame(frameProposal, state.GetBatchSizeBound(commands)), pending.header, commands))
+	frame := sealFrame(state.AppendBatch(r.newProposalFrame(pending, state.GetBatchSizeBound(commands)), pending.header, commands))
 	clear(commands)
 	r.proposals.commands, pending.sentAt, pending.frameBytes = commands[:0], r.now, len(frame)
 	if r.isLeader() {
-		_ = r.receiveProposal(frame[frameHeaderBytes:]) // AppendBatch wrote a valid header.
+		// A member has no sample of its own clock, so this is a frameProposal.
+		_ = r.receiveProposal(frame[frameHeaderBytes:], r.getDeadline(pending)) // AppendBatch wrote a valid header.
 	} else {
 		r.outbox.add(r, r.status.Leader, frame)
 	}
@@ -305,7 +306,7 @@ func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, 
 func (r *Replica) expireRequests() {
 	r.proposals.failUnsent(func(pending *batch) bool { return r.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
 	cutoff := r.now - r.config.RequestTimeout
-	isExpired := func(pending *batch) bool { return pending.createdAt < cutoff }
+	isExpired := func(pending *batch) bool { return r.now > r.getDeadline(pending) }
 	r.proposals.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
 	r.proposals.failSent(isExpired, rpctypes.ErrGRPCTimeout)
 	r.failQueries(cutoff, rpctypes.ErrGRPCTimeout)
