@@ -62,6 +62,8 @@ type Report struct {
 	Clients        ClientReport `json:"clients"`
 	// HistoryGap is sent only if Clients.IsKnown.
 	HistoryGap HistoryGap `json:"history_gap,omitzero"`
+	// AcceptsDeadlines means that the member decodes proposals with a deadline. It is sent only if Clients.IsKnown.
+	AcceptsDeadlines bool `json:"-"`
 }
 
 // HistoryGap is the range of revisions that a pending backfill lacks. It is zero if there is none or it is unknown.

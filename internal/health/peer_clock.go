@@ -7,6 +7,8 @@ type ClockSample struct {
 	Incarnation uint64
 	// SentAt is the peer's time in a probe, and ReceivedAt the local time of its arrival.
 	SentAt, ReceivedAt time.Duration
+	// AcceptsDeadlines is from the Report in that probe.
+	AcceptsDeadlines bool
 }
 
 // GetClockSample returns the sample of the newest probe from peerID, if there is one.
@@ -15,5 +17,5 @@ func (m *Monitor) GetClockSample(peerID uint64) (sample ClockSample, hasSample b
 	if p == nil || !p.hasProbe {
 		return ClockSample{}, false
 	}
-	return ClockSample{Incarnation: p.incarnation, SentAt: p.sentAt, ReceivedAt: p.heardAt}, true
+	return ClockSample{Incarnation: p.incarnation, SentAt: p.sentAt, ReceivedAt: p.heardAt, AcceptsDeadlines: p.row.report.AcceptsDeadlines}, true
 }

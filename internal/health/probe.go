@@ -29,8 +29,8 @@ import (
 //	          time since it arrived, in nanoseconds
 //	clients   from cluster version 2: uv connections, uv watch streams, share of slow
 //	          connections, time round trip
-//	gap       after clients, during a backfill: v first revision, v last revision, then
-//	          any later fields, which a reader ignores
+//	gap       after clients, during a backfill or before features: v first revision, v last revision
+//	features  boolean accepts deadlines, then any later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round.
 const probeVersion = 1
@@ -150,8 +150,11 @@ func appendProbeEcho(data []byte, incarnation uint64, echoTime time.Duration) []
 // appendProbeTrailer appends the optional parts of report, which follow the echo.
 func appendProbeTrailer(data []byte, report *Report) []byte {
 	data = appendClientReport(data, report.Clients)
-	if gap := report.HistoryGap; report.Clients.IsKnown && gap != (HistoryGap{}) {
+	if gap := report.HistoryGap; report.Clients.IsKnown && (gap != (HistoryGap{}) || report.AcceptsDeadlines) {
 		data = binary.AppendVarint(binary.AppendVarint(data, gap.First), gap.Last)
+		if report.AcceptsDeadlines {
+			data = wire.AppendBool(data, true)
+		}
 	}
 	return data
 }
@@ -229,5 +232,6 @@ func decodeProbe(data []byte, p *probe) error {
 	if reader.Remaining() > 0 {
 		p.row.report.HistoryGap = HistoryGap{reader.Varint(), reader.Varint()}
 	}
+	p.row.report.AcceptsDeadlines = reader.Remaining() > 0 && reader.Bool()
 	return reader.Err()
 }

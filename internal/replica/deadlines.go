@@ -28,7 +28,7 @@ func (r *Replica) getDeadline(pending *batch) time.Duration {
 func (r *Replica) newProposalFrame(pending *batch, batchBytes int) []byte {
 	sample, hasSample := r.monitor.GetClockSample(r.status.Leader)
 	// The clocks may have diverged since the sample. The limit on its age leaves time for a copy without a deadline.
-	if !hasSample || r.now-sample.ReceivedAt > r.config.RequestTimeout/2 || r.peers.GetVersion() < version.Cluster3 {
+	if !hasSample || !sample.AcceptsDeadlines || r.now-sample.ReceivedAt > r.config.RequestTimeout/2 || r.peers.GetVersion() < version.Cluster3 {
 		return r.outbox.newFrame(frameProposal, batchBytes)
 	}
 	frame := binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameDeadlineProposal, deadlineBytes+batchBytes), sample.Incarnation)

@@ -74,16 +74,18 @@ func TestProposalHasDeadlineOnlyInVersion3AfterARecentProbe(t *testing.T) {
 	for _, c := range []struct {
 		clusterVersion     version.Cluster
 		probeAge, expected time.Duration
+		acceptsDeadlines   bool
 	}{
-		{version.Cluster3, defaultRequestTimeout / 2, leaderTime + defaultRequestTimeout},
-		{version.Cluster3, defaultRequestTimeout/2 + 1, noDeadline},
-		{version.Cluster2, 0, noDeadline},
+		{version.Cluster3, defaultRequestTimeout / 2, leaderTime + defaultRequestTimeout, true},
+		{version.Cluster3, defaultRequestTimeout/2 + 1, noDeadline, true},
+		{version.Cluster2, 0, noDeadline, true},
+		{version.Cluster3, 0, noDeadline, false},
 	} {
 		r := newFollower(t, discardNetwork{})
 		r.now, r.status.Leader, r.peers.Version = probeTime, 2, c.clusterVersion
 		leader := health.New(health.Config{ID: 2, Incarnation: r.config.Raft.Incarnation}, 0)
 		leader.SetMembers(0, []health.Member{{ID: 1}, {ID: 2}})
-		leader.Tick(leaderTime, health.Report{}, health.Slowness{}, func(_ uint64, probe []byte) {
+		leader.Tick(leaderTime, health.Report{AcceptsDeadlines: c.acceptsDeadlines, Clients: health.ClientReport{IsKnown: true}}, health.Slowness{}, func(_ uint64, probe []byte) {
 			if err := r.receiveProbe(2, probe); err != nil {
 				t.Fatal(err)
 			}

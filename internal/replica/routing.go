@@ -112,7 +112,7 @@ func (r *Replica) buildReport() health.Report {
 		BufferFill: min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1),
 		Mode:       uint8(r.serving.mode), IsServing: r.serving.mode <= routing.ModeRedirectCalls && !environment.IsStopping,
 		IsPromoted: r.status.IsPromoted && !r.status.MayHaveAbandonedEntries, HasCompleteHistory: environment.HasCompleteHistory,
-		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap,
+		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap, AcceptsDeadlines: true,
 		IsDiskFull: environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
 		Clients: health.ClientReport{
 			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
