@@ -83,6 +83,8 @@ Two runs before the fix failed 1 and 12 calls, and none after it failed any. The
 
 **Cost of the third fix.** The next member reads the discarded events from its history. A compaction between the discard and the resumption ends such a watch as compacted.
 A connection keeps BBR after a single lossy or stalled period. A drain makes one more system call for each connection.
+BBR can keep a low rate after the loss has ended. With one-endpoint clients on a CUBIC route, 1 of 15 runs had a connection at 30 kbit/s, whose watches were still behind 30 s later.
+None of 15 had that before the fix. The switch stays, because without it nearly all busy streams are that late during the loss.
 
 **Open.** The end of a stream still waits behind the bytes in the kernel, and one message of each stream. `ss` showed the late connections with 2-70 KB left, a congestion window of 1 and a timeout of 1 s,
 while their clients had nothing to send. Lost acknowledgements inflate TCP's round-trip estimate, Linux allows no cap below 1 s, and a packet and its acknowledgement both arrive only 49% of the time.

@@ -41,6 +41,7 @@ Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0, 8696
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
 About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692, and 1,201,199 at ae9a675 showed nothing.
+Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
 
 ## Not tried
 
@@ -52,7 +53,11 @@ About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d
 - With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
 - Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
 - With equal one-CPU quotas on a busy machine, saturating writes caused a `cpu_starved` handoff in 3 of 5 runs, and drains in at least two. No call failed.
-- The record check does not model the revisions that `accept-unverified-disks` skips, so it has not checked the history after that command.
+- After the fix of bug 719, one of 60 runs still stalled for 15 s and lost two leases, on a heavily loaded machine.
+- A full read queue may reject a new watch on a stream with an expired JWT. On a relayed stream, such a watch may end the whole stream.
+- `KeepAliveOnce` once returned `EOF`. Behind HAProxy, a cut of 1.8 s closed watches that require a leader.
+- With only 0.2.0 peers, a member with a hung disk commits a write, and reports its response as unreadable.
+- With `--election-timeout=10000`, `accept-unverified-disks` just after a start needed a second run.
 - Until a value's first read after a restart, a forwarded call reserves its compressed size.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
