@@ -6,3 +6,5 @@
 - **Fix.** The relay treats such a rejection as the loss of its upstream, and creates the established and the new watches on the next one. A member's relay shares that code.
 - **Test.** `TestUnconfirmedRejectionMovesTheWatch`. On real processes with 60 clients and two 0.2.0 members, 47 watches closed before, and none after.
 - **Cost.** The stream waits until a member can check its token.
+
+With two 0.2.0 members and a quorum loss of 16 s, the retries raised the proxy's CPU time for 54 streams from 1.4 to 3.6 s, in one run each.

@@ -55,6 +55,7 @@ Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
 - With equal one-CPU quotas on a busy machine, saturating writes caused a `cpu_starved` handoff in 3 of 5 runs, and drains in at least two. No call failed.
 - After the fix of bug 719, one of 60 runs still stalled for 15 s and lost two leases, on a heavily loaded machine.
 - A full read queue may reject a new watch on a stream with an expired JWT. On a relayed stream, such a watch may end the whole stream.
+- A watch that is added to a stream with an expired JWT can fail after a password reset, or end a plain gRPC client's stream during a quorum loss.
 - `KeepAliveOnce` once returned `EOF`. Behind HAProxy, a cut of 1.8 s closed watches that require a leader.
 - With only 0.2.0 peers, a member with a hung disk commits a write, and reports its response as unreadable.
 - With `--election-timeout=10000`, `accept-unverified-disks` just after a start needed a second run.
