@@ -31,4 +31,4 @@ lasted 5.7-6.0 s instead of 5.1-5.3 s. That load alone exhausts a quota of a qua
 **No complete fix.** Without a signal, a pause that lies between two samples changes no time that the process reads, at any sampling interval.
 `lease.TestPausesBetweenTicksDoNotCount` is expected to fail.
 
-`server.TestRepairUnderOpenCallsLeavesNoGoroutine` counted the permanent goroutine of `os/signal` as a leak. It now starts that goroutine before its first count.
+`server.TestRepairUnderOpenCallsLeavesNoGoroutine` counted the permanent goroutine of `os/signal` as a leak. It now starts that goroutine before its first count. A model reviewer found it as strict.

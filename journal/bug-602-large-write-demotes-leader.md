@@ -36,3 +36,5 @@ if those writes take less than half of its time, it stays.
 - On a busy machine, one copy alone may outlast the silence timeout, so `TestPutOf30MegabytesCausesNoElection` is allowed to fail.
 - Puts that saturate the links for over 7 s, or that are below 512 KiB on very slow links, can cause a handoff, as other load does.
 - The leader sees only the first link of a relayed route.
+
+A model tester could not confirm the gain of e322674: puts of 30 MB changed the leader in 3 of 7 runs, with and without it.

@@ -14,4 +14,6 @@ Without tokens, a bare majority would need the operator after every clean reboot
 **Fix.** The test reads each token's holder from the log. The check still requires writes, unless status asks for the operator and the majority needs an unverified disk whose token cannot be redeemed:
 its holder is faulty or unverified, its stop was killed, or its member has started twice.
 
+A model that did not write the change found the original wrong, and the replacement otherwise as strict.
+
 **Test.** `chaos.TestOperatorRecoversFromWipeOfTokenHolder`.

@@ -13,6 +13,6 @@ Until it is upgraded, a leader of an earlier release keeps its interval.
 **Test.** `raft.TestFollowerWithDefaultTimeoutsKeepsLeaderWithRaisedOnes`. `model/` has no timers.
 
 The shifted random sequence failed `sim.TestLeasesExpireWithRareHeartbeatsOnLongLinks`, whose workload could renew or revoke the lease
-that had to expire. It now grants a lease that nothing renews, with the same limit, and still fails without `pollQuorum`.
+that had to expire. It now grants a lease that nothing renews, with the same limit, and still fails without `pollQuorum`. A model reviewer found it as strict.
 
 **Cost.** At most ten heartbeats a second to each peer, beside its 100 probes.

@@ -15,3 +15,6 @@ The other still counted that member's pre-vote, and campaigned in the same term.
 | The tester's script | 5 elections, up to 16 terms and 41.3 s | 20 elections, up to 2 terms and 6.1 s |
 
 **Cost.** At most one more datagram per peer and campaign, of an existing type.
+
+**Limit.** An earlier release revokes nothing. Beside one such voter, a model tester measured up to 22 s without a leader.
+`raft.TestSlowDisksBesideEarlierReleaseRarelySplitTheVote` is the expected failure.
