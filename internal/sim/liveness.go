@@ -69,7 +69,9 @@ func (s *simulation) checkMajorityLiveness() {
 	isMinorityObsolete := func() bool {
 		return len(isFaulty) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), lacksMajority)
 	}
-	isExempt := func() bool { return s.acceptDisksIfSafe() || isMinorityObsolete() || s.waitsForLostValue(isFaulty) }
+	isExempt := func() bool {
+		return s.acceptDisksIfSafe() || s.isBlockedByStaleLogBesideCopy(isFaulty) || isMinorityObsolete() || s.waitsForLostValue(isFaulty)
+	}
 	for range 2 {
 		start := s.now
 		s.runUntil("majority liveness", progressTimeout, func() string {
@@ -102,6 +104,23 @@ func (s *simulation) stopBlockingMembers(isFaulty map[uint64]bool) {
 			blocking.downUntil = max(blocking.downUntil, s.now+progressTimeout)
 		}
 	}
+}
+
+// isBlockedByStaleLogBesideCopy reports whether the healthy voters are a bare majority with an unverified disk, and only an
+// undetected old copy keeps stopBlockingMembers from stopping a faulty member with an old disk and a longer log.
+func (s *simulation) isBlockedByStaleLogBesideCopy(isFaulty map[uint64]bool) bool {
+	countHealthyVoters := func(maxStatus raft.DiskStatus) int {
+		return countVoters(s.oracle.configuration, func(id uint64) bool {
+			p := s.getHost(id).process
+			return !isFaulty[id] && p != nil && p.status.DiskStatus <= maxStatus
+		})
+	}
+	majority := s.oracle.configuration.CountVoters()/2 + 1
+	return countHealthyVoters(raft.DiskVerified) < majority && countHealthyVoters(raft.DiskUnverified) == majority &&
+		slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isUndetected }) &&
+		slices.ContainsFunc(s.hosts, func(h *host) bool {
+			return isFaulty[h.id] && h.findBlockingMember(isFaulty) == h.id && h.process.status.Recovery == raft.RecoveryAcceptOld && s.now >= h.pausedUntil
+		})
 }
 
 // findBlockingMember returns the member whose longer log keeps h from recovering with unverified disks, or 0.

@@ -102,7 +102,7 @@ func (h *host) injectColdCopy() bool {
 
 // acceptDisksIfSafe acts as the operator whom status asks to accept disks, and who
 // knows that no write is lost by it. The command reaches only the member that gets it and the
-// voters of its configuration. It reports whether the operator had to refuse disks beside an old copy.
+// voters of its configuration. It reports whether the operator had to refuse unverified disks.
 func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 	for _, h := range s.hosts {
 		p := h.process
@@ -129,9 +129,6 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		case action == raft.RecoveryAcceptOld && (comparesAllLogs || !slices.ContainsFunc(s.hosts, lacksData)):
 			s.count("operator accepted old disks")
 			p.replica.AcceptUnverifiedDisks()
-		case action == raft.RecoveryAcceptOld && h.damage.isLost:
-			// Beside an undetected old copy, stopBlockingMembers cannot stop this member either.
-			isRefused = isRefused || slices.ContainsFunc(s.hosts, func(other *host) bool { return other.damage.isUndetected })
 		case action == raft.RecoveryStopMember:
 			s.count("operator stopped a member")
 			p.stopGracefully()
