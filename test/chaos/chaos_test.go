@@ -285,6 +285,10 @@ func (r *run) acceptDisksIfRequired() {
 	uncountedCount, requestCount, requiredRequestCount := 0, 0, 1
 	for _, current := range r.targets {
 		status := r.cluster.ReadStatus(current.Member)
+		// The command's program waits for such a member too. It may have the longest log, which ExpectRecovery must read.
+		if current.IsRunning() && (status.Phase == "" || status.Phase == "loading") {
+			return
+		}
 		if current.mayBeOld && status.DiskStatus != "stale" && status.DiskStatus != "verified" {
 			if !current.mayBeForeign || status.DiskStatus == "" {
 				return

@@ -1,0 +1,11 @@
+# Bug 753: the random fault test missed the last writes before a recovery
+
+**Found by** the long check at d2aa24e, with seed 1799496821002 of `TestRandomFaults/3`. The test was wrong.
+
+**Symptom.** After `accept-unverified-disks`, reads returned two revisions that the checker's change log lacked. It reported wrong responses and lost writes.
+
+**Cause.** A recovery compacts, so the test first reads the undelivered changes from the longest log. The member with that log, which ended at index 42,890, was still loading and reported none.
+The test read a log that ended at 42,888. The product elected the member with the longer one, as it must.
+
+**Fix.** Like the command's program, the test's operator waits while a running member is loading or gives no status. The checks are unchanged.
+The race took 60 ms, and has no test of its own.
