@@ -132,7 +132,7 @@ func (r *watchRelay) passRequests() {
 			if c.options.defect == defectMoveWatchWithoutRevision && create.StartRevision <= c.oracle.model.revision {
 				create.StartRevision = 0
 			}
-			if create.StartRevision == c.server.machine.Store().CompactRevision() {
+			if create.StartRevision == c.server.machine.Store().CompactRevision() && !watchrelay.IsResumed(create) {
 				r.compactedStarts[create.StartRevision] = true
 			}
 			c.stream.Create(create)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv/internal/keyrange"
+	"steadykv/internal/watchrelay"
 )
 
 // noWatchID is the watch ID of a rejection, and of progress for a whole stream.
@@ -162,7 +163,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 		w.nextRevision = revision + 1
 	}
 	compactRevision := h.config.Source.CompactRevision()
-	w.startsAtCompaction = w.startRevision == compactRevision
+	w.startsAtCompaction = w.startRevision == compactRevision && !watchrelay.IsResumed(request)
 	if w.nextRevision > h.revision.Load() {
 		h.insertLive(w, keys)
 	} else {

@@ -74,7 +74,7 @@ type eventFilter struct {
 	// part of the watch. Queuing an event does not advance it.
 	nextRevision                           int64
 	needsPrevious, skipsPuts, skipsDeletes bool
-	// startsAtCompaction means that startRevision was the compact revision at creation.
+	// startsAtCompaction means that startRevision was the compact revision when the client created the watch.
 	startsAtCompaction bool
 }
 

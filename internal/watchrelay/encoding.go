@@ -3,6 +3,7 @@ package watchrelay
 import (
 	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,14 +14,17 @@ import (
 
 // The numbers of the fields that are read without decoding.
 const (
-	leaseIDField     = 2  // of LeaseKeepAliveResponse
-	eventsField      = 11 // of WatchResponse
-	keyValueField    = 2  // of Event
-	modRevisionField = 3  // of KeyValue
+	createRequestField = 1  // of WatchRequest
+	leaseIDField       = 2  // of LeaseKeepAliveResponse
+	eventsField        = 11 // of WatchResponse
+	keyValueField      = 2  // of Event
+	modRevisionField   = 3  // of KeyValue
 	// minRevisionField extends WatchRequest. Release 0.2.0 and etcd ignore it.
 	minRevisionField = 1000
 	// streamCountField extends the WatchResponses without events that a Relay gets.
 	streamCountField = 1000
+	// resumedField extends WatchCreateRequest. Earlier releases and etcd ignore it.
+	resumedField = 1000
 )
 
 var errUnexpectedResponse = status.Error(codes.Internal, "steadykv: a member answered a request that was not sent")
@@ -33,6 +37,15 @@ var errUnconfirmedRejection = status.Error(codes.Unavailable, "steadykv: a membe
 func ReadMinRevision(request []byte) (minRevision int64, isRelayed bool) {
 	field := wire.FindField(request, minRevisionField)
 	return int64(field.Varint), field.Number != 0
+}
+
+// IsResumed reports whether a Relay sent request to continue a watch that its client has already created.
+func IsResumed(request *pb.WatchCreateRequest) bool {
+	return wire.FindField(request.ProtoReflect().GetUnknown(), resumedField).Varint != 0
+}
+
+func markResumed(request *pb.WatchCreateRequest) {
+	request.ProtoReflect().SetUnknown(appendVarintField(nil, resumedField, 1))
 }
 
 func appendVarintField(message []byte, number protowire.Number, value int64) []byte {

@@ -273,6 +273,10 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 	}
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
+		// The client may be another Relay, whose resumedField decodeMessage has discarded.
+		if wire.FindField(data, createRequestField, resumedField).Varint != 0 {
+			markResumed(request.GetCreateRequest())
+		}
 		return r.createWatch(&watch{request: request.GetCreateRequest()})
 	case len(r.pending) > 0:
 		// The request may concern a watch that an earlier one creates.

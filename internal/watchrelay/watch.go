@@ -45,6 +45,7 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 	if w.nextRevision != 0 {
 		request.StartRevision = max(w.nextRevision-1, w.minStartRevision, 1)
 		w.startsEarly = request.StartRevision < w.nextRevision
+		markResumed(request)
 	}
 	return request
 }

@@ -1,0 +1,39 @@
+package proxy_test
+
+import (
+	"syscall"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv/test/harness"
+)
+
+func TestWatchThatMovesAtCompactRevisionKeepsPreviousValue(t *testing.T) {
+	cluster, proxy := startProxiedCluster(t, 3)
+	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
+	requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte("first")}))
+	stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("key"), PrevKv: true})
+	faulty := findMember(t, cluster, created.Header)
+	// The paused proxy cannot move the watch before the compaction.
+	harness.RequireNoError(t, proxy.Signal(syscall.SIGSTOP))
+	harness.RequireNoError(t, faulty.Signal(syscall.SIGKILL))
+	var revision int64
+	for _, member := range cluster.Members {
+		if member == faulty {
+			continue
+		}
+		client := cluster.NewClient(member)
+		// The read waits for a leader, and for the compaction on the second member.
+		requireValue(client.Get(ctx, "key"))
+		if revision == 0 {
+			revision = requireValue(client.Put(ctx, "key", "second")).Header.Revision
+			requireValue(client.Compact(ctx, revision))
+		}
+	}
+	harness.RequireNoError(t, proxy.Signal(syscall.SIGCONT))
+	response := requireValue(stream.Recv())
+	if events := response.Events; len(events) != 1 || events[0].Kv.ModRevision != revision || string(events[0].PrevKv.GetValue()) != "first" {
+		t.Errorf("got %v, expected one event at revision %d with the previous value \"first\"", response, revision)
+	}
+}
