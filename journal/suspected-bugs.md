@@ -60,6 +60,7 @@ Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
 - With only 0.2.0 peers, a member with a hung disk commits a write, and reports its response as unreadable.
 - With `--election-timeout=10000`, `accept-unverified-disks` just after a start needed a second run.
 - Until a value's first read after a restart, a forwarded call reserves its compressed size.
+- The record check once missed a planted omission of the changes just before a recovery.
 - 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
