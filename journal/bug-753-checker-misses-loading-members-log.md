@@ -7,5 +7,7 @@
 **Cause.** A recovery compacts, so the test first reads the undelivered changes from the longest log. The member with that log, which ended at index 42,890, was still loading and reported none.
 The test read a log that ended at 42,888. The product elected the member with the longer one, as it must.
 
-**Fix.** Like the command's program, the test's operator waits while a running member is loading or gives no status. The checks are unchanged.
+**Fix.** Like the command's program, the test's operator waits until each running member has started or exited. The checks are unchanged.
 The race took 60 ms, and has no test of its own.
+
+A first version skipped the command instead of waiting, and one recovery then timed out. The test restarts a removed member before each attempt, so that member was always loading.

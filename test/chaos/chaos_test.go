@@ -285,10 +285,6 @@ func (r *run) acceptDisksIfRequired() {
 	uncountedCount, requestCount, requiredRequestCount := 0, 0, 1
 	for _, current := range r.targets {
 		status := r.cluster.ReadStatus(current.Member)
-		// The command's program waits for such a member too. It may have the longest log, which ExpectRecovery must read.
-		if current.IsRunning() && (status.Phase == "" || status.Phase == "loading") {
-			return
-		}
 		if current.mayBeOld && status.DiskStatus != "stale" && status.DiskStatus != "verified" {
 			if !current.mayBeForeign || status.DiskStatus == "" {
 				return
@@ -305,10 +301,27 @@ func (r *run) acceptDisksIfRequired() {
 		}
 	}
 	if requestCount >= requiredRequestCount && uncountedCount >= r.voterCount/2 {
+		r.waitForStartingMembers()
 		r.recordStep("accept-unverified-disks")
 		r.load.ExpectRecovery(r.listMembers()...)
 		for _, current := range r.targets {
 			r.sendRequest(current, http.MethodPost, api.AcceptUnverifiedDisksPath, nil)
 		}
+	}
+}
+
+// waitForStartingMembers waits as the command's program does, because such a member may have the longest log, which ExpectRecovery must read.
+func (r *run) waitForStartingMembers() {
+	// An empty member can keep forming until the cluster has a leader.
+	const formingTimeout = 2 * time.Second
+	for _, current := range r.targets {
+		loadingTime := time.Now()
+		harness.WaitUntil(r.t, current.Name+" has started or exited", func() bool {
+			phase := r.cluster.ReadStatus(current.Member).Phase
+			if phase != "forming" {
+				loadingTime = time.Now()
+			}
+			return !current.IsRunning() || phase == "running" || time.Since(loadingTime) > formingTimeout
+		})
 	}
 }
