@@ -19,3 +19,5 @@ and reports the result in a flag that earlier releases ignore. With limits of 51
 
 **Limit.** A follower of an earlier release sends no such flag. With the minimum buffer, it counts only once it is upgraded.
 `raft.TestEarlierReleasesWithMinimumBuffersDoNotKeepStuckLeader` is the expected failure.
+
+**Cost.** One more flag in a follower's responses.

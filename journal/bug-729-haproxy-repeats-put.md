@@ -6,3 +6,5 @@
 - **No fix is possible in a member.** A plain put has no ID, so the repeat has the same bytes as a second put of that client, which must be applied.
 - **Avoidance.** `mode tcp`, or `steadykv proxy`; see [health](../docs/health.md#balancers).
 - **Test.** `TestCrashBehindHTTP2BalancerAppliesNoPutTwice` is an expected failure.
+
+**Cost.** None: the product is unchanged.

@@ -9,3 +9,5 @@ The waiver of liveness for such a refusal covered only unverified disks.
 
 **Fix.** A second waiver, narrowed by a model reviewer, needs a bare healthy majority with an unverified disk, an undetected old copy, and a faulty member with the longest log.
 With an operator who stops that member, the seed elects a leader in 2.2 s. Full liveness is still required once the faults end, and the seed passes that. The product is unchanged.
+
+**Cost.** None: only the simulator changed.

@@ -11,3 +11,5 @@ The test read a log that ended at 42,888. The product elected the member with th
 The race took 60 ms, and has no test of its own.
 
 A first version skipped the command instead of waiting, and one recovery then timed out. The test restarts a removed member before each attempt, so that member was always loading.
+
+**Cost.** None: only the test changed.
