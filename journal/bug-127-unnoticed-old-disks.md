@@ -2,7 +2,7 @@
 
 The counterexamples of `model/` showed it. One variant is fixed: two old copies and two lagging members outvoted a running fifth
 that had recorded later commits. Poll answers now carry the commit index, and an election that needs unverified disks
-waits up to 50 ms for them (`raft.TestTwoCopiesDoNotOutvoteRunningMember`). That delays such an election if a voter is down.
+waits up to 50 ms for them (`raft.TestTwoCopiesDoNotOutvoteRunningMember`). The cost is that delay of such an election if a voter is down.
 
 The others stay open. In each, the running members have the same disks, markers and messages as in a history without loss, in which they must recover unaided.
 

@@ -8,7 +8,9 @@
 messages, but answered over the cut link. It did not probe the added members or list them in its probes, so they never chose it as a relay.
 
 **Fix.** The monitor exchanges probes with any unknown member that probes it, until that one is silent (`health/unlisted.go`). Such a peer can be
-a relay or a destination, and counts for nothing else. Answers to an unknown sender take the hop of its last relayed frame (`replica/links.go`). No format changes.
+a relay or a destination, and counts for nothing else. Answers to an unknown sender take the hop of its last relayed frame (`replica/links.go`).
+
+**Cost.** Probes to those members. No format changes.
 
 **Tests.** `sim.TestOutdatedMemberReachesTheLeaderThroughARelay`, `sim.TestOutdatedMemberRelaysAnElection` and `TestMemberUsesARelayToAnUnknownLeader`.
 `model/` has no links.

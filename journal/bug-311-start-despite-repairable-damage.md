@@ -10,6 +10,8 @@ Found by model testers (leads; storage).
 
 After a reboot there is no marker, so an unreadable file may be the log's last segment; and a bad sector in the checkpoint or the tail was retried for ever too. After ten failed starts the member now asks its peers, and quarantines its data if a majority of the voters serves without it. An outage of shared storage therefore changes no file.
 
+**Cost.** A member that quarantines its data needs a whole catch-up, and space for both copies.
+
 **Limit.** Without that majority, with peers of an earlier release, with an existing quarantine, or if `format` or `identity` is unreadable, the member keeps trying, and status names the replacement.
 
 **Tests.** `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/backup`.

@@ -11,3 +11,5 @@
 **Test.** `TestWipedMembersRejoinAfterAllPeerURLsHaveChanged`.
 
 **Limit.** Releases before 0.4.0 pass nothing on. If every directory was replaced with one of them running, after all URLs had changed, an empty member relies on [its peers' flags](bug-687-wiped-member-after-upgrade.md).
+
+**Cost.** One more file in the directory of a member that has joined, which earlier releases ignore.

@@ -317,6 +317,8 @@ func (r *run) waitForStartingMembers() {
 	for _, current := range r.targets {
 		loadingTime := time.Now()
 		harness.WaitUntil(r.t, current.Name+" has started or exited", func() bool {
+			// A disk fault whose removal has timed out can keep the member loading.
+			r.heal(current)
 			phase := r.cluster.ReadStatus(current.Member).Phase
 			if phase != "forming" {
 				loadingTime = time.Now()
