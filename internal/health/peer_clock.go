@@ -11,9 +11,19 @@ type ClockSample struct {
 	AcceptsDeadlines bool
 }
 
-// GetClockSample returns the sample of the newest probe from peerID, if there is one.
+// ObserveRelayedClock records a sample that peerID has sent through a relay, which passes no probes.
+func (m *Monitor) ObserveRelayedClock(peerID uint64, sample ClockSample) {
+	if p := m.findLinkedPeer(peerID); p != nil {
+		p.relayedClock = sample
+	}
+}
+
+// GetClockSample returns the sample of the newest probe from peerID, or a relayed one that arrived later.
 func (m *Monitor) GetClockSample(peerID uint64) (sample ClockSample, hasSample bool) {
 	p := m.findLinkedPeer(peerID)
+	if p != nil && p.relayedClock.ReceivedAt > p.heardAt {
+		return p.relayedClock, true
+	}
 	if p == nil || !p.hasProbe {
 		return ClockSample{}, false
 	}

@@ -118,6 +118,9 @@ func (r *Replica) enqueueChange(from uint64, request queryRequest) {
 		if known.id == request.id && known.response != nil {
 			r.sendAnswer(from, *known.response)
 		}
+		if known.id == request.id {
+			known.deadline = request.deadline // That of an earlier copy may have been too early.
+		}
 		// IDs can wrap around.
 		if int64(request.id-known.id) <= 0 {
 			return

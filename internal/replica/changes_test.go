@@ -25,6 +25,8 @@ type changeCluster struct {
 	// requests has a function for each sent copy, which delivers it once more.
 	requests     []func()
 	dropsAnswers bool
+	// delaysRequests leaves their delivery to the test.
+	delaysRequests bool
 }
 
 type changeMember struct {
@@ -67,6 +69,9 @@ func (m *changeMember) Send(to uint64, parts ...[]byte) bool {
 		deliver := func() { c.members[to-1].HandleMessage(m.id, pool.Clone(frame)) }
 		if kind == frameQuery {
 			c.requests = append(c.requests, deliver)
+			if c.delaysRequests {
+				continue
+			}
 		}
 		if kind != frameAnswer || !c.dropsAnswers {
 			deliver()

@@ -67,6 +67,7 @@ func FuzzHandleMessage(f *testing.F) {
 
 func FuzzQueryEncodings(f *testing.F) {
 	f.Add(appendQueryRequest(nil, queryRequest{id: 1, kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}}))
+	f.Add(appendQueryRequest(nil, queryRequest{kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}, scope: changeScope{1, 2}, deadline: leaderDeadline{3, 4}}))
 	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, answers: []Answer{{3, 4}}, refusal: raft.ErrQuorumLoss}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := decodeQueryRequest(data); err == nil {

@@ -101,7 +101,7 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 	case frameQuery:
 		return r.receiveQuery(from, payload)
 	case frameAnswer:
-		return r.receiveAnswer(payload)
+		return r.receiveAnswer(from, payload)
 	case frameConfiguration:
 		return r.receiveConfiguration(from, payload)
 	case frameRelayRequest:

@@ -175,7 +175,7 @@ func (r *Replica) advanceChanges() {
 			continue
 		}
 		var refusal error
-		if pending.index == 0 {
+		if pending.index == 0 && r.now <= r.convertToLocalClock(pending.deadline) {
 			refusal = r.proposeChange(pending)
 		}
 		status := r.core.Status()
@@ -234,12 +234,16 @@ func (r *Replica) answerQuery(pending leaderQuery) bool {
 	return isAnswered
 }
 
+func (r *Replica) newAnswerFrame(response queryResponse) []byte {
+	return sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response))
+}
+
 func (r *Replica) sendAnswer(to uint64, response queryResponse) {
 	if to == r.id {
 		r.handleAnswer(response)
 		return
 	}
-	frame := sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response))
+	frame := r.newAnswerFrame(response)
 	r.outbox.add(r, to, frame)
 	// A renewal does not need the entries that a slow link has yet to deliver.
 	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && r.getUnacknowledgedAge(to) >= resendInterval {

@@ -122,6 +122,9 @@ func (r *Replica) sendQueries() {
 		pending.isSent, pending.sentAt = true, r.now
 		request := pending.buildRequest()
 		request.scope = changeScope{term: pending.attempt.term, incarnation: r.config.Raft.Incarnation}
+		if request.kind == queryChange {
+			request.deadline = r.getChangeDeadline(pending)
+		}
 		if r.isLeader() {
 			r.enqueueQuery(r.id, request)
 			continue
@@ -151,9 +154,9 @@ func (b *queryBatch) buildRequest() queryRequest {
 	return request
 }
 
-func (r *Replica) receiveAnswer(payload []byte) error {
+func (r *Replica) receiveAnswer(from uint64, payload []byte) error {
 	response, err := decodeQueryResponse(payload)
-	if err == nil {
+	if err == nil && !r.recordRelayedClock(from, response) {
 		r.handleAnswer(response)
 	}
 	return err

@@ -16,6 +16,8 @@ type queryRequest struct {
 	leaseIDs []int64
 	change   *raft.Change
 	scope    changeScope
+	// deadline is sent only with a scope.
+	deadline leaderDeadline
 }
 
 type queryResponse struct {
@@ -46,10 +48,14 @@ func (e *remoteRefusal) Unwrap() error { return e.cause }
 //
 //	ID uint64 | kind byte | lease count uvarint | lease IDs uint64 | raft.AppendChange, for queryChange
 //
-// A queryChange has the term and the incarnation of its scope in place of two lease IDs.
+// A queryChange has the term and the incarnation of its scope in place of two lease IDs. From cluster
+// version 3, the incarnation and the nanoseconds of its deadline can follow as two more. A reader ignores further ones.
 func appendQueryRequest(destination []byte, request queryRequest) []byte {
 	if request.scope.term != 0 {
 		request.leaseIDs = []int64{int64(request.scope.term), int64(request.scope.incarnation)}
+		if request.deadline != (leaderDeadline{}) {
+			request.leaseIDs = append(request.leaseIDs, int64(request.deadline.incarnation), int64(request.deadline.time))
+		}
 	}
 	destination = append(binary.LittleEndian.AppendUint64(destination, request.id), byte(request.kind))
 	destination = binary.AppendUvarint(destination, uint64(len(request.leaseIDs)))
@@ -80,6 +86,9 @@ func decodeQueryRequest(payload []byte) (queryRequest, error) {
 		request.change = &change
 		if len(request.leaseIDs) >= 2 {
 			request.scope = changeScope{term: uint64(request.leaseIDs[0]), incarnation: uint64(request.leaseIDs[1])}
+		}
+		if len(request.leaseIDs) >= 4 {
+			request.deadline = leaderDeadline{uint64(request.leaseIDs[2]), time.Duration(request.leaseIDs[3])}
 		}
 	}
 	return request, reader.Finish()

@@ -7,8 +7,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"steadykv/internal/knownbug"
 )
 
 // requireNoLateWrite submits a put to follower at the start of a cut of its outgoing links that outlasts the request timeout.
@@ -50,7 +48,6 @@ func TestTimedOutWriteIsNotAppliedAfterACut(t *testing.T) {
 }
 
 func TestTimedOutWriteOfARelayedMemberIsNotAppliedAfterACut(t *testing.T) {
-	knownbug.ExpectFailure(t, 747, "applied after its request timeout")
 	runScripted(t, 5, func(s *simulation) {
 		follower := s.findFollower()
 		s.cutLink(s.findLeader().host, follower, 25*time.Second)
