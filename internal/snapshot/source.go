@@ -103,6 +103,10 @@ func (s *Stream) buildRecord() (summary mvcc.ChunkSummary, err error) {
 	}
 	if s.view == nil {
 		s.capture, s.view = s.source.Machine.OpenView()
+		// The view of a failed machine has a part of the entry after its position.
+		if err := s.source.Machine.Err(); err != nil {
+			return summary, err
+		}
 	}
 	if !s.request.isFinal {
 		defer s.Close()
