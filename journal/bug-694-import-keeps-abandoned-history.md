@@ -28,9 +28,21 @@ in the file `recoveries`, which earlier releases ignore, and an import takes the
 **Tests.** `raft.TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1`, `raft.TestMemberWithLostWritesStopsUnderLeaderThatImportedInClusterVersion1`
 and `faults.TestRestartedLeaderRemembersRecoveryInClusterVersion1`.
 
-**What remains.** An earlier release forgets those entries when it trims its log. If it leads, or led the present leader's import, the member can still drop overwritten versions. It serves none of them.
-No general fix exists: once that leader has compacted, its log and state are the same whether the member's last entries were kept or given up.
-`raft.TestMemberWithLostWritesStopsUnderLeaderOfEarlierRelease` is the expected failure.
-
 `model/` has counterexamples for a leader that forgets its committed recovery entries, or all but the latest. It has no files, and the simulator never wrote this one. It now does, and
 `sim.TestRecoveryEntriesSurviveImportAndRestartInClusterVersion1` fails if a restart or an import forgets the entries.
+
+## A leader of an earlier release
+
+An earlier release forgets those entries when it trims its log. If it led, or had led the present leader's import, the member still dropped overwritten versions.
+
+**Fix.** A recovery that gave up any of a member's writes gave up its last one. Before it applies the first chunk, the member asks the source for the versions of that write's key, with requests that every release serves
+(`snapshot/last_write.go`, `mvcc/transfer_comparison.go`). If the source retains the revision but not the write, the member stops with its data unchanged.
+
+**Tests.** `internal/snapshot/last_write_test.go`, in which 300 random histories also show that a kept write stops nobody. Beside two real members of 0.2.0, and of 04687cf, the returning member imported before the fix,
+and now stops. A member that had merely been down still imports. Each case ran once.
+
+**Cost.** A few more requests before such an import, and about 16 MiB at most. The bound matters because a restart repeats the comparison: one of the whole history would bring back bug 708.
+
+**What remains.** The member still drops overwritten versions, and serves none of them, if the source has compacted that revision, refuses the history, exceeds the bound, or has the same write at the same revision.
+No fix exists for the first case: that leader's log and state are then the same whether the member's last entries were kept or given up.
+`snapshot.TestCompactedAbandonedWriteStopsMemberBeforeImport` and `raft.TestMemberWithLostWritesStopsUnderLeaderOfEarlierRelease` are the expected failures.

@@ -10,6 +10,7 @@ import (
 
 	"steadykv/internal/health"
 	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
 	"steadykv/internal/replica"
 	"steadykv/internal/snapshot"
 	"steadykv/internal/storage"
@@ -47,7 +48,7 @@ func (n *node) runCatchUp(ctx context.Context) error {
 		if _, isNeeded := n.replica.GetImport(); isNeeded {
 			run = n.importState
 		}
-		if err := run(ctx, client); errors.Is(err, mvcc.ErrImportMismatch) {
+		if err := run(ctx, client); errors.Is(err, mvcc.ErrImportMismatch) || errors.Is(err, raft.ErrCommittedConflict) {
 			return storage.ClassifyError(err)
 		} else if err != nil {
 			return err

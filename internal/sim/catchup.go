@@ -132,7 +132,7 @@ func (p *process) receiveResponse(t *transfer) bool {
 	isLast, err := p.catchUp.receiver.HandleResponse(p.now, message)
 	phase := p.catchUp.receiver.GetPhase()
 	switch {
-	case errors.Is(err, mvcc.ErrImportMismatch):
+	case errors.Is(err, mvcc.ErrImportMismatch), errors.Is(err, raft.ErrCommittedConflict):
 		p.fail("equal state", "member %d imports from member %d: %v", p.id, t.source.id, err)
 	case err != nil:
 		if !errors.Is(err, snapshot.ErrRefused) && !vfs.IsTransient(err) {

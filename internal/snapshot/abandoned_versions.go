@@ -17,9 +17,7 @@ func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDis
 		return false, nil
 	}
 	_, sourceTerm := machine.GetImportedEntry()
-	// A recovery in cluster version 3 is recorded, so a member that has applied abandoned entries begins no import after it.
-	hasUnverifiedEntries := min(header.SourceVersion, machine.ClusterVersion()) < version.Cluster3 &&
-		raft.MaySpanRecovery(machine.Applied().Term, sourceTerm) && !machine.Store().HasOnlyImportedVersions()
+	hasUnverifiedEntries := r.maySpanUnrecordedRecovery(header, sourceTerm) && !machine.Store().HasOnlyImportedVersions()
 	if !hasUnverifiedEntries && !machine.ImportSpansRecovery() {
 		return false, nil
 	}
@@ -31,6 +29,13 @@ func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDis
 	}
 	r.isFinalDue, r.previousRoundBytes = false, 0
 	return true, nil
+}
+
+// maySpanUnrecordedRecovery reports whether a recovery below cluster version 3 can lie between the applied entry and sourceTerm.
+// A recovery in cluster version 3 is recorded, so a member that has applied abandoned entries begins no import after it.
+func (r *Receiver) maySpanUnrecordedRecovery(header state.TransferHeader, sourceTerm uint64) bool {
+	machine := r.config.Machine
+	return min(header.SourceVersion, machine.ClusterVersion()) < version.Cluster3 && raft.MaySpanRecovery(machine.Applied().Term, sourceTerm)
 }
 
 // checkSourceTerm rejects a source whose state precedes a recovery that the import must pass. Its index proves nothing then.

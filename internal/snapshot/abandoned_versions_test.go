@@ -12,6 +12,7 @@ import (
 const recoveryTerm = 1 << 50
 
 // newDivergentLogs returns two logs with a common prefix. recovered overwrites the first overwrittenCount of the 10 keys that abandoned has changed.
+// It also repeats the last two abandoned writes at the same revisions, so lastWriteCheck finds no conflict.
 func newDivergentLogs(t *testing.T, clusterVersion version.Cluster, overwrittenCount int) (abandoned, recovered *testLog) {
 	abandoned, recovered = newTestLog(t, 1), newTestLog(t, 1)
 	for _, log := range []*testLog{abandoned, recovered} {
@@ -22,16 +23,23 @@ func newDivergentLogs(t *testing.T, clusterVersion version.Cluster, overwrittenC
 	}
 	abandoned.commitPuts(0, 10, 20)
 	recovered.recoveryIndex = recovered.getLastIndex() + 1
-	for range 2 {
-		recovered.commitPuts(20, 35, 30)
+	recovered.commitPuts(20, 30, 30)
+	for _, log := range []*testLog{abandoned, recovered} {
+		log.commitPuts(35, 37, 0)
 	}
+	recovered.commitPuts(30, 35, 30)
+	recovered.commitPuts(20, 35, 30)
 	recovered.commitPuts(0, overwrittenCount, 30)
 	return abandoned, recovered
 }
 
 // runStream returns the first error of one whole stream from the machine of log.
-func (m *testMember) runStream(log *testLog) (err error) {
-	stream := (&Source{Machine: log.machine}).Open(m.receiver.NextRequest())
+func (m *testMember) runStream(log *testLog) error {
+	return m.runSourceStream(&Source{Machine: log.machine})
+}
+
+func (m *testMember) runSourceStream(source *Source) (err error) {
+	stream := source.Open(m.receiver.NextRequest())
 	defer stream.Close()
 	for isLast := false; !isLast; {
 		message, _ := stream.Next()

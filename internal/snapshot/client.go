@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
 	"steadykv/internal/wait"
 )
 
@@ -64,7 +65,7 @@ type Client struct {
 
 // Import returns nil once the machine durably holds a peer's state at the index
 // that getMinIndex returns, or later. Besides ctx's error and a failure of the
-// disk, it fails only with mvcc.ErrImportMismatch.
+// disk, it fails only with mvcc.ErrImportMismatch or raft.ErrCommittedConflict.
 func (c *Client) Import(ctx context.Context, getMinIndex func() uint64) error {
 	for isFirst := true; isFirst || c.Receiver.IsImporting(); isFirst = false {
 		c.Receiver.BeginImport(getMinIndex())
@@ -106,7 +107,7 @@ func (c *Client) attemptStream(ctx context.Context) error {
 		return ctx.Err()
 	}
 	c.OnProgress(c.Receiver.GetProgress(), err)
-	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) {
+	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) || errors.Is(err, raft.ErrCommittedConflict) {
 		return err
 	}
 	if c.failedAt[source] = time.Now(); !errors.Is(err, errSlowSource) {

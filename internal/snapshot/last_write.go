@@ -1,0 +1,47 @@
+package snapshot
+
+import (
+	"fmt"
+
+	"steadykv/internal/mvcc"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+)
+
+// lastWriteCheck precedes an import across a recovery that the leader may have forgotten. If that recovery abandoned
+// any applied write, it abandoned the last one. Without an answer, the import proceeds to discardAbandonedVersions.
+type lastWriteCheck struct {
+	// comparison is not nil while the check runs.
+	comparison *mvcc.WriteComparison
+	// sourceTerm is the term of the chunk that started the check, or 0 before it.
+	sourceTerm uint64
+	// receivedBytes is bounded by ReceiverConfig.SmallRoundBytes, because a restart repeats the check.
+	receivedBytes int64
+}
+
+// beginLastWriteCheck reports whether the check must precede the record with header.
+func (r *Receiver) beginLastWriteCheck(header state.TransferHeader) bool {
+	if r.lastWrite.sourceTerm != 0 || !r.maySpanUnrecordedRecovery(header, header.GetSourceTerm()) {
+		return false
+	}
+	r.lastWrite = lastWriteCheck{comparison: r.config.Machine.Store().NewWriteComparison(), sourceTerm: header.GetSourceTerm()}
+	return r.lastWrite.comparison != nil
+}
+
+// encodeRequest returns a request that a source from before the recovery refuses.
+func (c *lastWriteCheck) encodeRequest() []byte {
+	return (&request{importedTerm: c.sourceTerm, chunks: c.comparison.MakeRequest()}).encode()
+}
+
+// compareChunk reports whether chunk ends its stream.
+func (c *lastWriteCheck) compareChunk(chunk []byte, maxBytes int64) (isLast bool, err error) {
+	result := c.comparison.CompareChunk(chunk)
+	if result == mvcc.ComparisonDifferent {
+		return true, fmt.Errorf("%w: the source's history after a recovery lacks this member's write at revision %d",
+			raft.ErrCommittedConflict, c.comparison.GetRevision())
+	}
+	if c.receivedBytes += int64(len(chunk)); result == mvcc.ComparisonEqual || result == mvcc.ComparisonUnknown || c.receivedBytes > maxBytes {
+		c.comparison = nil
+	}
+	return c.comparison == nil || result == mvcc.ComparisonNeedsRequest, nil
+}

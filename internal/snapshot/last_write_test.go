@@ -1,0 +1,95 @@
+package snapshot
+
+import (
+	"errors"
+	"testing"
+
+	"steadykv/internal/knownbug"
+	"steadykv/internal/raft"
+	"steadykv/internal/state"
+	"steadykv/internal/version"
+)
+
+// runImport returns the first error of an import and its backfill from log in chunks of chunkBytes.
+func (m *testMember) runImport(log *testLog, chunkBytes int) (err error) {
+	for m.receiver.BeginImport(log.getLastIndex()); err == nil && m.receiver.GetPhase() != PhaseNone; {
+		err = m.runSourceStream(&Source{Machine: log.machine, ChunkBytes: chunkBytes})
+	}
+	return err
+}
+
+func requireConflictBeforeImport(t *testing.T, abandoned, recovered *testLog) {
+	t.Helper()
+	member := newTestMember(t)
+	member.receiver.config.SmallRoundBytes = defaultSmallRoundBytes
+	member.follow(abandoned, abandoned.getLastIndex())
+	if err := member.runImport(recovered, 100); !errors.Is(err, raft.ErrCommittedConflict) {
+		t.Fatalf("error = %v, expected %v", err, raft.ErrCommittedConflict)
+	}
+	requireSameState(t, member.getMachine(), abandoned.machine)
+}
+
+func TestOverwrittenAbandonedWriteStopsMemberBeforeImport(t *testing.T) {
+	for _, overwriteCount := range []int{0, 1, 2, 300} {
+		abandoned, recovered := newDivergentLogs(t, version.Cluster1, 9)
+		abandoned.commitPuts(9, 10, 20)
+		for range overwriteCount {
+			recovered.commitPuts(9, 10, 30)
+		}
+		requireConflictBeforeImport(t, abandoned, recovered)
+	}
+}
+
+func TestAbandonedWriteThatDiffersOnlyInValueStopsMember(t *testing.T) {
+	abandoned, recovered := newTestLog(t, 1), newTestLog(t, 2)
+	abandoned.commitPuts(0, 1, 30)
+	recovered.recoveryIndex = 1
+	for range 20 {
+		recovered.commitPuts(0, 1, 30)
+		requireConflictBeforeImport(t, abandoned, recovered)
+	}
+}
+
+func TestCompactedAbandonedWriteStopsMemberBeforeImport(t *testing.T) {
+	knownbug.ExpectFailure(t, 694, "error = <nil>")
+	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 10)
+	abandoned.commitPuts(9, 10, 20)
+	recovered.commit(state.NewCompactCommand(recovered.machine.Store().Revision()))
+	requireConflictBeforeImport(t, abandoned, recovered)
+}
+
+func TestKeptLastWriteStopsNoMember(t *testing.T) {
+	for seed := range uint64(300) {
+		log, member := newTestLog(t, seed), newTestMember(t)
+		keyCount, compactionPercent := 1+log.random.IntN(30), log.random.IntN(3)
+		for range 1 + log.random.IntN(50) {
+			log.commitRandom(keyCount, compactionPercent)
+		}
+		member.follow(log, log.getLastIndex())
+		log.recoveryIndex = log.getLastIndex() + 1
+		for range 1 + log.random.IntN(200) {
+			log.commitRandom(keyCount, compactionPercent)
+		}
+		if err := member.runImport(log, 1+log.random.IntN(500)); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		requireSameState(t, member.getMachine(), log.machine)
+	}
+}
+
+func TestImportProceedsIfSourceLacksHistoryOfLastWrite(t *testing.T) {
+	_, recovered := newDivergentLogs(t, version.Cluster1, 20)
+	source, member := newTestMember(t), newTestMember(t)
+	for source.receiver.BeginImport(0); source.receiver.IsImporting(); {
+		requireNoError(t, source.runStream(recovered))
+	}
+	member.follow(recovered, recovered.recoveryIndex-1)
+	withoutHistory := &testLog{machine: source.getMachine()}
+	if err := member.runImport(withoutHistory, 0); !errors.Is(err, ErrRefused) {
+		t.Fatalf("error = %v, expected %v", err, ErrRefused)
+	}
+	for member.receiver.IsImporting() {
+		requireNoError(t, member.runStream(withoutHistory))
+	}
+	member.importWithRestart(recovered, -1)
+}
