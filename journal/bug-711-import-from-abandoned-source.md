@@ -15,7 +15,11 @@ It imported that member's state. When the links returned, it stopped with a conf
 The member now compares the index and term of each chunk with the leader's recovery entries, which tell the two apart (`raft/abandoned_entry.go`). Below cluster version 3, the leader adds the entries of its log that skipped terms.
 `snapshot.TestImportToIndexBeforeRecoveryRejectsAbandonedSource` and `raft.TestLaggingMemberLearnsWhichEntriesRecoveryAbandoned` show it.
 
-**Cost and limit.** It costs nothing. A member that has heard no leader since its start or its last change of term knows no recovery entry. If it then reaches only such a source, it resumes its import there, and stops later.
-`raft.TestRestartedImporterWithoutLeaderRejectsAbandonedSource` is the expected failure.
+**Third fix.** A restart or a change of term erased those entries, so a member that then reached only such a source resumed its import there. It now keeps them in the file `import-recoveries`, and uses them until it hears a leader.
+From then on only that leader's entries count, so its first commit can use the importer as before. An importer's vote needs no finished import.
+`raft.TestRestartedImporterWithoutLeaderRejectsAbandonedSource` shows it. On five real members, the restarted importer stopped before the fix, and now waits and catches up; each ran once.
+
+**Cost and limit.** One small file, which earlier releases ignore. It is written within 100 ms. A member that has heard no leader since the recovery cannot know of it: its state and its peers' answers are those of a cluster
+that has only lost its quorum. It imports from the source that it reaches, and later stops like that source. Waiting for a leader instead would keep a voter from importing a learner's last copy.
 
 `model/abandoned_entries.go` checks the comparison, and has a counterexample for the rejection by term alone.

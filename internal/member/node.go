@@ -112,7 +112,7 @@ func (n *node) run() {
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
-		n.recordPeerURLHistory, n.recordRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
+		n.recordPeerURLHistory, n.recordRecoveries, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

@@ -15,9 +15,22 @@ func isExcludedByAny(entry LogEnd, recoveries []RecoveryEntry) bool {
 }
 
 // IsAbandoned reports whether the leader of the current term has shown a recovery that gave up entry, which was committed.
-// That leader's log says nothing about an entry of a later term.
+// That leader's log says nothing about an entry of a later term. Until it is heard, the last leader's entries apply.
 func (c *Core) IsAbandoned(entry LogEnd) bool {
+	if !c.follower.hasHeardLeader {
+		return slices.ContainsFunc(c.ListImportRecoveries(), func(recovery RecoveryEntry) bool {
+			return entry.Term < recovery.Term && recovery.excludesEntry(entry)
+		})
+	}
 	return entry.Term <= c.term && isExcludedByAny(entry, c.follower.leaderRecoveries)
+}
+
+// ListImportRecoveries returns the next value of Restored.ImportRecoveries, which is nil unless an import runs or is due. The result is immutable.
+func (c *Core) ListImportRecoveries() []RecoveryEntry {
+	if !c.isImporting && c.follower.minSnapshotIndex == 0 {
+		return nil
+	}
+	return c.importRecoveries
 }
 
 // detectAbandonedImport is detectAbandonedEntries for the entry whose effects the import in progress holds.

@@ -90,4 +90,6 @@ type Restored struct {
 	IsImporting bool
 	// Recoveries is an earlier result of Core.ListUnrecordedRecoveries.
 	Recoveries []RecoveryEntry
+	// ImportRecoveries is an earlier result of Core.ListImportRecoveries.
+	ImportRecoveries []RecoveryEntry
 }

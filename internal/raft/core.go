@@ -52,6 +52,8 @@ type Core struct {
 	importedEntry LogEnd
 	// comparedTerm is the latest term in which compareRecoveries had all recovery entries and found no conflict.
 	comparedTerm uint64
+	// importRecoveries is followerState.leaderRecoveries of the last leader. It outlasts terms and restarts, until a leader is heard.
+	importRecoveries []RecoveryEntry
 
 	isDegraded        bool
 	isLeaderCongested bool
@@ -95,6 +97,9 @@ func (c *Core) restoreLog(restored Restored) {
 	applied := restored.Applied
 	c.log.restore(applied, restored.Entries)
 	c.log.restoreRecoveries(restored.Recoveries)
+	if restored.IsImporting {
+		c.importRecoveries = restored.ImportRecoveries
+	}
 	configuration := cmp.Or(applied.Configuration, c.config.InitialConfiguration, &Configuration{})
 	c.members.reset(applied.Index, configuration)
 	c.updatePeers()

@@ -95,6 +95,8 @@ func (c *Core) followLeader(message *Message) bool {
 	}
 	c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
 	c.follower.hasHeardLeader, c.election.hasDeferred = true, false
+	// This leader's log may lack the recovery entries of an earlier one.
+	c.importRecoveries = c.follower.leaderRecoveries
 	c.detector.observeLeader(c.clock, message.Incarnation)
 	c.detectLostEntries(message.DurableIndex)
 	c.trust.prepareGeneration()
@@ -208,6 +210,7 @@ func (c *Core) compareRecoveries(message *Message) {
 	if !message.Flags.has(FlagLogStart) {
 		return
 	}
+	c.importRecoveries = recoveries
 	if c.follower.leaderRecoveries = recoveries; c.follower.conflictIndex == 0 {
 		c.comparedTerm = c.term
 	}

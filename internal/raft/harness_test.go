@@ -22,8 +22,9 @@ type testDisk struct {
 	commitHint  uint64
 	isImporting bool
 	// observedIndex is the highest applied index of a source of the current import.
-	observedIndex uint64
-	recoveries    []RecoveryEntry
+	observedIndex    uint64
+	recoveries       []RecoveryEntry
+	importRecoveries []RecoveryEntry
 	// sequence counts syncs. It is 0 on an empty disk.
 	sequence int
 	nonce    uint64
@@ -206,7 +207,7 @@ func (c *testCluster) start(nodes ...*testNode) {
 func (c *testCluster) startCore(node *testNode, isFounder bool) {
 	disk := &node.disk
 	node.appliedIndex = max(disk.baseIndex, min(disk.commitHint, disk.getLastIndex()))
-	restored := Restored{HardState: disk.hardState, Applied: c.getPosition(node.appliedIndex), IsImporting: disk.isImporting, Recoveries: disk.recoveries}
+	restored := Restored{HardState: disk.hardState, Applied: c.getPosition(node.appliedIndex), IsImporting: disk.isImporting, Recoveries: disk.recoveries, ImportRecoveries: disk.importRecoveries}
 	restored.Entries = slices.Clone(disk.entries[c.random.Uint64N(node.appliedIndex-disk.baseIndex+1):])
 	switch {
 	case disk.sequence == 0 || disk.sequence < node.marker:
@@ -270,7 +271,7 @@ func (c *testCluster) flush(node *testNode) {
 		core.ObserveImportedEntry(LogEnd{index, c.committed[index-1].Term})
 	}
 	output := core.TakeOutput()
-	node.disk.recoveries = core.ListUnrecordedRecoveries()
+	node.disk.recoveries, node.disk.importRecoveries = core.ListUnrecordedRecoveries(), core.ListImportRecoveries()
 	if errors.Is(core.failure, ErrCommittedConflict) && !c.hasLostWrites {
 		c.failf("member %d failed: %v", node.id, core.failure)
 	}

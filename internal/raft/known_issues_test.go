@@ -63,28 +63,6 @@ func TestMemberWithLostWritesStopsUnderLeaderOfEarlierRelease(t *testing.T) {
 	s.expectStopWithLostWrites(s.current)
 }
 
-func TestRestartedImporterWithoutLeaderRejectsAbandonedSource(t *testing.T) {
-	knownbug.ExpectFailure(t, 711, "= false after a restart")
-	c, leader := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 4000})
-	importer := c.getOtherNodes(leader)[0]
-	c.crash(importer)
-	c.runWithLoad(300*time.Millisecond, 100)
-	c.runFor(50 * time.Millisecond)
-	restore, kept := c.copyDisks(), leader.core.log.getEnd()
-	c.runWithLoad(20*time.Millisecond, 0)
-	abandoned := leader.core.log.getEnd()
-	c.acceptColdCopy(restore, int(kept.Index), c.getOtherNodes(importer)...)
-	c.start(importer)
-	c.runUntil("the member knows the recovery", time.Second, func() bool { return importer.core.IsAbandoned(abandoned) })
-	// The first source had not applied the recovery entry, so its chunks exclude no later source.
-	importer.disk.isImporting, importer.disk.observedIndex = true, kept.Index
-	c.crash(importer)
-	c.start(importer)
-	if !importer.core.IsAbandoned(abandoned) {
-		t.Errorf("IsAbandoned(%+v) = false after a restart, expected true", abandoned)
-	}
-}
-
 // current is running, and its log is known to the operator, but it is cut off from its peers.
 func TestCommandOfEarlierReleaseKeepsWritesOfRunningVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, 712, "lacks committed index")

@@ -79,3 +79,10 @@ func (r *Replica) ListUnrecordedRecoveries() []raft.RecoveryEntry {
 	defer r.mutex.Unlock()
 	return r.core.ListUnrecordedRecoveries()
 }
+
+// ListImportRecoveries is raft.Core.ListImportRecoveries.
+func (r *Replica) ListImportRecoveries() []raft.RecoveryEntry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.ListImportRecoveries()
+}

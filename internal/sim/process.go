@@ -64,6 +64,7 @@ type process struct {
 	stats              storage.Stats
 	repairedValueCount int64
 	recordedRecoveries []raft.RecoveryEntry
+	importRecoveries   []raft.RecoveryEntry
 }
 
 func (h *host) startProcess(founders *raft.Configuration) error {
@@ -78,7 +79,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		return err
 	}
 	p := &process{host: h, incarnation: h.random.Uint64() | 1, storage: store, machine: store.Machine(), clockOffset: -h.now, lastStepAt: h.now}
-	h.process, p.recordedRecoveries = p, restored.Recoveries
+	h.process, p.recordedRecoveries, p.importRecoveries = p, restored.Recoveries, restored.ImportRecoveries
 	p.checkRestored(restored)
 	p.plantRestartDefect(&restored)
 	p.SetConfiguration(initial)
@@ -290,9 +291,12 @@ func (p *process) runHousekeeping() {
 }
 
 func (p *process) recordRecoveries() {
-	if current := p.replica.ListUnrecordedRecoveries(); !slices.Equal(current, p.recordedRecoveries) && p.storage.WriteRecoveries(current) == nil {
+	if current := p.replica.ListUnrecordedRecoveries(); !slices.Equal(current, p.recordedRecoveries) && p.storage.WriteRecoveries(storage.LogRecoveryFile, current) == nil {
 		p.count("recovery entries recorded")
 		p.recordedRecoveries = current
+	}
+	if current := p.replica.ListImportRecoveries(); !slices.Equal(current, p.importRecoveries) && p.storage.WriteRecoveries(storage.ImportRecoveryFile, current) == nil {
+		p.importRecoveries = current
 	}
 }
 

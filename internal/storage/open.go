@@ -141,9 +141,10 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	s.restored = raft.Restored{
 		HardState: replay.consensus.hardState, Applied: s.machine.Applied(), IsImporting: s.machine.IsImporting(),
 	}
-	if s.restored.Recoveries, err = s.ReadRecoveries(); errors.Is(err, ErrCorrupt) || vfs.IsDeviceFailure(err) && s.config.DeletesUnreadableFiles {
-		s.config.Logger.Warn("cannot read the recovery entries; a member with writes that a recovery gave up may import over them", "error", err)
-	} else if err != nil {
+	if s.restored.Recoveries, err = s.restoreRecoveries(LogRecoveryFile); err != nil {
+		return end, err
+	}
+	if s.restored.ImportRecoveries, err = s.restoreRecoveries(ImportRecoveryFile); err != nil {
 		return end, err
 	}
 	for _, entry := range replay.entries.Items() {

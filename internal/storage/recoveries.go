@@ -1,20 +1,42 @@
 package storage
 
-import "steadykv/internal/raft"
+import (
+	"errors"
 
-// recoveriesName holds the argument of WriteRecoveries. Releases before 0.4.0 ignore it.
-const recoveriesName = "recoveries"
+	"steadykv/internal/raft"
+	"steadykv/internal/vfs"
+)
 
-// ReadRecoveries returns the argument of WriteRecoveries, or nil if there was none.
-func (s *Storage) ReadRecoveries() ([]raft.RecoveryEntry, error) {
-	payload, err := s.directory.readSmallFile(recoveriesName)
+// RecoveryFile names a file of recovery entries. Releases before 0.4.0 ignore these files.
+type RecoveryFile string
+
+const (
+	// LogRecoveryFile holds raft.Restored.Recoveries.
+	LogRecoveryFile RecoveryFile = "recoveries"
+	// ImportRecoveryFile holds raft.Restored.ImportRecoveries.
+	ImportRecoveryFile RecoveryFile = "import-recoveries"
+)
+
+// ReadRecoveries returns the argument of WriteRecoveries for file, or nil if there was none.
+func (s *Storage) ReadRecoveries(file RecoveryFile) ([]raft.RecoveryEntry, error) {
+	payload, err := s.directory.readSmallFile(string(file))
 	if payload == nil {
 		return nil, err
 	}
 	return raft.DecodeRecoveries(payload)
 }
 
-// WriteRecoveries durably records the next value of raft.Restored.Recoveries.
-func (s *Storage) WriteRecoveries(recoveries []raft.RecoveryEntry) error {
-	return s.directory.writeSmallFile(recoveriesName, raft.EncodeRecoveries(recoveries))
+// WriteRecoveries durably replaces the entries in file.
+func (s *Storage) WriteRecoveries(file RecoveryFile, recoveries []raft.RecoveryEntry) error {
+	return s.directory.writeSmallFile(string(file), raft.EncodeRecoveries(recoveries))
+}
+
+// restoreRecoveries is ReadRecoveries for Open, which continues without a damaged file.
+func (s *Storage) restoreRecoveries(file RecoveryFile) ([]raft.RecoveryEntry, error) {
+	recoveries, err := s.ReadRecoveries(file)
+	if errors.Is(err, ErrCorrupt) || vfs.IsDeviceFailure(err) && s.config.DeletesUnreadableFiles {
+		s.config.Logger.Warn("cannot read the recovery entries; a member with writes that a recovery gave up may import over them", "error", err)
+		return nil, nil
+	}
+	return recoveries, err
 }
