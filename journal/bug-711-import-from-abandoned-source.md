@@ -21,5 +21,6 @@ From then on only that leader's entries count, so its first commit can use the i
 
 **Cost and limit.** One small file, which earlier releases ignore. It is written within 100 ms. A member that has heard no leader since the recovery cannot know of it: its state and its peers' answers are those of a cluster
 that has only lost its quorum. It imports from the source that it reaches, and later stops like that source. Waiting for a leader instead would keep a voter from importing a learner's last copy.
+`raft.TestImporterThatMissedRecoveryRejectsAbandonedSource` is the expected failure.
 
 `model/abandoned_entries.go` checks the comparison, and has a counterexample for the rejection by term alone.
