@@ -12,11 +12,20 @@ Found by a model tester (known issues).
 
 **Without the record.** No response may wait for one disk, so a member can lack the record: it crashed just after applying, lagged, or ran an earlier release. If the value is then lost everywhere, that member still decided equality by CRC32C. On three processes with a colliding operand, a member that was down during the Txn served the other branch, and all did if none had written the record.
 
-**Why no recovery can do better.** Take two runs that differ only in the value: in one it equals the operand, and in the other it has the operand's length and CRC32C. Their Txns are acknowledged with opposite results. Once the value is destroyed everywhere and no record is durable, their disks are identical, so any recovery is wrong in one of them, or stops in both. "Equal" is wrong only for a CRC32C collision. A recovery that never stops must therefore store more before the acknowledgement. None of these was built:
+**Why no recovery can do better.** Take two runs that differ only in the value: in one it equals the operand, and in the other it has the operand's length and CRC32C. Their Txns are acknowledged with opposite results. Once the value is destroyed everywhere and no record is durable, their disks are identical, so any recovery is wrong in one of them, or stops in both. "Equal" is wrong only for a CRC32C collision. A recovery that never stops must therefore store more before the acknowledgement. Neither of these was built:
 
 - A result that the proposer adds to the entry says nothing if the key changes between the proposal and the entry.
 - A longer digest changes every stored value and the state hash, and still does not decide `<` or `>`.
-- A response that waits until a majority has the record adds a second commit to every such Txn.
+
+**Attempt: respond only once a majority has the record.** That needs no particular disk, but does not remove the wrong answer. A read or a watch shows the Txn's branch as soon as its member has applied the entry,
+so the two runs above need no response of the Txn. A prototype withheld that response forever, which is stricter than any majority rule, and dropped the record, as a crash before its write would.
+On five processes, a `Get` returned the failure branch. All were then killed, the value was damaged everywhere, and they restarted:
+
+- In one of three runs, all five served the success branch.
+- In two, members exited and no read was answered. The logs of one were kept: four members had found that their state hash differed from the one that a majority had reported.
+- In a control that wrote the record, the `Get` returned the failure branch again.
+
+To be correct, every read, event and response at or after that entry would have to wait for the second commit. That needs a new peer message, and delays all clients behind each value compare. It was not built.
 
 **Second fix.** From cluster version 3, an equal CRC32C decides nothing if a peer has applied the entry; the member imports from that peer instead.
 An export still assumes equality, so that it keeps the later writes, but lists that under `Missing:`.

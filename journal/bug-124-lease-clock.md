@@ -28,7 +28,26 @@ A quorum answers throughout the counted time, so a holder can renew, and a lease
 **Attempt.** Permanent sampling sees every kind of pause. In two runs on a busy machine, an otherwise idle member then used 23-27% of a core instead of 5%, and a 5 s lease
 lasted 5.7-6.0 s instead of 5.1-5.3 s. That load alone exhausts a quota of a quarter of a core, so it would cause the throttling that it measures, and the failed calls of bug 413. It was not kept.
 
-**No complete fix.** Without a signal, a pause that lies between two samples changes no time that the process reads, at any sampling interval.
+**Second attempt: the cgroup's throttle counter.** `RunningClock.Run` read `cpu.stat` every 20 ms, and reacted to its growth in one of four ways. One member shared a version 1 cgroup with busy loops,
+on a machine with a load average of 80 to 400. The table has the real seconds until an abandoned 3 s lease expired, in two runs. Parentheses hold the lower of the CPU times that one loop got meanwhile.
+That only estimates the member's running time, because the kernel throttles each CPU separately.
+
+| Quota / period in ms, loops | Unchanged | Start the sampling | Deduct `throttled_time` | Deduct at most 15 ms a period, and 90% | The same with 50%, one run |
+|---|---|---|---|---|---|
+| 10 / 100, 0 | 3.2, 3.3 | 11.8, 14.0 | 3.2, 3.4 | 3.2, 3.2 | 3.2 |
+| 90 / 100, 1 | 3.2, 3.3 (2.7) | 5.7, 6.0 (4.1) | 3.9, 3.9 (3.3) | 4.1, 3.9 (3.3) | 3.6 (3.0) |
+| 200 / 100, 4 | 3.7, 4.6 (1.8) | 6.8, 7.8 (3.0) | 6.7, 7.7 (3.4) | 4.9, 5.3 (2.5) | 5.2 (2.5) |
+| 20 / 100, 1 | 9.8, 7.1 (1.2) | 30.6, 29.4 (4.1) | over 40, over 90 | 17.9, 15.8 (2.6) | 13.8 (2.2) |
+| 5 / 10, 1 | 3.3, 3.6 (1.5) | 10.0, 9.0 (3.0) | 8.1, 11.5 (3.6) | 6.7, 12.2 (3.0) | 6.3 (2.8) |
+| 1 / 5, 1 | 5.2, 6.5 (0.8) | over 40, 70.6 (9.5) | over 40, over 90 | over 40, 78.5 (11.9) | 17.5 (2.6) |
+
+None was kept:
+
+- Sampling sustains the throttling that starts it. An idle member with a tenth of a core was throttled in every period, instead of in 3 of 65.
+- `throttled_time` is a sum over CPUs, and grew up to 2.2 times as fast as real time. With all of it deducted, the lease had not expired when the run ended.
+- A capped deduction still ended leases before a loop had run for 3 s. The cap of 90% also made one last 12 times as long as before.
+
+**No complete fix.** The freezer and a hypervisor do not change that counter. Without a signal, a pause that lies between two samples changes no time that the process reads, at any sampling interval.
 `lease.TestPausesBetweenTicksDoNotCount` is expected to fail.
 
 `server.TestRepairUnderOpenCallsLeavesNoGoroutine` counted the permanent goroutine of `os/signal` as a leak. It now starts that goroutine before its first count. A model reviewer found it as strict.
