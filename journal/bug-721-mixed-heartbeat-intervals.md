@@ -16,3 +16,5 @@ The shifted random sequence failed `sim.TestLeasesExpireWithRareHeartbeatsOnLong
 that had to expire. It now grants a lease that nothing renews, with the same limit, and still fails without `pollQuorum`. A model reviewer found it as strict.
 
 **Cost.** At most ten heartbeats a second to each peer, beside its 100 probes.
+
+**Limit.** The expected failure `TestFollowerWithDefaultTimeoutsIsHealthyBesideEarlierRelease` shows the bug under a leader of 04687cf. Its control, with a leader of this release, passes.

@@ -8,3 +8,4 @@
   The simulator accepted the omission for every request of a relay, and now accepts it only for a new watch. The history checker is unchanged.
 - **Cost.** Three bytes for each moved watch. Earlier releases and etcd ignore the field, so a watch that moves to one of them still gets etcd's result. So does a watch that clientv3 creates again.
 - **Tests.** `TestWatchThatMovesAtCompactRevisionKeepsPreviousValue` in `test/proxy`, and `watchrelay.TestSecondRelayDistinguishesResumedFromNewWatch`.
+  The expected failure `TestWatchThatMovesToEarlierReleaseKeepsPreviousValue` runs the first with members of 04687cf.

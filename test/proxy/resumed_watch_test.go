@@ -11,6 +11,10 @@ import (
 
 func TestWatchThatMovesAtCompactRevisionKeepsPreviousValue(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3)
+	checkWatchMoveAtCompactRevision(t, cluster, proxy)
+}
+
+func checkWatchMoveAtCompactRevision(t *testing.T, cluster *harness.Cluster, proxy *harness.Member) {
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
 	requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte("first")}))
 	stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("key"), PrevKv: true})
@@ -33,7 +37,9 @@ func TestWatchThatMovesAtCompactRevisionKeepsPreviousValue(t *testing.T) {
 	}
 	harness.RequireNoError(t, proxy.Signal(syscall.SIGCONT))
 	response := requireValue(stream.Recv())
-	if events := response.Events; len(events) != 1 || events[0].Kv.ModRevision != revision || string(events[0].PrevKv.GetValue()) != "first" {
-		t.Errorf("got %v, expected one event at revision %d with the previous value \"first\"", response, revision)
+	if events := response.Events; len(events) != 1 || events[0].Kv.ModRevision != revision {
+		t.Errorf("got %v, expected one event at revision %d", response, revision)
+	} else if previous := events[0].PrevKv; string(previous.GetValue()) != "first" {
+		t.Errorf("prev_kv is %v, expected the value \"first\"", previous)
 	}
 }

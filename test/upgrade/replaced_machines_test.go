@@ -9,10 +9,21 @@ import (
 
 // Only the wiped directory has the founder's peer URL, because the other two members joined after the founder's removal.
 func TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder(t *testing.T) {
+	u, members := replaceFounderUnderEarlierRelease(t, 3)
+	for _, member := range members {
+		u.restartWithBinary(member, u.current)
+	}
+	wiped := members[0]
+	harness.RequireNoError(t, wiped.Wipe())
+	u.StartMembers(wiped)
+}
+
+// replaceFounderUnderEarlierRelease returns memberCount running voters, whose flags for the next start list them as founders.
+func replaceFounderUnderEarlierRelease(t *testing.T, memberCount int) (*upgrade, []*harness.Member) {
 	u := startRelease(t, harness.Releases[1], harness.Options{})
 	founder := u.Members[0]
 	members := []*harness.Member{founder}
-	for range 3 {
+	for range memberCount {
 		added, err := u.NewMember()
 		harness.RequireNoError(t, err)
 		client := u.NewClient(members...)
@@ -34,9 +45,6 @@ func TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder(t *testing.T) {
 	}
 	for _, member := range members {
 		member.InitialCluster, member.InitialClusterState = localcluster.FormatInitialCluster(members), "new"
-		u.restartWithBinary(member, u.current)
 	}
-	wiped := members[0]
-	harness.RequireNoError(t, wiped.Wipe())
-	u.StartMembers(wiped)
+	return u, members
 }
