@@ -3,7 +3,7 @@
 **Found by** a model that read the history of the tests. Another model, which wrote none of these changes, gave the verdicts.
 "Busy" means a load average of 100 to 300 on 32 cores.
 
-The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is partly fixed; bug 676 is the rest. Three original conditions remain as expected failures:
+The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is partly fixed; bug 676 is the rest. Some original conditions remain as expected failures: those [below](#expected-failures-of-this-bug),
 [bug 120](bug-120-compare-of-lost-value.md), [bug 639](bug-639-load-that-starts-during-slow-syncs.md) and [bug 651](bug-651-wipe-while-a-voter-is-added.md).
 
 ## Tests that changed after they failed
@@ -31,7 +31,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 | 348025a, precondition | **As strict.** It pauses the workload only until the compare, and the assertions are the same. The original was not run again. |
 | e656699, one timeout for each call | **Original wrong:** its one timeout measured the machine, and expired on a shared core. Each call keeps that timeout. |
 | 960579d, hung disk for read errors | **Original wrong:** it failed in both runs. Each read error delays the loader by 5 s, and the test injected one again after 200 ms. A hung disk also fails every read that needs it. The relay's change is set-up only. |
-| d6c3acc, 4a40f25, tests that run apart | **Not restored.** A member drains only if its peers are faster, and the abuse test forbids an election, so both depend on free processors and would be intermittent. Each passed once on the busy machine. `routing.TestSharedSlownessMovesNothing` covers saturated processors. |
+| d6c3acc, 4a40f25, tests that run apart | **Not restored;** see the expected failures below. A member drains only if its peers are faster, and the abuse test forbids an election, so both depend on free processors and would be intermittent. Each passed once on the busy machine. `routing.TestSharedSlownessMovesNothing` covers saturated processors. |
 | `TestSlowSyncsAloneShedNothing` | **Expected failure** of bug 639: `TestSyncsThatAreSlowFromTheStartShedNothing`. |
 | Seed 61012190 | **Restored** from cluster version 2 on: a pause no longer extends the exclusion, and `TestWipeWhileAVoterIsAddedNeedsNoOperator` scripts the case. In version 1 it is an **expected failure** of bug 651. |
 | Seed 7001372, "no value is lost" | **Original wrong.** Two of three members had been wiped and lacked revision 18, so a random corrupt byte hit its only copy. The simulator now takes such a value as lost, if no other member's segments have it. The seed passes with the same faults. |
@@ -46,7 +46,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 |---|---|
 | a9251f6, directory tag | **Yes for safety.** It extends the foreign copy above to cluster version 1, where the operator is a recorded cost of the fix of bug 114. |
 | 2ea9386, the operator stops a member | **No, for liveness.** Without it 3 of 3,000 seeds fail. In each, status asks for the command and names a faulty member with a longer log. Waiting for that member is the cost of the fix of bug 102. Its other case, `RecoveryAcceptOld`, stops a member that status does not name; none of those seeds needed it. |
-| The operator beside a stale disk with the longest log | **No, for liveness.** Phase 2 stops that member even if another faulty one has its whole log. Phase 3 obeys `accept_old` without checking that the others lack a quorum, so it can hide a needless request. Neither case occurred in 1,500 seeds. |
+| The operator beside a stale disk with the longest log | **No, for liveness.** Phase 2 stops that member even if another faulty one has its whole log. Phase 3 obeyed `accept_old` without checking that the others lack a quorum, which could hide a needless request. Neither case occurred in 1,500 seeds. Phase 3 now checks that (`hasQuorumWithoutStaleDisks`), and 3,000 seeds pass. |
 | `TestCompareOfDamagedValueIsApplied` | **Not alone.** The replay uses the logged result, so no real process needs the damaged value any more. `storage.TestReplayOfCompareOfDamagedValueKeepsTheDirectory` and the new `sim.TestCompareOfLostValueStopsNoWrites` cover an entry without a result. |
 | `TestDeletedKeysCostAWriteNothing` | **Now yes.** Its bound counted the new key; it also requires the cost of an empty store. |
 | ba7ec42, watch model | **Yes.** The wider condition applies only to a begun message whose revision is compacted, in the concurrent test. Every event is still required. |
@@ -54,3 +54,17 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 | fdbb731, ring | **Now yes.** The first put must succeed within 10 s again; 55 busy runs passed. A cut before the sessions exist is the expected failure of bug 604. |
 | 1a4093b, idle watch | **Now yes.** An attempt whose stream had moved checked nothing, and now requires the event too. |
 | `TestMemberWithoutAuthStateDoesNotDecideAlone` | **Now yes.** It passed without the fix of bug 214, because its member had no state at all. It now also gives that member one peer, and then all five calls fail it without the fix. |
+
+## Expected failures of this bug
+
+A model developer tried the original conditions of the open rows again. Neither can be restored.
+
+| Test | Condition | Result | Control, which passes |
+|---|---|---|---|
+| `TestDrainOfDelayedMemberStartsOnSaturatedProcessor` | Three members share one processor with 64 busy loops | A member with 100 ms of delay did not drain within 1 min in 5 of 5 runs. With 16 loops it drained in 2 of 2. | `TestDrainOfDelayedMemberStarts` |
+| `TestRandomMixesOfAbusiveClientsCauseNoOutageOnSaturatedProcessor` | The leader shares one processor with 32 busy loops | The leader changed in 5 of 5 runs: four handoffs for `cpu_starved`, and one election timeout. With all members on that processor, one run had no change. | `TestRandomMixesOfAbusiveClientsCauseNoOutage` |
+| `sim.TestBareMajorityRecoversBesideFaultyMemberWithLongestLog` | The operator stops no member. Two of three lose power, and the third has a longer log on a hung or stale disk. | No leader is elected, although none of the extra entries is committed. With that operator, seeds 680, 981 and 2398 of the first 3,000 fail too, at 158964e. | `sim.TestBareMajorityRecoversOnceFaultyMemberWithLongestLogIsStopped` |
+
+Each result follows from a rule that another promise needs: shared slowness drains nobody, a starved leader is replaced,
+and a recovery gives up no entry of a running voter, because unverified disks cannot show that it was never committed.
+The busy loops stand in for concurrent tests, and starve the members more than the busy machine did.

@@ -162,9 +162,25 @@ func (s *simulation) isHealed() bool {
 	return s.faults.isStopped && !s.faults.isPermanent && !slices.Contains(s.listMembers(), nil)
 }
 
-// isBlockedOnlyByStaleLog reports whether every member runs without a fault, and a stale disk alone has the longest log.
+// isBlockedOnlyByStaleLog reports whether every member runs without a fault, a stale disk alone has the longest log,
+// and the other disks are no quorum.
 func (s *simulation) isBlockedOnlyByStaleLog() bool {
-	return s.isHealed() && slices.ContainsFunc(s.hosts, func(h *host) bool { return h.findBlockingMember(nil) == h.id })
+	return s.isHealed() && slices.ContainsFunc(s.hosts, func(h *host) bool {
+		return h.findBlockingMember(nil) == h.id && !s.hasQuorumWithoutStaleDisks(h.process.status.Configuration)
+	})
+}
+
+// hasQuorumWithoutStaleDisks reports whether the running voters of configuration need no operator.
+func (s *simulation) hasQuorumWithoutStaleDisks(configuration *raft.Configuration) bool {
+	countDisks := func(maxStatus raft.DiskStatus) int {
+		return countVoters(configuration, func(id uint64) bool {
+			// A damaged disk can be foreign, which its own status does not show.
+			h := s.getHost(id)
+			return h.process != nil && !h.damage.isPresent() && h.process.status.DiskStatus <= maxStatus
+		})
+	}
+	majority := configuration.CountVoters()/2 + 1
+	return countDisks(raft.DiskVerified) >= majority || countDisks(raft.DiskUnverified) > majority
 }
 
 // isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a

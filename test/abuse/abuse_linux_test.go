@@ -25,6 +25,11 @@ var (
 )
 
 func TestRandomMixesOfAbusiveClientsCauseNoOutage(t *testing.T) {
+	checkRandomMixes(t, func(*harness.Cluster) {})
+}
+
+// checkRandomMixes calls beforeMixes once the cluster has its keys.
+func checkRandomMixes(t *testing.T, beforeMixes func(*harness.Cluster)) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, ConfigureMember: func(member *harness.Member) {
 		removeCgroup, err := testbed.LimitMember(member, memoryBytes, descriptorCount)
 		if err != nil {
@@ -34,6 +39,7 @@ func TestRandomMixesOfAbusiveClientsCauseNoOutage(t *testing.T) {
 	}})
 	suite := abuse.Suite{Cluster: cluster.Cluster, Scale: *scale, Duration: 4 * time.Second}
 	harness.RequireNoError(t, suite.Preload(t.Context()))
+	beforeMixes(cluster)
 	cases := abuse.List()
 	rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(cases), func(i, j int) { cases[i], cases[j] = cases[j], cases[i] })
 	var results []abuse.Result

@@ -1,0 +1,33 @@
+package clients
+
+import (
+	"testing"
+	"time"
+
+	benchclients "steadykv/internal/bench/clients"
+	"steadykv/internal/knownbug"
+	"steadykv/test/harness"
+)
+
+// The Makefile selects this test by its prefix, and it is not parallel, so that its busy loops delay no other test.
+func TestDrainOfDelayedMemberStartsOnSaturatedProcessor(t *testing.T) {
+	knownbug.AllowFailure(t, 508, "the member drains")
+	checkDelayedMemberDrains(t, func(cluster *harness.Cluster) { cluster.SaturateProcessor(64, cluster.Members...) })
+}
+
+func TestDrainOfDelayedMemberStarts(t *testing.T) {
+	checkDelayedMemberDrains(t, func(*harness.Cluster) {})
+}
+
+func checkDelayedMemberDrains(t *testing.T, beforeFault func(*harness.Cluster)) {
+	harness.RunInPrivateNetwork(t, func() {
+		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, UseNamespaces: true})
+		victim := cluster.ListOthers(cluster.WaitForLeader())[0]
+		// A member without clients cannot measure their delay, and only redirects.
+		startClients(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.SingleEndpoint, benchclients.JSON}}, []*harness.Member{victim})
+		beforeFault(cluster)
+		time.Sleep(censusDelay)
+		cluster.SetFault(victim, newDelayFault())
+		waitForDrain(t, cluster, victim, func() {})
+	})
+}
