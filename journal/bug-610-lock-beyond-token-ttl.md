@@ -10,7 +10,23 @@ Found by a model tester. After a wait beyond `--auth-token-ttl`, Lock returned `
 
 **Cost.** None measured.
 
-**Open.** On a proxy, a JWT that expires during the wait still has that effect: `TestWaitingLockOnProxyOutlastsItsJWT`. Members treat a proxy as a client, so it cannot vouch for a token.
-Repeating the call on a member caused bug 648, and was undone.
-So was waiting on one watch of all contenders from 10 s before the expiry, which caused bugs [714](bug-714-lock-waiters-take-quadratic-memory.md) and [715](bug-715-lock-granted-from-old-events.md).
-clientv3 with a password logs in again and repeats the call, so it is not affected.
+## On a proxy
+
+Members treat a proxy as a client, so it cannot vouch for a token. clientv3 with a password logs in again and repeats the call, so it was not affected.
+
+**Undone.** Repeating the call on a member caused bug 648.
+Waiting on one watch of all contenders from 10 s before the expiry caused bugs [714](bug-714-lock-waiters-take-quadratic-memory.md) and [715](bug-715-lock-granted-from-old-events.md).
+
+**Fix.** Before a call whose JWT has no login proof waits, the proxy obtains a ticket from a member (`lockservice/ticket.go`).
+That is an HMAC of the JWT, the existing key, its create revision and the call's claim, under a key derived from the one that signs JWTs.
+After `invalid auth token`, the ticket lets any member finish that wait or delete that key. The JWT's signature, password and permissions are still checked.
+Neither step creates a key or changes a value (648), a waiter keeps only its ticket (714), and a linearizable read grants the lock (715).
+Without a ticket, the call behaves as before.
+
+**Tests.** `TestWaitingLockOnProxyOutlastsItsJWT`, `TestProxyKeepsLockQueueAfterJWTsExpire` and `TestLockTicketAuthorizesOnlyItsKeyAndToken`.
+In a tester's workload of 192 contenders with 2 s JWTs and 45 s of random faults, 2,384 calls got `invalid auth token` before and 12 after, in one run each. None did without faults. No lock had two holders.
+
+**Cost.** One more read for each such waiter, and three internal methods on the members' client port.
+
+**Open.** The call still fails and leaves its key if the JWT expires between the creation of the key and the ticket's issue, or if it reaches a member of an earlier release.
+Members with only a `pub-key` share no secret, and issue no tickets: `TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer`.

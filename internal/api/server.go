@@ -128,6 +128,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	locks.TicketAuthority = s.authorizer
 	s.methods = append(listMethods(s.services), convertLockMethods(locks.ListMethods(s.delegateLockCall))...)
 	s.methodsByName = make(map[string]*method)
 	for _, m := range s.methods {

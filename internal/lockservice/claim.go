@@ -83,13 +83,17 @@ func (c lockCall) takeOverKey(name []byte, self contender, state keyState) (keyS
 	return c.rewriteKey(name, self)
 }
 
+func (c contender) newClaimDeletion(claimRevision int64) *pb.TxnRequest {
+	return &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: c.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: claimRevision}}},
+		Success: []*pb.RequestOp{c.newDelete()},
+	}
+}
+
 // deleteClaimedKey deletes the key of self if claimRevision is its mod revision. It
 // continues in the background while the cluster is unreachable or overloaded.
 func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) {
-	request := &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: claimRevision}}},
-		Success: []*pb.RequestOp{self.newDelete()},
-	}
+	request := self.newClaimDeletion(claimRevision)
 	isTransient := func(err error) bool {
 		return isOverloadError(err) || status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 	}
@@ -101,6 +105,9 @@ func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) {
 			attemptCtx, cancelAttempt := context.WithTimeout(ctx, deletionAttemptTimeout)
 			defer cancelAttempt()
 			_, err := pb.NewKVClient(c.conn).Txn(attemptCtx, request)
+			if c.shouldUseTicket(err) {
+				err = c.callTicketMethod(attemptCtx, deleteMethodName, *c.ticket, c.schema.newMessage("Header"))
+			}
 			return err
 		})
 	}()

@@ -38,7 +38,11 @@ type lockCall struct {
 	conn   grpc.ClientConnInterface
 	schema lockSchema
 	// deletionSlots has the size maxBackgroundDeletions.
-	deletionSlots *semaphore.Weighted
+	deletionSlots   *semaphore.Weighted
+	ticketAuthority TicketAuthority
+	ticketClient    TicketClient
+	// ticket is the result of requestTicket.
+	ticket *lockMessage
 	// hasEffect is set once the call may have changed something.
 	hasEffect bool
 	// send sends a response with values as its fields.
@@ -185,7 +189,7 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 		}
 		lease, c.hasEffect = granted.ID, true
 	}
-	self := contender{key: fmt.Appendf(nil, "%s/%x", name, lease), lease: lease}
+	self := contender{key: formatContenderKey(name, lease), lease: lease}
 	create := self.newTxnIfPresent(self.newPut(value))
 	if updatesValue {
 		create.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
@@ -209,14 +213,25 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 			return state.header, self, err
 		}
 		claimRevision := state.key.ModRevision
-		if state, err = c.waitForPredecessors(name, self); err == nil && state.key.ModRevision != claimRevision {
-			state, err = c.rewriteKey(name, self)
+		c.ticket = c.requestTicket(name, self, claimRevision)
+		header, err := c.waitUntilOldest(name, self, claimRevision)
+		if c.shouldUseTicket(err) {
+			header, err = c.waitWithTicket()
 		}
 		if err != nil && !errors.Is(err, errSessionExpired) {
 			c.deleteClaimedKey(self, claimRevision)
 		}
-		return state.header, self, err
+		return header, self, err
 	}
+}
+
+// waitUntilOldest returns the header of a revision at which the call may return the key of self.
+func (c lockCall) waitUntilOldest(name []byte, self contender, claimRevision int64) (*pb.ResponseHeader, error) {
+	state, err := c.waitForPredecessors(name, self)
+	if err == nil && state.key.ModRevision != claimRevision {
+		state, err = c.rewriteKey(name, self)
+	}
+	return state.header, err
 }
 
 // waitForPredecessors returns a state in which self is the oldest contender for name.
@@ -265,6 +280,8 @@ func (c lockCall) watchKeys(key, end []byte, startRevision int64, handle func(*m
 			return rpctypes.ErrGRPCCompacted
 		case response.Canceled && response.CancelReason == rpctypes.ErrGRPCRequestTooManyRequests.Error():
 			return rpctypes.ErrGRPCRequestTooManyRequests
+		case response.Canceled && response.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error():
+			return rpctypes.ErrGRPCInvalidAuthToken
 		case response.Canceled:
 			return status.Errorf(codes.Aborted, "steadykv: the watch of %q was canceled: %s", key, response.CancelReason)
 		}

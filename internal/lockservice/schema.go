@@ -36,6 +36,7 @@ var lockMessageFields = map[string][]string{
 	"LeaderResponse":   {"header", "kv"},
 	"ProclaimRequest":  {"leader", "value"},
 	"ResignRequest":    {"leader"},
+	"Ticket":           {"name", "lease", "rev", "claim_rev", "signature"},
 }
 
 // lockMethod is one method of the Lock or Election service.
@@ -75,7 +76,7 @@ func newLockSchema() (lockSchema, error) {
 			field := &descriptorpb.FieldDescriptorProto{Name: &name, Number: new(int32(i + 1)), Type: descriptorpb.FieldDescriptorProto_TYPE_BYTES.Enum()}
 			if typeName, isMessage := messageTypes[name]; isMessage {
 				field.Type, field.TypeName = descriptorpb.FieldDescriptorProto_TYPE_MESSAGE.Enum(), new("."+string(typeName))
-			} else if name == "lease" || name == "rev" {
+			} else if name == "lease" || name == "rev" || name == "claim_rev" {
 				field.Type = descriptorpb.FieldDescriptorProto_TYPE_INT64.Enum()
 			}
 			message.Field = append(message.Field, field)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -23,6 +24,9 @@ type Service struct {
 	conn          *grpc.ClientConn
 	schema        lockSchema
 	deletionSlots *semaphore.Weighted
+	// A member sets TicketAuthority, and a proxy TicketClient, before ListMethods.
+	TicketAuthority TicketAuthority
+	TicketClient    TicketClient
 }
 
 // New returns a Service that makes its calls on conn.
@@ -40,7 +44,11 @@ type Method struct {
 // ListMethods returns the methods of both services. delegate converts the context of a
 // call into that of the calls that are made with its credentials.
 func (s *Service) ListMethods(delegate func(context.Context) context.Context) (methods []Method) {
-	for _, m := range lockMethods {
+	served := lockMethods
+	if s.TicketAuthority != nil {
+		served = slices.Concat(lockMethods, ticketMethods)
+	}
+	for _, m := range served {
 		serve := func(_ any, stream grpc.ServerStream) error {
 			request := s.schema.newMessage(m.request)
 			if err := stream.RecvMsg(request); err != nil {
@@ -48,6 +56,7 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 			}
 			return convertError(m.serve(lockCall{
 				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots,
+				ticketAuthority: s.TicketAuthority, ticketClient: s.TicketClient,
 				send: func(values ...protoreflect.Value) error {
 					return stream.SendMsg(s.schema.newMessage(m.response, values...))
 				},

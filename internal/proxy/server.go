@@ -109,6 +109,7 @@ func (s *Server) addLocksAndGateway() error {
 	if err != nil {
 		return err
 	}
+	locks.TicketClient = s
 	for _, m := range locks.ListMethods(delegateToken) {
 		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(nil, c.Call) })
 	}

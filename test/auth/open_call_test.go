@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
@@ -97,7 +96,6 @@ func TestWaitingLockOutlastsItsToken(t *testing.T) {
 }
 
 func TestWaitingLockOnProxyOutlastsItsJWT(t *testing.T) {
-	knownbug.ExpectFailure(t, 610, "the waiting Lock failed")
 	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)))
 	expectLockAfterExpiry(t, cluster, cluster.NewClient(cluster.StartProxy()).ActiveConnection())
 }

@@ -1,0 +1,27 @@
+package api
+
+import (
+	"context"
+	"crypto/hmac"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"steadykv/internal/serving"
+)
+
+// IssueTicket implements lockservice.TicketAuthority.
+func (a *authorizer) IssueTicket(ctx context.Context, subject []byte) []byte {
+	if !wasTokenVerified(ctx) {
+		return nil
+	}
+	return a.tokens.ComputeLockTicket(serving.GetToken(ctx), subject)
+}
+
+// VerifyTicket implements lockservice.TicketAuthority.
+func (a *authorizer) VerifyTicket(ctx context.Context, subject, ticket []byte) (context.Context, error) {
+	if len(ticket) == 0 || !hmac.Equal(ticket, a.tokens.ComputeLockTicket(serving.GetToken(ctx), subject)) {
+		return nil, rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return metadata.AppendToOutgoingContext(ctx, verifiedTokenKey, "1"), nil
+}

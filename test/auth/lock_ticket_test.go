@@ -1,0 +1,121 @@
+package auth_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv/test/harness"
+)
+
+func TestProxyKeepsLockQueueAfterJWTsExpire(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)+",ttl=10s"))
+	proxy, root := cluster.StartProxy(), newUserClient(t, cluster, "root")
+	_, err := root.Put(harness.NewContext(t), "lock/holder", "")
+	harness.RequireNoError(t, err)
+	const waiterCount = 5
+	var results [waiterCount]chan error
+	var cancels [waiterCount]context.CancelFunc
+	conn := cluster.NewClient(proxy).ActiveConnection()
+	for index := range int64(waiterCount) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(logIn(t, conn, "root")), 4*harness.Timeout)
+		t.Cleanup(cancel)
+		results[index], cancels[index] = make(chan error, 1), cancel
+		go func() { results[index] <- acquireLock(ctx, conn, firstWaiterLease+index) }()
+		waitForLockKeys(t, root, 2+index)
+	}
+	time.Sleep(2 * expiryDelay)
+
+	// Waiter 0 is canceled in the proxy's own wait. That moves waiter 1 to a member, where it is canceled.
+	for index := range int64(2) {
+		cancels[index]()
+		waitForLockKeys(t, root, waiterCount-index)
+	}
+	for _, member := range cluster.Members {
+		restartMembers(t, cluster, []*harness.Member{member}, false)
+	}
+	holderKey := "lock/holder"
+	for index := 2; index < 4; index++ {
+		if len(results[index]) > 0 {
+			t.Fatalf("waiter %d returned %v while %s held the lock", index, <-results[index], holderKey)
+		}
+		_, err = root.Delete(harness.NewContext(t), holderKey)
+		harness.RequireNoError(t, err)
+		harness.RequireNoError(t, <-results[index])
+		holderKey = fmt.Sprintf("lock/%x", firstWaiterLease+index)
+	}
+	harness.RequireNoError(t, proxy.Terminate(harness.Timeout))
+	if err := <-results[4]; status.Code(err) != codes.Unavailable {
+		t.Errorf("err=%v after the proxy's stop, expected Unavailable", err)
+	}
+	waitForLockKeys(t, root, 1)
+}
+
+func TestLockTicketAuthorizesOnlyItsKeyAndToken(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)+",ttl=10s"))
+	conn, root := connect(t, cluster, 0), newUserClient(t, cluster, "root")
+	created, err := root.Put(harness.NewContext(t), "lock/1", "")
+	harness.RequireNoError(t, err)
+	ctx, agentCtx, revision := logIn(t, conn, "root"), logIn(t, conn, "agent"), created.Header.Revision
+	// A KeyValue has the encoding of a ticket: name, lease, create revision, claim revision and signature.
+	newRequest := func(lease, createRevision, claimRevision int64, signature []byte) *mvccpb.KeyValue {
+		return &mvccpb.KeyValue{Key: []byte("lock"), CreateRevision: lease, ModRevision: createRevision, Version: claimRevision, Value: signature}
+	}
+	callMethod := func(ctx context.Context, methodName string, request proto.Message) ([]byte, error) {
+		var response mvccpb.KeyValue
+		err := conn.Invoke(ctx, "/steadykv.LockTicket/"+methodName, request, &response)
+		return response.Value, err
+	}
+	expectRefusal := func(ctx context.Context, request proto.Message) {
+		t.Helper()
+		for _, methodName := range []string{"Issue", "Wait", "Delete"} {
+			_, err := callMethod(ctx, methodName, request)
+			expectError(t, rpctypes.ErrGRPCInvalidAuthToken, err)
+		}
+	}
+	signature, err := callMethod(ctx, "Issue", newRequest(1, revision, revision, nil))
+	harness.RequireNoError(t, err)
+	ticket := newRequest(1, revision, revision, signature)
+	_, err = callMethod(agentCtx, "Issue", ticket)
+	expectError(t, rpctypes.ErrGRPCPermissionDenied, err)
+	invalidRequests := []proto.Message{
+		newRequest(2, 0, 0, signature), newRequest(2, revision, revision, signature),
+		newRequest(1, revision+1, revision, signature), newRequest(1, revision, revision+1, signature),
+	}
+	for _, request := range invalidRequests {
+		if _, err := callMethod(ctx, "Issue", request); err == nil {
+			t.Errorf("request=%v got a ticket", request)
+		}
+	}
+	time.Sleep(2 * expiryDelay)
+
+	for _, request := range append(invalidRequests, newRequest(1, revision, revision, nil)) {
+		expectRefusal(ctx, request)
+	}
+	expectRefusal(agentCtx, ticket)
+	_, err = callMethod(ctx, "Delete", ticket)
+	harness.RequireNoError(t, err)
+	waitForLockKeys(t, root, 0)
+
+	// The ticket does not apply to a later key with the same name.
+	_, err = root.Put(harness.NewContext(t), "lock/1", "")
+	harness.RequireNoError(t, err)
+	_, err = callMethod(ctx, "Delete", ticket)
+	harness.RequireNoError(t, err)
+	waitForLockKeys(t, root, 1)
+	if _, err = callMethod(ctx, "Wait", ticket); err == nil {
+		t.Error("Wait succeeded for a deleted key")
+	}
+	_, err = root.UserChangePassword(harness.NewContext(t), "root", "changed")
+	harness.RequireNoError(t, err)
+	expectRefusal(ctx, ticket)
+}
