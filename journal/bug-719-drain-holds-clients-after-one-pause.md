@@ -9,4 +9,5 @@
 - **Rejected, without building.** More trials: 55 of about 70 clients missed the same one. Longer trials: under loss or delay they send other clients' calls over the faulty link.
 - **Tests.** `TestDrainAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint` failed three of three times without the fix. The tester's script stalled in 7 of 14 runs before it, and in none of 14 with it.
 - **Cost.** Each client with several endpoints has one more call redirected in such a drain. That call is slow if the member pauses again.
+- **Remainder.** [Bug 756](bug-756-late-retry-holds-client-again.md).
 - **Left to [bug 414](bug-414-fleet-events.md).** Drains during a link fault or continuing pauses, and those that hold over 1,024 connections, whose return could starve a throttled member again.

@@ -88,6 +88,8 @@ type drain struct {
 	extraPackets *rate.Limiter
 	// hasSentGoAways exempts the pollers from Config.PriorityGate, because the remaining clients leave only after a redirect or a ping.
 	hasSentGoAways atomic.Bool
+	// resumedTime is that of the latest ReleasePresumedClients, or nil.
+	resumedTime atomic.Pointer[time.Time]
 	// deferred is nil until selectDirectConnections has run.
 	deferred atomic.Pointer[deferredConnections]
 }

@@ -61,9 +61,16 @@ func (t *trial) serve(conn *Connection) {
 			sample, ok = readLinkSample(conn.socket.raw)
 		}
 	}
-	if t.kind == trialExtended {
+	switch {
+	case d.hasResumed():
+		// A busy client reads the preface late, so trialDuration counts from its first answer.
+		conn.grpc.Ping(func() {
+			time.Sleep(d.timing.trialDuration)
+			conn.grpc.Ping(func() { t.finish(conn) })
+		})
+	case t.kind == trialExtended:
 		conn.grpc.Ping(func() { t.finish(conn) })
-	} else {
+	default:
 		t.finish(conn)
 	}
 }
