@@ -1,14 +1,22 @@
 package api
 
-import "time"
+import (
+	"time"
+
+	"steadykv/internal/serving"
+)
 
 // maxReplayWait bounds waitForReplayedRequest, because a stream need not have a request.
 const maxReplayWait = time.Second
 
 // waitForReplayedRequest must precede the refusal or redirect of a new watch stream. The stream may be gRPC's repetition
 // of a refused one. If it ends before gRPC has sent its request again, clientv3 gets io.EOF and closes all its watches.
+// KeepAliveOnce likewise returns io.EOF if its stream ends before it has sent the request.
 func (c *call) waitForReplayedRequest() {
-	if c.isWatch() && c.isRetriedByClient() && c.connection.IsPolled() {
+	// The stream of clientv3's KeepAlive, which may be idle, has no deadline and requires a leader.
+	_, hasDeadline := c.ctx.Deadline()
+	expectsRequest := c.isWatch() || hasDeadline || !serving.RequiresLeader(c.ctx)
+	if expectsRequest && c.isRetriedByClient() && c.connection.IsPolled() {
 		c.WaitForRequestData(maxReplayWait)
 	}
 }

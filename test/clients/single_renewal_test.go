@@ -1,0 +1,37 @@
+package clients
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"steadykv/test/harness"
+)
+
+// delayFirstRequest pauses between the headers of a stream and its request, as a busy process does.
+func delayFirstRequest(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	defer time.Sleep(50 * time.Millisecond)
+	return openStream(ctx, description, conn, method, options...)
+}
+
+func TestKeepAliveOnceOfABusyClientOutlastsACut(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(3)), harness.NewContext(t)
+	victim := cluster.ListOthers(cluster.WaitForLeader())[0]
+	client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(delayFirstRequest)}})
+	harness.RequireNoError(t, err)
+	defer client.Close()
+	lease, err := client.Grant(ctx, 600)
+	harness.RequireNoError(t, err)
+	cluster.SetFault(victim, harness.NewIsolation())
+	time.Sleep(1500 * time.Millisecond)
+	for range 12 {
+		if _, err := client.KeepAliveOnce(ctx, lease.ID); err != nil {
+			t.Errorf("KeepAliveOnce failed: %v", err)
+		}
+	}
+}
