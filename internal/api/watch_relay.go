@@ -69,7 +69,12 @@ func (w *relayedWatch) HandleRequest(data []byte) error {
 	}
 	w.mutex.Unlock()
 	if err := w.call.checkRelayedCreation(data); err != nil {
-		return err
+		// clientv3 may have a password even if its token seems static. It then logs in for its next stream.
+		if w.call.isResumedByCaller() || actsForClientV3(w.call.ctx) {
+			return err
+		}
+		// The end of the stream would end its other watches permanently.
+		return w.relay.RejectCreation(err.Error())
 	}
 	return w.relay.Submit(data)
 }
