@@ -6,6 +6,7 @@
 package chaos
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -152,6 +153,13 @@ func (r *run) reportFailure() {
 	for _, step := range r.steps {
 		r.t.Log(step)
 	}
+	for _, current := range r.targets {
+		// The test's context has ended before its cleanup.
+		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
+		status, err := current.Request(ctx, http.MethodGet, api.StatusPath, nil)
+		cancel()
+		r.t.Logf("status of %s: %s, err=%v", current.Name, status, err)
+	}
 	r.t.Logf("failed in window %d with -seed=%d", r.windowCount, *seedFlag)
 }
 
@@ -296,7 +304,7 @@ func (r *run) acceptDisksIfRequired() {
 		if current.wasDamaged && status.DiskStatus == "stale" {
 			uncountedCount++
 		}
-		if status.Recovery == "accept_unverified" {
+		if status.Recovery == "accept_unverified" || status.Recovery == "accept_old" && r.isLongestLogStale() {
 			requestCount++
 		}
 	}
