@@ -38,6 +38,10 @@ Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0, 8696
 | Response times allow fast password guessing | Yes; see bug 217 |
 | A pause stalls one-endpoint clients | Bug 719 |
 | The proxy answers `no leader` without a search | Bug 725 |
+| An import from a member whose apply has just failed | Bug 754 |
+| A follower stops silently at a batch of an unknown version | Not by reading: it drops the batch, and logs that |
+| Two members quarantine unreadable data at once | Safe by reading: each needs a serving majority to which neither belongs |
+| A member that joined on a lost addition keeps that ID | Yes, until it is emptied; it logs the mismatch, and its reads were right |
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
 About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692, and 1,201,199 at ae9a675 showed nothing.
@@ -45,11 +49,9 @@ Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
 
 ## Not tried
 
-- A follower stops silently at a batch of an unknown version. An import from a member whose apply has just failed.
 - Forwarded watch windows, blocked output and request IDs have no budget.
-- Two members that quarantine unreadable data at once. Simulator seed 4507 at 7aa4524.
+- Simulator seed 4507 at 7aa4524.
 - One member exit in a run with two proxies and `--max-concurrent-streams=40`, whose logs were lost. It did not recur in 18 runs.
-- A member that joined on a lost addition may keep that ID.
 - With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
 - Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
 - With equal one-CPU quotas on a busy machine, saturating writes caused a `cpu_starved` handoff in 3 of 5 runs, and drains in at least two. No call failed.
