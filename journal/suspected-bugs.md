@@ -42,6 +42,10 @@ Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0, 8696
 | A follower stops silently at a batch of an unknown version | Not by reading: it drops the batch, and logs that |
 | Two members quarantine unreadable data at once | Safe by reading: each needs a serving majority to which neither belongs |
 | A member that joined on a lost addition keeps that ID | Yes, until it is emptied; it logs the mismatch, and its reads were right |
+| `KeepAliveOnce` returns `EOF` | Bug 757 |
+| A new watch with an expired JWT ends a relayed stream | Bug 758 |
+| A full read queue rejects such a watch | By reading, only with 1,048,576 pending queries, and as `too many requests` |
+| 20,000 `Lock` waiters queue slowly | In 50-60 s, against 20 s on 04687cf. No call failed and no lease was lost, in one run each. |
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
 About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692, and 1,201,199 at ae9a675 showed nothing.
@@ -55,15 +59,13 @@ Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
 - With all disks nearly full, a useless handoff may occur every 10 minutes. On a frozen file system, SIGTERM took over 15 s.
 - Clients with one endpoint lost leases around faults of their member, and with its peer link shaped to 200 KB/s.
 - With equal one-CPU quotas on a busy machine, saturating writes caused a `cpu_starved` handoff in 3 of 5 runs, and drains in at least two. No call failed.
-- After the fix of bug 719, one of 60 runs still stalled for 15 s and lost two leases, on a heavily loaded machine.
-- A full read queue may reject a new watch on a stream with an expired JWT. On a relayed stream, such a watch may end the whole stream.
+- After the fix of bug 719, one of 60 runs still stalled for 15 s and lost two leases, on a heavily loaded machine. Bug 756 has that symptom, but 80 more runs without its fix did not stall.
 - A watch that is added to a stream with an expired JWT can fail after a password reset, or end a plain gRPC client's stream during a quorum loss.
-- `KeepAliveOnce` once returned `EOF`. Behind HAProxy, a cut of 1.8 s closed watches that require a leader.
+- Behind HAProxy, a cut of 1.8 s closed watches that require a leader.
 - With only 0.2.0 peers, a member with a hung disk commits a write, and reports its response as unreadable.
 - With `--election-timeout=10000`, `accept-unverified-disks` just after a start needed a second run.
 - Until a value's first read after a restart, a forwarded call reserves its compressed size.
 - The record check once missed a planted omission of the changes just before a recovery.
-- 20,000 `Lock` waiters that arrive within 20 s take 50 s to queue; 04687cf keeps pace.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
 
