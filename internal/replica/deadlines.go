@@ -15,7 +15,8 @@ import (
 // The same holds for a membership change.
 
 const (
-	noDeadline = time.Duration(math.MaxInt64)
+	noDeadline      = time.Duration(math.MaxInt64)
+	expiredDeadline = time.Duration(math.MinInt64)
 	// deadlineBytes is the size of the fields that precede the batch in frameDeadlineProposal.
 	deadlineBytes = 16
 )
@@ -42,10 +43,13 @@ func (r *Replica) convertToLeaderClock(deadline time.Duration) leaderDeadline {
 	return leaderDeadline{sample.Incarnation, deadline - sample.ReceivedAt + sample.SentAt}
 }
 
-// convertToLocalClock returns noDeadline unless deadline refers to the clock of this process.
+// convertToLocalClock returns expiredDeadline for another incarnation's deadline, because a relay can hold a frame across a restart.
 func (r *Replica) convertToLocalClock(deadline leaderDeadline) time.Duration {
-	if deadline == (leaderDeadline{}) || deadline.incarnation != r.config.Raft.Incarnation {
+	if deadline == (leaderDeadline{}) {
 		return noDeadline
+	}
+	if deadline.incarnation != r.config.Raft.Incarnation {
+		return expiredDeadline
 	}
 	return deadline.time
 }

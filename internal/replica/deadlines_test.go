@@ -54,10 +54,17 @@ func TestLeaderAppendsBatchOnlyUntilItsDeadline(t *testing.T) {
 	checkAppended(time.Second, time.Second, 1)
 }
 
-func TestDeadlineForAnotherIncarnationIsIgnored(t *testing.T) {
-	payload := encodeDeadlineProposal(7, time.Second, false)[frameHeaderBytes:]
-	if _, deadline, err := newFollower(t, discardNetwork{}).decodeProposal(frameDeadlineProposal, payload); err != nil || deadline != noDeadline {
-		t.Errorf("deadline=%v err=%v, expected noDeadline", deadline, err)
+func TestRestartedLeaderAppendsOnlyTheCopyWithItsOwnDeadline(t *testing.T) {
+	r := newSoleLeader(t)
+	lastIndex := r.core.Status().LastIndex
+	for expectedCount, incarnation := range []uint64{r.config.Raft.Incarnation + 1, r.config.Raft.Incarnation} {
+		if err := r.receive(2, encodeDeadlineProposal(incarnation, r.now+time.Second, false), frameConfiguration); err != nil {
+			t.Fatal(err)
+		}
+		r.startRequests()
+		if count := int(r.core.Status().LastIndex - lastIndex); count != expectedCount {
+			t.Fatalf("incarnation=%d: %d entries were appended, expected %d", incarnation, count, expectedCount)
+		}
 	}
 }
 
