@@ -123,14 +123,20 @@ func readRevocations(path string) (revocationSet, error) {
 	}
 	var encodedLists [][]byte
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		encodedLists = append(encodedLists, block.Bytes)
+		if block.Type != "CERTIFICATE" {
+			encodedLists = append(encodedLists, block.Bytes)
+		}
+	}
+	// pem.Decode skips a malformed block, which would drop that list's revocations.
+	if listCount := bytes.Count(append([]byte("\n"), content...), []byte("\n-----BEGIN X509 CRL")); listCount > len(encodedLists) {
+		return nil, fmt.Errorf("%d of %d PEM lists are truncated or malformed", listCount-len(encodedLists), listCount)
 	}
 	if encodedLists == nil {
 		encodedLists = [][]byte{content}
 	}
 	revoked := make(revocationSet)
 	for _, encoded := range encodedLists {
-		list, err := x509.ParseRevocationList(encoded)
+		list, err := parseRevocationList(encoded)
 		if err != nil {
 			return nil, err
 		}
@@ -141,6 +147,24 @@ func readRevocations(path string) (revocationSet, error) {
 		}
 	}
 	return revoked, nil
+}
+
+// parseRevocationList returns at least the issuer and the serial numbers of a DER list of version 1 or 2.
+func parseRevocationList(encoded []byte) (*x509.RevocationList, error) {
+	list, err := x509.ParseRevocationList(encoded)
+	if err == nil {
+		return list, nil
+	}
+	legacyList, legacyErr := x509.ParseDERCRL(encoded) //nolint:staticcheck // Its replacement rejects version 1.
+	if legacyErr != nil {
+		return nil, err
+	}
+	list = &x509.RevocationList{}
+	list.Issuer.FillFromRDNSequence(&legacyList.TBSCertList.Issuer)
+	for _, entry := range legacyList.TBSCertList.RevokedCertificates {
+		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: entry.SerialNumber})
+	}
+	return list, nil
 }
 
 // generateCertificate returns the self-signed certificate of --auto-tls and --peer-auto-tls.
