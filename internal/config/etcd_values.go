@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -25,5 +26,6 @@ func (p *parser) applyDefaults() {
 			_ = target.Value.Set(target.DefValue) // A default is valid.
 		}
 	}
-	p.WatchProgressInterval = max(p.WatchProgressInterval, time.Millisecond)
+	p.WatchProgressInterval = min(max(p.WatchProgressInterval, time.Millisecond), 1000*time.Hour)
+	p.MaxTxnOperations = min(p.MaxTxnOperations, math.MaxInt32) // No request has room for more operations.
 }

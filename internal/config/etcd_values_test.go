@@ -1,9 +1,12 @@
 package config
 
 import (
+	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestValuesThatEtcdAcceptsSelectTheDefault(t *testing.T) {
@@ -39,5 +42,17 @@ func TestConfigFileReplacesInvalidAndConflictingVariables(t *testing.T) {
 	settings, err := LoadMembership(nil, environment)
 	if err != nil || settings.Name != "from-file" {
 		t.Errorf("LoadMembership returned %+v and %v, expected the file's name", settings, err)
+	}
+}
+
+func TestLogLevelsAndLargeLimitsOfEtcdAreAccepted(t *testing.T) {
+	assertEqual(t, "level of warning", load(t, "--log-level=warning").LogLevel, slog.LevelWarn)
+	assertEqual(t, "level of dpanic", load(t, "--log-level=dpanic").LogLevel, slog.LevelError)
+	settings := load(t, "--auto-compaction-mode=revision --auto-compaction-retention=3000000000 --max-txn-ops=4294967295 --watch-progress-notify-interval=8760h")
+	assertEqual(t, "AutoCompactionRevisions", settings.AutoCompactionRevisions, 3000000000)
+	assertEqual(t, "MaxTxnOperations", settings.MaxTxnOperations, math.MaxInt32)
+	assertEqual(t, "WatchProgressInterval", settings.WatchProgressInterval, 1000*time.Hour)
+	if _, err := Load([]string{"--auto-compaction-retention=3000000000"}, nil); err == nil {
+		t.Error("Load accepted a retention in hours that overflows time.Duration")
 	}
 }

@@ -189,12 +189,11 @@ func (p *parser) validateLimits() error {
 		validateRange("max-cluster-version", p.MaxClusterVersion, int(version.Cluster1), int(version.MaxCluster)),
 		validateRange("max-learners", p.MaxLearners, 0, math.MaxInt32),
 		validateRange("auth-token-ttl", p.tokenTTLSeconds, 1, math.MaxInt32),
-		validateRange("watch-progress-notify-interval", p.WatchProgressInterval, time.Millisecond, 1000*time.Hour),
 	)
 }
 
 func (p *parser) validateCompaction() error {
-	count, err := strconv.ParseInt(p.compactionRetention, 10, 32)
+	count, err := strconv.ParseInt(p.compactionRetention, 10, 64)
 	switch p.compactionMode {
 	case "revision":
 		p.AutoCompactionRevisions = count
@@ -216,8 +215,8 @@ func (p *parser) validateCompaction() error {
 func (p *parser) validateDiagnostics() error {
 	var problems []error
 	level, isKnown := map[string]slog.Level{
-		"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn,
-		"error": slog.LevelError, "panic": slog.LevelError, "fatal": slog.LevelError,
+		"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "warning": slog.LevelWarn,
+		"error": slog.LevelError, "dpanic": slog.LevelError, "panic": slog.LevelError, "fatal": slog.LevelError,
 	}[strings.ToLower(p.logLevel)]
 	p.LogLevel = level
 	if !isKnown {
