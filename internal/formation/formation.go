@@ -148,7 +148,11 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 	hasSameID := func(a, b raft.Member) bool { return a.ID == b.ID }
 	for _, answer := range answers {
 		if !slices.EqualFunc(answer.Position.Configuration.Members, members, hasSameID) {
-			return own, fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
+			err := fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
+			if own.StateDigest != 0 {
+				err = fmt.Errorf("%w; start every restored member with the same token, because the one given to the restore is ignored", err)
+			}
+			return own, err
 		}
 		if answer.StateDigest != own.StateDigest {
 			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file, with the same release and --bump-revision", answer.Name)
