@@ -105,6 +105,7 @@ func (p *process) openTransfer() {
 	if len(sources) > 0 {
 		source := p.getHost(slices.MinFunc(sources, func(a, b uint64) int { return cmp.Compare(c.failedAt[a], c.failedAt[b]) }))
 		if p.canCall(source) {
+			c.receiver.SetSource(source.id)
 			c.transfer = &transfer{source: source.process, destination: p, request: request, isHistory: !c.isImporting, activeAt: p.now}
 			source.process.catchUp.served = append(source.process.catchUp.served, c.transfer)
 			source.process.sender.wake()

@@ -99,6 +99,7 @@ func (c *Client) attemptStream(ctx context.Context) error {
 	if sources := c.ListSources(); len(sources) > 0 {
 		maps.DeleteFunc(c.failedAt, func(_ uint64, failedAt time.Time) bool { return time.Since(failedAt) > failurePenalty })
 		source = slices.MinFunc(sources, func(a, b uint64) int { return c.failedAt[a].Compare(c.failedAt[b]) })
+		c.Receiver.SetSource(source)
 		if err = c.runStream(ctx, source, source == sources[0], request); err != nil {
 			err = fmt.Errorf("member %x: %w", source, err)
 		}

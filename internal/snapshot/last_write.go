@@ -17,6 +17,9 @@ type lastWriteCheck struct {
 	sourceTerm uint64
 	// receivedBytes is bounded by ReceiverConfig.SmallRoundBytes, because a restart repeats the check.
 	receivedBytes int64
+	// sourceID sent the first compared chunk. Another source's chunks show no conflict, because its history can be the abandoned one.
+	sourceID          uint64
+	hasSeveralSources bool
 }
 
 // beginLastWriteCheck reports whether the check must precede the record with header.
@@ -36,7 +39,9 @@ func (c *lastWriteCheck) encodeRequest() []byte {
 // compareChunk reports whether chunk ends its stream.
 func (c *lastWriteCheck) compareChunk(chunk []byte, maxBytes int64) (isLast bool, err error) {
 	result := c.comparison.CompareChunk(chunk)
-	if result == mvcc.ComparisonDifferent {
+	if result == mvcc.ComparisonDifferent && c.hasSeveralSources {
+		result = mvcc.ComparisonUnknown
+	} else if result == mvcc.ComparisonDifferent {
 		return true, fmt.Errorf("%w: the source's history after a recovery lacks this member's write at revision %d",
 			raft.ErrCommittedConflict, c.comparison.GetRevision())
 	}
@@ -44,4 +49,13 @@ func (c *lastWriteCheck) compareChunk(chunk []byte, maxBytes int64) (isLast bool
 		c.comparison = nil
 	}
 	return c.comparison == nil || result == mvcc.ComparisonNeedsRequest, nil
+}
+
+// SetSource names the member that serves the next stream.
+func (r *Receiver) SetSource(memberID uint64) {
+	if c := &r.lastWrite; c.receivedBytes == 0 {
+		c.sourceID = memberID
+	} else if memberID != c.sourceID {
+		c.hasSeveralSources = true
+	}
 }

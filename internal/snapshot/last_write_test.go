@@ -93,3 +93,30 @@ func TestImportProceedsIfSourceLacksHistoryOfLastWrite(t *testing.T) {
 	}
 	member.importWithRestart(recovered, -1)
 }
+
+func TestChangeOfSourceDuringComparisonStopsNoMember(t *testing.T) {
+	abandoned, recovered := newTestLog(t, 1), newTestLog(t, 1)
+	abandoned.commitPuts(0, 1, 30)
+	recovered.commitPuts(0, 1, 30)
+	member := newTestMember(t)
+	member.receiver.config.SmallRoundBytes = defaultSmallRoundBytes
+	member.follow(recovered, recovered.getLastIndex())
+	recovered.recoveryIndex = recovered.getLastIndex() + 1
+	recovered.commitPuts(0, 1, 30)
+	abandoned.commitPuts(1, 10, 30)
+
+	member.receiver.BeginImport(recovered.getLastIndex())
+	for member.receiver.lastWrite.receivedBytes == 0 {
+		member.receiver.SetSource(1)
+		requireNoError(t, member.runStream(recovered))
+	}
+	// An earlier release ignores the request's term, and serves its abandoned history.
+	member.receiver.SetSource(2)
+	stream := (&Source{Machine: abandoned.machine}).Open((&request{chunks: member.receiver.lastWrite.comparison.MakeRequest()}).encode())
+	defer stream.Close()
+	message, _ := stream.Next()
+	_, err := member.receiver.HandleResponse(0, message)
+	requireNoError(t, err)
+	requireNoError(t, member.runImport(recovered, 0))
+	requireSameState(t, member.getMachine(), recovered.machine)
+}
