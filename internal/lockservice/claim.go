@@ -59,6 +59,11 @@ func (c lockCall) runOnKey(name []byte, self contender, request *pb.TxnRequest) 
 // rewriteKey gives the key of self a new mod revision, which voids the claim of any other call.
 func (c lockCall) rewriteKey(name []byte, self contender) (keyState, error) {
 	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: self.key, IgnoreValue: true, IgnoreLease: true}}}
+	return c.writeKey(name, self, put)
+}
+
+// writeKey runs put, or fails with errSessionExpired if the key of self has been deleted.
+func (c lockCall) writeKey(name []byte, self contender, put *pb.RequestOp) (keyState, error) {
 	state, isPresent, err := c.runOnKey(name, self, self.newTxnIfPresent(put))
 	if err == nil && !isPresent {
 		err = errSessionExpired
@@ -81,6 +86,18 @@ func (c lockCall) takeOverKey(name []byte, self contender, state keyState) (keyS
 		}
 	}
 	return c.rewriteKey(name, self)
+}
+
+// takeOverKeyWithValue is takeOverKey for a key that must have value. Each Txn has value once, because of the request limit.
+func (c lockCall) takeOverKeyWithValue(name []byte, self contender, state keyState, value []byte) (keyState, error) {
+	response, err := c.runTxn(&pb.TxnRequest{Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}}})
+	if err != nil {
+		return state, err
+	}
+	if response.Succeeded {
+		return c.takeOverKey(name, self, state)
+	}
+	return c.writeKey(name, self, self.newPut(value))
 }
 
 func (c contender) newClaimDeletion(claimRevision int64) *pb.TxnRequest {

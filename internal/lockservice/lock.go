@@ -137,11 +137,12 @@ func (c lockCall) getLeader(request lockMessage) error {
 func (c lockCall) observe(request lockMessage) error {
 	query := newContenderRange(request.getField("name").Bytes(), pb.RangeRequest_ASCEND)
 	var sentRevision int64
+	var sentKey string
 	sendLeader := func(header *pb.ResponseHeader, leader *mvccpb.KeyValue) error {
-		if leader.ModRevision == sentRevision {
+		if leader.ModRevision == sentRevision && string(leader.Key) == sentKey {
 			return nil
 		}
-		sentRevision, header.Revision = leader.ModRevision, max(header.Revision, leader.ModRevision)
+		sentKey, sentRevision, header.Revision = string(leader.Key), leader.ModRevision, max(header.Revision, leader.ModRevision)
 		return c.send(convertMessage(header), convertMessage(leader))
 	}
 	for {
@@ -191,12 +192,6 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 	}
 	self := contender{key: formatContenderKey(name, lease), lease: lease}
 	create := self.newTxnIfPresent(self.newPut(value))
-	if updatesValue {
-		create.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
-			Compare: []*pb.Compare{{Key: self.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}},
-			Failure: create.Success,
-		}}}}
-	}
 	for {
 		state, isCreated, err := c.runOnKey(name, self, create)
 		if err != nil {
@@ -204,7 +199,12 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 		}
 		self.createRevision, c.hasEffect = state.key.CreateRevision, true
 		if !isCreated {
-			if state, err = c.takeOverKey(name, self, state); errors.Is(err, errSessionExpired) {
+			if updatesValue {
+				state, err = c.takeOverKeyWithValue(name, self, state, value)
+			} else {
+				state, err = c.takeOverKey(name, self, state)
+			}
+			if errors.Is(err, errSessionExpired) {
 				// A failed call has deleted the key first.
 				continue
 			}

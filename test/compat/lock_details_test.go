@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"bytes"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -50,6 +51,20 @@ func TestLockErrorsHaveTheCodeUnknown(t *testing.T) {
 		} {
 			if status.Code(err) != codes.Unknown {
 				f.t.Errorf("%s returned %v, expected the code Unknown", name, err)
+			}
+		}
+	})
+}
+
+func TestCampaignAcceptsValuesNearTheRequestLimit(t *testing.T) {
+	runOnBothServers(t, func(f *lockFixture) {
+		for index, letter := range []byte("aab") {
+			value := bytes.Repeat([]byte{letter}, 1_400_000)
+			f.requireSuccess(v3electionpb.NewElectionClient(f.conn).Campaign(f.ctx, &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: 1, Value: value}))
+			response, err := f.client.Get(f.ctx, "e/1")
+			harness.RequireNoError(f.t, err)
+			if key, expectedVersion := response.Kvs[0], int64(1+index/2); !bytes.Equal(key.Value, value) || key.Version != expectedVersion || key.Lease != 1 {
+				f.t.Fatalf("value=%.8q version=%d lease=%d, expected %.8q, %d and 1", key.Value, key.Version, key.Lease, value, expectedVersion)
 			}
 		}
 	})

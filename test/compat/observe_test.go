@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"steadykv/test/harness"
@@ -46,4 +47,19 @@ func TestObserversReadOnlyWhenTheLeaderChanges(t *testing.T) {
 	f.requireSuccess(f.client.Put(f.ctx, "e/98", "changed"))
 	f.requireSuccess(f.client.Delete(f.ctx, "e/98"))
 	expectValues(3, "contender 1", "changed", "contender 2")
+}
+
+func TestObserveReportsLeadersWithEqualModRevisions(t *testing.T) {
+	runOnBothServers(t, func(f *lockFixture) {
+		f.requireSuccess(f.client.Put(f.ctx, "e/first", ""))
+		f.requireSuccess(f.client.Txn(f.ctx).Then(clientv3.OpPut("e/first", ""), clientv3.OpPut("e/second", "")).Commit())
+		observer, err := v3electionpb.NewElectionClient(f.conn).Observe(f.ctx, &v3electionpb.LeaderRequest{Name: []byte("e")})
+		harness.RequireNoError(f.t, err)
+		for _, expected := range []string{"e/first", "e/second"} {
+			if observed, err := observer.Recv(); string(observed.GetKv().GetKey()) != expected {
+				f.t.Fatalf("Observe returned %v, %v, expected the key %q", observed, err, expected)
+			}
+			f.requireSuccess(f.client.Delete(f.ctx, expected))
+		}
+	})
 }
