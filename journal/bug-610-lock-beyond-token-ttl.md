@@ -12,12 +12,12 @@ Found by a model tester. After a wait beyond `--auth-token-ttl`, Lock returned `
 
 ## On a proxy
 
-Members treat a proxy as a client, so it cannot vouch for a token. clientv3 with a password logs in again and repeats the call, so it was not affected.
+Members treat a proxy as a client, so it cannot vouch for a token.
 
 **Undone.** Repeating the call on a member caused bug 648.
 Waiting on one watch of all contenders from 10 s before the expiry caused bugs [714](bug-714-lock-waiters-take-quadratic-memory.md) and [715](bug-715-lock-granted-from-old-events.md).
 
-**Fix.** Before a call whose JWT has no login proof waits, the proxy obtains a ticket from a member (`lockservice/ticket.go`).
+**Fix.** Before a call with a JWT waits, the proxy obtains a ticket from a member (`lockservice/ticket.go`).
 That is an HMAC of the JWT, the existing key, its create revision and the call's claim, under a key derived from the one that signs JWTs.
 After `invalid auth token`, the ticket lets any member finish that wait or delete that key. The JWT's signature, password and permissions are still checked.
 Neither step creates a key or changes a value (648), a waiter keeps only its ticket (714), and a linearizable read grants the lock (715).

@@ -18,9 +18,20 @@ func (t *Tokens) GetStaticExpiry(token string) time.Time {
 
 // ReadStaticExpiry is Tokens.GetStaticExpiry for a caller that does not know the kind of the cluster's tokens.
 func ReadStaticExpiry(token string) time.Time {
-	var claims jwtClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimPrefix(token, "Bearer "), &claims); err != nil || claims.Proof != "" || claims.ExpiresAt == nil {
+	claims := readUnverifiedClaims(token)
+	if claims.Proof != "" || claims.ExpiresAt == nil {
 		return time.Time{}
 	}
 	return claims.ExpiresAt.Time
+}
+
+// IsExpiringJWT reports whether token is a JWT with an expiry. It does not verify token.
+func IsExpiringJWT(token string) bool { return readUnverifiedClaims(token).ExpiresAt != nil }
+
+// readUnverifiedClaims returns the zero value unless token is a JWT.
+func readUnverifiedClaims(token string) (claims jwtClaims) {
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimPrefix(token, "Bearer "), &claims); err != nil {
+		return jwtClaims{}
+	}
+	return claims
 }

@@ -40,7 +40,7 @@ type TicketAuthority interface {
 
 // TicketClient connects a proxy to the members' ticketServiceName.
 type TicketClient interface {
-	// NeedsTicket reports whether the caller in ctx has a JWT that it may be unable to replace.
+	// NeedsTicket reports whether the caller in ctx has a JWT that expires.
 	NeedsTicket(ctx context.Context) bool
 	// CallMember repeats a call on one member after another, until one answers.
 	CallMember(ctx context.Context, fullMethodName string, request, response proto.Message) error

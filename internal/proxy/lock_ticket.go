@@ -12,9 +12,9 @@ import (
 	"steadykv/internal/upstream"
 )
 
-// NeedsTicket implements lockservice.TicketClient. A client whose JWT has a login proof logs in and repeats its call.
+// NeedsTicket implements lockservice.TicketClient.
 func (s *Server) NeedsTicket(ctx context.Context) bool {
-	return !auth.ReadStaticExpiry(serving.GetToken(ctx)).IsZero()
+	return auth.IsExpiringJWT(serving.GetToken(ctx))
 }
 
 // CallMember implements lockservice.TicketClient. The start of a stop ends the call. One that

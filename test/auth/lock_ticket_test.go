@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -118,4 +119,25 @@ func TestLockTicketAuthorizesOnlyItsKeyAndToken(t *testing.T) {
 	_, err = root.UserChangePassword(harness.NewContext(t), "root", "changed")
 	harness.RequireNoError(t, err)
 	expectRefusal(ctx, ticket)
+}
+
+func TestProxyDeletesKeyOfCanceledPasswordClientAfterItsJWTExpires(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)+",ttl=10s"))
+	root, proxy := newUserClient(t, cluster, "root"), cluster.StartProxy()
+	_, err := root.Put(harness.NewContext(t), "lock/holder", "")
+	harness.RequireNoError(t, err)
+	waiter, result := newRootClient(t, []string{proxy.ClientURL}), make(chan error, 1)
+	ctx, cancel := context.WithCancel(harness.NewContext(t))
+	defer cancel()
+	// clientv3 logs in again for each stream, and that JWT has a login proof.
+	<-waiter.Watch(ctx, "key", clientv3.WithCreatedNotify())
+	go func() { result <- acquireLock(ctx, waiter.ActiveConnection(), firstWaiterLease) }()
+	waitForLockKeys(t, root, 2)
+	time.Sleep(2 * expiryDelay)
+	cancel()
+	if err := <-result; status.Code(err) != codes.Canceled {
+		t.Errorf("err=%v, expected Canceled", err)
+	}
+	waitForLockKeys(t, root, 1)
 }
