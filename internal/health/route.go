@@ -65,9 +65,10 @@ func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 }
 
 // isRelayStalled reports whether sequenced messages to relay, or from there to
-// target, stay unacknowledged although probes pass. relay must hear target.
+// target, stay unacknowledged beyond two round trips although probes pass. relay must hear target.
 func (m *Monitor) isRelayStalled(relay, target *peer) bool {
-	return max(relay.unacknowledgedAge, relay.row.findLink(target.ID).unacknowledgedAge) >= m.getSilenceTimeout()
+	secondHop := relay.row.findLink(target.ID)
+	return max(relay.unacknowledgedAge-2*relay.roundTrip.get(), secondHop.unacknowledgedAge-2*secondHop.roundTrip) >= m.getSilenceTimeout()
 }
 
 func (m *Monitor) isConnected(now time.Duration, p *peer) bool {

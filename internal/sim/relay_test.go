@@ -82,3 +82,20 @@ func TestOutdatedMemberRelaysAnElection(t *testing.T) {
 		leader.measureCommit(progressTimeout)
 	})
 }
+
+func TestRelayWorksOnLongLinks(t *testing.T) {
+	runWithDefaultTimeouts(t, func(_ *testing.T, s *simulation) {
+		s.delayAllLinks(time.Second)
+		s.runFor(30 * time.Second)
+		follower := s.findFollower()
+		s.cutLink(s.findLeader().host, follower, 30*time.Second)
+		s.runFor(10 * time.Second)
+		for range 4 {
+			getOutcome := follower.proposeHashCheck()
+			s.runFor(5 * time.Second)
+			if isDone, err := getOutcome(); !isDone || err != nil {
+				s.fail("scenario", "isDone=%v err=%v, expected a success", isDone, err)
+			}
+		}
+	})
+}
