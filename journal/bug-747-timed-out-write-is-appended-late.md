@@ -45,7 +45,8 @@ A first try with `member add --learner` showed nothing, because that call waits 
 
 In both mixes of a relayed leader and follower with and without these fixes, 336 of 336 updates succeeded and no frame was logged as malformed.
 
-**Cost.** One small datagram every 10 ms in each direction of a relayed link, and 16 bytes for each change.
+**Cost.** One small datagram every 100 ms in each direction of a relayed link, and 16 bytes for each change.
+At the first interval of 10 ms, a model tester measured 28% fewer puts on links of 150 kB/s.
 
 **Tests.** `sim.TestTimedOutWriteOfARelayedMemberIsNotAppliedAfterACut`, and `relayed_clock_test.go` and `change_deadlines_test.go` in `internal/replica`.
 

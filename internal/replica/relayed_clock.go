@@ -13,11 +13,15 @@ import (
 //	ID clockAnswerID | index: the sender's incarnation | one answer, whose remaining time is the sender's clock
 const clockAnswerID = 0
 
+// clockSamplesPerTimeout is the number of samples in Config.RequestTimeout.
+const clockSamplesPerTimeout = 70
+
 // sendRelayedClocks runs at each tick.
 func (r *Replica) sendRelayedClocks() {
-	if len(r.links.relays) == 0 || r.peers.GetVersion() < version.Cluster3 {
+	if len(r.links.relays) == 0 || r.peers.GetVersion() < version.Cluster3 || r.now < r.links.nextClockTime {
 		return
 	}
+	r.links.nextClockTime = r.now + r.config.RequestTimeout/clockSamplesPerTimeout
 	frame := r.newAnswerFrame(queryResponse{id: clockAnswerID, index: r.config.Raft.Incarnation, answers: []Answer{{Remaining: r.now}}})
 	for _, route := range r.links.relays {
 		r.sendDatagram(route.destination, frame)
