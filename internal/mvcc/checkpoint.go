@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -131,7 +132,7 @@ func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) 
 	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
 }
 
-// AppendChunk appends the next chunk, of about Config.StepBytes at most. The
+// AppendChunk appends the next chunk, of about Config.StepBytes and one key at most. The
 // caller frames and checksums it. If the store is closed meanwhile, the last
 // chunk is one that no loader accepts.
 func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast bool) {
@@ -157,7 +158,10 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 	}
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
 	destination = append(destination, chunkVersions)
+	// The first key does not count, or a long one would be stored again for each of its versions.
+	firstKeyBytes := 0
 	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
+		firstKeyBytes = cmp.Or(firstKeyBytes, len(key))
 		destination = appendVersion(w.keys.appendKey(destination, key), version)
 		if version.length > 0 {
 			destination = binary.AppendUvarint(destination, version.address)
@@ -165,7 +169,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 				w.visitValue(version.address, int(version.length))
 			}
 		}
-		return len(destination)-start < min(x.config.StepBytes, maxVersionChunkBytes)
+		return len(destination)-start-firstKeyBytes < min(x.config.StepBytes, maxVersionChunkBytes)
 	})
 	if err != nil {
 		return append(destination[:start], 0), true
