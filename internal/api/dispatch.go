@@ -69,6 +69,8 @@ type method struct {
 	counters              serving.MethodCounters
 	// mayWait is set for a method that can wait for other clients.
 	mayWait bool
+	// delegatesToken is set for a method that makes further calls with its caller's token.
+	delegatesToken bool
 }
 
 func listMethods(all services) []*method {
@@ -103,7 +105,8 @@ func listMethods(all services) []*method {
 func convertLockMethods(lockMethods []lockservice.Method) (methods []*method) {
 	for _, m := range lockMethods {
 		methods = append(methods, &method{
-			serviceName: m.ServiceName, fullName: "/" + m.ServiceName + "/" + m.Stream.StreamName, stream: m.Stream, routing: routeToThisMember, mayWait: true,
+			serviceName: m.ServiceName, fullName: "/" + m.ServiceName + "/" + m.Stream.StreamName, stream: m.Stream, routing: routeToThisMember,
+			mayWait: m.MayWait, delegatesToken: true,
 		})
 	}
 	return methods
@@ -205,7 +208,7 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 
 func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grpcserver.Call) error {
 	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.Start()}
-	if m.stream.ClientStreams || m.mayWait {
+	if m.stream.ClientStreams || m.delegatesToken {
 		c.ctx = withTokenRecord(c.ctx)
 	}
 	if from == originClient {

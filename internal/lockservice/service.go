@@ -39,6 +39,8 @@ func New(conn *grpc.ClientConn) (*Service, error) {
 type Method struct {
 	ServiceName string
 	Stream      grpc.StreamDesc
+	// MayWait is false for a method that waiting calls need, and whose memory they must therefore not take.
+	MayWait bool
 }
 
 // ListMethods returns the methods of both services. delegate converts the context of a
@@ -62,7 +64,8 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 				},
 			}, request))
 		}
-		methods = append(methods, Method{m.serviceName, grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream}})
+		mayWait := m.serviceName != ticketServiceName || m.name == waitMethodName
+		methods = append(methods, Method{m.serviceName, grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream}, mayWait})
 	}
 	return methods
 }

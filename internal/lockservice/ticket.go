@@ -108,7 +108,7 @@ func (c lockCall) requestTicket(name []byte, self contender, claimRevision int64
 	request := c.schema.newMessage("Ticket", protoreflect.ValueOfBytes(name), protoreflect.ValueOfInt64(self.lease),
 		protoreflect.ValueOfInt64(self.createRevision), protoreflect.ValueOfInt64(claimRevision))
 	ticket := c.schema.newMessage("Ticket")
-	err := c.retryAfterEffect(func() error { return c.callTicketMethod(c.ctx, issueMethodName, request, ticket) })
+	err := c.callTicketMethod(c.ctx, issueMethodName, request, ticket)
 	if err != nil || len(ticket.getField("signature").Bytes()) == 0 {
 		return nil
 	}
@@ -124,8 +124,9 @@ func (c lockCall) shouldUseTicket(err error) bool {
 func (c lockCall) waitWithTicket() (*pb.ResponseHeader, error) {
 	// This type has the encoding of the message "Header".
 	var response pb.CompactionResponse
-	err := c.retryAfterEffect(func() error { return c.callTicketMethod(c.ctx, waitMethodName, *c.ticket, &response) })
-	if status.Code(err) == codes.Unimplemented {
+	err := c.callTicketMethod(c.ctx, waitMethodName, *c.ticket, &response)
+	// A retry could wait for memory that the successors of this call hold.
+	if status.Code(err) == codes.Unimplemented || isOverloadError(err) {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return response.Header, err
