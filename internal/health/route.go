@@ -50,9 +50,15 @@ func (m *Monitor) GetRelay(destination uint64) uint64 {
 func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 	selected := uint64(0)
 	if !m.isConnected(now, target) {
+		// Only the fastest route sets the allowance, so a slow relay is dropped if a faster one exists.
+		minRoundTrip := time.Hour
 		for p := range m.listLinkedPeers() {
-			reachesTarget := p.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(p.ID))
-			if m.isConnected(now, p) && reachesTarget && !m.isRelayStalled(p, target) && (selected == 0 || p.ID == target.relayID) {
+			if m.canRelay(now, p, target) {
+				minRoundTrip = min(minRoundTrip, max(p.roundTrip.get(), p.row.findLink(target.ID).roundTrip))
+			}
+		}
+		for p := range m.listLinkedPeers() {
+			if m.canRelay(now, p, target) && !m.isRelayStalled(p, target, minRoundTrip) && (selected == 0 || p.ID == target.relayID) {
 				selected = p.ID
 			}
 		}
@@ -66,9 +72,12 @@ func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 
 // isRelayStalled reports whether sequenced messages to relay, or from there to
 // target, stay unacknowledged beyond two round trips although probes pass. relay must hear target.
-func (m *Monitor) isRelayStalled(relay, target *peer) bool {
-	secondHop := relay.row.findLink(target.ID)
-	return max(relay.unacknowledgedAge-2*relay.roundTrip.get(), secondHop.unacknowledgedAge-2*secondHop.roundTrip) >= m.getSilenceTimeout()
+func (m *Monitor) isRelayStalled(relay, target *peer, roundTrip time.Duration) bool {
+	return max(relay.unacknowledgedAge, relay.row.findLink(target.ID).unacknowledgedAge)-2*roundTrip >= m.getSilenceTimeout()
+}
+
+func (m *Monitor) canRelay(now time.Duration, relay, target *peer) bool {
+	return m.isConnected(now, relay) && relay.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(relay.ID))
 }
 
 func (m *Monitor) isConnected(now time.Duration, p *peer) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,4 +99,20 @@ func TestRelayWorksOnLongLinks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSlowRelayIsReplaced(t *testing.T) {
+	for slowIndex := range 3 {
+		runConfigured(t, 5, func(*parameters) {}, func(s *simulation) {
+			leader, follower := s.findLeader().host, s.findFollower()
+			candidates := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader || h == follower })
+			candidates[slowIndex].degradeLinks(s.now+12*time.Second, 0, 0, time.Second)
+			s.runFor(5 * time.Second)
+			s.cutLink(leader, follower, 7*time.Second)
+			s.runFor(5 * time.Second)
+			if latency := follower.measureCommit(2 * time.Second); latency >= time.Second {
+				s.fail("scenario", "slowIndex=%d: a write took %v, expected less than the slow link's delay", slowIndex, latency)
+			}
+		})
+	}
 }
