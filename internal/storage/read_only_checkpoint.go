@@ -12,8 +12,8 @@ import (
 )
 
 // maxSearchedBlockBytes bounds the cost of testing an offset for the start of a block.
-// In release 0.2.0, a block of versions has 1 MiB and one more entry.
-const maxSearchedBlockBytes = 2 << 20
+// In release 0.2.0, a block of versions has 1 MiB and one more entry. In later ones it can have two keys of 1.5 MiB.
+const maxSearchedBlockBytes = 4 << 20
 
 var errIncompleteState = errors.New("their results depend on the missing part of the checkpoint")
 
