@@ -49,7 +49,7 @@ Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0, 8696
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
 About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692, and 1,201,199 at ae9a675 showed nothing.
-Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
+Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`. 2,521,570 from 158964e to 2c445ed showed only bugs 125, 692, 747 and 777.
 
 ## Not tried
 
@@ -65,7 +65,9 @@ Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`.
 - With only 0.2.0 peers, a member with a hung disk commits a write, and reports its response as unreadable.
 - With `--election-timeout=10000`, `accept-unverified-disks` just after a start needed a second run.
 - Until a value's first read after a restart, a forwarded call reserves its compressed size.
-- The record check once missed a planted omission of the changes just before a recovery.
+- A lasting error such as `EACCES` while values load may block all checkpoints. A restart forgets placeholders for old values until they are read.
+- Txns with `ignore_value` may overshoot the quota on small disks.
+- Three renewals through the proxy took over 1 s during one isolation of a member.
 
 ## Tests that failed once at a load average of 180 to 330 on 32 cores
 
