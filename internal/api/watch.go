@@ -21,6 +21,7 @@ import (
 	"steadykv/internal/serving"
 	"steadykv/internal/wait"
 	"steadykv/internal/watch"
+	"steadykv/internal/watchrelay"
 )
 
 const (
@@ -229,6 +230,9 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	var request pb.WatchRequest
 	if err := decodeRequest(data, &request); err != nil {
 		return err
+	}
+	if watchrelay.AllowsEarlyProgress(data) {
+		w.stream.AllowEarlyProgress()
 	}
 	// Like etcd, it ignores a request of an unknown type.
 	switch {

@@ -127,6 +127,9 @@ func (r *watchRelay) passRequests() {
 	for _, data := range r.relay.TakeRequests() {
 		var request pb.WatchRequest
 		c.requireNoError(proto.Unmarshal(data, &request))
+		if watchrelay.AllowsEarlyProgress(data) {
+			c.stream.AllowEarlyProgress()
+		}
 		switch create := request.GetCreateRequest(); {
 		case create != nil:
 			if c.options.defect == defectMoveWatchWithoutRevision && create.StartRevision <= c.oracle.model.revision {

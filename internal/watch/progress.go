@@ -15,6 +15,8 @@ type progressState struct {
 	// upper bound of it if isMaxStartStale.
 	maxStart        int64
 	isMaxStartStale bool
+	// allowsEarlyProgress is set by AllowEarlyProgress.
+	allowsEarlyProgress bool
 	// isSplit is set once a stream with isClientV3 has sent a cancellation that its client did not request.
 	isClientV3, isSplit bool
 	// hasQueuedSplitAnswer makes further requests wait, because each answer takes one response for each watch.
@@ -51,6 +53,14 @@ func (s *Stream) startsAfter(revision int64) bool {
 	return p.maxStart > revision
 }
 
+// AllowEarlyProgress makes the stream answer progress requests even while a watch starts above the
+// current revision. The caller must be a watchrelay.Relay that withholds those answers from its client.
+func (s *Stream) AllowEarlyProgress() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progress.allowsEarlyProgress = true
+}
+
 // RequestProgress queues a progress response for the whole stream as soon as all
 // its watches have caught up with the store's current revision. Like etcd, it drops
 // the request if the stream has no watch or one that starts above that revision.
@@ -59,7 +69,7 @@ func (s *Stream) RequestProgress() {
 	defer s.mutex.Unlock()
 	s.progress.requestCount = min(s.progress.requestCount+1, maxProgressRequests)
 	s.progress.minRevision = s.hub.config.Source.Revision()
-	if s.startsAfter(s.progress.minRevision) {
+	if !s.progress.allowsEarlyProgress && s.startsAfter(s.progress.minRevision) {
 		s.progress.requestCount = 0
 	}
 	s.answerProgress()
@@ -75,7 +85,7 @@ func (s *Stream) answerProgress() {
 		return
 	}
 	revision := s.getLiveRevision()
-	if s.activeCount > 0 && !s.startsAfter(revision) {
+	if s.activeCount > 0 && (p.allowsEarlyProgress || !s.startsAfter(revision)) {
 		if p.isSplit {
 			s.enqueueStreamProgress(revision)
 			p.requestCount, p.hasQueuedSplitAnswer = p.requestCount-1, true

@@ -21,6 +21,8 @@ const (
 	modRevisionField   = 3  // of KeyValue
 	// minRevisionField extends WatchRequest. Release 0.2.0 and etcd ignore it.
 	minRevisionField = 1000
+	// earlyProgressField extends WatchRequest. Earlier releases and etcd ignore it.
+	earlyProgressField = 1001
 	// streamCountField extends the WatchResponses without events that a Relay gets.
 	streamCountField = 1000
 	// resumedField extends WatchCreateRequest. Earlier releases and etcd ignore it.
@@ -37,6 +39,12 @@ var errUnconfirmedRejection = status.Error(codes.Unavailable, "steadykv: a membe
 func ReadMinRevision(request []byte) (minRevision int64, isRelayed bool) {
 	field := wire.FindField(request, minRevisionField)
 	return int64(field.Varint), field.Number != 0
+}
+
+// AllowsEarlyProgress reports whether an encoded WatchRequest comes from a Relay that accepts
+// progress for the whole stream below the start revision of one of its watches.
+func AllowsEarlyProgress(request []byte) bool {
+	return wire.FindField(request, earlyProgressField).Varint != 0
 }
 
 // IsResumed reports whether a Relay sent request to continue a watch that its client has already created.

@@ -99,6 +99,8 @@ type Relay struct {
 	seenRevision int64
 	// isProgressSplit is set once clientv3 has received a cancellation that it did not request.
 	isProgressSplit bool
+	// allowsEarlyProgress is set if the client is another Relay, and its requests satisfy AllowsEarlyProgress.
+	allowsEarlyProgress bool
 }
 
 // upstreamState is the part of a Relay that Restart replaces.
@@ -118,6 +120,9 @@ type upstreamState struct {
 	// precede the latest "created" response, which has createdRevision.
 	unansweredCount, earlyCount int
 	createdRevision             int64
+	// maxStartRevision is the largest upstreamStartRevision of the active watches, or only an
+	// upper bound of it if the watch maxStartID is no longer active.
+	maxStartID, maxStartRevision int64
 }
 
 // New returns a Relay that is ready for its first upstream.
@@ -179,7 +184,8 @@ func (r *Relay) Restart() {
 }
 
 func (r *Relay) sendRequest(request *pb.WatchRequest) {
-	request.ProtoReflect().SetUnknown(appendVarintField(nil, minRevisionField, max(r.sentRevision, r.seenRevision)))
+	fields := appendVarintField(nil, minRevisionField, max(r.sentRevision, r.seenRevision))
+	request.ProtoReflect().SetUnknown(appendVarintField(fields, earlyProgressField, 1))
 	r.queueRequest(request)
 }
 
@@ -271,6 +277,7 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 	if r.seenRevision, _ = ReadMinRevision(data); r.config.GetSeenRevision != nil {
 		r.seenRevision = max(r.seenRevision, r.config.GetSeenRevision())
 	}
+	r.allowsEarlyProgress = AllowsEarlyProgress(data)
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
 		// The client may be another Relay, whose resumedField decodeMessage has discarded.
@@ -376,6 +383,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 	r.earlyCount, r.createdRevision = r.unansweredCount, response.Header.Revision
 	if r.createdID = w.upstreamID; !response.Canceled {
 		r.active[w.upstreamID] = w
+		r.recordStartRevision(w)
 	}
 	if r.sendCreations(); len(r.pending) == 0 {
 		for range r.progressCount {
@@ -433,6 +441,10 @@ func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 	r.progressID, r.progressRevision = r.createdID, revision
 	// The progress does not cover a watch that is being resumed.
 	if r.progressCount == 0 || len(r.pending)+len(r.unsent) > len(r.creating) || r.fragmented != nil || revision < r.sentRevision {
+		return nil
+	}
+	// clientv3 would resume a watch after the progress, and get events that precede its start revision.
+	if !r.allowsEarlyProgress && r.hasStartAfter(revision) {
 		return nil
 	}
 	if revision < r.minProgressRevision {

@@ -20,6 +20,8 @@ type watch struct {
 	lastEventRevision int64
 	// minStartRevision follows a revision that an upstream could not serve.
 	minStartRevision int64
+	// upstreamStartRevision is the StartRevision of the upstream's copy.
+	upstreamStartRevision int64
 	// startsEarly is set while the upstream's copy starts at nextRevision-1.
 	startsEarly bool
 	isCompacted bool
@@ -47,6 +49,7 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 		w.startsEarly = request.StartRevision < w.nextRevision
 		markResumed(request)
 	}
+	w.upstreamStartRevision = request.StartRevision
 	return request
 }
 
