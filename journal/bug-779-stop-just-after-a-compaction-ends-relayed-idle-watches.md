@@ -1,0 +1,11 @@
+# Bug 779: a member's stop just after a compaction ends the proxy's idle watches (open)
+
+- **Found by** a model tester. 04687cf has it too.
+- **Symptom.** Writes, a compaction at the current revision and SIGTERM of the stream's member follow each other at once. An idle watch through the proxy then ends as compacted,
+  although it has missed no event. A direct clientv3 keeps it.
+- **Cause**, by reading. A relay learns its position from its own requests, 1 to 10 s apart, and from the progress that a member sends about 50 ms after a compaction (`announceCompactions`).
+  A member that stops before both sends final progress only to clientv3.
+- **Attempt.** At the end of a relayed stream without a backlog, `watchSession.sendQueued` requested progress and sent one more response.
+  The tester's script still failed 3 of 8 times, against 3 of 4 without it, so the change was not kept. The likely reason, not confirmed, is that the proxy cancels the route of a draining member before that response arrives.
+- **Left to try.** That change, with a proxy that reads the stream to its end before it moves. This would delay moves from a slow member, and cannot cover a crash.
+- **Test.** `proxy.TestIdleWatchSurvivesAGracefulStopJustAfterACompaction` is an allowed failure. It showed the bug in 20 of 20 runs.
