@@ -24,3 +24,8 @@ that has only lost its quorum. It imports from the source that it reaches, and l
 `raft.TestImporterThatMissedRecoveryRejectsAbandonedSource` is the expected failure.
 
 `model/abandoned_entries.go` checks the comparison, and has a counterexample for the rejection by term alone.
+A model reviewer added the importer without a leader, with the entries of any earlier leader. It rejects every source that a committed recovery abandoned, and none whose entry was committed in its own term.
+Forgetting the entries, and applying them to later terms, each have a counterexample.
+
+With three elections, the model also showed a cost. An uncommitted recovery can exclude an entry that a later leader commits. A source at exactly that entry is then rejected, until it applies that leader's own entry or the importer hears a leader.
+The model runs the operator's command only once.

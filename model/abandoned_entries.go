@@ -6,13 +6,17 @@ package main
 func (s *state) getTerm(entry uint8) uint8 { return s.campaigns[entry/entryStride].term }
 
 // hasAbandoned compares only the index and term of imported with the recovery entries of the log lastEntry.
-func (m *model) hasAbandoned(s *state, lastEntry, imported uint8) bool {
+// Unless hasHeardLeader, the importer has kept those entries from an earlier term or process.
+func (m *model) hasAbandoned(s *state, lastEntry, imported uint8, hasHeardLeader bool) bool {
 	for entry := lastEntry; entry != 0; entry = s.getPreviousEntry(entry) {
 		recovery := s.campaigns[entry/entryStride]
 		if entry%entryStride != 1 || !recovery.usesAcceptance || m.weakened == trimForgetsRecoveries && recovery.commitLength > 0 {
 			continue
 		}
 		isExcluded := s.getTerm(imported) < recovery.term
+		if !hasHeardLeader && !isExcluded && m.weakened != keptRecoveriesExcludeLaterTerms {
+			continue
+		}
 		if s.getIndex(imported) < s.getIndex(entry) {
 			isExcluded = s.getTerm(imported) > s.getTerm(recovery.baseEntry) || m.weakened == sourceRejectedByTerm && isExcluded
 		}
@@ -41,7 +45,7 @@ func (m *model) checkImports(s *state) finding {
 // checkImport checks the decisions about imported, the entry of an importer or of its source, beside the leader of campaign c.
 func (m *model) checkImport(s *state, c, imported uint8) finding {
 	leader, lastEntry := s.campaigns[c], s.getLastEntry(c)
-	isAbandoned, isInLog := m.hasAbandoned(s, lastEntry, imported), s.containsEntry(lastEntry, imported)
+	isAbandoned, isInLog := m.hasAbandoned(s, lastEntry, imported, true), s.containsEntry(lastEntry, imported)
 	isLost := !isInLog && s.getCommittedEntry(imported) != imported
 	// A member rejects such a source at once. With such an import, it stops once the leader has committed.
 	isRejected := isAbandoned && s.getTerm(imported) <= leader.term && m.weakened != importIsNotCompared
@@ -52,6 +56,24 @@ func (m *model) checkImport(s *state, c, imported uint8) finding {
 	case isLost && countsVote:
 		return findingUnusableVote
 	case isInLog && isAbandoned, !isLost && isRejected && leader.commitLength > 0:
+		return findingRejectedImport
+	default:
+		return m.checkSourceWithoutLeader(s, c, imported, isLost)
+	}
+}
+
+// checkSourceWithoutLeader checks an importer that has heard no leader since that of campaign c, whose recovery
+// entries need not be committed. sourceEntry is the entry of its source, which a later leader may have committed.
+func (m *model) checkSourceWithoutLeader(s *state, c, sourceEntry uint8, isLost bool) finding {
+	isRejected := m.hasAbandoned(s, s.getLastEntry(c), sourceEntry, false) && m.weakened != importerForgetsRecoveries
+	// A later leader can commit an entry that an uncommitted recovery excludes. A source at that entry may
+	// be rejected, because it lacks the later leader's own entry, and so is not the last complete copy.
+	isCommittedInOwnTerm := sourceEntry%entryStride <= s.campaigns[sourceEntry/entryStride].commitLength
+	isRecoveryCommitted := s.campaigns[c].commitLength > 0
+	switch {
+	case isLost && !isRejected && isRecoveryCommitted:
+		return findingUndetectedImport
+	case !isLost && isRejected && (isRecoveryCommitted || isCommittedInOwnTerm):
 		return findingRejectedImport
 	default:
 		return findingNone

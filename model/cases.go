@@ -66,6 +66,8 @@ const (
 	importerVotesByLogEnd
 	trimForgetsRecoveries
 	onlyLatestRecovery
+	importerForgetsRecoveries
+	keptRecoveriesExcludeLaterTerms
 
 	copiesOfTwoMembers
 	replacedBesideIncomplete
@@ -87,6 +89,7 @@ var quickCases = []checkCase{
 	{"3 voters, operator with intact disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, operator: acceptUnverified}},
 	{"3 voters, operator after an election", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true}},
 	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksImports: true, checksLiveness: true}},
+	{"3 voters, operator and 3 elections", findingNone, parameters{voters: 3, elections: 3, entries: 3, operator: acceptOld, checksImports: true}},
 	{"3 voters, operator with an unverified copy", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy, checksImports: true}},
 	{"3 voters, tags", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: taggedFaults, hasTags: true}},
 	{"3 voters, a former leader's vote", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
@@ -230,6 +233,8 @@ var weakenedCases = []checkCase{
 	{"an importer's vote counts by the end of the log alone", findingUnusableVote, parameters{weakened: importerVotesByLogEnd, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"a leader forgets the recovery entries that it trims", findingUndetectedImport, parameters{weakened: trimForgetsRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"a leader shows only its latest recovery entry", findingUnusableVote, parameters{weakened: onlyLatestRecovery, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"an importer without a leader forgets the recovery entries", findingUndetectedImport, parameters{weakened: importerForgetsRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"an importer without a leader applies recovery entries to later terms", findingRejectedImport, parameters{weakened: keptRecoveriesExcludeLaterTerms, voters: 3, elections: 3, entries: 3, operator: acceptOld, checksImports: true}},
 }
 
 // promoteOtherTag replaces a machine that keeps running.
