@@ -13,3 +13,8 @@ A failure now logs every member's status.
 **Test.** `chaos.TestOperatorRecoversPowerLossBesideStaleLongestLog`.
 
 **Cost.** None: only the test changed.
+
+**Review** by a model reviewer: the original was wrong, and the members' logs support the cause. The three intact members had stopped storing entries at least 280 ms before the leader stepped down
+with an unsynced append, so only the first wiped member could have that entry. The leader was wiped next. With the original operator, the scripted test fails while all five report `accept_old`.
+
+The replacement would also have obeyed a needless request beside a verified majority, so it now requires an unverified disk. The scripted test timed out if the leader changed during its set-up, and now repeats the set-up then.
