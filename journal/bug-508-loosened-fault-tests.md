@@ -46,7 +46,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 |---|---|
 | a9251f6, directory tag | **Yes for safety.** It extends the foreign copy above to cluster version 1, where the operator is a recorded cost of the fix of bug 114. |
 | 2ea9386, the operator stops a member | **No, for liveness.** Without it 3 of 3,000 seeds fail. In each, status asks for the command and names a faulty member with a longer log. Waiting for that member is the cost of the fix of bug 102. Its other case, `RecoveryAcceptOld`, stops a member that status does not name; none of those seeds needed it. |
-| The operator beside a stale disk with the longest log | **No, for liveness.** Phase 2 stops that member even if another faulty one has its whole log. Phase 3 obeyed `accept_old` without checking that the others lack a quorum, which could hide a needless request. Neither case occurred in 1,500 seeds. Phase 3 now checks that (`hasQuorumWithoutStaleDisks`), and 3,000 seeds pass. |
+| The operator beside a stale disk with the longest log | **No, for liveness.** Phase 2 stops that member even if another faulty one has its whole log. Phase 3 obeyed `accept_old` without checking that the others lack a quorum, which could hide a needless request. Neither case occurred in 1,500 seeds. Phase 3 now checks that (`hasQuorumWithoutStaleDisks`), and 3,000 seeds pass. A model reviewer found it stricter, and it failed none of 10,000 further seeds. |
 | `TestCompareOfDamagedValueIsApplied` | **Not alone.** The replay uses the logged result, so no real process needs the damaged value any more. `storage.TestReplayOfCompareOfDamagedValueKeepsTheDirectory` and the new `sim.TestCompareOfLostValueStopsNoWrites` cover an entry without a result. |
 | `TestDeletedKeysCostAWriteNothing` | **Now yes.** Its bound counted the new key; it also requires the cost of an empty store. |
 | ba7ec42, watch model | **Yes.** The wider condition applies only to a begun message whose revision is compacted, in the concurrent test. Every event is still required. |
@@ -68,3 +68,6 @@ A model developer tried the original conditions of the open rows again. Neither 
 Each result follows from a rule that another promise needs: shared slowness drains nobody, a starved leader is replaced,
 and a recovery gives up no entry of a running voter, because unverified disks cannot show that it was never committed.
 The busy loops stand in for concurrent tests, and starve the members more than the busy machine did.
+
+A model reviewer found that seed 95009453 fails in phase 2, also at 158964e. A foreign disk and a stalled one share the longest log, which blocks the recovery as in the third row.
+`findBlockingMember` examines only the first of the two, so status names neither and the operator stops nobody. The seed passes in a patched build that examines the other. This is not fixed.

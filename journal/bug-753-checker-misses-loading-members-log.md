@@ -13,3 +13,6 @@ The race took 60 ms, and has no test of its own.
 A first version skipped the command instead of waiting, and one recovery then timed out. The test restarts a removed member before each attempt, so that member was always loading.
 
 **Cost.** None: only the test changed.
+
+**Review** by a model reviewer: as strict. The wait also repeats `heal`, as the loop around it does. Without that, a disk fault whose removal timed out would stay for the whole wait.
+It restarts no member that exits by itself, so `detectExits` still reports one.
