@@ -27,6 +27,7 @@ Without a ticket, the call behaves as before.
 In a tester's workload of 192 contenders with 2 s JWTs and 45 s of random faults, 2,384 calls got `invalid auth token` before and 12 after, in one run each. None did without faults. No lock had two holders.
 
 **Cost.** One more read for each such waiter, and three internal methods on the members' client port.
+6,000 waits with tickets raised one member from about 115 MiB to 390-515 MiB.
 
 **Open.** The call still fails and leaves its key if the JWT expires between the creation of the key and the ticket's issue, or if it reaches a member of an earlier release.
 Members with only a `pub-key` share no secret, and issue no tickets: `TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer`.

@@ -3,16 +3,21 @@ package auth_test
 import (
 	"context"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
@@ -140,4 +145,48 @@ func TestProxyDeletesKeyOfCanceledPasswordClientAfterItsJWTExpires(t *testing.T)
 		t.Errorf("err=%v, expected Canceled", err)
 	}
 	waitForLockKeys(t, root, 1)
+}
+
+// issueLockTicket creates the key lock/1, and returns its ticket for the caller in ctx.
+func issueLockTicket(ctx context.Context, t *testing.T, conn *grpc.ClientConn) *mvccpb.KeyValue {
+	created, err := pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("lock/1")})
+	harness.RequireNoError(t, err)
+	request := &mvccpb.KeyValue{Key: []byte("lock"), CreateRevision: 1, ModRevision: created.Header.Revision, Version: created.Header.Revision}
+	ticket := &mvccpb.KeyValue{}
+	harness.RequireNoError(t, conn.Invoke(ctx, "/steadykv.LockTicket/Issue", request, ticket))
+	return ticket
+}
+
+func TestRestoredClusterRefusesLockTicket(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)+",ttl=1h"))
+	member, path, conn := cluster.Members[0], filepath.Join(t.TempDir(), "backup.db"), connect(t, cluster, 0)
+	harness.RunCommand(t, cluster.NewEtcdctl("--user=root:"+password, "snapshot", "save", path))
+	ctx := logIn(t, conn, "root")
+	ticket := issueLockTicket(ctx, t, conn)
+	member.Kill()
+	harness.RequireNoError(t, member.Wipe())
+	harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--bump-revision=0"))
+	cluster.StartMembers(member)
+	conn = connect(t, cluster, 0)
+	issueLockTicket(ctx, t, conn)
+	expectError(t, rpctypes.ErrGRPCInvalidAuthToken, conn.Invoke(ctx, "/steadykv.LockTicket/Delete", ticket, &mvccpb.KeyValue{}))
+}
+
+func TestLockTicketRewritesItsKeyAtMostOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, 782, "expected at most 3")
+	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)+",ttl=1h"))
+	conn := connect(t, cluster, 0)
+	ctx, client := logIn(t, conn, "root"), pb.NewKVClient(conn)
+	ticket := issueLockTicket(ctx, t, conn)
+	_, err := client.Put(ctx, &pb.PutRequest{Key: []byte("lock/1")})
+	harness.RequireNoError(t, err)
+	for range 3 {
+		harness.RequireNoError(t, conn.Invoke(ctx, "/steadykv.LockTicket/Wait", ticket, &mvccpb.KeyValue{}))
+	}
+	response, err := client.Range(ctx, &pb.RangeRequest{Key: []byte("lock/1")})
+	harness.RequireNoError(t, err)
+	if version := response.Kvs[0].Version; version > 3 {
+		t.Errorf("the key has version %d, expected at most 3", version)
+	}
 }

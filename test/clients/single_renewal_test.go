@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"steadykv/internal/knownbug"
 	"steadykv/test/harness"
 )
 
@@ -33,5 +35,26 @@ func TestKeepAliveOnceOfABusyClientOutlastsACut(t *testing.T) {
 		if _, err := client.KeepAliveOnce(ctx, lease.ID); err != nil {
 			t.Errorf("KeepAliveOnce failed: %v", err)
 		}
+	}
+}
+
+func TestKeepAliveOnceOutlastsAStopBeforeItsRequest(t *testing.T) {
+	knownbug.AllowFailure(t, 757, "KeepAliveOnce failed: EOF")
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
+	restartMember := sync.OnceFunc(func() {
+		harness.RequireNoError(t, cluster.Members[0].Terminate(harness.Timeout))
+		cluster.StartMembers(cluster.Members[0])
+	})
+	restartBeforeRequest := func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		defer restartMember()
+		return openStream(ctx, description, conn, method, options...)
+	}
+	client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(restartBeforeRequest)}})
+	harness.RequireNoError(t, err)
+	defer client.Close()
+	lease, err := client.Grant(harness.NewContext(t), 600)
+	harness.RequireNoError(t, err)
+	if _, err := client.KeepAliveOnce(harness.NewContext(t), lease.ID); err != nil {
+		t.Errorf("KeepAliveOnce failed: %v", err)
 	}
 }
