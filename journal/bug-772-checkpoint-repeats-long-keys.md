@@ -6,7 +6,7 @@
 
 **Cause.** Each chunk repeats its first key and ends at 32 KiB, so it held one version of such a key. The quota allows for that key only once.
 
-**Fix.** The first key does not count toward that size. The format is unchanged.
+**Fix.** A key does not count toward that size while more of its versions follow. The format is unchanged.
 
 **Test.** `mvcc.TestCheckpointDoesNotRepeatLongKeyForEachVersion`.
 

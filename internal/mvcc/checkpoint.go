@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -158,10 +157,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 	}
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
 	destination = append(destination, chunkVersions)
-	// The first key does not count, or a long one would be stored again for each of its versions.
-	firstKeyBytes := 0
 	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
-		firstKeyBytes = cmp.Or(firstKeyBytes, len(key))
 		destination = appendVersion(w.keys.appendKey(destination, key), version)
 		if version.length > 0 {
 			destination = binary.AppendUvarint(destination, version.address)
@@ -169,7 +165,12 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 				w.visitValue(version.address, int(version.length))
 			}
 		}
-		return len(destination)-start-firstKeyBytes < min(x.config.StepBytes, maxVersionChunkBytes)
+		chunkBytes := len(destination) - start
+		if version.modRevision >= w.floor && x.getPrevious(version) != nil {
+			// The next chunk would have to repeat the key.
+			chunkBytes -= len(key)
+		}
+		return chunkBytes < min(x.config.StepBytes, maxVersionChunkBytes)
 	})
 	if err != nil {
 		return append(destination[:start], 0), true

@@ -16,7 +16,7 @@ func TestCheckpointDoesNotRepeatLongKeyForEachVersion(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if size, limit := len(bytes.Join(writeCheckpoint(store.OpenView()), nil)), 3*keyCount*keyBytes; size > limit {
+	if size, limit := len(bytes.Join(writeCheckpoint(store.OpenView()), nil)), (keyCount+1)*keyBytes; size > limit {
 		t.Errorf("the checkpoint has %d bytes, expected at most %d", size, limit)
 	}
 	if actual, expected := store.restart(t).Stats().RetainedBytes, store.Stats().RetainedBytes; actual != expected {
