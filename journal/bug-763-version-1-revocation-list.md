@@ -15,3 +15,5 @@ all five members, that would refuse every new client and peer connection.
 **Tests.** `TestReloadedVersion1ListRevokesCertificate` and `TestMalformedRevocationFileIsAnError`.
 
 **Cost.** A file with a malformed PEM list beside a valid one now stops start-up.
+
+A byte order mark made a member skip the first of several PEM lists. It is now removed.

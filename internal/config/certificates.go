@@ -121,6 +121,8 @@ func readRevocations(path string) (revocationSet, error) {
 	if err != nil {
 		return nil, err
 	}
+	// pem.Decode would skip a block that follows a byte order mark.
+	content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	var encodedLists [][]byte
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "CERTIFICATE" {

@@ -45,6 +45,7 @@ func TestReloadedVersion1ListRevokesCertificate(t *testing.T) {
 	for name, content := range map[string][]byte{
 		"DER":               list,
 		"PEM":               encodePEM("X509 CRL", list),
+		"byte order mark":   slices.Concat([]byte("\ufeff"), encodePEM("X509 CRL", list)),
 		"after certificate": slices.Concat(encodePEM("CERTIFICATE", authority.Parsed.Raw), encodePEM("X509 CRL", list)),
 	} {
 		t.Run(name, func(t *testing.T) {
