@@ -70,4 +70,4 @@ and a recovery gives up no entry of a running voter, because unverified disks ca
 The busy loops stand in for concurrent tests, and starve the members more than the busy machine did.
 
 A model reviewer found that seed 95009453 fails in phase 2, also at 158964e. A foreign disk and a stalled one share the longest log, which blocks the recovery as in the third row.
-`findBlockingMember` examines only the first of the two, so status names neither and the operator stops nobody. The seed passes in a patched build that examines the other. This is not fixed.
+Status named neither, which was [bug 785](bug-785-shared-longest-log.md).

@@ -19,6 +19,8 @@ type peer struct {
 	issuedToken, redeemedToken tokenReceipt
 	preVote, vote              voteRecord
 	logReport                  logReport
+	// cannotCampaign is FlagCannotCampaign of the peer's latest poll. Its answers to polls lack that flag.
+	cannotCampaign bool
 	// unverifiedReportTime is when the peer's latest message of an election arrived, if its disk was unverified. Otherwise it is 0.
 	unverifiedReportTime time.Duration
 	// highestDurableIndex is the maximum of durableIndex over the peer's incarnations that counted in this term.

@@ -294,6 +294,9 @@ func (c *Core) blocksOldDisks(message *Message) bool {
 func (c *Core) observeLog(message *Message) {
 	if peer := c.findPeer(message.From); peer != nil {
 		peer.logReport = newLogReport(message, c.clock)
+		if message.Type == MessagePreVoteRequest {
+			peer.cannotCampaign = message.Flags.has(FlagCannotCampaign)
+		}
 	}
 	if c.blocksOldDisks(message) {
 		c.election.longerLog = observedLog{message.Index, message.LogTerm, c.clock}

@@ -111,13 +111,22 @@ func (c *Core) findBlockingMember() uint64 {
 	if longest == nil {
 		return 0
 	}
-	// A degraded member can lead, unless it only polls and hears nobody.
-	flags := longest.logReport.flags
-	if longest.preVote.isAnswered {
-		flags = longest.preVote.flags
-	}
-	if flags.has(FlagUnhealthy | FlagImporting) {
-		return longest.id
+	for _, peer := range c.peers {
+		if !c.hasCurrentReport(peer) || peer.logReport.writeEnd != longest.logReport.writeEnd {
+			continue
+		}
+		// A degraded member can lead, unless it only polls and hears nobody.
+		flags := peer.logReport.flags
+		if peer.preVote.isAnswered {
+			flags = peer.preVote.flags
+		}
+		if flags.has(FlagUnhealthy | FlagImporting) {
+			return peer.id
+		}
+		// A stale or foreign disk can lead only after RecoveryAcceptOld. Otherwise the next voter with this log decides.
+		if !peer.cannotCampaign || c.recoveryAction == RecoveryAcceptOld {
+			return 0
+		}
 	}
 	return 0
 }
