@@ -33,7 +33,11 @@ func (p valuePeers) FetchValues(id uint64, request []byte) ([]byte, error) {
 
 // valueDamage lists the values that faults have damaged, on one member each or on all.
 // Once there is one, no member loses its data, because it may have the last copy.
-type valueDamage struct{ repairable, lost [][]byte }
+type valueDamage struct {
+	repairable, lost [][]byte
+	// lostVersions have a repairable value, which the other members store only for a later version.
+	lostVersions []*mvccpb.KeyValue
+}
 
 func (d *valueDamage) isPresent() bool { return len(d.repairable)+len(d.lost) > 0 }
 
@@ -42,7 +46,9 @@ func containsValue(values [][]byte, value []byte) bool {
 }
 
 func (d *valueDamage) isLost(keyValue *mvccpb.KeyValue) bool {
-	return containsValue(d.lost, keyValue.GetValue())
+	return containsValue(d.lost, keyValue.GetValue()) || slices.ContainsFunc(d.lostVersions, func(lost *mvccpb.KeyValue) bool {
+		return lost.ModRevision == keyValue.GetModRevision() && bytes.Equal(lost.Key, keyValue.GetKey())
+	})
 }
 
 // segmentFile is a segment of which recovery reads nothing, so that any damage to it affects only values.
@@ -146,7 +152,9 @@ func (h *host) injectValueDamage() bool {
 	damage, probability := &h.faults.values, choose(h.simulation, 0.1, 1)
 	for i, value := range values {
 		if (i == 0 || h.drawBool(probability)) && !containsValue(damage.repairable, value) {
-			h.damageValue(segments[len(damage.repairable)%len(segments)], value)
+			index := len(damage.repairable) % len(segments)
+			h.listMembers()[index].recordLossOfEarlierVersions(value)
+			h.damageValue(segments[index], value)
 			damage.repairable = append(damage.repairable, value)
 		}
 	}
@@ -185,20 +193,44 @@ func (h *host) recordLossOfOnlyCopy(path string, offset int64) {
 			continue
 		}
 		surrounding := content[max(0, int(offset)-len(value)+1):min(len(content), int(offset)+len(value))]
-		if bytes.Contains(surrounding, value) && !slices.ContainsFunc(h.listMembers(), func(p *process) bool { return p.host != h && p.hasStoredValue(value) }) {
+		if bytes.Contains(surrounding, value) && !slices.ContainsFunc(h.listMembers(), func(p *process) bool { return p.host != h && p.countStoredCopies(value) > 0 }) {
 			h.faults.values.lost = append(h.faults.values.lost, value)
 			h.count("corruption of the only copy")
 		}
 	}
 }
 
-func (h *host) hasStoredValue(value []byte) bool {
+// recordLossOfEarlierVersions precedes damage to value on h. A put with IgnoreValue repeats a value in a later version.
+// It marks the oldest versions with value as lost, as many as every other member has yet to backfill.
+func (h *host) recordLossOfEarlierVersions(value []byte) {
+	others := slices.DeleteFunc(h.listMembers(), func(p *process) bool { return p.host == h })
+	if slices.ContainsFunc(others, func(p *process) bool { return p.machine.Store().HasCompleteHistory() }) {
+		return
+	}
+	m := &h.oracle.model
+	versions := m.readRange([]byte(firstKey), []byte(endKey), m.compactRevision-1)
+	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), m.compactRevision, m.revision) {
+		versions = append(versions, event.Kv)
+	}
+	versions = slices.DeleteFunc(versions, func(keyValue *mvccpb.KeyValue) bool { return !bytes.Equal(keyValue.Value, value) })
+	missingCount := len(versions)
+	for _, p := range others {
+		missingCount = min(missingCount, len(versions)-p.countStoredCopies(value))
+	}
+	if missingCount > 0 {
+		h.faults.values.lostVersions = append(h.faults.values.lostVersions, versions[:missingCount]...)
+		h.count("damage to the only copy of a version")
+	}
+}
+
+func (h *host) countStoredCopies(value []byte) (copyCount int) {
 	clone, directory := h.disk.Clone(), filepath.Join(h.parameters.storage.Directory, "segments")
 	names, _ := clone.List(directory) // The clone has no faults.
-	return slices.ContainsFunc(names, func(name string) bool {
+	for _, name := range names {
 		content, _ := vfs.ReadFile(clone, filepath.Join(directory, name))
-		return bytes.Contains(content, value)
-	})
+		copyCount += bytes.Count(content, value)
+	}
+	return copyCount
 }
 
 // isLostValueError reports whether err is about a value that a fault has damaged on every member.
@@ -242,7 +274,7 @@ func (p *process) checkValueDamage() {
 // hasRepairedValues reports whether p has repaired every damaged value that it has found, unless that may be lost.
 func (p *process) hasRepairedValues() bool {
 	damagedCount, _ := p.storage.CountDamagedValues()
-	return damagedCount == 0 || len(p.faults.values.lost) > 0 && damagedCount == p.machine.Store().Stats().UnavailableValues
+	return damagedCount == 0 || len(p.faults.values.lost)+len(p.faults.values.lostVersions) > 0 && damagedCount == p.machine.Store().Stats().UnavailableValues
 }
 
 // skipLostValue checks that the next revision of w, which the member has canceled, needs a lost value, and advances w past it.

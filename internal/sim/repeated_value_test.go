@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// A member that has imported only the later version of a repeated value cannot supply the earlier one.
+func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
+	for _, founderCount := range []int{2, 3} {
+		runScripted(t, founderCount, func(s *simulation) {
+			leader, wiped, m := s.findLeader(), s.findFollower(), &s.oracle.model
+			key, value := leader.drawKey(), []byte("the value of two versions")
+			s.workload.isPaused = true
+			for _, put := range []*pb.PutRequest{{Key: key, Value: value, PrevKv: true}, {Key: key, IgnoreValue: true, PrevKv: true}} {
+				s.runFor(100 * time.Millisecond)
+				leader.submitTxnRequest(&pb.TxnRequest{Success: []*pb.RequestOp{newPutOperation(put)}})
+				leader.finishStep()
+			}
+			s.runFor(100 * time.Millisecond)
+			later := m.getVersion(string(key), m.revision)
+			earlier := m.getVersion(string(key), later.ModRevision-1)
+			if !wiped.injectWipe() {
+				s.fail("scenario", "member %d cannot be wiped", wiped.id)
+			}
+			s.waitUntil("the wiped member has imported the later version", func() bool {
+				return wiped.process != nil && wiped.process.machine.Applied().Index > 0
+			})
+			leader.recordLossOfEarlierVersions(value)
+			if damage := &s.faults.values; damage.isLost(later) || damage.isLost(earlier) != (founderCount == 2) {
+				s.fail("scenario", "lostVersions=%v with founderCount=%d", damage.lostVersions, founderCount)
+			}
+			s.workload.isPaused, s.faults.values.lostVersions = false, nil
+		})
+	}
+}
