@@ -14,7 +14,8 @@ const directoryTagMarker = 0xD1A6
 
 // NewIncarnation returns the Config.Incarnation for random. The other parameters are those of New.
 func NewIncarnation(random, firstGeneration uint64, initial *Configuration, restored *Restored) uint64 {
-	if initial.GetVersion() >= version.Cluster2 || len(restored.HardState.Generations) > 0 {
+	// Only a committed version counts. HardState.Generations remains after a rise that was overwritten.
+	if max(initial.GetVersion(), restored.Applied.Configuration.GetVersion()) >= version.Cluster2 {
 		return random | 1
 	}
 	return random>>32<<32 | firstGeneration>>48<<16 | directoryTagMarker | 1

@@ -51,3 +51,25 @@ func TestMachineReplacedByEarlierReleaseCannotLoseWrite(t *testing.T) {
 	c.waitUntilPromoted(replacement)
 	c.returnBesideLaggards(leader, old, replacement, true)
 }
+
+func TestReplacedMachineCannotLoseWriteAfterOverwrittenVersionRise(t *testing.T) {
+	c, old := newRunningCluster(t, 3, 1, Config{MaxVersion: version.Cluster1})
+	others := c.getOtherNodes(old)
+	c.runFor(50 * time.Millisecond)
+	c.block(func(m *Message) bool { return len(m.Entries) > 0 })
+	for _, node := range c.nodes {
+		node.core.config.MaxVersion = version.MaxCluster
+	}
+	c.runUntil("the leader has synced its generations", time.Second, func() bool { return len(old.disk.hardState.Generations) > 0 })
+	// The restarted members hold the cluster at version 1, and overwrite the rise.
+	c.crash(c.nodes...)
+	c.heal()
+	c.start(others...)
+	c.waitUntilPromoted(others...)
+	c.start(old)
+	c.waitUntilPromoted(old)
+	replacement := c.replaceMachine(old)
+	c.start(replacement)
+	c.waitUntilPromoted(replacement)
+	c.returnBesideLaggards(c.getLeader(), old, replacement, true)
+}
