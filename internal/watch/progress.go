@@ -19,6 +19,8 @@ type progressState struct {
 	allowsEarlyProgress bool
 	// isSplit is set once a stream with isClientV3 has sent a cancellation that its client did not request.
 	isClientV3, isSplit bool
+	// isFinalProgressSplit is set once a stream with isClientV3 has confirmed a cancellation that its client requested.
+	isFinalProgressSplit bool
 	// hasQueuedSplitAnswer makes further requests wait, because each answer takes one response for each watch.
 	hasQueuedSplitAnswer bool
 	// recipientIDs are the watches that have yet to get the first queued response, if that is split progress.
@@ -172,7 +174,8 @@ func (s *Stream) Finish() {
 // finishExcept is Finish without progress for the watchers in excluded. The caller holds mutex.
 func (s *Stream) finishExcept(excluded map[*watcher]bool) {
 	revision := s.getLiveRevision()
-	if len(excluded) == 0 && s.activeCount > 0 && s.laggingCount == 0 && revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
+	if len(excluded) == 0 && !s.progress.isFinalProgressSplit && s.activeCount > 0 && s.laggingCount == 0 &&
+		revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
 		s.enqueueStreamProgress(revision)
 	} else {
 		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision && !excluded[w] }) {

@@ -67,3 +67,14 @@ func TestEventWaitsForOnlyOneSplitAnswer(t *testing.T) {
 	runSteps(t, stream.hub)
 	expectResponses(t, stream, "1@2", "2@2", "1@3 PUT:a@3", "1@3", "2@3", "1@3", "2@3")
 }
+
+func TestFinalProgressOfClientV3IsSplitAfterARequestedCancellation(t *testing.T) {
+	_, stream := newClientV3Stream(t)
+	stream.Cancel(0)
+	stream.Finish()
+	expectResponses(t, stream, "0@2 canceled()", "1@2", "2@2")
+
+	_, stream = newClientV3Stream(t)
+	stream.Finish()
+	expectResponses(t, stream, "-1@2")
+}

@@ -190,6 +190,8 @@ func (s *Stream) Cancel(id int64) {
 	s.lockWithHub()
 	defer s.unlockWithHub()
 	if w := s.watchers.find(s.hub, id); w != nil && !s.isFinished {
+		// clientv3 can panic if progress for the whole stream follows the confirmation (bug 775).
+		s.progress.isFinalProgressSplit = s.progress.isClientV3
 		s.cancelWatcher(w, "")
 	}
 }
