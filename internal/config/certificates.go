@@ -122,7 +122,7 @@ func readRevocations(path string) (revocationSet, error) {
 		return nil, err
 	}
 	// pem.Decode would skip a block that follows a byte order mark.
-	content = bytes.TrimPrefix(content, []byte("\ufeff"))
+	content = bytes.ReplaceAll(content, []byte("\ufeff-----BEGIN"), []byte("\n-----BEGIN"))
 	var encodedLists [][]byte
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "CERTIFICATE" {

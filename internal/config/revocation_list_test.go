@@ -46,6 +46,7 @@ func TestReloadedVersion1ListRevokesCertificate(t *testing.T) {
 		"DER":               list,
 		"PEM":               encodePEM("X509 CRL", list),
 		"byte order mark":   slices.Concat([]byte("\ufeff"), encodePEM("X509 CRL", list)),
+		"two marks":         slices.Concat([]byte("\ufeff"), encodePEM("CERTIFICATE", authority.Parsed.Raw), []byte("\ufeff"), encodePEM("X509 CRL", list)),
 		"after certificate": slices.Concat(encodePEM("CERTIFICATE", authority.Parsed.Raw), encodePEM("X509 CRL", list)),
 	} {
 		t.Run(name, func(t *testing.T) {
