@@ -66,6 +66,7 @@ Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`. 2,5
 - With `--election-timeout=10000`, `accept-unverified-disks` just after a start needed a second run.
 - Until a value's first read after a restart, a forwarded call reserves its compressed size.
 - A lasting error such as `EACCES` while values load may block all checkpoints. A restart forgets placeholders for old values until they are read.
+- A relay that is delayed by 150 or 300 ms is kept beside healthy ones. An export of a checkpoint with 2 MiB of damage may be very slow.
 - Txns with `ignore_value` may overshoot the quota on small disks.
 - Three renewals through the proxy took over 1 s during one isolation of a member.
 

@@ -56,3 +56,9 @@ func TestLogLevelsAndLargeLimitsOfEtcdAreAccepted(t *testing.T) {
 		t.Error("Load accepted a retention in hours that overflows time.Duration")
 	}
 }
+
+func TestFileKeyForCatchUpEntriesIsAccepted(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "etcd.yaml")
+	assertEqual(t, "write error", os.WriteFile(path, []byte("name: a\nexperimental-snapshot-catch-up-entries: 5000\n"), 0o600), nil)
+	assertEqual(t, "name", load(t, "--config-file="+path).Name, "a")
+}

@@ -22,7 +22,7 @@ var inertGroups = []inertGroup{
 	{
 		reason: "the log is the store; there is no separate WAL, bbolt file or Raft snapshot",
 		valueFlags: `wal-dir snapshot-count snapshot-catchup-entries max-snapshots max-wals backend-bbolt-freelist-type
-			backend-batch-interval backend-batch-limit bootstrap-defrag-threshold-megabytes`,
+			backend-batch-interval backend-batch-limit bootstrap-defrag-threshold-megabytes snapshot-catch-up-entries`,
 		booleanFlags: `txn-mode-write-with-shared-buffer stop-grpc-service-on-defrag`,
 	},
 	{reason: "compaction is incremental and paces itself", valueFlags: `compaction-batch-limit compaction-sleep-interval`},
