@@ -95,7 +95,9 @@ func (a *authorizer) checkLinearizably(ctx context.Context, check permissionChec
 	if err := a.backend.member.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
-	a.waitForTokenImport(ctx)
+	if err := a.waitForTokenImport(ctx); err != nil {
+		return nil, err
+	}
 	return a.checkLocally(ctx, check)
 }
 

@@ -55,7 +55,9 @@ func (s *streamAccess) checkRequest(check permissionCheck) error {
 	if err := s.authorizer.backend.member.WaitLinearizable(s.ctx); err != nil {
 		return err
 	}
-	s.authorizer.waitForTokenImport(s.ctx)
+	if err := s.authorizer.waitForTokenImport(s.ctx); err != nil {
+		return err
+	}
 	return s.checkLocally(check, verifiesToken)
 }
 

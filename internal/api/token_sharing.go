@@ -5,6 +5,10 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv/internal/grpcserver"
+	"steadykv/internal/requestid"
 	"steadykv/internal/routing"
 	"steadykv/internal/serving"
 	"steadykv/internal/transport"
@@ -15,24 +19,29 @@ import (
 const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
 
 // waitForTokenImport delays the refusal of an expired simple token until a member that has just started or returned knows its uses elsewhere.
-// It takes at most half of the time that ctx has left, so that the client can log in and repeat its call.
-func (a *authorizer) waitForTokenImport(ctx context.Context) {
+// It returns ErrGRPCTimeout if ctx ends first. clientv3, which may be behind a proxy, keeps half of its time to log in and repeat its call.
+func (a *authorizer) waitForTokenImport(ctx context.Context) error {
 	timeout := a.imports.getRemainingWait()
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	mayBeClientV3 := actsForClientV3(ctx) || grpcserver.GetMetadata(ctx).Get(requestid.ProxyKey) != ""
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && mayBeClientV3 {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
 	if a.tokens.HasFixedExpiry() || timeout <= 0 {
-		return
+		return nil
 	}
 	current, token := a.loadState(), strings.TrimPrefix(serving.GetToken(ctx), "Bearer ")
 	if _, err := a.tokens.VerifyIgnoringExpiry(current, token, time.Now()); err != nil {
-		return
+		return nil
 	}
 	if _, err := a.identify(ctx, current); err == nil {
-		return
+		return nil
 	}
 	minRequestTime := time.Now().Add(-a.getMaxImportAge())
-	_ = wait.Until(ctx, timeout, "the token extensions are imported", func() bool { return a.hasTokenUses(minRequestTime) }) // After a timeout the token is refused.
+	_ = wait.Until(ctx, timeout, "the token extensions are imported", func() bool { return a.hasTokenUses(minRequestTime) }) // After timeout the token is refused.
+	if ctx.Err() != nil {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return nil
 }
 
 func (a *authorizer) hasTokenUses(minRequestTime time.Time) bool {
