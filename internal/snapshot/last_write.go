@@ -2,10 +2,18 @@ package snapshot
 
 import (
 	"fmt"
+	"time"
 
 	"steadykv/internal/mvcc"
 	"steadykv/internal/raft"
 	"steadykv/internal/state"
+)
+
+const (
+	// lastWriteTimeout bounds lastWriteCheck.elapsed, because a restart repeats the check.
+	lastWriteTimeout = 10 * time.Second
+	// maxCountedChunkInterval is the most that one chunk adds to lastWriteCheck.elapsed, so that one outage cannot use up the timeout.
+	maxCountedChunkInterval = lastWriteTimeout / 4
 )
 
 // lastWriteCheck precedes an import across a recovery that the leader may have forgotten. If that recovery abandoned
@@ -17,17 +25,19 @@ type lastWriteCheck struct {
 	sourceTerm uint64
 	// receivedBytes is bounded by ReceiverConfig.SmallRoundBytes, because a restart repeats the check.
 	receivedBytes int64
+	// receivedAt is the time of the last chunk, and elapsed is the sum of the counted intervals between chunks.
+	receivedAt, elapsed time.Duration
 	// sourceID sent the first compared chunk. Another source's chunks show no conflict, because its history can be the abandoned one.
 	sourceID          uint64
 	hasSeveralSources bool
 }
 
 // beginLastWriteCheck reports whether the check must precede the record with header.
-func (r *Receiver) beginLastWriteCheck(header state.TransferHeader) bool {
+func (r *Receiver) beginLastWriteCheck(now time.Duration, header state.TransferHeader) bool {
 	if r.lastWrite.sourceTerm != 0 || !r.maySpanUnrecordedRecovery(header, header.GetSourceTerm()) {
 		return false
 	}
-	r.lastWrite = lastWriteCheck{comparison: r.config.Machine.Store().NewWriteComparison(), sourceTerm: header.GetSourceTerm()}
+	r.lastWrite = lastWriteCheck{comparison: r.config.Machine.Store().NewWriteComparison(), sourceTerm: header.GetSourceTerm(), receivedAt: now}
 	return r.lastWrite.comparison != nil
 }
 
@@ -37,7 +47,7 @@ func (c *lastWriteCheck) encodeRequest() []byte {
 }
 
 // compareChunk reports whether chunk ends its stream.
-func (c *lastWriteCheck) compareChunk(chunk []byte, maxBytes int64) (isLast bool, err error) {
+func (c *lastWriteCheck) compareChunk(now time.Duration, chunk []byte, maxBytes int64) (isLast bool, err error) {
 	result := c.comparison.CompareChunk(chunk)
 	if result == mvcc.ComparisonDifferent && c.hasSeveralSources {
 		result = mvcc.ComparisonUnknown
@@ -45,7 +55,10 @@ func (c *lastWriteCheck) compareChunk(chunk []byte, maxBytes int64) (isLast bool
 		return true, fmt.Errorf("%w: the source's history after a recovery lacks this member's write at revision %d",
 			raft.ErrCommittedConflict, c.comparison.GetRevision())
 	}
-	if c.receivedBytes += int64(len(chunk)); result == mvcc.ComparisonEqual || result == mvcc.ComparisonUnknown || c.receivedBytes > maxBytes {
+	c.receivedBytes += int64(len(chunk))
+	c.elapsed += min(now-c.receivedAt, maxCountedChunkInterval)
+	c.receivedAt = now
+	if result == mvcc.ComparisonEqual || result == mvcc.ComparisonUnknown || c.receivedBytes > maxBytes || c.elapsed >= lastWriteTimeout {
 		c.comparison = nil
 	}
 	return c.comparison == nil || result == mvcc.ComparisonNeedsRequest, nil

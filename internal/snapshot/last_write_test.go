@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"steadykv/internal/knownbug"
 	"steadykv/internal/raft"
@@ -119,4 +120,45 @@ func TestChangeOfSourceDuringComparisonStopsNoMember(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, member.runImport(recovered, 0))
 	requireSameState(t, member.getMachine(), recovered.machine)
+}
+
+// runTimedComparison delivers responses from a source with many later versions of an abandoned last write,
+// each at getTime(responseIndex), until the first error or the first imported chunk.
+func runTimedComparison(t *testing.T, getTime func(responseIndex int) time.Duration) (endTime time.Duration, err error) {
+	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 9)
+	for range 100 {
+		recovered.commitPuts(0, 1, 30)
+	}
+	for range 400 {
+		recovered.commitPuts(9, 10, 30)
+	}
+	abandoned.commitPuts(9, 10, 20)
+	member := newTestMember(t)
+	member.receiver.config.SmallRoundBytes = defaultSmallRoundBytes
+	member.follow(abandoned, abandoned.getLastIndex())
+	member.receiver.BeginImport(recovered.getLastIndex())
+	for responseIndex := 0; err == nil && !member.getMachine().IsImporting(); {
+		stream := (&Source{Machine: recovered.machine, ChunkBytes: 100}).Open(member.receiver.NextRequest())
+		for isLast := false; !isLast && !member.getMachine().IsImporting(); responseIndex++ {
+			message, _ := stream.Next()
+			endTime = getTime(responseIndex)
+			isLast, err = member.receiver.HandleResponse(endTime, message)
+		}
+		stream.Close()
+	}
+	return endTime, err
+}
+
+func TestImportStartsAfterComparisonTimeout(t *testing.T) {
+	endTime, err := runTimedComparison(t, func(responseIndex int) time.Duration { return time.Duration(responseIndex) * time.Second })
+	if expected := lastWriteTimeout + time.Second; err != nil || endTime != expected {
+		t.Fatalf("error = %v at %v, expected the first imported chunk at %v", err, endTime, expected)
+	}
+}
+
+func TestSingleOutageDoesNotEndComparison(t *testing.T) {
+	_, err := runTimedComparison(t, func(responseIndex int) time.Duration { return time.Duration(min(responseIndex, 1)) * time.Hour })
+	if !errors.Is(err, raft.ErrCommittedConflict) {
+		t.Fatalf("error = %v, expected %v", err, raft.ErrCommittedConflict)
+	}
 }

@@ -154,9 +154,9 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 		return true, err
 	}
 	if r.lastWrite.comparison != nil {
-		return r.lastWrite.compareChunk(body, r.config.SmallRoundBytes)
+		return r.lastWrite.compareChunk(now, body, r.config.SmallRoundBytes)
 	}
-	if r.beginLastWriteCheck(header) {
+	if r.beginLastWriteCheck(now, header) {
 		return true, nil
 	}
 	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {
