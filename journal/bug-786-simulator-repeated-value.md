@@ -13,3 +13,5 @@ The other versions must still be repaired. The faults are unchanged, and both se
 **Test.** `sim.TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt`.
 
 **Cost.** None. Only the simulator changed.
+
+**Review.** A model reviewer found the original wrong. The replacement also waived a version that a backfilling member held, and has that reviewer's correction.

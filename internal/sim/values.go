@@ -215,7 +215,14 @@ func (h *host) recordLossOfEarlierVersions(value []byte) {
 	versions = slices.DeleteFunc(versions, func(keyValue *mvccpb.KeyValue) bool { return !bytes.Equal(keyValue.Value, value) })
 	missingCount := len(versions)
 	for _, p := range others {
-		missingCount = min(missingCount, len(versions)-p.countStoredCopies(value))
+		// p has every version that is current after its gap, or that is written later.
+		_, gapEnd := p.machine.Store().GetHistoryGap()
+		heldIndex := slices.IndexFunc(versions, func(keyValue *mvccpb.KeyValue) bool {
+			return keyValue.ModRevision > gapEnd || m.getVersion(string(keyValue.Key), gapEnd).GetModRevision() == keyValue.ModRevision
+		})
+		if missingCount = min(missingCount, len(versions)-p.countStoredCopies(value)); gapEnd != 0 && heldIndex >= 0 {
+			missingCount = min(missingCount, heldIndex)
+		}
 	}
 	if missingCount > 0 {
 		h.faults.values.lostVersions = append(h.faults.values.lostVersions, versions[:missingCount]...)
