@@ -6,7 +6,7 @@
 
 **Cause.** Only the first mark was removed, and the PEM decoder skips a block after one.
 
-**Fix.** The mark is removed before every block.
+**Fix.** The mark is removed before every block. An indented or UTF-16 list was skipped too, and is now an error (`config.TestMalformedRevocationFileIsAnError`).
 
 **Test.** The case "two marks" of `config.TestReloadedVersion1ListRevokesCertificate`.
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -129,8 +130,8 @@ func readRevocations(path string) (revocationSet, error) {
 			encodedLists = append(encodedLists, block.Bytes)
 		}
 	}
-	// pem.Decode skips a malformed block, which would drop that list's revocations.
-	if listCount := bytes.Count(append([]byte("\n"), content...), []byte("\n-----BEGIN X509 CRL")); listCount > len(encodedLists) {
+	// pem.Decode skips a malformed block, which would drop that list's revocations. UTF-16 adds the zero bytes.
+	if listCount := len(revocationListStart.FindAll(bytes.ReplaceAll(content, []byte{0}, nil), -1)); listCount > len(encodedLists) {
 		return nil, fmt.Errorf("%d of %d PEM lists are truncated or malformed", listCount-len(encodedLists), listCount)
 	}
 	if encodedLists == nil {
@@ -150,6 +151,9 @@ func readRevocations(path string) (revocationSet, error) {
 	}
 	return revoked, nil
 }
+
+// revocationListStart matches the first line of a PEM list, unless it is commented out.
+var revocationListStart = regexp.MustCompile(`(?m)^[^#\n]*-----BEGIN X509 CRL`)
 
 // parseRevocationList returns at least the issuer and the serial numbers of a DER list of version 1 or 2.
 func parseRevocationList(encoded []byte) (*x509.RevocationList, error) {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
@@ -76,6 +77,8 @@ func TestMalformedRevocationFileIsAnError(t *testing.T) {
 		"empty":                 nil,
 		"DER certificate":       authority.Parsed.Raw,
 		"PEM certificate":       encodePEM("CERTIFICATE", authority.Parsed.Raw),
+		"indented second list":  slices.Concat(list, []byte("  "), list),
+		"UTF-16 second list":    slices.Concat(list, bytes.Join(bytes.Split(list, nil), []byte{0})),
 		"truncated DER":         encodeVersion1List(t, authority, authority)[:100],
 		"truncated second list": slices.Concat(list, list[:len(list)/2]),
 	} {
