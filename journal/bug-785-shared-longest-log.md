@@ -1,6 +1,6 @@
 # Bug 785: status named no blocking member if an old disk shared the longest log
 
-**Found by** a model reviewer, in simulator seed 95009453 at 158964e. It was not tried on real processes.
+**Found by** a model reviewer, in simulator seed 95009453 at 158964e. A model tester confirmed it and its fix on real processes.
 
 **Symptom.** All five disks were unverified, and a foreign one and a failing one shared the longest log. Status asked for `accept-unverified-disks`, which elected nobody, and named no member to repair.
 

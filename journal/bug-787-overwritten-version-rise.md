@@ -1,6 +1,6 @@
 # Bug 787: an overwritten version rise let a replaced machine lose writes
 
-**Found by** a model developer, in simulator seed 98000544 at 6973161. It was not tried on real processes.
+**Found by** a model developer, in simulator seed 98000544 at 6973161. A model tester then lost the write on real processes in 8 of 9 runs, and in none of 18 with the fix.
 
 **Symptom.** A leader appended the rise from cluster version 1 and failed, and the next leader overwrote that entry. While the version was still 1, a machine was replaced, returned and counted again.
 In a scripted test, it and a lagging member elected a leader that lacked a committed write.
