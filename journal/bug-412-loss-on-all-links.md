@@ -105,3 +105,12 @@ and it is sent once: a client that misses it waits until it sends something itse
 |---|---|---|---|
 | Leader | 29 and 65 | 21 and 0 | 1 and 3 |
 | Follower | 19 and 12 | 178 and 0 | 4 and 1 |
+
+**Cost of the later fixes at that load.** Three more runs of each commit, with `--runs 1`, alternated on an idle machine. None lost a lease or gave a wrong answer, and each still had late streams.
+
+| Commit | Victim | Write p99, ms | Failed calls | Streams over 5 s late |
+|---|---|---|---|---|
+| fc17961 | Leader | 65, 12, 12 | 0, 1, 19 | 3, 1, 3 |
+| 64c1e05 | Leader | 12, 12, 12 | 2, 6, 60 | 3, 1, 5 |
+| fc17961 | Follower | 12, 11, 11 | 5, 1, 0 | 2, 9, 2 |
+| 64c1e05 | Follower | 12, 12, 12 | 1, 2, 0 | 2, 1, 3 |

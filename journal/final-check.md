@@ -11,6 +11,9 @@ The one at `d5d5461` had two failed liveness checks: bug 18, and an error in the
 Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
 machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
 
+Two later checks were reduced to one race round. With 12,000 seeds, the one at `158964e` found [bug 761](bug-761-chaos-operator-ignores-stale-longest-log.md) in a test.
+With 30,000, the one at `64c1e05` failed one seed, which is the open [bug 792](bug-792-no-leader-beside-stale-promoted-member.md). Its other parts passed.
+
 ## Runs
 
 | Commit | Simulator seeds | Failed seeds | Random faults | Fuzz functions, 70 s each | `test/faults` and etcd's validator, race-instrumented servers |

@@ -49,7 +49,7 @@ Model testers tried these suspicions on real processes of 4198d85, 3e5d7d0, 8696
 | Large values exceed `vm.max_map_count` | Plausible: freeing 1,500 added 1,493 mappings. The limit needs over 8 GB, and was not reached. |
 
 About 265,000 recorded calls under random faults at 4198d85, and 702,000 at 3e5d7d0, had no lost write or wrong answer. 544,705 at 869633b showed only bug 692, and 1,201,199 at ae9a675 showed nothing.
-Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`. 2,521,570 from 158964e to 2c445ed showed only bugs 125, 692, 747 and 777.
+Neither did 501,940 at 4d3e236, across 64 runs of `accept-unverified-disks`. 2,521,570 from 158964e to 2c445ed showed only bugs 125, 692, 747 and 777, and 583,218 at 64c1e05 only bugs 125 and 793.
 
 ## Not tried
 
