@@ -162,3 +162,13 @@ func TestSingleOutageDoesNotEndComparison(t *testing.T) {
 		t.Fatalf("error = %v, expected %v", err, raft.ErrCommittedConflict)
 	}
 }
+
+func TestImportStartsBetweenFrequentRestarts(t *testing.T) {
+	knownbug.ExpectFailure(t, 776, "no chunk was imported before the restart")
+	const restartInterval = 9 * time.Second
+	endTime, err := runTimedComparison(t, func(responseIndex int) time.Duration { return time.Duration(responseIndex) * time.Second })
+	requireNoError(t, err)
+	if endTime > restartInterval {
+		t.Fatalf("no chunk was imported before the restart at %v; the first was at %v", restartInterval, endTime)
+	}
+}
