@@ -18,7 +18,7 @@ linters:
           msg: the wall clock can step; keep a time.Time, which has a monotonic reading
   exclusions:
     rules:
-      - path: ^(internal/bench|test)/|_test\.go$
+      - path: ^(internal/testing/bench|test)/|_test\.go$
         linters: [forbidigo]
     presets:
       - std-error-handling

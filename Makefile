@@ -1,4 +1,4 @@
-VERSION ?= $(shell sed -n 's/^var Release = "\(.*\)"/\1/p' internal/version/version.go)
+VERSION ?= $(shell sed -n 's/^var Release = "\(.*\)"/\1/p' internal/base/version/version.go)
 ARCHITECTURES ?= amd64 arm64
 OUTPUT_DIRECTORY ?= dist
 # Each multi-process test runs a cluster. Go's default, one package and one test of each per core, starves them on a large machine.
@@ -10,7 +10,7 @@ DRAIN_TESTS = ^TestDrain|^TestWatchResumesAfterItsGoAwayWasLost
 
 # Builds bin/steadykv and bin/steadykv-bench.
 build:
-	go build -ldflags "-X steadykv/internal/version.Release=$(VERSION)" -o bin/ ./cmd/...
+	go build -ldflags "-X steadykv.example/steadykv/internal/base/version.Release=$(VERSION)" -o bin/ ./cmd/...
 
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
@@ -26,8 +26,8 @@ release:
 		name="steadykv-$(VERSION)-linux-$$architecture"; directory="$(OUTPUT_DIRECTORY)/$$name"; \
 		rm -rf "$$directory"; \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture \
-			go build -trimpath -ldflags "-X steadykv/internal/version.Release=$(VERSION)" -o "$$directory/" ./cmd/...; \
-		cp -R LICENSE README.md CHANGELOG.md docs deploy journal "$$directory"; \
+			go build -trimpath -ldflags "-X steadykv.example/steadykv/internal/base/version.Release=$(VERSION)" -o "$$directory/" ./cmd/...; \
+		cp -R LICENSE README.md CHANGELOG.md docs deploy "$$directory"; \
 		tar --owner=0 --group=0 --numeric-owner -C "$(OUTPUT_DIRECTORY)" -czf "$$directory.tar.gz" "$$name"; \
 		rm -rf "$$directory"; \
 	done

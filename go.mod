@@ -1,4 +1,4 @@
-module steadykv
+module steadykv.example/steadykv
 
 go 1.26.0
 

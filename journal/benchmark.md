@@ -27,7 +27,7 @@ gap shows when the watch's replayed state is compared with the writer's after ea
 - A compaction is recorded in a key before it is requested. Any generator can then tell a false 'compacted' from a true one.
 - The price: concurrent writers to one key are not exercised here, apart from 1% deliberately stale compares.
 
-`internal/bench/load` has a test in which each check rejects a constructed wrong answer.
+`internal/testing/bench/load` has a test in which each check rejects a constructed wrong answer.
 
 ## The load
 

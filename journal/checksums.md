@@ -49,7 +49,7 @@ can be fetched from a peer, and 0.2.0's hash must not change. Instead, bytes are
 
 Three runs each on a shared virtual machine (32 AMD EPYC vCPUs). Times are for encoding and decoding together, so they include two checksums. Nothing allocates.
 
-    go test ./internal/transport ./internal/state ./internal/mvcc -run '^$' -bench 'Checksum|VerifyResident' -benchmem -count 3
+    go test ./internal/peer/transport ./internal/kv/state ./internal/kv/mvcc -run '^$' -bench 'Checksum|VerifyResident' -benchmem -count 3
 
 | Unit | Without | With |
 |---|---|---|

@@ -28,9 +28,9 @@ it if that read fails. `TestPreviousValuesAtCompactRevision` shows the result on
 
 | Checker | Finding | Change |
 |---|---|---|
-| `internal/sim/watches.go`, `internal/watch/model_test.go` | Exact: they know the compact revision at creation, and require both presence and absence | None |
+| `internal/testing/sim/watches.go`, `internal/kv/watch/model_test.go` | Exact: they know the compact revision at creation, and require both presence and absence | None |
 | `test/history/watches.go` | Accepted a revision in which only some PUTs lacked `prev_kv` | All or none |
-| `internal/bench/load` | Counted the omission as a wrong answer | Accepts it for a PUT at the start revision, and then verifies that the previous revision was compacted |
+| `internal/testing/bench/load` | Counted the omission as a wrong answer | Accepts it for a PUT at the start revision, and then verifies that the previous revision was compacted |
 
 The last two cannot require the absence: a client does not know whether its member had applied the compaction, and
 clientv3 hides when it resumes. The benchmark still reports a DELETE without `prev_kv`, which etcd can send. Its check

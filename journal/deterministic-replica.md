@@ -9,8 +9,8 @@ leader, watch gaps after a snapshot. They are all in the code around the core.
 - Run the real goroutines under `testing/synctest`. Time is virtual, but goroutine order is not seeded, so a failure does
   not replay.
 - Simulate the core, and test the rest on real processes. Real processes run about one fault a second.
-- Put everything that decides an answer in `internal/replica`, with two entry points, `Step(now)` and `ApplyNext()`, and
-  leave `internal/member` only the goroutines and sockets. **Chosen.**
+- Put everything that decides an answer in `internal/node/replica`, with two entry points, `Step(now)` and `ApplyNext()`, and
+  leave `internal/node/member` only the goroutines and sockets. **Chosen.**
 
 **Decisions inside it.**
 

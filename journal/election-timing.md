@@ -3,7 +3,7 @@
 ## Problem
 
 One fixed timeout of 200-300 ms served four purposes, and was wrong for each. The simulator's scenarios in
-`internal/sim/election_test.go` showed, with three and with five members:
+`internal/testing/sim/election_test.go` showed, with three and with five members:
 
 | Case | Before |
 |---|---|

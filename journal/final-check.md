@@ -11,8 +11,8 @@ The one at `d5d5461` had two failed liveness checks: bug 18, and an error in the
 Five of the 1,478,000 seeds from `b37ba95` to `4f06306` failed a liveness check because of bugs 12 to 15. After those fixes, on one
 machine, 20,000 seeds passed at `ff78210` and one of 6,000 failed at `734bfad` (bug 16). After its fix, 7,000 passed at `9f9ed38`.
 
-Two later checks were reduced to one race round. With 12,000 seeds, the one at `158964e` found [bug 761](bug-761-chaos-operator-ignores-stale-longest-log.md) in a test.
-With 30,000, the one at `64c1e05` failed one seed, which is the open [bug 792](bug-792-no-leader-beside-stale-promoted-member.md). Its other parts passed.
+Two later checks were reduced to one race round. With 12,000 seeds, the one at `158964e` found [bug 761](bugs/bug-761-chaos-operator-ignores-stale-longest-log.md) in a test.
+With 30,000, the one at `64c1e05` failed one seed, which is the open [bug 792](bugs/bug-792-no-leader-beside-stale-promoted-member.md). Its other parts passed.
 
 ## Runs
 
@@ -80,7 +80,7 @@ A reading of `e892035..ed5f3b9` found no defect that loses a write or gives a wr
 
 ## Two members with stalled channels
 
-    go test ./internal/sim -run TestSeeds -v -seed 1799390019959 -seeds 1 -trace-run
+    go test ./internal/testing/sim -run TestSeeds -v -seed 1799390019959 -seeds 1 -trace-run
 
 At `ed5f3b9`, this was the only failure in 200,000 seeds: nothing committed for 10 s. The sequenced channels of members 2 and 4 were stalled while their
 datagrams passed. The other three included a rebooted disk, so a commit needed the operator, and status asks for that only after four leaders without a commit.
@@ -257,7 +257,7 @@ A later review found these gaps, and closed them:
 - The history shows a gap in a watch only before a later response, so a watch of a prefix that stalled for good passed. Random faults now
   include 8 streams whose watches must report the final revision, and `TestManyWatchStreamsResumeAfterEachKill` has 64. clientv3 resumes
   a stream's watches one at a time, so that test passed with a planted defect that needs four lagging watches on one stream. Only the tests
-  of `internal/watch` aim at that state.
+  of `internal/kv/watch` aim at that state.
 - Eight of the simulator's properties had never been shown to fail. `sim.TestChecksRejectFalsifiedRecords` does that.
 - The repair after an outvoted hash was tested only up to the verdict. `member.TestMemberWithOutvotedHashIsRepairedFromPeers` covers the rest.
 - No random run reported CPU congestion, which lengthens consensus timeouts. It is now one of the simulator's faults.

@@ -2,7 +2,7 @@
 
 **Problem.** A leader with a slow disk or bad links should hand off exactly once, and nothing else may move
 leadership: not a faulty follower, a recovery, or a condition that all members share. All figures below come from the
-seeded simulation in `internal/health` (1 ms steps, modeled backlog), not from real processes.
+seeded simulation in `internal/consensus/health` (1 ms steps, modeled backlog), not from real processes.
 
 ## Who computes a verdict
 

@@ -8,7 +8,7 @@ and whatever it does on weak evidence happens 40,000 times.
 
 ## Design
 
-`internal/hedging` decides, `internal/upstream` executes, and `internal/grpcclient` carries the calls.
+`internal/client/hedging` decides, `internal/client/upstream` executes, and `internal/rpc/grpcclient` carries the calls.
 
 | Question | Answer |
 |---|---|

@@ -27,7 +27,7 @@ etcd's quirks are kept: a sort target without an order sorts only limit+1 keys, 
 
 ## Measurements
 
-`go test ./internal/mvcc -run AtScale -v -scale-keys 500000 -scale-updates 1000000 -scale-value-bytes 1000`, with
+`go test ./internal/kv/mvcc -run AtScale -v -scale-keys 500000 -scale-updates 1000000 -scale-value-bytes 1000`, with
 `-scale-rate` and `-scale-batch`. Each figure is one run on a shared 32-vCPU VM at load average 15-20, so differences
 under about 30% mean little. At full size (2 million keys, 4 KB values), before the changes below, an update took
 4.6 µs and a create 11 µs, including page faults.

@@ -10,7 +10,7 @@ a selective-acknowledgement stream over UDP held 10 ms but cost four times TCP's
 Both designs exist in commit d9df705 (`-measure.always-udp`); 5193174 removes the loser. They share all code: the
 channel is a byte stream, and TCP frames and UDP packets both carry ranges of it, so a switch only rewinds an offset.
 
-`internal/transport/measure.sh`: two namespaces, MTU 1500, mutual TLS, nftables loss from the start of the load, three
+`internal/peer/transport/measure.sh`: two namespaces, MTU 1500, mutual TLS, nftables loss from the start of the load, three
 alternating runs of 3 s on a shared 32-core VM (load average up to 17). CPU is both ends, including the generator.
 
 | Link and load | TCP until degraded: cores; p99; maximum (ms) | Always UDP |

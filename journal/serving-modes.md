@@ -12,7 +12,7 @@ member 100 times and then fails, and other languages' clients do not retry at al
 - A member behind 200 ms of delay must shed multi-endpoint clients to keep p99, but a member at a distant site would then
   never serve its own local clients.
 
-**Choice.** Five modes (`internal/replica/mode.go`). `forward` proxies to a peer, and starts at 75% of the buffer so that
+**Choice.** Five modes (`internal/node/replica/mode.go`). `forward` proxies to a peer, and starts at 75% of the buffer so that
 writes in flight still finish locally. The two `deflect` modes redirect only clients that evidently have another endpoint.
 Proxying was rejected as the general answer: under a bandwidth cap or during a catch-up it loads the very link that is short.
 

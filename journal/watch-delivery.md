@@ -1,7 +1,7 @@
 # Watch delivery
 
 **Problem.** Up to 1.5 million watches on 40,000 streams, with no gap or duplicate, bounded memory when clients stop
-reading, and little CPU per write. Figures are from `BenchmarkDispatch` (`internal/watch`) and `BenchmarkWatchDelivery`
+reading, and little CPU per write. Figures are from `BenchmarkDispatch` (`internal/kv/watch`) and `BenchmarkWatchDelivery`
 (`internal/api`) on a shared 32-core AMD EPYC machine. [watch-fleet.md](watch-fleet.md) later replaced the encoding and the replay by stream.
 
 ## A full queue

@@ -1,10 +1,10 @@
 // The multi-process tests are a module of their own, so that the server does not
 // depend on etcd's server or on Kubernetes.
-module steadykv/test
+module steadykv.example/steadykv/test
 
 go 1.26.0
 
-replace steadykv => ../
+replace steadykv.example/steadykv => ../
 
 tool (
 	go.etcd.io/etcd/etcdctl/v3
@@ -20,6 +20,7 @@ require (
 	go.etcd.io/etcd/server/v3 v3.7.4
 	go.etcd.io/etcd/tests/v3 v3.7.4
 	go.uber.org/zap v1.27.1
+	golang.org/x/net v0.62.0
 	golang.org/x/sync v0.24.0
 	golang.org/x/sys v0.49.0
 	golang.org/x/time v0.16.0
@@ -31,7 +32,7 @@ require (
 	k8s.io/component-base v0.37.2
 	k8s.io/utils v0.0.0-20260626114624-be93311217bd
 	sigs.k8s.io/yaml v1.6.0
-	steadykv v0.0.0
+	steadykv.example/steadykv v0.0.0
 )
 
 require (
@@ -124,7 +125,6 @@ require (
 	go.yaml.in/yaml/v2 v2.4.4 // indirect
 	go.yaml.in/yaml/v3 v3.0.4 // indirect
 	golang.org/x/crypto v0.58.0 // indirect
-	golang.org/x/net v0.62.0 // indirect
 	golang.org/x/oauth2 v0.36.0 // indirect
 	golang.org/x/term v0.47.0 // indirect
 	golang.org/x/text v0.43.0 // indirect

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/abuse"
-	"steadykv/internal/bench/scenario"
-	"steadykv/internal/bench/testbed"
-	"steadykv/internal/localcluster"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/bench/abuse"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 func newAbuseCommand() *cobra.Command {

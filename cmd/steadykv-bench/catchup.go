@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
 // minCatchUpMembers keeps a quorum and a follower while the victim is down.

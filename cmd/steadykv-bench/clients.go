@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/clients"
-	"steadykv/internal/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
 func newClientsCommand() *cobra.Command {

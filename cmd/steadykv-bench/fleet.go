@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/fleet"
-	"steadykv/internal/bench/load"
-	"steadykv/internal/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/fleet"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
 const (

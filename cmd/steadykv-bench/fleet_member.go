@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/fleet"
-	"steadykv/internal/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/bench/fleet"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 func newFleetAuthorityCommand() *cobra.Command {

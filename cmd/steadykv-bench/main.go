@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 // A garbage collection in the generator counts as the server's latency, so memory

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/latency"
-	"steadykv/internal/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/latency"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
 // matrixOptions serves run, load and faults, which differ in their defaults.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
 func newMaxRateCommand() *cobra.Command {

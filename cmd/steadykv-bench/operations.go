@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/operations"
+	"steadykv.example/steadykv/internal/testing/bench/operations"
 )
 
 const agentsCommandName = "run-agents"

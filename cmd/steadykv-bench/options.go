@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/pflag"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/bench/scenario"
-	"steadykv/internal/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 // Values of --network.

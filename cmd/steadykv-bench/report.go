@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/bench/scenario"
-	"steadykv/internal/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/bench/scenario"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 // reportFormatVersion changes when a field of the JSON report changes its meaning.

@@ -22,10 +22,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/api"
-	"steadykv/internal/config"
-	"steadykv/internal/member"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // maxResponseBytes bounds the body of a response from a member.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"steadykv/internal/testcert"
+	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
 func TestPasswordReachesOnlyAVerifiedServer(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/api"
-	"steadykv/internal/localcluster"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/localcluster"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/localcluster"
+	"steadykv.example/steadykv/internal/base/localcluster"
 )
 
 // memberVariable makes the test binary act as steadykv, which dev starts by its own path.

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
-	"steadykv/internal/testcert"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
 func newStatusServer(t *testing.T, status member.Status) *httptest.Server {

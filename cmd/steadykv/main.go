@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/config"
+	"steadykv.example/steadykv/internal/base/config"
 )
 
 func main() {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/api"
-	"steadykv/internal/raft"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"steadykv/internal/api"
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // acceptOptions has the flags of accept-unverified-disks.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func newStatusHandler(status member.Status) http.HandlerFunc {

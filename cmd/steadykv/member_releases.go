@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"steadykv/internal/member"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 var errEarlierRelease = errors.New("runs a release before 0.4.0, with which a recovery can lose the writes of a running voter or repeat a term")

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func TestOnlyRunningVoterOfEarlierReleasePreventsRecovery(t *testing.T) {

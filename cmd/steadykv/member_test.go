@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"steadykv/internal/member"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func TestAcceptUnverifiedDisksReportsItsEffect(t *testing.T) {

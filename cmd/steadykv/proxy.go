@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/config"
-	"steadykv/internal/processors"
-	"steadykv/internal/proxy"
+	"steadykv.example/steadykv/internal/app/proxy"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 // maxProxyHeadroomBytes is small, because a proxy shares its machine with its clients.

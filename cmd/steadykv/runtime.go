@@ -7,9 +7,9 @@ import (
 	"os"
 	"runtime/debug"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/pagelock"
-	"steadykv/internal/processors"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/pagelock"
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/config"
-	"steadykv/internal/member"
-	"steadykv/internal/processors"
-	"steadykv/internal/server"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/app/server"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // runServer runs one member in this process until ctx ends.

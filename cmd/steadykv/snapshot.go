@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/backup"
-	"steadykv/internal/config"
-	"steadykv/internal/formation"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/storage/backup"
 )
 
 func newSnapshotCommand() *cobra.Command {

@@ -15,12 +15,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/api"
-	"steadykv/internal/health"
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
-	"steadykv/internal/transport"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/peer/transport"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/api"
-	"steadykv/internal/health"
-	"steadykv/internal/member"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func executeCommand(t *testing.T, arguments ...string) (string, error) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
 )
 
 // printVersion starts with etcd's first line, which deployment tools parse.

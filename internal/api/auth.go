@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/member"
-	"steadykv/internal/state"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // authorizer authenticates calls and checks their permissions. The member's

@@ -6,9 +6,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/keyrange"
-	"steadykv/internal/state"
+	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 // caller is an authenticated user, with the auth state that its checks use.

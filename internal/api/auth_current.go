@@ -6,8 +6,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/member"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 var errAuthStateUnknown = status.Error(codes.Unavailable, "steadykv: the member has no current auth state to check the caller; see `steadykv status`")

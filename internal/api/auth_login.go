@@ -7,12 +7,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/requestid"
-	"steadykv/internal/serving"
-	"steadykv/internal/state"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // maxQueuedLogins bounds the logins that wait for bcrypt. As many again are reserved for established clients, and throttled callers get half.

@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/auth"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 // A client cannot replace the token of an open call. Once a member has verified it, the calls that the member

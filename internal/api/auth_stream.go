@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/keyrange"
+	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 // streamAccess checks the permissions of one stream. It is safe for concurrent use.

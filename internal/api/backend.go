@@ -3,9 +3,9 @@ package api
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/config"
-	"steadykv/internal/member"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // backend is all that the etcd services and the authorizer use. It does not change after Start.

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/mvcc"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 // callMemory is the recycled memory of a unary call's request and response. Nothing

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"steadykv/internal/frontend"
-	"steadykv/internal/serving"
-	"steadykv/internal/transport"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 const (

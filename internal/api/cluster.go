@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/config"
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // maxPeerURLBytes bounds a member's peer URLs, so that the configuration fits every message that carries it.

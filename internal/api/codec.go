@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
 )
 
 // encodedMessage is a received message that the codec does not decode or copy.

@@ -3,8 +3,8 @@ package api
 import (
 	"context"
 
-	"steadykv/internal/frontend"
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 // connection is what the services remember about a client connection.

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/requestid"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/config"
-	"steadykv/internal/grpcserver"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 func TestDelegatedTokenHasNoLoginProof(t *testing.T) {

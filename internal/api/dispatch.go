@@ -12,13 +12,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/gateway"
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/lockservice"
-	"steadykv/internal/requestid"
-	"steadykv/internal/serving"
-	"steadykv/internal/watch"
-	"steadykv/internal/watchrelay"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/api/lockservice"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // errNeedsPeer is returned by a handler that changed nothing and sent nothing,

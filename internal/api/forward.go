@@ -18,13 +18,13 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/gateway"
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/config"
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // startWatchServer serves the Watch method with handler until the test ends, and returns an in-process connection to it.

@@ -7,9 +7,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/gateway"
-	"steadykv/internal/grpcserver"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // A gRPC client receives each message whole, and does not reveal its size first. So a member

@@ -12,14 +12,14 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/gateway"
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/raft"
-	"steadykv/internal/serving"
-	"steadykv/internal/transport"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // The paths of steadykv's own endpoints.

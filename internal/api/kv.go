@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/member"
-	"steadykv/internal/mvcc"
-	"steadykv/internal/pool"
-	"steadykv/internal/state"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // oversizedKey marks the context of a KV request above MaxRequestBytes. As in

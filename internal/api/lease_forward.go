@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/member"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // renewalForwardTimeout is the time after which forwarded renewals are repeated, perhaps on another peer.

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
 )
 
 // IssueTicket implements lockservice.TicketAuthority.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/grpcserver"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/netip"
 
-	"steadykv/internal/grpcserver"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // loginSourceKey has the client's address and port in a login that a member forwards. Earlier releases neither send nor read it.

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/member"
-	"steadykv/internal/mvcc"
-	"steadykv/internal/state"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // maintenanceService leaves Downgrade unimplemented: there is no older version to return to.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"steadykv/internal/member"
-	"steadykv/internal/serving"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // serverCounters are the metrics that are not specific to a method.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"steadykv/internal/frontend"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 const (

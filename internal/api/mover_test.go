@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/frontend"
-	"steadykv/internal/routing"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 // countMoves grants the allowances of decision at now, and spends that of queue.

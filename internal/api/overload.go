@@ -12,11 +12,11 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/processors"
-	"steadykv/internal/requestid"
-	"steadykv/internal/routing"
+	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/processors"
-	"steadykv/internal/routing"
+	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/member"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func (s *Server) registerProbes(mux *http.ServeMux) {

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/member"
-	"steadykv/internal/mvcc"
-	"steadykv/internal/state"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // convertReadError returns the error of a handler whose read of the store failed with err.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"steadykv/internal/wait"
-	"steadykv/internal/watchrelay"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/client/watchrelay"
 )
 
 // This file has what a member does for a watch stream whose caller is a watchrelay.Relay.

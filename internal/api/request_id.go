@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/requestid"
-	"steadykv/internal/state"
-	"steadykv/internal/version"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 var (

@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/grpcwire"
-	"steadykv/internal/member"
-	"steadykv/internal/requestid"
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
 // answerFirstCall serves conn, and ends its first call with the frames of addAnswer.

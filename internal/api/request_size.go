@@ -4,7 +4,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"steadykv/internal/admission"
+	"steadykv.example/steadykv/internal/base/admission"
 )
 
 // estimateDecodedBytes returns the memory of the decoded form of request and of its command.

@@ -3,8 +3,8 @@ package api
 import (
 	"errors"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/mvcc"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 // A read may exceed its reservation by 1/reservationSlackDivisor, so each repetition reserves that much more.

@@ -6,9 +6,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/gateway"
-	"steadykv/internal/mvcc"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 func TestCompressedCopyIsReservedOnceAndCausesNoRefusal(t *testing.T) {

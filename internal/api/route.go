@@ -7,9 +7,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/member"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 const (

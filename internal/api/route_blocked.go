@@ -5,9 +5,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/routing"
 )
 
 // This file has what a member that can neither serve nor forward does with clientv3. It cannot know whether

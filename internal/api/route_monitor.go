@@ -10,8 +10,8 @@ import (
 	grpchealth "google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"steadykv/internal/member"
-	"steadykv/internal/routing"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // peerPollInterval is how often the forwarding target is selected outside ModeServe.

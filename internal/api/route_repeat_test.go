@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/member"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func TestOnlyCallsThatChangedNothingAreRepeated(t *testing.T) {

@@ -24,17 +24,17 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/config"
-	"steadykv/internal/frontend"
-	"steadykv/internal/gateway"
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/lockservice"
-	"steadykv/internal/member"
-	"steadykv/internal/requestid"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/api/lockservice"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/frontend"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // Options has what a Server needs besides its flags.

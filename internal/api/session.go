@@ -9,11 +9,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/member"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // sessionCall is what a watch session needs of its grpcserver.Call.

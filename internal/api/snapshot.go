@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/admission"
-	"steadykv/internal/backup"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/storage/backup"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
 )
 
 // errStreamMoved makes a client resume its stream, on another member if it has one.

@@ -7,10 +7,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/frontend"
-	"steadykv/internal/raft"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 const (

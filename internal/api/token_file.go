@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 // The extensions of simple tokens are saved in the data directory, for a restart after which no peer knows them.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"steadykv/internal/auth"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 const maxTokenImportAge = 5 * time.Second

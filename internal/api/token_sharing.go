@@ -7,12 +7,12 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/requestid"
-	"steadykv/internal/routing"
-	"steadykv/internal/serving"
-	"steadykv/internal/transport"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // maxTokenImportWait counts from the last time that the member was unavailable. It covers a fetch and its first retry.

@@ -15,13 +15,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/keyrange"
-	"steadykv/internal/member"
-	"steadykv/internal/serving"
-	"steadykv/internal/wait"
-	"steadykv/internal/watch"
-	"steadykv/internal/watchrelay"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (

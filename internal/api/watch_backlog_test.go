@@ -7,8 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/watch"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/watch"
 )
 
 // yieldingCall lets the receiving side run during each SendMsg.

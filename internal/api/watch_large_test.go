@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/watch"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/watch"
 )
 
 func TestLargeDeleteReachesWatchesWithoutBeingQueued(t *testing.T) {

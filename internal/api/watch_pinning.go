@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/serving"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // resumptionMargin is the lifetime that a token needs for its client to resume a stream's watches on another member.

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/serving"
-	"steadykv/internal/watchrelay"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/client/watchrelay"
 )
 
 // relayedWatch is the session of a watch stream whose client may not resume it. It starts

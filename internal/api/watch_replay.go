@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"steadykv/internal/serving"
+	"steadykv.example/steadykv/internal/api/serving"
 )
 
 // maxReplayWait bounds waitForReplayedRequest, because a stream need not have a request.

@@ -5,8 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/wait"
-	"steadykv/internal/watch"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/kv/watch"
 )
 
 const (

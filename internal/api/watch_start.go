@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/base/wait"
 )
 
 // watchCreationDelay is the pause before another attempt to create a watch without a start revision.

@@ -20,13 +20,13 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/grpcserver"
-	"steadykv/internal/keyrange"
-	"steadykv/internal/member"
-	"steadykv/internal/mvcc"
-	"steadykv/internal/serving"
-	"steadykv/internal/version"
-	"steadykv/internal/watch"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 // watchFixture serves watches of a real store over gRPC, without a member.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/base/wait"
 )
 
 // Garbage can arrive faster than maintenance frees it, and a disk that it fills has no room for

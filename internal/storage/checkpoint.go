@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // After a sync, a checkpoint writes for syncSpacingFactor times as long before the

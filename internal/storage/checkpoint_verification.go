@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"time"
 
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 // verificationInterval is how long a checkpoint stays unread. A busy member replaces

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 const (

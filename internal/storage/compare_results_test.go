@@ -10,11 +10,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/version"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 const comparedValue = "compared value"

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 // errCrashed is the result of every disk operation from the crash point on.

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 // Creation is a new data directory. It is locked until Close, and Open refuses it unless Finish has succeeded.

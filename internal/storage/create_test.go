@@ -4,10 +4,10 @@ import (
 	"errors"
 	"testing"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 // A creation is interrupted before each of its changes in turn, including those that remove its files after an error.

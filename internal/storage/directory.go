@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"steadykv/internal/version"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // The names in a data directory.

@@ -10,11 +10,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/snapshot"
-	"steadykv/internal/state"
-	"steadykv/internal/version"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/snapshot"
 )
 
 var repairedStatus = raft.Status{IsPromoted: true, DiskStatus: raft.DiskVerified}

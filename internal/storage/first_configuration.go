@@ -1,6 +1,6 @@
 package storage
 
-import "steadykv/internal/raft"
+import "steadykv.example/steadykv/internal/consensus/raft"
 
 // firstConfigurationName holds the argument of WriteFirstConfiguration. Releases before 0.4.0 ignore it.
 const firstConfigurationName = "first-configuration"

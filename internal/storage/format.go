@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"steadykv/internal/version"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wire"
 )
 
 // The version of the format file is the highest cluster version whose records the

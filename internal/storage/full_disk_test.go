@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/raft"
-	"steadykv/internal/snapshot"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage/snapshot"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // stepMaintenanceAndWriter tolerates a full disk.

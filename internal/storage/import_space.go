@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"steadykv/internal/state"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 // importDiscardShare is the share of the capacity above which an import discards the member's earlier keys.

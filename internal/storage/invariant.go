@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"steadykv/internal/version"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 // ErrBrokenInvariant is wrapped by errors about data that passes its checksums and

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // Without its last segment, a log looks like that of an earlier moment. So a small file names a

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 func newFixtureOnDisk(t *testing.T) *fixture {

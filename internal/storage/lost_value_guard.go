@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 // Release 0.2.0 quarantines its directory when it reads a damaged value or a placeholder. If no member

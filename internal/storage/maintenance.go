@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // MarkerValue is how far a run of a member has synced its log. The zero value

@@ -14,7 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 const (

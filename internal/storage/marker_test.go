@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 func TestRebootedDiskStaysUnverifiedUntilAHardStateSaysSo(t *testing.T) {

@@ -1,6 +1,6 @@
 package storage
 
-import "steadykv/internal/vfs"
+import "steadykv.example/steadykv/internal/base/vfs"
 
 // overdueRunCount is the number of runs without a checkpoint after which Open frees the garbage.
 const overdueRunCount = 2

@@ -3,9 +3,9 @@ package storage
 import (
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/raft"
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestOverwrittenVersionRiseKeepsFormatVersion(t *testing.T) {

@@ -1,6 +1,6 @@
 package storage
 
-import "steadykv/internal/wire"
+import "steadykv.example/steadykv/internal/base/wire"
 
 // peerURLsName holds the list of WritePeerURLs. Releases before 0.4.0 ignore it.
 const peerURLsName = "peer-urls"

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // maxQuarantineCount bounds the directories that did not open and await one repair.

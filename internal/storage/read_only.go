@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 var errNoState = errors.New("it holds no readable state")

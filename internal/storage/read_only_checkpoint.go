@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // maxSearchedBlockBytes bounds the cost of testing an offset for the start of a block.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 // readOnlyFiles presents the files of a data directory, of a quarantine, or of an

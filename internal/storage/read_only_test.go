@@ -4,10 +4,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // FuzzSalvage reads data as a checkpoint, as two intact blocks of one, and as a segment.

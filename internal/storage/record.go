@@ -3,10 +3,10 @@ package storage
 import (
 	"encoding/binary"
 
-	"steadykv/internal/pool"
-	"steadykv/internal/raft"
-	"steadykv/internal/wal"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // The first byte of a log record's header is its type. The directory's format

@@ -3,8 +3,8 @@ package storage
 import (
 	"errors"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // RecoveryFile names a file of recovery entries. Releases before 0.4.0 ignore these files.

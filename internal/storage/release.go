@@ -3,7 +3,7 @@ package storage
 import (
 	"time"
 
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 // Returning space to the file system can stall the log's syncs, above all on a

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 func TestBusyStoreReusesItsFilesAndDoesNotGrow(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/state"
-	"steadykv/internal/wal"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // entryOverheadBytes is the memory of an entry besides its data.

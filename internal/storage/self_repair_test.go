@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 func (f *fixture) failReads(unreadablePath string) {

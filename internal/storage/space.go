@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/state"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wal"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 // ErrCorrupt is wrapped by errors that report damage to synced data.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/snapshot"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage/snapshot"
 )
 
 // catchUp is a member that lags behind a source with the same model.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/state"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 // A repair is a cycle of the cleaner. It copies every value out of the damaged

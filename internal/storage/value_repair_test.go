@@ -8,12 +8,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/snapshot"
-	"steadykv/internal/state"
-	"steadykv/internal/version"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/snapshot"
 )
 
 // singlePeer is an mvcc.Peers that calls another store directly.

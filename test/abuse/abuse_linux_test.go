@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/bench/abuse"
-	"steadykv/internal/bench/testbed"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/abuse"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

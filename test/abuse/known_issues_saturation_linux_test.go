@@ -3,8 +3,8 @@ package abuse
 import (
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // Concurrent tests can starve one member more than its peers, and a starved leader is replaced.

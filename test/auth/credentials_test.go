@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/testcert"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var (

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // startLaggingCluster returns the contexts of two users, and a follower that lags behind the leader.

@@ -16,8 +16,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

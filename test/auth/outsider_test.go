@@ -18,12 +18,12 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"steadykv/internal/api"
-	"steadykv/internal/localcluster"
-	"steadykv/internal/pool"
-	"steadykv/internal/testcert"
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var rejectedPacketsPattern = regexp.MustCompile(`\nsteadykv_network_peer_rejected_packets_total [1-9]`)

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // describeTree returns the modification time and the content's hash of everything in directory, by path.

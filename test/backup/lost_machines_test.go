@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // restoreSurvivors restores two survivors of five, which keep their flags, and a new machine, which is last in restored.

@@ -7,8 +7,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/backup"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/storage/backup"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // Step 4 of the migration in docs/backup.md must reveal every revision that a watch has received.

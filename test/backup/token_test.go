@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // A member that was started with only the variables of `etcdctl member add` has the default token.

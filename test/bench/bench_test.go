@@ -13,8 +13,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/bench/testbed"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
+	"steadykv.example/steadykv/test/harness"
 )
 
 type phaseResult struct {

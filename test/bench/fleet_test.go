@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/localcluster"
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const fleetAgentCount = 38 // 19,000 agents at the scale of newBenchCommand.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/localcluster"
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // These tests use etcd, which does not react to a fault, and assert only lower bounds of times.

@@ -3,8 +3,8 @@ package bench_test
 import (
 	"testing"
 
-	"steadykv/internal/bench/load"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 type proxiedResult struct {

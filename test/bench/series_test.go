@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/internal/bench/clients"
-	"steadykv/internal/bench/testbed"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The first two tests use etcd, which moves no stream by itself when CPUs are scarce.

@@ -16,12 +16,12 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/api"
-	"steadykv/internal/routing"
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
-	"steadykv/test/history"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/history"
+	"steadykv.example/steadykv/test/workload"
 )
 
 var (

@@ -4,7 +4,7 @@ import (
 	"syscall"
 	"time"
 
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 // stepsPerDiskError is the number of random steps after which injectDiskErrors adds its own.

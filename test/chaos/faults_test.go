@@ -13,12 +13,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/api"
-	"steadykv/internal/bench/load"
-	"steadykv/internal/transport"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // controlTimeout bounds a request or a wait that the faults may prevent from succeeding.

@@ -8,9 +8,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/requestid"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // injectProxyFault ends before the next step, unlike a member's fault.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // Few seeds reach this state, in which status asks for the operator's command with the code accept_old.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // startLogText is logged once by each start of a member.

@@ -3,7 +3,7 @@ package chaos
 import (
 	"fmt"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"steadykv/internal/bench/clients"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var useEtcd = flag.Bool("etcd", false, "run the clients against etcd, to check the scripts")

@@ -13,10 +13,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	benchclients "steadykv/internal/bench/clients"
-	"steadykv/internal/localcluster"
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/peer/transport"
+	benchclients "steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // censusDelay lets the members learn of each other's clients.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	benchclients "steadykv/internal/bench/clients"
-	"steadykv/test/harness"
+	benchclients "steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func getAddress(member *harness.Member) string {

@@ -10,9 +10,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	benchclients "steadykv/internal/bench/clients"
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	benchclients "steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestCrashBehindHTTP2BalancerAppliesNoPutTwice(t *testing.T) {

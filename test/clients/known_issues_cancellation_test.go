@@ -4,8 +4,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The client is a separate program, so that its panic does not prevent the cleanup of the cluster.

@@ -9,10 +9,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/transport"
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestLossOnAllLinksDelaysNoWatch(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	benchclients "steadykv/internal/bench/clients"
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	benchclients "steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The Makefile selects this test by its prefix, and it is not parallel, so that its busy loops delay no other test.

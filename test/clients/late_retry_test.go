@@ -10,7 +10,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestLateRetryAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestShortCutFailsNoJSONCallBesideAClientOfAName(t *testing.T) {

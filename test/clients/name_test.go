@@ -10,8 +10,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // newClientOfName returns a connected client whose dialer, like that of a DNS name, tries the next of members only after a refusal.

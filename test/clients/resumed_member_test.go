@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // batchingConn returns all input of 50 ms in one read, so that its client, like a busy process, gets a trial's preface together with the GOAWAY.

@@ -10,8 +10,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // delayFirstRequest pauses between the headers of a stream and its request, as a busy process does.

@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/keyrange"
+	"steadykv.example/steadykv/internal/base/keyrange"
 )
 
 // generatedKeys has at most 12 elements. etcd's sort is stable up to that length,

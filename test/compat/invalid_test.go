@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"steadykv/internal/bench/load"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func newPutOperation(key string, valueBytes int) *pb.RequestOp {

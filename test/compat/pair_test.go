@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/bench/load"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // serverPair sends each request to etcd and to steadykv and requires equal results.

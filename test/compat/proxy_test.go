@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // TestThroughProxy repeats tests with a proxy in place of each steadykv member that they call.

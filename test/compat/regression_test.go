@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var overdueLeasePattern = regexp.MustCompile(`(?m)^steadykv_leases_overdue 1$`)

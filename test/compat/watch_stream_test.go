@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/bench/load"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

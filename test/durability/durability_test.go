@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestAcknowledgedWriteIsSyncedOnAMajority(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"os"
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestAddedMemberDoesNotTakeIDFromAnotherDirectory(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/state"
-	"steadykv/internal/storage"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (
@@ -100,7 +100,7 @@ func requireAcknowledgedKeys(t *testing.T, cluster *harness.Cluster) {
 
 func TestUnsupportedEntryStopsMembersUntilTheyAreUpgraded(t *testing.T) {
 	t.Parallel()
-	laterRelease := harness.BuildPatched(t, "later", "../../internal/state/apply.go", applySignature, laterApply)
+	laterRelease := harness.BuildPatched(t, "later", "../../internal/kv/state/apply.go", applySignature, laterApply)
 	data := encodeBatch(state.NewHashCheckCommand())
 	data[0] = unsupportedVersion
 	cluster := startClusterStoppedByEntry(t, data, "version 255", "start a later release")

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestBackupThatAnImportEndsCanBeRepeated(t *testing.T) {

@@ -3,8 +3,8 @@ package faults
 import (
 	"testing"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The injected loss stalls TCP for 200 ms at each write, so the 64 MiB would outlast harness.Timeout.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // The election timeout is as long as a member's whole stop may take.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // progressWrites is the number of writes that shows that a cluster commits.

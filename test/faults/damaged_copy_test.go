@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // While no peer answers, the damaged directory may be the last copy of its intact data.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/api"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // recoverFromFailedSync requires that members, whose syncs fail, restart by themselves

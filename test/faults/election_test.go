@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func waitForWrite(t *testing.T, cluster *harness.Cluster, member *harness.Member) {

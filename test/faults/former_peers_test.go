@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // wipeFounderOfRunningCluster grows a cluster of one to three. It then empties the founder's data directory, without a reboot.

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/member"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // clientv3 repeats a write after a redirect, so one that can still commit must end with another error.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // An empty cluster of one would elect its member, which then deletes the quarantine.

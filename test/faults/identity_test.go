@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // requireRefusedStart starts member, and requires that it exits with expectedText before it is ready or leads.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The leader counts a member's durable index, so a power loss must not lower it.

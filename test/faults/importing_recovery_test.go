@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"testing"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestRecoveryElectsNoCopyThatIsBehindAnImport(t *testing.T) {

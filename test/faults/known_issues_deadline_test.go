@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {

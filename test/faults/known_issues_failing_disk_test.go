@@ -3,9 +3,9 @@ package faults
 import (
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestMemberWhoseSyncsKeepFailingForwardsWrites(t *testing.T) {

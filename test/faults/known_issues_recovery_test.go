@@ -3,7 +3,7 @@ package faults
 import (
 	"testing"
 
-	"steadykv/internal/knownbug"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // The history that the last recovery gives up has two recoveries. Further elections in the last one can hide the bug.

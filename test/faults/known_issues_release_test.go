@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/raft"
-	"steadykv/internal/version"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestRecoveryBesideEarlierReleaseRepeatsNoTerm(t *testing.T) {

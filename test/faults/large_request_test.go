@@ -17,8 +17,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/version"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const largeRequestFlag = "--max-request-bytes=33554432"

@@ -7,10 +7,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/transport"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestHeartbeatIntervalAloneKeepsTheLeader(t *testing.T) {

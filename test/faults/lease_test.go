@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/bench/load"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // Half of the leases are abandoned with a short TTL, and expire together under the next leader.

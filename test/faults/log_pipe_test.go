@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestProcessOutlastsTheReaderOfItsLog(t *testing.T) {

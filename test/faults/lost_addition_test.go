@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/knownbug"
-	"steadykv/internal/localcluster"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // joinByUnsyncedAddition adds a learner to a sole voter, and then starts binary as a member whose addition a kill of that voter loses.

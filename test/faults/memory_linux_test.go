@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/version"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // damageMemory inverts one bit of each copy of pattern in the member's private memory.

@@ -20,12 +20,12 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/backup"
-	"steadykv/internal/mvcc"
-	"steadykv/internal/storage"
-	"steadykv/internal/vfs"
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/storage/backup"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

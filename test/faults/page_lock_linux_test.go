@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestExecutableCannotBePagedOut(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // startGrownCluster returns a cluster of three, as kubeadm forms it, that has the key "old" and is stopped.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The kubeadm manifest of release 0.3.0 has another data directory than the present one.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var exportCommandPattern = regexp.MustCompile("`steadykv (snapshot export [^`]*) FILE`")

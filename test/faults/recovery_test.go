@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // These tests cover the recovery table in docs/consensus.md.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const relayBufferBytes = 256 << 10

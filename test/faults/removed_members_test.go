@@ -3,8 +3,8 @@ package faults
 import (
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // requireCopyIsRefused copies the directory of founder, the sole voter, and lets grow add a voter.

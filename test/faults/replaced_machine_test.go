@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // startClusterWithGenerations returns a cluster in which every member has the key "first",

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/requestid"
-	"steadykv/internal/wire"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func invokeEncoded(t *testing.T, cluster *harness.Cluster, member *harness.Member, method string, request []byte) ([]byte, error) {

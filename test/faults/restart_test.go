@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // requireNoLeader fails if one of members reports a leader within five election timeouts.

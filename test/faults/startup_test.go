@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWrongDataDirectoryIsRefused(t *testing.T) {

@@ -3,9 +3,9 @@ package faults
 import (
 	"testing"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 const importLogText = "imported the current state"

@@ -9,9 +9,9 @@ import (
 	"github.com/klauspost/compress/s2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 func generateIncompressibleValue(byteCount int) []byte {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The member with the lost writes must stop before an import overwrites them.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // failCheckpointReads makes every read of the member's present checkpoint fail with EIO from its next start on.

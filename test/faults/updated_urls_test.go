@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWipedMembersRejoinAfterAllPeerURLsHaveChanged(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

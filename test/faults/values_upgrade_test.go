@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func newPreviousReleaseOptions(t *testing.T) harness.Options {

@@ -3,8 +3,8 @@ package faults
 import (
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // expectOnlyTheLaterWrite calls interrupt between the creation of a watch and its first event.

@@ -3,7 +3,7 @@ package faults
 import (
 	"testing"
 
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // Each kill makes a third of the streams replay history on the other members at once.

@@ -20,11 +20,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/bench/testbed"
-	"steadykv/internal/localcluster"
-	"steadykv/internal/testcert"
-	"steadykv/internal/wait"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
 // Timeout bounds every wait of the harness. It is long, because tests share few CPUs.

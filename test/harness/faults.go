@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"steadykv/internal/api"
-	"steadykv/internal/member"
-	"steadykv/internal/transport"
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/peer/transport"
 )
 
 // Status is the answer to GET /steadykv/status.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/testcert"
+	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
 func TestClusterWithTLSSurvivesLeaderKill(t *testing.T) {

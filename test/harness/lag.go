@@ -6,8 +6,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/transport"
-	"steadykv/internal/vfs"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/peer/transport"
 )
 
 // SmallBufferFlag lets HangDiskUntilForwarding end after a few writes.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 // The parts of a Fault that are injected from outside the process.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"steadykv/internal/version"
+	"steadykv.example/steadykv/internal/base/version"
 )
 
 // Release is an earlier release that this one runs beside.

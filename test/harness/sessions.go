@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"steadykv/internal/requestid"
-	"steadykv/internal/wire"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
 type bytesCodec struct{}

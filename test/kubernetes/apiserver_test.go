@@ -14,9 +14,9 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/internal/testcert"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

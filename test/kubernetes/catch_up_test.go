@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"steadykv/internal/testcert"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // kubeadm gives each API server only the member on its own machine.

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/testcert"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var isFullProxyRun = flag.Bool("full-proxy", false, "run the whole storage suite through a proxy too, and hang each member for 45 s with Kubernetes' default timeouts")

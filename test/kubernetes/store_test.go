@@ -25,7 +25,7 @@ import (
 	"k8s.io/apiserver/pkg/storage/value"
 	"k8s.io/utils/clock"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 var useEtcd = flag.Bool("etcd", false, "run the storage suite against etcd, to check the test's own wiring")

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/member"
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/net/dns/dnsmessage"
 
-	"steadykv/internal/bench/testbed"
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestMain(m *testing.M) {

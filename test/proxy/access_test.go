@@ -23,11 +23,11 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/gateway"
-	"steadykv/internal/localcluster"
-	"steadykv/internal/requestid"
-	"steadykv/internal/testcert"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // secretRequests concern the key "secret", and agentRequests the key "agent/".

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/auth"
-	"steadykv/internal/requestid"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWriteWithAnInvalidTokenIsRefusedWhileAMemberHangs(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/watchrelay"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // Without that progress, the relay's idle watches could not move after a compaction.

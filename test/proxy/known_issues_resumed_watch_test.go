@@ -3,8 +3,8 @@ package proxy_test
 import (
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // TestWatchThatMovesAtCompactRevisionKeepsPreviousValue is the control.

@@ -10,9 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv/internal/replica"
-	"steadykv/internal/requestid"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember(t *testing.T) {

@@ -19,8 +19,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/watchrelay"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // runWithFaults runs test with each signal that takes a member away.

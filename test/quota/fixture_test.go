@@ -13,8 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestJSONWatchesCauseNoRefusedRenewal(t *testing.T) {

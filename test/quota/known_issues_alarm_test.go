@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestAlarmEndsIfForeignFileIsDeletedWhileMembersAreStopped(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // machine is a mount namespace that outlives the restarts of its member.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"steadykv/internal/requestid"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // With a session, members delay the trim after a compaction, and history does not count until the trim.

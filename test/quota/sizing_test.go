@@ -6,7 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/localcluster"
+	"steadykv.example/steadykv/internal/base/localcluster"
 )
 
 // BenchmarkSizing reports the resident memory that each further item takes, once the buffers have their full size.

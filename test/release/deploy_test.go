@@ -11,9 +11,9 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"sigs.k8s.io/yaml"
 
-	"steadykv/internal/config"
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // etcdMetricNames are the metrics that etcd's standard alerts and dashboards use.

@@ -10,8 +10,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"sigs.k8s.io/yaml"
 
-	"steadykv/internal/config"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestProxyPodHasSafeFlagsAndItsFiles(t *testing.T) {

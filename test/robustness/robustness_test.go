@@ -22,8 +22,8 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/time/rate"
 
-	"steadykv/internal/vfs"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/test/harness"
 )
 
 const (

@@ -3,7 +3,7 @@ package upgrade_test
 import (
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // The steps are those of "Changing the membership" in docs/operations.md.

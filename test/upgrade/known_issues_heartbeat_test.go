@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // A leader change can end the bug, because the upgraded member may win.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/knownbug"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // upgradeProgress describes a cluster before one of its upgraded voters is wiped.

@@ -3,8 +3,8 @@ package upgrade_test
 import (
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // Only the wiped directory has the founder's peer URL, because the other two members joined after the founder's removal.

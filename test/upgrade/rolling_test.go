@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/internal/localcluster"
-	"steadykv/internal/version"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 const (

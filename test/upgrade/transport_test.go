@@ -3,9 +3,9 @@ package upgrade_test
 import (
 	"testing"
 
-	"steadykv/internal/transport"
-	"steadykv/test/harness"
-	"steadykv/test/workload"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
 
 // Loss moves each member's channels to UDP, and a wiped disk makes it query its peers and catch up.

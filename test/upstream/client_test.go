@@ -13,8 +13,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/upstream"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // linkFault affects the connections between one client and one member.

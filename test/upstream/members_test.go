@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv/internal/upstream"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestStreamWithoutCallsLeavesAHungMember(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"steadykv/internal/upstream"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/test/harness"
 )
 
 func TestMembershipIsReadWithTheTokenOfAnOpenStream(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv/internal/requestid"
-	"steadykv/internal/testcert"
-	"steadykv/internal/upstream"
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
 )
 
 // waitForRequestIDs is needed because a new cluster starts at version 1.

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv/internal/member"
-	"steadykv/test/harness"
-	"steadykv/test/history"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/history"
 )
 
 // worker is one sequential client.

@@ -14,9 +14,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/wait"
-	"steadykv/test/history"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/history"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv/internal/mvcc"
-	"steadykv/internal/raft"
-	"steadykv/internal/storage"
-	"steadykv/test/harness"
-	"steadykv/test/history"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/history"
 )
 
 // minRevisionGap tells the compaction of a recovery from those that the workload requests.

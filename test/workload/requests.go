@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/test/history"
+	"steadykv.example/steadykv/test/history"
 )
 
 const (

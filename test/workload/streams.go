@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/wait"
-	"steadykv/test/history"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/test/history"
 )
 
 const (

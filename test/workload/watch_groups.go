@@ -7,9 +7,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
-	"steadykv/test/history"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/history"
 )
 
 const watchesPerGroup = 4

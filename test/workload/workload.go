@@ -20,10 +20,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"steadykv/internal/bench/load"
-	"steadykv/internal/wait"
-	"steadykv/test/harness"
-	"steadykv/test/history"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/history"
 )
 
 const (

@@ -1,5 +1,5 @@
 // Replaces test/go.mod in builds with etcd 3.6; see ../etcd_releases.go.
-module steadykv/test
+module steadykv.example/steadykv/test
 
 go 1.26.0
 

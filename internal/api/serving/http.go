@@ -1,0 +1,210 @@
+package serving
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/http2"
+
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/rpc/frontend"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
+)
+
+const (
+	maxHeaderListBytes = 64 << 10
+	// httpStreamWindowBytes is a small part of net/http's connection window, so that
+	// one stream that is not read does not block the others.
+	httpStreamWindowBytes = 64 << 10
+	// jsonExpansionFactor bounds the size of a JSON request relative to its protobuf form.
+	jsonExpansionFactor = 4
+)
+
+// HTTPConfig holds the parameters of StartHTTP.
+type HTTPConfig struct {
+	Settings *config.Config
+	Logger   *slog.Logger
+	Frontend *frontend.Frontend
+	Registry *prometheus.Registry
+	Gateway  *gateway.Gateway
+	// CallServer serves the gRPC calls of HTTP/2 connections.
+	CallServer *grpcserver.Server
+	// NewContext adds the values that CallServer's handlers need to the context of a connection.
+	NewContext func(context.Context, *frontend.Connection) (context.Context, *Connection)
+	// RegisterProbes adds endpoints to all URLs, and RegisterEndpoints to the client URLs.
+	RegisterProbes, RegisterEndpoints func(*http.ServeMux)
+}
+
+// StartHTTP serves the HTTP connections of the client URLs and of the metrics URLs.
+func StartHTTP(c HTTPConfig) []*http.Server {
+	return []*http.Server{
+		c.startServer(c.Frontend.GetHTTPListener(), c.newClientHandler()),
+		c.startServer(c.Frontend.GetMetricsListener(), c.newMonitoringHandler()),
+	}
+}
+
+// httpConnectionKey is the context key of an HTTP request's *Connection.
+type httpConnectionKey struct{}
+
+// GetHTTPConnection returns the connection of a request to a server of StartHTTP.
+func GetHTTPConnection(request *http.Request) *Connection {
+	return request.Context().Value(httpConnectionKey{}).(*Connection)
+}
+
+func (c *HTTPConfig) startServer(listener net.Listener, handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // the frontend has completed TLS
+	server := &http.Server{
+		Protocols:         &protocols,
+		HTTP2:             newHTTP2Config(c.Settings),
+		Handler:           handler,
+		ReadHeaderTimeout: frontend.HandshakeTimeout,
+		IdleTimeout:       10 * time.Minute,
+		MaxHeaderBytes:    maxHeaderListBytes,
+		ErrorLog:          slog.NewLogLogger(c.Logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
+			ctx, conn := c.NewContext(ctx, accepted.(*frontend.Connection))
+			return context.WithValue(ctx, httpConnectionKey{}, conn)
+		},
+	}
+	// The HTTP/2 server in Go 1.26.8's net/http has a data race on SETTINGS_HEADER_TABLE_SIZE, which ends the process.
+	_ = http2.ConfigureServer(server, nil) //nolint:staticcheck // Protocols selects that server. Only a TLSConfig can cause an error.
+	go func() { _ = server.Serve(listener) }()
+	return server
+}
+
+func newHTTP2Config(settings *config.Config) *http.HTTP2Config {
+	result := &http.HTTP2Config{
+		MaxConcurrentStreams:      int(min(cmp.Or(settings.MaxConcurrentStreams, math.MaxInt32), math.MaxInt32)),
+		MaxReceiveBufferPerStream: httpStreamWindowBytes,
+	}
+	if settings.KeepaliveTimeout > 0 {
+		result.SendPingTimeout, result.PingTimeout = settings.KeepaliveInterval, settings.KeepaliveTimeout
+	}
+	return result
+}
+
+// newMonitoringHandler returns the endpoints of --listen-metrics-urls.
+func (c *HTTPConfig) newMonitoringHandler() *http.ServeMux {
+	mux := http.NewServeMux()
+	c.RegisterProbes(mux)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}))
+	return mux
+}
+
+// newClientHandler returns the endpoints of the client URLs.
+func (c *HTTPConfig) newClientHandler() http.HandlerFunc {
+	mux := c.newMonitoringHandler()
+	c.RegisterEndpoints(mux)
+	if c.Settings.EnablePprof {
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	// The gateway limits each request itself, because the body of a stream has any number of them.
+	root := http.NewServeMux()
+	root.Handle("/", http.MaxBytesHandler(mux, int64(GetMaxBodyBytes(c.Settings))))
+	if c.Settings.EnableGateway {
+		for _, prefix := range []string{"/v3/", "/v3beta/", "/v3alpha/"} {
+			root.HandleFunc(prefix, c.serveGateway)
+		}
+	}
+	restricted := restrictAccess(c.Settings, root)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case GetHTTPConnection(request).IsCommandsOnly() && !strings.HasPrefix(path.Clean(request.URL.Path), frontend.CommandPathPrefix):
+			http.Error(writer, "use --listen-client-http-urls for this path", http.StatusNotFound)
+		case grpcserver.IsCall(request):
+			c.CallServer.ServeHTTP(writer, request)
+		default:
+			restricted.ServeHTTP(writer, request)
+		}
+	}
+}
+
+func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Request) {
+	conn := GetHTTPConnection(request)
+	conn.RecordGatewayCall(time.Now())
+	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
+	defer cancel()
+	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName(), ClientAddress: request.RemoteAddr})
+}
+
+// GetMaxBodyBytes returns the limit of an HTTP request's body.
+func GetMaxBodyBytes(settings *config.Config) int {
+	return jsonExpansionFactor * (settings.MaxRequestBytes + messageOverheadBytes)
+}
+
+// WriteVersion answers GET /version. A proxy passes nil for clusterVersion.
+func WriteVersion(writer http.ResponseWriter, clusterVersion *version.Cluster) {
+	WriteJSON(writer, http.StatusOK, struct {
+		Server  string `json:"etcdserver"`
+		Cluster string `json:"etcdcluster"`
+		Storage string `json:"storage"`
+		Release string `json:"steadykv"`
+		// ClusterVersion is a string like the others, because clients decode the object as a map of strings.
+		ClusterVersion *version.Cluster `json:"steadykv_cluster,string,omitempty"`
+	}{version.Etcd, version.EtcdCluster, version.EtcdCluster, version.Release, clusterVersion})
+}
+
+// restrictAccess applies --host-whitelist and --cors. A browser's request from
+// another origin is refused unless --cors names it, since a simple POST needs no preflight.
+func restrictAccess(settings *config.Config, next http.Handler) http.HandlerFunc {
+	isListed := func(list []string, item string) bool {
+		return slices.Contains(list, "*") || slices.Contains(list, item)
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		hostname := (&url.URL{Host: request.Host}).Hostname()
+		isLoopback := net.ParseIP(hostname).IsLoopback()
+		conn := GetHTTPConnection(request)
+		isPlainTCP := !conn.UsesTLS() && conn.LocalAddr().Network() == "tcp"
+		if allowed := settings.AllowedHosts; len(allowed) > 0 && isPlainTCP && !isLoopback && !isListed(allowed, hostname) {
+			http.Error(writer, fmt.Sprintf("host %q is not in --host-whitelist", hostname), http.StatusMisdirectedRequest)
+			return
+		}
+		if origin := request.Header.Get("Origin"); origin != "" {
+			if !isListed(settings.CORSOrigins, origin) {
+				http.Error(writer, fmt.Sprintf("origin %q is not in --cors", origin), http.StatusForbidden)
+				return
+			}
+			writer.Header().Set("Access-Control-Allow-Origin", origin)
+			writer.Header().Set("Access-Control-Allow-Methods", "GET, POST, OPTIONS")
+			writer.Header().Set("Access-Control-Allow-Headers", "accept, content-type, authorization")
+			writer.Header().Set("Vary", "Origin")
+			if request.Method == http.MethodOptions {
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	}
+}
+
+// WriteJSON answers a request with value.
+func WriteJSON(writer http.ResponseWriter, statusCode int, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body)
+}

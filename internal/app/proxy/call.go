@@ -1,0 +1,152 @@
+package proxy
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
+)
+
+// The numbers of the fields that are read without decoding.
+const (
+	headerField   = 1 // of every unary response
+	revisionField = 3 // of ResponseHeader
+)
+
+// call is one gRPC call of a client.
+type call struct {
+	*grpcserver.Call
+	caller
+	responseMemory
+	service *service
+	method  *method
+	// gatewayRequest is nil unless the responses will be converted to JSON.
+	gatewayRequest *gateway.Request
+	// startTime is the result of MethodCounters.Start.
+	startTime time.Time
+	// isSession is set once a session has taken over the call.
+	isSession bool
+	// parts and buffers hold a response without an allocation.
+	parts   [2]mem.SliceBuffer
+	buffers [2]mem.Buffer
+}
+
+func (s *service) dispatch(m *method, stream *grpcserver.Call) error {
+	from := s.getCaller(stream.Context())
+	c := &call{Call: stream, caller: *from, service: s, method: m, startTime: m.counters.Start()}
+	if from == s.pipeCaller {
+		if c.gatewayRequest = s.gateway.FindRequest(c.Context()); c.gatewayRequest != nil {
+			c.account = c.gatewayRequest.Account
+			c.gatewayRequest.ReleaseProcessor()
+		}
+	}
+	if err := m.serve(c); !c.isSession {
+		return c.finish(err)
+	}
+	return nil
+}
+
+// finish counts the end of the call, and returns the error for the client.
+func (c *call) finish(err error) error {
+	c.releaseResponse()
+	code := codes.OK
+	if err != nil {
+		code, err = serving.ConvertError(c.Call, c.hasSocket, err)
+		err = serving.PreventLeaseRetry(c.Context(), c.method.fullName, err)
+		err = serving.PreserveWatches(c.Context(), c.method.fullName, err)
+	}
+	c.method.counters.Finish(c.startTime, code)
+	return err
+}
+
+// getMetadata returns all that a member learns about the caller.
+func (c *call) getMetadata() upstream.Metadata {
+	return upstream.Metadata{
+		Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context()),
+		AcceptsProof: (c.method.fullName == pb.Auth_Authenticate_FullMethodName || c.method.fullName == pb.Watch_Watch_FullMethodName) && serving.IsClientV3(c.Context()),
+	}
+}
+
+// receiveRequest returns the only request of the call, which the caller frees.
+func (c *call) receiveRequest() (mem.Buffer, error) {
+	request, err := c.Receive()
+	if err == nil {
+		c.method.counters.ReceivedMessages.Add(1)
+	}
+	return request, err
+}
+
+func (c *call) serveUnary() error {
+	request, err := c.receiveRequest()
+	if err != nil {
+		return err
+	}
+	defer request.Free()
+	response, err := c.callWithinBudget(request.ReadOnlyData())
+	if err != nil {
+		return err
+	}
+	if urls := c.service.settings.AdvertiseClientURLs; len(urls) > 0 && c.method.fullName == pb.Cluster_MemberList_FullMethodName {
+		if response.Data, err = replaceClientURLs(response.Data, config.FormatURLs(urls)); err != nil {
+			return err
+		}
+	}
+	// After an error, net/http may still read the buffer.
+	if err = c.sendResponse(response.Data, nil); err == nil {
+		response.Release()
+	}
+	return err
+}
+
+// callCluster makes a unary call with the caller's credentials.
+func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
+	previous := c.service.seenRevision.Load()
+	response, err := c.cluster.CallWithLeaderSearch(c.Context(), upstream.Request{
+		Method: fullMethodName, Metadata: c.getMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.reserveResponse,
+	})
+	if name := c.method.serviceName; err == nil && (name == pb.KV_ServiceDesc.ServiceName || name == pb.Lease_ServiceDesc.ServiceName) {
+		c.service.recordRevision(previous, readRevision(response.Data))
+	}
+	return response, err
+}
+
+func readRevision(response []byte) int64 {
+	return int64(wire.FindField(response, headerField, revisionField).Varint)
+}
+
+func replaceClientURLs(encoded []byte, urls []string) ([]byte, error) {
+	var response pb.MemberListResponse
+	if err := proto.Unmarshal(encoded, &response); err != nil {
+		return nil, err
+	}
+	for _, listed := range response.Members {
+		// A member that has not started has no URL.
+		if len(listed.ClientURLs) > 0 {
+			listed.ClientURLs = urls
+		}
+	}
+	return proto.Marshal(&response)
+}
+
+// sendResponse sends the concatenation of head and tail. An error ends the call.
+func (c *call) sendResponse(head, tail []byte) error {
+	c.method.counters.SentMessages.Add(1)
+	c.parts, c.buffers = [2]mem.SliceBuffer{head, tail}, [2]mem.Buffer{&c.parts[0], &c.parts[1]}
+	err := c.sendCounted(c.buffers[:])
+	if err != nil {
+		c.Interrupt(err)
+	} else {
+		clear(c.parts[:])
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package proxy
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/client/upstream"
+)
+
+// responseMemory is what a call holds of the budget for responses. A stream holds one response at a time,
+// so a client that does not read stops the member's stream instead of filling a queue.
+type responseMemory struct {
+	reserved admission.Reservation
+}
+
+func (c *call) releaseResponse() {
+	if c.reserved.Release(); c.gatewayRequest != nil {
+		c.gatewayRequest.ReleaseUnsentMessage()
+	}
+}
+
+// countMemory returns the memory of an encoded response of byteCount bytes, with its copies.
+func (c *call) countMemory(byteCount int) int64 {
+	switch {
+	case c.gatewayRequest != nil && !c.method.stream.ServerStreams:
+		return (1 + gateway.CopyCount) * int64(byteCount)
+	case c.IsCompressed():
+		return 2 * int64(byteCount)
+	}
+	return int64(byteCount)
+}
+
+// reserveResponse waits until a response of byteCount bytes may be buffered.
+func (c *call) reserveResponse(byteCount int) (err error) {
+	clients, heldBytes := c.service.clients, c.reserved.GetByteCount()
+	memoryBytes := c.countMemory(byteCount)
+	isConverted := c.gatewayRequest != nil && c.method.stream.ServerStreams
+	if isConverted {
+		memoryBytes *= gateway.CopyCount
+	}
+	switch maxBytes := clients.GetMaxResponseBytes(); {
+	case memoryBytes > maxBytes:
+		return status.Errorf(codes.ResourceExhausted,
+			"steadykv: the response needs %d bytes of memory, and this proxy allows %d; use a limit, RangeStream or watch fragments", memoryBytes, maxBytes)
+	case isConverted:
+		return c.gatewayRequest.ReserveMessage(memoryBytes)
+	case heldBytes > 0:
+		// A second member answers too. Calls that wait while they hold a reservation could deadlock.
+		total := clients.Responses.Add(c.account, heldBytes+memoryBytes)
+		c.reserved.Release()
+		c.reserved = total
+		return nil
+	}
+	c.reserved, err = clients.Responses.Reserve(c.Context(), c.account, memoryBytes)
+	return err
+}
+
+// callWithinBudget is callCluster for the call's own request. A response up to upstream.UnreservedResponseBytes
+// arrives without a reservation, so the call starts only if one would fit. A Range whose response
+// does not fit after all is repeated with a reservation.
+func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
+	responses := c.service.clients.Responses
+	probe, err := responses.Reserve(c.Context(), c.account, upstream.UnreservedResponseBytes)
+	if probe.Release(); err != nil {
+		return nil, err
+	}
+	response, err := c.callCluster(c.method.fullName, request)
+	if err != nil || c.method.fullName != pb.KV_Range_FullMethodName || len(response.Data) <= admission.IncludedResponseBytes || c.reserved.GetByteCount() > 0 {
+		return response, err
+	}
+	byteCount, isReserved := len(response.Data), false
+	if c.reserved, isReserved = responses.TryReserve(c.account, c.countMemory(byteCount)); isReserved {
+		return response, nil
+	}
+	response.Release()
+	if err := c.reserveResponse(byteCount); err != nil {
+		return nil, err
+	}
+	return c.callCluster(c.method.fullName, request)
+}
+
+// sendCounted sends a response, and counts the memory that was not reserved while the client is slow to take it.
+func (c *call) sendCounted(response mem.BufferSlice) error {
+	heldBytes := c.countMemory(response.Len())
+	var unreservedBytes int64
+	if c.method.stream.ServerStreams {
+		// The member fills the stream's window meanwhile. A larger response is in
+		// c.reserved, which belongs to the goroutine that reads the member's stream.
+		unreservedBytes = upstream.UnreservedResponseBytes + min(heldBytes, upstream.UnreservedResponseBytes)
+	} else {
+		unreservedBytes = heldBytes - c.reserved.GetByteCount()
+	}
+	if unreservedBytes > admission.IncludedResponseBytes {
+		unreserved := c.service.clients.Responses.Add(c.account, unreservedBytes)
+		defer unreserved.Release()
+	}
+	response, err := c.Compress(response)
+	if err != nil {
+		return err
+	}
+	if c.gatewayRequest != nil && !c.method.stream.ServerStreams {
+		c.gatewayRequest.TakeReservation(&c.reserved)
+	} else if c.gatewayRequest != nil {
+		c.gatewayRequest.RecordMessage(response.Len())
+	}
+	if c.hasSocket && max(heldBytes, unreservedBytes) > admission.IncludedResponseBytes {
+		return c.SendReserved(response, c.account)
+	}
+	return c.Send(response)
+}

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"crypto/rand"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// The log exceeds --max-unsynced-bytes, so the member catches up in routing.ModeForward.
+func TestWipedMemberIsReadyOnlyWithDurableData(t *testing.T) {
+	t.Parallel()
+	leader, followers := findLeader(startCluster(t, 3, "--max-unsynced-bytes=16777216"))
+	client, value := newClient(leader), make([]byte, 1<<20)
+	requireValue(rand.Read(value))
+	for range 32 {
+		requireValue(client.Put(newContext(t), "key", string(value)))
+	}
+	commitIndex, wiped := leader.getStatus().CommitIndex, followers[0]
+	_ = wiped.stop()
+	if err := os.RemoveAll(wiped.getDataDirectory()); err != nil {
+		t.Fatal(err)
+	}
+	wiped.start()
+	waitUntil(t, "the wiped member answers", func() bool { return wiped.getStatus().Phase != "" })
+	wiped.setFaults(api.Faults{Disk: vfs.DiskFault{SyncDelay: 200 * time.Millisecond}})
+	waitUntil(t, "every readiness signal passes", func() bool {
+		var signals []string
+		select {
+		case <-wiped.ready:
+			signals = append(signals, "READY=1")
+		default:
+		}
+		for _, path := range []string{"/health", "/readyz"} {
+			if code, _ := wiped.request(http.MethodGet, path, ""); code == http.StatusOK {
+				signals = append(signals, path)
+			}
+		}
+		if status := wiped.getStatus(); len(signals) > 0 && (status.DurableIndex < commitIndex || status.DiskStatus != raft.DiskVerified.String()) {
+			t.Fatalf("%v passed with a %s disk at index %d, expected a verified one at %d", signals, status.DiskStatus, status.DurableIndex, commitIndex)
+		}
+		return len(signals) == 3
+	})
+}

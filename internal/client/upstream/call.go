@@ -1,0 +1,313 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/client/hedging"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/rpc/grpcclient"
+	"steadykv.example/steadykv/internal/rpc/grpcwire"
+)
+
+const (
+	// defaultTimeout ends a call without a deadline that no member is working on. It is a member's own.
+	defaultTimeout = 10 * time.Second
+	// maxTokenBytes keeps one caller's headers from ending a connection that all share.
+	maxTokenBytes = grpcwire.MaxHeaderListBytes / 2
+)
+
+var errResponseCount = fmt.Errorf("%w: a unary call succeeded without exactly one response", grpcclient.ErrLost)
+
+// Call returns the encoded response, which the caller releases, or a gRPC status error. A call
+// that may have changed something, but has no answer, ends with "request timed out".
+func (c *Cluster) Call(ctx context.Context, request Request) (*pool.Buffer, error) {
+	if err := request.Metadata.validate(); err != nil {
+		return nil, err
+	}
+	kind := classifyRequest(request.Method, request.Body)
+	if kind == hedging.KindWrite {
+		return c.write(ctx, request)
+	}
+	response, _, err := c.execute(ctx, operation{Request: request, kind: kind})
+	return response, err
+}
+
+func (m Metadata) validate() error {
+	if len(m.Token) > maxTokenBytes || !httpguts.ValidHeaderFieldValue(m.Token) {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	return nil
+}
+
+// getProxyValue returns the value of requestid.ProxyKey for a call to m. It requires the cluster's mutex.
+func getProxyValue(m *hedging.Member, acceptsRedirect bool) string {
+	switch {
+	case !acceptsRedirect:
+		return requestid.ProxyWithoutAlternative
+	case m.Endpoint.IsPreferred():
+		return requestid.ProxyOnSameMachine
+	}
+	return requestid.ProxyWithAlternative
+}
+
+func newHeader(ctx context.Context, method string, caller Metadata, proxyValue string, lateAfter time.Duration) grpcclient.Header {
+	var leaderValue, lateValue, proofValue string
+	if caller.AcceptsProof {
+		proofValue = "1"
+	}
+	if caller.RequiresLeader {
+		leaderValue = rpctypes.MetadataHasLeader
+	}
+	if lateAfter > 0 {
+		lateValue = strconv.FormatInt(lateAfter.Microseconds(), 10)
+	}
+	deadline, _ := ctx.Deadline()
+	return grpcclient.Header{Method: method, Deadline: deadline, Metadata: [...]hpack.HeaderField{
+		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
+		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
+	}}
+}
+
+// operation is what execute sends.
+type operation struct {
+	Request
+	kind hedging.Kind
+	// id precedes the body, unless it is the zero value.
+	id requestid.ID
+	// subject is the member on trial, or nil.
+	subject *hedging.Member
+}
+
+// execution runs the copies of one operation on the caller's goroutine. It is reused.
+type execution struct {
+	operation
+	cluster *Cluster
+	state   hedging.Call
+	copies  [hedging.MaxCopies]struct {
+		stream   *grpcclient.Stream
+		member   *hedging.Member
+		response *pool.Buffer
+	}
+	// response and err are those of the latest copy that ended.
+	response *pool.Buffer
+	err      error
+	// isRetired is set once the cluster has confirmed that no copy takes effect. It is asked at most once.
+	isRetired, hasTriedRetirement bool
+
+	changed chan struct{}
+	timer   *time.Timer
+}
+
+var executions = sync.Pool{New: func() any { return &execution{changed: make(chan struct{}, 1), timer: time.NewTimer(defaultTimeout)} }}
+
+// execute returns VerdictPending with its error if the call ended for a reason other than its copies.
+func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buffer, verdict hedging.Verdict, err error) {
+	if ctx.Err() != nil {
+		return nil, hedging.VerdictPending, convertContextError(ctx)
+	}
+	x := executions.Get().(*execution)
+	x.operation, x.cluster = op, c
+	verdict, err = x.run(ctx)
+	x.timer.Stop()
+	response, isSending := x.response, x.isSending()
+	c.mutex.Lock()
+	if verdict != hedging.VerdictAnswered && x.state.MayHaveEffect() && !x.isRetired && (op.kind == hedging.KindWrite || op.kind == hedging.KindOnce) {
+		err = c.explainUnknownOutcome(err)
+	} else if err == nil {
+		c.offerToken(op.Metadata.Token)
+	}
+	if gracePeriod := c.policy.GetGracePeriod(&x.state); gracePeriod > 0 && !isSending {
+		c.unlock()
+		time.AfterFunc(gracePeriod, x.finishAfterGracePeriod)
+	} else {
+		x.finishAndUnlock()
+	}
+	return response, verdict, err
+}
+
+// explainUnknownOutcome returns an error that neither looks like a refusal nor makes clientv3 repeat the write.
+func (c *Cluster) explainUnknownOutcome(err error) error {
+	if converted := status.Convert(err); converted.Code() == codes.Unavailable && strings.Contains(converted.Message(), " committed") {
+		return err
+	}
+	c.unknownOutcomeCount++
+	return rpctypes.ErrGRPCTimeout
+}
+
+func convertContextError(ctx context.Context) error {
+	if cause := context.Cause(ctx); errors.Is(cause, ErrMoved) || errors.Is(cause, ErrClosed) {
+		return cause
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
+	c, startTime := x.cluster, time.Now()
+	_, hasDeadline := ctx.Deadline()
+	if c.mutex.Lock(); x.subject != nil {
+		x.state = c.policy.NewTrial(x.subject, startTime)
+	} else {
+		x.state = c.policy.NewCall(x.kind, startTime)
+		x.state.IsLight = x.IsLight
+	}
+	for now := startTime; ; now = time.Now() {
+		step := c.policy.Advance(&x.state, now)
+		c.startPings(step.Pings)
+		target, proxyValue := c.findLink(step.Target), getProxyValue(step.Target, step.AcceptsRedirect)
+		c.unlock()
+		switch {
+		case step.Verdict != hedging.VerdictPending:
+			return step.Verdict, x.err
+		case c.ctx.Err() != nil:
+			return hedging.VerdictPending, ErrClosed
+		case target != nil:
+			x.sendCopy(ctx, target, proxyValue, step)
+		case step.Target != nil, !hasDeadline && x.state.CountPendingCopies() == 0 && now.Sub(startTime) >= defaultTimeout:
+			// The first case is the trial of a member whose connection has just been closed.
+			return hedging.VerdictPending, rpctypes.ErrGRPCTimeout
+		}
+		x.timer.Reset(step.WakeTime.Sub(now))
+		select {
+		case <-x.timer.C:
+		case <-ctx.Done():
+			return hedging.VerdictPending, convertContextError(ctx)
+		case <-x.changed:
+			if err := x.collectOutcomes(); err != nil {
+				return hedging.VerdictPending, err
+			}
+			if x.retireAfterDenial(ctx); x.isRetired {
+				return hedging.VerdictRefused, x.err
+			}
+		}
+		c.mutex.Lock()
+	}
+}
+
+// retireAfterDenial retires the ID of a write that one member has denied, while the copy at another may take effect.
+// The denial could not be returned otherwise, because that copy may have been authorized earlier.
+func (x *execution) retireAfterDenial(ctx context.Context) {
+	if x.kind != hedging.KindWrite || x.hasTriedRetirement || !isAuthError(x.err) || !x.state.MayHaveEffect() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	request := Request{Method: requestid.RetireMethod, Body: requestid.AppendID(nil, x.id)}
+	response, _, err := x.cluster.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	response.Release()
+	x.isRetired, x.hasTriedRetirement = err == nil, true
+}
+
+func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue string, step hedging.Step) {
+	preamble := make([]byte, 0, requestid.IDBytes)
+	if x.id != (requestid.ID{}) {
+		preamble = requestid.AppendID(preamble, x.id)
+	}
+	x.copies[step.CopyIndex].member = step.Target
+	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, proxyValue, step.LateAfter), preamble, x.Body, x.changed)
+}
+
+// collectOutcomes records the copies that have ended, up to the first answer. Its error is that of ReserveResponse.
+func (x *execution) collectOutcomes() error {
+	for index := range x.copies {
+		for sent := &x.copies[index]; sent.stream != nil; {
+			event := sent.stream.Receive()
+			if event == (grpcclient.Event{}) {
+				break
+			}
+			if event.LargeBytes > 0 {
+				if err := x.reserveResponse(event.LargeBytes); err != nil {
+					return err
+				}
+				sent.stream.AcceptMessage(event.LargeBytes)
+			} else if event.Message != nil && sent.response == nil {
+				sent.response = event.Message
+			} else if x.endCopy(index, event.Err) == hedging.OutcomeAnswer {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (x *execution) reserveResponse(byteCount int) error {
+	if x.ReserveResponse == nil {
+		return nil
+	}
+	return x.ReserveResponse(byteCount)
+}
+
+// endCopy takes the error that ended the stream of a copy, or nil after a second response.
+func (x *execution) endCopy(index int, err error) hedging.Outcome {
+	sent, outcome := &x.copies[index], hedging.OutcomeAnswer
+	switch isSuccess := errors.Is(err, io.EOF); {
+	case isSuccess && sent.response != nil:
+		x.response, x.err, sent.response = sent.response, nil, nil
+	case isSuccess || err == nil:
+		err = errResponseCount
+		fallthrough
+	default:
+		if outcome, x.err = ClassifyError(x.kind, err), err; outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
+			x.err = rpctypes.ErrGRPCTimeout
+		}
+	}
+	x.closeCopy(index)
+	c := x.cluster
+	c.update(func(now time.Time) {
+		if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			c.leaderSearch.recordError(now, c.policy.GetStallTimeout())
+			c.policy.SuspectMember(sent.member, now)
+		}
+		c.policy.RecordOutcome(&x.state, index, outcome, now)
+	})
+	return outcome
+}
+
+func (x *execution) closeCopy(index int) {
+	if sent := &x.copies[index]; sent.stream != nil {
+		sent.stream.Close()
+		sent.response.Release()
+		sent.stream, sent.response = nil, nil
+	}
+}
+
+// isSending reports whether a copy still uses the caller's request.
+func (x *execution) isSending() bool {
+	for _, sent := range x.copies {
+		if sent.stream != nil && sent.stream.IsSending() {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *execution) finishAfterGracePeriod() {
+	x.response, x.ReserveResponse = nil, func(int) error { return context.Canceled }
+	_ = x.collectOutcomes()
+	x.response.Release()
+	x.cluster.mutex.Lock()
+	x.finishAndUnlock()
+}
+
+func (x *execution) finishAndUnlock() {
+	x.cluster.policy.FinishCall(&x.state, time.Now())
+	x.cluster.unlock()
+	for index := range x.copies {
+		x.closeCopy(index)
+	}
+	*x = execution{changed: x.changed, timer: x.timer}
+	executions.Put(x)
+}

@@ -1,0 +1,177 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"steadykv.example/steadykv/internal/client/hedging"
+)
+
+const (
+	defaultRefreshInterval = 90 * time.Second
+	// warningInterval is the shortest time between two warnings in the log.
+	warningInterval = 5 * time.Second
+)
+
+var discardingLogger = slog.New(slog.DiscardHandler)
+
+// Cluster executes the decisions of a hedging.Policy. It is safe for concurrent use, and
+// its only goroutines while it is idle are the readers of its connections.
+type Cluster struct {
+	config Config
+	// requiresTLS is set if any given endpoint uses TLS. No endpoint without it is learned then.
+	requiresTLS bool
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+
+	// mutex guards the fields below. It is released by unlock.
+	mutex  sync.Mutex
+	policy *hedging.Policy
+	// links has the open connections, including those of retired members.
+	links []*link
+	// maintenanceTimer is set for maintenanceTime.
+	maintenanceTimer, refreshTimer *time.Timer
+	maintenanceTime                time.Time
+	// needsToken is set if the membership must be read with a caller's token.
+	needsToken bool
+	sessions   sessions
+	// lastErr is the latest failure of an endpoint.
+	lastErr                       error
+	warningTime, routeFailureTime time.Time
+	unknownOutcomeCount           uint64
+	leaderSearch                  leaderSearch
+}
+
+// New returns a Cluster that connects in the background.
+func New(config Config) (*Cluster, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no endpoint is given")
+	}
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	config.Logger, config.RefreshInterval = cmp.Or(config.Logger, discardingLogger), cmp.Or(config.RefreshInterval, defaultRefreshInterval)
+	c := &Cluster{config: config}
+	var urls []string
+	for _, text := range config.Endpoints {
+		parsed, err := parseEndpoint(text, config.TLS != nil)
+		if err != nil {
+			return nil, err
+		}
+		urls, c.requiresTLS = append(urls, parsed.String()), c.requiresTLS || parsed.usesTLS()
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.update(func(now time.Time) {
+		if c.policy = hedging.New(urls, rand.Uint64(), now); config.IsLocal != nil {
+			c.policy.PreferLocalMember(config.IsLocal)
+		}
+		c.maintenanceTimer, c.refreshTimer = time.AfterFunc(0, c.maintain), time.AfterFunc(c.drawRefreshDelay(), c.refresh)
+	})
+	return c, nil
+}
+
+// update calls change with the mutex.
+func (c *Cluster) update(change func(now time.Time)) {
+	c.mutex.Lock()
+	defer c.unlock()
+	change(time.Now())
+}
+
+func (c *Cluster) unlock() {
+	if wakeTime := c.policy.GetWakeTime(); !wakeTime.Equal(c.maintenanceTime) && !wakeTime.IsZero() && c.ctx.Err() == nil {
+		c.maintenanceTime = wakeTime
+		c.maintenanceTimer.Reset(time.Until(wakeTime))
+	}
+	c.mutex.Unlock()
+}
+
+func (c *Cluster) maintain() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.maintenanceTime = (time.Time{}); c.ctx.Err() != nil {
+		return
+	}
+	previousID := c.policy.GetClusterID()
+	plan := c.policy.Maintain(time.Now())
+	if id := c.policy.GetClusterID(); id != previousID && previousID != 0 {
+		c.config.Logger.Warn("the endpoints now belong to another cluster", "previous", fmt.Sprintf("%x", previousID), "cluster", fmt.Sprintf("%x", id))
+		c.sessions.slots, c.sessions.unsupportedTime = hedging.Slots{}, time.Time{}
+	}
+	for _, e := range plan.Dials {
+		go c.connect(e)
+	}
+	for _, m := range plan.Trials {
+		go c.runTrial(m)
+	}
+	for _, m := range plan.Retired {
+		if m.Err != nil {
+			c.recordError(m.Endpoint, m.Err)
+		}
+		c.findLink(m).retire()
+	}
+	for _, l := range c.links {
+		if len(l.routes) > 0 {
+			l.moveRoutes(time.Now())
+		}
+	}
+}
+
+// recordError requires the mutex.
+func (c *Cluster) recordError(e *hedging.Endpoint, err error) {
+	if c.lastErr = fmt.Errorf("%s: %w", e.URL, err); time.Since(c.warningTime) >= warningInterval && c.ctx.Err() == nil {
+		c.warningTime = time.Now()
+		go c.config.Logger.Warn("not using an endpoint", "endpoint", e.URL, "error", err)
+	}
+}
+
+// CheckReady returns nil if a member is connected and answers, and otherwise the reason.
+func (c *Cluster) CheckReady() error {
+	c.mutex.Lock()
+	defer c.unlock()
+	switch {
+	case c.ctx.Err() != nil:
+		return ErrClosed
+	case c.policy.IsReady():
+		return nil
+	case c.policy.SelectMember() != nil:
+		return errors.New("no connected member serves calls")
+	case c.lastErr != nil:
+		return fmt.Errorf("no member is connected: %w", c.lastErr)
+	}
+	return errors.New("no member is connected yet")
+}
+
+// GetStatistics returns a copy of the counters.
+func (c *Cluster) GetStatistics() Statistics {
+	c.mutex.Lock()
+	defer c.unlock()
+	counts := c.policy.Statistics
+	statistics := Statistics{
+		Calls: counts.Calls, HedgedCopies: counts.HedgedCopies, FailoverCopies: counts.FailoverCopies, Dials: counts.Dials, Switches: counts.Switches,
+		UnknownOutcomes: c.unknownOutcomeCount, SessionsOpened: c.sessions.openedCount, HasRequestIDs: c.sessions.unsupportedTime.IsZero(),
+	}
+	for _, m := range c.policy.ListMembers() {
+		statistics.Endpoints = append(statistics.Endpoints, m.Endpoint.URL)
+	}
+	return statistics
+}
+
+// Close ends all calls, routes and connections.
+func (c *Cluster) Close() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.cancel(ErrClosed)
+	c.maintenanceTimer.Stop()
+	c.refreshTimer.Stop()
+	for _, l := range c.links {
+		l.endRoutes(ErrClosed)
+		l.Close(ErrClosed)
+	}
+}

@@ -1,0 +1,222 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/client/hedging"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/rpc/grpcclient"
+)
+
+const (
+	// dialTimeout is gRPC's. A member that paces a fleet's handshakes counts on it.
+	dialTimeout = 20 * time.Second
+	// deadTimeout closes a connection on which nothing is answered.
+	deadTimeout = 20 * time.Second
+	// streamResponseTimeout starts pings if no data follows a stream's request, at most once per streamPingInterval.
+	streamResponseTimeout, streamPingInterval = 25 * time.Millisecond, 100 * time.Millisecond
+	// pingMethod exists on no server, so each answers it without a handler. Servers limit HTTP/2's own pings.
+	pingMethod = "/" + requestid.ServiceName + "/Ping"
+)
+
+var errDead = errors.New("the member has not answered for " + deadTimeout.String())
+
+// link is the connection of a hedging.Member.
+type link struct {
+	*grpcclient.Connection
+	cluster *Cluster
+	member  *hedging.Member
+	// The cluster's mutex guards the fields up to idleReadCount.
+	routes    map[*Route]struct{}
+	isRetired bool
+	// hasMovableRoutes is false only if all routes have a JWT.
+	hasMovableRoutes bool
+	// hasFinalRoutes is false only if all routes without a JWT accept a redirect.
+	hasFinalRoutes bool
+	// idleReadCount is the result of CountReads when idleTimer last fired. That runs while idleTimeout is not 0.
+	idleReadCount uint64
+	idleTimer     *time.Timer
+	idleTimeout   atomic.Int64
+
+	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
+	responseTimer *time.Timer
+	awaitedRead   atomic.Uint64
+
+	// overflowLock has the size 1, and guards overflow.
+	overflowLock *semaphore.Weighted
+	overflow     []*grpcclient.Connection
+}
+
+// findLink requires the mutex. It returns nil only for a retired member.
+func (c *Cluster) findLink(m *hedging.Member) *link {
+	for _, l := range c.links {
+		if l.member == m {
+			return l
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) connect(e *hedging.Endpoint) {
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	connection, identity, roundTrip, err := c.dialMember(ctx, e.URL)
+	c.update(func(now time.Time) {
+		if err = cmp.Or(err, context.Cause(c.ctx)); err == nil {
+			c.needsToken = c.needsToken || len(identity.Members) == 0
+			c.addLink(connection, c.policy.RecordConnection(e, identity, roundTrip, now))
+			return
+		}
+		if connection != nil {
+			connection.Close(err)
+		}
+		c.policy.RecordDialFailure(e, now)
+		if c.recordError(e, err); len(c.policy.ListMembers()) == 1 {
+			// The endpoint's member may have been replaced.
+			go c.readMembership("")
+		}
+	})
+}
+
+// dialMember returns a connection to url, its identity, and the time that the request for that took.
+func (c *Cluster) dialMember(ctx context.Context, url string) (*grpcclient.Connection, hedging.Identity, time.Duration, error) {
+	// The policy has only URLs that were parsed before.
+	target, _ := parseEndpoint(url, false)
+	connection, err := c.dial(ctx, target)
+	if err != nil {
+		return nil, hedging.Identity{}, 0, err
+	}
+	requestTime := time.Now()
+	identity, err := c.fetchIdentity(ctx, connection, target)
+	if err != nil {
+		connection.Close(err)
+		return nil, identity, 0, err
+	}
+	return connection, identity, time.Since(requestTime), nil
+}
+
+func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connection, error) {
+	network, settings := "tcp", grpcclient.Config{Authority: target.address}
+	if target.isUnix() {
+		network, settings.Authority = "unix", target.getHost()
+	}
+	if target.usesTLS() {
+		settings.TLS = cmp.Or(c.config.TLS.Clone(), &tls.Config{})
+		settings.TLS.ServerName, settings.TLS.NextProtos = cmp.Or(settings.TLS.ServerName, target.getHost()), []string{"h2"}
+		if c.config.GetAuthorities != nil {
+			settings.TLS.RootCAs = c.config.GetAuthorities()
+		}
+	}
+	conn, err := c.config.Dial(ctx, network, target.address)
+	if err != nil {
+		return nil, err
+	}
+	return grpcclient.Connect(ctx, conn, settings)
+}
+
+func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) {
+	l := &link{Connection: connection, cluster: c, member: m, overflowLock: semaphore.NewWeighted(1)}
+	l.responseTimer = time.AfterFunc(streamResponseTimeout, l.checkResponse)
+	l.responseTimer.Stop()
+	l.idleTimer = time.AfterFunc(maxIdleTimeout, l.checkIdle)
+	l.idleTimer.Stop()
+	c.links = append(c.links, l)
+	context.AfterFunc(connection.Context(), func() {
+		c.update(func(now time.Time) {
+			if cause := context.Cause(connection.Context()); !l.isRetired {
+				c.policy.RemoveMember(m, cause, now)
+				c.recordError(m.Endpoint, cause)
+				l.retire()
+			}
+		})
+	})
+}
+
+// retire requires the mutex. The connection stays open for its calls, as long as the member answers.
+func (l *link) retire() {
+	l.isRetired = true
+	l.endRoutes(ErrMoved)
+	l.CloseWhenIdle()
+	l.superviseRetirement(0)
+	if l.member.Err != nil && l.cluster.policy.IsReady() {
+		// The member may have been replaced, and the others may follow before the next refresh.
+		go l.cluster.readMembership("")
+	}
+}
+
+func (l *link) superviseRetirement(previousReadCount uint64) {
+	c, readCount := l.cluster, l.CountReads()
+	if readCount == previousReadCount {
+		l.Close(errDead)
+	}
+	if l.IsClosed() {
+		c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+		return
+	}
+	go l.ping()
+	time.AfterFunc(deadTimeout, func() { c.update(func(time.Time) { l.superviseRetirement(readCount) }) })
+}
+
+func (l *link) endRoutes(cause error) {
+	for r := range l.routes {
+		r.cancel(cause)
+	}
+	l.routes = nil
+}
+
+// startPings requires the mutex.
+func (c *Cluster) startPings(members []*hedging.Member) {
+	for _, m := range members {
+		go c.findLink(m).ping()
+	}
+}
+
+func (l *link) ping() {
+	if pingConnection(l.Connection) {
+		l.cluster.update(func(now time.Time) { l.cluster.policy.RecordPing(l.member, now) })
+	}
+}
+
+// pingConnection closes connection and returns false if a ping is unanswered after deadTimeout.
+func pingConnection(connection *grpcclient.Connection) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
+	defer cancel()
+	response, err := fetchResponse(ctx, connection, pingMethod, nil)
+	response.Release()
+	if _, hasStatus := status.FromError(err); !hasStatus && ctx.Err() != nil {
+		connection.Close(errDead)
+		return false
+	}
+	return true
+}
+
+// expectResponse says that a stream awaits data, so that a proxy without calls notices a silent member too.
+func (l *link) expectResponse() {
+	if nextRead := l.CountReads() + 1; l.awaitedRead.Swap(nextRead) != nextRead {
+		l.responseTimer.Reset(streamResponseTimeout)
+	}
+}
+
+// suspectIfStalled starts the trials of a member that may answer pings, but has left a stream waiting for waitDuration.
+func (l *link) suspectIfStalled(waitDuration time.Duration) {
+	l.cluster.update(func(now time.Time) {
+		if policy := l.cluster.policy; !l.member.IsSuspect() && waitDuration >= policy.GetStallTimeout() {
+			policy.SuspectMember(l.member, now)
+		}
+	})
+}
+
+func (l *link) checkResponse() {
+	if c := l.cluster; l.awaitedRead.Swap(0) > l.CountReads() {
+		c.update(func(now time.Time) { c.startPings(c.policy.StartPings(streamPingInterval, now)) })
+	}
+}

@@ -1,0 +1,193 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/client/hedging"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/rpc/grpcclient"
+)
+
+// minRestoredRevision tells a cluster that a restore has bumped from one that was founded empty by mistake.
+const minRestoredRevision = 1_000_000_000
+
+var (
+	membershipRequest = encodeConstant(&pb.MemberListRequest{Linearizable: true})
+	// emptyWatchRequest creates no watch. Its refusal is the one response with a header that needs no user.
+	emptyWatchRequest = encodeConstant(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")},
+	}})
+	// trialRequest needs a quorum, and a member that has applied all commits. So does a member's denial of it.
+	trialRequest = encodeConstant(&pb.RangeRequest{Key: []byte("health"), CountOnly: true})
+)
+
+func encodeConstant(message proto.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// decodeResponse releases response.
+func decodeResponse(response *pool.Buffer, message proto.Message) error {
+	defer response.Release()
+	if err := proto.Unmarshal(response.Data, message); err != nil {
+		return status.Errorf(codes.Internal, "steadykv: decode a member's response: %v", err)
+	}
+	return nil
+}
+
+// fetchResponse returns the first response to a call without a caller.
+func fetchResponse(ctx context.Context, connection *grpcclient.Connection, method string, request []byte) (*pool.Buffer, error) {
+	header, changed := newHeader(context.Background(), method, Metadata{}, requestid.ProxyWithoutAlternative, 0), make(chan struct{}, 1)
+	var stream *grpcclient.Stream
+	if method == pb.Watch_Watch_FullMethodName {
+		stream = connection.StartStream(header, changed, nil)
+		stream.Send(request)
+	} else {
+		stream = connection.StartCall(header, nil, request, changed)
+	}
+	defer stream.Close()
+	for {
+		if event := stream.Receive(); event.Message != nil || event.Err != nil {
+			return event.Message, event.Err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func isAuthError(err error) bool {
+	return slices.Contains([]codes.Code{codes.InvalidArgument, codes.Unauthenticated, codes.PermissionDenied}, status.Code(err))
+}
+
+func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Connection, source endpoint) (hedging.Identity, error) {
+	var list pb.MemberListResponse
+	response, err := fetchResponse(ctx, connection, pb.Cluster_MemberList_FullMethodName, nil)
+	if err == nil {
+		err = decodeResponse(response, &list)
+	} else if isAuthError(err) {
+		list.Header, err = fetchHeader(ctx, connection)
+	}
+	if err == nil && list.Header.GetClusterId() == 0 {
+		err = errors.New("the response has none")
+	}
+	if err != nil {
+		return hedging.Identity{}, fmt.Errorf("read the cluster ID: %w", err)
+	}
+	identity := hedging.Identity{ClusterID: list.Header.ClusterId, MemberID: list.Header.MemberId, Members: c.convertMembers(&list, source.isLocal())}
+	var currentID uint64
+	c.update(func(time.Time) { currentID = c.policy.GetClusterID() })
+	if currentID != 0 && currentID != identity.ClusterID {
+		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
+		identity.IsRestored = header.GetRevision() >= minRestoredRevision
+	}
+	return identity, nil
+}
+
+// fetchHeader needs no user. Unlike that of MemberList, the header has a revision.
+func fetchHeader(ctx context.Context, connection *grpcclient.Connection) (*pb.ResponseHeader, error) {
+	var refusal pb.WatchResponse
+	response, err := fetchResponse(ctx, connection, pb.Watch_Watch_FullMethodName, emptyWatchRequest)
+	if err == nil {
+		err = decodeResponse(response, &refusal)
+	}
+	return refusal.Header, err
+}
+
+// convertMembers leaves out the URLs that would expose tokens. Unless the cluster is on
+// this machine, it also leaves out the local ones, at which the proxy itself may listen.
+func (c *Cluster) convertMembers(list *pb.MemberListResponse, isLocal bool) (members []hedging.Advertisement) {
+	for _, m := range list.Members {
+		advertised := hedging.Advertisement{MemberID: m.ID}
+		for _, url := range m.ClientURLs {
+			if e, err := parseEndpoint(url, false); err == nil && (e.usesTLS() || !c.requiresTLS) && (isLocal || !e.isLocal()) {
+				advertised.URLs = append(advertised.URLs, e.String())
+			}
+		}
+		if !m.IsLearner {
+			members = append(members, advertised)
+		}
+	}
+	return members
+}
+
+func (c *Cluster) drawRefreshDelay() time.Duration {
+	return c.config.RefreshInterval/2 + rand.N(c.config.RefreshInterval)
+}
+
+// refresh is the only traffic of an idle proxy.
+func (c *Cluster) refresh() {
+	c.update(func(now time.Time) { c.startPings(c.policy.StartPings(c.config.RefreshInterval/2, now)) })
+	c.readMembership("")
+	c.update(func(time.Time) {
+		if c.ctx.Err() == nil {
+			c.refreshTimer.Reset(c.drawRefreshDelay())
+		}
+	})
+}
+
+// offerToken requires the mutex. A token is used only beside its owner's call or stream, because each use extends its life.
+func (c *Cluster) offerToken(token string) {
+	if c.needsToken && token != "" {
+		c.needsToken = false
+		go c.readMembership(token)
+	}
+}
+
+func (c *Cluster) readMembership(token string) {
+	ctx, cancel := context.WithTimeout(c.ctx, defaultTimeout)
+	defer cancel()
+	var list pb.MemberListResponse
+	request := Request{Method: pb.Cluster_MemberList_FullMethodName, Metadata: Metadata{Token: token}, Body: membershipRequest}
+	response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindScan})
+	if err == nil {
+		err = decodeResponse(response, &list)
+	}
+	c.update(func(now time.Time) {
+		if m := c.policy.SelectMember(); err == nil && m != nil && list.Header.GetClusterId() == c.policy.GetClusterID() {
+			source, _ := parseEndpoint(m.Endpoint.URL, false)
+			c.policy.SetMembership(c.convertMembers(&list, source.isLocal()), now)
+		}
+		if c.needsToken = isAuthError(err) && token == ""; c.needsToken {
+			c.offerToken(c.findStreamToken())
+		}
+	})
+}
+
+// findStreamToken returns the token of a random open stream, or "". It requires the mutex.
+func (c *Cluster) findStreamToken() string {
+	for _, l := range c.links {
+		for r := range l.routes {
+			if r.metadata.Token != "" {
+				return r.metadata.Token
+			}
+		}
+	}
+	return ""
+}
+
+func (c *Cluster) runTrial(m *hedging.Member) {
+	var timeout time.Duration
+	c.update(func(time.Time) { timeout = c.policy.GetStallTimeout() })
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	// The policy evaluates the outcome.
+	response, _, _ := c.execute(ctx, operation{Request: Request{Method: pb.KV_Range_FullMethodName, Body: trialRequest}, kind: hedging.KindRead, subject: m})
+	response.Release()
+}

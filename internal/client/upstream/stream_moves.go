@@ -1,0 +1,84 @@
+package upstream
+
+import (
+	"strings"
+	"time"
+
+	"steadykv.example/steadykv/internal/kv/auth"
+)
+
+const (
+	// A member opens a stream, and creates a watch, in about these times.
+	streamMoveDuration, watchMoveDuration = 50 * time.Microsecond, 5 * time.Microsecond
+	// minIdleTimeout bounds the pings of a proxy whose clients only watch. From
+	// maxIdleTimeout on, their progress requests reveal a silent member as soon.
+	minIdleTimeout, maxIdleTimeout = 50 * time.Millisecond, 500 * time.Millisecond
+	// jwtPrefix is the encoding of the `{"` and the letter with which a JWT's header begins.
+	jwtPrefix = "eyJ"
+	// minTokenLifetime is the time for which a JWT must remain valid, so that a move can create its watches again.
+	minTokenLifetime = 2 * time.Second
+)
+
+// hasJWT reports whether the token may have expired while its stream was open, so that a move would end the stream.
+func (m Metadata) hasJWT() bool {
+	return strings.HasPrefix(strings.TrimPrefix(m.Token, "Bearer "), jwtPrefix) && strings.Count(m.Token, ".") >= 2
+}
+
+// survivesMove reports whether a stream's token is still valid after a move at now, or its client can log in again.
+func (m Metadata) survivesMove(now time.Time) bool {
+	expiry := auth.ReadStaticExpiry(m.Token)
+	return expiry.IsZero() || expiry.Sub(now) > minTokenLifetime
+}
+
+// moveRoutes ends the routes that should leave the member. It requires the mutex.
+func (l *link) moveRoutes(now time.Time) {
+	c, moveDuration := l.cluster, time.Duration(len(l.routes))*streamMoveDuration
+	if c.config.CountWatches != nil {
+		moveDuration += time.Duration(c.config.CountWatches()) * watchMoveDuration
+	}
+	if c.policy.MustMoveStreams(l.member) {
+		l.endRoutes(ErrMoved)
+	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
+		l.hasMovableRoutes = false
+		l.moveRoutesWhere(func(r *Route) bool { return !r.metadata.hasJWT() })
+	} else if l.hasFinalRoutes && !c.policy.SelectMember().IsSuspect() {
+		// The member keeps these streams while it has no quorum, now or later.
+		l.hasFinalRoutes = false
+		l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect && r.metadata.survivesMove(now.Add(moveDuration)) })
+	}
+}
+
+func (l *link) moveRoutesWhere(isSelected func(*Route) bool) {
+	for r := range l.routes {
+		if isSelected(r) {
+			r.cancel(ErrMoved)
+			delete(l.routes, r)
+		}
+	}
+}
+
+// SetIdleTimeout makes the proxy ping r's member whenever it has sent nothing for timeout, as long as it has a route.
+func (r *Route) SetIdleTimeout(timeout time.Duration) {
+	if timeout = max(timeout, minIdleTimeout); timeout >= maxIdleTimeout {
+		timeout = 0
+	}
+	if r.link.idleTimeout.Swap(int64(timeout)) == 0 && timeout > 0 {
+		r.link.idleTimer.Reset(timeout)
+	}
+}
+
+func (l *link) checkIdle() {
+	c := l.cluster
+	c.update(func(now time.Time) {
+		timeout, readCount := time.Duration(l.idleTimeout.Load()), l.CountReads()
+		if timeout == 0 || len(l.routes) == 0 {
+			l.idleTimeout.Store(0)
+			return
+		}
+		if readCount == l.idleReadCount {
+			c.startPings(c.policy.StartPings(timeout, now))
+		}
+		l.idleReadCount = readCount
+		l.idleTimer.Reset(timeout)
+	})
+}

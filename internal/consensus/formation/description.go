@@ -1,0 +1,74 @@
+package formation
+
+import (
+	"fmt"
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+const descriptionVersion = 2
+
+// AppendDescription appends identity with the fields that no data directory records:
+//
+//	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
+//	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64
+//
+// A reader ignores any later fields.
+func AppendDescription(destination []byte, identity Identity) []byte {
+	destination = appendUint64s(append(destination, descriptionVersion, byte(identity.MaxVersion)), identity.CommitIndex)
+	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
+	destination = wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
+	destination = wire.AppendBool(wire.AppendBool(destination, identity.IsServing), identity.HasUnconfirmedAddition)
+	return appendUint64s(destination, identity.TokenDigest)
+}
+
+// DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
+func DecodeDescription(data []byte) (Identity, error) {
+	if len(data) == 0 || data[0] != descriptionVersion {
+		identity, err := DecodeIdentity(data)
+		identity.FirstConfiguration = identity.Position.Configuration
+		return identity, err
+	}
+	reader := wire.NewReader(data[1:])
+	maxVersion, commitIndex, encodedIdentity, encodedConfiguration := reader.Byte(), reader.Uint64(), reader.Text(), reader.Text()
+	isServing, hasUnconfirmedAddition, tokenDigest := reader.Bool(), reader.Bool(), uint64(0)
+	if reader.Remaining() > 0 {
+		tokenDigest = reader.Uint64()
+	}
+	if err := reader.Err(); err != nil {
+		return Identity{}, fmt.Errorf("decode description: %w", err)
+	}
+	identity, err := DecodeIdentity([]byte(encodedIdentity))
+	if err != nil {
+		return Identity{}, err
+	}
+	if identity.FirstConfiguration, err = raft.DecodeConfiguration([]byte(encodedConfiguration)); err != nil {
+		return Identity{}, err
+	}
+	identity.MaxVersion, identity.CommitIndex, identity.IsServing = version.Cluster(maxVersion), commitIndex, isServing
+	identity.HasUnconfirmedAddition, identity.TokenDigest = hasUnconfirmedAddition, tokenDigest
+	return identity, nil
+}
+
+// IsAddedBy reports whether the member is an initial one, or committed has its addition. Until a member that
+// joined commits a configuration, committed is that of Position, which a peer may have reported before its commit.
+func (i Identity) IsAddedBy(committed *raft.Configuration) bool {
+	return i.Position.Index == 0 || committed != i.Position.Configuration && (committed.FindMember(i.ID) != nil || committed.IsRemoved(i.ID))
+}
+
+// HasToken reports whether the ID of a present or former member shows that the
+// cluster was formed with token. peers adds to the peer URLs that a founder may have had.
+func (i Identity) HasToken(token string, peers []Peer) bool {
+	current := i.Position.Configuration
+	peers = slices.Clone(peers)
+	for _, member := range slices.Concat(current.Members, i.FirstConfiguration.Members) {
+		peers = append(peers, Peer{PeerURLs: member.PeerURLs})
+	}
+	return slices.ContainsFunc(peers, func(peer Peer) bool {
+		id := computeFounderID(token, peer.PeerURLs)
+		return current.FindMember(id) != nil || current.IsRemoved(id)
+	})
+}

@@ -1,0 +1,214 @@
+package formation
+
+import (
+	"fmt"
+	"slices"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// Directory decides whether a formed data directory is that of the cluster which the member's flags describe.
+type Directory struct {
+	Identity Identity
+	// Latest is the configuration at the end of the directory's log.
+	Latest *raft.Configuration
+	// OwnURLs and Others are this member's and the remaining entries of --initial-cluster.
+	OwnURLs []string
+	Others  []Peer
+}
+
+// IsSoleVoter reports whether the member would serve without a message from any other.
+func (d Directory) IsSoleVoter() bool {
+	return d.Latest.CountVoters() == 1 && d.Latest.IsVoter(d.Identity.ID)
+}
+
+// KnowsMember reports whether the directory has the addition of id.
+func (d Directory) KnowsMember(id uint64) bool {
+	return d.Latest.FindMember(id) != nil || d.Latest.IsRemoved(id)
+}
+
+func (d Directory) knowsURLs(peerURLs []string) bool {
+	return FindByPeerURLs(d.Latest, peerURLs) != nil || FindByPeerURLs(d.Identity.Position.Configuration, peerURLs) != nil
+}
+
+// HasOtherAddress reports whether OwnURLs are known, and the directory records no member at them.
+func (d Directory) HasOtherAddress() bool { return len(d.OwnURLs) > 0 && !d.knowsURLs(d.OwnURLs) }
+
+// CountUnknownPeers returns the number of Others at whose peer URLs the directory records no member.
+func (d Directory) CountUnknownPeers() (count int) {
+	for _, peer := range d.Others {
+		if !d.knowsURLs(peer.PeerURLs) {
+			count++
+		}
+	}
+	return count
+}
+
+// CountConfirmations returns the number of answers from the directory's own cluster.
+func (d Directory) CountConfirmations(answers []Identity) (count int) {
+	for _, answer := range answers {
+		if answer.ClusterID == d.Identity.ClusterID {
+			count++
+		}
+	}
+	return count
+}
+
+// CheckCluster fails if another cluster has a member at OwnURLs, and the answers of Others favor that cluster.
+// Members of the directory's cluster may have wrong directories themselves, so only a majority of those decides.
+func (d Directory) CheckCluster(answers []Identity) error {
+	counts, outsiderCounts := map[uint64]int{}, map[uint64]int{}
+	for _, answer := range answers {
+		clusterID, configuration := answer.ClusterID, answer.Position.Configuration
+		if !answer.IsFormed || clusterID == d.Identity.ClusterID || FindByPeerURLs(configuration, d.OwnURLs) == nil {
+			continue
+		}
+		if d.isRestoredAtOwnURLs() && !d.isClaimedBy(answer) {
+			continue
+		}
+		counts[clusterID]++
+		if sender := configuration.FindMember(answer.ID); sender != nil && FindByPeerURLs(d.Latest, sender.PeerURLs) == nil {
+			outsiderCounts[clusterID]++
+		}
+		if counts[clusterID] > (len(d.Others)+1)/2 || outsiderCounts[clusterID] > d.CountConfirmations(answers) {
+			advice := "use this member's own directory, or an empty one"
+			if d.isRestoredAtOwnURLs() {
+				advice = "if a restore has replaced that cluster, stop those members or remove them from --initial-cluster, and keep this directory; otherwise " + advice
+			}
+			return fmt.Errorf("belongs to cluster %x, but the members of --initial-cluster belong to cluster %x; %s", d.Identity.ClusterID, clusterID, advice)
+		}
+	}
+	return nil
+}
+
+// isRestoredAtOwnURLs reports whether Others may still list the cluster that the directory's own has replaced.
+func (d Directory) isRestoredAtOwnURLs() bool {
+	return d.Identity.StateDigest != 0 && !d.HasOtherAddress()
+}
+
+// isClaimedBy reports whether the cluster of answer, which has a member at OwnURLs, is more than the remains of a replaced one:
+// it serves, or has added a member there that has not started. A sole voter accepts any answer, because no peer confirms its directory.
+func (d Directory) isClaimedBy(answer Identity) bool {
+	return answer.IsServing || FindByPeerURLs(answer.Position.Configuration, d.OwnURLs).Name == "" || d.IsSoleVoter()
+}
+
+// CheckMember fails if the flags describe another member of the directory's cluster: one at OwnURLs that has
+// name, or has not started. answers add the members that joined after the directory last ran.
+func (d Directory) CheckMember(name string, answers []Identity) error {
+	hasOwnURL := func(configuration *raft.Configuration) bool {
+		own := configuration.FindMember(d.Identity.ID)
+		return own != nil && haveCommonURL(own.PeerURLs, d.OwnURLs)
+	}
+	// The flags of its first start may remain after the member has moved, and another has taken its peer URL.
+	if hasOwnURL(d.Latest) || name == d.Identity.Name && hasOwnURL(d.Identity.Position.Configuration) {
+		return nil
+	}
+	other := FindByPeerURLs(d.Latest, d.OwnURLs)
+	for _, answer := range answers {
+		if later := FindByPeerURLs(answer.Position.Configuration, d.OwnURLs); answer.ClusterID == d.Identity.ClusterID && later != nil && !d.KnowsMember(later.ID) {
+			other = later
+		}
+	}
+	if other == nil || other.Name != "" && other.Name != name {
+		return nil
+	}
+	return fmt.Errorf("belongs to member %x, but the peer URLs %q are those of member %x; start an added member on an empty directory, "+
+		"or, to move member %[1]x, remove member %[3]x and run `etcdctl member update`", d.Identity.ID, d.OwnURLs, other.ID)
+}
+
+// IsOutdatedBy reports whether answer shows that a sole voter's directory, which ends at lastIndex, is an old
+// copy. A longer log alone does not: a learner can have entries that the voter sent and never synced.
+func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
+	return d.LacksSender(answer) || answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || d.LacksPromotion(answer, lastIndex))
+}
+
+// LacksSender reports whether answer is from a member of the directory's cluster whose committed addition the directory lacks.
+// A member can join by an addition that a crash then loses, so an unconfirmed one counts only beside another unknown voter.
+func (d Directory) LacksSender(answer Identity) bool {
+	return answer.ClusterID == d.Identity.ClusterID && !d.KnowsMember(answer.ID) && (!answer.HasUnconfirmedAddition || d.lacksVoter(answer, answer.ID))
+}
+
+// lacksVoter reports whether answer has a voter other than excludedID whose addition the directory lacks.
+func (d Directory) lacksVoter(answer Identity, excludedID uint64) bool {
+	return slices.ContainsFunc(answer.Position.Configuration.Members, func(member raft.Member) bool {
+		return !member.IsLearner && member.ID != excludedID && !d.KnowsMember(member.ID)
+	})
+}
+
+// LacksPromotion reports whether answer proves that a learner of the directory, which ends at lastIndex, has become a voter.
+// A log has at most one uncommitted change of the voters, and loses it before it commits a later entry of this member.
+func (d Directory) LacksPromotion(answer Identity, lastIndex uint64) bool {
+	promotionCount := 0
+	for _, member := range d.Latest.Members {
+		if member.IsLearner && answer.Position.Configuration.IsVoter(member.ID) {
+			promotionCount++
+		}
+	}
+	return promotionCount > 1 || promotionCount == 1 && (d.lacksVoter(answer, 0) || answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
+}
+
+// HasSilentLearner reports whether Others lists a learner, which may have become a voter, and answers has none from it.
+func (d Directory) HasSilentLearner(answers []Identity) bool {
+	return slices.ContainsFunc(d.Others, func(peer Peer) bool {
+		member := FindByPeerURLs(d.Latest, peer.PeerURLs)
+		return member != nil && member.IsLearner && !slices.ContainsFunc(answers, func(answer Identity) bool {
+			if answer.IsFormed {
+				return answer.ClusterID == d.Identity.ClusterID && answer.ID == member.ID
+			}
+			// A peer without data has no write that the directory lacks.
+			sender := answer.Position.Configuration.FindMember(answer.ID)
+			return sender != nil && haveCommonURL(sender.PeerURLs, member.PeerURLs)
+		})
+	})
+}
+
+// MayBeForeign reports whether the directory records none of the listed peer URLs, and none of answers confirms it.
+func (d Directory) MayBeForeign(answers []Identity) bool {
+	return len(d.Others) > 0 && d.CountUnknownPeers() == len(d.Others) && d.HasOtherAddress() && d.CountConfirmations(answers) == 0
+}
+
+// MayBeOfOtherMember reports whether the directory has another name and address than the flags, and answers
+// lacks the current membership that CheckMember needs. A peer without a commit may answer with its first one.
+func (d Directory) MayBeOfOtherMember(name string, answers []Identity) bool {
+	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSoleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(answers, func(answer Identity) bool {
+		// Releases before 0.4.0 report neither field.
+		return answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > 0 || answer.MaxVersion == 0)
+	})
+}
+
+// MayBeOutdated reports whether this is a sole voter's directory, and Others has a peer that may have been added later.
+// recordedURLs has the peer URLs of former members. It is nil if only releases before 0.4.0 have run on the directory.
+func (d Directory) MayBeOutdated(answers []Identity, recordedURLs []string) bool {
+	// A peer without data has no write that the directory lacks.
+	explainedURLs := slices.Clone(recordedURLs)
+	for _, answer := range answers {
+		if sender := answer.Position.Configuration.FindMember(answer.ID); sender != nil && !answer.IsFormed {
+			explainedURLs = append(explainedURLs, sender.PeerURLs...)
+		}
+	}
+	unexplained := slices.DeleteFunc(slices.Clone(d.Others), func(peer Peer) bool {
+		return FindByPeerURLs(d.Latest, peer.PeerURLs) != nil || haveCommonURL(peer.PeerURLs, explainedURLs)
+	})
+	if recordedURLs == nil {
+		return d.IsSoleVoter() && d.exceedsRemovedMembers(unexplained)
+	}
+	return d.IsSoleVoter() && len(unexplained) > 0
+}
+
+// exceedsRemovedMembers reports whether some of peers cannot be former members.
+// Names and peer URLs are known only for those of the directory's first configuration.
+func (d Directory) exceedsRemovedMembers(peers []Peer) bool {
+	first, excessCount := d.Identity.Position.Configuration, 0
+	for _, peer := range peers {
+		hasName := slices.ContainsFunc(first.Members, func(member raft.Member) bool { return member.Name == peer.Name && d.Latest.IsRemoved(member.ID) })
+		if !hasName && FindByPeerURLs(first, peer.PeerURLs) == nil {
+			excessCount++
+		}
+	}
+	for _, id := range d.Latest.RemovedIDs {
+		if first.FindMember(id) == nil {
+			excessCount--
+		}
+	}
+	return excessCount > 0
+}

@@ -1,0 +1,188 @@
+// Package formation decides whether a member with a new data directory forms a
+// cluster or joins one. It has no I/O.
+//
+// Each initial member durably records a random nonce. Once it has seen every
+// nonce it records their hash as the tentative cluster ID, and once every member
+// reports that ID the cluster is formed. A wiped member has a new nonce, so it
+// can neither pass for a founder nor start a second cluster while any formed
+// member exists.
+package formation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// ErrNotAdded means that a cluster answered, but does not list this member's
+// peer URLs. The answer may come from a member that lags.
+var ErrNotAdded = errors.New("this member is not part of the running cluster")
+
+// Peer is one member named by --initial-cluster.
+type Peer struct {
+	Name     string
+	PeerURLs []string
+}
+
+// NewIdentity returns the identity of a new directory for the member name of peers.
+func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (Identity, error) {
+	identity := Identity{Name: name, Nonce: nonce, StateDigest: stateDigest}
+	var members []raft.Member
+	for _, peer := range peers {
+		peerURLs := slices.Sorted(slices.Values(peer.PeerURLs))
+		id := computeFounderID(token, peerURLs)
+		if slices.ContainsFunc(members, func(other raft.Member) bool { return other.ID == id }) {
+			return Identity{}, fmt.Errorf("--initial-cluster lists the peer URLs %q twice", peerURLs)
+		}
+		members = append(members, raft.Member{ID: id, Name: peer.Name, PeerURLs: peerURLs})
+		if peer.Name == name {
+			identity.ID = id
+		}
+	}
+	if identity.ID == 0 {
+		return Identity{}, fmt.Errorf("--initial-cluster has no member with --name=%q", name)
+	}
+	identity.Position.Configuration = raft.NewConfiguration(members)
+	return identity, nil
+}
+
+func computeFounderID(token string, peerURLs []string) uint64 {
+	return xxhash.Sum64(wire.AppendStrings(wire.AppendString(nil, token), slices.Sorted(slices.Values(peerURLs)))) | 1
+}
+
+// ListRestoredPeers returns the members that were given to the restore of recorded, if there are several and one of them
+// has name and any of ownURLs. As in etcd, they replace the server's list, which can describe the cluster at any earlier time.
+func ListRestoredPeers(recorded Identity, name string, ownURLs []string) (peers []Peer) {
+	if recorded.StateDigest == 0 || len(recorded.Position.Configuration.Members) == 1 {
+		return nil
+	}
+	isListed := false
+	for _, member := range recorded.Position.Configuration.Members {
+		peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		isListed = isListed || member.Name == name && (len(ownURLs) == 0 || haveCommonURL(member.PeerURLs, ownURLs))
+	}
+	if !isListed {
+		return nil
+	}
+	return peers
+}
+
+// CheckRestored refuses to form a cluster of one from a directory that was
+// restored for several members. etcd keeps the membership given to the restore,
+// so its procedures omit --initial-cluster, and each member would then run alone.
+func CheckRestored(recorded, next Identity) error {
+	if recorded.StateDigest == 0 || len(recorded.Position.Configuration.Members) == 1 || len(next.Position.Configuration.Members) > 1 {
+		return nil
+	}
+	var entries []string
+	for _, member := range recorded.Position.Configuration.Members {
+		for _, url := range member.PeerURLs {
+			entries = append(entries, member.Name+"="+url)
+		}
+	}
+	return fmt.Errorf("the data directory was restored for a cluster of several members; start with --initial-cluster=%s",
+		strings.Join(slices.Sorted(slices.Values(entries)), ","))
+}
+
+// IsFounder reports whether the cluster was formed with this very directory.
+func (i Identity) IsFounder() bool { return slices.Contains(i.FounderNonces, i.Nonce) }
+
+// Advance returns the identity that follows own, given the other members'
+// answers. The caller makes it durable before it answers a query with it.
+// With joinsOnly the member never forms a cluster.
+func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error) {
+	var newest *Identity
+	for i := range answers {
+		if answers[i].IsFormed && (newest == nil || answers[i].Position.Index > newest.Position.Index) {
+			newest = &answers[i]
+		}
+	}
+	switch {
+	case newest != nil:
+		return joinCluster(own, *newest)
+	case joinsOnly:
+		return own, nil
+	}
+	return formCluster(own, answers)
+}
+
+func joinCluster(own, formed Identity) (Identity, error) {
+	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
+	member := FindByPeerURLs(formed.Position.Configuration, peerURLs)
+	// Entries of one name can belong to two members, and the answer can predate the addition of the second.
+	if member == nil || slices.ContainsFunc(peerURLs, func(url string) bool { return !slices.Contains(member.PeerURLs, url) }) {
+		return own, fmt.Errorf("%w: cluster %x has no member with the peer URLs %q; run `etcdctl member add` first, and use all variables that it prints",
+			ErrNotAdded, formed.ClusterID, peerURLs)
+	}
+	if own.StateDigest != 0 && own.StateDigest != formed.StateDigest {
+		return own, fmt.Errorf("the data directory holds a restored backup, but the running cluster %x did not start from that backup; "+
+			"stop all members and restore each from the same file, or empty this directory", formed.ClusterID)
+	}
+	formed.Name, formed.ID, formed.Nonce = own.Name, member.ID, own.Nonce
+	return formed, nil
+}
+
+// FindByPeerURLs returns the member that has any of peerURLs, or nil.
+func FindByPeerURLs(configuration *raft.Configuration, peerURLs []string) *raft.Member {
+	for i, member := range configuration.Members {
+		if haveCommonURL(member.PeerURLs, peerURLs) {
+			return &configuration.Members[i]
+		}
+	}
+	return nil
+}
+
+func haveCommonURL(a, b []string) bool {
+	return slices.ContainsFunc(a, func(url string) bool { return slices.Contains(b, url) })
+}
+
+func formCluster(own Identity, answers []Identity) (Identity, error) {
+	members := own.Position.Configuration.Members
+	hasSameID := func(a, b raft.Member) bool { return a.ID == b.ID }
+	for _, answer := range answers {
+		if !slices.EqualFunc(answer.Position.Configuration.Members, members, hasSameID) {
+			err := fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
+			if own.StateDigest != 0 {
+				err = fmt.Errorf("%w; start every restored member with the same token, because the one given to the restore is ignored", err)
+			}
+			return own, err
+		}
+		if answer.StateDigest != own.StateDigest {
+			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file, with the same release and --bump-revision", answer.Name)
+		}
+	}
+	all := append([]Identity{own}, answers...)
+	var nonces []uint64
+	for _, member := range members {
+		index := slices.IndexFunc(all, func(identity Identity) bool { return identity.ID == member.ID })
+		if index < 0 {
+			return own, nil
+		}
+		nonces = append(nonces, all[index].Nonce)
+	}
+	hashed, clusterVersion := appendUint64s(nil, nonces...), own.MaxVersion
+	for _, answer := range answers {
+		clusterVersion = min(clusterVersion, answer.MaxVersion)
+	}
+	// Founders that agree on the ID then agree on the version.
+	if clusterVersion > version.Cluster1 {
+		hashed = append(hashed, byte(clusterVersion))
+	}
+	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
+	own.IsFormed = !slices.ContainsFunc(answers, func(answer Identity) bool { return answer.ClusterID != own.ClusterID })
+	if own.IsFormed && clusterVersion > version.Cluster1 {
+		configuration := raft.NewConfiguration(members)
+		for i, nonce := range nonces {
+			configuration.Members[i].Generation = nonce
+		}
+		configuration.Version, own.Position.Configuration = clusterVersion, configuration
+	}
+	return own, nil
+}

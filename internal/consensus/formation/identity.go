@@ -1,0 +1,88 @@
+package formation
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+const formatVersion = 1
+
+// Identity is what a data directory records about its member and cluster. With
+// the member's current configuration it is also the answer to a discovery query.
+type Identity struct {
+	Name string
+	ID   uint64
+	// Nonce is random and distinguishes this directory from any earlier or later
+	// directory of the same member.
+	Nonce uint64
+	// StateDigest identifies the restored state that the cluster started from. It is 0 for an empty one.
+	StateDigest uint64
+	// ClusterID is a hash of FounderNonces. It is 0 or tentative until IsFormed.
+	ClusterID     uint64
+	FounderNonces []uint64
+	IsFormed      bool
+	// Position has the membership. Its Index says how recent that is.
+	Position raft.Position
+
+	// Only a description has the remaining fields.
+
+	// MaxVersion is the highest cluster version that the member allows, or 0 if unknown.
+	MaxVersion  version.Cluster
+	CommitIndex uint64
+	// FirstConfiguration is the one with which the directory formed or joined the cluster.
+	FirstConfiguration *raft.Configuration
+	// IsServing is true while the member has a leader, a verified and working disk, and its whole history.
+	IsServing bool
+	// HasUnconfirmedAddition is true until a member that joined knows that its own addition is committed.
+	HasUnconfirmedAddition bool
+	// TokenDigest identifies the --initial-cluster-token of the process, which need not be the cluster's. It is 0 if unknown.
+	TokenDigest uint64
+}
+
+// AppendIdentity appends the encoding of identity:
+//
+//	version byte | name | ID, nonce, state digest, cluster ID uint64 |
+//	founder count uvarint | founder nonces uint64 | is formed bool | position
+func AppendIdentity(destination []byte, identity Identity) []byte {
+	destination = wire.AppendString(append(destination, formatVersion), identity.Name)
+	destination = appendUint64s(destination, identity.ID, identity.Nonce, identity.StateDigest, identity.ClusterID)
+	destination = binary.AppendUvarint(destination, uint64(len(identity.FounderNonces)))
+	destination = wire.AppendBool(appendUint64s(destination, identity.FounderNonces...), identity.IsFormed)
+	return raft.AppendPosition(destination, identity.Position)
+}
+
+func appendUint64s(destination []byte, values ...uint64) []byte {
+	for _, value := range values {
+		destination = binary.LittleEndian.AppendUint64(destination, value)
+	}
+	return destination
+}
+
+// DecodeIdentity decodes the output of AppendIdentity.
+func DecodeIdentity(data []byte) (Identity, error) {
+	reader := wire.NewReader(data)
+	reader.Version("format", formatVersion)
+	identity := Identity{
+		Name: reader.Text(), ID: reader.Uint64(), Nonce: reader.Uint64(), StateDigest: reader.Uint64(), ClusterID: reader.Uint64(),
+	}
+	for range reader.Count() {
+		identity.FounderNonces = append(identity.FounderNonces, reader.Uint64())
+	}
+	identity.IsFormed = reader.Bool()
+	encodedPosition := reader.Raw(reader.Remaining())
+	err := reader.Err()
+	if err == nil {
+		identity.Position, err = raft.DecodePosition(encodedPosition)
+	}
+	if err == nil && identity.Position.Configuration == nil {
+		err = fmt.Errorf("%w: no configuration", wire.ErrMalformed)
+	}
+	if err != nil {
+		return Identity{}, fmt.Errorf("decode identity: %w", err)
+	}
+	return identity, nil
+}

@@ -1,0 +1,158 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+const (
+	// maxMembers bounds voters plus learners.
+	maxMembers = 64
+	// maxRemovedIDs bounds Configuration.RemovedIDs.
+	maxRemovedIDs = 1024
+)
+
+// ChangeType selects a membership change.
+type ChangeType uint8
+
+const (
+	// ChangeAdd adds Member (ID, PeerURLs, IsLearner). The requester chooses a random ID.
+	ChangeAdd ChangeType = iota + 1
+	// ChangePromote turns the permanent learner Member.ID into a voter.
+	ChangePromote
+	// ChangeUpdate replaces the PeerURLs of Member.ID.
+	ChangeUpdate
+	// ChangePublish replaces the Name and ClientURLs of Member.ID.
+	ChangePublish
+	// ChangeRemove removes Member.ID.
+	ChangeRemove
+)
+
+// Change is a request to change one member.
+type Change struct {
+	Type   ChangeType
+	Member Member
+}
+
+// Errors of Propose and ProposeChange. Test for them with errors.Is.
+var (
+	ErrNotLeader = errors.New("member is not the leader")
+	// ErrBusy means that the request was not appended and can be repeated
+	// shortly: a handoff or another change is in progress, or the log is full.
+	ErrBusy = errors.New("leader cannot append now")
+
+	ErrMemberExists     = errors.New("member ID already exists")
+	ErrPeerURLExists    = errors.New("peer URL already exists")
+	ErrMemberNotFound   = errors.New("member not found")
+	ErrMemberNotLearner = errors.New("member is not a learner")
+	ErrLearnerNotReady  = errors.New("learner has not caught up with the leader")
+	ErrTooManyLearners  = errors.New("too many learners")
+	ErrQuorumLoss       = errors.New("change would lose the active quorum")
+	ErrInvalidChange    = errors.New("invalid membership change")
+)
+
+// AppendChange appends the encoding of change:
+//
+//	version byte | type byte | member (see AppendConfiguration)
+func AppendChange(destination []byte, change Change) []byte {
+	return appendMember(append(destination, formatVersion, byte(change.Type)), &change.Member)
+}
+
+// DecodeChange decodes the output of AppendChange.
+func DecodeChange(data []byte) (Change, error) {
+	reader := wire.NewReader(data)
+	readVersion(reader)
+	change := Change{Type: ChangeType(reader.Byte()), Member: readMember(reader)}
+	if err := reader.Finish(); err != nil {
+		return Change{}, fmt.Errorf("decode membership change: %w", err)
+	}
+	return change, nil
+}
+
+// IsReflectedIn reports whether configuration has the effect of the change. A
+// requester repeats a change until its applied configuration reflects it.
+func (c Change) IsReflectedIn(configuration *Configuration) bool {
+	member := configuration.FindMember(c.Member.ID)
+	if member == nil {
+		return c.Type == ChangeRemove && configuration.IsRemoved(c.Member.ID)
+	}
+	switch c.Type {
+	case ChangeAdd:
+		return true
+	case ChangePromote:
+		return !member.IsLearner
+	case ChangeUpdate:
+		return slices.Equal(member.PeerURLs, c.Member.PeerURLs)
+	case ChangePublish:
+		return member.Name == c.Member.Name && slices.Equal(member.ClientURLs, c.Member.ClientURLs)
+	default:
+		return false
+	}
+}
+
+// Validate returns the error that etcd gives for the change in configuration,
+// such as ErrMemberNotFound. A requester calls it once, before the first
+// attempt, because ProposeChange accepts a change that is already reflected.
+func (c Change) Validate(configuration *Configuration) error {
+	id := c.Member.ID
+	member := configuration.FindMember(id)
+	switch {
+	case configuration == nil || c.Type < ChangeAdd || c.Type > ChangeRemove:
+		return fmt.Errorf("%w: type %d for member %x", ErrInvalidChange, c.Type, id)
+	case c.Type != ChangeAdd && member == nil:
+		return fmt.Errorf("%w: %x", ErrMemberNotFound, id)
+	case c.Type == ChangeAdd && (member != nil || configuration.IsRemoved(id)):
+		return fmt.Errorf("%w: %x", ErrMemberExists, id)
+	case c.Type == ChangeAdd && id == 0:
+		return fmt.Errorf("%w: member ID is 0", ErrInvalidChange)
+	case c.Type == ChangeAdd && len(configuration.Members) >= maxMembers:
+		return fmt.Errorf("%w: the cluster has the maximum of %d members", ErrInvalidChange, maxMembers)
+	case c.Type == ChangePromote && !member.IsPermanentLearner():
+		return fmt.Errorf("%w: %x", ErrMemberNotLearner, id)
+	case c.Type == ChangeAdd || c.Type == ChangeUpdate:
+		return c.validatePeerURLs(configuration)
+	default:
+		return nil
+	}
+}
+
+func (c Change) validatePeerURLs(configuration *Configuration) error {
+	if len(c.Member.PeerURLs) == 0 {
+		return fmt.Errorf("%w: member %x has no peer URL", ErrInvalidChange, c.Member.ID)
+	}
+	for _, other := range configuration.Members {
+		for _, url := range c.Member.PeerURLs {
+			if other.ID != c.Member.ID && slices.Contains(other.PeerURLs, url) {
+				return fmt.Errorf("%w: %q belongs to member %x", ErrPeerURLExists, url, other.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// applyTo returns configuration with the change, which must be valid in it.
+func (c Change) applyTo(configuration *Configuration) *Configuration {
+	next := configuration.clone()
+	member := next.FindMember(c.Member.ID)
+	switch c.Type {
+	case ChangeAdd:
+		added := c.Member
+		added.Incarnation, added.Generation, added.IsJoining = 0, 0, false
+		next.Members = append(next.Members, added)
+		slices.SortFunc(next.Members, compareMemberIDs)
+	case ChangePromote:
+		member.IsLearner, member.IsJoining = false, false
+	case ChangeUpdate:
+		member.PeerURLs = c.Member.PeerURLs
+	case ChangePublish:
+		member.Name, member.ClientURLs = c.Member.Name, c.Member.ClientURLs
+	case ChangeRemove:
+		next.Members = slices.DeleteFunc(next.Members, func(other Member) bool { return other.ID == c.Member.ID })
+		next.RemovedIDs = append(next.RemovedIDs, c.Member.ID)
+		next.RemovedIDs = next.RemovedIDs[max(0, len(next.RemovedIDs)-maxRemovedIDs):]
+	}
+	return next
+}

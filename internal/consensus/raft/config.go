@@ -1,0 +1,95 @@
+package raft
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+const (
+	defaultHeartbeatInterval = 20 * time.Millisecond
+	defaultElectionTimeout   = 200 * time.Millisecond
+	// minHeartbeatsPerTimeout is etcd's lowest ratio of the election timeout to the heartbeat interval.
+	minHeartbeatsPerTimeout = 5
+	// maxHeartbeatGap bounds the time between heartbeats, so that a follower with the default timeouts keeps any leader.
+	maxHeartbeatGap = defaultElectionTimeout / 2
+)
+
+// Config holds a core's parameters. A zero duration or size selects the default.
+type Config struct {
+	ID uint64
+	// Incarnation identifies this process. It is random and not 0.
+	Incarnation uint64
+	// InitialConfiguration applies until the state machine or the log has one.
+	InitialConfiguration *Configuration
+	// IsFounder says that this very process formed the cluster, so that its
+	// empty disk is complete. It overrides Restored.DiskStatus.
+	IsFounder bool
+	// FirstGeneration identifies the data directory in the entry that raises the
+	// cluster version. While it is 0, the version does not rise.
+	FirstGeneration uint64
+	// MaxVersion holds the cluster version down. It defaults to version.MaxCluster.
+	MaxVersion version.Cluster
+	Random     *rand.Rand
+	// StartTime is the wall-clock time at which the caller's time was 0. It is optional, and no timer uses it.
+	StartTime time.Time
+	// Logger may be nil.
+	Logger *slog.Logger
+
+	// HeartbeatInterval defaults to 20 ms.
+	HeartbeatInterval time.Duration
+	// ElectionTimeout defaults to 200 ms, or to five heartbeat intervals if that is longer.
+	// It is the unit of most timeouts, to which the core adds measured round trips.
+	ElectionTimeout time.Duration
+	// MinSilenceTimeout is the shortest silence for which a leader is replaced. It defaults
+	// to ElectionTimeout if that is set, and otherwise to 3.5 heartbeat intervals and at least 70 ms.
+	MinSilenceTimeout time.Duration
+	// MaxLogBytes bounds the entries kept in memory for followers. It defaults to
+	// 512 MiB. Entries that every member has on disk are kept up to an eighth of it.
+	MaxLogBytes int
+	// MaxUnsyncedBytes bounds the entries that await the local disk. It defaults to 256 MiB.
+	MaxUnsyncedBytes int
+	// MaxInflightBytes bounds the entries sent to one follower and not yet received. It defaults to 16 MiB.
+	MaxInflightBytes int
+	// MaxAppendBytes bounds the entries of one message, which holds at least one. It defaults to 1 MiB.
+	MaxAppendBytes int
+}
+
+// WithDefaults returns c with the default for each zero value.
+func (c Config) WithDefaults() Config {
+	c.MaxVersion = cmp.Or(c.MaxVersion, version.MaxCluster)
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, defaultHeartbeatInterval)
+	c.MinSilenceTimeout = cmp.Or(c.MinSilenceTimeout, c.ElectionTimeout, max(c.HeartbeatInterval, defaultHeartbeatInterval)*7/2)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, max(defaultElectionTimeout, minHeartbeatsPerTimeout*c.HeartbeatInterval))
+	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 512<<20)
+	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
+	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 16<<20)
+	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 1<<20)
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	return c
+}
+
+// getMarginUnit returns the unit of the margins that extend a failover. A raised
+// ElectionTimeout already contains the operator's margin, so it is not multiplied.
+func (c *Config) getMarginUnit() time.Duration { return min(c.ElectionTimeout, defaultElectionTimeout) }
+
+// Restored is the state that storage recovered.
+type Restored struct {
+	HardState HardState
+	// DiskStatus is the restart marker's verdict. The core uses the less
+	// trusted of it and HardState.DiskStatus.
+	DiskStatus DiskStatus
+	Applied    Position
+	// Entries is contiguous and starts at or before Applied.Index+1. All of it is durable.
+	Entries     []*Entry
+	IsImporting bool
+	// Recoveries is an earlier result of Core.ListUnrecordedRecoveries.
+	Recoveries []RecoveryEntry
+	// ImportRecoveries is an earlier result of Core.ListImportRecoveries.
+	ImportRecoveries []RecoveryEntry
+}

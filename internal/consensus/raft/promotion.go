@@ -1,0 +1,93 @@
+package raft
+
+import "steadykv.example/steadykv/internal/base/version"
+
+// detectLostEntries marks the disk stale if the log ends before
+// acknowledgedIndex, which an earlier incarnation reported as durable.
+func (c *Core) detectLostEntries(acknowledgedIndex uint64) {
+	if !c.trust.isPromoted && c.trust.status != DiskStale && c.log.getLastIndex() < acknowledgedIndex {
+		c.config.Logger.Warn("disk is behind what this member acknowledged; it counts in no quorum until promoted",
+			"last_index", c.log.getLastIndex(), "acknowledged_index", acknowledgedIndex)
+		c.trust.markStale()
+	}
+}
+
+// notifyIfForeign tells a peer whose disk is empty or was replaced to become stale. Until the
+// leader has committed in its term, its committed configuration may be older than the peer's.
+// An accepted disk is promoted with its current list, so a delayed message would undo that promotion.
+func (c *Core) notifyIfForeign(peer *peer) {
+	committed := peer.committedMember
+	if committed == nil || !peer.isForeign(committed.Generation) || !peer.isForeign(peer.namedGeneration) ||
+		c.log.commitIndex < c.leader.firstIndex || !c.isActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
+		return
+	}
+	c.send(Message{
+		Type: MessageForeignDisk, To: peer.id, ToIncarnation: peer.incarnation,
+		Extension: Extension{NamedGeneration: committed.Generation, ForeignGeneration: peer.getNewestGeneration()},
+	})
+}
+
+func (c *Core) handleForeignDisk(message *Message) {
+	own, named := c.trust.getReport(), message.Extension.NamedGeneration
+	if own.getNewestGeneration() != message.Extension.ForeignGeneration || !own.isForeign(named) || c.trust.isAccepted {
+		return
+	}
+	if own.diskStatus != DiskStale {
+		c.config.Logger.Warn("another disk of this member has been promoted; this one counts in no quorum until it is promoted again",
+			"last_index", c.log.getLastIndex(), "disk_status", own.diskStatus.String())
+	}
+	c.trust.adoptGeneration(named)
+}
+
+func (p *peer) isPromoted() bool {
+	return p.flags.has(FlagPromoted) || p.isNamedBy(p.committedMember) && p.replacementIndex == 0
+}
+
+// isReadyForPromotion keeps a replacement waiting while the disk that it replaces still answers.
+func (c *Core) isReadyForPromotion(peer *peer) bool {
+	isDuplicate := peer.getQuorumStatus() == DiskStale && c.clock-peer.namedDiskContactTime <= c.getPeerTimeout(peer, 1)
+	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate && !c.hasOutdatedReport(peer)
+}
+
+// buildPromotion returns the configuration that names the incarnation and the newest
+// generation of this member and of each eligible peer that needs it, or nil if none does.
+func (c *Core) buildPromotion(isEligible func(*peer) bool) *Configuration {
+	var next *Configuration
+	current := c.members.getLatest()
+	hasGenerations := current.GetVersion() >= version.Cluster2
+	promote := func(id uint64, report diskReport) {
+		isAccepted := report.flags.has(FlagAccepted)
+		if report.flags.has(FlagImporting) || report.flags.has(FlagPromoted) && !isAccepted {
+			return
+		}
+		member := current.FindMember(id)
+		if member == nil || report.isNamedBy(member) || report.isForeign(member.Generation) && !isAccepted ||
+			report.getCountedStatus(current.getGeneration(id)) == diskForeign ||
+			hasGenerations && (report.flags.has(FlagLacksGeneration) || len(report.generations) == 0) {
+			return
+		}
+		if next == nil {
+			next = current.clone()
+		}
+		member = next.FindMember(id)
+		if member.Incarnation = report.incarnation; hasGenerations {
+			member.Generation = report.getNewestGeneration()
+		}
+	}
+	promote(c.config.ID, c.trust.getReport())
+	for _, peer := range c.peers {
+		if isEligible(peer) {
+			promote(peer.id, peer.diskReport)
+		}
+	}
+	return next
+}
+
+// detectPromotion checks whether the committed configuration names this process.
+func (c *Core) detectPromotion() {
+	committed := c.members.configurations[0]
+	if c.trust.observeCommitted(committed.configuration.FindMember(c.config.ID), committed.index) {
+		c.config.Logger.Info("promoted after catching up", "index", committed.index, "disk_status", c.trust.status.String())
+		c.trust.verifyPromotedDisk()
+	}
+}

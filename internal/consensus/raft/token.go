@@ -1,0 +1,189 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+const (
+	// maxStopPollTimeout limits the wait for a silent peer, which is otherwise an election
+	// timeout. A stop has only seconds, however long that timeout is.
+	maxStopPollTimeout = 400 * time.Millisecond
+	// stopTimeouts is how many such timeouts a stopping member tries to get a token.
+	stopTimeouts = 10
+)
+
+// stopState is the state of a clean stop.
+type stopState struct {
+	// isAnnounced is set by AnnounceStop, and isActive by BeginStop.
+	isAnnounced, isActive bool
+	startTime             time.Duration
+	// isDecided is set once the member has its token, or will stop without one.
+	isDecided bool
+	token     Token
+}
+
+// stopAnswer is a peer's latest MessageStopResponse.
+type stopAnswer struct {
+	time time.Duration
+	// canHold is true for a verified disk whose member is not stopping.
+	canHold                    bool
+	isUnhealthy, isDiskStalled bool
+}
+
+// isBetterHolderThan prefers a disk that can sync a token, and then a healthy member.
+func (a stopAnswer) isBetterHolderThan(other stopAnswer) bool {
+	if a.isDiskStalled != other.isDiskStalled {
+		return other.isDiskStalled
+	}
+	return other.isUnhealthy && !a.isUnhealthy
+}
+
+// tokenReceipt lets a holder repeat an answer, to the same process only.
+type tokenReceipt struct{ incarnation, value uint64 }
+
+// AnnounceStop says that this member will stop soon, so that no peer relies on it.
+func (c *Core) AnnounceStop() { c.stop.isAnnounced = true }
+
+// BeginStop ends this member's part in elections and commits. If the others have no quorum
+// without it, it leaves a token with one of them, which verifies its disk after a reboot.
+// The caller keeps driving the core until Status.IsStopped.
+func (c *Core) BeginStop() {
+	if c.stop.isActive {
+		return
+	}
+	if c.role == RoleLeader {
+		c.resign(ReasonHandoff)
+	}
+	c.becomeFollower()
+	c.election.heldVote, c.recoveryAction = nil, RecoveryNone
+	c.endAcceptance()
+	canUseToken := c.members.isVoter && c.members.voterCount > 2 && c.getOwnVoteStatus() == DiskVerified &&
+		c.members.getCommitted().GetVersion() >= version.Cluster2 && !c.isRemoved && c.failure == nil
+	c.stop = stopState{isAnnounced: true, isActive: true, startTime: c.clock, isDecided: !canUseToken}
+	c.tickStop()
+}
+
+func (c *Core) isStopped() bool {
+	return c.stop.isDecided && (c.stop.token.Value == 0 || c.log.disk.isHardStateSynced())
+}
+
+// tickStop polls the voters, and asks one of them for a token once the answers show the need.
+func (c *Core) tickStop() {
+	var holder *peer
+	timeout := min(c.getTimeout(1), maxStopPollTimeout)
+	elapsed, workingCount, silentCount := c.clock-c.stop.startTime, 0, 0
+	for _, peer := range c.peers {
+		switch answer := peer.stopAnswer; {
+		case !peer.isVoter:
+		case c.clock-answer.time > timeout:
+			silentCount++
+		case answer.canHold:
+			if !answer.isDiskStalled {
+				workingCount++
+			}
+			if holder == nil || answer.isBetterHolderThan(holder.stopAnswer) {
+				holder = peer
+			}
+		}
+	}
+	isPollComplete := silentCount == 0 || elapsed >= timeout
+	c.stop.isDecided = c.stop.isDecided || workingCount > c.members.voterCount/2 || isPollComplete && holder == nil ||
+		elapsed > stopTimeouts*timeout
+	for _, peer := range c.peers {
+		if peer.isVoter && !c.stop.isDecided {
+			c.send(Message{Type: MessageStopRequest, To: peer.id, Flags: FlagNeedsToken.selectIf(isPollComplete && peer == holder)})
+		}
+	}
+}
+
+// handleStopRequest draws the token on the holder, so that a delayed request cannot restore a redeemed one.
+func (c *Core) handleStopRequest(request *Message) {
+	peer := c.findPeer(request.From)
+	canHold := peer != nil && c.trust.status == DiskVerified && !c.trust.isAccepted && !c.stop.isAnnounced
+	response := Message{Type: MessageStopResponse, To: request.From, ToIncarnation: request.Incarnation}
+	response.Flags = FlagRejected.selectIf(!canHold) | FlagNeedsToken.selectIf(c.isDiskStalled())
+	if canHold && request.Flags.has(FlagNeedsToken) {
+		if peer.issuedToken.incarnation != request.Incarnation {
+			peer.issuedToken = tokenReceipt{request.Incarnation, c.trust.issueToken(peer.id)}
+		}
+		if c.log.disk.isHardStateSynced() {
+			response.Extension.Token = peer.issuedToken.value
+		}
+	}
+	c.send(response)
+}
+
+func (c *Core) handleStopResponse(response *Message) {
+	peer := c.findPeer(response.From)
+	if peer == nil || !c.stop.isActive || c.stop.isDecided {
+		return
+	}
+	canHold := !response.Flags.has(FlagRejected) && !newDiskReport(response).isForeign(peer.namedGeneration)
+	peer.stopAnswer = stopAnswer{c.clock, canHold, response.Flags.has(FlagUnhealthy), response.Flags.has(FlagNeedsToken)}
+	if value := response.Extension.Token; value != 0 && canHold {
+		c.config.Logger.Info("the other members have no quorum without this one; leaving a token that verifies its disk at the next start",
+			"holder", formatID(peer.id))
+		c.stop.token, c.stop.isDecided = Token{peer.id, value}, true
+		c.log.disk.markHardStateChanged()
+	}
+}
+
+// offerToken waits until the token is erased from the disk, so that no later copy of the disk has it.
+func (c *Core) offerToken() {
+	if token := c.trust.offeredToken; token.Value != 0 && c.log.disk.isHardStateSynced() {
+		c.send(Message{Type: MessageRedeemRequest, To: token.Peer, Extension: Extension{Token: token.Value}})
+	}
+}
+
+func (c *Core) handleRedeemRequest(request *Message) {
+	peer, receipt := c.findPeer(request.From), tokenReceipt{request.Incarnation, request.Extension.Token}
+	if peer == nil || c.trust.status != DiskVerified {
+		return
+	}
+	if c.trust.deleteToken(Token{peer.id, receipt.value}) {
+		peer.redeemedToken = receipt
+	}
+	if peer.redeemedToken == receipt && c.log.disk.isHardStateSynced() {
+		c.send(Message{Type: MessageRedeemResponse, To: peer.id, ToIncarnation: receipt.incarnation, Extension: Extension{Token: receipt.value}})
+	}
+}
+
+func (c *Core) handleRedeemResponse(response *Message) {
+	if c.trust.verifyByToken(Token{response.From, response.Extension.Token}) {
+		c.config.Logger.Info("the token of the last clean stop verified this member's disk", "holder", formatID(response.From))
+	}
+}
+
+// issueToken returns the value of a new token for the member with id, which replaces any earlier one.
+func (t *diskTrust) issueToken(id uint64) uint64 {
+	token := Token{id, t.random.Uint64() | 1}
+	others := slices.DeleteFunc(slices.Clone(t.heldTokens), func(held Token) bool { return held.Peer == id })
+	others = others[max(0, len(others)+1-maxMembers):]
+	t.heldTokens = slices.Concat(others, []Token{token})
+	t.disk.markHardStateChanged()
+	return token.Value
+}
+
+// deleteToken reports whether this member held token.
+func (t *diskTrust) deleteToken(token Token) bool {
+	index := slices.Index(t.heldTokens, token)
+	if index >= 0 {
+		t.heldTokens = slices.Concat(t.heldTokens[:index], t.heldTokens[index+1:])
+		t.disk.markHardStateChanged()
+	}
+	return index >= 0
+}
+
+// verifyByToken reports whether token is the offered one. The disk is then no old copy, so it keeps its held tokens.
+func (t *diskTrust) verifyByToken(token Token) bool {
+	isOffered := token.Value != 0 && token == t.offeredToken
+	if isOffered {
+		t.prepareGeneration()
+		t.status, t.offeredToken = DiskVerified, Token{}
+		t.disk.markHardStateChanged()
+	}
+	return isOffered
+}

@@ -1,0 +1,214 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+const (
+	// firstRelease is the only release that does not set FlagReadsExtension.
+	firstRelease = "0.2.0"
+	// maxSenders bounds a senderTable. A sender need not be in the local configuration.
+	maxSenders = 2 * maxMembers
+)
+
+// sender is what the latest messages from a member said about its software. Its disk is described by peer.
+type sender struct {
+	id, incarnation uint64
+	contactTime     time.Duration
+	readsExtension  bool
+	// release is empty while it is unknown.
+	release string
+	// maxVersion is that of the incarnation's latest extension.
+	maxVersion version.Cluster
+}
+
+// lacksVersion reports whether the sender runs another release than this member, and does not allow the cluster version target.
+func (s sender) lacksVersion(target version.Cluster) bool {
+	return !s.readsExtension || s.maxVersion < target && s.release != "" && s.release != version.Release
+}
+
+// senderTable has one element for each member that has sent a message.
+type senderTable []sender
+
+// find returns the zero value for a member that has sent nothing.
+func (t senderTable) find(id uint64) sender {
+	if index := t.findIndex(id); index >= 0 {
+		return t[index]
+	}
+	return sender{}
+}
+
+func (t senderTable) findIndex(id uint64) int {
+	return slices.IndexFunc(t, func(known sender) bool { return known.id == id })
+}
+
+func (t *senderTable) observe(message *Message, clock time.Duration) {
+	index := t.findIndex(message.From)
+	if index < 0 {
+		*t = append((*t)[max(0, len(*t)+1-maxSenders):], sender{id: message.From})
+		index = len(*t) - 1
+	}
+	known := &(*t)[index]
+	if known.incarnation != message.Incarnation {
+		*known = sender{id: message.From, incarnation: message.Incarnation}
+	}
+	known.contactTime, known.readsExtension = clock, message.Flags.has(FlagReadsExtension)
+	switch extension := &message.Extension; {
+	case !known.readsExtension:
+		known.release, known.maxVersion = firstRelease, version.Cluster1
+	case message.Flags.has(FlagHasExtension):
+		known.maxVersion = extension.MaxVersion
+		if extension.Release != "" {
+			known.release = extension.Release
+		}
+	}
+}
+
+// observeSender records who sent message, and reports whether this release can work with it.
+func (c *Core) observeSender(message *Message) bool {
+	c.senders.observe(message, c.clock)
+	if required := message.Extension.MinVersion; required > version.MaxCluster {
+		c.failure = fmt.Errorf("member %x is in cluster version %d, which is %w; install the release of the other members",
+			message.From, required, version.ErrUnsupported)
+	}
+	return c.failure == nil
+}
+
+// needsExtension decides whether message gets an Extension, which makes release 0.2.0 drop it.
+func (c *Core) needsExtension(message *Message) bool {
+	if c.members.getCommitted().GetVersion() > version.Cluster1 {
+		// A member that still runs 0.2.0 then hears no leader, and keeps its data as it is.
+		return true
+	}
+	receiver := c.senders.find(message.To)
+	// A receiver that is silent may have been rolled back.
+	isRequest := message.Type == MessageHeartbeat || message.Type == MessagePreVoteRequest
+	return receiver.readsExtension && (!isRequest || c.clock-receiver.contactTime <= c.config.ElectionTimeout)
+}
+
+func (c *Core) addExtension(message *Message) {
+	message.Flags |= FlagReadsExtension
+	if !c.needsExtension(message) {
+		return
+	}
+	message.Flags |= FlagHasExtension
+	message.Extension.MinVersion, message.Extension.MaxVersion = c.members.getCommitted().GetVersion(), c.config.MaxVersion
+	message.Extension.Generations = c.trust.generations
+	if message.IsDatagram() {
+		message.Extension.Release = version.Release
+	}
+}
+
+// RiseBlocker says why a member prevents the rise of the cluster version.
+type RiseBlocker string
+
+const (
+	// BlockerSilent is a member that does not answer the leader.
+	BlockerSilent RiseBlocker = "silent"
+	// BlockerOldRelease is a member whose release lacks the next version.
+	BlockerOldRelease RiseBlocker = "old_release"
+	// BlockerHeld is a member whose Config.MaxVersion is below the next version.
+	BlockerHeld RiseBlocker = "held"
+	// BlockerNotPromoted is a member that has not caught up since its start.
+	BlockerNotPromoted RiseBlocker = "not_promoted"
+)
+
+// MemberVersion is what this member knows about the software of a member.
+type MemberVersion struct {
+	ID uint64
+	// Release is empty while it is unknown. Only a leader hears from every member.
+	Release string
+	// Blocker is set only on a leader whose cluster version is below version.MaxCluster.
+	Blocker RiseBlocker
+}
+
+// ListMemberVersions describes each member of the latest configuration, in its order.
+func (c *Core) ListMemberVersions() []MemberVersion {
+	configuration := c.members.getLatest()
+	versions := make([]MemberVersion, len(configuration.Members))
+	for index := range configuration.Members {
+		member := &configuration.Members[index]
+		versions[index].ID = member.ID
+		if process := c.describeProcess(member.ID); c.clock-process.contactTime <= c.config.ElectionTimeout || c.role == RoleLeader {
+			versions[index].Release = process.release
+		}
+		if c.role == RoleLeader && configuration.GetVersion() < version.MaxCluster {
+			versions[index].Blocker = c.findRiseBlocker(member, version.MaxCluster)
+		}
+	}
+	return versions
+}
+
+// describeProcess is senderTable.find for any member, this one included.
+func (c *Core) describeProcess(id uint64) sender {
+	if id != c.config.ID {
+		return c.senders.find(id)
+	}
+	return sender{
+		id: id, incarnation: c.config.Incarnation, contactTime: c.clock, readsExtension: true,
+		release: version.Release, maxVersion: c.config.MaxVersion,
+	}
+}
+
+// describeDisk returns, on a leader, the latest report of any member, this one included.
+func (c *Core) describeDisk(id uint64) diskReport {
+	if peer := c.findPeer(id); peer != nil {
+		return peer.diskReport
+	}
+	return c.trust.getReport()
+}
+
+// findRiseBlocker returns, on a leader, "" if member is ready for the cluster version target.
+func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlocker {
+	if peer := c.findPeer(member.ID); peer != nil && !c.isActive(peer) {
+		return BlockerSilent
+	}
+	process, disk := c.describeProcess(member.ID), c.describeDisk(member.ID)
+	isPromoted := disk.incarnation == process.incarnation && disk.flags.has(FlagPromoted)
+	// A machine that was replaced and keeps running still regards itself as promoted.
+	isLatestIncarnation := member.Incarnation == process.incarnation || member.Incarnation == 0
+	switch {
+	case process.lacksVersion(target):
+		return BlockerOldRelease
+	case !isPromoted || !isLatestIncarnation || len(disk.generations) == 0:
+		return BlockerNotPromoted
+	case process.maxVersion < target:
+		return BlockerHeld
+	default:
+		return ""
+	}
+}
+
+// raiseVersion appends the entry that raises the cluster version to the highest that every member
+// allows, if all are ready. A rise from version 1 names the first generation of each member's disk.
+func (c *Core) raiseVersion() {
+	current := c.members.getLatest()
+	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
+		return
+	}
+	target := c.config.MaxVersion
+	for index := range current.Members {
+		target = min(target, c.describeProcess(current.Members[index].ID).maxVersion)
+	}
+	if target <= current.GetVersion() {
+		return
+	}
+	for index := range current.Members {
+		if c.findRiseBlocker(&current.Members[index], target) != "" {
+			return
+		}
+	}
+	next := current.clone()
+	next.Version = target
+	if current.GetVersion() < version.Cluster2 {
+		for index := range next.Members {
+			next.Members[index].Generation = c.describeDisk(next.Members[index].ID).generations[0]
+		}
+	}
+	c.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
+	c.appendConfiguration(next)
+}

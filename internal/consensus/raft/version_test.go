@@ -1,0 +1,129 @@
+package raft
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+// newHeldCluster returns three voters that each hold the cluster version at 1.
+// A member that restarts no longer holds it.
+func newHeldCluster(t *testing.T) (c *testCluster, leader *testNode) {
+	c, leader = newRunningCluster(t, 3, 1, Config{FirstGeneration: 7, MaxVersion: version.Cluster1})
+	c.template.MaxVersion = 0
+	return c, leader
+}
+
+// releaseAllButOne restarts every member but one, which it returns with the leader.
+func (c *testCluster) releaseAllButOne() (leader, remaining *testNode) {
+	remaining = c.nodes[0]
+	remaining.core.SetDegraded(true)
+	for _, node := range c.nodes[1:] {
+		c.crash(node)
+		c.start(node)
+		c.waitUntilPromoted(node)
+	}
+	c.isolate(remaining)
+	c.runUntil("another member leads", 5*time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != remaining })
+	c.heal()
+	c.runFor(time.Second)
+	return c.getLeader(), remaining
+}
+
+func (c *testCluster) expectBlocker(leader, node *testNode, expected RiseBlocker) {
+	c.t.Helper()
+	for _, member := range leader.core.ListMemberVersions() {
+		if member.ID == node.id && member.Blocker != expected || member.ID != node.id && member.Blocker != "" {
+			c.failf("the leader reports %+v, expected only member %d with blocker %q", member, node.id, expected)
+		}
+	}
+	if actual := leader.core.Status().Configuration.GetVersion(); actual != version.Cluster1 {
+		c.failf("the cluster version is %d despite blocker %q", actual, expected)
+	}
+}
+
+func TestVersionRisesOnceEveryMemberIsReady(t *testing.T) {
+	c, _ := newHeldCluster(t)
+	leader, last := c.releaseAllButOne()
+	c.expectBlocker(leader, last, BlockerHeld)
+	c.crash(last)
+	c.commitCommand()
+	c.runFor(time.Second)
+	c.expectBlocker(leader, last, BlockerSilent)
+	c.block(func(message *Message) bool { return message.To == last.id && !message.IsDatagram() })
+	c.start(last)
+	c.runFor(time.Second)
+	c.expectBlocker(leader, last, BlockerNotPromoted)
+	c.heal()
+	c.runFor(2 * time.Second)
+	for _, node := range c.nodes {
+		committed := node.core.Status().CommittedConfiguration
+		if committed.GetVersion() != version.MaxCluster || slices.ContainsFunc(committed.Members, func(m Member) bool { return m.Generation == 0 }) {
+			c.failf("member %d has committed %+v, expected the highest version with generations", node.id, committed)
+		}
+	}
+}
+
+// The rolled-back member's election timer is off, so only the leader can notice the rollback.
+func TestLeaderReachesMemberThatWasRolledBack(t *testing.T) {
+	c, _ := newHeldCluster(t)
+	leader, old := c.releaseAllButOne()
+	c.crash(old)
+	c.route = func(message *Message) time.Duration {
+		if message.From == old.id {
+			message.Flags &^= FlagReadsExtension | FlagHasExtension
+		}
+		if message.To == old.id && message.Flags.has(FlagHasExtension) || message.Type == MessagePreVoteRequest {
+			return -1
+		}
+		return 0
+	}
+	c.start(old)
+	c.waitUntilPromoted(old)
+	c.runFor(time.Second)
+	c.expectBlocker(leader, old, BlockerOldRelease)
+}
+
+func TestMessageOfLaterClusterVersionStopsTheCore(t *testing.T) {
+	c, leader := newHeldCluster(t)
+	follower := c.getOtherNodes(leader)[0]
+	term := follower.core.Status().Term
+	follower.core.Step(c.now, Message{
+		Type: MessageHeartbeat, From: leader.id, To: follower.id, Incarnation: 1, Term: term + 1, Flags: FlagReadsExtension | FlagHasExtension,
+		Extension: Extension{MinVersion: version.MaxCluster + 1, MaxVersion: version.MaxCluster + 1},
+	})
+	c.runFor(time.Second)
+	if status := follower.core.Status(); !errors.Is(status.Failure, version.ErrUnsupported) || status.Term != term {
+		c.failf("failure=%v term=%d, expected an unsupported version and term %d", status.Failure, status.Term, term)
+	}
+}
+
+func TestVersionRisesToTheLowestMaximumAndKeepsGenerations(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{FirstGeneration: 7, MaxVersion: version.Cluster1})
+	c.template.MaxVersion = version.Cluster2
+	restart := func(node *testNode) {
+		c.crash(node)
+		c.start(node)
+		c.waitUntilPromoted(node)
+		c.runFor(time.Second)
+	}
+	held := c.nodes[0]
+	restart(held)
+	c.template.MaxVersion = 0
+	restart(c.nodes[1])
+	restart(c.nodes[2])
+	before := c.getLeader().core.Status().CommittedConfiguration
+	if before.GetVersion() != version.Cluster2 {
+		c.failf("the cluster version is %d, expected the held member's maximum of 2", before.GetVersion())
+	}
+	restart(held)
+	after := c.getLeader().core.Status().CommittedConfiguration
+	for index, member := range after.Members {
+		if after.GetVersion() != version.MaxCluster || member.ID != held.id && member.Generation != before.Members[index].Generation {
+			c.failf("the configuration changed from %+v to %+v, expected version %d with the same generations", before, after, version.MaxCluster)
+		}
+	}
+}

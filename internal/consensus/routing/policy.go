@@ -1,0 +1,318 @@
+// Package routing is the one policy that decides whether a member serves, redirects,
+// forwards or drains its clients, and whether it hands off its leadership.
+//
+// A Policy is a deterministic function of the Signals that it was given. It has no
+// clock, goroutine or I/O, and does not allocate. See docs/health.md.
+package routing
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+const (
+	// The lag from which each mode applies.
+	redirectCallsLag = 40 * time.Millisecond
+	redirectAllLag   = 500 * time.Millisecond
+	unavailableLag   = 2 * time.Second
+	// redirectAllDelay is the lasting link delay from which streams move too.
+	redirectAllDelay = 100 * time.Millisecond
+	// MaxQuorumSilence is the silence from which a member with a stalled commit path redirects calls.
+	MaxQuorumSilence = 60 * time.Millisecond
+	// recoveryDelay is how long a mode outlasts its symptom.
+	recoveryDelay = 500 * time.Millisecond
+	// leaderlessTimeouts is the number of election timeouts for which a member serves without a leader.
+	leaderlessTimeouts = 5
+	// maxIsolationTimeout bounds the time for which a member serves without a quorum, whatever Config.ElectionTimeout.
+	maxIsolationTimeout = time.Second
+	// forwardBufferFill leaves room in the buffer of unsynced entries for the requests in flight.
+	forwardBufferFill = 0.75
+	// A drain lasts for drainHoldDowns times Config.HoldDown, doubled for up to maxDrainDoublings recent drains.
+	drainHoldDowns    = 3
+	maxDrainDoublings = 3
+	// A drained connection costs about 20 packets, so urgentGoAwayRate can overflow the interface and delay
+	// calls by seconds. That is worth it from a severeTime of urgentSevereTime. A second drain leaves
+	// clients with two endpoints on a member that it slows, and needs secondDrainSevereTime.
+	gradualGoAwayRate     = 10_000
+	urgentGoAwayRate      = 100_000
+	urgentSevereTime      = 125 * time.Millisecond
+	secondDrainSevereTime = 300 * time.Millisecond
+	severeDelay           = 2 * slowDelay
+	severeTimePeriod      = 500 * time.Millisecond
+	// While a recovered member has less than balancedShare of the mean number of streams, the others
+	// end each of theirs once per turnoverPeriod. rebalanceTimeout covers gRPC's longest reconnect backoff.
+	balancedShare    = 0.9
+	turnoverPeriod   = 40 * time.Second
+	rebalanceTimeout = 3 * time.Minute
+)
+
+// With these values of Decision.Cause a member redirects calls, although it is not slow at the moment.
+const (
+	CauseLoss    = "slow because of packet loss"
+	CauseDrained = "drained"
+)
+
+// Config configures a Policy.
+type Config struct {
+	ElectionTimeout time.Duration
+	// HoldDown is the minimum time from a first handoff to the next one, and the time without
+	// a symptom that shows a recovery. Zero selects DefaultHoldDown.
+	HoldDown time.Duration
+}
+
+// DefaultHoldDown is the default of Config.HoldDown.
+const DefaultHoldDown = 10 * time.Second
+
+// Output is the result of one tick.
+type Output struct {
+	Decision Decision
+	// Handoff has no successors unless the leader must hand off now.
+	Handoff Handoff
+	// Slowness and RequestsDrain go into the next probe.
+	Slowness      health.Slowness
+	RequestsDrain bool
+	// IsConfirming means that the member drains within a few ticks, unless the peers' probes show that they are slow too.
+	IsConfirming bool
+}
+
+// Policy is one member's routing state. All times are those of Signals.Now.
+type Policy struct {
+	config Config
+	slow   slowTime
+	surges surgeDetector
+	mode   Mode
+	// meanGain is the recent mean of the link delay that a client avoids on another member.
+	meanGain time.Duration
+
+	updatedAt, quorumAt, availableAt time.Duration
+	// Each of these ends a period that a symptom, or the leadership, started.
+	lagUntil                                                                       [ModeUnavailable + 1]time.Duration
+	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
+
+	requestsDrain, isDrained bool
+	// severeTime sums the time in which clients lose packets, or are delayed by severeDelay.
+	severeTime time.Duration
+	// isDrainedAsLeader says that the member led when its latest drain began.
+	isDrainedAsLeader bool
+	// isDrainedForPauses says that pauses of the process were the main cause of that drain.
+	isDrainedForPauses bool
+	// drainChangedAt is when isDrained last changed.
+	drainChangedAt, drainDuration time.Duration
+	goAwayRate                    float64
+
+	// longPauseUntil is slowTimePeriod after the last pause above maxMildPause.
+	longPauseUntil time.Duration
+
+	handoffRetryCount int
+	servingPeerCount  int
+	rebalanceUntil    time.Duration
+}
+
+// NewPolicy returns the Policy of a member that starts at now.
+func NewPolicy(config Config, now time.Duration) *Policy {
+	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
+	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now}
+}
+
+// Reset discards all symptoms and hold-downs, and keeps the measurements of the load.
+func (p *Policy) Reset() {
+	fresh := NewPolicy(p.config, p.updatedAt)
+	fresh.mode, fresh.surges, fresh.slow.throughput, fresh.servingPeerCount = p.mode, p.surges, p.slow.throughput, p.servingPeerCount
+	*p = *fresh
+}
+
+// Update must be called once per probe interval.
+func (p *Policy) Update(s *Signals) Output {
+	elapsed := max(s.Now-p.updatedAt-s.Pause, time.Millisecond)
+	if p.updatedAt = s.Now; s.isLeader() || p.leaderUntil > s.Now-s.Pause && s.Pause >= slowDelay {
+		p.leaderUntil = s.Now + recoveryDelay
+	}
+	p.slow.update(s, elapsed, s.Now < p.leaderUntil)
+	p.updateSymptoms(s)
+	var cause string
+	if p.mode, cause = p.selectMode(s); p.mode != ModeUnavailable {
+		p.availableAt = s.Now
+	}
+	own := condition{
+		hasSymptom: p.mode == ModeUnavailable || s.Now < max(p.lagUntil[ModeRedirectCalls], p.pauseUntil) || s.IsCommitPathStalled ||
+			s.CurrentVerdict.HasLinkFault() || p.slow.isSlow() && s.Now < p.slow.symptomUntil,
+		isCutOff:  p.mode == ModeForward || !s.HasQuorum || s.Self.Verdict.Has(health.CodeSendBlocked),
+		isSurging: p.surges.isSurging, unavailableDuration: s.Now - p.availableAt,
+	}
+	if s.Now >= p.pauseUntil { // The requests that arrived during a pause are no surge.
+		own.isSurging = p.surges.update(s.Now, s.Clients.Arrivals, own.hasSymptom)
+	}
+	if p.requestsDrain && !p.isDrained && s.Now >= p.slow.clientSymptomUntil { // The symptom has ended while the budget deferred the drain.
+		p.slow.clientTime = 0
+	}
+	budget := computeBudget(s, own)
+	if p.updateDrain(s, elapsed, budget); p.isDrained && p.mode == ModeServe {
+		p.mode, cause = ModeRedirectCalls, CauseDrained
+	}
+
+	isDraining := p.isDrained && budget.mayDrain
+	decision := Decision{
+		Mode: p.mode, Cause: cause, MayRedirect: budget.mayRedirect || isDraining, IsDrained: p.isDrained, HasNoState: s.IsImporting || s.IsRemoved,
+		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
+		HasResumed: p.isDrained && p.isDrainedForPauses && (s.Now >= p.slow.clientSymptomUntil+recoveryDelay || !p.slow.isSlow()),
+	}
+	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
+		decision.MoveRate = budget.moveRate
+	}
+	slowness := health.Slowness{Share: float64(p.slow.total) / float64(slowTimePeriod), Time: p.slow.total, Threshold: p.slow.threshold}
+	if p.slow.isSlow() {
+		slowness.Code = p.slow.getCode()
+	}
+	isConfirming := !p.isDrained && p.slow.isUnconfirmed() && p.slow.clientTime >= drainClientTime && s.QuorumSilence <= MaxQuorumSilence
+	return Output{decision, p.decideHandoff(s, slowness), slowness, p.requestsDrain, isConfirming}
+}
+
+// updateSymptoms extends the period of each symptom that s shows.
+func (p *Policy) updateSymptoms(s *Signals) {
+	if s.HasQuorum {
+		p.quorumAt = s.Now
+	}
+	// A retransmission, or the growth of a window, takes a few round trips.
+	lag := s.Lag - peerFactor*s.Delays.BestRoundTrip
+	for mode, threshold := range [...]time.Duration{ModeRedirectCalls: redirectCallsLag, ModeRedirectAll: redirectAllLag, ModeUnavailable: unavailableLag} {
+		// Once a mode applies, it stays until the member is nearly current.
+		if threshold != 0 && (lag >= threshold || lag >= redirectCallsLag && s.Now-s.Pause < p.lagUntil[mode]) {
+			p.lagUntil[mode] = s.Now + recoveryDelay
+		}
+	}
+	// A client that is far from the other members gains nothing there.
+	clientDistance := time.Duration(math.MaxInt64 / 2)
+	for i := range s.Peers {
+		if s.Peers[i].IsHeard {
+			clientDistance = min(clientDistance, s.Peers[i].Report.Clients.RoundTrip)
+		}
+	}
+	gain := max(p.slow.linkDelay-clientDistance, 0)
+	p.meanGain = gain + scaleDuration(p.meanGain-gain, getDecay(health.DefaultProbeInterval, recoveryDelay))
+	if p.slow.isSlow() && gain+p.slow.backlog >= slowDelay {
+		p.linkUntil = s.Now + recoveryDelay
+	}
+	if s.Pause > maxMildPause {
+		p.longPauseUntil = s.Now + slowTimePeriod
+	}
+	// The backlog of calls arrives before the probes that reveal the lag.
+	if s.Pause >= redirectAllLag {
+		p.pauseUntil = s.Now + recoveryDelay
+	}
+	// A member with lossy links will lag again, and each episode delays the calls that it has accepted.
+	if s.Self.Verdict.HasLoss() && (s.Lag >= redirectCallsLag || s.Self.Report.LeaderID != 0 && s.IsCommitPathStalled) {
+		p.lossUntil = s.Now + DefaultHoldDown
+	}
+	if p.slow.isSlow() || s.CurrentVerdict.HasLinkFault() || p.mode >= ModeRedirectAll {
+		p.faultUntil = s.Now + p.config.HoldDown
+	}
+}
+
+func (p *Policy) selectMode(s *Signals) (Mode, string) {
+	electionTimeout, fill := p.config.ElectionTimeout, s.Self.Report.BufferFill
+	leaderlessTimeout := leaderlessTimeouts*electionTimeout + peerFactor*s.Delays.BestRoundTrip
+	isolationTimeout := min(electionTimeout, maxIsolationTimeout)
+	// LeaderSilence starts again when an isolated leader gives up its term.
+	remainsLeaderless := p.mode == ModeUnavailable && s.Self.Report.LeaderID == 0
+	lagMode := ModeUnavailable
+	for lagMode > ModeServe && s.Now >= p.lagUntil[lagMode] {
+		lagMode--
+	}
+	isCatchingUp := s.IsImporting || !s.Self.Report.IsPromoted
+	// A full buffer of unsynced entries stops replication to the member.
+	isDiskBehind := fill > forwardBufferFill || p.mode == ModeForward && (isCatchingUp || lagMode != ModeServe || fill > forwardBufferFill/2)
+	switch {
+	case s.IsRemoved:
+		return ModeUnavailable, "removed from the cluster"
+	case s.Now-p.quorumAt > isolationTimeout && (s.LeaderSilence > isolationTimeout || remainsLeaderless):
+		return ModeUnavailable, "no contact with a quorum"
+	case s.LeaderSilence > leaderlessTimeout:
+		return ModeUnavailable, "no leader"
+	case s.LeaderUnacknowledgedAge > leaderlessTimeout && s.LeaderSilence < electionTimeout && s.Now >= p.pauseUntil:
+		return ModeUnavailable, "the leader does not receive this member's messages"
+	case isDiskBehind && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsServing }) > 0:
+		return ModeForward, "the local disk is too far behind"
+	case isCatchingUp:
+		return ModeUnavailable, "catching up"
+	case s.Self.Verdict.Has(health.CodeSendBlocked) || s.Now < p.linkUntil && p.meanGain >= redirectAllDelay:
+		return max(lagMode, ModeRedirectAll), "slow peer links"
+	case lagMode != ModeServe || s.Now < p.pauseUntil:
+		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
+	case s.Now < p.linkUntil:
+		return ModeRedirectCalls, "slow peer links"
+	case s.IsCommitPathStalled && s.QuorumSilence > MaxQuorumSilence:
+		return ModeRedirectCalls, "no recent probes from a quorum"
+	case s.Now < p.lossUntil && s.Self.Verdict.HasLoss():
+		return ModeRedirectCalls, CauseLoss
+	}
+	return ModeServe, ""
+}
+
+// updateDrain drains a slow member whose redirects would be slow too. It readmits clients
+// after a hold-down, once no symptom that it can measure without them remains.
+func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
+	// Without a quorum, the peers may only seem to be absent.
+	if budget.mayStayDrained || !s.HasQuorum {
+		p.drainPermittedUntil = s.Now + recoveryDelay
+	}
+	if p.severeTime = scaleDuration(p.severeTime, getDecay(elapsed, severeTimePeriod)); s.Pause >= severeDelay {
+		p.severeTime += s.Pause
+	} else if s.Clients.RoundTrip >= severeDelay || s.Clients.SlowShare >= minSlowShare {
+		p.severeTime += elapsed
+	}
+	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
+		p.isDrained, p.drainChangedAt, p.goAwayRate = false, s.Now, 0
+	}
+	isSecondDrain := s.Clients.ConnectionCount > MoveBurst && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.RequestsDrain }) > 0
+	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime && (!isSecondDrain || p.severeTime >= secondDrainSevereTime)
+	if p.requestsDrain && !p.isDrained && budget.mayDrain {
+		minimum := drainHoldDowns * p.config.HoldDown
+		maximum := minimum << maxDrainDoublings
+		if s.Now-p.drainChangedAt > p.drainDuration {
+			p.drainDuration = 0
+		}
+		if p.isDrainedForPauses = p.slow.getCode() == health.CodeCPUStarved; !p.isDrainedForPauses { // A link that is too slow looks healthy without clients.
+			minimum *= 2
+		}
+		if p.goAwayRate = gradualGoAwayRate; p.severeTime >= urgentSevereTime {
+			p.goAwayRate = urgentGoAwayRate
+		}
+		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)
+		p.isDrainedAsLeader = s.Self.Report.LeaderID == s.Self.ID
+	}
+}
+
+// computeRebalanceRate returns Decision.RebalanceRate. A client resumes a stream on any of
+// its members, so nearly every stream must move once before a recovered member has its share.
+func (p *Policy) computeRebalanceRate(s *Signals) float64 {
+	ownCount := s.Clients.WatchStreamCount
+	totalCount, lowestCount, reachableCount := ownCount, ownCount, 0
+	isQuiet := p.mode == ModeServe && !s.Self.Report.IsCPUCongested
+	servingCount := s.countPeers(func(peer *health.MemberStatus) bool {
+		report := &peer.Report
+		if !report.IsServing || report.RequestsDrain || !report.Clients.IsKnown {
+			return false
+		}
+		isQuiet = isQuiet && Mode(report.Mode) == ModeServe && !report.IsCPUCongested
+		if peer.Verdict.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount {
+			totalCount, lowestCount, reachableCount = totalCount+report.Clients.StreamCount, min(lowestCount, report.Clients.StreamCount), reachableCount+1
+		}
+		return true
+	})
+	if servingCount > p.servingPeerCount {
+		p.rebalanceUntil = s.Now + rebalanceTimeout
+	}
+	p.servingPeerCount = servingCount
+	mean := float64(totalCount) / float64(reachableCount+1)
+	isBalanced := float64(lowestCount) >= min(balancedShare*mean, math.Floor(mean))
+	if isBalanced && reachableCount == servingCount || ownCount == 0 {
+		p.rebalanceUntil = s.Now
+	}
+	if s.Now >= p.rebalanceUntil || !isQuiet || isBalanced || float64(ownCount) <= mean {
+		return 0
+	}
+	return min(math.Ceil(float64(s.Clients.MovableStreamCount)/turnoverPeriod.Seconds()), ClusterMoveRate/float64(2*servingCount))
+}

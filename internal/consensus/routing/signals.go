@@ -1,0 +1,64 @@
+package routing
+
+import (
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+// Signals is what a member knows at one tick. The policy does not retain it.
+type Signals struct {
+	Now time.Duration
+	// Pause is the longest time for which the process did not run since the last tick, and
+	// Lateness the total delay of its timers.
+	Pause, Lateness time.Duration
+	// PauseHasLargeCopy means that this leader copied a large request during Pause, unless that is 0.
+	PauseHasLargeCopy bool
+	// Self is the member's own status as of its last probe.
+	Self   health.MemberStatus
+	Peers  []health.MemberStatus
+	Delays health.Delays
+	// CurrentVerdict has only the conditions that were measured in the last tick.
+	CurrentVerdict health.Verdict
+	Clients        Clients
+	// CommittedBytes is the cumulative size of the entries that the member saw committed.
+	CommittedBytes uint64
+	// IsSendingLargeWrite means that this leader's links are delivering a large request, which causes a queue at any load.
+	IsSendingLargeWrite bool
+
+	// Lag is the time since most peers applied an entry that the member has not.
+	Lag time.Duration
+	// QuorumSilence and LeaderSilence are the times since a quorum's probes were on schedule
+	// and since the leader was heard, without pauses of the process.
+	QuorumSilence, LeaderSilence time.Duration
+	// LeaderUnacknowledgedAge is the age of the oldest message that the leader has not acknowledged, less two round trips.
+	LeaderUnacknowledgedAge time.Duration
+	// HasQuorum means that the voters that are not silent are a quorum.
+	HasQuorum bool
+	// IsCommitPathStalled means that there is no leader, or that the link to it or its links
+	// to a quorum acknowledge nothing.
+	IsCommitPathStalled                        bool
+	IsImporting, IsRemoved, IsDiskBehindQuorum bool
+
+	// Successors lists the voters that could take over, best first. It is empty unless
+	// the member leads and is not handing off.
+	Successors  []uint64
+	LastHandoff health.HandoffRecord
+}
+
+func (s *Signals) isLeader() bool { return s.Self.Report.LeaderID == s.Self.ID }
+
+// countPeers returns the number of peers that are heard and that isCounted accepts.
+func (s *Signals) countPeers(isCounted func(*health.MemberStatus) bool) (count int) {
+	for i := range s.Peers {
+		if s.Peers[i].IsHeard && isCounted(&s.Peers[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetWindowGrowthTime returns the backlog that growing congestion windows would cause on any member's links.
+func (s *Signals) GetWindowGrowthTime() time.Duration {
+	return windowGrowthRoundTrips * s.Delays.BestRoundTrip
+}

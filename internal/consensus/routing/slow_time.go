@@ -1,0 +1,205 @@
+package routing
+
+import (
+	"math"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+// journal/routing-policy.md has the measurements behind these thresholds.
+const (
+	// slowDelay is the added latency from which moving a call costs less than serving it.
+	slowDelay = 25 * time.Millisecond
+	// Smaller delays count only towards a handoff, and those below these tolerances not at all.
+	latenessTolerance  = 2 * time.Millisecond
+	roundTripTolerance = 10 * time.Millisecond
+	backlogTolerance   = 100 * time.Millisecond
+	// windowGrowthRoundTrips is the backlog that a congestion window causes while it grows.
+	windowGrowthRoundTrips = 6
+	// congestionFactor multiplies the tolerances of links while their ends queue for a processor.
+	congestionFactor = 10
+	// catchUpPeriod is how long a returning peer may saturate the leader's interface.
+	catchUpPeriod = 5 * time.Second
+	// Large writes explain a queue for up to largeWriteBudget, etcd's request timeout, and
+	// in the long run for half of the time.
+	largeWriteBudget = 7 * time.Second
+	// A member is slow above minSlowTime plus peerFactor times the slow time that a majority has.
+	minSlowTime = 200 * time.Millisecond
+	peerFactor  = 3
+	// slowTimePeriod and clientTimePeriod are the time constants of the two sums.
+	slowTimePeriod   = 3 * time.Second
+	clientTimePeriod = 10 * time.Second
+	// drainClientTime is 5% of clientTimePeriod, which delays 1% of the calls to five members.
+	drainClientTime = 500 * time.Millisecond
+	// minSlowShare is the share of slow connections that some clients' own links cannot explain.
+	minSlowShare = 0.25
+	// confirmationTime lets the peers' probes show whether they have the same symptom.
+	confirmationTime = 30 * time.Millisecond
+)
+
+// slowTime sums the time in which the member delays requests.
+type slowTime struct {
+	// total counts every delay, and clientTime those of at least slowDelay that a redirect would have too.
+	total, clientTime time.Duration
+	// threshold is the total above which the member is slow, once confirmedTime has reached confirmationTime.
+	threshold, confirmedTime time.Duration
+	// sums divides total by cause: lateness, round trip, backlog and client connections.
+	sums [len(slowCodes)]time.Duration
+	// linkDelay is the current round trip beyond the member's distance, and backlog the current queue on its links.
+	linkDelay, backlog time.Duration
+	// These are recoveryDelay after the last addition to total and to clientTime.
+	symptomUntil, clientSymptomUntil time.Duration
+	// resumedAt is the end of the last pause. Until silenceUntil, a backlog may be a delay that the peers have not measured yet.
+	resumedAt, silenceUntil time.Duration
+	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
+	catchUpUntil              time.Duration
+	heardCount, maxHeardCount int
+	throughput                throughput
+	// largeWriteTime is the used part of largeWriteBudget.
+	largeWriteTime, largeWriteUntil time.Duration
+	// isLoad means that the links carry more than they did before they became slow, or a large write.
+	isLoad bool
+}
+
+// slowCodes labels slowTime.sums. Slow client connections are no reason to decline leadership.
+var slowCodes = [...]health.Code{health.CodeCPUStarved, health.CodeLinkDelay, health.CodeSendBacklog, health.CodeHealthy}
+
+func (t *slowTime) isSlow() bool { return t.total > t.threshold && t.confirmedTime >= confirmationTime }
+
+func (t *slowTime) isUnconfirmed() bool { return t.total > t.threshold && !t.isSlow() }
+
+// getCode returns the cause with the largest part of total.
+func (t *slowTime) getCode() health.Code {
+	largest := 0
+	for i, sum := range t.sums {
+		if sum > t.sums[largest] {
+			largest = i
+		}
+	}
+	return slowCodes[largest]
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+// getDecay returns the weight that an average with the time constant period keeps after elapsed.
+func getDecay(elapsed, period time.Duration) float64 {
+	return math.Exp(-float64(elapsed) / float64(period))
+}
+
+// getExcess returns how far delay is above one and a half times expected, or 0 if that is below tolerance.
+func getExcess(delay, expected, tolerance time.Duration) time.Duration {
+	if excess := delay - expected*3/2; excess >= tolerance {
+		return excess
+	}
+	return 0
+}
+
+// updateLargeWrites reports whether a large write explains a queue on the links.
+func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
+	if s.IsSendingLargeWrite {
+		t.largeWriteUntil = s.Now + recoveryDelay
+	}
+	if s.PauseHasLargeCopy && s.Pause > 0 {
+		t.largeWriteUntil, elapsed = s.Now+recoveryDelay, elapsed+s.Pause
+	}
+	if s.Now >= t.largeWriteUntil {
+		t.largeWriteTime = max(t.largeWriteTime-elapsed, 0)
+		return false
+	}
+	t.largeWriteTime = min(t.largeWriteTime+elapsed, largeWriteBudget)
+	return t.largeWriteTime < largeWriteBudget
+}
+
+// update adds the tick that lasted for elapsed, without pauses.
+func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
+	delays, factor := &s.Delays, time.Duration(1)
+	heardCount := s.countPeers(func(*health.MemberStatus) bool { return true })
+	// A peer that stops periodically must not excuse the leader's links all the time.
+	if heardCount > t.heardCount && heardCount <= t.maxHeardCount && (t.catchUpUntil == 0 || s.Now >= t.catchUpUntil+catchUpPeriod) {
+		t.catchUpUntil = s.Now + catchUpPeriod
+	}
+	t.heardCount, t.maxHeardCount = heardCount, max(heardCount, t.maxHeardCount)
+	servesCatchUp := s.isLeader() && s.Now < t.catchUpUntil
+	if servesCatchUp || s.Self.Report.IsCPUCongested || 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsCPUCongested }) >= heardCount {
+		factor = congestionFactor
+	}
+	t.linkDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*roundTripTolerance)
+	t.backlog = getExcess(delays.UnacknowledgedAge-delays.RoundTrip, windowGrowthRoundTrips*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
+	commitDelay := t.linkDelay
+	if s.isLeader() { // Its distance delays every member's calls.
+		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)
+	}
+	slowShare, isSeveral := 0.0, math.Round(s.Clients.SlowShare*float64(s.Clients.SampledCount)) > 1
+	peersShare := getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.Report.Clients.SlowShare })
+	if s.Clients.SlowShare >= minSlowShare+peersShare && (isSeveral || s.Self.Verdict.HasLoss()) {
+		slowShare = min(2*s.Clients.SlowShare, 1) // Connections with little traffic show a fault late.
+	}
+	hasQueue := commitDelay > 0 || delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
+	// A fault that precedes a rise of the load remains a fault.
+	hasLargeWrite := t.updateLargeWrites(s, elapsed)
+	t.isLoad = (t.throughput.update(elapsed, s.CommittedBytes, hasQueue) || hasLargeWrite) && !t.isSlow()
+	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
+	isInformed := s.QuorumSilence == 0
+	t.silenceUntil = max(t.silenceUntil, s.Now+s.QuorumSilence)
+	var pause time.Duration
+	if s.Pause >= slowDelay {
+		pause, t.resumedAt = s.Pause, s.Now
+	}
+	if hasLargeWrite && s.PauseHasLargeCopy { // A successor would make the same copies.
+		pause = 0
+	}
+	// The peers measured a pause as a delay of the links.
+	if t.isLoad || s.Now-t.resumedAt < confirmationTime {
+		t.linkDelay, t.backlog, commitDelay, slowShare = 0, 0, 0, 0
+	} else if s.Now < t.silenceUntil || servesCatchUp {
+		t.backlog = 0
+	}
+
+	weigh := func(delay time.Duration) time.Duration { return elapsed * min(delay, redirectAllDelay) / slowDelay }
+	additions := [...]time.Duration{max(pause, s.Lateness-latenessTolerance), weigh(commitDelay), weigh(t.backlog / 2), scaleDuration(elapsed, slowShare)}
+	decay, addition := getDecay(elapsed, slowTimePeriod), time.Duration(0)
+	for i := range additions {
+		t.sums[i], addition = scaleDuration(t.sums[i], decay)+additions[i], max(addition, additions[i])
+	}
+	if t.total = min(scaleDuration(t.total, decay)+addition, slowTimePeriod); addition > 0 {
+		t.symptomUntil = s.Now + recoveryDelay
+	}
+
+	addition = max(pause, scaleDuration(elapsed, slowShare))
+	if t.linkDelay+t.backlog > 0 && s.Clients.RoundTrip >= slowDelay/2 { // A call crosses both kinds of link.
+		addition = max(addition, elapsed)
+	}
+	if hasLed { // The fault has already delayed the calls to every member.
+		addition *= 2
+	}
+	if t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime); addition > 0 {
+		t.clientSymptomUntil = s.Now + recoveryDelay
+	}
+
+	peersShare = getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.SlowShare })
+	t.threshold = minSlowTime + scaleDuration(peerFactor*slowTimePeriod, peersShare)
+	// A throttled process has one tick between two pauses, so the confirmation starts a pause early.
+	if t.total+min(t.sums[0], minSlowTime/2) <= t.threshold {
+		t.confirmedTime = 0
+	} else if isInformed {
+		t.confirmedTime += min(elapsed, health.DefaultProbeInterval)
+	}
+}
+
+// getMajorityShare returns the highest result of getShare that enough voters have to be a majority with this member.
+func getMajorityShare(s *Signals, getShare func(*health.MemberStatus) float64) (share float64) {
+	voterCount := s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner })
+	if voterCount == 0 {
+		return 1
+	}
+	for i := range s.Peers {
+		candidate := getShare(&s.Peers[i])
+		if 2*s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner && getShare(peer) >= candidate }) >= voterCount {
+			share = max(share, candidate)
+		}
+	}
+	return share
+}

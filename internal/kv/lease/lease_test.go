@@ -1,0 +1,152 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+type modelTimer struct {
+	lease                Lease
+	deadline             time.Duration
+	status               Status
+	isAwaitingNextExpiry bool
+}
+
+func (m *modelTimer) start(now time.Duration) {
+	*m = modelTimer{lease: m.lease, deadline: now + time.Duration(m.lease.TTL)*time.Second, status: StatusLive}
+}
+
+func (m *modelTimer) isDue(now time.Duration) bool {
+	return m.isAwaitingNextExpiry || m.status == StatusLive && m.deadline <= now
+}
+
+func TestKeeperMatchesLinearModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var keeper Keeper
+		var now, roundStart time.Duration
+		var grantIndex uint64
+		model := map[int64]*modelTimer{}
+		ids := rapid.Int64Range(1, 8)
+		t.Repeat(map[string]func(*rapid.T){
+			"advance": func(t *rapid.T) { now += time.Duration(rapid.IntRange(0, 6).Draw(t, "steps")) * time.Second / 2 },
+			"grant": func(t *rapid.T) {
+				grantIndex++
+				added := &modelTimer{lease: Lease{ID: ids.Draw(t, "id"), TTL: rapid.Int64Range(1, 4).Draw(t, "ttl"), GrantIndex: grantIndex}}
+				added.start(now)
+				model[added.lease.ID] = added
+				keeper.Apply(now, []Change{{Lease: added.lease}})
+			},
+			"repeat grant": func(t *rapid.T) {
+				if existing := model[ids.Draw(t, "id")]; existing != nil {
+					keeper.Add(now, existing.lease)
+				}
+			},
+			"revoke": func(t *rapid.T) {
+				id := ids.Draw(t, "id")
+				delete(model, id)
+				keeper.Apply(now, []Change{{Lease: Lease{ID: id}, IsRevoked: true}})
+			},
+			"renew": func(t *rapid.T) {
+				id := ids.Draw(t, "id")
+				ttl, status := keeper.Renew(now, id)
+				expected := model[id]
+				if isLive := expected != nil && expected.status == StatusLive; isLive != (status == StatusLive) || isLive && ttl != expected.lease.TTL {
+					t.Fatalf("Renew(%d) = %d, %d; model has %+v", id, ttl, status, expected)
+				} else if isLive {
+					expected.start(now)
+				}
+			},
+			"extend": func(*rapid.T) {
+				keeper.Extend(now)
+				for _, expected := range model {
+					if expected.status == StatusLive {
+						expected.start(now)
+					}
+				}
+			},
+			"start term": func(t *rapid.T) {
+				var leases []Lease
+				for _, id := range slices.Sorted(maps.Keys(model)) {
+					model[id].start(now)
+					leases = append(leases, model[id].lease)
+				}
+				if rapid.Bool().Draw(t, "rebuild") {
+					keeper.Restart(now, leases)
+				} else {
+					keeper.StartTerm(now)
+				}
+			},
+			"expire": func(t *rapid.T) {
+				roundStart = max(roundStart, now-time.Duration(rapid.IntRange(0, 1).Draw(t, "round"))*time.Second)
+				cost, maxCost := 0, rapid.IntRange(1, 12).Draw(t, "maxCost")
+				for _, lease := range keeper.TakeExpired(roundStart, maxCost, func(id int64) int { return int(id) }) {
+					if cost >= maxCost {
+						t.Fatalf("TakeExpired(%v, %d) returned %+v after a cost of %d", roundStart, maxCost, lease, cost)
+					}
+					cost += 1 + int(lease.ID)
+					if expected := model[lease.ID]; expected == nil || expected.lease != lease || !expected.isDue(roundStart) {
+						t.Fatalf("TakeExpired(%v) returned %+v; model has %+v", roundStart, lease, expected)
+					}
+					model[lease.ID].status, model[lease.ID].isAwaitingNextExpiry = StatusExpiring, false
+				}
+				for _, expected := range model {
+					if cost < maxCost && expected.isDue(roundStart) {
+						t.Fatalf("TakeExpired(%v, %d) omitted %+v", roundStart, maxCost, expected)
+					}
+				}
+			},
+			"retry expiry": func(t *rapid.T) {
+				if expected := model[ids.Draw(t, "id")]; expected != nil {
+					keeper.RetryExpiry([]Lease{expected.lease})
+					expected.isAwaitingNextExpiry = expected.status == StatusExpiring
+				}
+			},
+			"": func(t *rapid.T) {
+				hasDue := false
+				for id, expected := range model {
+					hasDue = hasDue || expected.isDue(now)
+					remaining, ttl, status := keeper.GetRemaining(now, id)
+					if status != expected.status || ttl != expected.lease.TTL || status == StatusLive && remaining != max(0, expected.deadline-now) {
+						t.Fatalf("GetRemaining(%v, %d) = %v, %d, %d; model has %+v", now, id, remaining, ttl, status, expected)
+					}
+				}
+				if keeper.HasDue(now) != hasDue || keeper.Len() != len(model) {
+					t.Fatalf("HasDue = %t, Len = %d; expected %t, %d", keeper.HasDue(now), keeper.Len(), hasDue, len(model))
+				}
+			},
+		})
+	})
+}
+
+func TestLeaseThatOutlivesItsTTLThroughLeaderChangesIsOverdue(t *testing.T) {
+	var keeper Keeper
+	keeper.Restart(0, []Lease{{ID: 1, TTL: 10}, {ID: 2, TTL: 10}, {ID: 3, TTL: MaxTTL}})
+	keeper.StartTerm(8 * time.Second)
+	keeper.Renew(9*time.Second, 2)
+	if count := keeper.CountOverdue(12 * time.Second); count != 1 || keeper.HasDue(12*time.Second) {
+		t.Fatalf("CountOverdue = %d, HasDue = %t; expected 1, false", count, keeper.HasDue(12*time.Second))
+	}
+}
+
+func TestTableCloneIsIndependentAndRoundTrips(t *testing.T) {
+	var table Table
+	for id := int64(-500); id <= 500; id += 3 {
+		table.Add(Lease{ID: id, TTL: 5, GrantIndex: 7})
+	}
+	clone, expected := table.Clone(), table.List()
+	table.Remove(1)
+	if table.Add(Lease{ID: 4, TTL: 9}) || table.Has(1) || table.Hash() == clone.Hash() {
+		t.Fatal("the table accepted a duplicate ID, or a removal did not change it")
+	}
+	reader := wire.NewReader(AppendLeases(nil, clone.List()))
+	table.Replace(ReadTable(reader))
+	if err := reader.Finish(); err != nil || !slices.Equal(table.List(), expected) || table.Hash() != clone.Hash() {
+		t.Fatalf("decoded %d leases with error %v, expected the %d of the clone and its hash", table.Len(), err, len(expected))
+	}
+}

@@ -1,0 +1,263 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// A checkpoint is a series of chunks, each starting with a kind byte:
+//
+//	header    format version byte, varint revision and compact revision, transferState
+//	staged    part of transferState.staged
+//	versions  entries by key and then newest first; a chain may span chunks
+//	last      the same, and ends the checkpoint
+//
+// An entry is a key, a version and, if the value is not empty, its uvarint address:
+//
+//	key      uvarint length of the prefix shared with the previous entry's key,
+//	         then the rest as a byte string
+//	version  uvarint mod revision, sequence and version; unless that is 0, uvarint
+//	         mod revision minus create revision, varint lease, uvarint stored
+//	         length and 4-byte digest
+const checkpointFormatVersion = 1
+
+const (
+	chunkHeader = iota + 1
+	chunkStaged
+	chunkVersions
+	chunkLast
+)
+
+// maxVersionChunkBytes bounds the keys that an export loses to one damaged chunk.
+const maxVersionChunkBytes = 32 << 10
+
+// maxRevision leaves room for arithmetic on decoded revisions.
+const maxRevision = 1 << 62
+
+// keyCodec prefix-compresses a series of keys in ascending order.
+type keyCodec struct {
+	key []byte
+}
+
+// countSharedBytes returns the length of the longest common prefix of a and b.
+func countSharedBytes(a, b []byte) (count int) {
+	if bytes.HasPrefix(b, a) {
+		return len(a)
+	}
+	for limit := min(len(a), len(b)); count < limit && a[count] == b[count]; {
+		count++
+	}
+	return count
+}
+
+func (c *keyCodec) appendKey(destination, key []byte) []byte {
+	shared := countSharedBytes(c.key, key)
+	c.key = append(c.key[:shared], key[shared:]...)
+	return wire.AppendBytes(binary.AppendUvarint(destination, uint64(shared)), key[shared:])
+}
+
+// readKey decodes the next key into c.key and reports whether it is a new one.
+func (c *keyCodec) readKey(reader *wire.Reader) (isNew bool) {
+	shared, suffix := reader.Uvarint(), reader.Bytes()
+	if shared > uint64(len(c.key)) || int(shared)+len(suffix) == 0 || bytes.Compare(suffix, c.key[shared:]) < 0 {
+		reader.Fail("key is empty or out of order")
+		return false
+	}
+	isNew = !bytes.Equal(suffix, c.key[shared:])
+	c.key = append(c.key[:shared], suffix...)
+	return isNew
+}
+
+func appendChangeID(destination []byte, change changeID) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(destination, uint64(change.revision)), uint64(change.sequence))
+}
+
+func readRevision(reader *wire.Reader) int64 {
+	revision := reader.Uvarint()
+	if revision > maxRevision {
+		reader.Fail("revision is too large")
+		return 0
+	}
+	return int64(revision)
+}
+
+func readChangeID(reader *wire.Reader) changeID {
+	return changeID{revision: readRevision(reader), sequence: uint32(reader.Uvarint())}
+}
+
+func appendVersion(destination []byte, version *versionRecord) []byte {
+	destination = binary.AppendUvarint(appendChangeID(destination, version.getChangeID()), uint64(version.version))
+	if version.isTombstone() {
+		return destination
+	}
+	destination = binary.AppendUvarint(destination, uint64(version.modRevision-version.createRevision))
+	destination = binary.AppendUvarint(binary.AppendVarint(destination, version.lease), uint64(version.length))
+	return littleEndian.AppendUint32(destination, version.digest)
+}
+
+func readVersion(reader *wire.Reader) versionRecord {
+	change := readChangeID(reader)
+	record := versionRecord{modRevision: change.revision, sequence: change.sequence, version: readRevision(reader)}
+	if !record.isTombstone() {
+		record.createRevision, record.lease = record.modRevision-readRevision(reader), reader.Varint()
+		record.length, record.digest = uint32(reader.Uvarint()), reader.Uint32()
+	}
+	if record.modRevision == 0 || record.createRevision < 0 || record.length > maxValueBytes {
+		reader.Fail("invalid revision or value length")
+	}
+	return record
+}
+
+// CheckpointWriter encodes a view's index, without values, as a series of chunks.
+type CheckpointWriter struct {
+	view       *View
+	visitValue func(address uint64, length int)
+	// floor also covers older views, whose values the cleaner must keep.
+	floor         int64
+	hasHeader     bool
+	unwrittenData []byte
+	cursor        scanCursor
+	keys          keyCodec
+}
+
+// NewCheckpointWriter returns a writer that calls visitValue (unless nil; under
+// the store's read lock) for every value that the checkpoint refers to. It may
+// run during an import, provided no transfer record is applied until it is done.
+func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
+	v.store.retention.setRevocable(v, false)
+	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
+}
+
+// AppendChunk appends the next chunk, of about Config.StepBytes and one key at most. The
+// caller frames and checksums it. If the store is closed meanwhile, the last
+// chunk is one that no loader accepts.
+func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast bool) {
+	view, start := w.view, len(destination)
+	x, err := view.beginSession(modeInspect)
+	defer x.end()
+	switch {
+	case err != nil:
+		return append(destination, 0), true
+	case !w.hasHeader:
+		w.hasHeader = true
+		destination = appendVarints(append(destination, chunkHeader, checkpointFormatVersion), view.revision, view.compactRevision)
+		return view.transfer.appendTo(destination), false
+	case len(w.unwrittenData) > 0:
+		length := min(len(w.unwrittenData), x.config.StepBytes)
+		destination = append(append(destination, chunkStaged), w.unwrittenData[:length]...)
+		w.unwrittenData = w.unwrittenData[length:]
+		return destination, false
+	}
+	revision := view.revision
+	if view.transfer.isImporting {
+		revision = latestRevision
+	}
+	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
+	destination = append(destination, chunkVersions)
+	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
+		destination = appendVersion(w.keys.appendKey(destination, key), version)
+		if version.length > 0 {
+			destination = binary.AppendUvarint(destination, version.address)
+			if w.visitValue != nil {
+				w.visitValue(version.address, int(version.length))
+			}
+		}
+		chunkBytes := len(destination) - start
+		if version.modRevision >= w.floor && x.getPrevious(version) != nil {
+			// The next chunk would have to repeat the key.
+			chunkBytes -= len(key)
+		}
+		return chunkBytes < min(x.config.StepBytes, maxVersionChunkBytes)
+	})
+	if err != nil {
+		return append(destination[:start], 0), true
+	}
+	if isLast {
+		destination[start] = chunkLast
+	}
+	return destination, isLast
+}
+
+// CheckpointLoader fills an empty store from a checkpoint.
+type CheckpointLoader struct {
+	store                     *Store
+	hasHeader, isDone         bool
+	revision, compactRevision int64
+	keys                      keyCodec
+	newer                     *versionRecord // the previous entry
+}
+
+// NewCheckpointLoader returns a loader for s, which must be empty and not shared yet.
+func (s *Store) NewCheckpointLoader() *CheckpointLoader { return &CheckpointLoader{store: s} }
+
+// LoadChunk loads the next chunk, which it does not retain. The store is usable
+// after the last one. After an error it can only be closed.
+func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
+	s, reader := l.store, wire.NewReader(chunk)
+	kind := reader.Byte()
+	switch {
+	case l.isDone || kind < chunkHeader || kind > chunkLast || l.hasHeader == (kind == chunkHeader):
+		reader.Fail("unexpected chunk kind")
+	case kind == chunkHeader:
+		l.loadHeader(reader)
+	case kind == chunkStaged:
+		s.transfer.staged = append(s.transfer.staged, reader.Raw(reader.Remaining())...)
+	default:
+		for reader.Remaining() > 0 {
+			l.loadEntry(reader)
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return false, fmt.Errorf("mvcc: load checkpoint: %w", err)
+	}
+	if l.isDone = kind == chunkLast; l.isDone {
+		s.keyIndex.linkDeferred(&s.memory)
+		s.timeline.linkDeferred(&s.memory)
+		s.finishLoading(l.revision, l.compactRevision)
+	}
+	return l.isDone, nil
+}
+
+func (l *CheckpointLoader) loadHeader(reader *wire.Reader) {
+	s := l.store
+	if reader.Byte() != checkpointFormatVersion {
+		reader.Fail("unsupported checkpoint format version")
+	}
+	l.hasHeader, l.revision, l.compactRevision = true, reader.Varint(), reader.Varint()
+	s.transfer = readTransferState(reader)
+	if l.revision < 1 || l.revision > maxRevision || l.compactRevision < noCompaction {
+		reader.Fail("invalid revision")
+	}
+	s.keyIndex.isDeferred, s.timeline.isDeferred = true, true
+}
+
+func (l *CheckpointLoader) loadEntry(reader *wire.Reader) {
+	isNewKey := l.keys.readKey(reader)
+	record := readVersion(reader)
+	if record.length > 0 {
+		record.address = reader.Uvarint()
+	}
+	switch {
+	case reader.Err() != nil:
+	case isNewKey:
+		l.newer = l.store.addKey(l.keys.key, &record, true)
+	case record.getChangeID().compare(l.newer.getChangeID()) >= 0:
+		reader.Fail("versions are out of order")
+	default:
+		l.newer = l.store.insertPrevious(l.newer, &record)
+	}
+}
+
+// finishLoading publishes content that was loaded without its values.
+func (s *Store) finishLoading(revision, compactRevision int64) {
+	s.publish(revision)
+	s.existenceLog = existenceLog{floor: revision}
+	s.compactRevision.Store(compactRevision)
+	s.retention.markDiscarded(compactRevision)
+	if s.config.Values != nil && s.stats.Keys > 0 {
+		s.setLoader(&valueLoader{})
+	}
+}

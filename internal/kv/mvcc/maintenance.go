@@ -1,0 +1,301 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/pool"
+)
+
+// recordsPerWork is the number of version records that a sequential scan reads
+// in about the time of one random access.
+const recordsPerWork = 16
+
+// scanTable calls visit for the allocated versions from *nextID on, in memory
+// order, until the batch is complete or visit returns false. That version is
+// then visited again by the next call. It reports whether it reached the end.
+func (x *session) scanTable(nextID *uint32, visit func(id uint32, version *versionRecord) bool) (isDone bool) {
+	for *nextID < x.versions.length {
+		if version := x.versions.get(*nextID); version.keyID != 0 && !visit(*nextID, version) {
+			return false
+		}
+		if *nextID++; *nextID%recordsPerWork == 0 && x.addWork() {
+			return false
+		}
+	}
+	return true
+}
+
+// trimmer is the position of a pass over the version table.
+type trimmer struct {
+	isActive bool
+	// isRequested forces a pass although the compact revision is unchanged.
+	isRequested bool
+	floor       int64
+	nextID      uint32
+	// boundaryBytes and boundaryIndexBytes go to Stats at the end of the pass.
+	boundaryBytes, boundaryIndexBytes int64
+}
+
+// countBoundary adds what the next compaction frees of version, which is at the floor.
+func (t *trimmer) countBoundary(x *index, version *versionRecord) {
+	if previous := x.getPrevious(version); previous != nil {
+		t.boundaryBytes += x.getVersionBytes(previous)
+		t.boundaryIndexBytes += versionIndexBytes
+	}
+	if version.isTombstone() && x.getLatest(version.keyID) == version {
+		t.boundaryBytes += x.getVersionBytes(version)
+		t.boundaryIndexBytes += versionIndexBytes + x.getKeyIndexBytes(version.keyID)
+	}
+}
+
+// TrimStep frees one batch of compacted history and reports whether it did work.
+func (s *Store) TrimStep() bool {
+	if !s.needsTrim() {
+		return false
+	}
+	s.markMutex.Lock()
+	x, err := s.beginSession(modeMaintain)
+	s.markMutex.Unlock()
+	defer x.end()
+	if err != nil {
+		return false
+	}
+	pass := &s.trimmer
+	if !pass.isActive {
+		*pass = trimmer{isActive: true, floor: s.retention.claimFloor(s.CompactRevision())}
+	}
+	isDone := x.scanTable(&pass.nextID, func(id uint32, version *versionRecord) bool {
+		if version.modRevision == pass.floor {
+			pass.countBoundary(&s.index, version)
+		}
+		if version.modRevision >= pass.floor {
+			return true
+		}
+		for version.previousID != 0 {
+			x.removePrevious(version)
+			if x.addWork() {
+				return false
+			}
+		}
+		// A tombstone below a newer version stays until that one is compacted.
+		if version.isTombstone() && x.keys.get(version.keyID).latestID.getID() == id {
+			x.removeKey(version.keyID)
+			return !x.addWork()
+		}
+		return true
+	})
+	if isDone {
+		pass.isActive, s.stats.BoundaryBytes, s.stats.BoundaryIndexBytes = false, pass.boundaryBytes, pass.boundaryIndexBytes
+		s.stats.TrimmedRevision = max(s.stats.TrimmedRevision, pass.floor)
+	}
+	return true
+}
+
+func (s *Store) needsTrim() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.trimmer.isActive || s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
+}
+
+// valueLoader lists the keys whose current values are not resident, then reads
+// those in address order. It tracks keys, not versions, because a put with
+// ignore_value passes a value that is not loaded yet to a new version.
+type valueLoader struct {
+	nextKeyID uint32
+	isListed  bool
+	pending   []pendingValue
+}
+
+type pendingValue struct {
+	address uint64
+	keyID   uint32
+}
+
+// setLoader requires the write lock.
+func (s *Store) setLoader(loader *valueLoader) {
+	s.loader = loader
+	s.isLoading.Store(loader != nil || s.needsReload)
+}
+
+// LoadValuesStep makes one batch of current values resident, after a restart or once
+// evicted ones fit again, and reports whether it did work. It leaves unavailable values to a Relocator.
+func (s *Store) LoadValuesStep() (bool, error) {
+	x, err := s.beginSession(modeInspect)
+	defer x.end()
+	loader := s.loader
+	if err != nil || loader == nil && !s.canReload() {
+		return false, err
+	}
+	if loader == nil {
+		x.end()
+		s.beginReload()
+		return true, nil
+	}
+	if !loader.isListed {
+		// The latest version of a free key is the zero record.
+		for isBatchComplete := false; loader.nextKeyID < x.keys.length && !isBatchComplete; loader.nextKeyID++ {
+			if latest := x.getLatest(loader.nextKeyID); latest.needsLoad() {
+				loader.pending = append(loader.pending, pendingValue{latest.address, loader.nextKeyID})
+			}
+			isBatchComplete = x.addWork()
+		}
+		loader.isListed = loader.nextKeyID == x.keys.length
+		if x.unlock(); loader.isListed {
+			slices.SortFunc(loader.pending, func(a, b pendingValue) int { return cmp.Compare(a.address, b.address) })
+		}
+		return true, nil
+	}
+	var items []item
+	count := 0
+	for size := 0; count < len(loader.pending) && size < s.config.StepBytes && (count == 0 || !x.addWork()); count++ {
+		if latest := x.getLatest(loader.pending[count].keyID); latest.needsLoad() {
+			items = append(items, item{record: *latest})
+			size += int(latest.length)
+		}
+	}
+	x.end()
+	scratch, buffer := s.getStepBuffer()
+	defer scratch.Release()
+	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, maintenanceReadTimeouts, nil, s.installValueIfFits, func() {
+		for s.getExcessBytes() > 0 && s.recentValues.Len() > 0 {
+			s.evictOldestRecentValue()
+		}
+		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 || s.getExcessBytes() > 0 {
+			s.needsReload = s.needsReload || s.getExcessBytes() > 0
+			s.setLoader(nil)
+		}
+	}))
+}
+
+// getStepBuffer returns space for the values of one step, which is valid until scratch is released.
+func (s *Store) getStepBuffer() (scratch *pool.Buffer, buffer byteBuffer) {
+	scratch = pool.Get(2 * s.config.StepBytes)
+	return scratch, byteBuffer{unused: scratch.Data[:cap(scratch.Data)]}
+}
+
+// installValue makes it.stored, the value of version, resident if it is still the key's current value.
+func (x *index) installValue(version *versionRecord, it *item) {
+	if latest := x.getLatest(version.keyID); latest.needsLoad() && latest.sharesValue(version) {
+		x.setResidentValue(latest, it.stored)
+	}
+}
+
+// ignoreTrimmedVersion drops the error of a step whose successor collects the batch again.
+func ignoreTrimmedVersion(err error) error {
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) || errors.Is(err, ErrImporting) {
+		return nil
+	}
+	return err
+}
+
+// updateVersions fetches the values of items and calls prepare (unless nil) for
+// each with no lock held. Then, under the write lock, it calls update for each
+// version that still exists, and finish. It skips unavailable values.
+func (s *Store) updateVersions(items []item, buffer *byteBuffer, timeouts []time.Duration, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
+	if err := s.fetchValuesWithin(items, buffer, timeouts); err != nil {
+		return err
+	}
+	for i := 0; i < len(items) && prepare != nil; i++ {
+		if items[i].needsFetch() {
+			continue
+		}
+		if err := prepare(&items[i]); err != nil {
+			return err
+		}
+	}
+	x, err := s.beginSession(modeMaintain)
+	defer x.end()
+	for i := 0; i < len(items) && err == nil; i++ {
+		if version := x.findChange(items[i].record.getChangeID()); version != nil && !items[i].needsFetch() {
+			update(version, &items[i])
+		}
+		err = x.yieldIfDue()
+	}
+	if err == nil {
+		finish()
+	}
+	return err
+}
+
+// Relocator moves values out of the segments that the cleaner frees, and rewrites
+// every value that is known to be damaged. One that no peer supplies stays in place.
+type Relocator struct {
+	store      *Store
+	shouldMove func(address uint64) bool
+	write      ValueWriter
+	nextID     uint32
+	isScanned  bool
+	// A put with ignore_value copies an old address into a new record, possibly
+	// behind nextID. So the revisions from nextRevision on are checked last.
+	nextRevision int64
+	// items is scratch space.
+	items []item
+}
+
+// NewRelocator returns a scan that copies every value whose address shouldMove
+// accepts through write. shouldMove runs under the read lock, write under none.
+func (s *Store) NewRelocator(shouldMove func(address uint64) bool, write ValueWriter) *Relocator {
+	return &Relocator{store: s, shouldMove: shouldMove, write: write, nextRevision: s.Revision() + 1}
+}
+
+// Step relocates one batch. After an error it may be called again.
+func (r *Relocator) Step() (isDone bool, err error) {
+	s := r.store
+	x, err := s.beginSession(modeInspect)
+	defer x.end()
+	if err != nil {
+		return false, err
+	}
+	var scratch *pool.Buffer
+	scratch, x.buffer = s.getStepBuffer()
+	defer scratch.Release()
+	items, size, next := r.items[:0], 0, *r
+	collect := func(version *versionRecord) {
+		if version.length > 0 && (version.condition != conditionIntact || r.shouldMove(version.address)) {
+			items = append(items, x.copyItem(version, true))
+			size += int(version.length)
+		}
+	}
+	if !r.isScanned {
+		next.isScanned = x.scanTable(&next.nextID, func(_ uint32, version *versionRecord) bool {
+			if size >= s.config.StepBytes {
+				return false
+			}
+			collect(version)
+			return true
+		})
+	} else {
+		// A cutover can skip any number of revisions. A value that this misses only keeps its segment.
+		next.nextRevision = max(r.nextRevision, s.CompactRevision())
+		for limit := next.nextRevision + int64(recordsPerWork*s.config.BatchKeys); next.nextRevision <= min(s.Revision(), limit); next.nextRevision++ {
+			if err := x.scanRevision(next.nextRevision, collect); err != nil {
+				return false, err
+			}
+		}
+		isDone = len(items) == 0 && next.nextRevision > s.Revision() && s.pendingChanges == 0
+	}
+	x.end()
+	if next.items = items; len(items) == 0 {
+		*r = next
+		return isDone, nil
+	}
+	return false, ignoreTrimmedVersion(s.updateVersions(items, &x.buffer, maintenanceReadTimeouts, func(it *item) (err error) {
+		it.record.address, err = r.write(it.stored)
+		return err
+	}, s.moveValue, func() { *r = next }))
+}
+
+// moveValue points version to the copy of its value at it.record.address.
+func (x *index) moveValue(version *versionRecord, it *item) {
+	if version.condition != conditionIntact {
+		x.installValue(version, it)
+		x.setCondition(version, conditionIntact)
+		x.stats.RepairedValues++
+	}
+	version.address = it.record.address
+}

@@ -1,0 +1,153 @@
+package mvcc
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// Only a compare of values makes the result of a transaction depend on a value. A
+// failed read must not interrupt an entry, so those values are made resident first.
+
+// maxLoggedValueBytes bounds index.loggedValues.
+const maxLoggedValueBytes = 64 << 20
+
+// checksumResidue is the digest of every value that ends in its own CRC32C, so it identifies none.
+const checksumResidue = 0x48674bc7
+
+// HasUnloadedValues reports whether a current value may be missing from memory. If
+// not, PrepareTxn and CheckTxn have no effect. It does not lock.
+func (s *Store) HasUnloadedValues() bool { return s.isLoading.Load() || s.damagedCount.Load() > 0 }
+
+// PrepareTxn loads the values that encoded may compare in any branch. Once it has
+// succeeded, ApplyTxn with the same policy reads nothing for encoded, even
+// after other transactions, unless the values far exceed Config.MemoryBytes.
+// It ignores a malformed encoding.
+func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy) error {
+	return s.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
+		_, isDecided := s.compareUnreadableItem(it, compare, policy)
+		return isDecided && it.record.condition == conditionLost
+	})
+}
+
+// CheckTxn returns a *ValueError if encoded may compare a value that is unavailable,
+// or if it would now copy or return one. Such a transaction must not be proposed.
+func (s *Store) CheckTxn(encoded []byte) error {
+	if err := s.loadComparedValues(encoded, nil); err != nil || s.damagedCount.Load() == 0 {
+		return err
+	}
+	x, err := s.beginSession(modeRead)
+	t := transaction{session: x}
+	defer t.end()
+	if err == nil {
+		err = t.planTxn(readTxnVersion(wire.NewReader(encoded)), true, 0)
+	}
+	if err != nil {
+		return err
+	}
+	var damaged []item
+	for i := range t.steps {
+		step := &t.steps[i]
+		if query := &step.query; step.kind == kindRange && query.needsValues() || step.flags&(flagPreviousValue|flagIgnoreValue) != 0 {
+			items, _, _ := t.collectRange(query, t.baseRevision) // Applying reports an invalid revision.
+			damaged = append(damaged, slices.DeleteFunc(query.dropSurplus(items), func(it item) bool { return !it.record.isMissing() })...)
+		}
+	}
+	t.unlock()
+	return s.fetchValues(damaged)
+}
+
+// loadComparedValues fails at the first unavailable value that isOptional, unless nil, rejects.
+func (s *Store) loadComparedValues(encoded []byte, isOptional func(*item, *comparison) bool) error {
+	compares := appendValueCompares(nil, readTxnVersion(wire.NewReader(encoded)), 0)
+	for i := range compares {
+		items, err := s.listUnloadedValues(&compares[i])
+		for len(items) > 0 && err == nil {
+			batch := items[:s.countStepItems(items)]
+			items, err = items[len(batch):], s.updateVersions(batch, &byteBuffer{}, clientReadTimeouts, nil, s.installValueIfFits, func() {})
+			for j := 0; j < len(batch) && err == nil; j++ {
+				if it := &batch[j]; it.needsFetch() && (isOptional == nil || !isOptional(it, &compares[i])) {
+					err = s.newValueError(it, ErrDamaged)
+				}
+			}
+			clear(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendValueCompares(compares []comparison, reader *wire.Reader, depth int) []comparison {
+	for range reader.Count() {
+		if compare := readComparison(reader); compare.target == pb.Compare_VALUE && reader.Err() == nil {
+			compares = append(compares, compare)
+		}
+	}
+	for range 2 {
+		for range reader.Count() {
+			var step operation
+			if step.read(reader); step.kind == kindTxn && depth < maxTxnDepth {
+				compares = appendValueCompares(compares, reader, depth+1)
+			}
+		}
+	}
+	return compares
+}
+
+func (s *Store) listUnloadedValues(compare *comparison) (items []item, err error) {
+	x, err := s.beginSession(modeRead)
+	defer x.end()
+	if err != nil {
+		return nil, err
+	}
+	err = x.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
+		if latest := x.getLatest(keyID); latest.needsLoad() {
+			items = append(items, item{record: *latest})
+		}
+		return true
+	})
+	return items, err
+}
+
+// compareWithoutValue evaluates compare for a committed transaction whose value every
+// member has lost since it was proposed. The result is that of a member that applied
+// the transaction earlier, unless DigestAssumesEquality meets a collision.
+func (x *index) compareWithoutValue(record *versionRecord, compare *comparison, policy DigestPolicy) (holds, isDecided bool) {
+	if policy == DigestUnused {
+		value, isLogged := x.loggedValues[record.address]
+		return compare.accepts(bytes.Compare(value, compare.value)), isLogged
+	}
+	if crc32.Checksum(compare.value, castagnoli) == record.digest {
+		return compare.accepts(0), policy == DigestAssumesEquality && record.digest != checksumResidue
+	}
+	// A stored value is not empty, so it follows an empty operand.
+	return compare.accepts(1), len(compare.value) == 0 || compare.accepts(1) == compare.accepts(-1)
+}
+
+// compareUnreadableItem is compareWithoutValue for a caller that holds no lock.
+func (s *Store) compareUnreadableItem(it *item, compare *comparison, policy DigestPolicy) (holds, isDecided bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.compareWithoutValue(&it.record, compare, policy)
+}
+
+// keepLoggedValue adds a put's value, which fails its checksum, to loggedValues.
+func (x *index) keepLoggedValue(address uint64, stored []byte) {
+	if len(stored) <= storedHeaderBytes {
+		return
+	}
+	cost := max(getDecodedLength(stored), minRecentValueCost)
+	if x.loggedValueBytes+cost > maxLoggedValueBytes {
+		return
+	}
+	if value, err := (&item{stored: stored}).decodeValue(&byteBuffer{}); err == nil {
+		x.loggedValues[address] = bytes.Clone(value)
+		x.loggedValueBytes += cost
+	}
+}

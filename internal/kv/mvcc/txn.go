@@ -1,0 +1,416 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// maxKeptLockWork bounds a series of transactions to about half a millisecond.
+const maxKeptLockWork = 384
+
+// maxTxnDepth is protobuf's own limit on nesting, so no request exceeds it.
+const maxTxnDepth = 10000
+
+// The applier repeats a failed read for about 30 s. The member then stops, and its restart replays the entry.
+const (
+	maxCompareRetries = 600
+	compareRetryDelay = 50 * time.Millisecond
+)
+
+// ApplyOptions is the context of one ApplyTxn.
+type ApplyOptions struct {
+	NeedsResponse bool             // build a Result
+	HasLease      func(int64) bool // nil accepts every lease
+	RejectPuts    bool             // fail with ErrGRPCNoSpace if a branch has a Put
+	// KeepsLock lets ApplyTxn return with the store locked, so that a series of
+	// transactions waits for readers once. The caller must call ReleaseLock
+	// before it blocks or calls any other method that locks.
+	KeepsLock bool
+	// DigestPolicy applies to compares of lost values.
+	DigestPolicy DigestPolicy
+	// CompareResults, unless nil, records or supplies the results of value compares.
+	CompareResults *CompareResults
+	// MaxComparedKeys, unless 0, fails a transaction once its successful compares have covered more keys.
+	MaxComparedKeys int
+}
+
+// ApplyTxn executes encoded, whose first byte is at address. The Result is nil
+// unless options.NeedsResponse. An error changes nothing. On an open store that
+// is not importing, and after PrepareTxn, it is the same on all members.
+func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
+	x, err := s.beginSession(modeApply)
+	x.skipsDeletedKeys = true
+	t := transaction{session: x, options: options, address: address}
+	defer t.end()
+	if err != nil {
+		return nil, err
+	}
+	s.stats.AppliedBytes += int64(len(encoded))
+	t.steps = s.plan[:0]
+	result, err := t.run(encoded)
+	clear(t.steps) // drops the references to encoded
+	s.plan, s.lastApplyWork = t.steps, t.work
+	if options.KeepsLock && t.work < maxKeptLockWork {
+		s.keptLockWork, t.isLocked = t.work+1, false
+	}
+	return result, err
+}
+
+// ReleaseLock unlocks the store if an ApplyTxn with KeepsLock left it locked.
+// Only the goroutine that applies transactions may call it.
+func (s *Store) ReleaseLock() {
+	if s.keptLockWork > 0 {
+		s.keptLockWork = 0
+		s.mutex.Unlock()
+	}
+}
+
+// ReadTxn executes a request for which IsReadOnly is true.
+func (s *Store) ReadTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return s.ReadTxnInto(nil, request)
+}
+
+// ReadTxnInto is ReadTxn with the response in the memory of scratch.
+func (s *Store) ReadTxnInto(scratch *Scratch, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if !IsReadOnly(request) {
+		return nil, errors.New("mvcc: ReadTxn was given an operation other than Range")
+	}
+	encoded := AppendTxn(scratch.AllocateBytes(EstimateTxnBytes(request))[:0], request)
+	x, err := s.beginRead(scratch)
+	t := transaction{session: x, options: ApplyOptions{NeedsResponse: true}}
+	defer t.end()
+	if err != nil {
+		return nil, err
+	}
+	result, err := t.run(encoded)
+	if err != nil {
+		return nil, err
+	}
+	t.unlock()
+	return result.ResponseInto(scratch)
+}
+
+// transaction plans, checks and executes one encoded Txn.
+type transaction struct {
+	session
+	options ApplyOptions
+	address uint64
+	// steps are the operations of the taken branches, in prefix order.
+	steps  []operation
+	hasPut bool // in any branch
+	// comparedKeyCount is the sum of countComparedKeys.
+	comparedKeyCount int
+}
+
+func readTxnVersion(reader *wire.Reader) *wire.Reader {
+	if reader.Byte() != txnFormatVersion {
+		reader.Fail("unsupported transaction format version")
+	}
+	return reader
+}
+
+func (t *transaction) run(encoded []byte) (*Result, error) {
+	reader := readTxnVersion(wire.NewReader(encoded))
+	if err := t.planTxn(reader, true, 0); err != nil {
+		return nil, err
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("mvcc: decode transaction: %w", err)
+	}
+	if results := t.options.CompareResults; results != nil {
+		results.TxnCount++
+	}
+	if t.hasPut && t.options.RejectPuts {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
+	for i := range t.steps {
+		if err := t.checkStep(&t.steps[i]); err != nil {
+			return nil, err
+		}
+	}
+	return t.execute()
+}
+
+// planTxn decodes a txn. If isTaken, it evaluates the compares and adds the txn
+// and its taken branch to steps. Nothing has been written yet, so nested
+// compares see the state before the transaction.
+func (t *transaction) planTxn(reader *wire.Reader, isTaken bool, depth int) (err error) {
+	if depth > maxTxnDepth {
+		reader.Fail("transaction nesting is too deep")
+	}
+	succeeded := true
+	for range reader.Count() {
+		compare := readComparison(reader)
+		if results := t.options.CompareResults; results != nil && compare.target == pb.Compare_VALUE {
+			results.HasCompares = true
+		}
+		if isTaken && succeeded {
+			if succeeded, err = t.evaluate(&compare); err != nil {
+				return err
+			}
+		}
+	}
+	for _, isSuccessBranch := range [2]bool{true, false} {
+		count := reader.Count()
+		isBranchTaken := isTaken && succeeded == isSuccessBranch
+		if isBranchTaken {
+			t.steps = append(t.steps, operation{kind: kindTxn, succeeded: succeeded, childCount: count})
+		}
+		for range count {
+			var step operation
+			step.read(reader)
+			t.hasPut = t.hasPut || step.kind == kindPut
+			if step.kind == kindTxn {
+				if err := t.planTxn(reader, isBranchTaken, depth+1); err != nil {
+					return err
+				}
+			} else if isBranchTaken && reader.Err() == nil {
+				t.steps = append(t.steps, step)
+			}
+		}
+	}
+	return nil
+}
+
+// accepts reports whether order, the sign of actual minus operand, satisfies c.
+func (c *comparison) accepts(order int) bool {
+	switch c.result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true
+}
+
+func (c *comparison) acceptsVersion(version *versionRecord) bool {
+	var actual int64
+	switch c.target {
+	case pb.Compare_VERSION:
+		actual = version.version
+	case pb.Compare_CREATE:
+		actual = version.createRevision
+	case pb.Compare_MOD:
+		actual = version.modRevision
+	case pb.Compare_LEASE:
+		actual = version.lease
+	}
+	return c.accepts(cmp.Compare(actual, c.number))
+}
+
+// evaluate reports whether compare holds for every live key in its range.
+func (t *transaction) evaluate(compare *comparison) (holds bool, err error) {
+	var keyCount int
+	if compare.target == pb.Compare_VALUE {
+		holds, keyCount, err = t.evaluateValuesOnce(compare)
+	} else {
+		holds, keyCount, err = t.evaluateNumbers(compare)
+	}
+	if holds && err == nil {
+		err = t.countComparedKeys(keyCount)
+	}
+	return holds, err
+}
+
+func (t *transaction) evaluateNumbers(compare *comparison) (holds bool, keyCount int, err error) {
+	err = t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
+		version := t.findLiveVersion(keyID, t.baseRevision)
+		if version != nil {
+			holds, keyCount = compare.acceptsVersion(version), keyCount+1
+		}
+		return holds || version == nil
+	})
+	if keyCount == 0 {
+		holds = compare.acceptsVersion(&versionRecord{})
+	}
+	return holds, keyCount, err
+}
+
+// evaluateValues reads the values that PrepareTxn has not made resident. It holds one batch of keys at a time.
+func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount int, err error) {
+	var items []item
+	for keys := compare.keys; ; items = items[:0] {
+		var nextKey []byte
+		err = t.scanKeys(keys, func(keyID uint32, key []byte) bool {
+			version := t.findLiveVersion(keyID, t.baseRevision)
+			if version == nil {
+				return true
+			}
+			if len(items) == t.config.BatchKeys {
+				nextKey = bytes.Clone(key)
+				return false
+			}
+			isDecided := false
+			if keyCount++; t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
+				holds, isDecided = t.compareWithoutValue(version, compare, t.options.DigestPolicy)
+			}
+			if !isDecided {
+				holds, items = true, append(items, item{record: *version})
+				t.work += valueCompareWork + int(t.estimateValueBytes(version)/bytesPerWork)
+			}
+			return holds
+		})
+		if err != nil || !holds {
+			return false, keyCount, err
+		}
+		work := t.work
+		lockErr := t.runUnlocked(func() {
+			for i := 0; i < len(items) && holds && err == nil; i++ {
+				holds, err = t.compareValue(items[i:i+1], compare)
+				items[i].stored = nil
+			}
+		})
+		if t.mode == modeRead {
+			t.work = work // for the Governor
+		}
+		if err = cmp.Or(lockErr, err); err != nil || !holds || nextKey == nil {
+			return holds, keyCount, err
+		}
+		keys.Key = nextKey
+	}
+}
+
+// compareValue evaluates compare for the only element of items. The caller holds no lock.
+func (t *transaction) compareValue(items []item, compare *comparison) (holds bool, err error) {
+	err = t.fetchValues(items)
+	// PrepareTxn leaves values beyond the memory limit on the disk, and an entry that has begun cannot be repeated.
+	for i := 0; i < maxCompareRetries && t.mode == modeApply && vfs.IsTransient(err); i++ {
+		time.Sleep(compareRetryDelay)
+		err = t.fetchValues(items)
+	}
+	if err == nil {
+		value, err := items[0].decodeValue(&byteBuffer{})
+		return compare.accepts(bytes.Compare(value, compare.value)), err
+	}
+	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
+	if t.mode == modeApply && errors.Is(err, ErrDamaged) {
+		if holds, isDecided := t.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
+			return holds, nil
+		}
+	}
+	return false, err
+}
+
+// checkStep returns the request error that step would cause.
+func (t *transaction) checkStep(step *operation) error {
+	switch step.kind {
+	case kindRange:
+		if revision := step.query.revision; revision > t.baseRevision {
+			return rpctypes.ErrGRPCFutureRev
+		} else if revision != 0 && revision < t.baseCompactRevision {
+			return rpctypes.ErrGRPCCompacted
+		}
+	case kindPut:
+		if step.lease != 0 && t.options.HasLease != nil && !t.options.HasLease(step.lease) {
+			return rpctypes.ErrGRPCLeaseNotFound
+		}
+		if step.flags&(flagIgnoreValue|flagIgnoreLease) != 0 && t.findLiveVersion(t.findKey(step.query.keys.Key), latestRevision) == nil {
+			return rpctypes.ErrGRPCKeyNotFound
+		}
+	}
+	return nil
+}
+
+// getCurrentRevision includes the session's own unpublished changes.
+func (x *session) getCurrentRevision() int64 {
+	if x.mode == modeApply && x.pendingChanges > 0 {
+		return x.baseRevision + 1
+	}
+	return x.baseRevision
+}
+
+// execute fails only if the store is closed meanwhile. A read that this member
+// cannot serve fails the response, never the writes.
+func (t *transaction) execute() (*Result, error) {
+	var result *Result
+	if t.options.NeedsResponse {
+		result = newResult(t.Store, len(t.steps))
+	}
+	for i := range t.steps {
+		step := &t.steps[i]
+		outcome := stepResult{kind: step.kind, succeeded: step.succeeded, count: int64(step.childCount)}
+		needsPrevious := result != nil && step.flags&flagPreviousValue != 0
+		var err error
+		switch {
+		case step.kind == kindPut:
+			outcome.items, err = t.executePut(step, needsPrevious)
+		case step.kind == kindDelete:
+			outcome.items, outcome.count, err = t.executeDelete(step, needsPrevious)
+		case step.kind == kindRange && result != nil:
+			outcome.query = new(step.query)
+			outcome.items, outcome.count, err = t.collectRange(&step.query, t.getCurrentRevision())
+			if err != nil && t.checkStore() == nil {
+				result.err, err = err, nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if result != nil {
+			outcome.revision = t.getCurrentRevision()
+			result.steps = append(result.steps, outcome)
+		}
+	}
+	revision := t.getCurrentRevision()
+	if revision != t.baseRevision {
+		t.publish(revision)
+	}
+	if result != nil {
+		result.revision, result.hasChanges = revision, revision != t.baseRevision
+		if t.mode == modeApply {
+			result.countCopies(t.buffer.totalBytes)
+			result.pinValues(&t.session)
+		}
+	}
+	return result, nil
+}
+
+// makeChange returns a tombstone with the next change ID.
+func (x *session) makeChange() versionRecord {
+	x.pendingChanges++
+	return versionRecord{modRevision: x.baseRevision + 1, sequence: x.pendingChanges - 1}
+}
+
+func (t *transaction) executePut(step *operation, needsPrevious bool) (previousItems []item, err error) {
+	key, stored := step.query.keys.Key, step.stored
+	record := t.makeChange()
+	record.createRevision, record.version, record.lease = record.modRevision, 1, step.lease
+	record.address, record.length, record.digest = t.address+uint64(step.storedOffset), uint32(len(stored)), step.digest
+	if len(stored) > 0 && verifyStoredValue(stored, step.digest) != nil {
+		t.keepLoggedValue(record.address, stored)
+		record.condition, stored = conditionDamaged, nil
+	}
+	keyID := t.findKey(key)
+	if previous := t.findLiveVersion(keyID, latestRevision); previous != nil {
+		record.createRevision, record.version = previous.createRevision, previous.version+1
+		if step.flags&flagIgnoreLease != 0 {
+			record.lease = previous.lease
+		}
+		if step.flags&flagIgnoreValue != 0 {
+			record.address, record.length, record.digest = previous.address, previous.length, previous.digest
+			record.condition, record.resident.offset = previous.condition, previous.getValueLength()
+			// pushVersion may evict the previous value.
+			stored = bytes.Clone(t.getResidentValue(previous))
+		}
+		if needsPrevious {
+			previousItems = []item{t.copyResponseItem(previous, true)}
+		}
+	}
+	version := t.pushVersion(keyID, key, &record)
+	t.setResidentValue(version, stored)
+	t.logExistence(version)
+	return previousItems, t.yieldIfDue()
+}

@@ -1,0 +1,122 @@
+package requestid
+
+import (
+	"encoding/binary"
+	"path"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// ServiceName is the gRPC service of writes with an ID. Release 0.2.0 and etcd answer it with
+// Unimplemented, as does a member under cluster version 1. Its messages are not protobuf:
+//
+//	Open request     secret 8 bytes | slot count uvarint
+//	Open response    AppendSession
+//	Retire request   AppendID
+//	Retire response  empty
+//	write request    AppendID | the etcd request
+//	write response   0 | the etcd response, or gRPC code byte | error message
+//
+// A write response is the outcome of the write, and is the same for every copy. An error
+// of the call concerns only that copy. After one for which IsRefusal holds, that copy can never be applied.
+const ServiceName = "steadykv.Session"
+
+// OpenMethod opens a session. With auth enabled, any user may call it.
+const OpenMethod = "/" + ServiceName + "/Open"
+
+// RetireMethod succeeds only if no copy of the write with an ID has been applied, and none will be. The
+// session's secret is its only credential, because the token of that write may be invalid. It needs cluster version 3.
+const RetireMethod = "/" + ServiceName + "/Retire"
+
+// ProxyKey is a header field of every call from a proxy, which chooses its members itself.
+// Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
+const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"
+
+// ProxyOnSameMachine replaces ProxyWithAlternative for the member on the proxy's machine. The proxy shares that
+// member's links, so it is redirected only while the member cannot answer.
+const ProxyOnSameMachine = "local"
+
+// LateAfterKey marks a copy of a write that is merely late at another member. Its value is the
+// proxy's limit in microseconds. A member whose own writes take longer refuses the copy.
+const LateAfterKey = "steadykv-late-after"
+
+// AcceptsProofKey marks a login or a watch stream that a proxy makes for clientv3. The header field by which
+// a member knows clientv3 would make it treat the proxy's whole connection as that client's.
+const AcceptsProofKey = "steadykv-accepts-proof"
+
+// WriteMethods lists the etcd methods that have a counterpart in ServiceName. A Txn must not be read-only.
+var WriteMethods = [...]string{
+	pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
+	pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
+}
+
+// FormatWriteMethod returns the counterpart of one of WriteMethods.
+func FormatWriteMethod(etcdMethod string) string {
+	return "/" + ServiceName + "/" + path.Base(etcdMethod)
+}
+
+// Refusals of one copy.
+var (
+	ErrUnsupported = status.Error(codes.Unimplemented, "steadykv: request IDs need cluster version 2")
+	// ErrUnknownSession means that the session was evicted, or that the cluster was restored.
+	ErrUnknownSession = status.Error(codes.FailedPrecondition, "steadykv: unknown session")
+	// ErrSlotReused means that the slot has a later write, or another one with the same sequence number.
+	ErrSlotReused = status.Error(codes.FailedPrecondition, "steadykv: the slot of this request ID holds another write")
+)
+
+// IsRefusal reports whether a member's error for a copy proves that the copy has no effect. A redirect
+// does too. A member's other errors leave that unknown, as does any error that a gRPC library makes, whatever its code.
+func IsRefusal(code codes.Code) bool {
+	switch code {
+	case codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.ResourceExhausted,
+		codes.FailedPrecondition, codes.OutOfRange, codes.Unimplemented, codes.DataLoss:
+		return true
+	default:
+		return false
+	}
+}
+
+// OpenRequest is the request of OpenMethod.
+type OpenRequest struct {
+	Secret    uint64
+	SlotCount int
+}
+
+// AppendOpenRequest appends the encoding of request.
+func AppendOpenRequest(destination []byte, request OpenRequest) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(destination, request.Secret), uint64(request.SlotCount))
+}
+
+// ReadOpenRequest reads the output of AppendOpenRequest.
+func ReadOpenRequest(reader *wire.Reader) OpenRequest {
+	return OpenRequest{Secret: reader.Uint64(), SlotCount: readSlotCount(reader)}
+}
+
+func readSlotCount(reader *wire.Reader) int {
+	count := reader.Uvarint()
+	if count < MinSessionSlots || count > MaxSessionSlots {
+		reader.Fail("the slot count of a session is not from 8 to 4096")
+	}
+	return int(count)
+}
+
+// AppendOutcome starts a write response. If outcome is nil, the etcd response must follow.
+func AppendOutcome(destination []byte, outcome error) []byte {
+	converted := status.Convert(outcome)
+	return append(append(destination, byte(converted.Code())), converted.Message()...)
+}
+
+// DecodeOutcome returns the etcd response or error in a write response.
+func DecodeOutcome(data []byte) (response []byte, outcome error) {
+	switch {
+	case len(data) == 0:
+		return nil, status.Error(codes.Internal, "steadykv: empty response to a write with a request ID")
+	case data[0] == 0:
+		return data[1:], nil
+	}
+	return nil, status.Error(codes.Code(data[0]), string(data[1:]))
+}

@@ -1,0 +1,183 @@
+package requestid
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// DefaultMaxSlots bounds the slots of all sessions.
+const DefaultMaxSlots = 1 << 21
+
+// Record is the last write of a slot, and what is needed to rebuild its response.
+type Record struct {
+	// Digest covers the user and the request.
+	Sequence, Digest uint64
+	// Revision is that of the store after the write. HasChanges means that the write created it.
+	Revision int64
+	// LeaseID and LeaseTTL are set by a grant.
+	LeaseID, LeaseTTL int64
+	HasChanges        bool
+	// ErrorCode is 0 for success. Package state defines the others.
+	ErrorCode byte
+}
+
+type sessionState struct {
+	slotCount int
+	// records ends with the highest slot that has been used.
+	records []Record
+	// lastIndex is the log index of the last use.
+	lastIndex uint64
+	// owner is the Table that may change this value. Its clones copy it first.
+	owner *byte
+}
+
+// tableRow is ordered by position and then by Session.
+type tableRow struct {
+	position uint64
+	Session
+	state *sessionState
+}
+
+func (r tableRow) isLess(other tableRow) bool {
+	return cmp.Or(cmp.Compare(r.position, other.position), cmp.Compare(r.Index, other.Index), cmp.Compare(r.Secret, other.Secret)) < 0
+}
+
+// Table is the replicated set of sessions. The zero value is empty. It is not safe for concurrent use.
+type Table struct {
+	// sessions has rows with position 0. In evictionOrder, a row's position is an earlier
+	// lastIndex of its session, so that a write need not move it.
+	sessions, evictionOrder *btree.BTreeG[tableRow]
+	slotCount               int
+	owner                   *byte
+}
+
+// CountSlots returns the slots of all sessions.
+func (t *Table) CountSlots() int { return t.slotCount }
+
+// Clone returns an independent copy in constant time.
+func (t *Table) Clone() Table {
+	if t.sessions == nil {
+		return Table{}
+	}
+	t.owner = new(byte)
+	return Table{t.sessions.Copy(), t.evictionOrder.Copy(), t.slotCount, new(byte)}
+}
+
+// HasSession reports whether session is open.
+func (t *Table) HasSession(session Session) bool { return t.findState(session) != nil }
+
+func (t *Table) findState(session Session) *sessionState {
+	if t.sessions == nil {
+		return nil
+	}
+	row, _ := t.sessions.Get(tableRow{Session: session})
+	return row.state
+}
+
+func (t *Table) addState(session Session, state *sessionState) {
+	if t.sessions == nil {
+		options := btree.Options{NoLocks: true}
+		t.sessions, t.evictionOrder, t.owner = btree.NewBTreeGOptions(tableRow.isLess, options), btree.NewBTreeGOptions(tableRow.isLess, options), new(byte)
+	}
+	state.owner = t.owner
+	t.sessions.Set(tableRow{Session: session, state: state})
+	t.evictionOrder.Set(tableRow{position: state.lastIndex, Session: session})
+	t.slotCount += state.slotCount
+}
+
+// Open adds session unless it exists. It first evicts the sessions with the oldest last use until maxSlots suffices.
+func (t *Table) Open(session Session, slotCount, maxSlots int) {
+	if t.findState(session) != nil {
+		return
+	}
+	for t.slotCount > 0 && t.slotCount+slotCount > maxSlots {
+		row, _ := t.evictionOrder.PopMin()
+		if state := t.findState(row.Session); state.lastIndex > row.position {
+			t.evictionOrder.Set(tableRow{position: state.lastIndex, Session: row.Session})
+		} else {
+			t.sessions.Delete(tableRow{Session: row.Session})
+			t.slotCount -= state.slotCount
+		}
+	}
+	t.addState(session, &sessionState{slotCount: slotCount, lastIndex: session.Index})
+}
+
+// Admit returns the slot of the write id, which the entry at index contains. Unless
+// isRepeated, the caller applies the write and completes record before it uses t again.
+func (t *Table) Admit(id ID, digest, index uint64) (record *Record, isRepeated bool, refusal error) {
+	state := t.findState(id.Session)
+	if state == nil || id.Slot >= uint32(state.slotCount) {
+		return nil, false, ErrUnknownSession
+	}
+	if state.owner != t.owner {
+		state = &sessionState{state.slotCount, slices.Clone(state.records), state.lastIndex, t.owner}
+		t.sessions.Set(tableRow{Session: id.Session, state: state})
+	}
+	if missingCount := int(id.Slot) + 1 - len(state.records); missingCount > 0 {
+		state.records = append(state.records, make([]Record, missingCount)...)
+	}
+	switch record, state.lastIndex = &state.records[id.Slot], index; {
+	case id.Sequence > record.Sequence:
+		*record = Record{Sequence: id.Sequence, Digest: digest}
+		return record, false, nil
+	case id.Sequence == record.Sequence && digest == record.Digest && id.Sequence > 0:
+		return record, true, nil
+	}
+	return nil, false, ErrSlotReused
+}
+
+// AppendTable appends t. Integers are varints, except for digests and lease IDs.
+//
+//	count | count * (AppendSession | slot count | last index | record count | records)
+//	record: sequence | digest | revision | has-changes byte | error code byte | TTL | lease ID, if TTL is not 0
+func AppendTable(destination []byte, t *Table) []byte {
+	if t.sessions == nil {
+		return append(destination, 0)
+	}
+	destination = binary.AppendUvarint(destination, uint64(t.sessions.Len()))
+	t.sessions.Scan(func(row tableRow) bool {
+		destination = AppendSession(destination, row.Session)
+		for _, field := range [...]uint64{uint64(row.state.slotCount), row.state.lastIndex, uint64(len(row.state.records))} {
+			destination = binary.AppendUvarint(destination, field)
+		}
+		for _, record := range row.state.records {
+			destination = binary.LittleEndian.AppendUint64(binary.AppendUvarint(destination, record.Sequence), record.Digest)
+			destination = append(wire.AppendBool(binary.AppendVarint(destination, record.Revision), record.HasChanges), record.ErrorCode)
+			if destination = binary.AppendVarint(destination, record.LeaseTTL); record.LeaseTTL != 0 {
+				destination = binary.LittleEndian.AppendUint64(destination, uint64(record.LeaseID))
+			}
+		}
+		return true
+	})
+	return destination
+}
+
+// ReadTable reads the output of AppendTable.
+func ReadTable(reader *wire.Reader) (t Table) {
+	for range reader.Count() {
+		session, state := ReadSession(reader), &sessionState{slotCount: readSlotCount(reader), lastIndex: reader.Uvarint()}
+		recordCount := reader.Count()
+		if reader.Err() != nil || recordCount > state.slotCount || t.findState(session) != nil {
+			reader.Fail("a session is repeated, or has more records than slots")
+			break
+		}
+		state.records = make([]Record, recordCount)
+		for i := range state.records {
+			record := Record{
+				Sequence: reader.Uvarint(), Digest: reader.Uint64(), Revision: reader.Varint(),
+				HasChanges: reader.Bool(), ErrorCode: reader.Byte(), LeaseTTL: reader.Varint(),
+			}
+			if record.LeaseTTL != 0 {
+				record.LeaseID = int64(reader.Uint64())
+			}
+			state.records[i] = record
+		}
+		t.addState(session, state)
+	}
+	return t
+}

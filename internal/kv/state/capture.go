@@ -1,0 +1,144 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/lease"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/requestid"
+)
+
+const (
+	captureVersion = 1
+	// captureVersionWithRequests is written once there is a session of request IDs, which needs cluster version 2.
+	captureVersionWithRequests = 2
+)
+
+// Metadata is the replicated state other than keys and membership.
+type Metadata struct {
+	Leases *lease.Table
+	Auth   *auth.State
+	Alarms []Alarm
+	// Origin identifies the backup and the options that the cluster was
+	// restored from. It is 0 for a cluster that started empty.
+	Origin uint64
+
+	sessions sessionTable
+	requests requestid.Table
+}
+
+// DropRequestSessions removes the sessions of request IDs, with their secrets.
+func (m *Metadata) DropRequestSessions() { m.requests = requestid.Table{} }
+
+// Capture describes the state after one entry. With the keys at Revision, it is
+// the whole state. Later entries do not change it.
+type Capture struct {
+	Position        raft.Position
+	Revision        int64
+	CompactRevision int64
+	Metadata
+}
+
+// Capture returns the state between two entries. Its cost does not depend on
+// the number of keys, leases or users.
+func (m *Machine) Capture() *Capture {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	return m.captureLocked()
+}
+
+// OpenView returns a Capture and the keys that belong to it. The caller closes the view.
+func (m *Machine) OpenView() (*Capture, *mvcc.View) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	return m.captureLocked(), m.store.OpenView()
+}
+
+// Install replaces the metadata and the applied position with those of capture.
+// The caller fills the key store, for example with an mvcc.Builder.
+func (m *Machine) Install(capture *Capture) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	m.installLocked(capture)
+}
+
+// captureLocked requires applyMutex.
+func (m *Machine) captureLocked() *Capture {
+	return &Capture{
+		Position: m.applied, Revision: m.store.Revision(), CompactRevision: m.store.CompactRevision(),
+		Metadata: Metadata{
+			Leases: m.leases.Clone(), Auth: m.Auth(), Alarms: m.Alarms(), Origin: m.Origin(), sessions: m.sessions.clone(),
+			requests: m.requests.Clone(),
+		},
+	}
+}
+
+// installLocked requires applyMutex.
+func (m *Machine) installLocked(capture *Capture) {
+	m.auth.Replace(capture.Auth)
+	m.leases.Replace(capture.Leases)
+	m.alarms.Store(&capture.Alarms)
+	m.origin.Store(capture.Origin)
+	m.sessions, m.hashCheck = capture.sessions.clone(), hashCheck{}
+	m.requests = capture.requests.Clone()
+	m.sessionSlotCount.Store(int64(m.requests.CountSlots()))
+	m.setApplied(capture.Position)
+}
+
+// AppendCapture appends the encoding of capture:
+//
+//	version byte | length uvarint | raft.AppendPosition | revision varint |
+//	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
+//	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
+//	requestid.AppendTable, in version 2
+func AppendCapture(destination []byte, capture *Capture) []byte {
+	formatVersion := byte(captureVersion)
+	if capture.requests.CountSlots() > 0 {
+		formatVersion = captureVersionWithRequests
+	}
+	destination = wire.AppendBytes(append(destination, formatVersion), raft.AppendPosition(nil, capture.Position))
+	destination = binary.AppendVarint(binary.AppendVarint(destination, capture.Revision), capture.CompactRevision)
+	destination = binary.LittleEndian.AppendUint64(destination, capture.Origin)
+	destination = auth.AppendState(lease.AppendLeases(destination, capture.Leases.List()), capture.Auth)
+	destination = binary.AppendUvarint(destination, uint64(len(capture.Alarms)))
+	for _, alarm := range capture.Alarms {
+		destination = appendAlarm(destination, alarm)
+	}
+	if destination = capture.sessions.appendTo(destination); formatVersion == captureVersion {
+		return destination
+	}
+	return requestid.AppendTable(destination, &capture.requests)
+}
+
+// DecodeCapture decodes the output of AppendCapture. The result does not alias data.
+func DecodeCapture(data []byte) (*Capture, error) {
+	reader := wire.NewReader(data)
+	formatVersion := reader.Version("format", captureVersionWithRequests)
+	encodedPosition := reader.Bytes()
+	capture := &Capture{
+		Revision: reader.Varint(), CompactRevision: reader.Varint(),
+		Metadata: Metadata{Origin: reader.Uint64(), Leases: lease.ReadTable(reader), Auth: auth.ReadState(reader)},
+	}
+	for range reader.Count() {
+		capture.Alarms = append(capture.Alarms, readAlarm(reader))
+	}
+	if !slices.IsSortedFunc(capture.Alarms, compareAlarms) {
+		reader.Fail("unsorted alarms")
+	}
+	if capture.sessions = readSessionTable(reader); formatVersion == captureVersionWithRequests {
+		capture.requests = requestid.ReadTable(reader)
+	}
+	err := reader.Finish()
+	if err == nil {
+		capture.Position, err = raft.DecodePosition(encodedPosition)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode state metadata: %w", err)
+	}
+	return capture, nil
+}

@@ -1,0 +1,72 @@
+package state
+
+import (
+	"iter"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+)
+
+// LeaseMemoryBytes estimates a lease's memory in the table, the leader's timers, the key store and a checkpoint.
+const LeaseMemoryBytes = 640
+
+// iterateCommands yields the commands of entry. It leaves a malformed entry to Apply.
+func iterateCommands(entry *raft.Entry) iter.Seq[Command] {
+	return func(yield func(Command) bool) {
+		if entry.Type != raft.EntryCommand {
+			return
+		}
+		reader := wire.NewReader(entry.Data)
+		readBatchHeader(reader)
+		for range reader.Count() {
+			if !yield(reader.Bytes()) {
+				return
+			}
+		}
+	}
+}
+
+// splitKind returns the kind and the payload of c, without its identity and its guard.
+func (c Command) splitKind() (kind byte, payload []byte) {
+	reader := wire.NewReader(c)
+	if _, _, kind = readIdentity(reader); kind == kindGuarded {
+		readGuard(reader)
+		kind = reader.Byte()
+	}
+	return kind, reader.Raw(reader.Remaining())
+}
+
+// EstimateGrowth returns about the most that c adds to the memory or the disk use of a member.
+// It is 0 exactly for the commands that NOSPACE permits.
+func (c Command) EstimateGrowth() int64 {
+	switch kind, payload := c.splitKind(); kind {
+	case kindLeaseGrant:
+		return LeaseMemoryBytes
+	case kindTxn:
+		if putCount := mvcc.CountPuts(payload); putCount > 0 {
+			return int64(len(c)) + int64(putCount)*mvcc.PutOverheadBytes
+		}
+	}
+	return 0
+}
+
+// VisitLeaseRequests calls visit with the lease ID of each grant and revocation that
+// clients request in entry. It does not include expiries.
+func VisitLeaseRequests(entry *raft.Entry, visit func(id int64)) {
+	for command := range iterateCommands(entry) {
+		if kind, payload := command.splitKind(); kind == kindLeaseGrant || kind == kindLeaseRevoke {
+			visit(int64(wire.NewReader(payload).Uint64()))
+		}
+	}
+}
+
+// MayChangeAuth reports whether the application of entry can change the auth state. A recovery's configuration does.
+func MayChangeAuth(entry *raft.Entry) bool {
+	for command := range iterateCommands(entry) {
+		if kind, _ := command.splitKind(); kind == kindAuth || kind == kindTokenKey {
+			return true
+		}
+	}
+	return entry.Type == raft.EntryConfiguration
+}

@@ -1,0 +1,65 @@
+package state
+
+import (
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
+)
+
+const (
+	// minRecoveryBump exceeds the revisions of 13 hours at 200,000 writes/s. It is far below
+	// the default bump of a restore, which must also exceed the recoveries since its backup.
+	minRecoveryBump = 10_000_000_000
+	// recoveryClockOrigin is the start of 2026 as a term of a recovery, which is the Unix time in microseconds.
+	recoveryClockOrigin = 1_767_225_600_000_000
+	// termsPerRevision makes a later recovery from the same copy skip 1,000 more revisions per second.
+	termsPerRevision = 1000
+)
+
+// ComputeRecoveryBump returns the number of revisions that the entry with next skips after previous, which may be nil.
+// It is 0 unless the entry starts a recovery, whose lost writes may have used those revisions.
+func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
+	var earlier raft.RecoveryEntry
+	if previous != nil {
+		earlier = previous.RecoveryEntry
+	}
+	if next.GetVersion() < version.Cluster3 || next.RecoveryEntry.Term <= earlier.Term {
+		return 0
+	}
+	elapsed := max(next.RecoveryEntry.Term, recoveryClockOrigin) - max(earlier.Term, recoveryClockOrigin)
+	return minRecoveryBump + int64(elapsed/termsPerRevision)
+}
+
+// applyRecovery keeps the revisions and auth revisions of lost writes from being used again.
+func (m *Machine) applyRecovery(next *raft.Configuration) {
+	if bump := ComputeRecoveryBump(m.applied.Configuration, next); bump > 0 {
+		m.auth.Replace(m.Auth().WithBumpedRevision(uint64(bump)))
+		m.store.BumpRevision(bump)
+	}
+}
+
+// PreviewAuth returns the auth state that results from entries, which follow the applied index. It changes nothing.
+func (m *Machine) PreviewAuth(entries []*raft.Entry) *auth.State {
+	preview := auth.NewStore()
+	preview.Replace(m.Auth())
+	for _, entry := range entries {
+		for command := range iterateCommands(entry) {
+			if kind, payload := command.splitKind(); kind == kindAuth && command.passesGuard(preview.Load()) {
+				_ = preview.Apply(auth.ReadChange(wire.NewReader(payload))) // Apply refuses the same change.
+			}
+		}
+	}
+	return preview.Load()
+}
+
+// passesGuard is checkGuard for a command without leases.
+func (c Command) passesGuard(current *auth.State) bool {
+	reader := wire.NewReader(c)
+	if _, _, kind := readIdentity(reader); kind != kindGuarded || !current.IsEnabled() {
+		return !current.IsEnabled()
+	}
+	revision, name, _ := readGuard(reader)
+	_, err := current.CheckRevision(string(name), revision)
+	return err == nil
+}

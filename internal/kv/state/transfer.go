@@ -1,0 +1,211 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// A catch-up record is a version byte, a kind byte and then:
+//
+//	keys      the source's uvarint index and term | mvcc chunk of current state
+//	metadata  uvarint offset | is-last byte | 8-byte key hash | part of AppendCapture
+//	history   mvcc chunk of history
+//	discard   nothing. The receiver writes it, and the replay of a release before 0.4.0 skips it and keeps the keys.
+//
+// The last metadata record is the cutover. The version of keys and metadata is the
+// cluster version of their source, so that no release imports state that it cannot continue.
+const historyRecordVersion = 1
+
+const (
+	transferKeys = iota + 1
+	transferMetadata
+	transferHistory
+	transferDiscard
+)
+
+// transferState is the newest entry whose effects an import in progress holds.
+// The rest of the progress is in the key store. It is guarded by appliedMutex, so that a reader waits for no chunk. A writer also holds applyMutex.
+type transferState struct {
+	index, term uint64
+	// spansRecovery is set while the store has chunks from both sides of a recovery.
+	spansRecovery bool
+}
+
+// AppendKeysRecordHeader starts a record of current state that was read at position.
+func AppendKeysRecordHeader(destination []byte, position raft.Position) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(destination, byte(position.Configuration.GetVersion()), transferKeys), position.Index), position.Term)
+}
+
+// AppendHistoryRecordHeader starts a record of history.
+func AppendHistoryRecordHeader(destination []byte) []byte {
+	return append(destination, historyRecordVersion, transferHistory)
+}
+
+// NewDiscardRecord returns the record for mvcc.Store.DiscardUnvisitedKeys.
+func NewDiscardRecord() []byte { return []byte{byte(version.Cluster1), transferDiscard} }
+
+// IsHistoryRecord reports whether record belongs to a backfill, not to an import.
+func IsHistoryRecord(record []byte) bool { return len(record) > 1 && record[1] == transferHistory }
+
+// AppendMetadataRecord appends a record with metadata[start:end], where
+// metadata is an encoded Capture whose keys have keyHash.
+func AppendMetadataRecord(destination, metadata []byte, start, end int, keyHash uint64, clusterVersion version.Cluster) []byte {
+	destination = binary.AppendUvarint(append(destination, byte(clusterVersion), transferMetadata), uint64(start))
+	destination = binary.LittleEndian.AppendUint64(wire.AppendBool(destination, end == len(metadata)), keyHash)
+	return append(destination, metadata[start:end]...)
+}
+
+// ApplyTransfer applies one catch-up record, whose first byte is stored at
+// address. Only history records may be applied concurrently with Apply. Replay
+// rejects the same records again, and a rejected one changes no key or position.
+func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
+	header, body, err := DecodeTransferHeader(record)
+	if err != nil {
+		return err
+	}
+	address += uint64(len(record) - len(body))
+	switch header.kind {
+	case transferKeys:
+		return m.importKeys(header.source, body, address)
+	case transferMetadata:
+		return m.importMetadata(header.offset, body, header.IsCutover, header.KeyHash)
+	case transferHistory:
+		return m.store.BackfillChunk(body, address)
+	default:
+		return m.discardKeys()
+	}
+}
+
+func (m *Machine) discardKeys() error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	err := m.store.DiscardUnvisitedKeys()
+	if err == nil && m.store.IsImportAtFirstKey() {
+		m.setTransferState(transferState{index: m.transfer.index, term: m.transfer.term})
+	}
+	return err
+}
+
+// TransferHeader has the fields of a catch-up record before its body. Those of other kinds of record are zero.
+type TransferHeader struct {
+	kind   byte
+	source transferState
+	// SourceVersion is meaningful for keys and metadata.
+	SourceVersion   version.Cluster
+	offset, KeyHash uint64
+	IsCutover       bool
+}
+
+// GetSourceTerm returns the term at which the source read a record of keys, or 0.
+func (h TransferHeader) GetSourceTerm() uint64 { return h.source.term }
+
+// GetSourceEntry returns the entry at which the source read a record of keys, or zero.
+func (h TransferHeader) GetSourceEntry() raft.LogEnd {
+	return raft.LogEnd{Index: h.source.index, Term: h.source.term}
+}
+
+// DecodeTransferHeader splits a catch-up record. body aliases record.
+func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, err error) {
+	reader := wire.NewReader(record)
+	reader.Version("cluster", byte(version.MaxCluster))
+	switch header.kind = reader.Byte(); header.kind {
+	case transferKeys:
+		header.source.index, header.source.term = reader.Uvarint(), reader.Uvarint()
+	case transferMetadata:
+		header.offset, header.IsCutover, header.KeyHash = reader.Uvarint(), reader.Bool(), reader.Uint64()
+	case transferHistory, transferDiscard:
+	default:
+		reader.Fail("unknown kind")
+	}
+	if header.kind != transferDiscard {
+		body = reader.Raw(reader.Remaining())
+	}
+	if err := reader.Finish(); err != nil {
+		return TransferHeader{}, nil, fmt.Errorf("decode catch-up record: %w", err)
+	}
+	header.SourceVersion = version.Cluster(record[0])
+	return header, body, nil
+}
+
+func (m *Machine) importKeys(source transferState, chunk []byte, address uint64) error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	m.store.EvictExcessValues()
+	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
+	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
+		source.spansRecovery = m.transfer.spansRecovery || m.transfer.term != 0 && raft.MaySpanRecovery(m.transfer.term, source.term)
+		if source.spansRecovery && m.ClusterVersion() < version.Cluster3 {
+			// appendTransferProgress cannot record spansRecovery.
+			m.store.MarkImportForDiscard()
+		}
+		m.setTransferState(source)
+	}
+	return err
+}
+
+func (m *Machine) importMetadata(offset uint64, part []byte, isLast bool, keyHash uint64) error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	metadata, err := m.store.StageMetadata(offset, part)
+	if err != nil || !isLast {
+		return err
+	}
+	capture, err := DecodeCapture(metadata)
+	if err != nil {
+		return err
+	}
+	if capture.Position.Index < m.applied.Index {
+		return fmt.Errorf("cutover at index %d precedes the applied index %d", capture.Position.Index, m.applied.Index)
+	}
+	return m.store.FinishImport(capture.Revision, capture.CompactRevision, keyHash, func() {
+		m.installLocked(capture)
+		m.setTransferState(transferState{})
+	})
+}
+
+// IsImporting reports whether a catch-up has started and not reached its cutover.
+func (m *Machine) IsImporting() bool { return m.store.IsImporting() }
+
+// GetImportedEntry returns the newest entry whose effects the import in
+// progress holds, which is therefore committed, or zeros.
+func (m *Machine) GetImportedEntry() (index, term uint64) {
+	m.appliedMutex.Lock()
+	defer m.appliedMutex.Unlock()
+	return m.transfer.index, m.transfer.term
+}
+
+// ImportSpansRecovery reports whether the import in progress holds chunks from both sides of a recovery.
+func (m *Machine) ImportSpansRecovery() bool {
+	m.appliedMutex.Lock()
+	defer m.appliedMutex.Unlock()
+	return m.transfer.spansRecovery
+}
+
+func (m *Machine) setTransferState(transfer transferState) {
+	m.appliedMutex.Lock()
+	defer m.appliedMutex.Unlock()
+	m.transfer = transfer
+}
+
+// appendTransferProgress appends m.transfer for a checkpoint. It requires applyMutex.
+//
+//	index uvarint | term uvarint | from cluster version 3, if set: spans-recovery byte
+func (m *Machine) appendTransferProgress(destination []byte) []byte {
+	destination = binary.AppendUvarint(binary.AppendUvarint(destination, m.transfer.index), m.transfer.term)
+	if m.transfer.spansRecovery && m.ClusterVersion() >= version.Cluster3 {
+		destination = wire.AppendBool(destination, true)
+	}
+	return destination
+}
+
+// loadTransferProgress restores m.transfer after the rest of a checkpoint was loaded.
+func (m *Machine) loadTransferProgress(progress []byte) error {
+	reader := wire.NewReader(progress)
+	m.transfer = transferState{reader.Uvarint(), reader.Uvarint(), reader.Remaining() > 0 && reader.Bool()}
+	return reader.Finish()
+}

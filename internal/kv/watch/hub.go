@@ -1,0 +1,336 @@
+// Package watch matches the changes of a store against watches and queues the
+// responses of each watch stream.
+//
+// A watcher is live or lagging. The dispatcher tails the store once for all live
+// watchers. A watcher lags if it starts in the past, if its stream's queue is
+// full, or if the store jumps over history. Replay takes lagging watchers of all streams
+// in batches. It reads the history of each narrow range through the key index, reads
+// the rest in scans that the watchers share, and makes them live again.
+//
+// Queues hold events only while memory allows. The sender of a slow client, or of a large
+// revision, reads them from the store in pieces.
+//
+// Dispatch and Replay are bounded, deterministic steps. Only RunReplay and the pacing
+// of idle consumers use goroutines and time. The lock order is Hub.requestMutex,
+// Hub.mutex, Stream.mutex, and then any other.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/kv/mvcc"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxStreamBytes   = 16 << 20
+	DefaultMaxTotalBytes    = 1 << 30
+	DefaultMaxWatcherBytes  = 1 << 30
+	DefaultMaxResponseBytes = 256 << 10
+	DefaultMaxFragmentBytes = 2 << 20
+	DefaultMaxStepChanges   = 2048
+	DefaultMaxStepBytes     = 1 << 20
+	DefaultReplayWorkers    = 4
+)
+
+const (
+	// maxStepMatches ends a step early, at the next revision, when events match
+	// many watchers each.
+	maxStepMatches = 1 << 16
+	// streamShareDivisor limits one stream to this fraction of Config.MaxTotalBytes.
+	streamShareDivisor = 16
+	// maxLockedWatchers bounds the watchers that are added to or removed from the
+	// live index in one critical section.
+	maxLockedWatchers = 2048
+)
+
+// Source is the part of *mvcc.Store that a Hub uses.
+type Source interface {
+	Revision() int64
+	CompactRevision() int64
+	ReadChanges(mvcc.ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error)
+	RetainHistory(fromRevision int64)
+}
+
+// Config configures a Hub. A zero limit selects its default.
+type Config struct {
+	Source Source
+	// FetchRemote passes request to ServeRemote on a peer, and returns its answer
+	// within a bounded time. Replay calls it when Source reports
+	// mvcc.ErrHistoryUnavailable or a *mvcc.ValueError, and tries again after an
+	// error. A stream's sender calls it for unloaded events. It may be nil.
+	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
+
+	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream
+	// and for all streams. The total counts a shared event once. A stream can exceed
+	// its share by one step.
+	MaxStreamBytes, MaxTotalBytes int
+	// MaxWatcherBytes bounds the watches themselves. Further ones are rejected.
+	MaxWatcherBytes int
+	// MaxResponseBytes is the size at which a response takes no further revision.
+	MaxResponseBytes int
+	// MaxFragmentBytes is the size at which the response of a watch that allows
+	// fragments is split. etcd uses --max-request-bytes plus 512 KiB.
+	MaxFragmentBytes int
+	// MaxStepChanges and MaxStepBytes bound the history read by one step.
+	MaxStepChanges, MaxStepBytes int
+	// ReplayWorkers is the number of goroutines of RunReplay.
+	ReplayWorkers int
+}
+
+// Stats describes a Hub.
+type Stats struct {
+	Streams, Watchers, LaggingWatchers int64
+	QueuedBytes                        int64
+	// Events counts the events queued for a watcher, and Demotions the times that
+	// a live watcher began to lag.
+	Events, Demotions int64
+	// Unloads counts the times that a stream lost its queued events for lack of memory.
+	Unloads int64
+}
+
+// match pairs a watcher with an event of the current step.
+type match struct {
+	watcher    watcherID
+	eventIndex int32
+	// next is the index of the stream's next match, 0 after its last one.
+	next int32
+	// isFanOut is true if the event has more than maxUnpacedWatchers matches.
+	isFanOut bool
+}
+
+// Hub holds every watch of a member. Its methods are safe for concurrent use.
+type Hub struct {
+	config Config
+	// revision is the last revision whose events are in the queues of all live
+	// watchers. No later event is queued outside a dispatch step. It is written
+	// under mutex.
+	revision atomic.Int64
+
+	watchers table[watcherID, watcherRow]
+	buckets  bucketTable
+
+	// requestMutex admits one request of a stream to mutex at a time, so that the
+	// dispatcher does not queue behind thousands.
+	requestMutex sync.Mutex
+	mutex        sync.Mutex
+	live         index
+	// streams is nil at freeStreamIndexes.
+	streams           []*Stream
+	freeStreamIndexes fifo[uint32]
+	// retainedRevisions is in ascending order.
+	retainedRevisions []*retainedRevision
+	// Scratch space of a dispatch step.
+	storage        stepStorage
+	matches        []match
+	matchedStreams []*Stream
+
+	progressWaiters progressWaiters
+	wakes           wakeQueue
+
+	replays             replayQueue
+	scans               scanSet
+	nextStepKind        atomic.Uint32
+	replayNeeded        chan struct{}
+	hasReleasedRevision atomic.Bool
+
+	unloader unloader
+	pieces   pieceCache
+
+	streamCount, watcherCount, laggingCount atomic.Int64
+	queuedBytes, eventCount, demotionCount  atomic.Int64
+	watcherBytes, reserveBytes, unloadCount atomic.Int64
+	isReserveOpen                           atomic.Bool
+}
+
+// NewHub returns a Hub that dispatches the changes after Source's current revision.
+func NewHub(config Config) *Hub {
+	config.MaxTotalBytes = cmp.Or(config.MaxTotalBytes, DefaultMaxTotalBytes)
+	config.MaxStreamBytes = min(cmp.Or(config.MaxStreamBytes, DefaultMaxStreamBytes), config.MaxTotalBytes/streamShareDivisor)
+	config.MaxWatcherBytes = cmp.Or(config.MaxWatcherBytes, DefaultMaxWatcherBytes)
+	config.MaxResponseBytes = cmp.Or(config.MaxResponseBytes, DefaultMaxResponseBytes)
+	config.MaxFragmentBytes = cmp.Or(config.MaxFragmentBytes, DefaultMaxFragmentBytes)
+	config.MaxStepChanges = cmp.Or(config.MaxStepChanges, DefaultMaxStepChanges)
+	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
+	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
+	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
+	h.live.buckets, h.pieces.reads = &h.buckets, newStepSemaphore(func() {})
+	h.advanceRevision(config.Source.Revision())
+	return h
+}
+
+// Stats returns the current counters without locking.
+func (h *Hub) Stats() Stats {
+	return Stats{
+		Streams: h.streamCount.Load(), Watchers: h.watcherCount.Load(), LaggingWatchers: h.laggingCount.Load(),
+		QueuedBytes: h.queuedBytes.Load(),
+		Events:      h.eventCount.Load(), Demotions: h.demotionCount.Load(), Unloads: h.unloadCount.Load(),
+	}
+}
+
+// Dispatch queues one bounded batch of new changes for the live watchers, and
+// reports whether it advanced. Call it until it returns false after each apply
+// and after the end of an import, even if there is no watch: the store trims no
+// history that has not been dispatched.
+func (h *Hub) Dispatch() bool {
+	h.limitQueues()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	from, to := h.revision.Load()+1, h.config.Source.Revision()
+	if to < from {
+		return false
+	}
+	if h.live.isEmpty() {
+		h.advanceRevision(to)
+		return true
+	}
+	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
+	// A compaction that follows a write at once must not cancel a live watcher.
+	query.IncludesCompacted = true
+	page, err := h.readChanges(query)
+	if err == nil {
+		if h.dispatchPage(&page); page.isNextLarge {
+			from = page.nextRevision
+			err = h.dispatchLargeRevision(from)
+		}
+	}
+	switch {
+	case err == nil:
+	case errors.Is(err, mvcc.ErrHistoryUnavailable), errors.Is(err, rpctypes.ErrGRPCCompacted):
+		// The store has jumped. Replay finds the history elsewhere, or cancels.
+		for _, s := range h.streams {
+			if s != nil {
+				s.demoteAll(from, to)
+			}
+		}
+		h.advanceRevision(to)
+	default:
+		unreadable, isValueError := errors.AsType[*mvcc.ValueError](err)
+		return isValueError && h.demoteWatchersOf(unreadable.Key, from)
+	}
+	return true
+}
+
+func (h *Hub) buildQuery(storage *stepStorage, selectKey func([]byte) (isSelected, needsPrevious bool), from, to int64) mvcc.ChangeQuery {
+	return mvcc.ChangeQuery{
+		FromRevision: from, ToRevision: to, Select: selectKey, Buffer: &storage.changes,
+		MaxChanges: h.config.MaxStepChanges, MaxBytes: h.config.MaxStepBytes,
+		MaxRevisionEvents: largeRevisionFactor * h.config.MaxStepChanges, MaxRevisionBytes: largeRevisionFactor * h.config.MaxStepBytes,
+	}
+}
+
+// dispatchStep describes the matches in Hub.matches.
+type dispatchStep struct {
+	// revision is the last one of the step. Matches of later events are ignored.
+	revision int64
+	// large is nil if the matches refer to the events of the hub's batch.
+	large *retainedRevision
+}
+
+// dispatchPage queues the events of page, which it may shorten.
+func (h *Hub) dispatchPage(page *historyPage) {
+	h.matches = append(h.matches[:0], match{}) // index 0 ends a list
+	h.storage.batch.reset(h, page.events)
+	page.matchEvents(func(eventIndex int32) int { return h.matchEvent(page.events[eventIndex], eventIndex) })
+	h.enqueueStep(dispatchStep{revision: page.nextRevision - 1})
+	h.storage.batch.reset(h, nil)
+	h.advanceRevision(page.nextRevision - 1)
+}
+
+// enqueueStep queues the matches by stream, so that each is locked and woken once and sees whole revisions.
+func (h *Hub) enqueueStep(step dispatchStep) {
+	priority := wakeImmediate
+	if len(h.matchedStreams) > maxWokenSenders {
+		priority = wakeGrouped
+	}
+	for _, s := range h.matchedStreams {
+		s.enqueueMatches(step, priority)
+	}
+	clear(h.matchedStreams)
+	h.matchedStreams = h.matchedStreams[:0]
+	if cap(h.matches) > 4*maxStepMatches {
+		h.matches = nil
+	}
+}
+
+// matchEvent adds a match for each live watcher of event, and returns their number.
+func (h *Hub) matchEvent(event *mvccpb.Event, eventIndex int32) int {
+	firstIndex := len(h.matches)
+	h.storage.buckets = h.live.appendMatches(h.storage.buckets[:0], event.Kv.Key)
+	for _, id := range h.storage.buckets {
+		for row := h.buckets.get(id).head; row != 0; {
+			w := h.getWatcher(row)
+			if row = w.next; w.accepts(event) {
+				h.addMatch(w, eventIndex)
+			}
+		}
+	}
+	added := h.matches[firstIndex:]
+	for i := range added {
+		added[i].isFanOut = len(added) > maxUnpacedWatchers
+	}
+	return len(added)
+}
+
+func (h *Hub) addMatch(w *watcher, eventIndex int32) {
+	s, matchIndex := h.streams[w.streamIndex], int32(len(h.matches))
+	h.matches = append(h.matches, match{watcher: w.row, eventIndex: eventIndex})
+	if s.firstMatch == 0 {
+		s.firstMatch = matchIndex
+		h.matchedStreams = append(h.matchedStreams, s)
+	} else {
+		h.matches[s.lastMatch].next = matchIndex
+	}
+	s.lastMatch = matchIndex
+}
+
+// enqueueMatches queues the stream's matches of step.
+// If the queue is full, the matched watchers begin to lag instead. unpacedPriority
+// applies unless all matches are fan-outs. The caller holds Hub.mutex.
+func (s *Stream) enqueueMatches(step dispatchStep, unpacedPriority wakePriority) {
+	matches, batch, first := s.hub.matches, &s.hub.storage.batch, s.firstMatch
+	s.firstMatch = 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isFinished {
+		return
+	}
+	s.dispatchedRevision = step.revision
+	isFull, priority := !s.hasRoom(1), wakePaced
+	for i := first; i != 0; i = matches[i].next {
+		w, eventIndex, revision := s.hub.getWatcher(matches[i].watcher), int(matches[i].eventIndex), step.revision
+		if step.large == nil {
+			revision = batch.events[eventIndex].Kv.ModRevision
+		}
+		if !matches[i].isFanOut {
+			priority = unpacedPriority
+		}
+		switch {
+		case revision > step.revision, w.state != stateLive:
+		case isFull:
+			s.demote(w, revision)
+		case step.large != nil:
+			s.enqueueUnloaded(w, revision, step.large)
+		default:
+			s.enqueueEvent(w, batch.getEncoded(s.hub, eventIndex, &w.eventFilter))
+		}
+	}
+	if !s.hasReplayRoom() {
+		priority = unpacedPriority // Pacing must not fill the queue.
+	}
+	s.publishQueue(priority)
+}
+
+// advanceRevision publishes the end of a step. The caller holds mutex.
+func (h *Hub) advanceRevision(revision int64) {
+	h.revision.Store(revision)
+	h.retainHistory()
+	h.answerProgressWaiters()
+}

@@ -1,0 +1,68 @@
+package watch
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+)
+
+func TestPausedClientResumesIdleWatchesAfterCancellation(t *testing.T) {
+	knownbug.ExpectFailure(t, 791, "idle watches ended as compacted")
+	checkPausedClientResumesIdleWatches(t, true)
+}
+
+func TestPausedClientResumesIdleWatchesWithoutCancellation(t *testing.T) {
+	checkPausedClientResumesIdleWatches(t, false)
+}
+
+// checkPausedClientResumesIdleWatches models a clientv3 that is paused until its member has exited,
+// and therefore receives only the final responses that fit in its flow control window.
+func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool) {
+	const watchCount, windowBytes, grpcPrefixBytes = 10_000, 64 << 10, 5
+	source, stream := newTestStream(Config{})
+	stream.MarkClientV3()
+	resumeRevisions := make([]int64, watchCount)
+	for id := range resumeRevisions {
+		stream.Create(newRequest("idle", 0))
+		resumeRevisions[id] = receiveAll(t, stream)[0].Header.Revision
+	}
+	stream.Create(newRequest("temporary", 0))
+	if hasCancellation {
+		stream.Cancel(watchCount)
+	}
+	source.write(testValue, "other")
+	source.write(testValue, "other")
+	receiveAll(t, stream)
+	source.compact(source.Revision())
+
+	stream.Finish()
+	sentBytes := 0
+	for _, response := range receiveAll(t, stream) {
+		if sentBytes += grpcPrefixBytes + proto.Size(response); sentBytes > windowBytes {
+			break
+		}
+		if response.WatchId == noWatchID {
+			for id := range resumeRevisions {
+				resumeRevisions[id] = response.Header.Revision + 1
+			}
+		} else if response.WatchId < watchCount {
+			resumeRevisions[response.WatchId] = response.Header.Revision + 1
+		}
+	}
+	stream.Close()
+
+	resumedStream, compactedCount := stream.hub.NewStream(nil), 0
+	for _, revision := range resumeRevisions {
+		resumedStream.Create(newRequest("idle", revision))
+		for _, response := range receiveAll(t, resumedStream) {
+			if response.CompactRevision != 0 {
+				compactedCount++
+			}
+		}
+	}
+	if compactedCount > 0 {
+		t.Errorf("%d of %d idle watches ended as compacted, expected none", compactedCount, watchCount)
+	}
+}

@@ -1,0 +1,77 @@
+package member
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/formation"
+)
+
+// Config has the settings of one member. A zero duration or size selects the default.
+type Config struct {
+	Name string
+	// FS holds DataDirectory. MarkerDirectory is on the operating system's file system.
+	FS              vfs.FS
+	DataDirectory   string
+	MarkerDirectory string
+	// FollowsDiskFailure is true if an earlier Member of this process ended after a failed write or sync.
+	FollowsDiskFailure bool
+	// IsRestart is true if an earlier Member of this process has used DataDirectory.
+	IsRestart bool
+
+	// ListenPeerURLs are each bound for TCP and UDP.
+	ListenPeerURLs []string
+	// ClientURLs are the advertised client URLs.
+	ClientURLs []string
+	// PeerServerTLS and PeerClientTLS are both nil without peer TLS.
+	PeerServerTLS, PeerClientTLS *tls.Config
+	// GetPeerAuthorities, if set, replaces the RootCAs of PeerClientTLS at each dial.
+	GetPeerAuthorities func() *x509.CertPool
+
+	// InitialCluster includes this member under Name. It, InitialClusterToken and
+	// JoinsExistingCluster give a new data directory its identity, and serve to detect a wrong one.
+	InitialCluster       []formation.Peer
+	InitialClusterToken  string
+	JoinsExistingCluster bool
+	// The next four fields are described in package config.
+	AdvertisePeerURLs         []string
+	HasOutdatedInitialCluster bool
+	FormationError            error
+	PeerLocalAddress          netip.Addr
+	// MaxLearners is that of replica.Config.
+	MaxLearners int
+
+	// MaxClusterVersion holds the cluster version down.
+	MaxClusterVersion version.Cluster
+
+	HeartbeatInterval time.Duration
+	ElectionTimeout   time.Duration
+	// QuotaBytes, if positive, limits the retained keys and values. If negative, memory and disk size set no quota either.
+	QuotaBytes int64
+	// Limits defaults to admission.ReadLimits.
+	Limits admission.Limits
+	// MaxUnsyncedBytes bounds the log entries that wait in memory for the local disk.
+	MaxUnsyncedBytes int
+	// MaxLogBytes bounds the log entries that are kept in memory for followers.
+	MaxLogBytes int
+	// SegmentBytes is the size of a log segment.
+	SegmentBytes int
+	// MaxWatchFragmentBytes is the size at which a watch response may be fragmented.
+	MaxWatchFragmentBytes int
+	// MaxWatchQueueBytes and MaxWatcherBytes are MaxTotalBytes and MaxWatcherBytes of watch.Config.
+	MaxWatchQueueBytes, MaxWatcherBytes int
+	// AutoCompactionPeriod or AutoCompactionRevisions, if not zero, is the history to retain.
+	AutoCompactionPeriod    time.Duration
+	AutoCompactionRevisions int64
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}

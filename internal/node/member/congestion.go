@@ -1,0 +1,31 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/node/replica"
+)
+
+const congestionReportPeriod = 50 * time.Millisecond
+
+// GetCPUMonitor returns the monitor of the process's CPU congestion.
+func (m *Member) GetCPUMonitor() *processors.Monitor { return m.cpuMonitor }
+
+// reportCongestion tells health and the transport whether goroutines queue for a
+// processor. They cannot see that, because a goroutine that a timer wakes skips the queue.
+func (n *node) reportCongestion(ctx context.Context) error {
+	for wait.Sleep(ctx, congestionReportPeriod) == nil {
+		isCongested := n.cpuMonitor.GetCongestion(time.Now()).IsSustained
+		if n.isCPUCongested.Swap(isCongested) != isCongested {
+			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = isCongested })
+		}
+		n.replica.VisitPeerReports(func(id uint64, report health.Report) {
+			n.transport.SetCPUCongested(id, isCongested || report.IsCPUCongested)
+		})
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/peer/transport"
+)
+
+// directoryCheckInterval is the period at which a member asks its peers about a directory that they have not confirmed.
+const directoryCheckInterval = time.Second
+
+// maxUnaddedDialers bounds node.unaddedDialerIDs.
+const maxUnaddedDialers = 64
+
+func (n *node) describeDirectory(status raft.Status) formation.Directory {
+	return formation.Directory{Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
+}
+
+// confirmDirectory delays the start of a member that could serve without any member
+// of --initial-cluster: as the sole voter, or in a cluster of other machines.
+func (n *node) confirmDirectory(recordedURLs []string) error {
+	status := n.replica.GetRaftStatus()
+	directory := n.describeDirectory(status)
+	isUnverified := status.DiskStatus == raft.DiskUnverified
+	// kubeadm's first member lists no peer, so only their dials can contradict it.
+	if directory.IsSoleVoter() && isUnverified || directory.HasOtherAddress() {
+		_ = wait.Sleep(n.ctx, n.transport.GetRemainingDialWait())
+	}
+	if !directory.IsSoleVoter() && !directory.HasOtherAddress() && directory.CountUnknownPeers() < len(directory.Others) && directory.CheckMember(n.config.Name, nil) == nil {
+		return nil
+	}
+	// Flags that lack this member's name say nothing about its cluster, and others with an outdated peer URL nothing about its address.
+	ignoresFlags := n.config.HasOutdatedInitialCluster && n.config.FormationError != nil
+	// A stale disk cannot elect itself, and catches up with any leader that dials it.
+	mayHaveGrown := n.canElectItself(status) && (isUnverified || n.config.JoinsExistingCluster)
+	for {
+		answers, err := n.checkDirectoryWithPeers(n.ctx)
+		if err != nil || ignoresFlags {
+			return err
+		}
+		mayBeForeign := !n.config.HasOutdatedInitialCluster && (directory.MayBeForeign(answers) || n.config.JoinsExistingCluster && directory.MayBeOfOtherMember(n.config.Name, answers))
+		mayBeOutdated := mayHaveGrown && (directory.MayBeOutdated(answers, recordedURLs) || isUnverified && directory.HasSilentLearner(answers))
+		if !mayBeForeign && !mayBeOutdated {
+			return nil
+		}
+		n.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster or has them only as learners, so it may be an old copy or another cluster's; "+
+			"start those members, or correct --initial-cluster", n.config.DataDirectory, n.identity.ClusterID))
+		if err := wait.Sleep(n.ctx, directoryCheckInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// detectForeignDirectory stops a running member on the evidence of its peers' answers and dials.
+func (n *node) detectForeignDirectory(ctx context.Context) error {
+	// At another address, the directory may lack the member that was added there.
+	needsCurrentMembers := n.describeDirectory(n.replica.GetRaftStatus()).HasOtherAddress()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.detectPreviousCluster(ctx) })
+	group.Go(func() error {
+		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
+			// A leader says nothing about the peers that are outside its cluster.
+			hasLeader := n.replica.GetLeader() != 0
+			if hasLeader && confirmationCount >= n.describeDirectory(n.replica.GetRaftStatus()).CountUnknownPeers() && !needsCurrentMembers && !n.hasDeferredLearner() {
+				break
+			}
+			answers, err := n.checkDirectoryWithPeers(ctx)
+			if err != nil {
+				return err
+			}
+			confirmationCount = n.describeDirectory(n.replica.GetRaftStatus()).CountConfirmations(answers)
+			needsCurrentMembers = needsCurrentMembers && !hasLeader
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// checkDirectoryWithPeers fails if the peers' answers show that the directory is another cluster's, or an old copy that would elect itself.
+func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identity, error) {
+	directory := n.describeDirectory(n.replica.GetRaftStatus())
+	peers := directory.Others
+	for _, member := range directory.Latest.Members {
+		isListed := slices.ContainsFunc(peers, func(peer formation.Peer) bool { return slices.Contains(member.PeerURLs, peer.PeerURLs[0]) })
+		if directory.IsSoleVoter() && member.IsLearner && !isListed {
+			peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		}
+	}
+	answers, _ := n.queryPeers(ctx, peers)
+	// The status must not be older than the answers.
+	status := n.replica.GetRaftStatus()
+	directory = n.describeDirectory(status)
+	err := directory.CheckCluster(answers)
+	if err == nil && !n.config.HasOutdatedInitialCluster {
+		err = directory.CheckMember(n.config.Name, answers)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
+	}
+	for _, answer := range answers {
+		if err := n.checkDeferredLearner(answer); err != nil {
+			return nil, err
+		}
+		isOutdated := directory.IsOutdatedBy(answer, status.LastIndex)
+		if n.node.Load() != nil {
+			// A learner can hear of a commit or a promotion before the status of its running leader has the entry.
+			isOutdated = directory.LacksSender(answer)
+		}
+		if n.canElectItself(status) && isOutdated {
+			return nil, n.refuseOutdatedDirectory(answer.ID)
+		}
+	}
+	return answers, nil
+}
+
+func (n *node) canElectItself(status raft.Status) bool {
+	return status.DiskStatus != raft.DiskStale && n.describeDirectory(status).IsSoleVoter()
+}
+
+// rejectsUnknownMembers holds for a sole voter. It needs no unknown leader, and only a rejected dialer describes its log.
+func (m *Member) rejectsUnknownMembers() bool {
+	n := m.node.Load()
+	return n != nil && n.canElectItself(n.replica.GetRaftStatus())
+}
+
+// checkUnknownDialer stops a sole voter if the dialer, a member of its cluster that directory lacks, shows that it is an old copy.
+func (n *node) checkUnknownDialer(dial transport.ForeignDial, directory formation.Directory) error {
+	dialer, err := formation.DecodeDescription(dial.Description)
+	if err == nil && !directory.LacksSender(dialer) {
+		if !slices.Contains(n.unaddedDialerIDs, dial.DialerID) && len(n.unaddedDialerIDs) < maxUnaddedDialers {
+			n.unaddedDialerIDs = append(n.unaddedDialerIDs, dial.DialerID)
+			n.logger.Warn("a peer has joined by an addition that this member lacks; add it again, and start it on an empty directory",
+				"peer", replica.FormatID(dial.DialerID), "name", dialer.Name)
+		}
+		return nil
+	}
+	// Releases before 0.4.0 send no description, and a broken connection loses it.
+	if err != nil && (slices.Contains(n.unaddedDialerIDs, dial.DialerID) || !n.undescribedDials.observeDial(dial.DialerID, n.getTime())) {
+		return nil
+	}
+	return n.refuseOutdatedDirectory(dial.DialerID)
+}
+
+// refuseOutdatedDirectory does not let the directory catch up: if it has ever elected itself,
+// it has other entries than its cluster with the same indexes and terms.
+func (n *node) refuseOutdatedDirectory(witnessID uint64) error {
+	cause := fmt.Errorf("data directory %q is from a time when this member was the only voter, and member %s shows that the cluster has grown since; %s",
+		n.config.DataDirectory, replica.FormatID(witnessID), describeReplacement(n.config.DataDirectory))
+	n.cancel(cause)
+	if err := n.storage.MarkDiverged(cause.Error()); err != nil {
+		n.logger.Error("cannot record that the data directory is outdated; do not start this member on it", "error", err)
+	}
+	return cause
+}

@@ -1,0 +1,106 @@
+package member
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	// One member's proposals in flight may add 1/growthWindowDivisor of its lowest quota, and at least minGrowthWindowBytes.
+	growthWindowDivisor  = 48
+	minGrowthWindowBytes = 1 << 20
+	// maxGrowthFactor is about the highest ratio of a command's growth to its length.
+	maxGrowthFactor = 16
+	// maxExemptBytes is the length up to which a command that NOSPACE permits never waits.
+	maxExemptBytes = 1024
+	// growthTimeout bounds the wait for the window.
+	growthTimeout     = 5 * time.Second
+	pausePollInterval = 20 * time.Millisecond
+)
+
+// growthWindow bounds what the proposals that precede a NOSPACE alarm can still add.
+type growthWindow struct {
+	// unparsedBytes sums the lengths of the commands that were admitted without an
+	// estimate. Up to maxUnparsedBytes of them fit a second window, whatever they contain.
+	unparsedBytes    atomic.Int64
+	maxUnparsedBytes int64
+	budget           *admission.ByteBudget
+	// isPaused makes puts and grants wait, until disk space is freed or the alarm is raised.
+	isPaused atomic.Bool
+}
+
+// growthReservation is one command's part of a growthWindow.
+type growthReservation struct {
+	unparsedBytes, growthBytes int64
+}
+
+func newGrowthWindow(limit mvcc.Usage) *growthWindow {
+	windowBytes := max(min(limit.IndexBytes, limit.DiskBytes)/growthWindowDivisor, minGrowthWindowBytes)
+	return &growthWindow{maxUnparsedBytes: windowBytes / maxGrowthFactor, budget: admission.NewByteBudget(windowBytes)}
+}
+
+// reserve never makes a command of up to maxExemptBytes wait that NOSPACE permits.
+func (w *growthWindow) reserve(ctx context.Context, command state.Command) (growthReservation, error) {
+	length := int64(len(command))
+	if length <= w.maxUnparsedBytes && !w.isPaused.Load() {
+		if w.unparsedBytes.Add(length) <= w.maxUnparsedBytes {
+			return growthReservation{unparsedBytes: length}, nil
+		}
+		w.unparsedBytes.Add(-length)
+	}
+	growthBytes := command.EstimateGrowth()
+	if length > maxExemptBytes {
+		// The log entry takes disk space even if the command stores nothing.
+		growthBytes = max(growthBytes, length)
+	}
+	if growthBytes > 0 && (w.isPaused.Load() || !w.budget.TryReserve(growthBytes)) && w.waitAndReserve(ctx, growthBytes) != nil {
+		return growthReservation{}, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return growthReservation{growthBytes: growthBytes}, nil
+}
+
+func (w *growthWindow) waitAndReserve(ctx context.Context, growthBytes int64) error {
+	ctx, cancel := context.WithTimeout(ctx, growthTimeout)
+	defer cancel()
+	err := w.budget.Reserve(ctx, growthBytes)
+	for err == nil && w.isPaused.Load() {
+		if err = wait.Sleep(ctx, pausePollInterval); err != nil {
+			w.budget.Release(growthBytes)
+		}
+	}
+	return err
+}
+
+func (w *growthWindow) release(reserved growthReservation) {
+	if reserved.growthBytes > 0 {
+		w.budget.Release(reserved.growthBytes)
+	} else {
+		w.unparsedBytes.Add(-reserved.unparsedBytes)
+	}
+}
+
+// admitCommand reserves the growth of command. It refuses one that the applier would
+// refuse under NOSPACE, because the log entry alone would take disk space.
+func (n *node) admitCommand(ctx context.Context, command state.Command) (growthReservation, error) {
+	reserved, err := n.growth.reserve(ctx, command)
+	if err != nil || !n.machine.HasAlarm(pb.AlarmType_NOSPACE) || command.EstimateGrowth() == 0 {
+		return reserved, err
+	}
+	// Another member may have acknowledged a disarm.
+	if err = n.WaitLinearizable(ctx); err == nil && n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
+		err = rpctypes.ErrGRPCNoSpace
+	}
+	if err != nil {
+		n.growth.release(reserved)
+	}
+	return reserved, err
+}

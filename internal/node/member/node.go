@@ -1,0 +1,277 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/peer/tunnel"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+const (
+	maxBatchDelay = 1500 * time.Microsecond
+	// maxDispatchDelay bounds how long a busy applier runs without waking the dispatcher.
+	maxDispatchDelay = time.Millisecond
+	// stopTimeout bounds how long Stop waits for a disk that hangs.
+	stopTimeout = 5 * time.Second
+)
+
+// node is a Member that belongs to a cluster. Its goroutines are listed in run.
+type node struct {
+	*Member
+	identity  formation.Identity
+	logger    *slog.Logger
+	startedAt time.Time
+	// isRepair is true if the directory was opened with data in quarantine.
+	isRepair bool
+	// startStatus describes the log as the directory had it.
+	startStatus raft.Status
+	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
+	unaddedDialerIDs []uint64
+	undescribedDials undescribedDials
+
+	storage *storage.Storage
+	machine *state.Machine
+	replica *replica.Replica
+	hub     *watch.Hub
+	network *network
+
+	calls *sync.Pool
+	// dispatchNeeded holds a value when the store has changes that the hub has not seen.
+	dispatchNeeded      chan struct{}
+	failedProposalCount atomic.Uint64
+	isCPUCongested      atomic.Bool
+	starvation          starvation
+	observations        observations
+	catchUp             catchUp
+	tunnels             *tunnel.Endpoint
+	quota               *quota
+	growth              *growthWindow
+	runningClock        processors.RunningClock
+}
+
+func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isFounder bool) *node {
+	n := &node{
+		Member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
+		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
+		isRepair: store.GetQuarantineReason() != "", undescribedDials: undescribedDials{},
+	}
+	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
+	n.growth = newGrowthWindow(n.quota.takeSample().limit)
+	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}, history: peerURLHistory{changed: make(chan struct{}, 1)}}
+	// The first configuration has members that were removed since, whose addresses may belong to another cluster.
+	initialPeers := identity.Position
+	if restored.Applied.Index > initialPeers.Index && restored.Applied.Configuration != nil {
+		initialPeers = restored.Applied
+	}
+	n.network.SetConfiguration(initialPeers.Configuration)
+	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
+	n.runningClock.FirstPauseDuration = replica.MaxLeaseStepGap
+	n.replica = replica.New(replica.Config{
+		Raft: raft.Config{
+			ID: identity.ID, Incarnation: incarnation, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
+			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, StartTime: n.startedAt,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
+			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
+		},
+		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
+		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime,
+	}, restored, 0)
+	n.startStatus = n.replica.GetRaftStatus()
+	n.machine.Store().SetPeers(n.newValuePeers())
+	n.machine.Store().SetTimedValues(n.newTimedValues())
+	n.hub = watch.NewHub(watch.Config{
+		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
+		MaxTotalBytes: m.config.MaxWatchQueueBytes, MaxWatcherBytes: m.config.MaxWatcherBytes,
+	})
+	return n
+}
+
+func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
+
+// run starts the goroutines, and releases everything after Stop. Their errors go to fail.
+func (n *node) run() {
+	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
+	var workers sync.WaitGroup
+	for _, work := range []func(context.Context) error{
+		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
+		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
+		n.recordPeerURLHistory, n.recordRecoveries, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
+	} {
+		workers.Go(func() {
+			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {
+				n.fail(err)
+			}
+		})
+	}
+	<-n.ctx.Done()
+	n.replica.Stop(rpctypes.ErrGRPCStopped)
+	<-n.stopping
+	n.transport.Close()
+	closed := make(chan error, 1)
+	go func() {
+		workers.Wait()
+		closed <- n.closeStorage()
+	}()
+	select {
+	case err := <-closed:
+		if err != nil {
+			n.logger.Error("cannot close the data directory", "error", err)
+		}
+	case <-time.After(stopTimeout):
+		n.logger.Error("the disk did not respond; stopping without closing the data directory", "timeout", stopTimeout)
+	}
+}
+
+func (n *node) closeStorage() error {
+	if n.Err() == nil {
+		return n.storage.Close()
+	}
+	n.storage.CloseWithoutFlush()
+	return nil
+}
+
+func (n *node) runConsensus(ctx context.Context) error {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	defer n.priorityGate.OpenUntil(time.Time{})
+	tickerStart := n.getTime()
+	batchTimer := time.NewTimer(0)
+	defer batchTimer.Stop()
+	var timerDeadline time.Duration
+	for {
+		if deadline := n.replica.Step(n.getTime()); deadline == 0 {
+			batchTimer.Stop()
+		} else if deadline != timerDeadline {
+			timerDeadline = deadline
+			batchTimer.Reset(deadline - n.getTime())
+		}
+		n.suspendWhileStarved()
+		waitStart, isTick := n.getTime(), false
+		select {
+		case <-batchTimer.C:
+			timerDeadline = 0
+		case <-n.replica.StepNeeded():
+		case <-ticker.C:
+			if isTick = true; ctx.Err() != nil {
+				return nil
+			}
+		}
+		// A tick that became due during Step is late because of the load, and does not count.
+		if lateness := n.getTime() - waitStart - replica.TickInterval + (waitStart-tickerStart)%replica.TickInterval; lateness > 0 {
+			n.replica.ReportLateness(lateness)
+		}
+		// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
+		if isTick && (n.isCPUCongested.Load() || n.priorityGate.IsClosed()) {
+			n.transport.ReceivePending()
+		}
+	}
+}
+
+func (n *node) runApplier(ctx context.Context) error {
+	var dispatchedAt time.Time
+	for ctx.Err() == nil {
+		n.priorityGate.WaitUntilOpen(ctx.Done())
+		startedAt := time.Now()
+		entry, outcome, err := n.replica.ApplyNext()
+		if errors.Is(err, state.ErrValueNeeded) {
+			n.requestDispatch()
+			_ = wait.Sleep(ctx, replica.ApplyRetryInterval)
+			continue
+		}
+		if err != nil {
+			return storage.ClassifyError(err)
+		}
+		if entry == nil {
+			waitForSignal(ctx, n.replica.ApplyNeeded())
+			dispatchedAt = time.Now()
+			continue
+		}
+		n.quota.countAppliedBytes(len(entry.Data))
+		// Entries that commit together are dispatched together.
+		if !n.replica.HasUnappliedEntries() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
+			dispatchedAt = startedAt
+			n.requestDispatch()
+		}
+		if time.Since(startedAt) > slowApplyThreshold {
+			n.observations.slowApplies.Inc()
+		}
+		if err := n.handleHashOutcome(outcome); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) requestDispatch() { wait.Notify(n.dispatchNeeded) }
+
+func (n *node) runDispatcher(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if n.priorityGate.WaitUntilOpen(ctx.Done()); !n.hub.Dispatch() {
+			waitForSignal(ctx, n.dispatchNeeded)
+		}
+	}
+	return nil
+}
+
+func (n *node) runReplay(ctx context.Context) error {
+	n.hub.RunReplay(ctx)
+	return nil
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+}
+
+// runLogWriter is the group commit: each sync covers all that was appended before its write.
+func (n *node) runLogWriter(ctx context.Context) error {
+	for ctx.Err() == nil {
+		n.priorityGate.WaitUntilOpen(ctx.Done())
+		hasBatch, err := n.storage.WriteBatch()
+		if err != nil && !vfs.IsTransient(err) {
+			return err
+		}
+		if n.setRetriedError(err) {
+			isFull := vfs.IsNoSpace(err)
+			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
+		}
+		switch {
+		case err != nil:
+			_ = wait.Sleep(ctx, writeRetryInterval)
+		case !hasBatch:
+			waitForSignal(ctx, n.storage.Pending())
+		default:
+			writeID, err := n.storage.SyncBatch()
+			// After a failure in maintenance too, no further commit may depend on this disk.
+			if err != nil || n.diskCtx.Err() != nil {
+				return err
+			}
+			n.replica.ReportSynced(writeID)
+			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())
+		}
+	}
+	return nil
+}
+
+func (n *node) runMaintenance(ctx context.Context) error {
+	return storage.ClassifyError(n.storage.RunMaintenance(ctx))
+}

@@ -1,0 +1,26 @@
+package member
+
+import (
+	"context"
+
+	"steadykv.example/steadykv/internal/peer/transport"
+)
+
+// PeerCall passes request to the answer function of peer's StartPeerService.
+type PeerCall func(ctx context.Context, peer uint64, request []byte) ([]byte, error)
+
+// StartPeerService waits until the member belongs to a cluster. From then until it stops, answer gets
+// the peers' requests to service. Release 0.2.0 refuses a PeerCall, and logs nothing.
+func (m *Member) StartPeerService(ctx context.Context, service transport.Service, answer func(request []byte) ([]byte, error)) (PeerCall, error) {
+	select {
+	case <-m.started:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	n := m.node.Load()
+	go func() { _ = n.servePeerCalls(m.ctx, service, answer) }()
+	return n.newPeerClient(service, peerCallTimeout).call, nil
+}
+
+// IsLoading reports whether the data directory has yet to be opened.
+func (m *Member) IsLoading() bool { return m.identity.Load() == nil }

@@ -1,0 +1,143 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/peer/transport"
+)
+
+// previousClusterName is a file in the data directory that prevents every start.
+// Its text is the ID of the cluster to which the member belonged before it was wiped.
+const previousClusterName = "previous-cluster"
+
+// mayBeWipedFounder reports whether this cluster may exist only because all members of
+// --initial-cluster lost their directories. A restore or an added or removed member
+// shows that an operator intended the cluster, and then no other cluster can stop it.
+func (n *node) mayBeWipedFounder(status raft.Status) bool {
+	// A stale disk may lack the entries that added members.
+	hasOnlyFounders := status.DiskStatus != raft.DiskStale && len(status.Configuration.Members) == len(n.identity.FounderNonces) &&
+		len(status.Configuration.RemovedIDs) == 0
+	return hasOnlyFounders && n.identity.IsFounder() && n.identity.StateDigest == 0
+}
+
+// identifyDialer returns the dialer's identity if the member that it expects has this member's name.
+func (m *Member) identifyDialer(dial transport.ForeignDial) (dialer formation.Identity, isExpected bool) {
+	dialer, err := formation.DecodeDescription(dial.Description)
+	if err != nil {
+		return dialer, false
+	}
+	expected := dialer.Position.Configuration.FindMember(dial.ExpectedID)
+	return dialer, dialer.IsFormed && expected != nil && expected.Name == m.config.Name
+}
+
+// takeDialers returns the identities of the members that have dialed a member which is not formed
+// yet. The error describes a cluster that expects its very ID, so that it must not form another.
+func (m *Member) takeDialers(own formation.Identity) (dialers []formation.Identity, expectation error) {
+	for range len(m.transport.ForeignDials()) {
+		dial := <-m.transport.ForeignDials()
+		if dialer, isExpected := m.identifyDialer(dial); isExpected {
+			dialers = append(dialers, dialer)
+		}
+		if dial.ExpectedID == own.ID {
+			expectation = fmt.Errorf("member %x of cluster %x expects this member; list it in --initial-cluster to rejoin, or stop it", dial.DialerID, dial.ClusterID)
+		}
+	}
+	return dialers, expectation
+}
+
+// checkPreviousCluster fails on the evidence of an earlier process, or of a dial while this one started.
+func (n *node) checkPreviousCluster() error {
+	content, err := vfs.ReadFile(n.config.FS, n.getPreviousClusterPath())
+	if err == nil {
+		return n.newPreviousClusterError(strings.TrimSpace(string(content)))
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	dialerIDs := map[uint64]bool{}
+	for range len(n.transport.ForeignDials()) {
+		if err := n.checkForeignDial(<-n.transport.ForeignDials(), dialerIDs); err != nil {
+			return err
+		}
+	}
+	return n.waitForDescriptions(dialerIDs)
+}
+
+func (n *node) detectPreviousCluster(ctx context.Context) error {
+	dialerIDs := map[uint64]bool{}
+	for {
+		select {
+		case dial := <-n.transport.ForeignDials():
+			if err := n.checkForeignDial(dial, dialerIDs); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// checkForeignDial stops a wiped founder, an outdated sole voter, and a member on another
+// machine's directory. dialerIDs collects the members of a previous cluster.
+func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64]bool) error {
+	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
+		return n.checkDeferredDial(dial)
+	}
+	status := n.replica.GetRaftStatus()
+	directory := n.describeDirectory(status)
+	// A dialer with the ID of a member of this cluster has the wrong directory itself.
+	if directory.KnowsMember(dial.DialerID) {
+		return nil
+	}
+	if dial.ClusterID == n.identity.ClusterID {
+		if n.canElectItself(status) {
+			return n.checkUnknownDialer(dial, directory)
+		}
+		return nil
+	}
+	dialer, hasName := n.identifyDialer(dial)
+	if hasName && directory.HasOtherAddress() && n.identity.Name != n.config.Name {
+		return fmt.Errorf("data directory %q belongs to cluster %x, but cluster %x has a member with this name and peer URL; "+
+			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)
+	}
+	// A founder's ID is a hash of its peer URLs and --initial-cluster-token. Its
+	// previous cluster expects another one after an update or a second addition.
+	isExpected := dial.ExpectedID == n.identity.ID || hasName && dialer.HasToken(n.config.InitialClusterToken, n.config.InitialCluster)
+	// A member dials a removed one until it has applied the removal.
+	isRemoved := dialer.IsFormed && dialer.Position.Configuration.IsRemoved(dial.ExpectedID)
+	if !isExpected || isRemoved || !n.mayBeWipedFounder(status) {
+		return nil
+	}
+	// One forgotten machine must not stop a cluster of three or more.
+	if dialerIDs[dial.DialerID] = true; 2*len(dialerIDs) < len(status.Configuration.Members) {
+		return nil
+	}
+	clusterID := replica.FormatID(dial.ClusterID)
+	cause := n.newPreviousClusterError(clusterID)
+	// Serving ends now, however slow the disk is.
+	n.cancel(cause)
+	if err := vfs.ReplaceFile(n.config.FS, n.getPreviousClusterPath(), []byte(clusterID+"\n")); err != nil {
+		n.logger.Error("cannot record the previous cluster; after a restart this member serves until that cluster dials again", "error", err)
+	}
+	return cause
+}
+
+func (n *node) getPreviousClusterPath() string {
+	return filepath.Join(n.config.DataDirectory, previousClusterName)
+}
+
+func (n *node) newPreviousClusterError(clusterID string) error {
+	return fmt.Errorf("this member formed the new cluster %x from an empty data directory, but cluster %s has it as a member; "+
+		"to rejoin that cluster, move %q away and list its members in --initial-cluster with --initial-cluster-state=existing; "+
+		"to keep the new cluster, stop those members and delete %q",
+		n.identity.ClusterID, clusterID, n.config.DataDirectory, n.getPreviousClusterPath())
+}

@@ -1,0 +1,199 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/replica"
+)
+
+const (
+	// handoffTimeout bounds the wait for a requested handoff.
+	handoffTimeout      = 3 * time.Second
+	handoffPollInterval = 2 * time.Millisecond
+)
+
+// LeaseAnswer is the leader's answer about a lease. Its TTL is 0 for an unknown lease.
+type LeaseAnswer = replica.Answer
+
+// call receives the single callback of one request.
+type call struct {
+	done     chan struct{}
+	result   state.Result
+	answer   LeaseAnswer
+	err      error
+	onResult func(state.Result, error)
+	onAnswer func(LeaseAnswer, error)
+}
+
+func newCallPool() *sync.Pool {
+	return &sync.Pool{New: func() any {
+		c := &call{done: make(chan struct{}, 1)}
+		c.onResult = func(result state.Result, err error) {
+			c.result, c.err = result, err
+			c.done <- struct{}{}
+		}
+		c.onAnswer = func(answer LeaseAnswer, err error) {
+			c.answer, c.err = answer, err
+			c.done <- struct{}{}
+		}
+		return c
+	}}
+}
+
+// execute submits a request and waits for it. The end of ctx is reported as a
+// timeout, because clientv3 repeats a write that ends as canceled.
+func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *call)) (state.Result, LeaseAnswer, error) {
+	n := m.node.Load()
+	if n == nil {
+		return state.Result{}, LeaseAnswer{}, ErrRedirect
+	}
+	c := n.calls.Get().(*call)
+	submit(n.replica, c)
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		// The replica ends every request within its own timeout.
+		go func() {
+			<-c.done
+			c.result.Txn.Release()
+		}()
+		return state.Result{}, LeaseAnswer{}, rpctypes.ErrGRPCTimeout
+	}
+	result, answer, err := c.result, c.answer, c.err
+	c.result, c.answer = state.Result{}, LeaseAnswer{}
+	n.calls.Put(c)
+	return result, answer, err
+}
+
+// Propose replicates command and returns its result; Result.Err is returned as
+// the error too. After ErrGRPCTimeout or ErrGRPCStopped the outcome is unknown.
+func (m *Member) Propose(ctx context.Context, command state.Command) (state.Result, error) {
+	n := m.node.Load()
+	if n == nil {
+		return state.Result{}, ErrRedirect
+	}
+	if err := n.checkCommandSize(command); err != nil {
+		return state.Result{}, err
+	}
+	reserved, err := n.admitCommand(ctx, command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	defer n.growth.release(reserved)
+	result, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Propose(command, c.onResult) })
+	if err != nil {
+		if !errors.Is(err, ErrRedirect) {
+			n.failedProposalCount.Add(1)
+		}
+		return result, err
+	}
+	return result, result.Err
+}
+
+// WaitLinearizable returns once Machine has every write that was acknowledged before the call.
+func (m *Member) WaitLinearizable(ctx context.Context) error {
+	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Read(c.onAnswer) })
+	return err
+}
+
+// WaitForAuthChanges is WaitLinearizable for the auth state alone.
+func (m *Member) WaitForAuthChanges(ctx context.Context) error {
+	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ReadAuth(c.onAnswer) })
+	return err
+}
+
+// RenewLease restarts the TTL of the lease with id. It calls done once, perhaps
+// before it returns and not in the order of the calls. done must not block or call the Member.
+func (m *Member) RenewLease(id int64, done func(LeaseAnswer, error)) {
+	if n := m.node.Load(); n != nil {
+		n.replica.RenewLease(id, done)
+	} else {
+		done(LeaseAnswer{}, ErrRedirect)
+	}
+}
+
+// RenewLeaseByDatagram is described in package replica.
+func (m *Member) RenewLeaseByDatagram(id int64, done func(LeaseAnswer, error)) {
+	if n := m.node.Load(); n != nil {
+		n.replica.RenewLeaseByDatagram(id, done)
+	} else {
+		done(LeaseAnswer{}, ErrRedirect)
+	}
+}
+
+// GetLeaseRemaining asks the leader about the lease with id. It implies WaitLinearizable.
+func (m *Member) GetLeaseRemaining(ctx context.Context, id int64) (LeaseAnswer, error) {
+	_, answer, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.GetLeaseRemaining(id, c.onAnswer) })
+	return answer, err
+}
+
+// GetConfiguration returns the latest membership that this member knows, or nil before it belongs to a cluster.
+func (m *Member) GetConfiguration() *raft.Configuration {
+	if n := m.node.Load(); n != nil {
+		return n.replica.GetRaftStatus().Configuration
+	}
+	return nil
+}
+
+// ChangeMembership commits change. A refusal wraps one of package raft's errors.
+func (m *Member) ChangeMembership(ctx context.Context, change raft.Change) error {
+	if err := m.WaitLinearizable(ctx); err != nil {
+		return err
+	}
+	if err := change.Validate(m.Machine().Applied().Configuration); err != nil {
+		return err
+	}
+	if err := m.node.Load().checkChangeKeepsHistory(ctx, change); err != nil {
+		return err
+	}
+	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ChangeMembership(change, c.onAnswer) })
+	return err
+}
+
+// MoveLeader passes leadership from this member to target, with etcd's errors.
+func (m *Member) MoveLeader(ctx context.Context, target uint64) error {
+	view := m.GetView()
+	switch {
+	case view.Leader == 0 || view.Leader != view.ID:
+		return rpctypes.ErrGRPCNotLeader
+	case target == view.ID:
+		return nil
+	case !m.GetConfiguration().IsVoter(target):
+		return rpctypes.ErrGRPCBadLeaderTransferee
+	case !m.node.Load().handOff(ctx, target, "MoveLeader was called") || m.GetView().Leader != target:
+		return rpctypes.ErrGRPCTimeoutDueToLeaderFail
+	}
+	return nil
+}
+
+// Resign prepares a shutdown: the member declines leadership from now on, and
+// returns once it has handed off or found that it cannot.
+func (m *Member) Resign(ctx context.Context) {
+	if n := m.node.Load(); n != nil {
+		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsStopping = true })
+		n.handOff(ctx, 0, "the member is shutting down")
+	}
+}
+
+// handOff reports whether another member leads afterwards.
+func (n *node) handOff(ctx context.Context, successor uint64, reason string) bool {
+	if !n.replica.HandOff(successor, reason) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoffTimeout)
+	defer cancel()
+	for wait.Sleep(ctx, handoffPollInterval) == nil {
+		if leader := n.replica.GetLeader(); leader != 0 && leader != n.identity.ID {
+			return true
+		}
+	}
+	return false
+}

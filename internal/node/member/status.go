@@ -1,0 +1,181 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/peer/transport"
+)
+
+// Status is one member's view of itself and of the cluster.
+type Status struct {
+	Name      string `json:"name"`
+	ID        uint64 `json:"id"`
+	ClusterID uint64 `json:"cluster_id"`
+	Release   string `json:"release"`
+	// Phase is "loading", "forming" or "running". The fields below are set only in the last.
+	Phase      string `json:"phase"`
+	Mode       string `json:"mode"`
+	ModeReason string `json:"mode_reason,omitempty"`
+	// ClusterVersion is the one that this member has applied.
+	ClusterVersion version.Cluster `json:"cluster_version"`
+
+	Term               uint64 `json:"term"`
+	Leader             uint64 `json:"leader"`
+	LeaderChanges      uint64 `json:"leader_changes"`
+	LeaderChangeReason string `json:"leader_change_reason"`
+	// LastHandoff says why this member last gave up leadership.
+	LastHandoff *Handoff `json:"last_handoff,omitempty"`
+
+	// IsLearner is true for a permanent learner and for a voter that awaits promotion.
+	IsLearner     bool          `json:"is_learner"`
+	DiskStatus    string        `json:"disk_status"`
+	CommitIndex   uint64        `json:"commit_index"`
+	AppliedIndex  uint64        `json:"applied_index"`
+	DurableIndex  uint64        `json:"durable_index"`
+	Revision      int64         `json:"revision"`
+	Lag           time.Duration `json:"lag"`
+	UnsyncedBytes int           `json:"unsynced_bytes"`
+	DiskBytes     int64         `json:"disk_bytes"`
+	InUseBytes    int64         `json:"in_use_bytes"`
+	QuotaBytes    int64         `json:"quota_bytes"`
+	// CatchUp describes a state transfer to this member, if there is one.
+	CatchUp string `json:"catch_up,omitempty"`
+	// Alarms has the type of each active alarm of the cluster.
+	Alarms []string `json:"alarms,omitempty"`
+	// Recovery says what would restore a quorum: "start_members", "accept_unverified",
+	// "accept_old", "restore" or "stop_member". Errors then names the command.
+	Recovery string `json:"recovery,omitempty"`
+	// LogEnd is the last entry that can hold an acknowledged write. It is zero on a member that cannot be elected.
+	LogEnd raft.LogEnd `json:"log_end,omitzero"`
+	// Errors lists what needs an operator's attention.
+	Errors []string `json:"errors,omitempty"`
+	// Members is in the order of the configuration and includes this member.
+	Members []MemberStatus `json:"members"`
+}
+
+// Handoff describes a transfer of leadership.
+type Handoff struct {
+	Term   uint64        `json:"term"`
+	Age    time.Duration `json:"age"`
+	Reason string        `json:"reason"`
+}
+
+// MemberStatus is what one member knows about another, mostly from its probes.
+type MemberStatus struct {
+	ID   uint64 `json:"id"`
+	Name string `json:"name"`
+	// ClientURLs is set only while the reporting member has no leader or needs the operator.
+	ClientURLs []string `json:"client_urls,omitempty"`
+	// Release is empty if the reporting member does not hear from this one. The leader hears from all.
+	Release string `json:"release,omitempty"`
+	// RiseBlocker says why this member holds the cluster version down. Only the leader's is exact.
+	RiseBlocker raft.RiseBlocker `json:"rise_blocker,omitempty"`
+	// Role is "leader", "follower", "learner" or "catching_up".
+	Role   string              `json:"role"`
+	Mode   string              `json:"mode"`
+	Health health.MemberStatus `json:"health"`
+	// Link is the link from the reporting member. It is nil for that member itself.
+	Link *transport.LinkStats `json:"link,omitempty"`
+}
+
+// Status returns the current state. It does not wait for the disk or for peers.
+func (m *Member) Status() Status {
+	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: routing.ModeUnavailable.String(), IsLearner: true, QuotaBytes: max(m.config.QuotaBytes, 0)}
+	n := m.node.Load()
+	if n == nil {
+		status.Errors = m.describeDiskErrors()
+		if m.identity.Load() != nil {
+			status.Phase = "forming"
+		}
+		return status
+	}
+	current := n.replica.GetStatus()
+	core := current.Raft
+	status.ID, status.ClusterID, status.Phase = n.identity.ID, n.identity.ClusterID, "running"
+	status.Mode, status.ModeReason, status.Lag = current.Mode.String(), current.ModeReason, current.Lag
+	status.Term, status.Leader = core.Term, core.Leader
+	status.LeaderChanges, status.LeaderChangeReason = current.LeaderChanges, core.LeaderChangeReason.String()
+	status.IsLearner, status.DiskStatus = n.isLearner(core), core.DiskStatus.String()
+	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
+	status.CommitIndex, status.DurableIndex = max(core.CommitIndex, status.AppliedIndex), core.DurableIndex
+	status.UnsyncedBytes, status.ClusterVersion = core.UnsyncedBytes, n.machine.ClusterVersion()
+	disk := n.storage.Stats()
+	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
+	quota := n.quota.takeSample()
+	status.QuotaBytes, status.Errors = quota.getReportedBytes(), quota.describeExcess()
+	status.CatchUp = n.describeCatchUp()
+	if core.Configuration.IsVoter(n.identity.ID) && !core.IsImporting {
+		status.LogEnd = core.WriteEnd
+	}
+	if handoff := current.LastHandoff; handoff != nil {
+		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
+	}
+	status.Recovery, status.Errors = core.Recovery.String(), append(status.Errors, describeRecovery(core)...)
+	for _, alarm := range n.machine.Alarms() {
+		status.Alarms = append(status.Alarms, alarm.Type.String())
+	}
+	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
+	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core))
+	if err := m.markerError.Load(); err != nil {
+		status.Errors = append(status.Errors, fmt.Sprintf("cannot open the restart marker in --marker-dir %q, so this disk is unverified after every restart: %v", m.config.MarkerDirectory, *err))
+	}
+	if err := checkCommits(current.Members); err != nil {
+		status.Errors = append(status.Errors, err.Error())
+	}
+	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {
+		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", verdict))
+	}
+	for _, member := range core.Configuration.Members {
+		status.Members = append(status.Members, n.describeMember(member, &current))
+		if n.transport.HasDuplicate(member.ID) {
+			status.Errors = append(status.Errors, fmt.Sprintf("two machines run member %q, or it restarts continuously; "+
+				"stop the replaced one of the addresses in this member's log", member.Name))
+		}
+	}
+	return status
+}
+
+// isLearner is true for a permanent learner and for a voter that awaits promotion.
+func (n *node) isLearner(status raft.Status) bool {
+	return !status.IsPromoted || !status.Configuration.IsVoter(n.identity.ID)
+}
+
+func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {
+	status := MemberStatus{ID: member.ID, Name: member.Name, Role: "follower"}
+	if current.Raft.Leader == 0 || current.Raft.Recovery.NeedsOperator() {
+		status.ClientURLs = member.ClientURLs
+	}
+	for _, known := range current.Members {
+		if known.ID == member.ID {
+			status.Health, status.Mode = known, routing.Mode(known.Report.Mode).String()
+		}
+	}
+	for _, known := range current.Versions {
+		if known.ID == member.ID {
+			status.Release, status.RiseBlocker = known.Release, known.Blocker
+		}
+	}
+	if current.Raft.Role != raft.RoleLeader && current.Raft.Leader != 0 && current.Raft.Configuration.GetVersion() < version.MaxCluster {
+		status.RiseBlocker = n.estimateRiseBlocker(status)
+	}
+	switch {
+	case member.ID == current.Raft.Leader:
+		status.Role = "leader"
+	case member.IsPermanentLearner():
+		status.Role = "learner"
+	case status.Health.IsHeard && (!status.Health.Report.IsPromoted || !status.Health.Report.HasCompleteHistory):
+		status.Role = "catching_up"
+	}
+	if member.ID != n.identity.ID {
+		link := n.transport.GetLinkStats(member.ID)
+		status.Link = &link
+	}
+	return status
+}

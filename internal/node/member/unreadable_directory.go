@@ -1,0 +1,47 @@
+package member
+
+import (
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// minUnreadableOpenCount is the number of starts that must fail with a read error before the data is quarantined.
+const minUnreadableOpenCount = 10
+
+// isServing returns formation.Identity.IsServing.
+func (n *node) isServing(status raft.Status) bool {
+	return status.Leader != 0 && status.IsPromoted && status.DiskStatus == raft.DiskVerified &&
+		n.CheckDisk() == nil && n.machine.Store().HasCompleteHistory()
+}
+
+// canPeersReplaceData implements storage.Config.IsReplaceable. During an outage
+// of storage that the members share, too few of them serve, so each keeps its files.
+func (m *Member) canPeersReplaceData(encodedIdentity []byte, refusalLog *rate.Sometimes) bool {
+	identity, err := formation.DecodeIdentity(encodedIdentity)
+	if err != nil || !identity.IsFormed {
+		return false
+	}
+	answers, _ := m.queryPeers(m.ctx, slices.Concat(listPeers(identity), m.listOthers(m.config.InitialCluster)))
+	// The answers name the members that were added since.
+	if newest := identity.FindNewestAnswer(answers); newest != nil {
+		answers, _ = m.queryPeers(m.ctx, listPeers(*newest))
+	}
+	hasQuorum := identity.HasServingQuorum(answers)
+	if !hasQuorum {
+		refusalLog.Do(func() {
+			m.config.Logger.Warn("keeping the unreadable data, because too few other members serve to replace it")
+		})
+	}
+	return hasQuorum
+}
+
+func listPeers(identity formation.Identity) (peers []formation.Peer) {
+	for _, member := range identity.Position.Configuration.Members {
+		peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+	}
+	return peers
+}

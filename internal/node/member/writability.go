@@ -1,0 +1,72 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+// A disk counts as blocked from a pending sync of blockedSyncAge, or of repeatedSyncAge just after such a sync.
+const (
+	blockedSyncAge  = 5 * time.Second
+	repeatedSyncAge = time.Second
+)
+
+func isSyncBlocked(disk health.Disk) bool {
+	return disk.PendingAge >= blockedSyncAge || disk.PendingAge >= repeatedSyncAge && disk.PeakSync >= blockedSyncAge
+}
+
+// CheckDisk returns an error while this member's disk is full or fails. A slow disk is masked, and passes.
+func (m *Member) CheckDisk() error {
+	retried := m.retriedError.Load()
+	if m.diskCtx.Err() != nil || retried != nil && (vfs.IsNoSpace(*retried) || vfs.IsDeviceFailure(*retried)) {
+		return errors.New("this member's disk is full or fails; run steadykv status")
+	}
+	return nil
+}
+
+// CheckCommits returns an error while blocked disks leave no majority that can store a write.
+func (m *Member) CheckCommits() error {
+	if n := m.node.Load(); n != nil {
+		return checkCommits(n.replica.GetStatus().Members)
+	}
+	return nil
+}
+
+// checkCommits uses no verdict, because verdicts are relative and ignore a shared fault.
+func checkCommits(members []health.MemberStatus) error {
+	var voterCount, writableCount int
+	var blockedIDs []uint64
+	for _, member := range members {
+		if member.IsLearner {
+			continue
+		}
+		voterCount++
+		if member.IsHeard && (member.Report.IsDiskFull || isSyncBlocked(member.Disk)) {
+			blockedIDs = append(blockedIDs, member.ID)
+		} else if member.IsHeard || isHeardByPeer(members, member.ID) {
+			writableCount++
+		}
+	}
+	if len(blockedIDs) == 0 || writableCount > voterCount/2 || members[0].Verdict.Has(health.CodeIsolated) {
+		return nil
+	}
+	return fmt.Errorf("no write can commit: %d of %d voters can store it; the disks of members %x are full or hung", writableCount, voterCount, blockedIDs)
+}
+
+func isHeardByPeer(members []health.MemberStatus, id uint64) bool {
+	return slices.ContainsFunc(members, func(peer health.MemberStatus) bool {
+		return peer.IsHeard && slices.ContainsFunc(peer.Links, func(link health.LinkStatus) bool { return link.PeerID == id && !link.IsSilent })
+	})
+}
+
+// CountShedWrite counts a write that was refused before Propose as a failed proposal.
+func (m *Member) CountShedWrite() {
+	if n := m.node.Load(); n != nil {
+		n.failedProposalCount.Add(1)
+	}
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
+	r := newFollower(t, discardNetwork{})
+	r.serving.mode, r.status.Leader = routing.ModeServe, 2
+	commit := func(index uint64, command state.Command) {
+		r.applier.enqueue([]*raft.Entry{{Index: index, Term: 1, Data: state.AppendBatch(nil, state.BatchHeader{}, []state.Command{command})}})
+	}
+	isFinished := false
+	startRead := func(readIndex uint64) {
+		isFinished = false
+		r.ReadAuth(func(_ Answer, err error) { isFinished = err == nil })
+		r.drainRequests()
+		r.handleAnswer(queryResponse{id: r.queries.pending[0].id, index: readIndex})
+	}
+	expectFinished := func(description string, expected bool) {
+		t.Helper()
+		if r.sendQueries(); isFinished != expected {
+			t.Fatalf("%s: isFinished=%t, expected %t", description, isFinished, expected)
+		}
+	}
+	first := r.applier.progress.index + 1
+	startRead(first)
+	expectFinished("before the entry at the read index is known", false)
+	commit(first, state.NewCompactCommand(1))
+	expectFinished("with an unapplied entry that changes no auth state", true)
+
+	commit(first+1, state.NewAuthCommand(auth.Change{}).WithGuard(state.Guard{}))
+	commit(first+2, state.NewCompactCommand(2))
+	startRead(first + 2)
+	r.reportApplied(appliedProgress{first, 1}, nil)
+	expectFinished("with an unapplied auth change", false)
+	r.reportApplied(appliedProgress{first + 1, 1}, nil)
+	expectFinished("after the auth change", true)
+}

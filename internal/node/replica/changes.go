@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// A membership change is not idempotent, and its copies can be delayed without limit. It takes
+// effect at most once, and never after its refusal, by three rules:
+//
+//   - A request names a term, and the leaders of other terms drop it.
+//   - A process has one change in progress. The leader decides it once, repeats that answer, and drops earlier ones.
+//   - The process requests it in a later term only after the committed log shows that it had no effect.
+
+// maxChangeSources bounds leadership.changes. The oldest element is dropped for each further one.
+const maxChangeSources = 1024
+
+// changeScope is the part of a change's request that releases up to 0.3.0 neither send nor read.
+type changeScope struct {
+	// term is 0 in a request of such a release.
+	term, incarnation uint64
+}
+
+// changeAttempt is a requester's knowledge of its change in one term.
+type changeAttempt struct {
+	// term is 0 while no copy of the request can take effect.
+	term uint64
+	// reflectedIndex, unless 0, is a committed configuration of term that reflects the change.
+	reflectedIndex uint64
+	// hasSkippedEntries is set by an import, after which only the answer of term's leader tells the outcome.
+	hasSkippedEntries bool
+}
+
+// leaderChange is the latest change that one process has requested in this term.
+type leaderChange struct {
+	queryRequest
+	from uint64
+	// receivedAt limits how long the leader retries the change.
+	receivedAt time.Duration
+	probe      raft.VoterProbe
+	// index is 0 until the change is appended.
+	index uint64
+	// response is nil until the change is refused or committed.
+	response *queryResponse
+}
+
+// findCurrentChange returns the only change that this process may send, or nil.
+func (q *queries) findCurrentChange() *queryBatch {
+	index := slices.IndexFunc(q.pending, func(pending *queryBatch) bool { return pending.requests[0].kind == queryChange })
+	if index < 0 {
+		return nil
+	}
+	return q.pending[index]
+}
+
+// prepareChange reports whether the change in pending may be sent to the current leader.
+func (r *Replica) prepareChange(pending *queryBatch) bool {
+	if pending != r.queries.findCurrentChange() {
+		return false
+	}
+	if pending.attempt.term == 0 {
+		// The IDs of a process's attempts ascend, and no answer to an earlier attempt matches.
+		r.queries.nextID++
+		pending.id, pending.isSent = r.queries.nextID, false
+		pending.attempt = changeAttempt{term: r.status.Term, hasSkippedEntries: r.importState.isActive}
+	}
+	return pending.attempt.term == r.status.Term
+}
+
+// resolveChange ends the current attempt once committed has an entry of a later term.
+func (r *Replica) resolveChange(committed []*raft.Entry) {
+	pending := r.queries.findCurrentChange()
+	if pending == nil || pending.attempt.term == 0 {
+		return
+	}
+	attempt := &pending.attempt
+	attempt.hasSkippedEntries = attempt.hasSkippedEntries || r.importState.isActive
+	for _, entry := range committed {
+		if entry.Term == attempt.term && entry.Type == raft.EntryConfiguration {
+			if configuration, err := raft.DecodeConfiguration(entry.Data); err == nil && pending.requests[0].change.IsReflectedIn(configuration) {
+				attempt.reflectedIndex = entry.Index
+			}
+		}
+		if entry.Term <= attempt.term {
+			continue
+		}
+		switch {
+		case attempt.reflectedIndex != 0:
+			r.handleAnswer(queryResponse{id: pending.id, index: attempt.reflectedIndex})
+		case attempt.hasSkippedEntries:
+			r.failQueriesIf(func(other *queryBatch) bool { return other == pending }, rpctypes.ErrGRPCTimeout)
+		default:
+			*attempt = changeAttempt{}
+		}
+		return
+	}
+}
+
+// enqueueChange drops a request for another term, and one that its process has since superseded.
+func (r *Replica) enqueueChange(from uint64, request queryRequest) {
+	if request.scope.term == 0 {
+		request.scope.incarnation = request.id
+	} else if request.scope.term != r.status.Term {
+		return
+	}
+	l := &r.leadership
+	index := slices.IndexFunc(l.changes, func(other leaderChange) bool {
+		return other.from == from && other.scope.incarnation == request.scope.incarnation
+	})
+	if index >= 0 {
+		known := &l.changes[index]
+		if known.id == request.id && known.response != nil {
+			r.sendAnswer(from, *known.response)
+		}
+		if known.id == request.id {
+			known.deadline = request.deadline // That of an earlier copy may have been too early.
+		}
+		// IDs can wrap around.
+		if int64(request.id-known.id) <= 0 {
+			return
+		}
+		l.changes = slices.Delete(l.changes, index, index+1)
+	}
+	l.changes = append(l.changes[max(0, len(l.changes)+1-maxChangeSources):], leaderChange{queryRequest: request, from: from, receivedAt: r.now})
+}
+
+// proposeChange returns the reason to refuse pending, or nil.
+func (r *Replica) proposeChange(pending *leaderChange) error {
+	configuration := r.core.Status().Configuration
+	// Earlier releases cannot decode this refusal.
+	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && pending.scope.term != 0 && r.config.MaxLearners > 0 {
+		learners := slices.DeleteFunc(slices.Clone(configuration.Members), func(member raft.Member) bool { return !member.IsPermanentLearner() })
+		if len(learners) >= r.config.MaxLearners && !change.IsReflectedIn(configuration) {
+			return fmt.Errorf("%w: the limit is %d", raft.ErrTooManyLearners, r.config.MaxLearners)
+		}
+	}
+	err := r.core.ProposeProbedChange(*pending.change, &pending.probe)
+	if err == nil {
+		pending.index = r.core.Status().LastIndex
+	} else if errors.Is(err, raft.ErrBusy) || errors.Is(err, raft.ErrNotLeader) {
+		return nil
+	}
+	return err
+}

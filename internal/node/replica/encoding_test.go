@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+type discardLog struct{}
+
+func (discardLog) GetAppendAllowance() int64 { return 1 << 40 }
+
+func (discardLog) Append(*raft.HardState, []*raft.Entry, uint64) {}
+
+type discardNetwork struct{}
+
+func (discardNetwork) Send(uint64, ...[]byte) bool               { return true }
+func (discardNetwork) SendDatagram(uint64, []byte)               {}
+func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
+func (discardNetwork) DiscardUnsent(uint64)                      {}
+func (discardNetwork) SetConfiguration(*raft.Configuration)      {}
+
+func newFrame(kind frameKind, payloadBytes int) []byte {
+	return new(outbox).newFrame(kind, payloadBytes)
+}
+
+// newFollower returns member 1 of a new cluster of three.
+func newFollower(t *testing.T, network Network) *Replica {
+	machine := state.NewMachine(state.Config{})
+	t.Cleanup(machine.Close)
+	return New(Config{
+		Raft: raft.Config{
+			ID: 1, Incarnation: 1, IsFounder: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+			InitialConfiguration: raft.NewConfiguration([]raft.Member{{ID: 1}, {ID: 2}, {ID: 3}}),
+		},
+		Log: discardLog{}, Machine: machine, Network: network,
+	}, raft.Restored{}, 0)
+}
+
+// Arbitrary bytes from a peer never crash a follower or reach its state machine without a commit.
+func FuzzHandleMessage(f *testing.F) {
+	f.Add(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &raft.Message{Type: raft.MessageHeartbeat, From: 2, To: 1, Term: 1})))
+	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
+	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
+	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
+	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameDeadlineProposal, 0), make([]byte, deadlineBytes)...), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
+	f.Add(sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), raft.NewConfiguration([]raft.Member{{ID: 2}}))))
+	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
+	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		r := newFollower(t, discardNetwork{})
+		r.HandleMessage(2, pool.Clone(message))
+		r.Step(TickInterval)
+		if status := r.GetRaftStatus(); status.Role == raft.RoleLeader || status.CommitIndex > status.LastIndex {
+			t.Fatalf("status after one message: %+v", status)
+		}
+	})
+}
+
+func FuzzQueryEncodings(f *testing.F) {
+	f.Add(appendQueryRequest(nil, queryRequest{id: 1, kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}}))
+	f.Add(appendQueryRequest(nil, queryRequest{kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}, scope: changeScope{1, 2}, deadline: leaderDeadline{3, 4}}))
+	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, answers: []Answer{{3, 4}}, refusal: raft.ErrQuorumLoss}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request, err := decodeQueryRequest(data); err == nil {
+			encoded := appendQueryRequest(nil, request)
+			if again, err := decodeQueryRequest(encoded); err != nil || !bytes.Equal(appendQueryRequest(nil, again), encoded) {
+				t.Fatalf("round trip of %+v: %+v, %v", request, again, err)
+			}
+		}
+		if response, err := decodeQueryResponse(data); err == nil {
+			encoded := appendQueryResponse(nil, response)
+			if again, err := decodeQueryResponse(encoded); err != nil || !bytes.Equal(appendQueryResponse(nil, again), encoded) {
+				t.Fatalf("round trip of %+v: %+v, %v", response, again, err)
+			}
+		}
+	})
+}
+
+func TestRefusalKeepsCauseAndText(t *testing.T) {
+	for _, cause := range refusalCauses {
+		refusal := fmt.Errorf("%w: 2 of 5 voters", cause)
+		response, err := decodeQueryResponse(appendQueryResponse(nil, queryResponse{refusal: refusal}))
+		if err != nil || !errors.Is(response.refusal, cause) || response.refusal.Error() != refusal.Error() {
+			t.Errorf("refusal=%v err=%v, expected %v", response.refusal, err, refusal)
+		}
+	}
+}

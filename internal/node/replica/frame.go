@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// A peer message, datagram or sequenced, is one or more frames:
+//
+//	version byte | kind byte | payload length uint32 | payload
+const (
+	frameVersion     = 1
+	frameHeaderBytes = 6
+	// maxCoalescedBytes is the size from which a sequenced message takes no more frames.
+	maxCoalescedBytes = 1 << 20
+)
+
+type frameKind byte
+
+const (
+	frameRaft          frameKind = iota + 1 // raft.AppendMessage
+	frameProbe                              // a health probe
+	frameProposal                           // state.AppendBatch
+	frameQuery                              // appendQueryRequest
+	frameAnswer                             // appendQueryResponse
+	frameConfiguration                      // raft.AppendConfiguration
+	frameRelayRequest                       // destination uint64 | is datagram byte | one frame
+	frameRelayed                            // source uint64 | one frame
+	// frameDeadlineProposal requires cluster version 3. It is valid wherever frameProposal is.
+	frameDeadlineProposal // leader's incarnation uint64 | deadline in nanoseconds uint64 | state.AppendBatch
+)
+
+// newFrame returns a frame header with capacity for payloadBytes. The caller
+// appends the payload and calls sealFrame. The frame is valid until flush.
+func (o *outbox) newFrame(kind frameKind, payloadBytes int) []byte {
+	buffer := pool.Get(frameHeaderBytes + payloadBytes)
+	o.buffers = append(o.buffers, buffer)
+	return append(buffer.Data, frameVersion, byte(kind), 0, 0, 0, 0)
+}
+
+func sealFrame(frame []byte) []byte {
+	setFrameLength(frame, len(frame))
+	return frame
+}
+
+func setFrameLength(header []byte, frameBytes int) {
+	binary.LittleEndian.PutUint32(header[2:], uint32(frameBytes-frameHeaderBytes))
+}
+
+// isUrgentMessage reports whether message has more than new requests and probes.
+func isUrgentMessage(message []byte) bool {
+	for reader := wire.NewReader(message); reader.Remaining() > 0; {
+		_, kind := reader.Byte(), frameKind(reader.Byte())
+		if kind == frameRaft || kind == frameAnswer || kind == frameRelayRequest || kind == frameRelayed {
+			return true
+		}
+		reader.Raw(int(reader.Uint32()))
+	}
+	return false
+}
+
+// receive handles each frame of message. It stops at the first one that is
+// malformed or has a kind above maxKind, other than frameDeadlineProposal. It does not retain message.
+func (r *Replica) receive(from uint64, message []byte, maxKind frameKind) error {
+	for reader := wire.NewReader(message); reader.Remaining() > 0; {
+		version, kind := reader.Byte(), frameKind(reader.Byte())
+		if version != frameVersion {
+			return fmt.Errorf("frame version %d, expected %d", version, frameVersion)
+		}
+		if kind > maxKind && kind != frameDeadlineProposal {
+			return fmt.Errorf("frame kind %d, expected at most %d", kind, maxKind)
+		}
+		payload := reader.Raw(int(reader.Uint32()))
+		if err := reader.Err(); err != nil {
+			return err
+		}
+		if err := r.receiveFrame(from, kind, payload); err != nil {
+			return fmt.Errorf("frame of kind %d: %w", kind, err)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) error {
+	switch kind {
+	case frameRaft:
+		return r.receiveRaftMessage(from, payload)
+	case frameProbe:
+		return r.receiveProbe(from, payload)
+	case frameProposal, frameDeadlineProposal:
+		data, deadline, err := r.decodeProposal(kind, payload)
+		if err != nil || r.isBatchDamaged(from, data) {
+			return err
+		}
+		return r.receiveProposal(data, deadline)
+	case frameQuery:
+		return r.receiveQuery(from, payload)
+	case frameAnswer:
+		return r.receiveAnswer(from, payload)
+	case frameConfiguration:
+		return r.receiveConfiguration(from, payload)
+	case frameRelayRequest:
+		return r.receiveRelayRequest(from, payload)
+	case frameRelayed:
+		return r.receiveRelayed(from, payload)
+	}
+	return wire.ErrMalformed
+}
+
+func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
+	message, err := raft.DecodeMessage(payload)
+	if err != nil {
+		return err
+	}
+	if message.From != from || message.To != r.id {
+		return fmt.Errorf("message from %x to %x arrived on the link from %x to %x", message.From, message.To, from, r.id)
+	}
+	if len(message.Entries) > 0 && r.applier.isFull() || r.hasDamagedEntry(from, message.Entries) {
+		return nil // The leader sends the entries again.
+	}
+	r.core.Step(r.now, message)
+	r.refreshStatus()
+	return nil
+}
+
+func (r *Replica) sendDatagram(to uint64, frame []byte) {
+	hop := r.getNextHop(to)
+	if hop != to {
+		frame = r.newRelayRequest(to, true, frame)
+	}
+	r.config.Network.SendDatagram(hop, frame)
+}
+
+func (r *Replica) sendRaftMessage(message *raft.Message) {
+	if message.IsDatagram() {
+		r.sendDatagram(message.To, sealFrame(raft.AppendMessage(r.outbox.newFrame(frameRaft, message.GetSizeBound()), message)))
+		return
+	}
+	parts := raft.AppendMessageParts(r.outbox.parts, r.outbox.newFrame(frameRaft, message.GetHeaderSizeBound()), message)
+	setFrameLength(parts[0], countBytes(parts))
+	r.outbox.add(r, message.To, parts...)
+	clear(parts)
+	r.outbox.parts = parts[:0]
+}
+
+func countBytes(parts [][]byte) (byteCount int) {
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return byteCount
+}
+
+func (r *Replica) sendProbe(to uint64, probe []byte) {
+	r.config.Network.SendDatagram(to, sealFrame(append(r.outbox.newFrame(frameProbe, len(probe)), probe...)))
+}
+
+// outbox joins the frames of one Step into one sequenced message for each peer.
+type outbox struct {
+	messages []outgoingMessage
+	// parts is scratch space for one frame.
+	parts [][]byte
+	// buffers holds the results of newFrame.
+	buffers []*pool.Buffer
+}
+
+type outgoingMessage struct {
+	to        uint64
+	frames    [][]byte
+	byteCount int
+}
+
+// add queues the frame that is the concatenation of parts.
+func (o *outbox) add(r *Replica, to uint64, parts ...[]byte) {
+	if hop := r.getNextHop(to); hop == to {
+		o.addDirect(r, to, parts...)
+	} else {
+		o.addDirect(r, hop, r.newRelayRequest(to, false, parts...))
+	}
+}
+
+func (o *outbox) addDirect(r *Replica, to uint64, parts ...[]byte) {
+	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
+	if index < 0 {
+		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})
+	}
+	message := &o.messages[index]
+	message.frames, message.byteCount = append(message.frames, parts...), message.byteCount+countBytes(parts)
+	if message.byteCount >= maxCoalescedBytes {
+		message.send(r)
+	}
+}
+
+func (o *outbox) flush(r *Replica) {
+	for i := range o.messages {
+		if len(o.messages[i].frames) > 0 {
+			o.messages[i].send(r)
+		}
+	}
+	o.buffers = pool.ReleaseAll(o.buffers)
+}
+
+func (m *outgoingMessage) send(r *Replica) {
+	if !r.config.Network.Send(m.to, m.frames...) {
+		// Proposals and queries are sent again after the reset that follows a
+		// new session, or after resendInterval.
+		r.core.ReportLinkReset(m.to)
+	}
+	r.sendHeartbeatsAfterCopy(m.byteCount)
+	clear(m.frames)
+	m.frames, m.byteCount = m.frames[:0], 0
+}
+
+func (r *Replica) receiveProbe(from uint64, payload []byte) error {
+	if r.peers.FindMember(from) == nil && !r.core.IsRemovalCommitted(from) {
+		r.monitor.AdmitUnlisted(r.now, from)
+	}
+	err := r.monitor.HandleProbe(r.now, from, payload)
+	if err == nil {
+		r.core.ObserveProbe(r.now, raft.Probe{
+			From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from), IsOneWay: r.monitor.IsSilentFor(from),
+		})
+	}
+	return err
+}

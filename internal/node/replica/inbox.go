@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	// maxInboxMessages and maxInboxBytes bound the peer messages that await Step.
+	// A message beyond them is dropped, which counts as a reset of its link.
+	maxInboxMessages = 1 << 16
+	maxInboxBytes    = 256 << 20
+	// maxPendingProposalBytes bounds the commands of this member that are not applied yet.
+	maxPendingProposalBytes = 256 << 20
+	// maxPendingQueries bounds the reads, renewals and membership changes of this member.
+	maxPendingQueries = 1 << 20
+)
+
+type peerMessage struct {
+	from uint64
+	// buffer is nil for a reset of the link.
+	buffer *pool.Buffer
+}
+
+type inputs struct {
+	messages      []peerMessage
+	messageBytes  int
+	hasOverflowed bool
+	proposals     []proposal
+	queries       []query
+	syncedWriteID uint64
+}
+
+// inbox collects the input for the next Step.
+type inbox struct {
+	wake                 signal
+	pendingProposalBytes atomic.Int64
+	pendingProposalCount atomic.Int64
+	pendingQueryCount    atomic.Int64
+
+	mutex    sync.Mutex
+	inputs   inputs
+	isClosed bool
+	// spare belongs to Step. It is swapped with inputs so that their slices are reused.
+	spare inputs
+}
+
+func (i *inbox) close() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isClosed = true
+}
+
+// addInput runs change on the pending inputs. It returns false after close.
+func (r *Replica) addInput(isUrgent bool, change func(*inputs)) bool {
+	i := &r.inbox
+	i.mutex.Lock()
+	isOpen := !i.isClosed
+	if isOpen {
+		change(&i.inputs)
+	}
+	i.mutex.Unlock()
+	if isUrgent || !r.batching.isDelaying.Load() {
+		i.wake.notify()
+	}
+	return isOpen
+}
+
+// HandleMessage takes a datagram or sequenced message from a peer, and releases it later.
+func (r *Replica) HandleMessage(from uint64, message *pool.Buffer) {
+	var data []byte
+	if message != nil {
+		data = message.Data
+	}
+	r.addInput(isUrgentMessage(data), func(pending *inputs) {
+		if len(pending.messages) >= maxInboxMessages || pending.messageBytes > maxInboxBytes {
+			pending.hasOverflowed = true
+			return
+		}
+		pending.messages = append(pending.messages, peerMessage{from, message})
+		pending.messageBytes += len(data)
+	})
+}
+
+// HandleReset reports that sequenced messages to or from peer may have been lost.
+func (r *Replica) HandleReset(peer uint64) { r.HandleMessage(peer, nil) }
+
+// ReportSynced reports that all writes up to writeID are durable.
+func (r *Replica) ReportSynced(writeID uint64) {
+	r.addInput(true, func(pending *inputs) { pending.syncedWriteID = max(pending.syncedWriteID, writeID) })
+}
+
+// Propose replicates and applies command at most once, and then calls done.
+// ErrRedirect and ErrGRPCRequestTooManyRequests mean that the command had no
+// effect. After any other error its outcome is unknown. command must not change before done is called.
+func (r *Replica) Propose(command state.Command, done func(state.Result, error)) {
+	request := proposal{command, done}
+	r.inbox.pendingProposalCount.Add(1)
+	if r.inbox.pendingProposalBytes.Add(int64(len(command))) > maxPendingProposalBytes {
+		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if !r.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
+		r.inbox.finishProposal(request, state.Result{}, ErrRedirect)
+	}
+}
+
+func (i *inbox) finishProposal(request proposal, result state.Result, err error) {
+	i.pendingProposalCount.Add(-1)
+	i.pendingProposalBytes.Add(-int64(len(request.command)))
+	request.done(result, err)
+}
+
+// Read calls done once the state machine has every write that was acknowledged before this call.
+func (r *Replica) Read(done func(Answer, error)) { r.submitQuery(query{kind: queryRead, done: done}) }
+
+// RenewLease restarts the TTL of the lease with id on the leader.
+func (r *Replica) RenewLease(id int64, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryRenewLease, leaseID: id, done: done})
+}
+
+// RenewLeaseByDatagram is RenewLease in every serving mode. It does not wait behind sequenced messages.
+func (r *Replica) RenewLeaseByDatagram(id int64, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, done: done})
+}
+
+// GetLeaseRemaining asks the leader for the remaining time of the lease with id.
+// The local state machine is as recent as after Read when done is called.
+func (r *Replica) GetLeaseRemaining(id int64, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryLeaseRemaining, leaseID: id, done: done})
+}
+
+// ChangeMembership calls done once change is committed and, unless it removes
+// this member, applied here. A refusal wraps one of raft's errors.
+func (r *Replica) ChangeMembership(change raft.Change, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryChange, change: &change, done: done})
+}
+
+func (r *Replica) submitQuery(request query) {
+	if r.inbox.pendingQueryCount.Add(1) > maxPendingQueries {
+		r.inbox.finishQuery(request, rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if !r.addInput(false, func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
+		r.inbox.finishQuery(request, ErrRedirect)
+	}
+}
+
+func (i *inbox) finishQuery(request query, err error) {
+	i.pendingQueryCount.Add(-1)
+	request.done(request.answer, err)
+}
+
+func (r *Replica) drainMessages() {
+	i := &r.inbox
+	i.mutex.Lock()
+	taken := i.inputs
+	i.inputs.messages, i.inputs.messageBytes, i.inputs.hasOverflowed, i.inputs.syncedWriteID = i.spare.messages[:0], 0, false, 0
+	i.mutex.Unlock()
+
+	if taken.syncedWriteID != 0 {
+		r.core.ReportSynced(taken.syncedWriteID)
+		r.monitor.ObserveSynced(r.now, taken.syncedWriteID)
+	}
+	for _, message := range taken.messages {
+		if message.buffer == nil {
+			r.resetLink(message.from)
+		} else if err := r.receive(message.from, message.buffer.Data, frameRelayed); err != nil {
+			r.logger.Warn("dropped a malformed peer message", "peer", FormatID(message.from), "error", err)
+		}
+		message.buffer.Release()
+	}
+	if taken.hasOverflowed {
+		for _, member := range r.status.Configuration.Members {
+			r.resetLink(member.ID)
+		}
+	}
+	clear(taken.messages)
+	i.spare.messages = taken.messages
+}
+
+// drainRequests takes this member's new requests, and reports whether there were any.
+func (r *Replica) drainRequests() bool {
+	i := &r.inbox
+	i.mutex.Lock()
+	taken := i.inputs
+	i.inputs.proposals, i.inputs.queries = i.spare.proposals[:0], i.spare.queries[:0]
+	// Messages that arrived during a batch delay have not woken the loop.
+	if len(taken.messages) > 0 {
+		i.wake.notify()
+	}
+	i.mutex.Unlock()
+
+	r.acceptProposals(taken.proposals)
+	r.acceptQueries(taken.queries)
+	clear(taken.proposals)
+	clear(taken.queries)
+	i.spare.proposals, i.spare.queries = taken.proposals, taken.queries
+	return len(taken.proposals)+len(taken.queries) > 0
+}
+
+func (r *Replica) resetLink(peer uint64) {
+	r.core.ReportLinkReset(peer)
+	r.resendsAll = r.resendsAll || peer == r.status.Leader
+}

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+func TestAbandonedPeerCausesNoLag(t *testing.T) {
+	var meter lagMeter
+	peers := make([]health.MemberStatus, 1)
+	peers[0].IsHeard, peers[0].Report = true, health.Report{Term: 2, AppliedIndex: 200}
+	meter.measureLag(0, 10, peers, 2)
+	meter.discardAbandonedSamples(&raft.Status{Term: 1 << 30, Leader: 1, LeaderCommitIndex: 12}, peers)
+	if lag := meter.measureLag(time.Second, 11, nil, 2); lag != time.Second {
+		t.Errorf("lag behind the leader is %v, expected 1s", lag)
+	}
+	if lag := meter.measureLag(time.Second, 12, nil, 2); lag != 0 {
+		t.Errorf("lag at the leader's commit index is %v, expected 0", lag)
+	}
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"testing"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// silenceNetwork measures how many bytes its member copies between two heartbeats to member 2.
+type silenceNetwork struct {
+	discardNetwork
+	totalBytes, silentBytes, maxSilentBytes int
+}
+
+func (n *silenceNetwork) Send(_ uint64, parts ...[]byte) bool {
+	n.totalBytes, n.silentBytes = n.totalBytes+countBytes(parts), n.silentBytes+countBytes(parts)
+	n.maxSilentBytes = max(n.maxSilentBytes, n.silentBytes)
+	return true
+}
+
+func (n *silenceNetwork) SendDatagram(to uint64, frame []byte) {
+	if message, err := raft.DecodeMessage(frame[frameHeaderBytes:]); err == nil && to == 2 && message.Type == raft.MessageHeartbeat {
+		n.silentBytes = 0
+	}
+}
+
+func TestLeaderSendsHeartbeatsBetweenCopiesOfLargeEntry(t *testing.T) {
+	c, network := newChangeCluster(t, 5), &silenceNetwork{}
+	leader := c.members[0]
+	leader.config.Network = network
+	if err := leader.core.Propose(make([]byte, largeCopyBytes)); err != nil {
+		t.Fatal(err)
+	}
+	if leader.Step(c.now); network.totalBytes < 4*largeCopyBytes || network.maxSilentBytes >= 2*largeCopyBytes {
+		t.Errorf("totalBytes=%d maxSilentBytes=%d, expected four copies with a heartbeat after each", network.totalBytes, network.maxSilentBytes)
+	}
+}
+
+func TestExtraHeartbeatStartsNoConfirmationRound(t *testing.T) {
+	core := newChangeCluster(t, 3).members[0].core
+	round := core.RequestConfirmation()
+	if heartbeats := core.ListExtraHeartbeats(); len(heartbeats) != 2 || heartbeats[0].Round >= round {
+		t.Errorf("heartbeats=%+v, expected two without round %d", heartbeats, round)
+	}
+}
+
+func TestOnlyThePauseOfLargeCopyIsReportedAsSuch(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	leader := c.members[0]
+	if err := leader.core.Propose(make([]byte, largeCopyBytes)); err != nil {
+		t.Fatal(err)
+	}
+	leader.Step(c.now)
+	for _, expected := range []bool{true, false} {
+		c.now += 5 * TickInterval
+		if leader.Step(c.now); leader.serving.signals.PauseHasLargeCopy != expected {
+			t.Errorf("PauseHasLargeCopy=%t, expected %t", !expected, expected)
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	// maxBacklogBytes bounds the batches that the leader has received and cannot
+	// append yet, and maxLeaderQueries the queries that it has not answered.
+	// It drops what exceeds them, and the senders send it again.
+	maxBacklogBytes  = 256 << 20
+	maxLeaderQueries = 1 << 16
+)
+
+// leadership is the state of a leader for one term.
+type leadership struct {
+	backlog      []backlogBatch
+	backlogBytes int
+	// receivedBatches has an element for each member that has proposed in this term.
+	receivedBatches map[uint64]receivedPrefix
+	// queries is in order of arrival, and so of round.
+	queries []leaderQuery
+	// changes has an element for each process that has requested one in this term.
+	changes []leaderChange
+	// keepsLeases is set once an entry of this term is applied and every TTL is restarted.
+	keepsLeases     bool
+	unappliedLeases unappliedLeases
+	// expiry is the round that precedes the next expiry. It is nil between expiries.
+	expiry *expiryAttempt
+	// lostHistoryAt, if not 0, is the running time since which no member has had complete history.
+	lostHistoryAt time.Duration
+	// nextAnnouncementAt paces announceConfiguration.
+	nextAnnouncementAt time.Duration
+}
+
+// receivedPrefix says that each batch of incarnation below nextSequence is in the
+// backlog or the log, or is no longer pending on its member.
+type receivedPrefix struct {
+	incarnation, nextSequence uint64
+	// expiredSequence is the highest one that was dropped at its deadline. Batches up to it are an exception.
+	expiredSequence uint64
+}
+
+type backlogBatch struct {
+	header   state.BatchHeader
+	buffer   *pool.Buffer
+	deadline time.Duration
+}
+
+type leaderQuery struct {
+	queryRequest
+	from uint64
+	// round is 0 until startRequests.
+	round uint64
+	// index is 0 until round is confirmed.
+	index uint64
+	// receivedAt limits how long the query waits for the sender's log to match.
+	receivedAt time.Duration
+}
+
+func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
+
+func (r *Replica) receiveProposal(payload []byte, deadline time.Duration) error {
+	header, err := state.DecodeBatchHeader(payload)
+	if err == nil && r.isLeader() {
+		r.leadership.addToBacklog(header, payload, deadline)
+		r.sendHeartbeatsAfterCopy(len(payload))
+	}
+	return err
+}
+
+// addToBacklog drops a batch that it has already received. Members repeat batches
+// when commits are slow, and appending the copies would make commits slower still.
+// After a lost batch, the following ones can be appended once more.
+func (l *leadership) addToBacklog(header state.BatchHeader, data []byte, deadline time.Duration) {
+	prefix := l.receivedBatches[header.Member]
+	if prefix.incarnation != header.Incarnation {
+		prefix = receivedPrefix{incarnation: header.Incarnation}
+	}
+	prefix.nextSequence = max(prefix.nextSequence, header.Floor)
+	if header.Sequence > prefix.expiredSequence && header.Sequence < prefix.nextSequence || l.backlogBytes >= maxBacklogBytes {
+		return
+	}
+	if header.Sequence == prefix.nextSequence {
+		prefix.nextSequence++
+	}
+	if l.receivedBatches == nil {
+		l.receivedBatches = map[uint64]receivedPrefix{}
+	}
+	l.receivedBatches[header.Member] = prefix
+	l.backlog, l.backlogBytes = append(l.backlog, backlogBatch{header, pool.Clone(data), deadline}), l.backlogBytes+len(data)
+}
+
+// markExpired makes addToBacklog accept another copy of the batch with header.
+func (l *leadership) markExpired(header state.BatchHeader) {
+	if prefix := l.receivedBatches[header.Member]; prefix.incarnation == header.Incarnation {
+		prefix.expiredSequence = max(prefix.expiredSequence, header.Sequence)
+		l.receivedBatches[header.Member] = prefix
+	}
+}
+
+func (r *Replica) receiveQuery(from uint64, payload []byte) error {
+	request, err := decodeQueryRequest(payload)
+	if err == nil && r.isLeader() {
+		r.enqueueQuery(from, request)
+	}
+	return err
+}
+
+func (r *Replica) enqueueQuery(from uint64, request queryRequest) {
+	l := &r.leadership
+	if request.kind == queryChange {
+		r.enqueueChange(from, request)
+	} else if len(l.queries) < maxLeaderQueries {
+		l.queries = append(l.queries, leaderQuery{queryRequest: request, from: from, receivedAt: r.now})
+	}
+}
+
+// startRequests appends the backlog and starts a round for the new queries. It
+// reports whether there were any.
+func (r *Replica) startRequests() bool {
+	l := &r.leadership
+	hasQueries := false
+	for i := len(l.queries) - 1; i >= 0 && l.queries[i].round == 0; i-- {
+		l.queries[i].round, hasQueries = r.core.RequestConfirmation(), true
+	}
+	removedCount := 0
+	for _, pending := range l.backlog {
+		buffer := pending.buffer
+		if r.now > pending.deadline {
+			l.markExpired(pending.header)
+		} else if r.applier.isFull() || r.core.Propose(buffer.Data) != nil {
+			break
+		}
+		r.sendHeartbeatsAfterCopy(len(buffer.Data))
+		removedCount, l.backlogBytes = removedCount+1, l.backlogBytes-len(buffer.Data)
+		buffer.Release()
+	}
+	l.backlog = slices.Delete(l.backlog, 0, removedCount)
+	return hasQueries || removedCount > 0
+}
+
+// serveAsLeader advances membership changes and lease expiry.
+func (r *Replica) serveAsLeader(isTick bool) {
+	if !r.isLeader() {
+		return
+	}
+	l := &r.leadership
+	r.advanceChanges()
+	r.announceConfiguration()
+	if !l.keepsLeases && r.applier.absorbed.term == r.status.Term {
+		l.keepsLeases = true
+		r.keeper.StartTerm(r.leaseClock.Now())
+	}
+	if isTick {
+		r.pollQuorum()
+	}
+	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.leaseClock.GetExpiryTime()) {
+		// Renewals that have arrived get this round too, and so precede the expiry.
+		r.startRequests()
+		l.expiry = &expiryAttempt{round: r.core.RequestConfirmation(), roundStart: r.leaseClock.GetExpiryTime()}
+	}
+}
+
+// advanceChanges appends membership changes, and answers those that are committed.
+func (r *Replica) advanceChanges() {
+	for i := range r.leadership.changes {
+		pending := &r.leadership.changes[i]
+		if pending.response != nil || r.now-pending.receivedAt >= r.config.RequestTimeout {
+			continue
+		}
+		var refusal error
+		if pending.index == 0 && r.now <= r.convertToLocalClock(pending.deadline) {
+			refusal = r.proposeChange(pending)
+		}
+		status := r.core.Status()
+		// A second voter cannot commit its own addition before it is started, and the
+		// operator starts it after the answer. No other leader can overwrite the entry.
+		addsSecondVoter := pending.change.Type == raft.ChangeAdd && status.Configuration.CountVoters() == 2 &&
+			status.Configuration.IsVoter(pending.change.Member.ID)
+		switch {
+		case refusal != nil || pending.index != 0 && pending.index <= status.CommitIndex:
+			pending.response = &queryResponse{id: pending.id, index: pending.index, refusal: refusal}
+		case addsSecondVoter && pending.index != 0 && pending.index <= status.DurableIndex:
+			pending.response = &queryResponse{id: pending.id}
+		default:
+			continue
+		}
+		r.sendAnswer(pending.from, *pending.response)
+	}
+}
+
+// answerConfirmedQueries answers the queries whose round a quorum has confirmed.
+func (r *Replica) answerConfirmedQueries() {
+	l := &r.leadership
+	if !r.isLeader() || len(l.queries) == 0 && l.expiry == nil {
+		return
+	}
+	round, index := r.core.GetConfirmation()
+	remaining := l.queries[:0]
+	for _, pending := range l.queries {
+		if pending.index == 0 && pending.round != 0 && pending.round <= round {
+			pending.index = index
+		}
+		if !r.answerQuery(pending) {
+			remaining = append(remaining, pending)
+		}
+	}
+	clear(l.queries[len(remaining):])
+	l.queries = remaining
+	if l.expiry != nil {
+		r.advanceExpiry(round, index)
+	}
+}
+
+// answerQuery returns false if pending must wait.
+func (r *Replica) answerQuery(pending leaderQuery) bool {
+	if pending.kind != queryRenewLease && !r.core.HasMatchingPrefix(pending.from) {
+		// The sender may have reached the index with entries that a recovery gave up.
+		return r.now-pending.receivedAt >= r.config.RequestTimeout
+	}
+	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index)}, pending.index != 0
+	if isAnswered && pending.kind != queryRead {
+		response.answers, isAnswered = r.answerLeaseQuery(pending)
+	}
+	if isAnswered {
+		r.sendAnswer(pending.from, response)
+	}
+	return isAnswered
+}
+
+func (r *Replica) newAnswerFrame(response queryResponse) []byte {
+	return sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response))
+}
+
+func (r *Replica) sendAnswer(to uint64, response queryResponse) {
+	if to == r.id {
+		r.handleAnswer(response)
+		return
+	}
+	frame := r.newAnswerFrame(response)
+	r.outbox.add(r, to, frame)
+	// A renewal does not need the entries that a slow link has yet to deliver.
+	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && r.getUnacknowledgedAge(to) >= resendInterval {
+		r.sendDatagram(to, frame)
+	}
+}

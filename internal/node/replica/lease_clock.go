@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"time"
+
+	"steadykv.example/steadykv/internal/kv/lease"
+)
+
+// MaxLeaseStepGap is the longest time between two steps that counts against leases.
+const MaxLeaseStepGap = TickInterval * 3 / 2
+
+// newLeaseClock returns a clock that counts all the time of a healthy leader, which
+// steps, and hears from a quorum, once a tick.
+func newLeaseClock() lease.Clock {
+	return lease.Clock{MaxStepGap: MaxLeaseStepGap, MaxSilence: TickInterval * 5 / 2, MinRoundTime: TickInterval * 2 / 5}
+}
+
+// takeRunningTime returns gap, the time since the previous step, without the known pauses of the process.
+func (r *Replica) takeRunningTime(gap time.Duration) time.Duration {
+	if r.config.TakeRunningTime == nil {
+		return gap
+	}
+	return min(gap, r.config.TakeRunningTime())
+}
+
+// pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long
+// to reveal a short outage. The sequenced channel would not do: with loss it delivers only in bursts.
+func (r *Replica) pollQuorum() {
+	if r.keeper.Len() > 0 {
+		r.core.RequestHeartbeats()
+	}
+}

@@ -1,0 +1,313 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	// maxBatchBytes is the size from which a batch takes no more commands.
+	maxBatchBytes = 256 << 10
+	// maxSentBytes bounds the batches that this member has sent and not applied.
+	// The rest wait here, where they can still be shed or redirected, and where
+	// they neither fill the leader's links nor are sent again after an election.
+	maxSentBytes = 4 << 20
+	// maxUnsyncedAllowance bounds how far the local unsynced entries widen that
+	// window. They have left the network, so slow syncs alone shed nothing.
+	maxUnsyncedAllowance = 64 << 20
+	// The window is also limited to minSentBytes plus what commits in commitDelayTarget.
+	// A batch that is sent cannot be shed, so it must commit within its caller's timeout.
+	minSentBytes      = 1 << 20
+	commitDelayTarget = 800 * time.Millisecond
+	// maxQueueDelay is the wait for that window beyond which new commands are shed,
+	// and maxQueueAge the wait beyond which the waiting ones are.
+	maxQueueDelay = time.Second
+	maxQueueAge   = 1500 * time.Millisecond
+	// minOutageDuration is the stall of the commit path from which a failure, and not load, is its cause.
+	minOutageDuration = 700 * time.Millisecond
+	// resendInterval is how long a request waits before it is sent to the same
+	// leader again. The leader drops requests only when its queues are full.
+	resendInterval = 500 * time.Millisecond
+)
+
+type proposal struct {
+	command state.Command
+	done    func(state.Result, error)
+}
+
+// batch is the unit of replication and deduplication. It is one log entry.
+type batch struct {
+	requests []proposal
+	// header and frameBytes are zero until the batch is first sent. From then on it may commit.
+	header            state.BatchHeader
+	frameBytes        int
+	createdAt, sentAt time.Duration
+	// appendedTerm is the term of the latest entry of this batch in the local log, or 0.
+	// Only a change of term can lose that entry.
+	appendedTerm uint64
+}
+
+// proposals holds this member's batches until they are applied.
+type proposals struct {
+	// unsent, nextSequence and commands, which is scratch space, belong to Step.
+	unsent       []*batch
+	nextSequence uint64
+	commands     []state.Command
+	// progressAt is the last Step in which the commit path was not stalled, and outageAt the
+	// last in which it had been for minOutageDuration. They belong to Step too.
+	progressAt, outageAt time.Duration
+	// resumeIndex is the leader's commit index when this member last found a leader, and
+	// hasLeader says whether it had one in the previous Step. They belong to Step too.
+	resumeIndex uint64
+	hasLeader   bool
+	// leaderSeenAt is the last Step with a leader, or 0, and leaderSeenTerm its term. They and resumeQuery belong to Step too.
+	leaderSeenAt   time.Duration
+	leaderSeenTerm uint64
+	resumeQuery    resumeQuery
+
+	// mutex guards sent, which the applier shares. It is in order of sequence.
+	mutex sync.Mutex
+	sent  []*batch
+	// sentBytes is the size of the frames in sent.
+	sentBytes int
+	// recentBytes is the size of the applied frames, decaying with the time constant commitDelayTarget.
+	recentBytes int
+	// isWindowFull is set while unsent batches wait for the completion of a sent one.
+	isWindowFull bool
+	inbox        *inbox
+}
+
+// getQueueDelay returns how long pending has waited under the current leader. An election is not overload,
+// and neither is the silence before it, or the time in which congestion windows grow if all members are far apart.
+func (r *Replica) getQueueDelay(pending *batch) time.Duration {
+	if r.status.Leader == 0 {
+		return 0
+	}
+	growthTime := min(r.serving.signals.GetWindowGrowthTime(), maxQueueAge)
+	return r.now - max(pending.createdAt, r.leaderChangedAt, r.proposals.outageAt) - growthTime
+}
+
+// decayRecentBytes runs at each tick.
+func (p *proposals) decayRecentBytes() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.recentBytes -= p.recentBytes / int(commitDelayTarget/TickInterval)
+}
+
+func (r *Replica) acceptProposals(requests []proposal) {
+	if unsent := r.proposals.unsent; len(unsent) > 0 && r.getQueueDelay(unsent[0]) > maxQueueDelay {
+		for _, request := range requests {
+			r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
+		}
+		return
+	}
+	for len(requests) > 0 {
+		count, byteCount := 0, 0
+		for count < len(requests) && byteCount < maxBatchBytes {
+			byteCount += len(requests[count].command)
+			count++
+		}
+		r.proposals.unsent = append(r.proposals.unsent, &batch{requests: slices.Clone(requests[:count]), createdAt: r.now})
+		requests = requests[count:]
+	}
+}
+
+// sendProposals sends new batches to the leader, and sent ones again if they may be lost.
+func (r *Replica) sendProposals() {
+	p := &r.proposals
+	if !r.links.isCommitPathStalled {
+		p.progressAt = r.now
+	} else if r.now-p.progressAt >= minOutageDuration {
+		p.outageAt = r.now
+	}
+	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
+		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
+	}
+	if r.updateResumeIndex(); !p.hasLeader {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.sent) > 0 && r.needsResend(p.sent[0].sentAt) {
+		r.resendBatches()
+	}
+	// The outcome of a batch that enters a stalled link may never be known. One
+	// that waits here can still be redirected.
+	if len(p.sent) > 0 && r.links.isCommitPathStalled {
+		return
+	}
+	if r.mayNeedImport() || r.awaitsResumeQuery() {
+		p.outageAt = r.now // The wait is not overload.
+		return
+	}
+	windowBytes := min(maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
+	for len(p.unsent) > 0 && p.sentBytes < windowBytes {
+		pending := p.unsent[0]
+		p.unsent[0], p.unsent = nil, p.unsent[1:]
+		pending.header = r.newBatchHeader()
+		p.nextSequence++
+		p.sent = append(p.sent, pending)
+		r.sendBatch(pending)
+		p.sentBytes += pending.frameBytes
+	}
+	p.isWindowFull = len(p.unsent) > 0
+}
+
+// mayNeedImport reports whether a follower still lacks entries that committed while it had no leader.
+// The leader may have trimmed them, and an import makes the outcome of every sent batch unknown.
+func (r *Replica) mayNeedImport() bool {
+	return r.status.Role != raft.RoleLeader && r.status.CommitIndex < min(r.proposals.resumeIndex, r.status.LeaderCommitIndex)
+}
+
+// resendBatches repeats the batches that the current leader may not have. The
+// others only await slow disks, and their copies would fill the leader's links.
+func (r *Replica) resendBatches() {
+	isDue := false
+	for _, pending := range r.proposals.sent {
+		if pending.appendedTerm == r.status.Term {
+			continue
+		}
+		if isDue = isDue || r.needsResend(pending.sentAt); !isDue {
+			return
+		}
+		r.sendBatch(pending)
+	}
+}
+
+// markAppended records which of entries are batches of incarnation.
+func (p *proposals) markAppended(entries []*raft.Entry, incarnation uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, entry := range entries {
+		header, err := state.DecodeBatchHeader(entry.Data)
+		if entry.Type != raft.EntryCommand || err != nil || header.Incarnation != incarnation {
+			continue
+		}
+		if index, isPending := p.findSent(header.Sequence); isPending {
+			p.sent[index].appendedTerm = entry.Term
+		}
+	}
+}
+
+func (p *proposals) findSent(sequence uint64) (index int, isPending bool) {
+	return slices.BinarySearchFunc(p.sent, sequence, func(pending *batch, sequence uint64) int { return cmp.Compare(pending.header.Sequence, sequence) })
+}
+
+// needsResend reports whether a request that was sent at sentAt may be lost. A
+// request is only slow while the link or this member's applier has a backlog.
+func (r *Replica) needsResend(sentAt time.Duration) bool {
+	if r.resendsAll || r.now-sentAt < resendInterval {
+		return r.resendsAll
+	}
+	// An answer takes a round trip to the leader, and one from there to a quorum.
+	interval := resendInterval + 2*r.monitor.GetRoundTrip(r.status.Leader)
+	return r.now-sentAt >= interval && !r.applier.hasBacklog() && len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < interval/2
+}
+
+// newBatchHeader returns the header of the next batch. It requires proposals.mutex.
+func (r *Replica) newBatchHeader() state.BatchHeader {
+	p := &r.proposals
+	header := state.BatchHeader{
+		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: p.nextSequence, Floor: p.nextSequence,
+		AppliedIndex: r.applier.absorbed.index, HasChecksum: r.config.Machine.ClusterVersion() >= version.Cluster2,
+	}
+	if len(p.sent) > 0 {
+		header.Floor = p.sent[0].header.Sequence
+	}
+	return header
+}
+
+// sendBatch encodes pending for each transmission, so that no frame outlives a Step. It
+// requires proposals.mutex, because the callers reuse the commands of a completed batch.
+func (r *Replica) sendBatch(pending *batch) {
+	commands := r.proposals.commands
+	for _, request := range pending.requests {
+		commands = append(commands, request.command)
+	}
+	frame := sealFrame(state.AppendBatch(r.newProposalFrame(pending, state.GetBatchSizeBound(commands)), pending.header, commands))
+	clear(commands)
+	r.proposals.commands, pending.sentAt, pending.frameBytes = commands[:0], r.now, len(frame)
+	if r.isLeader() {
+		// A member has no sample of its own clock, so this is a frameProposal.
+		_ = r.receiveProposal(frame[frameHeaderBytes:], r.getDeadline(pending)) // AppendBatch wrote a valid header.
+	} else {
+		r.outbox.add(r, r.status.Leader, frame)
+	}
+}
+
+// complete delivers the results of the batch with sequence, unless it was abandoned.
+func (p *proposals) complete(sequence uint64, results []state.Result) {
+	p.mutex.Lock()
+	index, isPending := p.findSent(sequence)
+	if !isPending {
+		p.mutex.Unlock()
+		return
+	}
+	finished := p.sent[index]
+	if index == 0 {
+		p.sent[0], p.sent = nil, p.sent[1:]
+	} else {
+		p.sent = slices.Delete(p.sent, index, index+1)
+	}
+	if p.isWindowFull {
+		p.inbox.wake.notify()
+	}
+	p.sentBytes -= finished.frameBytes
+	p.recentBytes += finished.frameBytes
+	p.mutex.Unlock()
+	for i, request := range finished.requests {
+		p.inbox.finishProposal(request, results[i], nil)
+	}
+}
+
+func (p *proposals) hasSent() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.sent) > 0
+}
+
+func (p *proposals) failUnsent(isSelected func(*batch) bool, err error) {
+	p.unsent = p.failBatches(p.unsent, isSelected, err)
+}
+
+// failSent abandons batches whose outcome is unknown.
+func (p *proposals) failSent(isSelected func(*batch) bool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sent, p.sentBytes = p.failBatches(p.sent, isSelected, err), 0
+	for _, pending := range p.sent {
+		p.sentBytes += pending.frameBytes
+	}
+}
+
+func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, err error) []*batch {
+	return slices.DeleteFunc(batches, func(pending *batch) bool {
+		if !isSelected(pending) {
+			return false
+		}
+		for _, request := range pending.requests {
+			p.inbox.finishProposal(request, state.Result{}, err)
+		}
+		return true
+	})
+}
+
+// expireRequests ends the requests that are older than Config.RequestTimeout,
+// and sheds the unsent batches beyond maxQueueAge.
+func (r *Replica) expireRequests() {
+	r.proposals.failUnsent(func(pending *batch) bool { return r.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
+	cutoff := r.now - r.config.RequestTimeout
+	isExpired := func(pending *batch) bool { return r.now > r.getDeadline(pending) }
+	r.proposals.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
+	r.proposals.failSent(isExpired, rpctypes.ErrGRPCTimeout)
+	r.failQueries(cutoff, rpctypes.ErrGRPCTimeout)
+}

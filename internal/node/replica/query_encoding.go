@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+type queryRequest struct {
+	id       uint64
+	kind     queryKind
+	leaseIDs []int64
+	change   *raft.Change
+	scope    changeScope
+	// deadline is sent only with a scope.
+	deadline leaderDeadline
+}
+
+type queryResponse struct {
+	id uint64
+	// index is at least every index that was committed when the request arrived.
+	index   uint64
+	answers []Answer
+	// refusal is the leader's reason to refuse a membership change.
+	refusal error
+}
+
+// refusalCauses is indexed by the cause byte of a response, so only appending to it is compatible.
+var refusalCauses = []error{
+	raft.ErrInvalidChange, raft.ErrMemberExists, raft.ErrPeerURLExists, raft.ErrMemberNotFound,
+	raft.ErrMemberNotLearner, raft.ErrLearnerNotReady, raft.ErrQuorumLoss, raft.ErrTooManyLearners,
+}
+
+// remoteRefusal is an error of the leader's core, with its text and cause.
+type remoteRefusal struct {
+	cause error
+	text  string
+}
+
+func (e *remoteRefusal) Error() string { return e.text }
+func (e *remoteRefusal) Unwrap() error { return e.cause }
+
+// appendQueryRequest appends the payload of a frameQuery:
+//
+//	ID uint64 | kind byte | lease count uvarint | lease IDs uint64 | raft.AppendChange, for queryChange
+//
+// A queryChange has the term and the incarnation of its scope in place of two lease IDs. From cluster
+// version 3, the incarnation and the nanoseconds of its deadline can follow as two more. A reader ignores further ones.
+func appendQueryRequest(destination []byte, request queryRequest) []byte {
+	if request.scope.term != 0 {
+		request.leaseIDs = []int64{int64(request.scope.term), int64(request.scope.incarnation)}
+		if request.deadline != (leaderDeadline{}) {
+			request.leaseIDs = append(request.leaseIDs, int64(request.deadline.incarnation), int64(request.deadline.time))
+		}
+	}
+	destination = append(binary.LittleEndian.AppendUint64(destination, request.id), byte(request.kind))
+	destination = binary.AppendUvarint(destination, uint64(len(request.leaseIDs)))
+	for _, id := range request.leaseIDs {
+		destination = binary.LittleEndian.AppendUint64(destination, uint64(id))
+	}
+	if request.kind == queryChange {
+		destination = raft.AppendChange(destination, *request.change)
+	}
+	return destination
+}
+
+func decodeQueryRequest(payload []byte) (queryRequest, error) {
+	reader := wire.NewReader(payload)
+	request := queryRequest{id: reader.Uint64(), kind: queryKind(reader.Byte())}
+	request.leaseIDs = make([]int64, reader.Count())
+	for i := range request.leaseIDs {
+		request.leaseIDs[i] = int64(reader.Uint64())
+	}
+	if request.kind > queryChange {
+		reader.Fail("unknown query kind")
+	}
+	if request.kind == queryChange {
+		change, err := raft.DecodeChange(reader.Raw(reader.Remaining()))
+		if err != nil {
+			return queryRequest{}, err
+		}
+		request.change = &change
+		if len(request.leaseIDs) >= 2 {
+			request.scope = changeScope{term: uint64(request.leaseIDs[0]), incarnation: uint64(request.leaseIDs[1])}
+		}
+		if len(request.leaseIDs) >= 4 {
+			request.deadline = leaderDeadline{uint64(request.leaseIDs[2]), time.Duration(request.leaseIDs[3])}
+		}
+	}
+	return request, reader.Finish()
+}
+
+// appendQueryResponse appends the payload of a frameAnswer:
+//
+//	ID uint64 | index uvarint | count uvarint | count * (TTL varint | remaining nanoseconds varint) |
+//	is refused bool | if refused: cause byte | text
+func appendQueryResponse(destination []byte, response queryResponse) []byte {
+	destination = binary.AppendUvarint(binary.LittleEndian.AppendUint64(destination, response.id), response.index)
+	destination = binary.AppendUvarint(destination, uint64(len(response.answers)))
+	for _, answer := range response.answers {
+		destination = binary.AppendVarint(binary.AppendVarint(destination, answer.TTL), int64(answer.Remaining))
+	}
+	destination = wire.AppendBool(destination, response.refusal != nil)
+	if response.refusal == nil {
+		return destination
+	}
+	cause := slices.IndexFunc(refusalCauses, func(cause error) bool { return errors.Is(response.refusal, cause) })
+	return wire.AppendString(append(destination, byte(max(cause, 0))), response.refusal.Error())
+}
+
+func decodeQueryResponse(payload []byte) (queryResponse, error) {
+	reader := wire.NewReader(payload)
+	response := queryResponse{id: reader.Uint64(), index: reader.Uvarint()}
+	response.answers = make([]Answer, reader.Count())
+	for i := range response.answers {
+		response.answers[i] = Answer{TTL: reader.Varint(), Remaining: time.Duration(reader.Varint())}
+	}
+	if reader.Bool() {
+		if cause := int(reader.Byte()); cause < len(refusalCauses) {
+			response.refusal = &remoteRefusal{refusalCauses[cause], reader.Text()}
+		} else {
+			reader.Fail("unknown refusal cause")
+		}
+	}
+	return response, reader.Finish()
+}

@@ -1,0 +1,339 @@
+// Package replica joins the consensus core, the state machine, lease timing and
+// health into the logic of one member. It has no goroutine, clock or socket, so
+// a server and the simulator run the same code.
+//
+// Two callers drive a Replica: the consensus loop calls Step, and the applier
+// calls ApplyNext. Neither waits for the other or for the disk. All other
+// methods are safe from any goroutine. Callbacks run on one of the two callers,
+// or before the submitting method returns, and must not block.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/lease"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+// TickInterval is the longest time that may pass between calls of Step.
+const TickInterval = 10 * time.Millisecond
+
+const (
+	// defaultRequestTimeout is etcd's at its default election timeout.
+	defaultRequestTimeout = 7 * time.Second
+	// defaultMaxUnsyncedBytes holds a 1 s disk stall at five times the reference load.
+	defaultMaxUnsyncedBytes = 512 << 20
+	// maxStepGap is the most that the time between two steps adds to runningTime.
+	maxStepGap = 5 * TickInterval
+)
+
+// ErrRedirect makes clientv3 send a request again, to its next endpoint. It is
+// returned only for a request that can never take effect.
+var ErrRedirect = status.Error(codes.Unavailable, "there is no connection available")
+
+// Log is the durable log. Append does not block, and sets each entry's Address.
+// It reads no entry's Data after the write is reported as synced.
+type Log interface {
+	Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64)
+	// GetAppendAllowance returns the argument of raft.Core.SetAppendAllowance.
+	GetAppendAllowance() int64
+}
+
+// Network connects the members. No method blocks.
+type Network interface {
+	// Send queues the concatenation of parts on the sequenced channel, and
+	// does not retain them. It returns false if the message was dropped.
+	Send(to uint64, parts ...[]byte) bool
+	// SendDatagram does not retain message.
+	SendDatagram(to uint64, message []byte)
+	// GetUnacknowledgedAge returns the age of the oldest sequenced message that
+	// peer has not received, or 0.
+	GetUnacknowledgedAge(peer uint64) time.Duration
+	// HasPartialProgress reports whether peer has just acknowledged a part of a sequenced message.
+	HasPartialProgress(peer uint64) bool
+	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
+	DiscardUnsent(peer uint64)
+	// SetConfiguration announces the membership whenever it changes.
+	SetConfiguration(configuration *raft.Configuration)
+}
+
+// Config holds the parameters of New. A zero duration or size selects the default.
+type Config struct {
+	// Raft.Logger must be set. Raft.Random is shared with the Replica.
+	Raft raft.Config
+	// Health.ID and Health.Incarnation are taken from Raft.
+	Health health.Config
+	// Routing.ElectionTimeout is taken from Raft.
+	Routing routing.Config
+	// Name and ClientURLs are published in the configuration.
+	Name           string
+	ClientURLs     []string
+	RequestTimeout time.Duration
+	// MaxBatchDelay bounds the time that a request waits for others. Zero disables the wait.
+	MaxBatchDelay time.Duration
+	// MaxExpiryCost is the number of leases and their keys from which an expiry takes no more leases.
+	MaxExpiryCost int
+	// MaxLearners, unless 0, limits the permanent learners that this member adds as leader.
+	MaxLearners int
+	// TakeRunningTime, unless nil, returns for how long the process may have run since its previous call.
+	TakeRunningTime func() time.Duration
+
+	Log     Log
+	Machine *state.Machine
+	Network Network
+}
+
+// Replica is the logic of one member.
+type Replica struct {
+	config Config
+	id     uint64
+	logger *slog.Logger
+
+	inbox     inbox
+	applier   applier
+	proposals proposals
+	published published
+	batching  batching
+
+	// mutex guards the fields below. Step holds it throughout.
+	mutex   sync.Mutex
+	core    *raft.Core
+	monitor *health.Monitor
+	outbox  outbox
+	links   links
+	// status is the core's as of the last refreshStatus.
+	status raft.Status
+	// peers is the membership that the network and the monitor have.
+	peers *raft.Configuration
+	// now is the time of the current or last Step. runningTime is the same
+	// without the periods in which the process did not run.
+	now, runningTime time.Duration
+	nextTickAt       time.Duration
+	leaderChangedAt  time.Duration
+	// resendsAll is set when requests that were sent to the leader may be lost.
+	resendsAll  bool
+	queries     queries
+	leadership  leadership
+	keeper      lease.Keeper
+	leaseClock  lease.Clock
+	serving     serving
+	importState importState
+	environment Environment
+	loggedAuth  loggedAuth
+	// isPublishing is set while this member's request to publish its name is pending.
+	isPublishing atomic.Bool
+	counters     Counters
+	lastHandoff  *HandoffRecord
+	stopError    error
+
+	damagedEntryError error
+}
+
+// published has the values that request handlers read without a lock.
+type published struct {
+	term, leader atomic.Uint64
+	decision     atomic.Pointer[publishedDecision]
+}
+
+// New returns a Replica that continues from restored.
+func New(config Config, restored raft.Restored, now time.Duration) *Replica {
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
+	config.MaxExpiryCost = cmp.Or(config.MaxExpiryCost, defaultMaxExpiryCost)
+	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
+	config.Raft = config.Raft.WithDefaults()
+	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
+	config.Routing.ElectionTimeout = config.Raft.ElectionTimeout
+	r := &Replica{
+		config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
+		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
+	}
+	r.inbox.wake, r.applier.wake, r.importState.changed = newSignal(), newSignal(), newSignal()
+	r.applier.progress = appliedProgress{index: restored.Applied.Index, term: restored.Applied.Term}
+	r.applier.absorbed = r.applier.progress
+	r.proposals.nextSequence, r.proposals.inbox = 1, &r.inbox
+	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
+	// A reply to a query of an earlier incarnation must match no query of this one.
+	r.queries.nextID = config.Raft.Random.Uint64()
+	r.leaseClock = newLeaseClock()
+	r.keeper.Restart(0, config.Machine.Leases().List())
+	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
+	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
+	r.refreshStatus()
+	r.updateAccessDigest()
+	r.updateRouting()
+	return r
+}
+
+// signal wakes one waiting goroutine. Notifications coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() { wait.Notify(s) }
+
+// StepNeeded receives a value when Step has work to do before the next tick.
+func (r *Replica) StepNeeded() <-chan struct{} { return r.inbox.wake }
+
+// Step handles all pending input and sends the resulting messages and writes.
+// If deadline is not 0, the next Step is due then even without StepNeeded.
+func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.stopError != nil {
+		return 0
+	}
+	gap := r.advanceClock(now)
+	r.core.SetAppendAllowance(r.config.Log.GetAppendAllowance())
+	r.drainMessages()
+	r.leaseClock.Advance(gap, r.takeRunningTime(gap), r.core.MeasureQuorumSilence(now))
+	r.absorbApplied()
+	// Ticks that are slightly early count, or every other one would be skipped.
+	isTick := now >= r.nextTickAt-TickInterval/4
+	if isTick {
+		r.nextTickAt = now + TickInterval
+		r.core.Tick(now)
+	}
+	r.refreshStatus()
+	if isTick {
+		r.updateAccessDigest()
+		r.updateLinks()
+		r.updateRouting()
+		r.proposals.decayRecentBytes()
+		r.expireRequests()
+		r.publishIdentity()
+		r.updateHealth()
+		r.updateHistory()
+	}
+	r.updateImport()
+	isBatchDue, hasRequests := r.isBatchDue(), false
+	if isBatchDue {
+		hasRequests = r.drainRequests()
+	}
+	r.sendProposals()
+	r.sendQueries()
+	r.resendsAll = false
+	if isBatchDue && r.isLeader() {
+		hasRequests = r.startRequests() || hasRequests
+	}
+	r.serveAsLeader(isTick)
+	r.executeOutput()
+	r.answerConfirmedQueries()
+	r.outbox.flush(r)
+	r.core.ReleaseEntries(r.applier.absorbed.index)
+	if hasRequests {
+		r.startBatchDelay()
+	}
+	return r.batching.deadline
+}
+
+func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
+	gap = now - r.now
+	r.now, r.runningTime = now, r.runningTime+min(gap, maxStepGap)
+	// The lease clock skips every pause. One that the followers tolerate can recur, so it must not restart the TTLs.
+	if gap > raft.MaxSilenceTimeouts*r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
+		r.keeper.Extend(r.leaseClock.Now())
+	}
+	if pause := gap - TickInterval; pause > 0 {
+		// Before its first tick, the member waited for its peers or its disk, and not for a processor.
+		if r.nextTickAt != 0 && pause > r.serving.pause {
+			r.serving.pause, r.serving.signals.PauseHasLargeCopy = pause, r.serving.hasLargeCopy
+		}
+		r.monitor.ObservePause(pause)
+	}
+	r.serving.hasLargeCopy = false
+	return gap
+}
+
+// refreshStatus copies the core's status and reacts to what changed.
+func (r *Replica) refreshStatus() {
+	previous := r.status
+	r.status = r.core.Status()
+	r.refreshPeers()
+	if r.status.LastLeaderContact != previous.LastLeaderContact {
+		r.serving.leaderContactAt = r.runningTime
+	}
+	if r.status.Term == previous.Term && r.status.Leader == previous.Leader {
+		return
+	}
+	r.published.term.Store(r.status.Term)
+	r.published.leader.Store(r.status.Leader)
+	r.discardObsoleteMessages(previous.Leader)
+	r.links.isCommitPathStalled = r.detectCommitPathStall()
+	r.resendsAll, r.leadership, r.leaderChangedAt = true, leadership{}, r.now
+	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
+		r.counters.lastLeaderTerm = r.status.Term
+		r.counters.LeaderChanges++
+	}
+}
+
+// discardObsoleteMessages clears the links of formerLeader. On a slow link, the
+// messages of its term would delay those of the next one by seconds.
+func (r *Replica) discardObsoleteMessages(formerLeader uint64) {
+	for _, member := range r.peers.Members {
+		if member.ID != r.id && (formerLeader == r.id || formerLeader == member.ID) {
+			r.config.Network.DiscardUnsent(member.ID)
+		}
+	}
+}
+
+// refreshPeers gives the network and the monitor the most recent known membership.
+func (r *Replica) refreshPeers() {
+	latest := cmp.Or(r.importState.leaderConfiguration, r.status.Configuration)
+	if latest == r.peers {
+		return
+	}
+	r.peers = latest
+	r.config.Network.SetConfiguration(latest)
+	var members []health.Member
+	for _, member := range latest.Members {
+		members = append(members, health.Member{ID: member.ID, IsLearner: member.IsLearner})
+	}
+	r.monitor.SetMembers(r.now, members)
+}
+
+// executeOutput sends before it writes, and applies without waiting for the write.
+func (r *Replica) executeOutput() {
+	output := r.core.TakeOutput()
+	r.refreshStatus()
+	r.verifyRetainedEntries(&output)
+	for i := range output.Messages {
+		r.sendRaftMessage(&output.Messages[i])
+	}
+	if output.WriteID != 0 {
+		r.config.Log.Append(output.HardState, output.Entries, output.WriteID)
+		r.monitor.ObserveWrite(r.now, output.WriteID)
+		r.proposals.markAppended(output.Entries, r.config.Raft.Incarnation)
+	}
+	if r.isLeader() {
+		r.leadership.unappliedLeases.addEntries(output.Committed)
+	}
+	for _, entry := range output.Committed {
+		r.serving.signals.CommittedBytes += uint64(len(entry.Data))
+	}
+	r.resolveChange(output.Committed)
+	r.applier.enqueue(output.Committed)
+}
+
+// Stop ends all pending requests with err, and rejects later ones with ErrRedirect.
+func (r *Replica) Stop(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.stopError = err
+	r.inbox.close()
+	r.drainRequests()
+	r.publishDecision(routing.Decision{Mode: routing.ModeUnavailable, Cause: "stopped", MayRedirect: true, HasNoState: true})
+	r.redirectQueries()
+	r.proposals.failUnsent(func(*batch) bool { return true }, ErrRedirect)
+	r.proposals.failSent(func(*batch) bool { return true }, err)
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/routing"
+)
+
+// serving holds the routing policy, its input and its last output.
+type serving struct {
+	policy  *routing.Policy
+	signals routing.Signals
+	output  routing.Output
+	// mode and reason are those of the published decision.
+	mode     routing.Mode
+	reason   string
+	lagMeter lagMeter
+	// leaderContactAt and quorumProbedAt are running times.
+	leaderContactAt, quorumProbedAt time.Duration
+	// pause and lateness become those of the next routing.Signals.
+	pause    time.Duration
+	lateness atomic.Int64
+	// hasLargeCopy is set from a leader's large copy to the start of the next Step, which measures its duration as a pause.
+	hasLargeCopy bool
+	// isDisabled is the argument of ResetRouting.
+	isDisabled bool
+}
+
+type publishedDecision struct {
+	decision routing.Decision
+	changed  chan struct{}
+}
+
+// GetDecision returns the current decision and a channel that is closed when it changes.
+func (r *Replica) GetDecision() (routing.Decision, <-chan struct{}) {
+	current := r.published.decision.Load()
+	return current.decision, current.changed
+}
+
+// IsConfirmingSlowness returns routing.Output.IsConfirming of the last tick. Only the caller of Step may use it.
+func (r *Replica) IsConfirmingSlowness() bool { return r.serving.output.IsConfirming }
+
+// ReportLateness reports that the caller of Step was woken lateness after its timer was due.
+func (r *Replica) ReportLateness(lateness time.Duration) { r.serving.lateness.Add(int64(lateness)) }
+
+// ResetRouting discards the effects of earlier faults, between the runs of a benchmark. With
+// isDisabled the member then reacts to no slowness, which is the baseline in journal/routing-policy.md.
+func (r *Replica) ResetRouting(isDisabled bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.monitor.ClearConditions()
+	r.serving.policy.Reset()
+	r.serving.isDisabled = isDisabled
+}
+
+func (r *Replica) updateRouting() {
+	r.collectSignals()
+	r.serving.output = r.serving.policy.Update(&r.serving.signals)
+	if r.serving.isDisabled && r.serving.output.Decision.Mode < routing.ModeForward {
+		r.serving.output = routing.Output{}
+	}
+	r.publishDecision(r.serving.output.Decision)
+}
+
+func (r *Replica) collectSignals() {
+	s := &r.serving.signals
+	s.Now, s.Pause, s.Lateness, r.serving.pause = r.now, r.serving.pause, time.Duration(r.serving.lateness.Swap(0)), 0
+	s.Delays, s.CurrentVerdict, s.LastHandoff = r.monitor.MeasureDelays(r.now), r.monitor.GetCurrentVerdict(), r.monitor.GetLastHandoff()
+	s.Self, s.Peers, s.Clients = r.monitor.GetSelf(), r.monitor.ListPeers(r.now, s.Peers), r.environment.Clients
+	s.Self.Report = r.buildReport()
+
+	quorum, heardCount := r.peers.CountVoters()/2+1, 0
+	if r.peers.IsVoter(r.id) {
+		heardCount++
+	}
+	recentCount := heardCount
+	for i := range s.Peers {
+		if peer := &s.Peers[i]; peer.IsHeard && !peer.IsLearner {
+			if heardCount++; peer.Silence < 2*TickInterval {
+				recentCount++
+			}
+		}
+	}
+	if recentCount >= quorum {
+		r.serving.quorumProbedAt = r.runningTime
+	}
+	s.HasQuorum, s.QuorumSilence, s.LeaderSilence = heardCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
+	if !s.HasQuorum {
+		// An isolated leader keeps its term for long, but can serve no more than an isolated follower.
+		s.LeaderSilence = max(s.LeaderSilence, r.core.MeasureQuorumSilence(r.now))
+	}
+	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
+	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
+	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
+		s.LeaderUnacknowledgedAge = max(0, r.getUnacknowledgedAge(r.status.Leader)-2*r.monitor.GetRoundTrip(r.status.Leader))
+	}
+	s.IsCommitPathStalled, s.IsImporting = r.links.isCommitPathStalled, r.importState.isActive
+	s.IsRemoved, s.IsDiskBehindQuorum = r.status.IsRemoved, r.status.IsDiskBehindQuorum
+	if s.Successors = s.Successors[:0]; r.isLeader() && !r.status.IsHandingOff {
+		s.Successors = r.monitor.RankSuccessors(r.now, s.Successors)
+	}
+}
+
+func (r *Replica) buildReport() health.Report {
+	environment := &r.environment
+	return health.Report{
+		Term: r.status.Term, LeaderID: r.status.Leader, Revision: r.config.Machine.Store().Revision(),
+		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex,
+		BufferFill: min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1),
+		Mode:       uint8(r.serving.mode), IsServing: r.serving.mode <= routing.ModeRedirectCalls && !environment.IsStopping,
+		IsPromoted: r.status.IsPromoted && !r.status.MayHaveAbandonedEntries, HasCompleteHistory: environment.HasCompleteHistory,
+		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap, AcceptsDeadlines: true,
+		IsDiskFull: environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
+		Clients: health.ClientReport{
+			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
+			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
+			SlowShare: environment.Clients.SlowShare, RoundTrip: environment.Clients.RoundTrip,
+		},
+	}
+}
+
+func (r *Replica) publishDecision(decision routing.Decision) {
+	s, previous := &r.serving, r.published.decision.Load().decision
+	if decision == previous {
+		return
+	}
+	s.mode, s.reason = decision.Mode, decision.Cause
+	if decision.Mode != previous.Mode || decision.IsDrained != previous.IsDrained {
+		r.logger.Info("serving mode changed", "mode", decision.Mode.String(), "drained", decision.IsDrained, "reason", decision.Cause,
+			"lag", s.signals.Lag, "slow_time", s.output.Slowness.Time)
+	}
+	close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
+}
+
+func (r *Replica) isQuorumSilent() bool {
+	return r.serving.signals.QuorumSilence > routing.MaxQuorumSilence
+}

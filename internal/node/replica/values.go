@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+)
+
+const (
+	// ApplyRetryInterval is the delay before ApplyNext is called again after state.ErrValueNeeded.
+	ApplyRetryInterval = 20 * time.Millisecond
+	// blockedApplyTimeout is how long the applier waits for a damaged value before the member
+	// imports instead. The peers may have compacted the value, or run release 0.2.0.
+	blockedApplyTimeout = 2 * time.Second
+)
+
+// ListPeers implements that method of mvcc.Peers.
+func (r *Replica) ListPeers() (ids []uint64, isComplete bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, peer := range r.rankPeers(false) {
+		ids = append(ids, peer.ID)
+	}
+	return ids, !slices.ContainsFunc(r.peers.Members, func(member raft.Member) bool { return member.ID != r.id && !slices.Contains(ids, member.ID) })
+}
+
+// GetApplyError returns why the applier cannot apply the next entry yet, or nil.
+func (r *Replica) GetApplyError() error {
+	if blocked := r.applier.blocked.Load(); blocked != nil {
+		return blocked.cause
+	}
+	return nil
+}
+
+// isCompareResultLost reports whether the next entry needs a value that no member has, and no member has applied it.
+// Otherwise the value or an import gives the right result, which an equal digest does not prove.
+func (r *Replica) isCompareResultLost() bool {
+	blocked := r.applier.blocked.Load()
+	if blocked == nil {
+		return false
+	}
+	if value, isValueError := errors.AsType[*mvcc.ValueError](blocked.cause); !isValueError || !value.IsLost {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.hasPeerApplied(blocked.index)
+}
+
+func (r *Replica) hasPeerApplied(index uint64) bool {
+	return slices.ContainsFunc(r.rankPeers(false), func(peer health.MemberStatus) bool { return peer.Report.AppliedIndex >= index })
+}
+
+// importPastDamagedValue starts an import if the applier has waited too long for a
+// damaged value, and a peer has applied the entry that needs it. It also releases an import that waits for the applier.
+func (r *Replica) importPastDamagedValue() {
+	i, blocked := &r.importState, r.applier.blocked.Load()
+	if i.isDrained || i.minIndex != 0 || blocked == nil || !errors.Is(blocked.cause, mvcc.ErrDamaged) {
+		i.applierProgressAt = r.runningTime
+		return
+	}
+	minIndex := max(blocked.index, r.status.BaseIndex)
+	if r.runningTime-i.applierProgressAt < blockedApplyTimeout || !r.hasPeerApplied(minIndex) {
+		return
+	}
+	r.logger.Warn("no peer supplies a damaged value that an entry needs; importing state from a peer", "min_index", minIndex, "error", blocked.cause)
+	i.isActive, i.minIndex = true, minIndex
+	r.core.BeginImport()
+	r.refreshStatus()
+	r.applier.discardQueue()
+}

@@ -1,0 +1,19 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+)
+
+func TestDrainHoldsNoClientWithOneEndpoint(t *testing.T) {
+	knownbug.AllowFailure(t, 414, "has no other endpoint")
+	f := newDrainFixture(t, false)
+	f.connect(f.drained)
+	f.connect(f.peer)
+	f.startDrain()
+	if time.Sleep(time.Second); f.drained.CountHeldConnections() > 0 {
+		t.Error("the drain holds a client that has no other endpoint")
+	}
+}

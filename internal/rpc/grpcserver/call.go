@@ -1,0 +1,154 @@
+package grpcserver
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/admission"
+)
+
+// callTransport carries one call.
+type callTransport interface {
+	waitForMessage() (receivedMessage, error)
+	// pollMessage may return neither a message nor an error, and then calls Call.wakeReceiver later.
+	pollMessage() (received receivedMessage, isReady bool, err error)
+	// sendMessage frees message.tail.
+	sendMessage(message outgoingMessage) error
+	flush()
+	// handleDeadline makes the blocked methods return.
+	handleDeadline()
+	// sendStatus ends the call.
+	sendStatus(result error)
+}
+
+// Call is the grpc.ServerStream that each handler gets.
+type Call struct {
+	server    *Server
+	method    *method
+	transport callTransport
+	ctx       callContext
+	// compressor is nil unless the client names one. It applies to responses too.
+	compressor encoding.Compressor
+	// timer is nil without a deadline.
+	timer   *deadlineTimer
+	session atomic.Pointer[sessionState]
+	// memory is counted until the handler has returned, even if the client has reset the stream.
+	memory admission.Call
+	// budgetAccount is set during SendReserved.
+	budgetAccount *admission.Account
+	// decompressedBytes is charged for the last message, besides input.takenBytes.
+	decompressedBytes int
+}
+
+func (c *Call) initialize(values context.Context, headers *requestHeaders, transport callTransport) {
+	c.server, c.method, c.compressor, c.transport = headers.server, headers.method, headers.compressor, transport
+	c.ctx.values, c.ctx.metadata = values, headers.metadata
+	if headers.hasTimeout {
+		c.ctx.deadline = time.Now().Add(headers.timeout)
+	}
+}
+
+// run runs the handler. The call must be counted in Server.tasks.
+func (c *Call) run() {
+	if !c.ctx.deadline.IsZero() {
+		c.startTimer()
+	}
+	if result := c.method.handle(c); c.session.Load() == nil {
+		c.finish(result)
+	}
+}
+
+func (c *Call) finish(result error) {
+	c.transport.sendStatus(result)
+	c.memory.Close()
+	if c.timer != nil {
+		c.timer.release()
+	}
+	c.server.tasks.Done()
+}
+
+// Context ends with the call, at its deadline, or by Interrupt.
+func (c *Call) Context() context.Context { return &c.ctx }
+
+// Interrupt ends the call's context with cause, unless it has ended. The call can still send.
+func (c *Call) Interrupt(cause error) {
+	if c.ctx.end(cause) {
+		c.Wake()
+	}
+}
+
+// GetCause returns nil until the call's context ends, and then the argument of Interrupt,
+// context.DeadlineExceeded, or context.Canceled for a call that is over.
+func (c *Call) GetCause() error { return c.ctx.getCause() }
+
+// SetHeader is not supported.
+func (*Call) SetHeader(metadata.MD) error { return errors.ErrUnsupported }
+
+// SendHeader is not supported.
+func (*Call) SendHeader(metadata.MD) error { return errors.ErrUnsupported }
+
+// SetTrailer does nothing.
+func (*Call) SetTrailer(metadata.MD) {}
+
+// Charge counts byteCount against the connection's share of memory until the call ends, or returns the error that refuses it.
+func (c *Call) Charge(byteCount int) error { return c.memory.Charge(byteCount) }
+
+// HasExpired reports whether the client's deadline has passed.
+func (c *Call) HasExpired() bool { return !c.ctx.deadline.IsZero() && time.Until(c.ctx.deadline) <= 0 }
+
+var (
+	errCanceled         = status.FromContextError(context.Canceled).Err()
+	errDeadlineExceeded = status.FromContextError(context.DeadlineExceeded).Err()
+)
+
+// getEndError returns the status error for a call that can no longer send or receive.
+func (c *Call) getEndError() error {
+	if c.HasExpired() {
+		return errDeadlineExceeded
+	}
+	return errCanceled
+}
+
+// deadlineTimer interrupts a call at its deadline. It is reused, so an expiry
+// that was meant for an earlier call may find a later one.
+type deadlineTimer struct {
+	timer *time.Timer
+	call  atomic.Pointer[Call]
+}
+
+var deadlineTimers = sync.Pool{New: func() any { return new(deadlineTimer) }}
+
+func (c *Call) startTimer() {
+	timeout := time.Until(c.ctx.deadline)
+	if timeout <= 0 {
+		c.Interrupt(context.DeadlineExceeded)
+		return
+	}
+	t := deadlineTimers.Get().(*deadlineTimer)
+	c.timer = t
+	if t.call.Store(c); t.timer == nil {
+		t.timer = time.AfterFunc(timeout, t.expire)
+	} else {
+		t.timer.Reset(timeout)
+	}
+}
+
+func (t *deadlineTimer) expire() {
+	if c := t.call.Load(); c != nil && c.HasExpired() {
+		c.Interrupt(context.DeadlineExceeded)
+		c.transport.handleDeadline()
+	}
+}
+
+func (t *deadlineTimer) release() {
+	t.timer.Stop()
+	t.call.Store(nil)
+	deadlineTimers.Put(t)
+}

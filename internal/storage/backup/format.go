@@ -1,0 +1,195 @@
+// Package backup writes backup files, reads them and etcd's snapshot files, and
+// restores either kind into a new data directory.
+//
+// A backup file is:
+//
+//	magic "steadykv backup\n" | format version 4 bytes | zstd frame |
+//	zeros up to a multiple of 512 bytes | SHA-256 of everything before it
+//
+// etcd clients accept a download only with that padding and trailer. The zstd
+// frame holds records, each with a uvarint length prefix: state.AppendCapture,
+// one record for each version in key and then revision order, and an empty
+// record. Integers in a version are varints:
+//
+//	key length | key | mod revision | sequence | tombstone byte |
+//	create revision | version | lease | value
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	magic         = "steadykv backup\n"
+	formatVersion = 1
+	headerBytes   = len(magic) + 4
+	alignment     = 512
+	// maxRecordBytes bounds one record, and so the memory of a reader.
+	maxRecordBytes = 1 << 30
+	// windowBytes is the zstd window, which bounds the memory of both sides.
+	windowBytes = 4 << 20
+)
+
+// Write writes a backup of the current state of machine, with its retained
+// history, to destination. Writes and compactions continue meanwhile, but the
+// history that the backup needs is not freed until Write returns. History that
+// machine has not backfilled, or that needs an unavailable value, is marked as compacted.
+func Write(destination io.Writer, machine *state.Machine) (err error) {
+	capture, view := machine.OpenView()
+	defer view.Close()
+	capture.Auth = capture.Auth.WithoutTokenKey()
+	capture.DropRequestSessions()
+	if capture.CompactRevision, err = view.FindReadableHistoryStart(); err != nil {
+		return err
+	}
+	capture.Revision = max(capture.Revision, capture.CompactRevision)
+
+	digest := sha256.New()
+	body := &countingWriter{Writer: io.MultiWriter(destination, digest)}
+	if _, err := body.Write(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)); err != nil {
+		return err
+	}
+	if err := writeRecords(body, capture, view); err != nil {
+		return err
+	}
+	if _, err := body.Write(make([]byte, (alignment-body.byteCount%alignment)%alignment)); err != nil {
+		return err
+	}
+	_, err = destination.Write(digest.Sum(nil))
+	return err
+}
+
+func writeRecords(destination io.Writer, capture *state.Capture, view *mvcc.View) error {
+	// One thread limits what a backup takes from the member that serves it.
+	encoder, err := zstd.NewWriter(destination, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
+	if err != nil {
+		return err
+	}
+	var record, framed []byte
+	writeRecord := func(record []byte) error {
+		framed = wire.AppendBytes(framed[:0], record)
+		_, err := encoder.Write(framed)
+		return err
+	}
+	if err := writeRecord(state.AppendCapture(nil, capture)); err != nil {
+		return err
+	}
+	err = view.ScanVersionsFrom(capture.CompactRevision, func(version mvcc.Version) error {
+		record = appendVersion(record[:0], version)
+		return writeRecord(record)
+	})
+	if err != nil {
+		return err
+	}
+	if err := writeRecord(nil); err != nil {
+		return err
+	}
+	return encoder.Close()
+}
+
+func appendVersion(destination []byte, version mvcc.Version) []byte {
+	destination = binary.AppendVarint(wire.AppendBytes(destination, version.Key), version.ModRevision)
+	destination = wire.AppendBool(binary.AppendUvarint(destination, uint64(version.Sequence)), version.IsTombstone)
+	for _, field := range [...]int64{version.CreateRevision, version.Version, version.Lease} {
+		destination = binary.AppendVarint(destination, field)
+	}
+	return append(destination, version.Value...)
+}
+
+func decodeVersion(record []byte) (mvcc.Version, error) {
+	reader := wire.NewReader(record)
+	version := mvcc.Version{
+		Key: reader.Bytes(), ModRevision: reader.Varint(), Sequence: uint32(reader.Uvarint()), IsTombstone: reader.Bool(),
+		CreateRevision: reader.Varint(), Version: reader.Varint(), Lease: reader.Varint(),
+	}
+	version.Value = reader.Raw(reader.Remaining())
+	return version, reader.Err()
+}
+
+// readBackup reads a backup file from source and calls visit for each version,
+// whose slices are valid only during the call.
+func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Capture, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(source, header[:]); err != nil {
+		return nil, fmt.Errorf("read header: %w", err)
+	}
+	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
+		return nil, fmt.Errorf("backup format version %d, but this release reads version %d", version, formatVersion)
+	}
+	decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	records := recordReader{source: bufio.NewReader(decoder)}
+	record, err := records.readRecord()
+	if err != nil {
+		return nil, err
+	}
+	capture, err := state.DecodeCapture(record)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		if record, err = records.readRecord(); err != nil {
+			return nil, err
+		}
+		if len(record) == 0 {
+			return capture, nil
+		}
+		version, err := decodeVersion(record)
+		if err != nil {
+			return nil, fmt.Errorf("decode version: %w", err)
+		}
+		if err := visit(version); err != nil {
+			return nil, err
+		}
+	}
+}
+
+type recordReader struct {
+	source *bufio.Reader
+	buffer bytes.Buffer // grows with the bytes read, not with a declared length
+}
+
+// readRecord returns the next record, which is valid until the next call.
+func (r *recordReader) readRecord() ([]byte, error) {
+	length, err := binary.ReadUvarint(r.source)
+	if err == nil && length > maxRecordBytes {
+		err = fmt.Errorf("length %d exceeds %d", length, maxRecordBytes)
+	}
+	if r.buffer.Reset(); err == nil {
+		_, err = io.CopyN(&r.buffer, r.source, int64(length))
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read record: %w", err)
+	}
+	return r.buffer.Bytes(), nil
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	length, err := w.Writer.Write(data)
+	w.byteCount += int64(length)
+	return length, err
+}

@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+)
+
+// restoreDirectory returns a restored data directory and the paths of its segments.
+func restoreDirectory(t *testing.T) (directory string, paths []string) {
+	directory = t.TempDir()
+	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
+	requireNoError(t, err)
+	paths, err = filepath.Glob(filepath.Join(directory, "segments", "*"))
+	requireNoError(t, err)
+	return directory, paths
+}
+
+func TestExportReportsDeletedLastSegment(t *testing.T) {
+	directory, _ := restoreDirectory(t)
+	opened, err := storage.Open(storage.Config{Directory: directory})
+	requireNoError(t, err)
+	value, applied := []byte("the last write"), opened.Machine().Applied()
+	data := state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 1, Sequence: 1}, []state.Command{state.NewPutCommand(&pb.PutRequest{Key: value})})
+	opened.Append(nil, []*raft.Entry{{Index: applied.Index + 1, Term: applied.Term, Type: raft.EntryCommand, Data: data}}, 1)
+	requireNoError(t, opened.Close())
+	paths, _ := filepath.Glob(filepath.Join(directory, "segments", "*"))
+	for _, path := range paths {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, value) {
+			requireNoError(t, os.Remove(path))
+		}
+	}
+	for startCount := range 3 {
+		report, err := Export(t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: directory}, Path: filepath.Join(t.TempDir(), "export")})
+		if err == nil && report.Position.Index == applied.Index {
+			t.Fatalf("after %d starts, the export is reported as complete without the last write", startCount)
+		}
+		opened, err = storage.Open(storage.Config{Directory: directory})
+		requireNoError(t, err)
+		requireNoError(t, opened.Close())
+	}
+}
+
+func TestBackupSucceedsWhileAValueIsLost(t *testing.T) {
+	knownbug.ExpectFailure(t, 317, "is damaged on every member")
+	directory, paths := restoreDirectory(t)
+	// The first file is the cold segment with the restored values.
+	requireNoError(t, os.Remove(paths[0]))
+	opened, err := storage.Open(storage.Config{Directory: directory})
+	requireNoError(t, err)
+	defer opened.CloseWithoutFlush()
+	opened.Machine().Store().SetPeers(mvcc.NoPeers{})
+	requireNoError(t, Write(io.Discard, opened.Machine()))
+}

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/lease"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+// DefaultBumpRevision exceeds the revisions of 57 days at 200,000 writes/s. It is a
+// constant, because members that restore one backup separately must agree on it.
+const DefaultBumpRevision = 1_000_000_000_000
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	Source Source
+	// Directory must be missing or empty.
+	Directory string
+	// BumpRevision is added to the revision, and all earlier history is marked
+	// as compacted, so that clients cannot resume from a lost revision.
+	BumpRevision uint64
+	// Peers is the intended cluster, of which this member is Name. The flags of
+	// the member's first start decide the membership, but if Peers has several
+	// members, it refuses to form a cluster alone.
+	Peers              []formation.Peer
+	Name, ClusterToken string
+}
+
+// Restore creates a data directory from which a member of a new cluster starts.
+// After an error, nothing that it created remains.
+func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err error) {
+	missingDirectories := listMissingDirectories(options.Directory)
+	creation, err := beginCreation(options.Directory, len(missingDirectories) > 0)
+	if err != nil {
+		return Summary{}, err
+	}
+	// The lock is held until the end. Without it, the files may be another process's.
+	defer creation.Close()
+	if summary, err = fillDirectory(ctx, options, creation); err != nil {
+		err = errors.Join(err, creation.RemoveFiles())
+		for _, path := range missingDirectories {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return summary, err
+}
+
+// beginCreation precedes the verification of the file, so that the server refuses a restore that is killed then.
+func beginCreation(directory string, isMissing bool) (*storage.Creation, error) {
+	if isMissing {
+		if err := (vfs.OS{}).MakeDirectory(filepath.Dir(filepath.Clean(directory))); err != nil {
+			return nil, err
+		}
+		if err := storage.MakeIncompleteDirectory(directory); err != nil {
+			return nil, err
+		}
+	}
+	return storage.BeginCreation(storage.Config{Directory: directory})
+}
+
+func fillDirectory(ctx context.Context, options RestoreOptions, creation *storage.Creation) (summary Summary, err error) {
+	opened, err := openVerified(ctx, options.Source)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer opened.file.Close()
+	// Members form a cluster only if their origins are equal.
+	originInput := binary.LittleEndian.AppendUint64(opened.digest, options.BumpRevision)
+	if options.BumpRevision > 0 {
+		// Releases before 0.4.0 restore another state, because they do not bump the auth revision.
+		originInput = append(originInput, "auth"...)
+	}
+	origin := xxhash.Sum64(originInput) | 1
+	var encodedIdentity []byte
+	if len(options.Peers) > 1 {
+		// The nonce stays 0, so that copies of the directory each draw their own.
+		identity, err := formation.NewIdentity(options.Name, options.ClusterToken, options.Peers, 0, origin)
+		if err != nil {
+			return Summary{}, err
+		}
+		encodedIdentity = formation.AppendIdentity(nil, identity)
+	}
+	err = creation.Finish(encodedIdentity, func(machine *state.Machine, writeValue mvcc.ValueWriter) (err error) {
+		summary, err = fillMachine(ctx, opened, machine, writeValue, options.BumpRevision, origin)
+		return err
+	})
+	return summary, err
+}
+
+func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machine, writeValue mvcc.ValueWriter, bumpRevision, origin uint64) (Summary, error) {
+	builder := machine.Store().NewBuilder(writeValue)
+	capture, summary, err := opened.read(ctx, "restoring", builder.Add)
+	if err != nil {
+		return Summary{}, err
+	}
+	if bumpRevision > math.MaxInt64/2 {
+		return Summary{}, fmt.Errorf("--bump-revision is %d, expected at most %d", bumpRevision, math.MaxInt64/2)
+	}
+	if bumpRevision > 0 {
+		summary.Revision += int64(bumpRevision)
+		summary.CompactRevision = summary.Revision
+	}
+	if err := builder.Finish(summary.Revision, summary.CompactRevision); err != nil {
+		return Summary{}, fmt.Errorf("read %q: %w", opened.Path, err)
+	}
+	summary.KeyCount = int(machine.Store().Stats().Keys)
+
+	// Grant indexes, alarms and deduplication refer to the old cluster's log and members.
+	leases := &lease.Table{}
+	for _, granted := range capture.Leases.List() {
+		leases.Add(lease.Lease{ID: granted.ID, TTL: granted.TTL})
+	}
+	// No log holds entry 1, so a member that is added later must copy the state.
+	machine.Install(&state.Capture{
+		Position: raft.Position{Index: 1, Term: 1},
+		Metadata: state.Metadata{Leases: leases, Auth: capture.Auth.WithBumpedRevision(bumpRevision), Origin: origin},
+	})
+	return summary, nil
+}
+
+// listMissingDirectories returns those of directory and its ancestors that do not exist, innermost first.
+func listMissingDirectories(directory string) (paths []string) {
+	for path := filepath.Clean(directory); ; path = filepath.Dir(path) {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return paths
+		}
+		paths = append(paths, path)
+	}
+}

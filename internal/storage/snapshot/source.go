@@ -1,0 +1,152 @@
+package snapshot
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/klauspost/compress/zstd"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	defaultChunkBytes = 1 << 20
+	// historyChunkDivisor makes history chunks smaller, because log entries may
+	// queue behind them on the link.
+	historyChunkDivisor = 4
+	// minCompressedRecordBytes is the smallest record that zstd is tried on.
+	minCompressedRecordBytes = 16 << 10
+	// incompressibleSkipCount chunks are sent as they are after one that zstd
+	// shrank by less than a sixteenth.
+	incompressibleSkipCount = 15
+)
+
+// Source serves a member's state to peers. It holds nothing between streams.
+type Source struct {
+	Machine *state.Machine
+	// ChunkBytes is the approximate size of a response. Zero selects the default.
+	ChunkBytes int
+	// ObserveCommitted, unless nil, is told the newest entry that a receiver has
+	// imported. This member cannot serve it before applying that far.
+	ObserveCommitted func(index, term uint64)
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Stream produces the responses to one request.
+type Stream struct {
+	source  *Source
+	request request
+	err     error
+
+	// A final round reads one view, which pins the history that it needs until
+	// Close. The other rounds open a view per chunk.
+	capture        *state.Capture
+	view           *mvcc.View
+	metadata       []byte // nil until the keys have been sent
+	metadataOffset int
+
+	encoder            *zstd.Encoder
+	skipCount          int
+	record, compressed []byte
+}
+
+// Open returns the stream for an encoded request. The caller closes it. If the
+// request cannot be served, the stream's only response says why.
+func (s *Source) Open(message []byte) *Stream {
+	stream := &Stream{source: s}
+	stream.request, stream.err = decodeRequest(message)
+	if stream.request.importedIndex > 0 && s.ObserveCommitted != nil {
+		s.ObserveCommitted(stream.request.importedIndex, stream.request.importedTerm)
+	}
+	return stream
+}
+
+// Close releases the stream's view. It may be called more than once.
+func (s *Stream) Close() {
+	if s.view != nil {
+		s.view.Close()
+		s.view = nil
+	}
+}
+
+// Next returns the next response, which the caller owns.
+func (s *Stream) Next() (message []byte, isLast bool) {
+	next := response{bodyKind: bodyRecord, appliedBytes: s.source.Machine.Store().Stats().AppliedBytes}
+	if s.err == nil {
+		next.summary, s.err = s.buildRecord()
+	}
+	if s.err == nil {
+		next.bodyKind, next.body = s.compressRecord()
+	} else {
+		next.bodyKind, next.body, next.summary.IsLast = bodyRefusal, []byte(s.err.Error()), true
+	}
+	if next.summary.IsLast {
+		s.Close()
+		s.err = errors.New("the stream has ended")
+	}
+	return next.encode(), next.summary.IsLast
+}
+
+// buildRecord sets s.record to the next record for state.Machine.ApplyTransfer.
+func (s *Stream) buildRecord() (summary mvcc.ChunkSummary, err error) {
+	chunkBytes := cmp.Or(s.source.ChunkBytes, defaultChunkBytes)
+	if s.metadata != nil {
+		start := s.metadataOffset
+		s.metadataOffset = min(start+chunkBytes, len(s.metadata))
+		s.record = state.AppendMetadataRecord(s.record[:0], s.metadata, start, s.metadataOffset, s.view.Hash(), s.capture.Position.Configuration.GetVersion())
+		return mvcc.ChunkSummary{IsLast: s.metadataOffset == len(s.metadata)}, nil
+	}
+	if s.view == nil {
+		s.capture, s.view = s.source.Machine.OpenView()
+		// The view of a failed machine has a part of the entry after its position.
+		if err := s.source.Machine.Err(); err != nil {
+			return summary, err
+		}
+	}
+	if !s.request.isFinal {
+		defer s.Close()
+	} else if index := s.capture.Position.Index; index < s.request.minIndex {
+		return summary, fmt.Errorf("applied index %d is below the minimum index %d", index, s.request.minIndex)
+	}
+	if term := s.capture.Position.Term; raft.MaySpanRecovery(term, s.request.importedTerm) {
+		return summary, fmt.Errorf("applied term %d precedes a recovery, and the receiver has state of term %d", term, s.request.importedTerm)
+	}
+	if s.request.chunks.IsHistory {
+		s.record, chunkBytes = state.AppendHistoryRecordHeader(s.record[:0]), chunkBytes/historyChunkDivisor
+	} else {
+		s.record = state.AppendKeysRecordHeader(s.record[:0], s.capture.Position)
+	}
+	s.record, summary, err = s.view.AppendTransferChunk(s.record, &s.request.chunks, chunkBytes)
+	if summary.IsLast && s.request.isFinal {
+		s.metadata, summary.IsLast = state.AppendCapture(nil, s.capture), false
+	}
+	return summary, err
+}
+
+// compressRecord applies zstd where it pays. Each value is compressed already,
+// but without entropy coding or matches across values.
+func (s *Stream) compressRecord() (bodyKind byte, body []byte) {
+	if len(s.record) < minCompressedRecordBytes {
+		return bodyRecord, s.record
+	}
+	if s.skipCount > 0 {
+		s.skipCount--
+		return bodyRecord, s.record
+	}
+	if s.encoder == nil {
+		// NewWriter fails only for invalid options.
+		s.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(defaultChunkBytes))
+	}
+	s.compressed = s.encoder.EncodeAll(s.record, s.compressed[:0])
+	if len(s.compressed) > len(s.record)-len(s.record)/16 {
+		s.skipCount = incompressibleSkipCount
+		return bodyRecord, s.record
+	}
+	return bodyCompressedRecord, s.compressed
+}

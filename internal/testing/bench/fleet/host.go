@@ -1,0 +1,58 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"runtime/metrics"
+
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+)
+
+// hostCounters holds cumulative figures of this process and its machine. Those
+// from /proc are 0 without Linux.
+type hostCounters struct {
+	collectionCount, allocatedBytes uint64
+	process                         localcluster.Usage
+	cpuTimes                        load.CPUTimes
+}
+
+func readHostCounters() hostCounters {
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return hostCounters{
+		collectionCount: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64(), process: localcluster.ReadProcessUsage(os.Getpid()),
+		cpuTimes: load.ReadCPUTimes(),
+	}
+}
+
+// hostUsage describes one worker and its machine during a window.
+type hostUsage struct {
+	CollectionCount, AllocatedBytes uint64
+	CPUSeconds                      float64
+	ResidentBytes                   int64
+	BusyShare, StealShare           float64
+}
+
+func (c hostCounters) getUsageSince(start hostCounters) hostUsage {
+	busyShare, stealShare := c.cpuTimes.GetSharesSince(start.cpuTimes)
+	return hostUsage{
+		CollectionCount: c.collectionCount - start.collectionCount,
+		AllocatedBytes:  c.allocatedBytes - start.allocatedBytes,
+		CPUSeconds:      (c.process.CPU - start.process.CPU).Seconds(),
+		ResidentBytes:   c.process.ResidentBytes,
+		BusyShare:       busyShare,
+		StealShare:      stealShare,
+	}
+}
+
+// GetDefaultMemoryBytes returns a Machine.MemoryBytes that leaves room for local members.
+func GetDefaultMemoryBytes(hasLocalMembers bool) int64 {
+	totalKilobytes := int64(16 << 20) // Assumed without Linux.
+	content, _ := os.ReadFile("/proc/meminfo")
+	_, _ = fmt.Sscanf(string(content), "MemTotal: %d", &totalKilobytes)
+	if hasLocalMembers {
+		return totalKilobytes << 10 * 2 / 5
+	}
+	return totalKilobytes << 10 * 3 / 4
+}

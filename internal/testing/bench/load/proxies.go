@@ -1,0 +1,110 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/internal/app/proxy"
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/client/upstream"
+)
+
+// ProxyCounters holds sums over proxies. Sidecars share the generator's process, so their CPUSeconds is 0.
+type ProxyCounters struct {
+	Calls           int64   `json:"calls"`
+	HedgedCopies    int64   `json:"hedged_copies"`
+	FailoverCopies  int64   `json:"failover_copies"`
+	UnknownOutcomes int64   `json:"unknown_outcomes"`
+	Dials           int64   `json:"dials"`
+	Switches        int64   `json:"switches"`
+	CPUSeconds      float64 `json:"cpu_seconds"`
+}
+
+// ParseProxyCounters reads the response of a proxy to GET /metrics.
+func ParseProxyCounters(metrics string) ProxyCounters {
+	parseCounter := func(name string) int64 { return int64(ParseMetric(metrics, "steadykv_proxy_"+name+"_total")) }
+	return ProxyCounters{
+		parseCounter("calls"), parseCounter("hedged_copies"), parseCounter("failover_copies"), parseCounter("unknown_outcomes"),
+		parseCounter("dials"), parseCounter("switches"), ParseMetric(metrics, "process_cpu_seconds_total"),
+	}
+}
+
+// Add adds factor times other.
+func (c *ProxyCounters) Add(other ProxyCounters, factor int64) {
+	c.Calls += factor * other.Calls
+	c.HedgedCopies += factor * other.HedgedCopies
+	c.FailoverCopies += factor * other.FailoverCopies
+	c.UnknownOutcomes += factor * other.UnknownOutcomes
+	c.Dials += factor * other.Dials
+	c.Switches += factor * other.Switches
+	c.CPUSeconds += float64(factor) * other.CPUSeconds
+}
+
+// GetCopyPercentage returns the copies for each 100 calls.
+func (c ProxyCounters) GetCopyPercentage() float64 {
+	return 100 * float64(c.HedgedCopies+c.FailoverCopies) / float64(c.Calls)
+}
+
+func (c ProxyCounters) String() string {
+	return fmt.Sprintf("%d calls; %d hedged and %d failover copies (%.2f%%); %d unknown outcomes; %d dials; %d switches",
+		c.Calls, c.HedgedCopies, c.FailoverCopies, c.GetCopyPercentage(), c.UnknownOutcomes, c.Dials, c.Switches)
+}
+
+// proxySet is the proxies that carry a Generator's load.
+type proxySet struct {
+	mutex sync.Mutex
+	// processes has the latest counters of each of Config.ProxyEndpoints.
+	processes map[string]ProxyCounters
+	// server is nil until an agent has a sidecar.
+	server   *proxy.Sidecars
+	sidecars []*upstream.Cluster
+}
+
+func (p *proxySet) readCounters(endpoints []string) (total ProxyCounters) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	for _, endpoint := range endpoints {
+		if metrics, err := localcluster.SendRequest(ctx, NewHTTPClient(nil), http.MethodGet, endpoint+"/metrics", nil); err == nil {
+			p.processes[endpoint] = ParseProxyCounters(string(metrics))
+		}
+		total.Add(p.processes[endpoint], 1)
+	}
+	for _, sidecar := range p.sidecars {
+		s := sidecar.GetStatistics()
+		total.Add(ProxyCounters{int64(s.Calls), int64(s.HedgedCopies), int64(s.FailoverCopies), int64(s.UnknownOutcomes), int64(s.Dials), int64(s.Switches), 0}, 1)
+	}
+	return total
+}
+
+// addSidecar starts a proxy with the endpoints and the certificate of config, and makes config use it.
+func (p *proxySet) addSidecar(config *clientv3.Config) error {
+	sidecar, err := upstream.New(upstream.Config{Endpoints: config.Endpoints, TLS: config.TLS})
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sidecars = append(p.sidecars, sidecar); p.server == nil {
+		p.server = proxy.NewSidecars()
+	}
+	config.Endpoints, config.TLS = []string{"http://localhost"}, nil
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return p.server.Connect(sidecar), nil }))
+	return nil
+}
+
+func (p *proxySet) close() {
+	for _, sidecar := range p.sidecars {
+		sidecar.Close()
+	}
+	if p.server != nil {
+		p.server.Close()
+	}
+}

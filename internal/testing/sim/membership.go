@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/replica"
+)
+
+// maxVoters bounds the growth of a cluster.
+const maxVoters = 5
+
+// injectMembershipChange asks h to add, promote, update or remove a member. Changes may overlap.
+func (h *host) injectMembershipChange() bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	s, configuration := h.simulation, h.oracle.configuration
+	change := raft.Change{Type: choose(s, raft.ChangeAdd, raft.ChangeAdd, raft.ChangePromote, raft.ChangeUpdate, raft.ChangeRemove)}
+	change.Member = choose(s, configuration.Members...)
+	if learner := slices.IndexFunc(configuration.Members, func(m raft.Member) bool { return m.IsLearner }); learner >= 0 && s.drawBool(0.5) {
+		change = raft.Change{Type: raft.ChangePromote, Member: configuration.Members[learner]}
+	}
+	change.Member.IsLearner = change.Type == raft.ChangeAdd && s.drawBool(0.5)
+	if !s.canTolerateDamageAfter(change) {
+		return false
+	}
+	switch change.Type {
+	case raft.ChangeAdd:
+		if len(s.hosts) == maxHosts || configuration.CountVoters() > maxVoters {
+			return false
+		}
+		added := s.addJoiner()
+		added.downUntil = s.drawEnd()
+		change.Member.ID, change.Member.Name, change.Member.PeerURLs = added.id, "", added.describeMember().PeerURLs
+	case raft.ChangeUpdate:
+		change.Member.PeerURLs = []string{change.Member.PeerURLs[0] + "0"}
+	}
+	if change.Validate(configuration) != nil {
+		return false
+	}
+	s.logger.Info("requesting a membership change", "member", h.id, "type", change.Type, "target", change.Member.ID, "is_learner", change.Member.IsLearner)
+	// The member repeats the request until its timeout, and the leader does the same.
+	index := len(s.faults.changeDeadlines)
+	s.faults.changeDeadlines = append(s.faults.changeDeadlines, s.now+2*s.parameters.requestTimeout)
+	p.pendingChangeCount++
+	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Answer, err error) {
+		if p.pendingChangeCount--; err == nil {
+			s.count("membership changed")
+			s.faults.changeDeadlines[index] = s.now
+		}
+	}))
+	p.finishStep()
+	if s.drawBool(0.3) {
+		choose(s, s.hosts...).injectMembershipChange()
+	}
+	return true
+}
+
+// addJoiner adds a host that joins once a member lists it. Its empty disk counts as lost.
+func (s *simulation) addJoiner() *host {
+	added := s.addHost()
+	added.damage.isLost = true
+	added.supervise()
+	return added
+}
+
+// countOpenChanges counts the changes that may still be appended: requested ones, and one for each joining member.
+func (s *simulation) countOpenChanges() (count int) {
+	for _, deadline := range s.faults.changeDeadlines {
+		if s.now < deadline {
+			count++
+		}
+	}
+	for _, h := range s.hosts {
+		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(configuration *raft.Configuration) bool {
+			member := configuration.FindMember(h.id)
+			return member != nil && member.IsJoining
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// extendOpenChanges accounts for a pause, after which a member can still append or send a change.
+// That matters only in cluster version 1, where an added voter counts before it has data.
+func (s *simulation) extendOpenChanges(pause time.Duration) {
+	if s.oracle.configuration.GetVersion() >= version.Cluster2 {
+		return
+	}
+	for i, deadline := range s.faults.changeDeadlines {
+		if s.now < deadline {
+			s.faults.changeDeadlines[i] += pause
+		}
+	}
+}
+
+// canTolerateDamageAfter reports whether the members that lost data stay a
+// minority. The leader cannot refuse a change for damage that it has not seen.
+func (s *simulation) canTolerateDamageAfter(change raft.Change) bool {
+	isDamaged := func(id uint64) bool {
+		return s.getHost(id).damage.isPresent() && (change.Type != raft.ChangeRemove || id != change.Member.ID)
+	}
+	if !slices.ContainsFunc(s.hosts, func(h *host) bool { return isDamaged(h.id) }) || change.Type == raft.ChangeUpdate || change.Member.IsLearner {
+		return true
+	}
+	configuration := s.oracle.configuration
+	damagedCount, voterCount := countVoters(configuration, isDamaged), configuration.CountVoters()+1
+	if change.Type == raft.ChangeRemove {
+		voterCount -= 2
+	} else if change.Type == raft.ChangeAdd || isDamaged(change.Member.ID) {
+		damagedCount++
+	}
+	return s.countOpenChanges() == 0 && len(s.oracle.listPossibleConfigurations()) == 1 && damagedCount <= (voterCount-1)/2
+}

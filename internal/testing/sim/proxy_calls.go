@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/client/hedging"
+	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/replica"
+)
+
+var errUnreadableResponse = status.Error(codes.Unavailable, "the write is committed, but its response cannot be read")
+
+// proxyCall is one call with all its copies.
+type proxyCall struct {
+	*proxy
+	kind     hedging.Kind
+	state    hedging.Call
+	deadline time.Duration
+	// serve handles one copy on a member.
+	serve func(p *process, reply func(error))
+	// finish gets VerdictPending at the deadline. err is that of the last copy that ended.
+	finish func(verdict hedging.Verdict, err error)
+
+	lastErr    error
+	stepCount  int
+	isFinished bool
+}
+
+func (x *proxy) startCall(c *proxyCall) {
+	c.proxy = x
+	c.advance()
+}
+
+func (x *proxy) startClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Verdict, error)) {
+	startedAt := x.now
+	x.startCall(&proxyCall{
+		kind: kind, state: x.policy.NewCall(kind, x.getTime()), deadline: x.now + choose(x.simulation, 50*time.Millisecond, time.Second, 3*time.Second), serve: serve,
+		finish: func(verdict hedging.Verdict, err error) {
+			if verdict == hedging.VerdictAnswered {
+				x.lastAnswerAt = max(x.lastAnswerAt, startedAt)
+			}
+			finish(verdict, err)
+		},
+	})
+}
+
+func (c *proxyCall) advance() {
+	c.stepCount++
+	step, stepCount := c.policy.Advance(&c.state, c.getTime()), c.stepCount
+	c.sendPings(step.Pings)
+	if target := c.findConnection(step.Target); target != nil {
+		c.sendCopy(target, step.CopyIndex)
+	}
+	if verdict := c.plantVerdictDefect(step.Verdict); verdict != hedging.VerdictPending || c.now >= c.deadline {
+		c.isFinished = true
+		c.schedule(c.policy.GetGracePeriod(&c.state), func() {
+			c.policy.FinishCall(&c.state, c.getTime())
+			c.serve = nil
+		})
+		c.finish(verdict, c.lastErr)
+		return
+	}
+	c.scheduleAt(step.WakeTime, func() {
+		if c.stepCount == stepCount {
+			c.advance()
+		}
+	})
+}
+
+func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
+	var delay time.Duration
+	if !c.faults.isStopped && c.drawBool(0.1) {
+		// It may arrive after a compaction, a later write in its slot, or the eviction of its session.
+		delay = c.drawDuration(c.parameters.maxFaultLength)
+	}
+	target.call(delay, c.serve, func(err error) {
+		if c.serve == nil {
+			return
+		}
+		if err == nil && !c.faults.isStopped && c.drawBool(0.15) {
+			err = errConnectionLost // A reset of only this stream repeats far more calls than the budget of copies would.
+		}
+		outcome := hedging.OutcomeAnswer
+		if c.lastErr = err; err != nil {
+			outcome = upstream.ClassifyError(c.kind, err)
+		}
+		if c.policy.RecordOutcome(&c.state, index, c.plantOutcomeDefect(outcome), c.getTime()); !c.isFinished {
+			c.advance()
+		}
+	})
+}
+
+func (p *process) hasRequestIDs() bool { return p.machine.ClusterVersion() >= version.Cluster2 }
+
+func (x *proxy) submitWrite(request *write) {
+	id, isFree := x.slots.Acquire()
+	if !isFree {
+		if x.waiting = append(x.waiting, request); len(x.waiting) == 1 {
+			x.openSession()
+		}
+		return
+	}
+	command := append(state.AppendIdentity(nil, id, x.plantDigestDefect(xxhash.Sum64(request.command))), request.command...)
+	x.workload.identified[string(command)] = &identifiedWrite{write: request}
+	x.startClientCall(hedging.KindWrite, func(p *process, reply func(error)) { p.serveCopy(request, command, reply) }, func(verdict hedging.Verdict, err error) {
+		x.slots.Release(x.plantSequenceDefect(id, verdict))
+		isSessionLost := errors.Is(err, requestid.ErrUnknownSession) || errors.Is(err, requestid.ErrUnsupported)
+		if isSessionLost {
+			x.slots.RemoveSession(id.Session)
+		}
+		switch {
+		case verdict == hedging.VerdictAnswered:
+			x.count("proxied write acknowledged")
+			x.acknowledgeWrite(request)
+		case verdict != hedging.VerdictRefused:
+			x.count("proxied write with unknown outcome")
+		case isSessionLost && !x.workload.isStopped:
+			x.count("write repeated in a new session")
+			x.submitWrite(request)
+		default:
+			request.isRefused = true
+			x.checkRefusal(request)
+		}
+	})
+}
+
+// openSession continues the waiting writes, or drops them if it fails.
+func (x *proxy) openSession() {
+	open := requestid.OpenRequest{Secret: x.random.Uint64(), SlotCount: requestid.MinSessionSlots}
+	// Each copy opens a session, and any of them serves.
+	session := requestid.Session{Secret: open.Secret}
+	x.startClientCall(hedging.KindOpen, func(p *process, reply func(error)) {
+		if !p.hasRequestIDs() {
+			reply(requestid.ErrUnsupported)
+			return
+		}
+		p.replica.Propose(state.NewOpenSessionCommand(open), newCallback(p, func(result state.Result, err error) {
+			session.Index = max(session.Index, result.SessionIndex)
+			reply(err)
+		}))
+	}, func(verdict hedging.Verdict, err error) {
+		waiting := x.waiting
+		if x.waiting = nil; verdict == hedging.VerdictAnswered && err == nil {
+			x.slots.AddSession(session, open.SlotCount)
+			for _, request := range waiting[:min(len(waiting), open.SlotCount)] {
+				x.submitWrite(request)
+			}
+		}
+	})
+}
+
+// serveCopy checks the answer to every copy, even if its call has ended.
+func (p *process) serveCopy(request *write, command state.Command, reply func(error)) {
+	if !p.hasRequestIDs() {
+		reply(requestid.ErrUnsupported)
+		return
+	}
+	if p.isLocalReadFailure(p.machine.CheckValues(command)) {
+		reply(replica.ErrRedirect)
+		return
+	}
+	p.replica.Propose(command, newCallback(p, func(result state.Result, err error) {
+		switch {
+		case err != nil:
+		case !result.IsRecorded:
+			err = result.Err
+			p.count("copy refused: " + status.Convert(err).Message())
+		case !p.checkAnswer(request, result):
+			err = errUnreadableResponse
+		case result.Txn != nil && result.Revision < p.machine.Store().CompactRevision():
+			p.count("copy answered from compacted history")
+		}
+		reply(err)
+	}))
+}
+
+// identifiedWrite is a write under one request ID.
+type identifiedWrite struct {
+	*write
+	isRecorded bool
+}
+
+// commitCopy executes only the first copy on the model, so a member that executes another differs from it.
+func (s *simulation) commitCopy(request *identifiedWrite, reference state.Result) {
+	switch {
+	case !reference.IsRecorded:
+	case request.isRecorded:
+		s.count("copy answered from its slot")
+	default:
+		request.isRecorded = true
+		s.commitWrite(request.write)
+	}
+}
+
+// delayTrim keeps some compacted history during the faults, as a member with sessions does.
+func (p *process) delayTrim() {
+	const keptRevisions = 30
+	store, fromRevision := p.machine.Store(), int64(0)
+	if !p.faults.isStopped && p.machine.CountSessionSlots() > 0 {
+		fromRevision = max(store.Revision()-keptRevisions, 1)
+	}
+	store.DelayTrim(fromRevision)
+}

@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+// replacedMachine is a member's former machine, which was stopped and not rebooted.
+type replacedMachine struct {
+	disk   *vfs.Memory
+	marker storage.MarkerValue
+	synced syncedState
+}
+
+func (h *host) injectGracefulRestart() bool { return h.stopCleanly(func() {}) }
+
+func (h *host) injectCleanReboot() bool { return h.stopCleanly(func() { h.injectPowerLoss() }) }
+
+// stopCleanly does what SIGTERM does, and calls afterStop unless the process ends in another way first.
+func (h *host) stopCleanly(afterStop func()) bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	p.resign()
+	var awaitStop func()
+	awaitStop = func() {
+		if p.replica.BeginStop(); p.status.IsStopped {
+			p.stopGracefully()
+			afterStop()
+		} else {
+			h.schedule(replica.TickInterval, func() { p.runLater(awaitStop) })
+		}
+	}
+	h.schedule(h.drawDuration(50*time.Millisecond), func() { p.runLater(awaitStop) })
+	return true
+}
+
+// injectVolumeMove moves the disk between two machines, each of which keeps its marker.
+func (h *host) injectVolumeMove() bool {
+	h.killProcess()
+	// A backup would be restored together with its marker.
+	h.marker, h.otherMarker, h.backup, h.synced.isMarked = h.otherMarker, h.marker, nil, false
+	return true
+}
+
+// injectMachineReplacement replaces h by an empty machine, and lets the old one return later.
+func (h *host) injectMachineReplacement() bool {
+	if h.replaced != nil || h.damage.isPresent() || !h.toleratesReplacedMachine() {
+		return false
+	}
+	h.killProcess()
+	h.replaced = &replacedMachine{h.disk, h.marker, h.synced}
+	h.installMachine(&replacedMachine{disk: vfs.NewMemory()}, damage{isLost: true})
+	h.schedule(h.drawDuration(2*time.Second), func() {
+		if old := h.replaced; h.toleratesReplacedMachine() && !h.faults.isStopped && !h.isRemoved {
+			h.killProcess()
+			h.installMachine(old, damage{isLost: true, isForeign: !h.damage.isLost})
+		}
+		h.replaced = nil
+	})
+	return true
+}
+
+func (h *host) installMachine(machine *replacedMachine, result damage) {
+	h.installDisk(machine.disk)
+	h.marker, h.otherMarker, h.backup, h.synced, h.damage = machine.marker, storage.MarkerValue{}, nil, machine.synced, result
+}
+
+// toleratesReplacedMachine reports whether the cluster never had fewer than three voters.
+func (h *host) toleratesReplacedMachine() bool {
+	isSmall := func(entry *appendedEntry) bool { return entry.configuration.CountVoters() < 3 }
+	return !slices.ContainsFunc(h.oracle.configurations, isSmall) && h.canLoseData(false)
+}
+
+// injectColdCopy makes every disk stale, as restoring all from one cold copy does.
+// The oracle cannot forget commits, so the run that the markers record had no clients.
+func (h *host) injectColdCopy() bool {
+	s := h.simulation
+	if s.faults.changesMembership || slices.ContainsFunc(s.hosts, func(other *host) bool {
+		return other.damage.isPresent() || other.synced.lastIndex == 0
+	}) {
+		return false
+	}
+	for _, other := range s.hosts {
+		other.killProcess()
+		other.marker, other.damage = storage.MarkerValue{Term: math.MaxUint64}, damage{isLost: true, isColdCopy: true}
+	}
+	s.repeat(200*time.Millisecond, func() bool {
+		s.acceptDisksIfSafe()
+		return slices.ContainsFunc(s.hosts, func(other *host) bool { return other.damage.isColdCopy })
+	})
+	return true
+}
+
+// acceptDisksIfSafe acts as the operator whom status asks to accept disks, and who
+// knows that no write is lost by it. The command reaches only the member that gets it and the
+// voters of its configuration. It reports whether the operator had to refuse unverified disks.
+func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
+	for _, h := range s.hosts {
+		p := h.process
+		if p == nil || s.now < h.pausedUntil {
+			continue
+		}
+		mayBeOld := func(other *host) bool {
+			return (other.damage.isUndetected || other.damage.isCorrupt && other.process == nil) &&
+				(other == h || p.status.Configuration.IsVoter(other.id))
+		}
+		lacksData := func(other *host) bool {
+			return other.damage.isCorrupt || other.damage.isLost && !other.damage.isColdCopy
+		}
+		comparesAllLogs := p.status.Configuration.CountVoters() == 2 || s.isBlockedOnlyByStaleLog()
+		switch action := p.status.Recovery; {
+		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
+			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
+			if isRefused = true; s.faults.isStopped && !s.faults.changesMembership {
+				p.acceptDisksBesideCopy()
+			}
+		case action == raft.RecoveryAcceptUnverified:
+			s.count("operator accepted disks")
+			p.replica.AcceptUnverifiedDisks()
+		case action == raft.RecoveryAcceptOld && (comparesAllLogs || !slices.ContainsFunc(s.hosts, lacksData)):
+			s.count("operator accepted old disks")
+			p.replica.AcceptUnverifiedDisks()
+		case action == raft.RecoveryStopMember:
+			s.count("operator stopped a member")
+			p.stopGracefully()
+			h.downUntil = s.now + progressTimeout/2
+		}
+	}
+	return isRefused
+}
+
+// acceptDisksBesideCopy runs the command as its program does, if a running voter has every committed entry.
+func (p *process) acceptDisksBesideCopy() {
+	var longest raft.LogEnd
+	for _, other := range p.listMembers() {
+		if other != nil && !other.status.IsImporting && other.status.WriteEnd.Compare(longest) > 0 {
+			longest = other.status.WriteEnd
+		}
+	}
+	// An entry can be committed before any member has applied it.
+	for _, entry := range p.oracle.appended {
+		if bits.OnesCount(entry.syncedBy) > p.oracle.configuration.CountVoters()/2 && longest.Compare(raft.LogEnd{Index: entry.index, Term: entry.term}) < 0 {
+			return
+		}
+	}
+	if p.replica.AcceptDisksForLog(longest) == nil {
+		p.count("operator accepted disks beside a copy")
+	}
+}
+
+// isHealed reports whether every member runs without a fault.
+func (s *simulation) isHealed() bool {
+	return s.faults.isStopped && !s.faults.isPermanent && !slices.Contains(s.listMembers(), nil)
+}
+
+// isBlockedOnlyByStaleLog reports whether every member runs without a fault, a stale disk alone has the longest log,
+// and the other disks are no quorum.
+func (s *simulation) isBlockedOnlyByStaleLog() bool {
+	return s.isHealed() && slices.ContainsFunc(s.hosts, func(h *host) bool {
+		return h.findBlockingMember(nil) == h.id && !s.hasQuorumWithoutStaleDisks(h.process.status.Configuration)
+	})
+}
+
+// hasQuorumWithoutStaleDisks reports whether the running voters of configuration need no operator.
+func (s *simulation) hasQuorumWithoutStaleDisks(configuration *raft.Configuration) bool {
+	countDisks := func(maxStatus raft.DiskStatus) int {
+		return countVoters(configuration, func(id uint64) bool {
+			// A damaged disk can be foreign, which its own status does not show.
+			h := s.getHost(id)
+			return h.process != nil && !h.damage.isPresent() && h.process.status.DiskStatus <= maxStatus
+		})
+	}
+	majority := configuration.CountVoters()/2 + 1
+	return countDisks(raft.DiskVerified) >= majority || countDisks(raft.DiskUnverified) > majority
+}
+
+// isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a
+// foreign copy. Unlike any other copy, that does not complete the quorum after a power loss.
+func (s *simulation) isBlockedOnlyByForeignCopy() bool {
+	if !s.isHealed() {
+		return false
+	}
+	for _, h := range s.hosts {
+		if !h.damage.isUndetected || h.process == nil {
+			continue
+		}
+		generations := h.synced.hardState.Generations
+		if len(generations) == 0 {
+			generations = []uint64{readNonce(h.process.storage)}
+		}
+		isForeign := func(configuration *raft.Configuration) bool {
+			member := configuration.FindMember(h.id)
+			if member != nil && member.Incarnation != 0 && configuration.Version == 0 {
+				// The low 32 bits are the directory tag of cluster version 1.
+				return uint32(member.Incarnation) != uint32(h.process.incarnation)
+			}
+			return member != nil && member.Generation != 0 && !slices.Contains(generations, member.Generation)
+		}
+		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkStopToken checks that no marker verifies a disk that has a token.
+func (p *process) checkStopToken(restored raft.Restored) {
+	if p.hasToken = restored.HardState.StopToken.Value != 0; !p.hasToken {
+		return
+	}
+	p.count("start with a token")
+	if restored.DiskStatus == raft.DiskVerified {
+		p.fail("one proof per disk", "member %d has a token and a matching marker", p.id)
+	}
+}
+
+// observeDiskStatus follows each step of p's consensus loop.
+func (p *process) observeDiskStatus(previous raft.Status) {
+	if p.status.Failure != nil {
+		p.fail("no spurious failure", "member %d stops: %v", p.id, p.status.Failure)
+	}
+	if p.hasToken && !p.status.IsPromoted && p.status.DiskStatus < previous.DiskStatus {
+		p.count("token verified a disk")
+	}
+	if p.damage.isForeign && p.status.DiskStatus == raft.DiskStale {
+		p.count("replaced disk became stale")
+		p.damage.isForeign = false
+	} else if p.damage.isForeign && p.status.IsPromoted {
+		p.fail("replaced disk is not trusted", "member %d was promoted with a replaced disk that never became stale", p.id)
+	}
+}

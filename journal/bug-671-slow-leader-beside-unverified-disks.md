@@ -1,31 +1,0 @@
-# Bug 671: a leader with lossy links stayed while two of the other running voters were unverified
-
-**Found by** a model developer with the simulator (one seed of about 100,000). No data was lost. One part stays open.
-
-**Symptom.** Of five voters, one was cut off, two had rebooted, and the leader's links were lossy. For 10 s no request was answered in time, each handoff failed, and status named no cause.
-In seed 916342 at 0126768, a leader with stalled channels was elected three times before status asked for the operator.
-
-**Cause.** Until the rebooted voters are promoted, a quorum needs all four running ones. The leader refused every successor its vote, because none could get its backlog of uncommitted entries.
-
-**Fix** (`internal/raft/former_leader.go`). While a voter is unverified, a leader votes as if its log ended before the entries of its own term that it has not committed.
-Only it can have counted its copy of them, so this equals a crash before their sync. Their proposers send them again. Applying the rule always would be as safe, but would change every handoff.
-
-| Scenario | Before | After |
-|---|---|---|
-| Simulator, 30% loss and 150 ms delay, 40 seeds | 32 had not recovered after 10 s | All recovered within 2 s |
-| Simulator, stalled channels, 100 seeds | 1 failed, 98 needed the operator | None failed, 78 needed the operator |
-| Processes, 30% loss and 150 ms delay, first put | 1.8, 9.5 and 5.8 s | 2.2, 1.5 and 2.0 s |
-
-**Tests.** `sim.TestSlowLeaderBesideUnverifiedDisksIsReplaced`, `raft.TestStalledLeaderBesideUnverifiedDiskIsReplaced` and `raft.TestFormerLeaderElectsNoLogWithoutCommittedEntry`.
-`raft.TestSlowLeaderBesideUnverifiedDisksHandsOff` is the original case with the handoff that the routing policy requests. `model/` has the rule, with counterexamples for two wider ones.
-6,000 seeds of the simulator, and as many of raft's random faults, passed.
-
-**Open.** The promotions still need that member's acknowledgement. If the load saturates its interface (3 MB of puts at 500 KB/s), its answers are so late that each leader steps down.
-No put then succeeded within 10 s in all three runs, and in two of three before the fix. Without that member the others are a bare majority, which looks like a lost write.
-Repair its links, start the fifth member, or stop it and run `accept-unverified-disks`. `TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported` is the expected failure.
-
-It failed in 4 of 6 later runs. In one, the saturated leader lost 65% of its incoming packets, and no handoff succeeded. A window that yields to such loss earlier might help, but could weaken the masking of 30% loss, and was not tried.
-
-**Without a handoff.** The bug also remained where the routing policy requests no handoff, as in a hold-down. A leader now steps down by itself if an entry has waited for 10 election timeouts
-while its commits need unverified disks. Its successor promotes them with its first entry, so this costs one leader change. `raft.TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported` shows it.
-`model/` cannot express that rule, because it has no timers. It already lets any leader stop at any step. `sim.TestLeaderWhoseBacklogDelaysPromotionsStepsDown` reaches the rule, and fails without it.

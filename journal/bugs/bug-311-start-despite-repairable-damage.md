@@ -1,0 +1,17 @@
+# Bug 311: a member did not start although it could repair itself
+
+Found by model testers (leads; storage).
+
+**Symptom.** After `EIO` in a free or cold file the start was repeated for ever. A restored directory without its checkpoint made the member exit.
+
+**Cause.** Recovery read the header of every file and failed at any error. The missing checkpoint counted as a broken invariant.
+
+**Fix.** The headers of listed cold segments are not read. An unreadable file that is not listed is deleted if the marker proves that the log ends before it. The restored directory is quarantined.
+
+After a reboot there is no marker, so an unreadable file may be the log's last segment; and a bad sector in the checkpoint or the tail was retried for ever too. After ten failed starts the member now asks its peers, and quarantines its data if a majority of the voters serves without it. An outage of shared storage therefore changes no file.
+
+**Cost.** A member that quarantines its data needs a whole catch-up, and space for both copies.
+
+**Limit.** Without that majority, with peers of an earlier release, with an existing quarantine, or if `format` or `identity` is unreadable, the member keeps trying, and status names the replacement.
+
+**Tests.** `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/storage/backup`.
