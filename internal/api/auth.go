@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // authorizer authenticates calls and checks their permissions. The member's
@@ -68,7 +68,7 @@ func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Id
 func (a *authorizer) checkLocally(ctx context.Context, check permissionCheck) (*caller, error) {
 	machine := a.backend.member.Machine()
 	if machine == nil {
-		return nil, member.ErrRedirect
+		return nil, apierror.ErrRedirect
 	}
 	current := machine.Auth()
 	if !current.IsEnabled() {

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/auth"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 var errAuthStateUnknown = status.Error(codes.Unavailable, "steadykv: the member has no current auth state to check the caller; see `steadykv status`")
@@ -53,7 +53,7 @@ func (k *keepAliveSession) confirmRenewals() {
 		isCurrent := k.call.server.member.WaitForAuthChanges(k.call.ctx) == nil
 		for _, id := range ids {
 			if !isCurrent {
-				k.recordAnswer(renewal{id: id}, member.ErrRedirect)
+				k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
 			} else if k.renewIfPermitted(id) != nil {
 				return // The stream has been interrupted.
 			}

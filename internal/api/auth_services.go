@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/mvcc"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // The protected services name the permission that each call needs. They do not
@@ -113,7 +113,7 @@ type protectedMaintenance struct {
 // Status answers without a leader, unless the member has no auth state or that state denies the call.
 func (p protectedMaintenance) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusResponse, error) {
 	response, err := serveMemberRead(ctx, p.authorizer, userPermission, p.inner.Status, request)
-	if errors.Is(err, member.ErrRedirect) {
+	if errors.Is(err, apierror.ErrRedirect) {
 		return nil, errAuthStateUnknown
 	}
 	return response, err

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/consensus/raft"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // maxPeerURLBytes bounds a member's peer URLs, so that the configuration fits every message that carries it.
@@ -57,7 +57,7 @@ func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRe
 	}
 	configuration := s.getCommittedConfiguration()
 	if configuration == nil {
-		return nil, member.ErrRedirect
+		return nil, apierror.ErrRedirect
 	}
 	return &pb.MemberListResponse{Header: s.newHeader(0), Members: convertMembers(configuration)}, nil
 }

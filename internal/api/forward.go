@@ -20,6 +20,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/auth"
@@ -92,7 +93,7 @@ type peerKey struct {
 func (f *forwarder) getPeer(isForWatches bool) (uint64, *grpc.ClientConn, error) {
 	id := f.member.SelectForwardTarget(false)
 	if id == 0 {
-		return 0, nil, member.ErrRedirect
+		return 0, nil, apierror.ErrRedirect
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -149,7 +150,7 @@ func (c *call) isForwarded() bool {
 // forward lets a peer serve the call, or sets c.session. A call is forwarded at most once.
 func (c *call) forward() error {
 	if c.isForwarded() {
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	}
 	peerID, peer, err := c.server.forwarder.getPeer(c.isWatch())
 	switch {
@@ -194,7 +195,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	stopCancellation()
 	if err != nil {
 		// No request was sent, so it cannot commit.
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	}
 	c.server.counters.forwarded.Add(1)
 	var isRecalled atomic.Bool
@@ -220,11 +221,11 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 			return nil
 		} else if err != nil && isRecalled.Load() {
 			return errStreamMoved
-		} else if c.method.stream.ClientStreams && errors.Is(err, member.ErrRedirect) {
+		} else if c.method.stream.ClientStreams && errors.Is(err, apierror.ErrRedirect) {
 			// forwardRequests has consumed requests, so only the client can repeat the stream.
 			return errStreamMoved
 		} else if isUpstreamLoss(err) && !hasSent && c.isRange() {
-			return member.ErrRedirect
+			return apierror.ErrRedirect
 		} else if err != nil && c.hasRequestID {
 			return convertForwardError(upstream, err)
 		} else if err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
@@ -29,14 +30,14 @@ func startWatchServer(t *testing.T, handler grpc.StreamHandler) *grpc.ClientConn
 	return pipe.Client
 }
 
-// Bug 718: route repeats a call after member.ErrRedirect, but the create request has been consumed.
+// Bug 718: route repeats a call after apierror.ErrRedirect, but the create request has been consumed.
 func TestForwardedWatchThatItsPeerRefusesEnds(t *testing.T) {
 	const peerID = 2
 	peer := startWatchServer(t, func(_ any, stream grpc.ServerStream) error {
 		if err := stream.RecvMsg(new(pb.WatchRequest)); err != nil {
 			return err
 		}
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	})
 	// A zero Member stays in ModeUnavailable, so waitForRecall cannot cause errStreamMoved.
 	s := &Server{routes: new(routeMonitor), backend: backend{config: new(config.Config), member: new(member.Member)}}

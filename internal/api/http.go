@@ -14,10 +14,10 @@ import (
 
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -110,7 +110,7 @@ func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error
 	current := s.member.GetLoggedAuth()
 	switch {
 	case current == nil:
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	case !current.IsEnabled():
 		return nil
 	case !hasPassword:

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // oversizedKey marks the context of a KV request above MaxRequestBytes. As in
@@ -196,7 +196,7 @@ func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRe
 func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *mvcc.Scratch) mvcc.Cost) (mvcc.Cost, error) {
 	machine, memory := s.member.Machine(), getCallMemory(ctx)
 	if machine == nil {
-		return mvcc.Cost{}, member.ErrRedirect
+		return mvcc.Cost{}, apierror.ErrRedirect
 	}
 	cost := measure(machine.Store(), &memory.scratch)
 	if memory.processor.Release(); cost.ApplierBytes > mvcc.MaxApplierBytes {

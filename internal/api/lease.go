@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -162,7 +163,7 @@ func (k *keepAliveSession) HandleRequest(data []byte) error {
 func (k *keepAliveSession) renewLease(id int64) error {
 	local := k.call.server.member
 	if decision, _ := local.GetDecision(); !canServeLocally(decision.Mode) {
-		k.recordAnswer(renewal{id: id}, member.ErrRedirect)
+		k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
 		return nil
 	}
 	if k.call.needsCurrentAuthState() {
@@ -203,7 +204,7 @@ func (k *keepAliveSession) addPending(delta int) (isAdded bool) {
 }
 
 func (k *keepAliveSession) recordAnswer(answer renewal, err error) {
-	if errors.Is(err, member.ErrRedirect) && !k.call.isForwarded() {
+	if errors.Is(err, apierror.ErrRedirect) && !k.call.isForwarded() {
 		k.deferRenewal(answer.id)
 		return
 	}

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // maintenanceService leaves Downgrade unimplemented: there is no older version to return to.
@@ -107,7 +107,7 @@ func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (
 func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResponse, error) {
 	machine := s.member.Machine()
 	if machine == nil {
-		return nil, member.ErrRedirect
+		return nil, apierror.ErrRedirect
 	}
 	hash := machine.Hash().Hash
 	return &pb.HashResponse{Header: s.newCurrentHeader(), Hash: uint32(hash ^ hash>>32)}, nil
@@ -117,7 +117,7 @@ func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResp
 func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
 	machine := s.member.Machine()
 	if machine == nil {
-		return nil, member.ErrRedirect
+		return nil, apierror.ErrRedirect
 	}
 	hash, err := machine.Store().HashKVInto(&getCallMemory(ctx).scratch, request.Revision)
 	if mvcc.IsLocalFailure(err) {

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/version"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // serverCounters are the metrics that are not specific to a method.
@@ -19,7 +19,7 @@ type serverCounters struct {
 
 // countRedirect counts the call that ended with err, if err is the redirect.
 func (c *serverCounters) countRedirect(err error) {
-	if errors.Is(err, member.ErrRedirect) {
+	if errors.Is(err, apierror.ErrRedirect) {
 		c.redirected.Add(1)
 	}
 }

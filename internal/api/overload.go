@@ -12,10 +12,10 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -128,7 +128,7 @@ func (c *call) shed() error {
 
 func (c *call) refuseExcess(decision routing.Decision) error {
 	if decision.Mode != routing.ModeServe && decision.MayRedirect && c.canRedirect(time.Now()) {
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	}
 	c.server.counters.shed.Add(1)
 	if slices.Contains(requestid.WriteMethods[:], c.method.fullName) {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/member"
@@ -63,7 +64,7 @@ func TestMemberThatCannotServeRedirectsCallsBeyondTheLimit(t *testing.T) {
 		md         grpcserver.Metadata
 		expected   error
 	}{
-		"clientv3":      {new(connection), clientV3Metadata, member.ErrRedirect},
+		"clientv3":      {new(connection), clientV3Metadata, apierror.ErrRedirect},
 		"sole endpoint": {&connection{retries: retryTracker{soleUntil: time.Now().Add(time.Hour)}}, clientV3Metadata, rpctypes.ErrGRPCRequestTooManyRequests},
 		"other client":  {new(connection), grpcserver.Metadata{}, rpctypes.ErrGRPCRequestTooManyRequests},
 	} {

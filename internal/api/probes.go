@@ -11,9 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 func (s *Server) registerProbes(mux *http.ServeMux) {
@@ -57,7 +57,7 @@ func (s *Server) checkServing(ctx context.Context) error {
 	defer cancel()
 	for {
 		// A member refuses reads while its links stall for some milliseconds.
-		if err := s.checkRead(ctx); !errors.Is(err, member.ErrRedirect) || wait.Sleep(ctx, minRepeatDelay) != nil {
+		if err := s.checkRead(ctx); !errors.Is(err, apierror.ErrRedirect) || wait.Sleep(ctx, minRepeatDelay) != nil {
 			return err
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 // convertReadError returns the error of a handler whose read of the store failed with err.
@@ -32,7 +32,7 @@ func convertStreamError(err error, hasSent bool) error {
 // explainForwardError returns forwardErr, unless no peer took a call that failed with
 // localErr on a damaged value. A redirect would hide that cause from the client.
 func explainForwardError(forwardErr, localErr error) error {
-	if unreadable, _ := errors.AsType[*mvcc.ValueError](localErr); errors.Is(forwardErr, member.ErrRedirect) && errors.Is(localErr, mvcc.ErrDamaged) {
+	if unreadable, _ := errors.AsType[*mvcc.ValueError](localErr); errors.Is(forwardErr, apierror.ErrRedirect) && errors.Is(localErr, mvcc.ErrDamaged) {
 		return status.Errorf(codes.Unavailable, "steadykv: %v", unreadable)
 	}
 	return forwardErr

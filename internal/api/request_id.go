@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -62,7 +62,7 @@ func (c *call) isProxyWithAlternative() bool {
 
 // convertLateError keeps an error that follows the commit of a write with an ID from looking like a refusal.
 func (c *call) convertLateError(err error) error {
-	if c.hasRequestID && (requestid.IsRefusal(status.Code(err)) || errors.Is(err, member.ErrRedirect) || errors.Is(err, errNeedsPeer)) {
+	if c.hasRequestID && (requestid.IsRefusal(status.Code(err)) || errors.Is(err, apierror.ErrRedirect) || errors.Is(err, errNeedsPeer)) {
 		return status.Errorf(codes.Unavailable, "steadykv: the request was committed, but has no response: %v", err)
 	}
 	return err
@@ -177,7 +177,7 @@ func (s *backend) retireID(ctx context.Context, request []byte) error {
 	}
 	switch machine := s.member.Machine(); {
 	case machine == nil:
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	case machine.ClusterVersion() < version.Cluster3:
 		return errRetirementUnsupported
 	case !machine.HasSession(id.Session):

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/requestid"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
@@ -64,7 +64,7 @@ func TestOnlyAPeersOwnStatusRefusesAForwardedWrite(t *testing.T) {
 }
 
 func TestErrorAfterACommitIsNeitherRefusalNorRedirect(t *testing.T) {
-	for _, err := range []error{status.Error(codes.ResourceExhausted, "message larger than max"), member.ErrRedirect, errNeedsPeer} {
+	for _, err := range []error{status.Error(codes.ResourceExhausted, "message larger than max"), apierror.ErrRedirect, errNeedsPeer} {
 		if converted := status.Convert((&call{hasRequestID: true}).convertLateError(err)); converted.Code() != codes.Unavailable || converted.Message() == status.Convert(err).Message() {
 			t.Errorf("%v was converted to %v", err, converted)
 		}

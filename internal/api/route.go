@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/node/member"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 )
 
 // route redirects, serves or forwards the call, and waits while it can do none of these.
-// A handler or peer that returns member.ErrRedirect has changed and sent nothing.
+// A handler or peer that returns apierror.ErrRedirect has changed and sent nothing.
 func (c *call) route() error {
 	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Refuse) {
 		return nil
@@ -55,7 +55,7 @@ func (c *call) route() error {
 			return c.getRedirectError()
 		}
 		err := c.answer(decision.Mode)
-		if !errors.Is(err, member.ErrRedirect) || c.isForwarded() {
+		if !errors.Is(err, apierror.ErrRedirect) || c.isForwarded() {
 			return err
 		}
 		if decision, _ = s.member.GetDecision(); !isWaiting && decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
@@ -93,7 +93,7 @@ func (c *call) answer(mode routing.Mode) (err error) {
 	}
 	if mode == routing.ModeUnavailable && c.method.fullName == pb.Maintenance_Alarm_FullMethodName {
 		// "etcdctl endpoint health" ends with this call, and must not pass for a member that is catching up.
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	}
 	isLocal := c.method.routing == routeToThisMember || c.method.routing == routeBestEffort && mode == routing.ModeUnavailable
 	if !isLocal && !canServeLocally(mode) {
@@ -102,7 +102,7 @@ func (c *call) answer(mode routing.Mode) (err error) {
 	switch err = c.serveLocally(); {
 	case errors.Is(err, errNeedsPeer):
 		return explainForwardError(c.forward(), err)
-	case errors.Is(err, member.ErrRedirect) && c.method.routing == routeBestEffort:
+	case errors.Is(err, apierror.ErrRedirect) && c.method.routing == routeBestEffort:
 		return c.forward()
 	}
 	return err
@@ -174,7 +174,7 @@ func (c *call) getRedirectError() error {
 	if c.method.stream.ClientStreams || c.method.stream.ServerStreams {
 		return errStreamMoved
 	}
-	return member.ErrRedirect
+	return apierror.ErrRedirect
 }
 
 // routeWait is the state of a call that waits for a route. The zero value has not waited yet.
@@ -211,7 +211,7 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 			finalTimeout = time.After(maxRenewalWait - time.Since(w.startTime))
 		}
 	case c.isRetriedByClient():
-		finalTimeout, finalErr = time.After(maxRedirectDelay-time.Since(w.startTime)), member.ErrRedirect
+		finalTimeout, finalErr = time.After(maxRedirectDelay-time.Since(w.startTime)), apierror.ErrRedirect
 	case !hasDeadline:
 		finalTimeout = time.After(defaultWaitTimeout - time.Since(w.startTime))
 	}

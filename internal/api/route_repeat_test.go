@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/node/member"
 )
 
@@ -18,9 +19,9 @@ func TestOnlyCallsThatChangedNothingAreRepeated(t *testing.T) {
 		results  []error
 		expected error
 	}{
-		"stall ends":      {[]error{member.ErrRedirect, member.ErrRedirect, nil, io.EOF}, nil},
-		"unknown outcome": {[]error{member.ErrRedirect, io.EOF, nil}, io.EOF},
-		"stall continues": {[]error{member.ErrRedirect}, rpctypes.ErrGRPCTimeout},
+		"stall ends":      {[]error{apierror.ErrRedirect, apierror.ErrRedirect, nil, io.EOF}, nil},
+		"unknown outcome": {[]error{apierror.ErrRedirect, io.EOF, nil}, io.EOF},
+		"stall continues": {[]error{apierror.ErrRedirect}, rpctypes.ErrGRPCTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s, attemptCount := &Server{routes: new(routeMonitor), backend: backend{member: new(member.Member)}}, 0

@@ -10,9 +10,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -53,7 +53,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 	hub := s.member.Watches()
 	if decision, _ := s.member.GetDecision(); hub == nil || !canServeLocally(decision.Mode) {
 		c.isLocalWatch.Store(false)
-		return nil, member.ErrRedirect
+		return nil, apierror.ErrRedirect
 	}
 	local := s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}})
 	if serving.IsClientV3(c.ctx) {

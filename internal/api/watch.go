@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/client/watchrelay"
 	"steadykv.example/steadykv/internal/kv/watch"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -283,7 +283,7 @@ func (w *watchSession) shouldMoveAfterCheck(err error) bool {
 	if c, isMemberCall := w.call.(*call); isMemberCall {
 		canResume = c.isResumedByCaller() && !c.hasExpiredStaticToken()
 	}
-	return canResume || w.call.GetCause() != nil || errors.Is(err, member.ErrRedirect)
+	return canResume || w.call.GetCause() != nil || errors.Is(err, apierror.ErrRedirect)
 }
 
 // createWatch returns false only with mayWait, instead of rejecting the watch for a lack of memory.

@@ -13,6 +13,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // relayedWatch is the session of a watch stream whose client may not resume it. It starts
@@ -32,12 +33,12 @@ type relayedWatch struct {
 func newRelayedWatch(c *call, local *watchSession) *relayedWatch {
 	w := &relayedWatch{call: c, local: local}
 	if local == nil {
-		w.relay = w.newRelay(watchrelay.Handover{})
+		w.relay = w.newRelay(resume.Handover{})
 	}
 	return w
 }
 
-func (w *relayedWatch) newRelay(handover watchrelay.Handover) *watchrelay.Driver {
+func (w *relayedWatch) newRelay(handover resume.Handover) *watchrelay.Driver {
 	// The local stream may have sent, or may still send, a cancellation that clientv3 did not request.
 	isClientV3 := serving.IsClientV3(w.call.ctx)
 	handover.IsProgressSplit = isClientV3

@@ -21,11 +21,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/watch"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -57,7 +57,7 @@ func (s *watchTestStream) recheckWatch(keys keyrange.Range) error { return s.che
 func (s *watchTestStream) checkWatch(keys keyrange.Range) error {
 	switch string(keys.Key) {
 	case "unconfirmed":
-		return member.ErrRedirect
+		return apierror.ErrRedirect
 	case "interrupted":
 		s.cancel(errStreamMoved)
 		return rpctypes.ErrGRPCTimeout
@@ -278,7 +278,7 @@ func TestWatchSendsProgressBeforeUnavailable(t *testing.T) {
 	stream := f.openStream()
 	f.create(stream, &pb.WatchCreateRequest{Key: []byte("a")})
 	f.write("other", []byte("1"))
-	(<-f.sessions).cancel(member.ErrRedirect)
+	(<-f.sessions).cancel(apierror.ErrRedirect)
 	if response := f.receive(stream); response.WatchId != -1 || response.Header.Revision != 2 {
 		t.Errorf("response=%v, expected progress at revision 2", response)
 	}
@@ -325,7 +325,7 @@ func TestWatchOfStockClientResumesWithoutRepeat(t *testing.T) {
 	defer watcher.Close()
 	responses := watcher.Watch(f.ctx, "a")
 	for revision := int64(3); revision < 8; revision++ {
-		(<-f.sessions).cancel(member.ErrRedirect)
+		(<-f.sessions).cancel(apierror.ErrRedirect)
 		f.write("a", []byte("new"))
 		for response := range responses {
 			if len(response.Events) == 1 && response.Events[0].Kv.ModRevision == revision {

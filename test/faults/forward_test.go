@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/vfs"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -52,7 +52,7 @@ func TestForwardedWriteWithUnknownOutcomeIsNotRedirected(t *testing.T) {
 				t.Fatal("the put was not forwarded")
 			}
 			endCall(peers...)
-			if err := <-result; status.Code(err) != codes.Unavailable || errors.Is(err, member.ErrRedirect) {
+			if err := <-result; status.Code(err) != codes.Unavailable || errors.Is(err, apierror.ErrRedirect) {
 				t.Fatalf("the put ended with %v, expected Unavailable and no redirect", err)
 			}
 		})

@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/requestid"
-	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -69,10 +69,10 @@ func TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer(t *testing.T
 	}
 	cluster.DelayTrafficTo(follower, 100*time.Millisecond)
 	harness.WaitUntil(t, "the slow member serves only the local proxy", func() bool {
-		return errors.Is(put(requestid.ProxyWithAlternative), replica.ErrRedirect) && put(requestid.ProxyOnSameMachine) == nil
+		return errors.Is(put(requestid.ProxyWithAlternative), apierror.ErrRedirect) && put(requestid.ProxyOnSameMachine) == nil
 	})
 	for _, other := range cluster.ListOthers(follower) {
 		other.Kill()
 	}
-	harness.WaitUntil(t, "the member without a quorum redirects the local proxy", func() bool { return errors.Is(put(requestid.ProxyOnSameMachine), replica.ErrRedirect) })
+	harness.WaitUntil(t, "the member without a quorum redirects the local proxy", func() bool { return errors.Is(put(requestid.ProxyOnSameMachine), apierror.ErrRedirect) })
 }

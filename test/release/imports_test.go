@@ -7,28 +7,33 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv/test/harness"
+	"steadykv.example/steadykv/test/harness"
 )
 
-const internalPrefix = "steadykv/internal/"
+const internalPrefix = "steadykv.example/steadykv/internal/"
 
-// readLayers returns the row of each package in the table of docs/architecture.md, from the top.
+// readLayers returns the row of each layer in the table of docs/architecture.md, from the top.
 func readLayers(t *testing.T) map[string]int {
 	page, err := os.ReadFile("../../docs/architecture.md")
 	harness.RequireNoError(t, err)
 	_, table, _ := strings.Cut(string(page), "| Layer | Packages |")
 	table, _, _ = strings.Cut(table, "\n\n")
 	rows := map[string]int{}
-	for row, line := range strings.Split(table, "\n") {
-		for _, match := range regexp.MustCompile("`([a-z]+)`").FindAllStringSubmatch(line, -1) {
-			rows[internalPrefix+match[1]] = row
-		}
+	for row, match := range regexp.MustCompile("(?m)^\\| `([a-z]+)` \\|").FindAllStringSubmatch(table, -1) {
+		rows[match[1]] = row
 	}
 	return rows
 }
 
-func TestServerImportsFollowDocumentedLayers(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./internal/server")
+// getLayer returns the directory of internal/ that contains the package importPath.
+func getLayer(importPath string) (layer string, isInternal bool) {
+	relativePath, isInternal := strings.CutPrefix(importPath, internalPrefix)
+	layer, _, _ = strings.Cut(relativePath, "/")
+	return layer, isInternal
+}
+
+func TestImportsFollowDocumentedLayers(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./cmd/steadykv")
 	command.Dir = "../.."
 	output, err := command.Output()
 	harness.RequireNoError(t, err)
@@ -39,14 +44,17 @@ func TestServerImportsFollowDocumentedLayers(t *testing.T) {
 		if strings.HasPrefix(importer, "go.etcd.io/etcd/server/") || strings.HasPrefix(importer, "go.etcd.io/raft/") {
 			t.Errorf("the server links %s", importer)
 		}
-		if !strings.HasPrefix(importer, internalPrefix) {
+		importerLayer, isInternal := getLayer(importer)
+		if !isInternal {
 			continue
 		}
-		if rows[importer] == 0 {
-			t.Errorf("docs/architecture.md assigns no layer to %s", importer)
+		importerRow, isListed := rows[importerLayer]
+		if !isListed {
+			t.Errorf("the server links %s, which is in no layer of docs/architecture.md", importer)
 		}
 		for _, imported := range paths[1:] {
-			if row, isListed := rows[imported]; isListed && row < rows[importer] {
+			importedLayer, isInternal := getLayer(imported)
+			if isInternal && rows[importedLayer] < importerRow {
 				t.Errorf("%s imports %s, which is in a higher layer", importer, imported)
 			}
 		}

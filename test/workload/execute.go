@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/test/harness"
 	"steadykv.example/steadykv/test/history"
 )
@@ -165,7 +165,7 @@ func classifyError(err error) history.Outcome {
 	switch {
 	case errors.Is(err, rpctypes.ErrCompacted):
 		return history.OutcomeCompacted
-	case errors.Is(err, member.ErrRedirect), errors.Is(err, rpctypes.ErrLeaseNotFound), errors.Is(err, rpctypes.ErrTooManyRequests):
+	case errors.Is(err, apierror.ErrRedirect), errors.Is(err, rpctypes.ErrLeaseNotFound), errors.Is(err, rpctypes.ErrTooManyRequests):
 		return history.OutcomeRejected
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled),
 		code == codes.Unavailable, code == codes.DeadlineExceeded, code == codes.Canceled:

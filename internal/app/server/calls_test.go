@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/peer/transport"
 )
 
@@ -155,7 +155,7 @@ func TestRepeatedRequestIsNotARetry(t *testing.T) {
 		time.Sleep(25 * time.Millisecond)
 		// The timeout grows, because a scheduling delay shortens it as a retry does.
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout+time.Duration(i)*time.Second)
-		assertError(t, "put", getError(kv.Put(markAsClientV3(ctx), &pb.PutRequest{Key: []byte("a")})), member.ErrRedirect)
+		assertError(t, "put", getError(kv.Put(markAsClientV3(ctx), &pb.PutRequest{Key: []byte("a")})), apierror.ErrRedirect)
 		cancel()
 	}
 }

@@ -20,9 +20,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/peer/transport"
 )
 
@@ -61,7 +61,7 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	isolated.setFaults(blockPeer(0))
 	isolated.waitForMode(routing.ModeUnavailable)
 	kv := pb.NewKVClient(isolated.dial())
-	assertError(t, "serializable read", getError(kv.Range(markAsClientV3(ctx), &pb.RangeRequest{Key: []byte("a"), Serializable: true})), member.ErrRedirect)
+	assertError(t, "serializable read", getError(kv.Range(markAsClientV3(ctx), &pb.RangeRequest{Key: []byte("a"), Serializable: true})), apierror.ErrRedirect)
 	before := isolated.getCounter("steadykv_client_redirected_total")
 	const putCount = 30
 	for range putCount {

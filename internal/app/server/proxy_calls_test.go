@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
-	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/peer/transport"
 )
 
@@ -30,7 +30,7 @@ func TestProxyIsRedirectedExactlyIfItHasAnAlternative(t *testing.T) {
 	isolated.waitForMode(routing.ModeUnavailable)
 	// The repetitions of clientv3 would show that it has no other endpoint.
 	for range 10 {
-		assertError(t, "put with an alternative", put(requestid.ProxyWithAlternative), member.ErrRedirect)
+		assertError(t, "put with an alternative", put(requestid.ProxyWithAlternative), apierror.ErrRedirect)
 		time.Sleep(25 * time.Millisecond)
 	}
 	time.AfterFunc(time.Second, func() { isolated.setFaults(api.Faults{}) })

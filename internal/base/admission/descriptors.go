@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"math"
 	"syscall"
-
-	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 const (
+	// LogReadDescriptors is the share of reads of values in the log.
+	LogReadDescriptors = 128
 	// storageDescriptors adds the lock, the writers, checkpoints and directory syncs to the log's reads.
-	storageDescriptors = wal.MaxReadDescriptors + 16
+	storageDescriptors = LogReadDescriptors + 16
 	// peerDescriptors covers sessions, forwarding, catch-up and history for a dozen peers.
 	peerDescriptors = 128
 	// processDescriptors covers listeners, pollers, standard streams, the runtime and TLS files.

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/kv/requestid"
-	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/rpc/grpcclient"
 )
 
@@ -85,7 +85,7 @@ func hasField(message []byte, number protowire.Number) bool {
 
 // isRedirect reports whether err says that a member did not take a call that another one may.
 func isRedirect(err error) bool {
-	return errors.Is(err, grpcclient.ErrUnsent) || errors.Is(err, replica.ErrRedirect) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
+	return errors.Is(err, grpcclient.ErrUnsent) || errors.Is(err, apierror.ErrRedirect) || errors.Is(err, rpctypes.ErrGRPCNotSupportedForLearner)
 }
 
 // ClassifyError returns the meaning of the error that ended a copy.

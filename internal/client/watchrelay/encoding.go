@@ -3,7 +3,6 @@ package watchrelay
 import (
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -25,8 +24,6 @@ const (
 	earlyProgressField = 1001
 	// streamCountField extends the WatchResponses without events that a Relay gets.
 	streamCountField = 1000
-	// resumedField extends WatchCreateRequest. Earlier releases and etcd ignore it.
-	resumedField = 1000
 )
 
 var errUnexpectedResponse = status.Error(codes.Internal, "steadykv: a member answered a request that was not sent")
@@ -45,15 +42,6 @@ func ReadMinRevision(request []byte) (minRevision int64, isRelayed bool) {
 // progress for the whole stream below the start revision of one of its watches.
 func AllowsEarlyProgress(request []byte) bool {
 	return wire.FindField(request, earlyProgressField).Varint != 0
-}
-
-// IsResumed reports whether a Relay sent request to continue a watch that its client has already created.
-func IsResumed(request *pb.WatchCreateRequest) bool {
-	return wire.FindField(request.ProtoReflect().GetUnknown(), resumedField).Varint != 0
-}
-
-func markResumed(request *pb.WatchCreateRequest) {
-	request.ProtoReflect().SetUnknown(appendVarintField(nil, resumedField, 1))
 }
 
 func appendVarintField(message []byte, number protowire.Number, value int64) []byte {

@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 func TestRelayAnswersAProgressRequestOfTheHandover(t *testing.T) {
 	r, revisions := &steppedRelay{t: t}, []int64(nil)
 	r.Relay = New(Config{
-		Handover: Handover{Watches: []*pb.WatchCreateRequest{{StartRevision: 2}}, Revision: 3, ProgressCount: 1, MinProgressRevision: 5},
+		Handover: resume.Handover{Watches: []*pb.WatchCreateRequest{{StartRevision: 2}}, Revision: 3, ProgressCount: 1, MinProgressRevision: 5},
 		Send: decodeBefore(func(response *pb.WatchResponse) error {
 			revisions = append(revisions, response.Header.Revision)
 			return nil

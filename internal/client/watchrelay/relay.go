@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 const (
@@ -47,7 +48,7 @@ type Budget interface {
 type Config struct {
 	// Send passes the concatenation of head and events to the client as one response. It must not retain events.
 	Send     func(head, events []byte) error
-	Handover Handover
+	Handover resume.Handover
 	// Budget, unless nil, pays for the watches that the client creates, until Relay.Close.
 	Budget Budget
 	// GetSeenRevision, unless nil, returns the highest revision that the client has seen in other calls.
@@ -56,21 +57,6 @@ type Config struct {
 	SetIdleTimeout func(time.Duration)
 	// IsClientV3 has the effect of watch.Stream.MarkClientV3.
 	IsClientV3 bool
-}
-
-// Handover describes the watches that a client has created before a Relay takes its stream.
-type Handover struct {
-	// Watches have the client's IDs, and start at their first undelivered revisions.
-	Watches []*pb.WatchCreateRequest
-	// NextID is the lowest ID that a new watch may be assigned.
-	NextID int64
-	// Revision is the highest revision of the events that were delivered.
-	Revision int64
-	// ProgressCount progress requests are unanswered. The last one arrived at MinProgressRevision.
-	ProgressCount       int
-	MinProgressRevision int64
-	// IsProgressSplit initializes Relay.isProgressSplit.
-	IsProgressSplit bool
 }
 
 // Relay is the Protocol of a watch stream. It does not decode or copy events.
@@ -128,7 +114,7 @@ type upstreamState struct {
 // New returns a Relay that is ready for its first upstream.
 func New(config Config) *Relay {
 	handover := config.Handover
-	config.Handover = Handover{}
+	config.Handover = resume.Handover{}
 	r := &Relay{
 		config: config, watches: make(map[int64]*watch), nextID: handover.NextID,
 		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision, isProgressSplit: handover.IsProgressSplit,
@@ -280,9 +266,9 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 	r.allowsEarlyProgress = AllowsEarlyProgress(data)
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
-		// The client may be another Relay, whose resumedField decodeMessage has discarded.
-		if wire.FindField(data, createRequestField, resumedField).Varint != 0 {
-			markResumed(request.GetCreateRequest())
+		// The client may be another Relay, whose resume.MarkField decodeMessage has discarded.
+		if wire.FindField(data, createRequestField, resume.MarkField).Varint != 0 {
+			resume.Mark(request.GetCreateRequest())
 		}
 		return r.createWatch(&watch{request: request.GetCreateRequest()})
 	case len(r.pending) > 0:

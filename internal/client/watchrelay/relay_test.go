@@ -13,6 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 const eventsPerRevision = 3
@@ -96,7 +98,7 @@ func decodeBefore(handle func(*pb.WatchResponse) error) func(head, events []byte
 	}
 }
 
-func newDecodingDriver(handover Handover, handle func(*pb.WatchResponse) error) *Driver {
+func newDecodingDriver(handover resume.Handover, handle func(*pb.WatchResponse) error) *Driver {
 	return NewDriver(New(Config{Handover: handover, Send: decodeBefore(handle)}))
 }
 
@@ -105,7 +107,7 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const lastRevision = 60
 			random, eventCounts := rand.New(rand.NewPCG(seed, 0)), make([]int64, 3)
-			var handover Handover
+			var handover resume.Handover
 			for id := range eventCounts {
 				handover.Watches = append(handover.Watches, &pb.WatchCreateRequest{WatchId: int64(id), StartRevision: 1})
 			}
@@ -137,7 +139,7 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 func TestClientSeesOneStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var responses []string
-		relay := newDecodingDriver(Handover{}, func(r *pb.WatchResponse) error {
+		relay := newDecodingDriver(resume.Handover{}, func(r *pb.WatchResponse) error {
 			responses = append(responses, fmt.Sprintf("id=%d created=%t canceled=%t compact=%d", r.WatchId, r.Created, r.Canceled, r.CompactRevision))
 			return nil
 		})

@@ -5,6 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 func TestSecondRelayDistinguishesResumedFromNewWatch(t *testing.T) {
@@ -25,8 +27,8 @@ func TestSecondRelayDistinguishesResumedFromNewWatch(t *testing.T) {
 		if err := proto.Unmarshal(requests[index], &request); err != nil {
 			t.Fatal(err)
 		}
-		if actual := IsResumed(request.GetCreateRequest()); actual != expected {
-			t.Errorf("IsResumed of request %d = %t, expected %t", index, actual, expected)
+		if actual := resume.IsMarked(request.GetCreateRequest()); actual != expected {
+			t.Errorf("resume.IsMarked of request %d = %t, expected %t", index, actual, expected)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // watch is one of the client's watches, and its position.
@@ -47,7 +48,7 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 	if w.nextRevision != 0 {
 		request.StartRevision = max(w.nextRevision-1, w.minStartRevision, 1)
 		w.startsEarly = request.StartRevision < w.nextRevision
-		markResumed(request)
+		resume.Mark(request)
 	}
 	w.upstreamStartRevision = request.StartRevision
 	return request

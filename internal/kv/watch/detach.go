@@ -5,16 +5,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // Detach returns the watches that continue the stream elsewhere. The stream queues
 // nothing afterwards, and the client must first get what Next still returns.
-func (s *Stream) Detach() watchrelay.Handover {
+func (s *Stream) Detach() resume.Handover {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFinished = true
-	handover := watchrelay.Handover{NextID: s.nextID, Revision: s.getLiveRevision()}
+	handover := resume.Handover{NextID: s.nextID, Revision: s.getLiveRevision()}
 	if s.activeCount > 0 && s.progress.requestCount > 0 {
 		handover.ProgressCount, handover.MinProgressRevision = s.progress.requestCount, s.progress.minRevision
 	}

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
-	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // noWatchID is the watch ID of a rejection, and of progress for a whole stream.
@@ -163,7 +163,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 		w.nextRevision = revision + 1
 	}
 	compactRevision := h.config.Source.CompactRevision()
-	w.startsAtCompaction = w.startRevision == compactRevision && !watchrelay.IsResumed(request)
+	w.startsAtCompaction = w.startRevision == compactRevision && !resume.IsMarked(request)
 	if w.nextRevision > h.revision.Load() {
 		h.insertLive(w, keys)
 	} else {

@@ -14,6 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -35,7 +36,7 @@ func TestReplicationAllocatesNoCopyOfAnEntry(t *testing.T) {
 	for round := range allocatedBytes {
 		for i := range writeCount {
 			_, err := members[i%len(members)].Propose(ctx, command)
-			for errors.Is(err, ErrRedirect) && wait.Sleep(ctx, replica.TickInterval) == nil {
+			for errors.Is(err, apierror.ErrRedirect) && wait.Sleep(ctx, replica.TickInterval) == nil {
 				_, err = members[i%len(members)].Propose(ctx, command)
 			}
 			if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/lease"
 )
 
@@ -58,7 +59,7 @@ func (m *Member) ListLeasesByExpiry(ctx context.Context) ([]int64, error) {
 func (m *Member) listLeaseIDs(ctx context.Context) ([]int64, error) {
 	n := m.node.Load()
 	if n == nil {
-		return nil, ErrRedirect
+		return nil, apierror.ErrRedirect
 	}
 	leases := n.machine.Leases().List()
 	deadlines, startTime := make(map[int64]time.Duration, len(leases)), time.Now()

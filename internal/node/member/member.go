@@ -16,13 +16,10 @@ import (
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
-	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/peer/transport"
 )
 
 var (
-	// ErrRedirect is returned only for a request that can never take effect.
-	ErrRedirect = replica.ErrRedirect
 	// ErrRemoved is returned by Err once the cluster has removed this member.
 	ErrRemoved = errors.New("this member was permanently removed from the cluster; delete its data directory before adding it again")
 )

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
@@ -32,7 +33,7 @@ func (m *Member) AcceptUnverifiedDisks(minLog raft.LogEnd) error {
 	if n := m.node.Load(); n != nil {
 		return n.replica.AcceptDisksForLog(minLog)
 	}
-	return ErrRedirect
+	return apierror.ErrRedirect
 }
 
 // GetLoggedAuth returns the auth state that authorizes AcceptUnverifiedDisks, or nil before the data is loaded.

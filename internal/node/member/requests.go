@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -53,7 +54,7 @@ func newCallPool() *sync.Pool {
 func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *call)) (state.Result, LeaseAnswer, error) {
 	n := m.node.Load()
 	if n == nil {
-		return state.Result{}, LeaseAnswer{}, ErrRedirect
+		return state.Result{}, LeaseAnswer{}, apierror.ErrRedirect
 	}
 	c := n.calls.Get().(*call)
 	submit(n.replica, c)
@@ -78,7 +79,7 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 func (m *Member) Propose(ctx context.Context, command state.Command) (state.Result, error) {
 	n := m.node.Load()
 	if n == nil {
-		return state.Result{}, ErrRedirect
+		return state.Result{}, apierror.ErrRedirect
 	}
 	if err := n.checkCommandSize(command); err != nil {
 		return state.Result{}, err
@@ -90,7 +91,7 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 	defer n.growth.release(reserved)
 	result, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Propose(command, c.onResult) })
 	if err != nil {
-		if !errors.Is(err, ErrRedirect) {
+		if !errors.Is(err, apierror.ErrRedirect) {
 			n.failedProposalCount.Add(1)
 		}
 		return result, err
@@ -116,7 +117,7 @@ func (m *Member) RenewLease(id int64, done func(LeaseAnswer, error)) {
 	if n := m.node.Load(); n != nil {
 		n.replica.RenewLease(id, done)
 	} else {
-		done(LeaseAnswer{}, ErrRedirect)
+		done(LeaseAnswer{}, apierror.ErrRedirect)
 	}
 }
 
@@ -125,7 +126,7 @@ func (m *Member) RenewLeaseByDatagram(id int64, done func(LeaseAnswer, error)) {
 	if n := m.node.Load(); n != nil {
 		n.replica.RenewLeaseByDatagram(id, done)
 	} else {
-		done(LeaseAnswer{}, ErrRedirect)
+		done(LeaseAnswer{}, apierror.ErrRedirect)
 	}
 }
 

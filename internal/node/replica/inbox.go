@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -105,7 +106,7 @@ func (r *Replica) Propose(command state.Command, done func(state.Result, error))
 	if r.inbox.pendingProposalBytes.Add(int64(len(command))) > maxPendingProposalBytes {
 		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
 	} else if !r.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
-		r.inbox.finishProposal(request, state.Result{}, ErrRedirect)
+		r.inbox.finishProposal(request, state.Result{}, apierror.ErrRedirect)
 	}
 }
 
@@ -144,7 +145,7 @@ func (r *Replica) submitQuery(request query) {
 	if r.inbox.pendingQueryCount.Add(1) > maxPendingQueries {
 		r.inbox.finishQuery(request, rpctypes.ErrGRPCRequestTooManyRequests)
 	} else if !r.addInput(false, func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
-		r.inbox.finishQuery(request, ErrRedirect)
+		r.inbox.finishQuery(request, apierror.ErrRedirect)
 	}
 }
 

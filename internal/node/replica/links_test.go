@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -51,7 +52,7 @@ func (l *slowLink) runUntil(t *testing.T, elapsed time.Duration) {
 		if r.now >= l.onsetTime {
 			dueAt += l.getDelay(r.now - l.onsetTime)
 			r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) {
-				if errors.Is(err, ErrRedirect) {
+				if errors.Is(err, apierror.ErrRedirect) {
 					l.redirectCount++
 				}
 			}}})

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
@@ -130,7 +131,7 @@ func (r *Replica) sendProposals() {
 		p.outageAt = r.now
 	}
 	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
-		p.failUnsent(func(*batch) bool { return true }, ErrRedirect)
+		p.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	}
 	if r.updateResumeIndex(); !p.hasLeader {
 		return

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -198,7 +199,7 @@ func requireRedirectAtImport(t *testing.T, staleEntryCount uint64, isolationDura
 	r.status.LeaderCommitIndex, r.status.NeedsSnapshot = leaderCommitIndex, true
 	r.updateImport()
 	r.sendProposals()
-	if !errors.Is(writeError, ErrRedirect) {
+	if !errors.Is(writeError, apierror.ErrRedirect) {
 		t.Fatalf("staleEntryCount=%d: the write ended with %v, expected ErrRedirect", staleEntryCount, writeError)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 )
@@ -106,7 +107,7 @@ func (r *Replica) sendQueries() {
 	if r.serving.mode == routing.ModeUnavailable {
 		r.redirectQueries()
 	} else if r.isDiverting() && r.isQuorumSilent() {
-		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind.getSentKind() == queryRead }, ErrRedirect)
+		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind.getSentKind() == queryRead }, apierror.ErrRedirect)
 	}
 	if r.status.Leader == 0 {
 		return
@@ -200,7 +201,7 @@ func (r *Replica) failQueries(cutoff time.Duration, err error) {
 func (r *Replica) redirectQueries() {
 	r.failQueriesIf(func(pending *queryBatch) bool {
 		return !pending.usesDatagrams() && (!pending.isSent || pending.requests[0].kind != queryChange)
-	}, ErrRedirect)
+	}, apierror.ErrRedirect)
 	if r.stopError != nil {
 		r.failQueries(math.MaxInt64, r.stopError)
 	}

@@ -15,9 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -37,10 +35,6 @@ const (
 	// maxStepGap is the most that the time between two steps adds to runningTime.
 	maxStepGap = 5 * TickInterval
 )
-
-// ErrRedirect makes clientv3 send a request again, to its next endpoint. It is
-// returned only for a request that can never take effect.
-var ErrRedirect = status.Error(codes.Unavailable, "there is no connection available")
 
 // Log is the durable log. Append does not block, and sets each entry's Address.
 // It reads no entry's Data after the write is reported as synced.
@@ -334,6 +328,6 @@ func (r *Replica) Stop(err error) {
 	r.drainRequests()
 	r.publishDecision(routing.Decision{Mode: routing.ModeUnavailable, Cause: "stopped", MayRedirect: true, HasNoState: true})
 	r.redirectQueries()
-	r.proposals.failUnsent(func(*batch) bool { return true }, ErrRedirect)
+	r.proposals.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	r.proposals.failSent(func(*batch) bool { return true }, err)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/vfs"
 )
 
@@ -92,12 +93,12 @@ func TestConcurrentReadsUseBoundedDescriptors(t *testing.T) {
 		initialCount := f.memory.Stats().OpenFileCount
 		disk.Set(vfs.DiskFault{Hang: true})
 		var readers sync.WaitGroup
-		for range 2 * MaxReadDescriptors {
+		for range 2 * admission.LogReadDescriptors {
 			readers.Go(func() { f.checkReadable(record) })
 		}
 		synctest.Wait()
-		if count := f.memory.Stats().OpenFileCount - initialCount; count == 0 || count > MaxReadDescriptors {
-			t.Errorf("reads hold %d descriptors, expected 1 to %d", count, MaxReadDescriptors)
+		if count := f.memory.Stats().OpenFileCount - initialCount; count == 0 || count > admission.LogReadDescriptors {
+			t.Errorf("reads hold %d descriptors, expected 1 to %d", count, admission.LogReadDescriptors)
 		}
 		disk.Set(vfs.DiskFault{})
 		readers.Wait()

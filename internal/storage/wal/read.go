@@ -8,16 +8,15 @@ import (
 	"slices"
 	"sync"
 
+	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 const (
 	// maxCachedFiles bounds the descriptors that stay open for reads.
-	maxCachedFiles = 64
+	maxCachedFiles = admission.LogReadDescriptors - maxFileReads
 	// maxFileReads bounds the concurrent reads of files, each of which can hold a descriptor.
 	maxFileReads = 64
-	// MaxReadDescriptors bounds the descriptors that ReadValue uses.
-	MaxReadDescriptors = maxCachedFiles + maxFileReads
 )
 
 // ErrSegmentFreed is returned for an address whose segment was freed: the value

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -14,7 +15,6 @@ import (
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
-	"steadykv.example/steadykv/internal/node/replica"
 )
 
 // defect is a bug in the simulator's wiring of a member, which a check must find. The zero value is none.
@@ -108,7 +108,7 @@ func (p *process) plantWriteDefect(request *write, err error) error {
 	}
 	switch p.options.defect {
 	case defectRedirectAfterTimeout:
-		return replica.ErrRedirect
+		return apierror.ErrRedirect
 	case defectRetryAsNewProposal:
 		p.replica.Propose(request.command, func(state.Result, error) {})
 	}
@@ -147,7 +147,7 @@ func (s gapAsCompactedSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Eve
 }
 
 func (c *proxyCall) plantVerdictDefect(verdict hedging.Verdict) hedging.Verdict {
-	isRefusal := c.options.defect == defectPassFirstRefusal && errors.Is(c.lastErr, replica.ErrRedirect) ||
+	isRefusal := c.options.defect == defectPassFirstRefusal && errors.Is(c.lastErr, apierror.ErrRedirect) ||
 		c.options.defect == defectNewIDAfterFirstRefusal && errors.Is(c.lastErr, requestid.ErrUnknownSession)
 	if isRefusal {
 		return hedging.VerdictRefused

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/node/replica"
 )
 
 // An import makes the outcome of a sent write unknown. A retransmission can delay the message that announces it.
@@ -28,7 +28,7 @@ func TestWriteAtTheEndOfAnIsolationHasAKnownOutcome(t *testing.T) {
 				case !isDone:
 				case err == nil:
 					return
-				case !errors.Is(err, replica.ErrRedirect):
+				case !errors.Is(err, apierror.ErrRedirect):
 					s.fail("scenario", "delay=%v: the write failed with %v", delay, err)
 				case decision.Mode != routing.ModeUnavailable:
 					getOutcome = follower.proposeHashCheck()

@@ -8,12 +8,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/node/replica"
 )
 
 var errUnreadableResponse = status.Error(codes.Unavailable, "the write is committed, but its response cannot be read")
@@ -164,7 +164,7 @@ func (p *process) serveCopy(request *write, command state.Command, reply func(er
 		return
 	}
 	if p.isLocalReadFailure(p.machine.CheckValues(command)) {
-		reply(replica.ErrRedirect)
+		reply(apierror.ErrRedirect)
 		return
 	}
 	p.replica.Propose(command, newCallback(p, func(result state.Result, err error) {

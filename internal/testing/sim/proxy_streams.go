@@ -10,6 +10,7 @@ import (
 
 	"steadykv.example/steadykv/internal/client/watchrelay"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 	"steadykv.example/steadykv/internal/node/replica"
 )
 
@@ -135,7 +136,7 @@ func (r *watchRelay) passRequests() {
 			if c.options.defect == defectMoveWatchWithoutRevision && create.StartRevision <= c.oracle.model.revision {
 				create.StartRevision = 0
 			}
-			if create.StartRevision == c.server.machine.Store().CompactRevision() && !watchrelay.IsResumed(create) {
+			if create.StartRevision == c.server.machine.Store().CompactRevision() && !resume.IsMarked(create) {
 				r.compactedStarts[create.StartRevision] = true
 			}
 			c.stream.Create(create)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -174,7 +175,7 @@ func TestIsolatedMemberRedirectsWritesThatItHeldBack(t *testing.T) {
 		s.runFor(55 * time.Millisecond)
 		getOutcome := follower.proposeHashCheck()
 		s.runFor(50 * time.Millisecond)
-		if _, err := getOutcome(); !errors.Is(err, replica.ErrRedirect) {
+		if _, err := getOutcome(); !errors.Is(err, apierror.ErrRedirect) {
 			s.fail("scenario", "err=%v, expected ErrRedirect", err)
 		}
 	})

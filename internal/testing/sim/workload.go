@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/replica"
@@ -254,7 +255,7 @@ func (s *simulation) checkRefusal(request *write) {
 // between its submission and its answer, so equality with the model implies linearizability.
 func (p *process) finishWrite(request *write, result state.Result, err error) {
 	switch err = p.plantWriteDefect(request, err); {
-	case errors.Is(err, replica.ErrRedirect), errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
+	case errors.Is(err, apierror.ErrRedirect), errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		p.count("write refused")
 		request.isRefused = true
 		p.checkRefusal(request)
