@@ -4,7 +4,7 @@ package version
 import "errors"
 
 // Release is the version of this source tree. `make VERSION=` overrides it.
-var Release = "0.4.0-dev"
+var Release = "0.5.0-dev"
 
 // Cluster is a cluster version. It selects the formats of entries and files, the
 // result of applying a command, and the state hash. It only rises.
@@ -17,8 +17,10 @@ const (
 	Cluster2 Cluster = 2
 	// Cluster3 has the corrections that change a format or a command's result. The changelog lists them.
 	Cluster3 Cluster = 3
+	// Cluster4 has the formats and commands of release 0.5.0. The changelog lists them.
+	Cluster4 Cluster = 4
 	// MaxCluster is the highest version that this release supports.
-	MaxCluster = Cluster3
+	MaxCluster = Cluster4
 )
 
 // ErrUnsupported is wrapped by errors that report a version or command of a later release.

@@ -32,7 +32,7 @@ type Handover struct {
 	// ProgressCount progress requests are unanswered. The last one arrived at MinProgressRevision.
 	ProgressCount       int
 	MinProgressRevision int64
-	// IsProgressSplit means that progress is reported for each watch, not for the whole stream.
+	// IsProgressSplit is set once clientv3 has received a cancellation that it did not request.
 	IsProgressSplit bool
 }
 
