@@ -55,7 +55,7 @@ func requireBinary(t testing.TB, build func() (string, error)) string {
 // buildBinary holds a file lock, because test packages run concurrently. The go
 // command leaves an executable that is up to date untouched.
 func buildBinary(moduleDirectory, mainPackage, name string, flags ...string) (string, error) {
-	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "steadykv").Output()
+	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "steadykv.example/steadykv").Output()
 	if err != nil {
 		return "", fmt.Errorf("locate module steadykv: %w", err)
 	}

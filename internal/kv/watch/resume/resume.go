@@ -35,4 +35,3 @@ type Handover struct {
 	// IsProgressSplit is set once clientv3 has received a cancellation that it did not request.
 	IsProgressSplit bool
 }
-
