@@ -8,12 +8,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // restartWithUnloadedValues returns a revision at which each of keys has a compressible value of largeValueBytes.
-// A restart loads no superseded value, and a checkpoint has only its compressed length.
+// A restart loads no superseded value.
 func (m *testMember) restartWithUnloadedValues(keys ...string) (revision int64) {
 	t := m.t
 	client, value, garbage := newClient(m), strings.Repeat("v", largeValueBytes), make([]byte, 1<<20)
@@ -58,7 +56,6 @@ func TestReadAfterARestartReservesTheUncompressedValue(t *testing.T) {
 }
 
 func TestForwardedReadAfterARestartReservesTheUncompressedValue(t *testing.T) {
-	knownbug.ExpectFailure(t, 726, "the forwarded Range reserved")
 	members := startCluster(t, 3, smallBufferFlag)
 	leader, followers := findLeader(members)
 	m := followers[0]

@@ -15,7 +15,8 @@ import (
 //	versions  entries by key and then newest first; a chain may span chunks
 //	last      the same, and ends the checkpoint
 //
-// An entry is a key, a version and, if the value is not empty, its uvarint address:
+// An entry is a key, a version and, if the value is not empty, its uvarint address. If the kind has
+// chunkHasLengths, the value's uvarint uncompressed length follows, or 0 if that is unknown.
 //
 //	key      uvarint length of the prefix shared with the previous entry's key,
 //	         then the rest as a byte string
@@ -29,7 +30,15 @@ const (
 	chunkStaged
 	chunkVersions
 	chunkLast
+
+	// chunkHasLengths is a flag of chunkVersions and chunkLast, from cluster version 4.
+	chunkHasLengths = 0x80
 )
+
+func readChunkKind(reader *wire.Reader) (kind byte, hasLengths bool) {
+	kind = reader.Byte()
+	return kind &^ chunkHasLengths, kind&chunkHasLengths != 0
+}
 
 // maxVersionChunkBytes bounds the keys that an export loses to one damaged chunk.
 const maxVersionChunkBytes = 32 << 10
@@ -111,6 +120,19 @@ func readVersion(reader *wire.Reader) versionRecord {
 	return record
 }
 
+// readCheckpointVersion reads the part of an entry that follows its key.
+func readCheckpointVersion(reader *wire.Reader, hasLengths bool) versionRecord {
+	record := readVersion(reader)
+	if record.length == 0 {
+		return record
+	}
+	record.address = reader.Uvarint()
+	if hasLengths {
+		record.resident.offset = uint32(min(reader.Uvarint(), maxValueBytes))
+	}
+	return record
+}
+
 // CheckpointWriter encodes a view's index, without values, as a series of chunks.
 type CheckpointWriter struct {
 	view       *View
@@ -121,6 +143,8 @@ type CheckpointWriter struct {
 	unwrittenData []byte
 	cursor        scanCursor
 	keys          keyCodec
+	// kindFlags is 0 or chunkHasLengths.
+	kindFlags byte
 }
 
 // NewCheckpointWriter returns a writer that calls visitValue (unless nil; under
@@ -130,6 +154,9 @@ func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) 
 	v.store.retention.setRevocable(v, false)
 	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
 }
+
+// IncludeValueLengths adds the uncompressed lengths, which only cluster version 4 can load. It must precede AppendChunk.
+func (w *CheckpointWriter) IncludeValueLengths() { w.kindFlags = chunkHasLengths }
 
 // AppendChunk appends the next chunk, of about Config.StepBytes and one key at most. The
 // caller frames and checksums it. If the store is closed meanwhile, the last
@@ -156,11 +183,14 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 		revision = latestRevision
 	}
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
-	destination = append(destination, chunkVersions)
+	destination = append(destination, chunkVersions|w.kindFlags)
 	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
 		destination = appendVersion(w.keys.appendKey(destination, key), version)
 		if version.length > 0 {
 			destination = binary.AppendUvarint(destination, version.address)
+			if w.kindFlags != 0 {
+				destination = binary.AppendUvarint(destination, uint64(x.getUncompressedLength(version)))
+			}
 			if w.visitValue != nil {
 				w.visitValue(version.address, int(version.length))
 			}
@@ -176,7 +206,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 		return append(destination[:start], 0), true
 	}
 	if isLast {
-		destination[start] = chunkLast
+		destination[start] = chunkLast | w.kindFlags
 	}
 	return destination, isLast
 }
@@ -197,7 +227,7 @@ func (s *Store) NewCheckpointLoader() *CheckpointLoader { return &CheckpointLoad
 // after the last one. After an error it can only be closed.
 func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
 	s, reader := l.store, wire.NewReader(chunk)
-	kind := reader.Byte()
+	kind, hasLengths := readChunkKind(reader)
 	switch {
 	case l.isDone || kind < chunkHeader || kind > chunkLast || l.hasHeader == (kind == chunkHeader):
 		reader.Fail("unexpected chunk kind")
@@ -207,7 +237,7 @@ func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
 		s.transfer.staged = append(s.transfer.staged, reader.Raw(reader.Remaining())...)
 	default:
 		for reader.Remaining() > 0 {
-			l.loadEntry(reader)
+			l.loadEntry(reader, hasLengths)
 		}
 	}
 	if err := reader.Finish(); err != nil {
@@ -234,12 +264,9 @@ func (l *CheckpointLoader) loadHeader(reader *wire.Reader) {
 	s.keyIndex.isDeferred, s.timeline.isDeferred = true, true
 }
 
-func (l *CheckpointLoader) loadEntry(reader *wire.Reader) {
+func (l *CheckpointLoader) loadEntry(reader *wire.Reader, hasLengths bool) {
 	isNewKey := l.keys.readKey(reader)
-	record := readVersion(reader)
-	if record.length > 0 {
-		record.address = reader.Uvarint()
-	}
+	record := readCheckpointVersion(reader, hasLengths)
 	switch {
 	case reader.Err() != nil:
 	case isNewKey:

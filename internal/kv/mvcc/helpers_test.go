@@ -70,9 +70,14 @@ func (s testStore) trim() {
 	}
 }
 
-func writeCheckpoint(view *View) (chunks [][]byte) {
+func writeCheckpoint(view *View) [][]byte {
 	defer view.Close()
 	writer := view.NewCheckpointWriter(nil)
+	writer.IncludeValueLengths()
+	return listChunks(writer)
+}
+
+func listChunks(writer *CheckpointWriter) (chunks [][]byte) {
 	for {
 		chunk, isLast := writer.AppendChunk(nil)
 		if chunks = append(chunks, chunk); isLast {
@@ -84,10 +89,23 @@ func writeCheckpoint(view *View) (chunks [][]byte) {
 // restart returns a store loaded from a checkpoint of s.
 func (s testStore) restart(t testing.TB) testStore {
 	t.Helper()
+	return s.loadCheckpoint(t, writeCheckpoint(s.OpenView()))
+}
+
+// restartWithoutLengths is restart with a checkpoint of cluster version 3.
+func (s testStore) restartWithoutLengths(t testing.TB) testStore {
+	t.Helper()
+	view := s.OpenView()
+	defer view.Close()
+	return s.loadCheckpoint(t, listChunks(view.NewCheckpointWriter(nil)))
+}
+
+func (s testStore) loadCheckpoint(t testing.TB, chunks [][]byte) testStore {
+	t.Helper()
 	store := New(s.config)
 	t.Cleanup(store.Close)
 	loader := store.NewCheckpointLoader()
-	for _, chunk := range writeCheckpoint(s.OpenView()) {
+	for _, chunk := range chunks {
 		_, err := loader.LoadChunk(chunk)
 		requireNoError(t, err)
 	}

@@ -43,7 +43,7 @@ func (c *CheckpointSalvager) SkipChunks() {
 // LoadChunk loads the next intact chunk. It ignores those that hold no versions.
 func (c *CheckpointSalvager) LoadChunk(chunk []byte) {
 	reader := wire.NewReader(chunk)
-	kind := reader.Byte()
+	kind, hasLengths := readChunkKind(reader)
 	if kind <= chunkStaged && c.lastKey == nil {
 		c.isInGap = false // the damage precedes all versions
 	}
@@ -51,7 +51,7 @@ func (c *CheckpointSalvager) LoadChunk(chunk []byte) {
 		return
 	}
 	for reader.Remaining() > 0 {
-		c.loadEntry(reader)
+		c.loadEntry(reader, hasLengths)
 	}
 	if reader.Err() != nil {
 		c.SkipChunks()
@@ -59,7 +59,7 @@ func (c *CheckpointSalvager) LoadChunk(chunk []byte) {
 	c.isDone = kind == chunkLast
 }
 
-func (c *CheckpointSalvager) loadEntry(reader *wire.Reader) {
+func (c *CheckpointSalvager) loadEntry(reader *wire.Reader, hasLengths bool) {
 	// The first key after a gap may have had newer versions in it. In a checkpoint of
 	// release 0.2.0, a chunk's keys can also share a prefix with the previous chunk's.
 	isLatest := len(c.keys.key) > 0 || !c.isInGap
@@ -68,10 +68,7 @@ func (c *CheckpointSalvager) loadEntry(reader *wire.Reader) {
 	} else {
 		isLatest = c.keys.readKey(reader) && isLatest
 	}
-	record := readVersion(reader)
-	if record.length > 0 {
-		record.address = reader.Uvarint()
-	}
+	record := readCheckpointVersion(reader, hasLengths)
 	c.revision = max(c.revision, record.modRevision)
 	if !isLatest || reader.Err() != nil || bytes.Compare(c.keys.key, c.lastKey) <= 0 {
 		return

@@ -6,8 +6,8 @@ import (
 )
 
 // Memory is reserved, and pages are sized, by the uncompressed length of values. A version keeps that
-// length while its value is only on the disk. A checkpoint lacks it, so the first read of a value after a
-// restart is planned with the stored length. It checks its size again before it decompresses anything.
+// length while its value is only on the disk. Checkpoints before cluster version 4 lack it, so the first
+// read of such a value is planned with the stored length. It checks its size again before it decompresses anything.
 
 // getValueLength returns the uncompressed length of a value that is not resident, or 0 if that is unknown.
 func (v *versionRecord) getValueLength() uint32 {
@@ -15,6 +15,14 @@ func (v *versionRecord) getValueLength() uint32 {
 		return 0
 	}
 	return v.resident.offset
+}
+
+// getUncompressedLength is getValueLength for any version with a value.
+func (x *index) getUncompressedLength(version *versionRecord) uint32 {
+	if stored := x.getResidentValue(version); len(stored) > storedHeaderBytes {
+		return uint32(getDecodedLength(stored))
+	}
+	return version.getValueLength()
 }
 
 func (v *versionRecord) isValueLengthUnknown() bool { return v.needsLoad() && v.getValueLength() == 0 }

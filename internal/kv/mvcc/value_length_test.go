@@ -35,6 +35,18 @@ func forEachUnloadedStore(t *testing.T, check func(t *testing.T, store, referenc
 	}
 	t.Run("evicted", func(t *testing.T) { check(t, evicted, reference) })
 	t.Run("restarted", func(t *testing.T) { check(t, reference.restart(t), reference) })
+	t.Run("restarted without lengths", func(t *testing.T) { check(t, reference.restartWithoutLengths(t), reference) })
+}
+
+func TestCheckpointKeepsTheLengthsOfUnreadValues(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.mustApply(t, makePut("key/0", strings.Repeat("v", compressibleValueBytes)))
+	for restartCount := 1; restartCount <= 2; restartCount++ {
+		store = store.restart(t)
+		if measuredBytes := store.MeasureRange(nil, newPrefixRequest()).MemoryBytes; measuredBytes < compressibleValueBytes {
+			t.Errorf("restartCount=%d: measured %d bytes, expected at least %d", restartCount, measuredBytes, compressibleValueBytes)
+		}
+	}
 }
 
 func newPrefixRequest() *pb.RangeRequest {

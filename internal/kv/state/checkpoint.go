@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -34,10 +35,11 @@ func (m *Machine) NewCheckpointWriter(visitValue func(address uint64, length int
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	view := m.store.OpenView()
-	return &CheckpointWriter{
-		capture: m.captureLocked(), transferProgress: m.appendTransferProgress(nil),
-		view: view, keys: view.NewCheckpointWriter(visitValue),
+	keys := view.NewCheckpointWriter(visitValue)
+	if m.ClusterVersion() >= version.Cluster4 {
+		keys.IncludeValueLengths()
 	}
+	return &CheckpointWriter{capture: m.captureLocked(), transferProgress: m.appendTransferProgress(nil), view: view, keys: keys}
 }
 
 // Position returns the last entry that the checkpoint includes.

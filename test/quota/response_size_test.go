@@ -9,13 +9,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
-// A restart loads no superseded value, and a checkpoint has only its compressed length.
+// A restart loads no superseded value.
 func TestWriteWithOversizedResponseIsRefusedAfterARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, 726, "was committed, but its response is too large")
 	f := startFixture(t, []machine{{memoryBytes: 1 << 30}})
 	putValue := func(key, value string) (revision int64) {
 		response, err := f.client.Put(harness.NewContext(t), key, value)
