@@ -49,11 +49,7 @@ func TestRebalancingKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 
 func TestSlowMemberKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 	t.Parallel()
-	expectStaticWatchesOnSlowMember(t)
-}
-
-func expectStaticWatchesOnSlowMember(t *testing.T, flags ...string) {
-	cluster := startCluster(t, harness.NewFaultOptions(3, append(flags, formatJWTFlag(t))...))
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
 	cluster.SetFault(cluster.ListOthers(leader)[0], harness.Fault{Link: transport.LinkFault{Delay: 130 * time.Millisecond}})
 	expectEventsDuring(t, 8*time.Second, leader, watches)
@@ -131,32 +127,21 @@ func TestWatchesWithPasswordButNoLoginProofLeaveCutOffMember(t *testing.T) {
 	expectEvent(t, leader, watches)
 }
 
-func TestSlowMemberKeepsWatchesWithExpiredStaticTokensInVersion1(t *testing.T) {
-	t.Parallel()
-	knownbug.AllowFailure(t, 689, "invalid auth token")
-	expectStaticWatchesOnSlowMember(t, "--max-cluster-version=1")
-}
-
 func TestSlowMemberMovesWatchesOfClientsThatGetNoLoginProof(t *testing.T) {
 	t.Parallel()
-	for apiVersion, clusterVersion := range map[string]string{"3.4": "3", "3.7": "1"} {
-		t.Run(apiVersion, func(t *testing.T) {
-			t.Parallel()
-			cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), "--max-cluster-version="+clusterVersion))
-			slow := cluster.ListOthers(findLeaderAsRoot(t, cluster))[0]
-			conn := connect(t, cluster, slices.Index(cluster.Members, slow))
-			stream, err := pb.NewWatchClient(conn).Watch(metadata.AppendToOutgoingContext(logIn(t, conn, "root"), rpctypes.MetadataClientAPIVersionKey, apiVersion))
-			harness.RequireNoError(t, err)
-			harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
-			_, err = stream.Recv()
-			harness.RequireNoError(t, err)
-			cluster.SetFault(slow, harness.Fault{Link: transport.LinkFault{Delay: 130 * time.Millisecond}})
-			for err == nil { // Progress precedes the end.
-				_, err = stream.Recv()
-			}
-			if status.Code(err) != codes.Unavailable {
-				t.Fatalf("the stream ended with %v, expected Unavailable", err)
-			}
-		})
+	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
+	slow := cluster.ListOthers(findLeaderAsRoot(t, cluster))[0]
+	conn := connect(t, cluster, slices.Index(cluster.Members, slow))
+	stream, err := pb.NewWatchClient(conn).Watch(metadata.AppendToOutgoingContext(logIn(t, conn, "root"), rpctypes.MetadataClientAPIVersionKey, "3.4"))
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+	_, err = stream.Recv()
+	harness.RequireNoError(t, err)
+	cluster.SetFault(slow, harness.Fault{Link: transport.LinkFault{Delay: 130 * time.Millisecond}})
+	for err == nil { // Progress precedes the end.
+		_, err = stream.Recv()
+	}
+	if status.Code(err) != codes.Unavailable {
+		t.Fatalf("the stream ended with %v, expected Unavailable", err)
 	}
 }

@@ -258,8 +258,7 @@ func checkOldWatchEndsAsCompacted(t *testing.T, restoreFlags []string) {
 
 func TestMembersWithDifferentDataDoNotFormACluster(t *testing.T) {
 	t.Parallel()
-	// The earlier release reads only backups of its cluster version.
-	source := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=2"}})
+	source := harness.StartCluster(t, harness.Options{})
 	putKey(t, source.NewClient(), "first")
 	first := saveSnapshot(t, source)
 	putKey(t, source.NewClient(), "second")
@@ -267,10 +266,6 @@ func TestMembersWithDifferentDataDoNotFormACluster(t *testing.T) {
 		"another file": func(members []*harness.Member) { restoreMembers(t, saveSnapshot(t, source), members) },
 		"another bump": func(members []*harness.Member) {
 			restoreMembers(t, first, members, "--bump-revision=1", "--mark-compacted")
-		},
-		"another release": func(members []*harness.Member) {
-			harness.RunCommand(t, exec.Command(harness.Releases[1].Build(t), "snapshot", "restore", first,
-				"--data-dir", members[0].DataDirectory, "--name", members[0].Name, "--initial-cluster", members[0].InitialCluster))
 		},
 		"no file": func([]*harness.Member) {},
 	} {

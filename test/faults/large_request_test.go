@@ -3,7 +3,6 @@ package faults
 import (
 	"bytes"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
@@ -38,26 +36,16 @@ func buildNestedTxn(groupCount int) *pb.TxnRequest {
 	return &pb.TxnRequest{Success: []*pb.RequestOp{put}, Failure: slices.Repeat([]*pb.RequestOp{operation}, groupCount)}
 }
 
-// The request has 9.7 MB, and its log entry exceeds release 0.2.0's messages of 16 MiB.
-func TestTxnThatGrowsInTheLogIsReplicatedOrRefused(t *testing.T) {
-	for clusterVersion, expected := range map[version.Cluster]error{version.Cluster1: rpctypes.ErrGRPCRequestTooLarge, version.MaxCluster: nil} {
-		t.Run(fmt.Sprintf("version %d", clusterVersion), func(t *testing.T) {
-			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{
-				"--max-request-bytes=10485760", "--max-txn-ops=4096", fmt.Sprintf("--max-cluster-version=%d", clusterVersion),
-			}})
-			if expected == nil {
-				waitForCurrentVersion(cluster)
-			}
-			followers := cluster.ListOthers(cluster.WaitForLeader())
-			followers[0].Kill()
-			client := cluster.NewClient(followers[1])
-			if _, err := pb.NewKVClient(client.ActiveConnection()).Txn(harness.NewContext(t), buildNestedTxn(1390)); !errors.Is(err, expected) {
-				t.Fatalf("Txn returned %v, expected %v", err, expected)
-			}
-			_, err := client.Put(harness.NewContext(t), "next", "")
-			harness.RequireNoError(t, err)
-		})
-	}
+// The request has 9.7 MB, and its log entry exceeds 16 MiB.
+func TestTxnThatGrowsInTheLogIsReplicated(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-request-bytes=10485760", "--max-txn-ops=4096"}})
+	followers := cluster.ListOthers(cluster.WaitForLeader())
+	followers[0].Kill()
+	client := cluster.NewClient(followers[1])
+	_, err := pb.NewKVClient(client.ActiveConnection()).Txn(harness.NewContext(t), buildNestedTxn(1390))
+	harness.RequireNoError(t, err)
+	_, err = client.Put(harness.NewContext(t), "next", "")
+	harness.RequireNoError(t, err)
 }
 
 func TestLargestValueIsReplicatedStoredTransferredAndRestored(t *testing.T) {
@@ -127,17 +115,4 @@ func TestSoleMemberServesUntilAnAddedVoterHasTheData(t *testing.T) {
 	harness.RequireNoError(t, err)
 	cluster.StartMembers(added)
 	cluster.WaitForStatus(added, "becomes a voter", func(status harness.Status) bool { return !status.IsLearner && status.Revision == 2 })
-}
-
-// Under cluster version 1, the addition commits only after the added voter has started.
-func TestUncommittedSecondVoterIsInTheMemberAddResponse(t *testing.T) {
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=1"}})
-	client := cluster.NewClient()
-	added, err := cluster.NewMember()
-	harness.RequireNoError(t, err)
-	response, err := client.MemberAdd(harness.NewContext(t), []string{added.PeerURL})
-	if harness.RequireNoError(t, err); len(response.Members) != 2 {
-		t.Fatalf("MemberAdd returned the members %v, expected two", response.Members)
-	}
-	cluster.StartMembers(added)
 }

@@ -90,24 +90,6 @@ func TestReplacedMachineThatReturnsCannotLoseWrites(t *testing.T) {
 	}
 }
 
-func TestReplacedMachineThatReturnsCannotLoseWritesInClusterVersion1(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.NewFaultOptions(3, "--max-cluster-version=1"))
-	replacement, lagging, current := cluster.Members[0], cluster.Members[1], cluster.Members[2]
-	waitForVerifiedDisks(cluster, cluster.Members...)
-	replacement.Kill()
-	oldMachine := detachMachine(t, cluster, replacement)
-	cluster.StartMembers(replacement)
-	lagging.Kill()
-	putKey(t, cluster, "acknowledged", current)
-	cluster.Kill()
-
-	startWithoutWaiting(t, oldMachine, lagging)
-	requireNoLeader(t, cluster, oldMachine, lagging)
-	cluster.StartMembers(current)
-	requireKey(t, cluster, "acknowledged", current, lagging, oldMachine)
-}
-
 func TestReplacedMachineThatKeepsRunningCannotSplitCluster(t *testing.T) {
 	for _, memberCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("%d members", memberCount), func(t *testing.T) {

@@ -6,8 +6,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/wire"
@@ -68,18 +66,6 @@ func TestCopiesOfAWriteGetOneOutcomeOnEveryMemberAndAfterRestarts(t *testing.T) 
 			if !errors.Is(outcome, write.outcome) || !proto.Equal(actual, write.expected) {
 				t.Errorf("member %d answers %v with %v and %v, expected %v and %v", memberIndex, write.request, actual, outcome, write.expected, write.outcome)
 			}
-		}
-	}
-}
-
-func TestRequestIDsNeedClusterVersion2(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.NewFaultOptions(1, "--max-cluster-version=1"))
-	put, err := proto.MarshalOptions{}.MarshalAppend(requestid.AppendID(nil, requestid.ID{}), &pb.PutRequest{Key: []byte("key")})
-	harness.RequireNoError(t, err)
-	for method, request := range map[string][]byte{requestid.OpenMethod: openRequest, requestid.FormatWriteMethod(pb.KV_Put_FullMethodName): put} {
-		if _, err := invokeEncoded(t, cluster, cluster.Members[0], method, request); status.Code(err) != codes.Unimplemented {
-			t.Errorf("%s returned %v, expected Unimplemented", method, err)
 		}
 	}
 }

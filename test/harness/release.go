@@ -11,7 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 )
 
-// Release is an earlier release that this one runs beside.
+// Release is an earlier release, whose data this one opens.
 type Release struct {
 	// Name is what the release reports as its version.
 	Name       string
@@ -19,8 +19,12 @@ type Release struct {
 	build      func() (string, error)
 }
 
-// Releases has every earlier release, oldest first.
-var Releases = []Release{newRelease("0.2.0", "1ec615f", version.Cluster1), newRelease("0.3.0-dev", "04687cf", version.Cluster2)}
+var (
+	// PreviousRelease is the only earlier release that this one runs beside.
+	PreviousRelease = newRelease("0.4.0", "ce72930", version.Cluster3)
+	// Releases has every earlier release, oldest first.
+	Releases = []Release{newRelease("0.2.0", "1ec615f", version.Cluster1), newRelease("0.3.0-dev", "04687cf", version.Cluster2), PreviousRelease}
+)
 
 func newRelease(name, commit string, maxCluster version.Cluster) Release {
 	return Release{name, maxCluster, sync.OnceValues(func() (string, error) { return buildRelease(name, commit) })}
@@ -33,7 +37,7 @@ mkdir -p "$(dirname "$output")"
 source_directory=$(mktemp -d "$output.XXXXXX")
 trap 'rm -rf "$source_directory"' EXIT
 git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -x -C "$source_directory"
-go build -C "$source_directory" -buildvcs=false -ldflags "-X main.version=$release" ./cmd/steadykv
+go build -C "$source_directory" -buildvcs=false -ldflags "-X main.version=$release -X steadykv/internal/version.Release=$release" ./cmd/steadykv
 mv "$source_directory/steadykv" "$output"`
 
 func buildRelease(name, commit string) (string, error) {
@@ -53,6 +57,3 @@ func buildRelease(name, commit string) (string, error) {
 
 // Build returns the path of the release's steadykv, built from the git history.
 func (r Release) Build(t testing.TB) string { return requireBinary(t, r.build) }
-
-// BuildPreviousRelease returns the path of release 0.2.0, the last one without cluster versions.
-func BuildPreviousRelease(t testing.TB) string { return Releases[0].Build(t) }

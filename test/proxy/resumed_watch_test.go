@@ -11,10 +11,6 @@ import (
 
 func TestWatchThatMovesAtCompactRevisionKeepsPreviousValue(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3)
-	checkWatchMoveAtCompactRevision(t, cluster, proxy)
-}
-
-func checkWatchMoveAtCompactRevision(t *testing.T, cluster *harness.Cluster, proxy *harness.Member) {
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
 	requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte("first")}))
 	stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("key"), PrevKv: true})

@@ -115,14 +115,16 @@ func requireGolden(t *testing.T, path, actual string) {
 
 // runWithArchives calls test with an unpacked copy of each release's archive, and a stopped cluster of one.
 func runWithArchives(t *testing.T, test func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster)) {
-	runWithReleases(t, func(t *testing.T, release harness.Release) {
-		archive, err := zip.OpenReader(filepath.Join("testdata", release.Name+".zip"))
-		harness.RequireNoError(t, err)
-		defer archive.Close()
-		root := t.TempDir()
-		harness.RequireNoError(t, os.CopyFS(root, archive))
-		test(t, release, root, harness.NewCluster(t, harness.Options{}))
-	})
+	for _, release := range harness.Releases {
+		t.Run(release.Name, func(t *testing.T) {
+			archive, err := zip.OpenReader(filepath.Join("testdata", release.Name+".zip"))
+			harness.RequireNoError(t, err)
+			defer archive.Close()
+			root := t.TempDir()
+			harness.RequireNoError(t, os.CopyFS(root, archive))
+			test(t, release, root, harness.NewCluster(t, harness.Options{}))
+		})
+	}
 }
 
 // readSingleFile returns the path and content of the single file in directory.
@@ -248,8 +250,8 @@ func TestRecordPreviousRelease(t *testing.T) {
 	if !*shouldRecord {
 		t.Skip("-record is not set")
 	}
-	release := harness.Releases[len(harness.Releases)-1]
-	u := startRelease(t, release, harness.Options{MemberCount: 2, Arguments: []string{"--max-log-bytes=65536", "--segment-bytes=262144", "--bcrypt-cost=4"}})
+	release := harness.PreviousRelease
+	u := startPreviousRelease(t, harness.Options{MemberCount: 2, Arguments: []string{"--max-log-bytes=65536", "--segment-bytes=262144", "--bcrypt-cost=4"}})
 	member, root, ctx := u.Members[0], t.TempDir(), harness.NewContext(t)
 	client := u.NewClient()
 	held, err := client.Grant(ctx, goldenTTL)

@@ -8,8 +8,8 @@ import (
 )
 
 // Only the wiped directory has the founder's peer URL, because the other two members joined after the founder's removal.
-func TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder(t *testing.T) {
-	u, members := replaceFounderUnderEarlierRelease(t, 3)
+func TestWipedMemberRejoinsAfterPreviousReleaseReplacedFounder(t *testing.T) {
+	u, members := replaceFounderUnderPreviousRelease(t, 3)
 	for _, member := range members {
 		u.restartWithBinary(member, u.current)
 	}
@@ -18,9 +18,9 @@ func TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder(t *testing.T) {
 	u.StartMembers(wiped)
 }
 
-// replaceFounderUnderEarlierRelease returns memberCount running voters, whose flags for the next start list them as founders.
-func replaceFounderUnderEarlierRelease(t *testing.T, memberCount int) (*upgrade, []*harness.Member) {
-	u := startRelease(t, harness.Releases[1], harness.Options{})
+// replaceFounderUnderPreviousRelease returns memberCount running voters, whose flags for the next start list them as founders.
+func replaceFounderUnderPreviousRelease(t *testing.T, memberCount int) (*upgrade, []*harness.Member) {
+	u := startPreviousRelease(t, harness.Options{})
 	founder := u.Members[0]
 	members := []*harness.Member{founder}
 	for range memberCount {

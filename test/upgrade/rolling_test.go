@@ -31,26 +31,15 @@ type upgrade struct {
 }
 
 func startPreviousRelease(t *testing.T, options harness.Options) *upgrade {
-	return startRelease(t, harness.Releases[0], options)
-}
-
-func startRelease(t *testing.T, release harness.Release, options harness.Options) *upgrade {
-	u := &upgrade{t: t, previous: release.Build(t), current: harness.BuildSteadykv(t)}
+	u := &upgrade{t: t, previous: harness.PreviousRelease.Build(t), current: harness.BuildSteadykv(t)}
 	options.ConfigureMember = func(member *harness.Member) { member.Binary = u.previous }
 	u.Cluster = harness.StartCluster(t, options)
 	for _, member := range u.Members {
-		// Release 0.2.0 reports no cluster version.
 		u.WaitForStatus(member, "has the release's cluster version", func(status harness.Status) bool {
-			return max(status.ClusterVersion, version.Cluster1) == release.MaxCluster
+			return status.ClusterVersion == harness.PreviousRelease.MaxCluster
 		})
 	}
 	return u
-}
-
-func runWithReleases(t *testing.T, test func(t *testing.T, release harness.Release)) {
-	for _, release := range harness.Releases {
-		t.Run(release.Name, func(t *testing.T) { test(t, release) })
-	}
 }
 
 func formatHoldFlag(release harness.Release) string { return fmt.Sprint(holdFlag, release.MaxCluster) }
@@ -108,11 +97,8 @@ func readDataFiles(t *testing.T, member *harness.Member) map[string]string {
 }
 
 func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
-	runWithReleases(t, checkRollingUpgradeWithRollbackFailsNoWrite)
-}
-
-func checkRollingUpgradeWithRollbackFailsNoWrite(t *testing.T, release harness.Release) {
-	u := startRelease(t, release, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
+	release := harness.PreviousRelease
+	u := startPreviousRelease(t, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
 	load := workload.Start(t, u.Cluster, workload.Options{RequiresEveryWrite: true})
 	roll := func(member *harness.Member, binary string) {
 		u.restartWithBinary(member, binary)
@@ -142,8 +128,8 @@ func checkRollingUpgradeWithRollbackFailsNoWrite(t *testing.T, release harness.R
 	u.requireNoRepair()
 
 	for path, expected := range map[string][]string{
-		"/version": {`"steadykv":"` + version.Release + `"`, `"steadykv_cluster":"3"`},
-		"/metrics": {`steadykv_release{release="` + version.Release + `"} 1`, "steadykv_cluster_version 3"},
+		"/version": {`"steadykv":"` + version.Release + `"`, fmt.Sprintf(`"steadykv_cluster":"%d"`, version.MaxCluster)},
+		"/metrics": {`steadykv_release{release="` + version.Release + `"} 1`, fmt.Sprint("steadykv_cluster_version ", version.MaxCluster)},
 	} {
 		for _, text := range expected {
 			if !strings.Contains(string(u.GetHTTP(order[0], path)), text) {
@@ -154,11 +140,8 @@ func checkRollingUpgradeWithRollbackFailsNoWrite(t *testing.T, release harness.R
 }
 
 func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
-	runWithReleases(t, checkHeldClusterReturnsToPreviousRelease)
-}
-
-func checkHeldClusterReturnsToPreviousRelease(t *testing.T, release harness.Release) {
-	u := startRelease(t, release, harness.NewFaultOptions(3))
+	release := harness.PreviousRelease
+	u := startPreviousRelease(t, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{})
 	for _, member := range u.Members {
 		u.restartWithBinary(member, u.current, formatHoldFlag(release))
@@ -183,11 +166,7 @@ func checkHeldClusterReturnsToPreviousRelease(t *testing.T, release harness.Rele
 }
 
 func TestEachReleaseImportsFromTheOther(t *testing.T) {
-	runWithReleases(t, checkEachReleaseImportsFromTheOther)
-}
-
-func checkEachReleaseImportsFromTheOther(t *testing.T, release harness.Release) {
-	u := startRelease(t, release, harness.NewFaultOptions(3))
+	u := startPreviousRelease(t, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{DisablesCompaction: true})
 	replace := func(member *harness.Member, binary string) {
 		load.Fill(10, 64<<10)
@@ -212,7 +191,7 @@ func TestDeadMemberPreventsRiseUntilItIsRemoved(t *testing.T) {
 		u.restartWithBinary(member, u.current)
 	}
 	dead.Kill()
-	u.waitForStatusOutput(fmt.Sprintf("stays 1: %s does not answer.*etcdctl member remove %x", dead.Name, id))
+	u.waitForStatusOutput(fmt.Sprintf("stays 3: %s does not answer.*etcdctl member remove %x", dead.Name, id))
 	harness.RunCommand(t, u.NewEtcdctl("--endpoints="+others[0].ClientURL, "member", "remove", fmt.Sprintf("%x", id)))
 	u.waitForRise(others...)
 }
@@ -234,7 +213,7 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 	u.stopForBinary(returning, u.previous)
 	before := readDataFiles(t, returning)
 	harness.RequireNoError(t, returning.Start())
-	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, fmt.Sprint("newer format: version ", version.MaxCluster)) == 0 {
+	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, "format version 4 is not supported") == 0 {
 		t.Fatalf("the previous release did not refuse a directory of version %d: %v", version.MaxCluster, err)
 	}
 	if !maps.Equal(before, readDataFiles(t, returning)) {
@@ -249,30 +228,6 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 		t.Errorf("the previous release has the status %+v, expected no progress from index %d", status, initial.AppliedIndex)
 	}
 	u.restartWithBinary(returning, u.current)
-	load.Finish()
-	u.requireNoRepair()
-}
-
-func TestReleaseOfVersion2ChangesNothingAfterTheRise(t *testing.T) {
-	u := startRelease(t, harness.Releases[1], harness.NewFaultOptions(3))
-	load := workload.Start(t, u.Cluster, workload.Options{})
-	for _, member := range u.Members {
-		u.restartWithBinary(member, u.current)
-	}
-	u.waitForRise(u.Members...)
-	load.WaitForWrites(progressWrites)
-	returning := u.Members[0]
-	u.stopForBinary(returning, u.previous)
-	before := readDataFiles(t, returning)
-	harness.RequireNoError(t, returning.Start())
-	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, "format version 3 is not supported") == 0 {
-		t.Fatalf("the release did not refuse a directory of version 3: %v", err)
-	}
-	if !maps.Equal(before, readDataFiles(t, returning)) {
-		t.Error("the release changed a directory that it refused")
-	}
-	returning.Binary = u.current
-	u.StartMembers(returning)
 	load.Finish()
 	u.requireNoRepair()
 }

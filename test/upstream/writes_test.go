@@ -77,12 +77,10 @@ func TestFaultOfThePrimaryFailsNoWriteAndRepeatsNone(t *testing.T) {
 
 func TestLostResponseIsRebuiltOrReportedAsUnknown(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]harness.Options{
-		"version 2": {MemberCount: 3}, "version 1": {MemberCount: 3, Arguments: []string{"--max-cluster-version=1"}}, "etcd": {MemberCount: 3, UseEtcd: true},
-	} {
+	for name, options := range map[string]harness.Options{"steadykv": {MemberCount: 3}, "etcd": {MemberCount: 3, UseEtcd: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, hasRequestIDs := harness.StartCluster(t, options), name == "version 2"
+			cluster, hasRequestIDs := harness.StartCluster(t, options), !options.UseEtcd
 			c := connectClient(t, cluster)
 			if hasRequestIDs {
 				c.waitForRequestIDs()
@@ -183,19 +181,6 @@ func TestEvictedSessionIsReplacedAndMalformedWriteIsAnswered(t *testing.T) {
 	if _, err := c.Call(ctx, upstream.Request{Method: pb.KV_Put_FullMethodName, Body: []byte{0x0a}}); status.Code(err) != codes.Internal {
 		t.Errorf("a malformed put returned %v, expected Internal", err)
 	}
-}
-
-func TestRiseOfTheClusterVersionIsNoticed(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=1"}})
-	c, member := connectClient(t, cluster), cluster.Members[0]
-	if c.requirePut("key"); c.GetStatistics().HasRequestIDs {
-		t.Fatal("HasRequestIDs is true under cluster version 1")
-	}
-	harness.RequireNoError(t, member.Terminate(harness.Timeout))
-	member.Arguments = append(member.Arguments, "--max-cluster-version=2")
-	cluster.StartMembers(member)
-	c.waitForRequestIDs()
 }
 
 // An API server's calls all arrive on one connection.

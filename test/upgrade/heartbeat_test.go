@@ -7,23 +7,20 @@ import (
 	"testing"
 	"time"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
-// A leader change can end the bug, because the upgraded member may win.
-func TestFollowerWithDefaultTimeoutsIsHealthyBesideEarlierRelease(t *testing.T) {
-	knownbug.AllowFailure(t, 721, "the follower reported no leader")
-	checkHealthWithDefaultTimeouts(t, harness.Releases[1].Build(t), 15*time.Second)
+func TestFollowerWithDefaultTimeoutsIsHealthyBesidePreviousRelease(t *testing.T) {
+	checkHealthWithDefaultTimeouts(t, harness.PreviousRelease.Build(t))
 }
 
 func TestFollowerWithDefaultTimeoutsIsHealthyBesideThisRelease(t *testing.T) {
-	checkHealthWithDefaultTimeouts(t, harness.BuildSteadykv(t), harness.Timeout)
+	checkHealthWithDefaultTimeouts(t, harness.BuildSteadykv(t))
 }
 
-// checkHealthWithDefaultTimeouts requires a series of successful /health checks within timeout,
+// checkHealthWithDefaultTimeouts requires a series of successful /health checks within harness.Timeout,
 // from a follower whose peers run peerBinary with raised timeouts.
-func checkHealthWithDefaultTimeouts(t *testing.T, peerBinary string, timeout time.Duration) {
+func checkHealthWithDefaultTimeouts(t *testing.T, peerBinary string) {
 	const (
 		// Each check is a read, which causes heartbeats, so a short checkInterval would hide the leader's interval.
 		checkInterval        = 430 * time.Millisecond
@@ -39,7 +36,7 @@ func checkHealthWithDefaultTimeouts(t *testing.T, peerBinary string, timeout tim
 	follower.Arguments = slices.DeleteFunc(follower.Arguments, func(flag string) bool { return slices.Contains(raisedFlags, flag) })
 	cluster.StartMembers(follower)
 
-	deadline := time.Now().Add(timeout)
+	deadline := time.Now().Add(harness.Timeout)
 	for checkCount, successCount, noLeaderCount := 1, 0, 0; successCount < requiredSuccessCount; checkCount++ {
 		time.Sleep(checkInterval)
 		_, err := follower.Request(harness.NewContext(t), http.MethodGet, "/health", nil)
@@ -55,7 +52,7 @@ func checkHealthWithDefaultTimeouts(t *testing.T, peerBinary string, timeout tim
 			if noLeaderCount > 0 {
 				t.Errorf("the follower reported no leader in %d of %d checks", noLeaderCount, checkCount)
 			}
-			t.Fatalf("/health did not pass %d consecutive checks within %v: %v", requiredSuccessCount, timeout, err)
+			t.Fatalf("/health did not pass %d consecutive checks within %v: %v", requiredSuccessCount, harness.Timeout, err)
 		}
 	}
 }
