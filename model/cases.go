@@ -1,7 +1,5 @@
 package main
 
-import "slices"
-
 // weakness weakens one rule or drops one assumption. The name of its case describes it.
 type weakness uint8
 
@@ -27,10 +25,6 @@ const (
 	demotionKeepsStatus
 	demoteByLaggingCommit
 	passedMarkerVerifies
-
-	promoteOnDelayedReport
-	countDelayedReport
-	countEarlierPromotion
 
 	noTokens
 	markerBesideToken
@@ -91,7 +85,6 @@ var quickCases = []checkCase{
 	{"3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, operator: acceptOld, checksImports: true, checksLiveness: true}},
 	{"3 voters, operator and 3 elections", findingNone, parameters{voters: 3, elections: 3, entries: 3, operator: acceptOld, checksImports: true}},
 	{"3 voters, operator with an unverified copy", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy, checksImports: true}},
-	{"3 voters, tags", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: taggedFaults, hasTags: true}},
 	{"3 voters, a former leader's vote", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
 	{"3 voters, 2 former leaders' votes", findingNone, parameters{voters: 3, elections: 2, entries: 4, hasFormerLeaderVotes: true}},
 	{"5 voters", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
@@ -107,7 +100,6 @@ var quickCases = []checkCase{
 var sampledCases = []checkCase{
 	{"sampled: 2 voters", findingNone, parameters{voters: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, hasUnsyncedState: true, hasImports: true, walks: 20_000}},
 	{"sampled: 3 voters", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasUnsyncedState: true, hasImports: true, walks: 20_000}},
-	{"sampled: 3 voters, tags", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: taggedFaults, hasTags: true, hasImports: true, walks: 20_000}},
 	{"sampled: 1 to 4 voters", findingNone, parameters{voters: 2, learners: 2, changes: 3, elections: 3, entries: 10, faults: 3, kinds: allFaults &^ faultCopy, stops: 2, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters, former leaders' votes", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, hasFormerLeaderVotes: true, walks: 20_000}},
@@ -120,7 +112,6 @@ var largeCases = []checkCase{
 	{"large: 5 voters, a token", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: faultCopy, stops: 1}},
 	{"large: 3 voters, 2 faults", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
 	{"large: 5 voters, 2 replacements", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 2, kinds: faultReplacement}},
-	{"large: 3 voters, tags", findingNone, parameters{voters: 3, elections: 2, entries: 4, faults: 1, kinds: faultReplacement, hasTags: true}},
 	{"large: 3 voters, 2 tokens", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 2}},
 	{"large: 3 voters, unsynced state", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasUnsyncedState: true, hasImports: true}},
 	{"large: 3 voters, operator with old disks", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, operator: acceptOld, checksImports: true}},
@@ -156,18 +147,6 @@ var weakenedCases = []checkCase{
 	{"a foreign disk gets a new list and keeps its status", findingLostWrite, parameters{weakened: demotionKeepsStatus, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
 	{"a leader whose commit index lags makes a disk stale", findingBlocked, parameters{weakened: demoteByLaggingCommit, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultPowerLoss, checksLiveness: true}},
 	{"a disk that has passed a marker keeps its status", findingLostWrite, parameters{weakened: passedMarkerVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
-
-	{"no tags are checked", findingLostWrite, parameters{weakened: noGenerationCheck, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement, hasTags: true}},
-	{"a delayed report promotes another tag", findingTwoLeaders, parameters{weakened: promoteOnDelayedReport, voters: 3, elections: 2, entries: 5, faults: 1, kinds: faultReplacement, hasTags: true, firstSteps: append(slices.Clone(promoteOtherTag),
-		"m0.1 learns of a commit and is verified",
-		"m0.0 is stale after the commit of entry 1",
-		"L0 appends the promotion of m0, generation 0",
-		"m0.0 acknowledges entry 2 of L0",
-		"m1.0 acknowledges entry 2 of L0",
-		"m2.0 acknowledges entry 2 of L0, which commits",
-	)}},
-	{"a delayed report counts before the promotion of its tag commits", findingLostWrite, parameters{weakened: countDelayedReport, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement, hasTags: true}},
-	{"a promotion counts although another tag was named since", findingLostWrite, parameters{weakened: countEarlierPromotion, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultReplacement, hasTags: true, firstSteps: promoteOtherTag}},
 
 	{"no tokens", findingBlocked, parameters{weakened: noTokens, voters: 3, stops: 1, checksLiveness: true}},
 	{"the marker stays valid beside a token", findingLostWrite, parameters{weakened: markerBesideToken, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
@@ -237,17 +216,6 @@ var weakenedCases = []checkCase{
 	{"an importer without a leader applies recovery entries to later terms", findingRejectedImport, parameters{weakened: keptRecoveriesExcludeLaterTerms, voters: 3, elections: 3, entries: 3, operator: acceptOld, checksImports: true}},
 }
 
-// promoteOtherTag replaces a machine that keeps running.
-var promoteOtherTag = []string{
-	"m0.1 is an empty disk with a new tag and the generation 1",
-	"m0.1 is stale after the commit of entry 0",
-	"L0 appends the promotion of m0, generation 1",
-	"m0.0 acknowledges entry 1 of L0",
-	"m0.1 receives entry 1 of L0",
-	"m1.0 acknowledges entry 1 of L0",
-	"m2.0 acknowledges entry 1 of L0, which commits",
-}
-
 // commitAfterCopy leaves an old disk that lacks a committed write.
 var commitAfterCopy = []string{
 	"m1.1 is a copy of disk 0 that is behind its marker",
@@ -265,7 +233,6 @@ var exceededCases = []checkCase{
 		"m1.1 is an empty disk with the generations 0 and 1",
 		"m0.1 is a copy of disk 0, for use at any later time",
 	}}},
-	{"limit: a copy has the tag of its original", findingLostWrite, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultCopy, hasTags: true}},
 	{"limit: the operator accepts an old copy", findingLostWrite, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverified}},
 }
 

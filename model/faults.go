@@ -13,7 +13,7 @@ func (m *model) restartProcess(d *disk) {
 // startWithoutMarker starts d, a disk in m.next, with the marker's verdict status.
 func (m *model) startWithoutMarker(d *disk, status diskStatus) {
 	m.restartProcess(d)
-	d.status, d.hasDrawn, d.knownCommit, d.demotionTerm = max(d.status, status), false, 0, 0
+	d.status, d.hasDrawn = max(d.status, status), false
 	d.sync()
 }
 
@@ -83,10 +83,6 @@ func (m *model) visitFaults() {
 			m.visitDiskFaults(i, k)
 		}
 		if !m.canInjectFault(faultReplacement) || s.members[i].diskCount == maxDisks {
-			continue
-		}
-		if m.hasTags {
-			m.addTaggedDisk(i)
 			continue
 		}
 		// An empty disk continues whichever generation it is told of.

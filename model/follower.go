@@ -126,10 +126,7 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 			continue
 		}
 		m.syncBeforeAnswer(b, follower, acknowledgeBeforeSync)
-		if b.acknowledgements[c] = follower.newAcknowledgement(length); follower.demotionTerm == leader.term+1 {
-			// An earlier message of the same process can overtake this one, and replace its status.
-			b.acknowledgements[c].status = statusVerified
-		}
+		b.acknowledgements[c] = follower.newAcknowledgement(length)
 		if m.advanceCommit(c); m.next.campaigns[c].commitLength > leader.commitLength {
 			m.emitStep("m#.# acknowledges entry # of L#, which commits", i, k, length, c)
 		} else if *b != s.members[i] {
@@ -149,7 +146,7 @@ func (m *model) visitDemotion(i, k, c uint8) {
 	}
 	named := b.memberships[committedEntry].getGeneration()
 	isCertain := leader.commitLength > 0 && !d.generations.contains(b.memberships[s.getLastEntry(c)].getGeneration())
-	if m.hasTags || d.generations.contains(named) || !isCertain && m.weakened != demoteByLaggingCommit || !s.hasSpareGenerations() {
+	if d.generations.contains(named) || !isCertain && m.weakened != demoteByLaggingCommit || !s.hasSpareGenerations() {
 		return
 	}
 	nextMember, demoted := m.editDisk(i, k)
@@ -172,15 +169,13 @@ func (m *model) visitVerification(i, k uint8) {
 		return
 	}
 	newest := d.generations.getNewest()
-	for entry := s.getCommittedEntry(d.durable.lastEntry); entry > d.knownCommit; entry = s.getPreviousEntry(entry) {
+	for entry := s.getCommittedEntry(d.durable.lastEntry); entry > 0; entry = s.getPreviousEntry(entry) {
 		if b.memberships[entry].getGeneration() != newest && m.weakened != commitIndexVerifies {
 			continue
 		}
 		_, verified := m.editDisk(i, k)
 		verified.status, verified.offeredToken, verified.isAccepted, verified.hasDrawn = statusVerified, 0, false, false
-		if m.hasTags {
-			verified.knownCommit = entry
-		} else if m.weakened != commitIndexVerifies {
+		if m.weakened != commitIndexVerifies {
 			verified.generations = 1 << newest
 		}
 		if m.weakened != promotionKeepsTokens {

@@ -16,8 +16,6 @@ const (
 
 	intactDiskFaults = faultReboot | faultPowerLoss
 	allFaults        = intactDiskFaults | faultReplacement | faultCopy | faultDetectedCopy
-	// taggedFaults leaves out the copies, which a directory tag does not tell from their originals.
-	taggedFaults = intactDiskFaults | faultReplacement
 )
 
 // operatorMode is the effect of the operator's command on the disks that it reaches.
@@ -50,8 +48,6 @@ type parameters struct {
 	// hasUnsyncedState separates memory from the disk, and adds any number of process crashes.
 	hasUnsyncedState bool
 	hasImports       bool
-	// hasTags replaces the generations by the directory tags of cluster version 1. See tags.go.
-	hasTags bool
 	// hasFormerLeaderVotes lets a leader vote without the entries of its term that it has not committed.
 	hasFormerLeaderVotes bool
 	// checksLiveness adds the invariants of the recovery table.
@@ -121,7 +117,6 @@ func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 				}
 			}
 			m.visitVerification(i, k)
-			m.visitReplacementDetection(i, k)
 			m.visitTokenSteps(i, k)
 			m.visitImports(i, k)
 			m.visitSyncSteps(i, k)

@@ -14,7 +14,7 @@ func (m *model) countAnswer(s *state, counterEntry uint8, b *member, answer ackn
 		counterEntry = s.getCommittedEntry(counterEntry)
 	}
 	named := b.memberships[counterEntry].getGeneration()
-	isForeign := m.isForeign(b, answer.generations, named)
+	isForeign := !answer.generations.contains(named)
 	if m.weakened == listFromLog {
 		isForeign = b.memberships[diskEntry].getGeneration() < named
 	}
@@ -135,9 +135,7 @@ func (m *model) advanceCommit(c uint8) {
 			if answer.length < length {
 				continue
 			}
-			if m.hasTags {
-				answer.status = m.getTaggedStatus(s, c, b, answer)
-			} else if answer.status != statusVerified && m.isCountedAsPromoted(b, answer, s.getCommittedEntry(lastEntry)) {
+			if answer.status != statusVerified && m.isCountedAsPromoted(b, answer, s.getCommittedEntry(lastEntry)) {
 				answer.status = statusVerified
 			}
 			statuses[i] = m.countAnswer(s, lastEntry, b, answer, s.getEntry(c, answer.length))

@@ -55,9 +55,6 @@ type disk struct {
 	isAccepted bool
 	// hasDrawn is set once the process has drawn a generation, until its disk is verified.
 	hasDrawn bool
-	// knownCommit is the latest committed entry on which the process has acted. demotionTerm is 1 + the term
-	// in which it turned from verified to stale, or 0. Both are 0 unless model.hasTags.
-	knownCommit, demotionTerm uint8
 }
 
 func (d *disk) needsGeneration() bool { return d.status != statusVerified && !d.hasDrawn }
@@ -83,9 +80,7 @@ func (m *membership) setGeneration(generation uint8) { *m = *m&voterFlag | membe
 type member struct {
 	disks [maxDisks]disk
 	// reportedLists[g] is the list of the disk that drew generation g.
-	reportedLists [maxGenerations]generationList
-	// staleReports[g] is 1 + the latest knownCommit with which the process of generation g was stale, or 0.
-	staleReports                      [maxGenerations]uint8
+	reportedLists                     [maxGenerations]generationList
 	diskCount, generationCount        uint8
 	isCopied, hasReplacedDiskAnswered bool
 	// isReachable means that the operator's command has reached a disk.

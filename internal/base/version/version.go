@@ -19,6 +19,8 @@ const (
 	Cluster3 Cluster = 3
 	// Cluster4 has the formats and commands of release 0.5.0. The changelog lists them.
 	Cluster4 Cluster = 4
+	// MinCluster is the lowest version at which this release runs. It still reads the data of earlier ones, and migrates it.
+	MinCluster = Cluster3
 	// MaxCluster is the highest version that this release supports.
 	MaxCluster = Cluster4
 )

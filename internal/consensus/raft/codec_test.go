@@ -93,7 +93,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 		c, _ := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 200})
 		for _, node := range c.nodes {
-			message.To, message.From = node.id, node.id%3+1
+			message.To, message.From, message.Extension.MaxVersion = node.id, node.id%3+1, supportedExtension.MaxVersion
 			node.core.Step(c.now, message)
 			node.core.ReportSynced(node.core.TakeOutput().WriteID)
 			node.core.Tick(c.now + node.core.config.HeartbeatInterval)

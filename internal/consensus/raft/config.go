@@ -28,8 +28,7 @@ type Config struct {
 	// IsFounder says that this very process formed the cluster, so that its
 	// empty disk is complete. It overrides Restored.DiskStatus.
 	IsFounder bool
-	// FirstGeneration identifies the data directory in the entry that raises the
-	// cluster version. While it is 0, the version does not rise.
+	// FirstGeneration identifies the data directory until it draws a generation.
 	FirstGeneration uint64
 	// MaxVersion holds the cluster version down. It defaults to version.MaxCluster.
 	MaxVersion version.Cluster
@@ -88,7 +87,7 @@ type Restored struct {
 	// Entries is contiguous and starts at or before Applied.Index+1. All of it is durable.
 	Entries     []*Entry
 	IsImporting bool
-	// Recoveries is an earlier result of Core.ListUnrecordedRecoveries.
+	// Recoveries has the recovery entries that release 0.4.0 stored below cluster version 3.
 	Recoveries []RecoveryEntry
 	// ImportRecoveries is an earlier result of Core.ListImportRecoveries.
 	ImportRecoveries []RecoveryEntry

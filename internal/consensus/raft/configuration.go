@@ -20,13 +20,13 @@ type Member struct {
 	// that awaits promotion keeps IsLearner false.
 	IsLearner bool
 	// IsJoining marks a learner that was added as a voter, and that the leader makes
-	// one once it has caught up. It needs cluster version 2.
+	// one once it has caught up.
 	IsJoining bool
 	// Incarnation is the process that the member's latest promotion entry
 	// named, or 0 if there was none.
 	Incarnation uint64
-	// Generation identifies the member's current disk. It is 0 in cluster
-	// version 1, and until the first promotion of an added member.
+	// Generation identifies the member's current disk. It is 0 until the first
+	// promotion of a member that was added, or migrated from cluster version 1.
 	Generation uint64
 }
 
@@ -44,9 +44,9 @@ type Configuration struct {
 	IsResizing bool
 	// Version is the cluster version, or 0 for version 1. Read it with GetVersion.
 	Version version.Cluster
-	// RecoveryEntry is the latest one, or zero. It needs cluster version 2.
+	// RecoveryEntry is the latest one, or zero.
 	RecoveryEntry RecoveryEntry
-	// EarlierRecoveries has the former values of RecoveryEntry, oldest first. It needs cluster version 3.
+	// EarlierRecoveries has the former values of RecoveryEntry, oldest first.
 	EarlierRecoveries []RecoveryEntry
 }
 
@@ -123,12 +123,9 @@ func (c *Configuration) IsVoter(id uint64) bool {
 	return member != nil && !member.IsLearner
 }
 
-// getGeneration returns the generation, or in cluster version 1 the directory tag, that is named for id, or 0.
+// getGeneration returns the generation that is named for id, or 0.
 func (c *Configuration) getGeneration(id uint64) uint64 {
 	if member := c.FindMember(id); member != nil {
-		if c.GetVersion() == version.Cluster1 {
-			return getDirectoryTag(member.Incarnation)
-		}
 		return member.Generation
 	}
 	return 0

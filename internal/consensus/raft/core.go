@@ -6,8 +6,6 @@ package raft
 import (
 	"cmp"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 // Core is one member's consensus state. It is not safe for concurrent use.
@@ -75,6 +73,7 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 	c.detector = newFailureDetector(&c.config, c.clock)
 	c.members.id, c.trust = config.ID, newDiskTrust(&c.config, &restored, &c.log.disk)
 	c.restoreLog(restored)
+	c.distrustUnnamedDisk()
 	if lastTerm := c.log.getLastTerm(); lastTerm > c.term {
 		c.term, c.vote = lastTerm, 0
 	}
@@ -120,7 +119,6 @@ func (c *Core) Tick(now time.Duration) {
 		return
 	}
 	c.tickAcceptance()
-	c.detectReplacement()
 	c.offerToken()
 	if c.role == RoleLeader {
 		c.tickLeader()
@@ -140,16 +138,8 @@ func (c *Core) Step(now time.Duration, message Message) {
 	if c.stop.isActive && message.Type != MessageStopRequest && message.Type != MessageStopResponse {
 		return
 	}
-	if message.Extension.MinVersion >= version.Cluster2 {
-		c.trust.usesGenerations = true
-	}
-	switch message.Type {
-	case MessagePreVoteRequest, MessagePreVoteResponse, MessageVoteRequest, MessageVoteResponse:
-		c.detectAcceptanceByEarlierRelease(&message)
-	}
 	switch message.Type {
 	case MessagePreVoteRequest:
-		c.skipTermsForFirstRelease(&message)
 		c.handlePreVoteRequest(&message)
 	case MessagePreVoteResponse:
 		c.handlePreVoteResponse(&message)

@@ -17,7 +17,7 @@ type diskReport struct {
 }
 
 func newDiskReport(message *Message) diskReport {
-	// With both flags, FlagAccepted is only meant for a release without cluster version 3.
+	// Release 0.4.0 sets FlagAccepted along with FlagUnverifiedAccepted, which overrides it.
 	flags := message.Flags &^ FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))
 	return diskReport{message.Incarnation, message.DiskStatus, flags, message.Extension.Generations}
 }
@@ -30,12 +30,8 @@ func (r diskReport) getNewestGeneration() uint64 {
 }
 
 // isForeign reports whether namedGeneration belongs to another disk of the member.
-// A configuration names a directory tag or 0 in cluster version 1, and 0 for a member that was never promoted.
+// A configuration names 0 until the member's first promotion with a generation.
 func (r diskReport) isForeign(namedGeneration uint64) bool {
-	if isDirectoryTag(namedGeneration) {
-		tag := getDirectoryTag(r.incarnation)
-		return tag != 0 && tag != namedGeneration
-	}
 	return namedGeneration != 0 && !slices.Contains(r.generations, namedGeneration)
 }
 
@@ -59,8 +55,7 @@ func (r diskReport) getCountedStatus(namedGeneration uint64) DiskStatus {
 
 // isNamedBy reports whether member, which may be nil, records the promotion of this process and disk.
 func (r diskReport) isNamedBy(member *Member) bool {
-	return member != nil && r.incarnation != 0 && member.Incarnation == r.incarnation &&
-		(member.Generation == 0 || member.Generation == r.getNewestGeneration())
+	return member != nil && r.incarnation != 0 && member.Incarnation == r.incarnation && member.Generation == r.getNewestGeneration()
 }
 
 // diskTrust is what a member knows about whether its own disk is current.
@@ -77,20 +72,12 @@ type diskTrust struct {
 	// offeredToken is the StopToken with which this process started, while it can still verify the disk.
 	offeredToken Token
 
-	// usesGenerations is false until there is evidence of cluster version 2, so that release 0.2.0 can read the hard state.
-	usesGenerations bool
 	// generationWriteID is the write with the latest generation that this process drew, or 0.
 	generationWriteID uint64
-	// replacementWriteID is the write with the status that detectReplacement set, or 0.
-	replacementWriteID uint64
-	// hasAdopted is set once this process has continued the generation of another disk.
-	hasAdopted bool
 	// isAccepted is set while the operator makes the disk count as verified, whatever it is.
 	isAccepted bool
 	// isUnverifiedAccepted is set while the operator makes it count as verified if it is merely unverified.
 	isUnverifiedAccepted bool
-	// hasSkippedTerms is set from skipTermsForFirstRelease until the acceptance ends.
-	hasSkippedTerms bool
 
 	isPromoted bool
 	// promotionIndex is the committed entry that names this process, until it is durable. Otherwise it is 0.
@@ -113,9 +100,7 @@ func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust
 	if state.StopToken.Value != 0 && t.status != DiskStale {
 		t.status, t.offeredToken = DiskUnverified, state.StopToken
 	}
-	if len(t.generations) > 0 {
-		t.usesGenerations = true
-	} else if config.FirstGeneration != 0 {
+	if len(t.generations) == 0 {
 		t.generations = []uint64{config.FirstGeneration}
 	}
 	return t
@@ -126,10 +111,6 @@ func (t *diskTrust) getReport() diskReport {
 	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.needsGeneration()
 	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
 	flags |= FlagUnverifiedAccepted.selectIf(t.isUnverifiedAccepted && !t.isAccepted && t.status == DiskUnverified)
-	if t.replacementWriteID > t.disk.syncedWriteID {
-		// The disk must stay foreign while a crash could restore its status.
-		return diskReport{t.incarnation, DiskUnverified, flags, t.generations}
-	}
 	return diskReport{t.incarnation, t.status, flags, t.generations}
 }
 
@@ -150,9 +131,6 @@ func (t *diskTrust) needsGeneration() bool {
 
 // drawGeneration distinguishes this disk from every earlier copy of it.
 func (t *diskTrust) drawGeneration() {
-	if !t.usesGenerations {
-		return
-	}
 	t.generations = append(slices.Clone(t.generations), t.random.Uint64()|1)
 	if len(t.generations) > maxGenerations {
 		// A promotion that the disk missed most likely names one of the oldest or newest.
@@ -170,7 +148,7 @@ func (t *diskTrust) markStale() {
 
 // adoptGeneration makes this disk the stale successor of the one with namedGeneration.
 func (t *diskTrust) adoptGeneration(namedGeneration uint64) {
-	t.generations, t.usesGenerations, t.hasAdopted = []uint64{namedGeneration}, true, true
+	t.generations = []uint64{namedGeneration}
 	t.markStale()
 }
 
@@ -185,8 +163,7 @@ func (t *diskTrust) markVerified() {
 // observeCommitted takes this member's element, or nil, of the configuration that
 // is committed at index. It reports whether that promotes this process.
 func (t *diskTrust) observeCommitted(member *Member, index uint64) bool {
-	// An entry of cluster version 1 precedes the promotion that made this disk foreign.
-	if t.isPromoted && !t.isAccepted || !t.getReport().isNamedBy(member) || member.Generation == 0 && t.hasAdopted {
+	if t.isPromoted && !t.isAccepted || !t.getReport().isNamedBy(member) {
 		return false
 	}
 	t.isPromoted, t.promotionIndex, t.promotedGeneration = true, index, member.Generation

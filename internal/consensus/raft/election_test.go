@@ -50,7 +50,7 @@ func TestVoteIsNotRepeatedForAnotherIncarnation(t *testing.T) {
 	voter := c.getOtherNodes(leader)[0].core
 	request := Message{
 		Type: MessageVoteRequest, From: leader.id, To: voter.config.ID, Term: 9, Flags: FlagHandoff,
-		Index: 99, LogTerm: 8, Incarnation: 1,
+		Index: 99, LogTerm: 8, Incarnation: 1, Extension: supportedExtension,
 	}
 	countVotes := func() int {
 		voter.Step(c.now, request)

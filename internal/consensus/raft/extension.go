@@ -7,8 +7,8 @@ import (
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
-// Extension is the part of a Message that release 0.2.0 cannot read. It is
-// encoded only with FlagHasExtension, and is otherwise the zero value.
+// Extension is the part of a Message to which a release can add fields. It is
+// encoded only with FlagHasExtension, which this release always sets.
 type Extension struct {
 	// MinVersion is the sender's committed cluster version. MaxVersion is the
 	// highest one that it supports and that its operator allows.
@@ -24,7 +24,6 @@ type Extension struct {
 	// or its answer, unless zero, it starts a suffix of the sender's log that holds no write.
 	RecoveryEntry RecoveryEntry
 	// EarlierRecoveries is that of the leader's configuration, in an append with FlagLogStart. It is immutable.
-	// Below cluster version 3 it has the entries of the leader's history that are known to have skipped terms.
 	EarlierRecoveries []RecoveryEntry
 	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its answer.
 	AccessDigest uint64

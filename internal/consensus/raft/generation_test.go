@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 // promoteReplacement replaces a follower's machine, and returns the old and the new one.
@@ -142,7 +140,7 @@ func TestReplacementIsNotPromotedWhileNamedDiskAnswers(t *testing.T) {
 		leader.addresses = map[uint64]*testNode{old.id: []*testNode{old, replacement}[index%2]}
 		c.runFor(100 * time.Millisecond)
 	}
-	if replacement.core.Status().IsPromoted || old.core.trust.hasAdopted {
+	if replacement.core.Status().IsPromoted || old.core.trust.status == DiskStale {
 		c.failf("the replacement was promoted")
 	}
 	c.waitUntilPromoted(replacement)
@@ -218,29 +216,6 @@ func TestListOfGenerationsIsBounded(t *testing.T) {
 	if count := len(leader.core.trust.generations); count != maxGenerations || leader.core.getOwnVoteStatus() != DiskVerified {
 		t.Errorf("the list has %d generations, expected %d that include the named one", count, maxGenerations)
 	}
-}
-
-func TestPromotionOfClusterVersion1DoesNotVerifyAdoptedGeneration(t *testing.T) {
-	_, leader := newRunningCluster(t, 1, 1, Config{})
-	trust := &leader.core.trust
-	if trust.adoptGeneration(5); trust.observeCommitted(&Member{Incarnation: trust.incarnation}, 1) {
-		t.Error("an entry from before the replacement promoted the replaced disk")
-	}
-}
-
-func TestHardStateKeepsFormat1BeforeRise(t *testing.T) {
-	c, leader := newRunningCluster(t, 3, 1, Config{MaxVersion: version.Cluster1})
-	c.block(func(m *Message) bool {
-		if encoded := AppendHardState(nil, c.getNode(m.From).disk.hardState); encoded[0] != 1 || m.Type >= MessageForeignDisk {
-			c.failf("member %d has hard state %x and sent message type %d", m.From, encoded, m.Type)
-		}
-		return false
-	})
-	_, replacement := c.promoteReplacement(leader)
-	c.cutPower(replacement)
-	c.stopCleanly(leader)
-	c.start(leader, replacement)
-	c.waitUntilPromoted(c.nodes...)
 }
 
 // Such a leader's latest configuration may be overwritten, and its committed one outdated.

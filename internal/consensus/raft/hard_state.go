@@ -17,8 +17,7 @@ type HardState struct {
 	// old disk into a verified one.
 	DiskStatus DiskStatus
 
-	// Generations is the disk's list, oldest first. It is empty until the disk
-	// draws one, and then stands for Config.FirstGeneration.
+	// Generations is the disk's list, oldest first. An empty one stands for Config.FirstGeneration.
 	Generations []uint64
 	// StopToken is set only at a clean stop. Before storage writes it, the restart
 	// marker must stop matching any disk for the rest of the process.

@@ -89,7 +89,7 @@ type testCluster struct {
 	// route returns the delay of one message, or a negative value to drop it.
 	route            func(*Message) time.Duration
 	duplicatePercent int
-	// holdPercent is the chance that a process holds the cluster version at 1.
+	// holdPercent is the chance that a process holds the cluster version at version.MinCluster.
 	holdPercent int
 
 	// committed[i] is the entry at index i+1, and commitTerms[i] the term of the member that first output it.
@@ -103,6 +103,9 @@ type testCluster struct {
 	hasLostWrites bool
 }
 
+// supportedExtension keeps a core from dropping a message that a test constructs.
+var supportedExtension = Extension{MaxVersion: version.MaxCluster}
+
 func newTestMember(id uint64) Member {
 	return Member{ID: id, PeerURLs: []string{fmt.Sprintf("http://member-%d", id)}}
 }
@@ -113,12 +116,15 @@ func newTestCluster(t testing.TB, voterCount int, seed uint64, template Config) 
 		stepDuration: time.Millisecond, leaderIncarnations: map[uint64]uint64{},
 	}
 	c.heal()
-	var members []Member
+	initial := &Configuration{Version: version.MinCluster}
 	for id := range uint64(voterCount) {
-		members = append(members, newTestMember(id+1))
+		member := newTestMember(id + 1)
+		member.Generation = c.random.Uint64() | 1
+		initial.Members = append(initial.Members, member)
 	}
-	for range voterCount {
-		node := c.addNode(NewConfiguration(members))
+	for _, member := range initial.Members {
+		node := c.addNode(initial)
+		node.disk.nonce = member.Generation
 		c.startCore(node, true)
 		c.completeWrites(node, len(node.writes))
 	}
@@ -219,9 +225,9 @@ func (c *testCluster) startCore(node *testNode, isFounder bool) {
 	disk.nonce = cmp.Or(disk.nonce, c.random.Uint64()|1)
 	config.FirstGeneration, config.StartTime = disk.nonce, time.Unix(1<<30, 0)
 	if c.holdPercent > 0 && c.random.IntN(100) < c.holdPercent {
-		config.MaxVersion = version.Cluster1
+		config.MaxVersion = version.MinCluster
 	}
-	config.ID, config.Incarnation, config.Random = node.id, NewIncarnation(c.random.Uint64(), disk.nonce, node.initialConfiguration, &restored), c.random
+	config.ID, config.Incarnation, config.Random = node.id, c.random.Uint64()|1, c.random
 	config.InitialConfiguration, config.IsFounder = node.initialConfiguration, isFounder
 	node.core = New(config, restored, c.now)
 	c.flush(node)
@@ -271,7 +277,7 @@ func (c *testCluster) flush(node *testNode) {
 		core.ObserveImportedEntry(LogEnd{index, c.committed[index-1].Term})
 	}
 	output := core.TakeOutput()
-	node.disk.recoveries, node.disk.importRecoveries = core.ListUnrecordedRecoveries(), core.ListImportRecoveries()
+	node.disk.importRecoveries = core.ListImportRecoveries()
 	if errors.Is(core.failure, ErrCommittedConflict) && !c.hasLostWrites {
 		c.failf("member %d failed: %v", node.id, core.failure)
 	}

@@ -17,8 +17,7 @@ func (c *Core) isBeyondCandidates(entry LogEnd) bool {
 		return false
 	}
 	return !slices.ContainsFunc(c.peers, func(p *peer) bool {
-		// The answers of release 0.2.0 have no log.
-		mayHaveEntry := p.logReport.writeEnd.Compare(entry) >= 0 || c.senders.find(p.id).release == firstRelease
+		mayHaveEntry := p.logReport.writeEnd.Compare(entry) >= 0
 		if isAbandoned && MaySpanRecovery(entry.Term, p.logReport.writeEnd.Term) {
 			return false
 		}

@@ -52,6 +52,7 @@ func (c *Core) becomeLeader() {
 	// Winning promotes the winner and its voters. The first entry of a new
 	// cluster gives the state machine the initial configuration.
 	promoted := c.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale })
+	promoted = c.migrateConfiguration(promoted)
 	if c.election.isRecovery {
 		promoted = c.recordRecovery(promoted)
 	}

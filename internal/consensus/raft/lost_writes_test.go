@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 // acceptColdCopy restores nodes to the copy that has commitCount entries, and recovers them as the operator does.
@@ -125,18 +123,9 @@ func TestMemberWithLostWritesStopsIfItsLogEndsBeforeRecoveryEntry(t *testing.T) 
 	c.expectStopWithLostWrites(current)
 }
 
-func TestMemberWithLostWritesStopsAfterTrimInClusterVersion1(t *testing.T) {
+func TestMemberWithLostWritesStopsUnderRestartedLeader(t *testing.T) {
 	for seed := range uint64(10) {
-		s := newCopyScenario(t, seed, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
-		s.recoverWithoutCurrent()
-		s.runWithLoad(300*time.Millisecond, 100)
-		s.expectStopWithLostWrites(s.current)
-	}
-}
-
-func TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1(t *testing.T) {
-	for seed := range uint64(10) {
-		s := newCopyScenario(t, seed, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
+		s := newCopyScenario(t, seed, Config{MaxLogBytes: 4000})
 		s.recoverWithoutCurrent()
 		s.runWithLoad(300*time.Millisecond, 100)
 		s.crash(s.restored, s.lagging)
@@ -146,9 +135,9 @@ func TestMemberWithLostWritesStopsUnderRestartedLeaderInClusterVersion1(t *testi
 	}
 }
 
-func TestMemberWithLostWritesStopsUnderLeaderThatImportedInClusterVersion1(t *testing.T) {
+func TestMemberWithLostWritesStopsUnderLeaderThatImported(t *testing.T) {
 	for seed := range uint64(10) {
-		c, _ := newRunningCluster(t, 5, seed, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
+		c, _ := newRunningCluster(t, 5, seed, Config{MaxLogBytes: 4000})
 		restore, commitCount := c.copyDisks(), len(c.committed)
 		c.runWithLoad(20*time.Millisecond, 0)
 		current, others := c.detachFollower()
@@ -170,43 +159,20 @@ func TestMemberWithLostWritesStopsUnderLeaderThatImportedInClusterVersion1(t *te
 
 // The leader's log starts before its recovery entry.
 func TestLaggingMemberLearnsWhichEntriesRecoveryAbandoned(t *testing.T) {
-	for maxVersion := version.Cluster1; maxVersion <= version.Cluster3; maxVersion++ {
-		c, leader := newRunningCluster(t, 3, 1, Config{MaxVersion: maxVersion, MaxLogBytes: 4000})
-		lagging := c.getOtherNodes(leader)[0]
-		c.crash(lagging)
-		c.runWithLoad(300*time.Millisecond, 100)
-		c.runFor(50 * time.Millisecond)
-		restore, kept := c.copyDisks(), leader.core.log.getEnd()
-		c.runWithLoad(20*time.Millisecond, 0)
-		abandoned := leader.core.log.getEnd()
-		c.acceptColdCopy(restore, int(kept.Index), c.getOtherNodes(lagging)...)
-		c.start(lagging)
-		c.runUntil("the member needs an import", time.Second, func() bool { return lagging.core.Status().NeedsSnapshot })
-		for entry, expected := range map[LogEnd]bool{kept: false, abandoned: true, c.getLeader().core.log.getEnd(): false} {
-			if lagging.core.IsAbandoned(entry) != expected {
-				c.failf("maxVersion=%d: IsAbandoned(%+v) = %t", maxVersion, entry, !expected)
-			}
+	c, leader := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 4000})
+	lagging := c.getOtherNodes(leader)[0]
+	c.crash(lagging)
+	c.runWithLoad(300*time.Millisecond, 100)
+	c.runFor(50 * time.Millisecond)
+	restore, kept := c.copyDisks(), leader.core.log.getEnd()
+	c.runWithLoad(20*time.Millisecond, 0)
+	abandoned := leader.core.log.getEnd()
+	c.acceptColdCopy(restore, int(kept.Index), c.getOtherNodes(lagging)...)
+	c.start(lagging)
+	c.runUntil("the member needs an import", time.Second, func() bool { return lagging.core.Status().NeedsSnapshot })
+	for entry, expected := range map[LogEnd]bool{kept: false, abandoned: true, c.getLeader().core.log.getEnd(): false} {
+		if lagging.core.IsAbandoned(entry) != expected {
+			c.failf("IsAbandoned(%+v) = %t", entry, !expected)
 		}
 	}
-}
-
-// An earlier release keeps the stored recovery entries when it imports a history that abandoned them.
-func TestStoredRecoveryOfAbandonedHistoryStopsNoFollower(t *testing.T) {
-	c, _ := newRunningCluster(t, 3, 1, Config{MaxVersion: version.Cluster1, MaxLogBytes: 4000})
-	c.runWithLoad(20*time.Millisecond, 0)
-	c.runFor(50 * time.Millisecond)
-	term, lagging, others := c.getLeader().core.term, c.nodes[0], c.nodes[1:]
-	restore, commitCount := c.copyDisks(), len(c.committed)
-	c.crash(lagging)
-	c.commitCommand()
-	c.acceptColdCopy(restore, commitCount, others...)
-	c.runWithLoad(300*time.Millisecond, 100)
-	c.crash(others...)
-	for _, node := range others {
-		node.disk.recoveries = []RecoveryEntry{{Index: 5, Term: term + minSkippedTerms, PreviousTerm: term}}
-	}
-	c.start(others...)
-	c.commitCommand()
-	c.start(lagging)
-	c.waitUntilPromoted(lagging)
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 // requestChange repeats change like a requester until it is committed or refused.
@@ -207,18 +205,6 @@ func TestValidateChange(t *testing.T) {
 	}
 }
 
-// The addition is answered once it is durable, which only a leader can do.
-func TestLeaderKeepsItsRoleForOneTimeoutAfterAddingSecondVoter(t *testing.T) {
-	c, leader := newRunningCluster(t, 1, 1, Config{MaxVersion: version.Cluster1})
-	c.runFor(10 * leader.core.config.ElectionTimeout)
-	leader.syncLatency = time.Second
-	c.addMember(false)
-	c.runFor(leader.syncLatency + leader.core.config.ElectionTimeout)
-	if leader.core.role != RoleLeader {
-		t.Errorf("role=%v, expected the leader to wait for the added voter", leader.core.role)
-	}
-}
-
 // An empty member starts from a peer's latest configuration, which may never commit.
 func TestEmptyMemberReportsNoRemovalFromItsInitialConfiguration(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
@@ -228,7 +214,7 @@ func TestEmptyMemberReportsNoRemovalFromItsInitialConfiguration(t *testing.T) {
 	config.InitialConfiguration = Change{Type: ChangeRemove, Member: Member{ID: others[1].id}}.applyTo(leader.core.members.getLatest())
 	empty := New(config, Restored{DiskStatus: DiskStale}, 0)
 	for _, messageType := range []MessageType{MessagePreVoteRequest, MessageVoteRequest, MessageMembershipQuery} {
-		empty.Step(0, Message{Type: messageType, From: others[1].id, To: config.ID, Incarnation: 1, Term: 1})
+		empty.Step(0, Message{Type: messageType, From: others[1].id, To: config.ID, Incarnation: 1, Term: 1, Extension: supportedExtension})
 		for _, message := range empty.TakeOutput().Messages {
 			if message.Type == MessageRemoved {
 				t.Errorf("message type %d was answered with MessageRemoved", messageType)

@@ -27,7 +27,7 @@ const (
 	// next term. (Index, LogTerm) is the sender's last entry, and Round numbers the poll.
 	MessagePreVoteRequest
 	// MessagePreVoteResponse answers poll number Round. (Index, LogTerm) is the
-	// sender's last entry, or 0 from release 0.2.0.
+	// sender's last entry.
 	MessagePreVoteResponse
 	// MessageVoteRequest asks for a vote. (Index, LogTerm) is the sender's last entry.
 	MessageVoteRequest
@@ -45,7 +45,7 @@ const (
 	// in nanoseconds, and (Index, LogTerm) ends the shortest log that the accepted disk may elect.
 	MessageAcceptDisk
 	// MessageForeignDisk tells the disk whose newest generation is Extension.ForeignGeneration
-	// to become stale and to continue Extension.NamedGeneration. Release 0.2.0 lacks it and the later types.
+	// to become stale and to continue Extension.NamedGeneration.
 	MessageForeignDisk
 	// MessageStopRequest says that the sender is stopping, and asks whether the receiver can hold a token.
 	MessageStopRequest
@@ -95,12 +95,12 @@ const (
 
 	// FlagHasExtension says that the message has an Extension.
 	FlagHasExtension MessageFlags = 1 << 14
-	// FlagReadsExtension is set by every release after 0.2.0, which ignores it.
+	// FlagReadsExtension is always set. Release 0.4.0 requires it.
 	FlagReadsExtension MessageFlags = 1 << 15
 	// FlagUnverifiedAccepted says that the operator makes the sender's unverified disk count as
-	// verified, unless it is foreign. It overrides FlagAccepted, which is set with it for earlier releases.
+	// verified, unless it is foreign. It overrides FlagAccepted.
 	FlagUnverifiedAccepted MessageFlags = 1 << 16
-	// FlagHasFreeBuffer says that WindowBytes exceeds three quarters of the sender's MaxUnsyncedBytes. Earlier releases neither set nor read it.
+	// FlagHasFreeBuffer says that WindowBytes exceeds three quarters of the sender's MaxUnsyncedBytes.
 	FlagHasFreeBuffer MessageFlags = 1 << 17
 
 	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted

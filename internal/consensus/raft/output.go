@@ -33,10 +33,8 @@ func (c *Core) TakeOutput() Output {
 
 	if c.log.disk.hardStateWriteID > c.log.disk.lastWriteID {
 		output.HardState = &HardState{
-			Term: c.term, Vote: c.vote, DiskStatus: c.trust.status, StopToken: c.stop.token, HeldTokens: c.trust.heldTokens,
-		}
-		if c.trust.usesGenerations {
-			output.HardState.Generations = c.trust.generations
+			Term: c.term, Vote: c.vote, DiskStatus: c.trust.status,
+			Generations: c.trust.generations, StopToken: c.stop.token, HeldTokens: c.trust.heldTokens,
 		}
 	}
 	if !c.isImporting {
@@ -100,11 +98,6 @@ func (c *Core) stampMessage(message Message) Message {
 	}
 	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) |
 		FlagUnhealthy.selectIf(isUnhealthy) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
-	// An earlier release knows only this flag, for which it also skips terms and compares all logs.
-	message.Flags |= FlagAccepted.selectIf(message.Flags.has(FlagUnverifiedAccepted))
-	if c.isVerifiedForFirstRelease(&message) {
-		message.DiskStatus = DiskVerified
-	}
 	c.addExtension(&message)
 	return message
 }

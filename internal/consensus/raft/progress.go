@@ -10,8 +10,6 @@ type peer struct {
 	namedGeneration uint64
 	// committedMember is nil until the peer's addition is committed.
 	committedMember *Member
-	// replacementIndex is the last uncommitted configuration that changes the peer's directory tag, or 0.
-	replacementIndex uint64
 	// namedDiskContactTime is when this member, as leader, last heard a disk of the peer that counts.
 	namedDiskContactTime       time.Duration
 	link                       peerLink
@@ -21,8 +19,6 @@ type peer struct {
 	logReport                  logReport
 	// cannotCampaign is FlagCannotCampaign of the peer's latest poll. Its answers to polls lack that flag.
 	cannotCampaign bool
-	// unverifiedReportTime is when the peer's latest message of an election arrived, if its disk was unverified. Otherwise it is 0.
-	unverifiedReportTime time.Duration
 	// highestDurableIndex is the maximum of durableIndex over the peer's incarnations that counted in this term.
 	highestDurableIndex uint64
 	progress
@@ -32,10 +28,8 @@ type peer struct {
 type progress struct {
 	// diskReport has incarnation 0 until the peer has answered in this term.
 	diskReport
-	// reportCommitIndex is the commit index of the response that had diskReport.
-	reportCommitIndex uint64
-	contactTime       time.Duration
-	round             uint64
+	contactTime time.Duration
+	round       uint64
 
 	// durableIndex <= receivedIndex <= sentIndex.
 	durableIndex  uint64

@@ -1,7 +1,5 @@
 package raft
 
-import "steadykv.example/steadykv/internal/base/version"
-
 // detectLostEntries marks the disk stale if the log ends before
 // acknowledgedIndex, which an earlier incarnation reported as durable.
 func (c *Core) detectLostEntries(acknowledgedIndex uint64) {
@@ -40,13 +38,13 @@ func (c *Core) handleForeignDisk(message *Message) {
 }
 
 func (p *peer) isPromoted() bool {
-	return p.flags.has(FlagPromoted) || p.isNamedBy(p.committedMember) && p.replacementIndex == 0
+	return p.flags.has(FlagPromoted) || p.isNamedBy(p.committedMember)
 }
 
 // isReadyForPromotion keeps a replacement waiting while the disk that it replaces still answers.
 func (c *Core) isReadyForPromotion(peer *peer) bool {
 	isDuplicate := peer.getQuorumStatus() == DiskStale && c.clock-peer.namedDiskContactTime <= c.getPeerTimeout(peer, 1)
-	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate && !c.hasOutdatedReport(peer)
+	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate
 }
 
 // buildPromotion returns the configuration that names the incarnation and the newest
@@ -54,25 +52,20 @@ func (c *Core) isReadyForPromotion(peer *peer) bool {
 func (c *Core) buildPromotion(isEligible func(*peer) bool) *Configuration {
 	var next *Configuration
 	current := c.members.getLatest()
-	hasGenerations := current.GetVersion() >= version.Cluster2
 	promote := func(id uint64, report diskReport) {
 		isAccepted := report.flags.has(FlagAccepted)
 		if report.flags.has(FlagImporting) || report.flags.has(FlagPromoted) && !isAccepted {
 			return
 		}
 		member := current.FindMember(id)
-		if member == nil || report.isNamedBy(member) || report.isForeign(member.Generation) && !isAccepted ||
-			report.getCountedStatus(current.getGeneration(id)) == diskForeign ||
-			hasGenerations && (report.flags.has(FlagLacksGeneration) || len(report.generations) == 0) {
+		if member == nil || report.isNamedBy(member) || report.isForeign(member.Generation) && !isAccepted || report.flags.has(FlagLacksGeneration) {
 			return
 		}
 		if next == nil {
 			next = current.clone()
 		}
 		member = next.FindMember(id)
-		if member.Incarnation = report.incarnation; hasGenerations {
-			member.Generation = report.getNewestGeneration()
-		}
+		member.Incarnation, member.Generation = report.incarnation, report.getNewestGeneration()
 	}
 	promote(c.config.ID, c.trust.getReport())
 	for _, peer := range c.peers {

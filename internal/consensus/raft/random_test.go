@@ -68,7 +68,7 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 	r.stepDuration, r.isRecoverable, r.route = 5*time.Millisecond, r.random.IntN(3) > 0, r.routeMessage
 	r.holdPercent = []int{0, 0, 0, 30}[r.random.IntN(4)]
 	if r.holdPercent > 0 {
-		r.nodes[0].core.config.MaxVersion = version.Cluster1
+		r.nodes[0].core.config.MaxVersion = version.MinCluster
 	}
 	actions := r.listActions()
 	for index := range actions {

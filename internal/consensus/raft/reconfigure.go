@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 const (
@@ -43,9 +41,6 @@ func (c *Core) trackConfiguration(entry *Entry) {
 // until its removal is committed.
 func (c *Core) updatePeers() {
 	latest, committed := c.members.getLatest(), c.members.getCommitted()
-	if latest.GetVersion() >= version.Cluster2 {
-		c.trust.usesGenerations = true
-	}
 	peers := make([]*peer, 0, len(latest.Members))
 	for _, members := range [][]Member{latest.Members, committed.Members} {
 		for i := range members {
@@ -67,7 +62,7 @@ func (c *Core) updatePeer(id uint64) *peer {
 	}
 	latest := c.members.getLatest()
 	updated.isVoter, updated.namedGeneration = latest.IsVoter(id), latest.getGeneration(id)
-	updated.committedMember, updated.replacementIndex = c.members.getCommitted().FindMember(id), c.members.findReplacementIndex(id)
+	updated.committedMember = c.members.getCommitted().FindMember(id)
 	return updated
 }
 
@@ -159,7 +154,7 @@ func (c *Core) appendChange(change Change) error {
 		}
 		return err
 	}
-	if change.Type == ChangeAdd && current.GetVersion() >= version.Cluster2 {
+	if change.Type == ChangeAdd {
 		// A voter without data would raise the quorum and be part of none.
 		added := next.FindMember(change.Member.ID)
 		added.IsLearner, added.IsJoining = true, true

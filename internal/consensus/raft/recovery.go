@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 const (
@@ -198,7 +196,6 @@ func (c *Core) AcceptDisksForLog(minLog LogEnd) {
 }
 
 func (c *Core) forwardAcceptance(id, incarnation uint64) {
-	// Release 0.2.0 gets no extension, and accepts only an unverified disk.
 	action, required := c.acceptance.forwardedAction, c.acceptance.forwardedLog
 	if commandAge := c.clock - required.commandTime; action != RecoveryNone && commandAge < c.getTimeout(acceptTimeouts) {
 		c.send(Message{
@@ -212,13 +209,6 @@ func (c *Core) handleAcceptDisk(message *Message) {
 	if c.leaderID == 0 || c.leaderID == message.From {
 		commandTime := c.clock - time.Duration(min(message.Round, uint64(c.clock)))
 		required := requiredLog{LogEnd{message.Index, message.LogTerm}, commandTime}
-		// Release 0.2.0 sends neither the age nor the log of a command, so its message can only extend a recent one.
-		if c.senders.find(message.From).release == firstRelease {
-			if c.clock-c.election.requiredLog.commandTime >= c.getTimeout(2*acceptTimeouts) {
-				return
-			}
-			required = c.election.requiredLog
-		}
 		c.acceptOwnDisk(message.Extension.Recovery, required)
 	}
 }
@@ -237,7 +227,7 @@ func (c *Core) acceptOwnDisk(action RecoveryAction, required requiredLog) {
 	case action != RecoveryAcceptOld && status == DiskUnverified && !trust.isUnverifiedAccepted:
 		trust.prepareGeneration()
 		trust.isUnverifiedAccepted = true
-	case action == RecoveryAcceptOld && !trust.isAccepted && c.hasData() && (trust.usesGenerations || status != DiskVerified):
+	case action == RecoveryAcceptOld && !trust.isAccepted && c.hasData():
 		trust.isAccepted = true
 		trust.drawGeneration()
 	default:
@@ -273,7 +263,6 @@ func (c *Core) endBlockingAcceptance() {
 
 func (c *Core) endAcceptance() {
 	c.acceptance, c.trust.isAccepted, c.trust.isUnverifiedAccepted = acceptance{}, false, false
-	c.trust.hasSkippedTerms = false
 }
 
 // observedLog is the end of another member's log, and when that member reported it.
@@ -361,15 +350,12 @@ func (c *Core) getUncommittedRecovery() RecoveryEntry {
 }
 
 // recordRecovery precedes the first entry of a leader that accepted disks elected. It extends recoverySuffix,
-// and returns that entry's configuration, or nil if it needs none. promotion may be nil.
+// and returns that entry's configuration. promotion may be nil.
 func (c *Core) recordRecovery(promotion *Configuration) *Configuration {
 	entry := RecoveryEntry{c.leader.firstIndex, c.term, c.log.getLastTerm()}
 	c.election.recoverySuffix = recoverySuffix{cmp.Or(c.getUncommittedRecovery(), entry), c.term}
-	if c.members.getLatest().GetVersion() < version.Cluster2 {
-		return promotion
-	}
 	next := cmp.Or(promotion, c.members.getLatest().clone())
-	if next.GetVersion() >= version.Cluster3 && next.RecoveryEntry.Index != 0 {
+	if next.RecoveryEntry.Index != 0 {
 		earlier := append(slices.Clone(next.EarlierRecoveries), next.RecoveryEntry)
 		if len(earlier) > maxEarlierRecoveries {
 			// Repeated elections of one recovery must not displace the oldest ones.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 func (c *testCluster) expectRecovery(expected RecoveryAction, nodes ...*testNode) {
@@ -37,24 +35,22 @@ func (c *testCluster) copyDisks() (restore func(nodes ...*testNode)) {
 }
 
 func TestOperatorRecoversFromColdCopy(t *testing.T) {
-	for _, maxVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
-		for _, test := range []struct{ voterCount, startedCount int }{{1, 1}, {2, 2}, {3, 2}, {3, 3}, {5, 3}, {5, 5}} {
-			c, _ := newRunningCluster(t, test.voterCount, 1, Config{MaxVersion: maxVersion})
-			restore, commitCount, started := c.copyDisks(), len(c.committed), c.nodes[:test.startedCount]
-			// The harness fails if a second leader uses the term that follows this restart.
-			c.crash(c.nodes...)
-			c.start(c.nodes...)
-			c.waitUntilPromoted(c.nodes...)
-			restore(c.nodes...)
-			c.forgetCommitsAfter(commitCount)
-			c.start(started...)
-			c.expectNoLeader()
-			c.expectRecovery(RecoveryAcceptOld, started...)
-			started[0].core.AcceptUnverifiedDisks()
-			c.waitUntilPromoted(started...)
-			c.commitCommand()
-			c.expectRecovery(RecoveryNone, started...)
-		}
+	for _, test := range []struct{ voterCount, startedCount int }{{1, 1}, {2, 2}, {3, 2}, {3, 3}, {5, 3}, {5, 5}} {
+		c, _ := newRunningCluster(t, test.voterCount, 1, Config{})
+		restore, commitCount, started := c.copyDisks(), len(c.committed), c.nodes[:test.startedCount]
+		// The harness fails if a second leader uses the term that follows this restart.
+		c.crash(c.nodes...)
+		c.start(c.nodes...)
+		c.waitUntilPromoted(c.nodes...)
+		restore(c.nodes...)
+		c.forgetCommitsAfter(commitCount)
+		c.start(started...)
+		c.expectNoLeader()
+		c.expectRecovery(RecoveryAcceptOld, started...)
+		started[0].core.AcceptUnverifiedDisks()
+		c.waitUntilPromoted(started...)
+		c.commitCommand()
+		c.expectRecovery(RecoveryNone, started...)
 	}
 }
 
@@ -120,7 +116,7 @@ func TestConflictWithDeposedLeaderDoesNotStopMember(t *testing.T) {
 	follower := c.getOtherNodes(leader)[0].core
 	index, term := follower.log.commitIndex, follower.term+1
 	for _, commitIndex := range []uint64{index - 1, index} {
-		follower.Step(c.now, Message{Type: MessageAppend, From: leader.id, To: follower.config.ID, Term: term, Index: index, LogTerm: term, CommitIndex: commitIndex})
+		follower.Step(c.now, Message{Type: MessageAppend, From: leader.id, To: follower.config.ID, Term: term, Index: index, LogTerm: term, CommitIndex: commitIndex, Extension: supportedExtension})
 		if failure := follower.Status().Failure; (failure != nil) != (commitIndex == index) {
 			t.Errorf("conflict at index %d with commit index %d: failure=%v", index, commitIndex, failure)
 		}

@@ -23,7 +23,10 @@ func newTrimmingFollower() *Core {
 // receiveFirstEntry gives c an entry at index 1, and then overwrites the message's bytes.
 func receiveFirstEntry(c *Core, term, commitIndex uint64) (entry *Entry, writeID uint64) {
 	data := newEntryData(term)
-	c.Step(0, Message{Type: MessageAppend, From: 2, To: 1, Term: term, CommitIndex: commitIndex, Entries: []*Entry{{Index: 1, Term: term, Data: data}}})
+	c.Step(0, Message{
+		Type: MessageAppend, From: 2, To: 1, Term: term, CommitIndex: commitIndex,
+		Extension: supportedExtension, Entries: []*Entry{{Index: 1, Term: term, Data: data}},
+	})
 	clear(data)
 	output := c.TakeOutput()
 	return output.Entries[0], output.WriteID

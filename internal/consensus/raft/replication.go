@@ -1,7 +1,5 @@
 package raft
 
-import "steadykv.example/steadykv/internal/base/version"
-
 // ReportLinkReset says that sequenced messages to peer may have been lost. It
 // only speeds up the repair: the core also finds losses by itself.
 func (c *Core) ReportLinkReset(peer uint64) {
@@ -52,8 +50,7 @@ func (c *Core) handleResponse(response *Message) {
 		// The answer to a heartbeat of an earlier term has no commit index.
 		c.stall.observeFormerLeader(response)
 	}
-	peer.diskReport, peer.reportCommitIndex = newDiskReport(response), response.CommitIndex
-	c.distrustDelayedReport(peer)
+	peer.diskReport = newDiskReport(response)
 	peer.contactTime, peer.round, peer.freeBufferBytes = c.clock, max(peer.round, response.Round), int(response.WindowBytes)
 	peer.commitIndex = max(peer.commitIndex, response.CommitIndex)
 	if peer.isVoter && peer.receivedIndex < min(response.ReceivedIndex, c.log.commitIndex) {
@@ -126,10 +123,6 @@ func (c *Core) markLogStart(message *Message) {
 	message.Flags |= FlagLogStart
 	latest := c.members.getLatest()
 	message.Extension.RecoveryEntry, message.Extension.EarlierRecoveries = latest.RecoveryEntry, latest.EarlierRecoveries
-	if latest.GetVersion() < version.Cluster3 {
-		// The configuration records at most one recovery.
-		message.Extension.EarlierRecoveries = c.log.listRecoveries(c.log.getLastIndex())
-	}
 }
 
 // sendRecoveriesToImporter sends the recovery entries to peer if it is importing, because it gets no other append then.

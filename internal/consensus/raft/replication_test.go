@@ -92,7 +92,7 @@ func TestLateSyncDoesNotCoverOverwrittenEntries(t *testing.T) {
 	appendInTerm := func(entryTerm uint64) (writeID uint64) {
 		core.Step(c.now, Message{
 			Type: MessageAppend, From: leader.id, To: core.config.ID, Term: entryTerm, Index: index, LogTerm: term, Epoch: 1,
-			Entries: []*Entry{{Index: index + 1, Term: entryTerm}},
+			Entries: []*Entry{{Index: index + 1, Term: entryTerm}}, Extension: supportedExtension,
 		})
 		return core.TakeOutput().WriteID
 	}

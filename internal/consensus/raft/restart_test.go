@@ -85,7 +85,9 @@ func TestDiskIsVerifiedOnlyOnceItsPromotionIsDurable(t *testing.T) {
 	wiped := c.getOtherNodes(leader)[0]
 	c.wipe(wiped)
 	c.start(wiped)
-	c.runUntil("the member has synced its generation", time.Second, func() bool { return wiped.core.trust.hasAdopted && wiped.core.log.disk.isHardStateSynced() })
+	c.runUntil("the member has synced its generation", time.Second, func() bool {
+		return !wiped.core.trust.getReport().isForeign(leader.core.findPeer(wiped.id).namedGeneration) && wiped.core.log.disk.isHardStateSynced()
+	})
 	wiped.isDiskHung = true
 	c.runUntil("the member is promoted", time.Second, func() bool { return wiped.core.Status().IsPromoted })
 	if c.runFor(time.Second); wiped.core.Status().DiskStatus != DiskStale {
@@ -114,7 +116,7 @@ func TestVoteForEarlierIncarnationDoesNotCount(t *testing.T) {
 	candidate := c.getOtherNodes(leader)[0].core
 	candidate.startCampaign(false)
 	candidate.ReportSynced(candidate.TakeOutput().WriteID)
-	vote := Message{Type: MessageVoteResponse, From: leader.id, To: candidate.config.ID, Term: candidate.term}
+	vote := Message{Type: MessageVoteResponse, From: leader.id, To: candidate.config.ID, Term: candidate.term, Extension: supportedExtension}
 	vote.Extension.Generations = leader.core.trust.generations
 	for _, incarnation := range []uint64{candidate.config.Incarnation + 1, candidate.config.Incarnation} {
 		vote.ToIncarnation = incarnation

@@ -3,8 +3,6 @@ package raft
 import (
 	"slices"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/version"
 )
 
 const (
@@ -60,8 +58,7 @@ func (c *Core) BeginStop() {
 	c.becomeFollower()
 	c.election.heldVote, c.recoveryAction = nil, RecoveryNone
 	c.endAcceptance()
-	canUseToken := c.members.isVoter && c.members.voterCount > 2 && c.getOwnVoteStatus() == DiskVerified &&
-		c.members.getCommitted().GetVersion() >= version.Cluster2 && !c.isRemoved && c.failure == nil
+	canUseToken := c.members.isVoter && c.members.voterCount > 2 && c.getOwnVoteStatus() == DiskVerified && !c.isRemoved && c.failure == nil
 	c.stop = stopState{isAnnounced: true, isActive: true, startTime: c.clock, isDecided: !canUseToken}
 	c.tickStop()
 }

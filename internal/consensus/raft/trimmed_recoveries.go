@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
@@ -33,22 +32,13 @@ func (l *memoryLog) setTrimmedRecoveries(recoveries []RecoveryEntry) {
 	}
 }
 
-// restoreRecoveries is setTrimmedRecoveries for a stored list, which an earlier release does not update. If an
+// restoreRecoveries is setTrimmedRecoveries for a stored list, which may be outdated. If an
 // unlisted recovery precedes the base, it may have abandoned the listed ones. A full list omits later recoveries anyway.
 func (l *memoryLog) restoreRecoveries(stored []RecoveryEntry) {
 	isLatest := func(entry RecoveryEntry) bool { return !MaySpanRecovery(entry.Term, l.baseTerm) }
 	if len(stored) == maxEarlierRecoveries || slices.ContainsFunc(stored, isLatest) {
 		l.setTrimmedRecoveries(stored)
 	}
-}
-
-// ListUnrecordedRecoveries returns the next value of Restored.Recoveries: the committed and durable
-// recovery entries, unless the configuration records them all. The result is immutable.
-func (c *Core) ListUnrecordedRecoveries() []RecoveryEntry {
-	if c.members.getCommitted().GetVersion() >= version.Cluster3 {
-		return nil
-	}
-	return c.log.listRecoveries(max(c.log.baseIndex, min(c.log.commitIndex, c.log.disk.durableIndex)))
 }
 
 // EncodeRecoveries returns the following.

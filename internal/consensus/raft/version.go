@@ -8,18 +8,13 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 )
 
-const (
-	// firstRelease is the only release that does not set FlagReadsExtension.
-	firstRelease = "0.2.0"
-	// maxSenders bounds a senderTable. A sender need not be in the local configuration.
-	maxSenders = 2 * maxMembers
-)
+// maxSenders bounds a senderTable. A sender need not be in the local configuration.
+const maxSenders = 2 * maxMembers
 
 // sender is what the latest messages from a member said about its software. Its disk is described by peer.
 type sender struct {
 	id, incarnation uint64
 	contactTime     time.Duration
-	readsExtension  bool
 	// release is empty while it is unknown.
 	release string
 	// maxVersion is that of the incarnation's latest extension.
@@ -28,7 +23,7 @@ type sender struct {
 
 // lacksVersion reports whether the sender runs another release than this member, and does not allow the cluster version target.
 func (s sender) lacksVersion(target version.Cluster) bool {
-	return !s.readsExtension || s.maxVersion < target && s.release != "" && s.release != version.Release
+	return s.maxVersion < target && s.release != "" && s.release != version.Release
 }
 
 // senderTable has one element for each member that has sent a message.
@@ -56,20 +51,17 @@ func (t *senderTable) observe(message *Message, clock time.Duration) {
 	if known.incarnation != message.Incarnation {
 		*known = sender{id: message.From, incarnation: message.Incarnation}
 	}
-	known.contactTime, known.readsExtension = clock, message.Flags.has(FlagReadsExtension)
-	switch extension := &message.Extension; {
-	case !known.readsExtension:
-		known.release, known.maxVersion = firstRelease, version.Cluster1
-	case message.Flags.has(FlagHasExtension):
-		known.maxVersion = extension.MaxVersion
-		if extension.Release != "" {
-			known.release = extension.Release
-		}
+	known.contactTime, known.maxVersion = clock, message.Extension.MaxVersion
+	if message.Extension.Release != "" {
+		known.release = message.Extension.Release
 	}
 }
 
 // observeSender records who sent message, and reports whether this release can work with it.
 func (c *Core) observeSender(message *Message) bool {
+	if message.Extension.MaxVersion < version.MinCluster {
+		return false
+	}
 	c.senders.observe(message, c.clock)
 	if required := message.Extension.MinVersion; required > version.MaxCluster {
 		c.failure = fmt.Errorf("member %x is in cluster version %d, which is %w; install the release of the other members",
@@ -78,24 +70,8 @@ func (c *Core) observeSender(message *Message) bool {
 	return c.failure == nil
 }
 
-// needsExtension decides whether message gets an Extension, which makes release 0.2.0 drop it.
-func (c *Core) needsExtension(message *Message) bool {
-	if c.members.getCommitted().GetVersion() > version.Cluster1 {
-		// A member that still runs 0.2.0 then hears no leader, and keeps its data as it is.
-		return true
-	}
-	receiver := c.senders.find(message.To)
-	// A receiver that is silent may have been rolled back.
-	isRequest := message.Type == MessageHeartbeat || message.Type == MessagePreVoteRequest
-	return receiver.readsExtension && (!isRequest || c.clock-receiver.contactTime <= c.config.ElectionTimeout)
-}
-
 func (c *Core) addExtension(message *Message) {
-	message.Flags |= FlagReadsExtension
-	if !c.needsExtension(message) {
-		return
-	}
-	message.Flags |= FlagHasExtension
+	message.Flags |= FlagReadsExtension | FlagHasExtension
 	message.Extension.MinVersion, message.Extension.MaxVersion = c.members.getCommitted().GetVersion(), c.config.MaxVersion
 	message.Extension.Generations = c.trust.generations
 	if message.IsDatagram() {
@@ -148,10 +124,7 @@ func (c *Core) describeProcess(id uint64) sender {
 	if id != c.config.ID {
 		return c.senders.find(id)
 	}
-	return sender{
-		id: id, incarnation: c.config.Incarnation, contactTime: c.clock, readsExtension: true,
-		release: version.Release, maxVersion: c.config.MaxVersion,
-	}
+	return sender{id: id, incarnation: c.config.Incarnation, contactTime: c.clock, release: version.Release, maxVersion: c.config.MaxVersion}
 }
 
 // describeDisk returns, on a leader, the latest report of any member, this one included.
@@ -174,7 +147,7 @@ func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlock
 	switch {
 	case process.lacksVersion(target):
 		return BlockerOldRelease
-	case !isPromoted || !isLatestIncarnation || len(disk.generations) == 0:
+	case !isPromoted || !isLatestIncarnation:
 		return BlockerNotPromoted
 	case process.maxVersion < target:
 		return BlockerHeld
@@ -184,7 +157,7 @@ func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlock
 }
 
 // raiseVersion appends the entry that raises the cluster version to the highest that every member
-// allows, if all are ready. A rise from version 1 names the first generation of each member's disk.
+// allows, if all are ready.
 func (c *Core) raiseVersion() {
 	current := c.members.getLatest()
 	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
@@ -204,11 +177,6 @@ func (c *Core) raiseVersion() {
 	}
 	next := current.clone()
 	next.Version = target
-	if current.GetVersion() < version.Cluster2 {
-		for index := range next.Members {
-			next.Members[index].Generation = c.describeDisk(next.Members[index].ID).generations[0]
-		}
-	}
 	c.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
 	c.appendConfiguration(next)
 }

@@ -9,10 +9,10 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 )
 
-// newHeldCluster returns three voters that each hold the cluster version at 1.
+// newHeldCluster returns three voters that each hold the cluster version at version.MinCluster.
 // A member that restarts no longer holds it.
 func newHeldCluster(t *testing.T) (c *testCluster, leader *testNode) {
-	c, leader = newRunningCluster(t, 3, 1, Config{FirstGeneration: 7, MaxVersion: version.Cluster1})
+	c, leader = newRunningCluster(t, 3, 1, Config{MaxVersion: version.MinCluster})
 	c.template.MaxVersion = 0
 	return c, leader
 }
@@ -40,7 +40,7 @@ func (c *testCluster) expectBlocker(leader, node *testNode, expected RiseBlocker
 			c.failf("the leader reports %+v, expected only member %d with blocker %q", member, node.id, expected)
 		}
 	}
-	if actual := leader.core.Status().Configuration.GetVersion(); actual != version.Cluster1 {
+	if actual := leader.core.Status().Configuration.GetVersion(); actual != version.MinCluster {
 		c.failf("the cluster version is %d despite blocker %q", actual, expected)
 	}
 }
@@ -67,26 +67,6 @@ func TestVersionRisesOnceEveryMemberIsReady(t *testing.T) {
 	}
 }
 
-// The rolled-back member's election timer is off, so only the leader can notice the rollback.
-func TestLeaderReachesMemberThatWasRolledBack(t *testing.T) {
-	c, _ := newHeldCluster(t)
-	leader, old := c.releaseAllButOne()
-	c.crash(old)
-	c.route = func(message *Message) time.Duration {
-		if message.From == old.id {
-			message.Flags &^= FlagReadsExtension | FlagHasExtension
-		}
-		if message.To == old.id && message.Flags.has(FlagHasExtension) || message.Type == MessagePreVoteRequest {
-			return -1
-		}
-		return 0
-	}
-	c.start(old)
-	c.waitUntilPromoted(old)
-	c.runFor(time.Second)
-	c.expectBlocker(leader, old, BlockerOldRelease)
-}
-
 func TestMessageOfLaterClusterVersionStopsTheCore(t *testing.T) {
 	c, leader := newHeldCluster(t)
 	follower := c.getOtherNodes(leader)[0]
@@ -98,32 +78,5 @@ func TestMessageOfLaterClusterVersionStopsTheCore(t *testing.T) {
 	c.runFor(time.Second)
 	if status := follower.core.Status(); !errors.Is(status.Failure, version.ErrUnsupported) || status.Term != term {
 		c.failf("failure=%v term=%d, expected an unsupported version and term %d", status.Failure, status.Term, term)
-	}
-}
-
-func TestVersionRisesToTheLowestMaximumAndKeepsGenerations(t *testing.T) {
-	c, _ := newRunningCluster(t, 3, 1, Config{FirstGeneration: 7, MaxVersion: version.Cluster1})
-	c.template.MaxVersion = version.Cluster2
-	restart := func(node *testNode) {
-		c.crash(node)
-		c.start(node)
-		c.waitUntilPromoted(node)
-		c.runFor(time.Second)
-	}
-	held := c.nodes[0]
-	restart(held)
-	c.template.MaxVersion = 0
-	restart(c.nodes[1])
-	restart(c.nodes[2])
-	before := c.getLeader().core.Status().CommittedConfiguration
-	if before.GetVersion() != version.Cluster2 {
-		c.failf("the cluster version is %d, expected the held member's maximum of 2", before.GetVersion())
-	}
-	restart(held)
-	after := c.getLeader().core.Status().CommittedConfiguration
-	for index, member := range after.Members {
-		if after.GetVersion() != version.MaxCluster || member.ID != held.id && member.Generation != before.Members[index].Generation {
-			c.failf("the configuration changed from %+v to %+v, expected version %d with the same generations", before, after, version.MaxCluster)
-		}
 	}
 }

@@ -80,11 +80,10 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		initialPeers = restored.Applied
 	}
 	n.network.SetConfiguration(initialPeers.Configuration)
-	incarnation := raft.NewIncarnation(rand.Uint64(), identity.Nonce, identity.Position.Configuration, &restored)
 	n.runningClock.FirstPauseDuration = replica.MaxLeaseStepGap
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
-			ID: identity.ID, Incarnation: incarnation, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
+			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, StartTime: n.startedAt,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
@@ -112,7 +111,7 @@ func (n *node) run() {
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
-		n.recordPeerURLHistory, n.recordRecoveries, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
+		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

@@ -26,7 +26,10 @@ func encodeBatchFrames(isDamaged bool) (proposalFrame, appendFrame []byte) {
 	if isDamaged {
 		data[len(data)-1] ^= 4
 	}
-	message := &raft.Message{Type: raft.MessageAppend, From: 2, To: 1, Term: 5, Entries: []*raft.Entry{{Index: 1, Term: 5, Type: raft.EntryCommand, Data: data}}}
+	message := &raft.Message{
+		Type: raft.MessageAppend, From: 2, To: 1, Term: 5, Flags: raft.FlagHasExtension, Extension: raft.Extension{MaxVersion: version.MaxCluster},
+		Entries: []*raft.Entry{{Index: 1, Term: 5, Type: raft.EntryCommand, Data: data}},
+	}
 	return sealFrame(append(newFrame(frameProposal, 0), data...)), sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), message))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
@@ -117,7 +118,7 @@ func TestLeaderChangeKeepsWritesOutOfStalledLink(t *testing.T) {
 	link.runUntil(t, 100*time.Millisecond)
 	r := link.follower
 	expected := len(r.proposals.sent)
-	heartbeat := raft.Message{Type: raft.MessageHeartbeat, From: 3, To: 1, Term: 2}
+	heartbeat := raft.Message{Type: raft.MessageHeartbeat, From: 3, To: 1, Term: 2, Flags: raft.FlagHasExtension, Extension: raft.Extension{MaxVersion: version.MaxCluster}}
 	r.HandleMessage(3, pool.Clone(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &heartbeat))))
 	r.nextTickAt = r.now + TickInterval
 	if r.Step(r.now); r.status.Leader != 3 || len(r.proposals.sent) != expected {

@@ -73,13 +73,6 @@ func (r *Replica) IsAbandoned(entry raft.LogEnd) bool {
 	return r.core.IsAbandoned(entry)
 }
 
-// ListUnrecordedRecoveries is raft.Core.ListUnrecordedRecoveries.
-func (r *Replica) ListUnrecordedRecoveries() []raft.RecoveryEntry {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.core.ListUnrecordedRecoveries()
-}
-
 // ListImportRecoveries is raft.Core.ListImportRecoveries.
 func (r *Replica) ListImportRecoveries() []raft.RecoveryEntry {
 	r.mutex.Lock()

@@ -6,11 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
-	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage/snapshot"
 )
 
@@ -200,8 +198,7 @@ func (p *process) stepSender() (hasWork bool) {
 	return hasWork
 }
 
-// observeLostHistory records the revisions that lie in the gaps of all members. At cluster
-// version 1 the leader cannot know them, so it compacts them as an operator would.
+// observeLostHistory records the revisions that lie in the gaps of all members.
 func (p *process) observeLostHistory() {
 	first, last := p.machine.Store().GetHistoryGap()
 	if last == 0 {
@@ -218,7 +215,4 @@ func (p *process) observeLostHistory() {
 		return
 	}
 	p.oracle.lastLostRevision = max(p.oracle.lastLostRevision, last)
-	if p.status.Leader == p.id && p.status.CommittedConfiguration.GetVersion() < version.Cluster2 && last < p.machine.Store().Revision() {
-		p.replica.Propose(state.NewCompactCommand(last+1), func(state.Result, error) {})
-	}
 }

@@ -58,19 +58,11 @@ func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
 	})
 }
 
-func TestWipeWhileAVoterIsAddedNeedsNoOperator(t *testing.T) { runWipeWhileAVoterIsAdded(t, 0) }
-
-// In cluster version 1 an added voter counts at once, so two of four voters have no data.
-func TestWipeWhileAVoterIsAddedInVersion1NeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, 651, "full liveness violated")
-	runWipeWhileAVoterIsAdded(t, 1)
-}
-
-// runWipeWhileAVoterIsAdded injects the loss that canLoseData excludes during a membership change.
-func runWipeWhileAVoterIsAdded(t *testing.T, holdProbability float64) {
+// This is the loss that canLoseData excludes during a membership change.
+func TestWipeWhileAVoterIsAddedNeedsNoOperator(t *testing.T) {
 	for _, isAddedDown := range []bool{true, false} {
 		for _, delay := range []time.Duration{0, 3 * time.Millisecond, 30 * time.Millisecond, time.Second} {
-			counters := runConfigured(t, 3, func(p *parameters) { p.holdProbability = holdProbability }, func(s *simulation) {
+			counters := runConfigured(t, 3, func(p *parameters) { p.holdProbability = 0 }, func(s *simulation) {
 				leader, wiped, added := s.findLeader(), s.findFollower(), s.addJoiner()
 				if isAddedDown {
 					added.crashPermanently()

@@ -186,7 +186,6 @@ func (h *host) injectPause() bool {
 		return false
 	}
 	h.pausedUntil = h.drawEnd()
-	h.extendOpenChanges(h.pausedUntil - h.now)
 	p.clockGaps = append(p.clockGaps, clockGap{h.now, h.pausedUntil})
 	p.isClockStopped = h.drawBool(0.3)
 	return true

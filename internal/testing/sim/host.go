@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/storage"
@@ -87,9 +88,12 @@ func (h *host) describeMember() raft.Member {
 func (s *simulation) foundCluster() {
 	var members []raft.Member
 	for range s.parameters.founderCount {
-		members = append(members, s.addHost().describeMember())
+		member := s.addHost().describeMember()
+		member.Generation = s.random.Uint64() | 1
+		members = append(members, member)
 	}
 	configuration := raft.NewConfiguration(members)
+	configuration.Version = version.MinCluster
 	s.oracle.initialize(s, configuration)
 	for _, h := range s.hosts {
 		if err := h.startProcess(configuration); err != nil {
@@ -174,10 +178,11 @@ func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored
 	if identity := store.ReadIdentity(); identity != nil {
 		return raft.DecodeConfiguration(identity[nonceBytes:])
 	}
-	configuration := founders
-	restored.DiskStatus = raft.DiskVerified
+	configuration, nonce := founders, h.random.Uint64()|1
 	if founders == nil {
 		configuration, restored.DiskStatus = h.discoverConfiguration(), raft.DiskStale
+	} else {
+		nonce, restored.DiskStatus = founders.FindMember(h.id).Generation, raft.DiskVerified
 	}
 	if configuration.FindMember(h.id) == nil {
 		return nil, errNotAdded
@@ -185,7 +190,7 @@ func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored
 	if err := store.WriteInitialStatus(restored); err != nil {
 		return nil, err
 	}
-	return configuration, store.WriteIdentity(raft.AppendConfiguration(binary.LittleEndian.AppendUint64(nil, h.random.Uint64()|1), configuration))
+	return configuration, store.WriteIdentity(raft.AppendConfiguration(binary.LittleEndian.AppendUint64(nil, nonce), configuration))
 }
 
 const nonceBytes = 8

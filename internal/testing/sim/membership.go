@@ -2,9 +2,7 @@ package sim
 
 import (
 	"slices"
-	"time"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/replica"
 )
@@ -84,19 +82,6 @@ func (s *simulation) countOpenChanges() (count int) {
 		}
 	}
 	return count
-}
-
-// extendOpenChanges accounts for a pause, after which a member can still append or send a change.
-// That matters only in cluster version 1, where an added voter counts before it has data.
-func (s *simulation) extendOpenChanges(pause time.Duration) {
-	if s.oracle.configuration.GetVersion() >= version.Cluster2 {
-		return
-	}
-	for i, deadline := range s.faults.changeDeadlines {
-		if s.now < deadline {
-			s.faults.changeDeadlines[i] += pause
-		}
-	}
 }
 
 // canTolerateDamageAfter reports whether the members that lost data stay a

@@ -37,7 +37,7 @@ type parameters struct {
 	faultDuration, faultInterval, maxFaultLength time.Duration
 	// triggerProbability is the chance of an extra fault at each handoff, election, compaction and cutover.
 	triggerProbability float64
-	// holdProbability is the chance that a process holds the cluster version at 1, so that it rises during the faults or never.
+	// holdProbability is the chance that a process holds the cluster version at version.MinCluster, so that it rises during the faults or never.
 	holdProbability float64
 	// sharesClientInterface gives the client links the faults of the peer links.
 	sharesClientInterface bool

@@ -63,7 +63,6 @@ type process struct {
 	clockGaps          []clockGap
 	stats              storage.Stats
 	repairedValueCount int64
-	recordedRecoveries []raft.RecoveryEntry
 	importRecoveries   []raft.RecoveryEntry
 }
 
@@ -79,18 +78,17 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		return err
 	}
 	p := &process{host: h, incarnation: h.random.Uint64() | 1, storage: store, machine: store.Machine(), clockOffset: -h.now, lastStepAt: h.now}
-	h.process, p.recordedRecoveries, p.importRecoveries = p, restored.Recoveries, restored.ImportRecoveries
+	h.process, p.importRecoveries = p, restored.ImportRecoveries
 	p.checkRestored(restored)
 	p.plantRestartDefect(&restored)
 	p.SetConfiguration(initial)
 
 	raftConfig := h.parameters.raft
-	p.incarnation = raft.NewIncarnation(p.incarnation, readNonce(store), initial, &restored)
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
 	raftConfig.FirstGeneration = readNonce(store)
 	if h.drawBool(h.parameters.holdProbability) {
-		raftConfig.MaxVersion = version.Cluster1
+		raftConfig.MaxVersion = version.MinCluster
 	}
 	p.replica = replica.New(replica.Config{
 		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing,
@@ -291,10 +289,6 @@ func (p *process) runHousekeeping() {
 }
 
 func (p *process) recordRecoveries() {
-	if current := p.replica.ListUnrecordedRecoveries(); !slices.Equal(current, p.recordedRecoveries) && p.storage.WriteRecoveries(storage.LogRecoveryFile, current) == nil {
-		p.count("recovery entries recorded")
-		p.recordedRecoveries = current
-	}
 	if current := p.replica.ListImportRecoveries(); !slices.Equal(current, p.importRecoveries) && p.storage.WriteRecoveries(storage.ImportRecoveryFile, current) == nil {
 		p.importRecoveries = current
 	}

@@ -199,10 +199,6 @@ func (s *simulation) isBlockedOnlyByForeignCopy() bool {
 		}
 		isForeign := func(configuration *raft.Configuration) bool {
 			member := configuration.FindMember(h.id)
-			if member != nil && member.Incarnation != 0 && configuration.Version == 0 {
-				// The low 32 bits are the directory tag of cluster version 1.
-				return uint32(member.Incarnation) != uint32(h.process.incarnation)
-			}
 			return member != nil && member.Generation != 0 && !slices.Contains(generations, member.Generation)
 		}
 		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {

@@ -32,8 +32,7 @@ func TestVolumesReturnToOutdatedMarkers(t *testing.T) {
 	})
 }
 
-// After the second power loss no member knows that cluster version 2 is committed, so the
-// copy never stores its list. Its only generation is the nonce of its data directory.
+// The copy has stored no list. Its only generation is the nonce of its data directory.
 func TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration(t *testing.T) {
 	result := runScenario(1, Options{}, func(s *simulation) {
 		s.parameters.founderCount, s.parameters.holdProbability = 3, 0

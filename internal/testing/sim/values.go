@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/storage"
@@ -162,11 +161,8 @@ func (h *host) injectValueDamage() bool {
 	return h.injectOnEach(0.7, (*host).injectCrash)
 }
 
-// injectValueLoss damages one value on every member. Under cluster version 1, a compare of it would stop every applier.
+// injectValueLoss damages one value on every member.
 func (h *host) injectValueLoss() bool {
-	if h.oracle.configuration.GetVersion() < version.Cluster2 {
-		return false
-	}
 	segments, values := h.listDamageableValues()
 	if len(values) == 0 {
 		return false
