@@ -1,36 +1,31 @@
 package server
 
 import (
-	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
-func TestOnlyClientV3GetsALoginProofFromClusterVersion2(t *testing.T) {
+func TestOnlyClientV3GetsALoginProof(t *testing.T) {
 	t.Parallel()
-	for _, clusterVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
-		m := startCluster(t, 1, "--bcrypt-cost=4", fmt.Sprintf("--max-cluster-version=%d", clusterVersion))[0]
-		waitUntil(t, "the cluster version is reached", func() bool { return m.getStatus().ClusterVersion == clusterVersion })
-		anonymous, client := newClient(m), pb.NewAuthClient(m.dial())
-		requireValue(anonymous.UserAdd(t.Context(), "root", "secret"))
-		requireValue(anonymous.UserGrantRole(t.Context(), "root", "root"))
-		requireValue(anonymous.AuthEnable(t.Context()))
-		for _, isClientV3 := range []bool{false, true} {
-			ctx, login := newContext(t), &pb.AuthenticateRequest{Name: "root", Password: "secret"}
-			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, requireValue(client.Authenticate(ctx, login)).Token)
-			if isClientV3 {
-				ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, "3.7")
-			}
-			token := requireValue(client.Authenticate(ctx, login)).Token
-			if hasProof := token != auth.RemoveProof(token); hasProof != (isClientV3 && clusterVersion == version.Cluster2) {
-				t.Errorf("hasProof=%t with isClientV3=%t at cluster version %d", hasProof, isClientV3, clusterVersion)
-			}
+	m := startCluster(t, 1, "--bcrypt-cost=4")[0]
+	anonymous, client := newClient(m), pb.NewAuthClient(m.dial())
+	requireValue(anonymous.UserAdd(t.Context(), "root", "secret"))
+	requireValue(anonymous.UserGrantRole(t.Context(), "root", "root"))
+	requireValue(anonymous.AuthEnable(t.Context()))
+	for _, isClientV3 := range []bool{false, true} {
+		ctx, login := newContext(t), &pb.AuthenticateRequest{Name: "root", Password: "secret"}
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, requireValue(client.Authenticate(ctx, login)).Token)
+		if isClientV3 {
+			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, "3.7")
+		}
+		token := requireValue(client.Authenticate(ctx, login)).Token
+		if hasProof := token != auth.RemoveProof(token); hasProof != isClientV3 {
+			t.Errorf("hasProof=%t with isClientV3=%t", hasProof, isClientV3)
 		}
 	}
 }

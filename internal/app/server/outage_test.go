@@ -91,7 +91,7 @@ func TestFollowerNamesVersionBlocker(t *testing.T) {
 	t.Parallel()
 	members := newMembers(t, 3, nil)
 	held := members[2]
-	held.arguments = append(slices.Clone(held.arguments), "--max-cluster-version=1")
+	held.arguments = append(slices.Clone(held.arguments), "--max-cluster-version=3")
 	for _, m := range startMembers(members) {
 		waitUntil(t, m.name+" names only "+held.name+" as a blocker", func() bool {
 			blockers := slices.DeleteFunc(m.getStatus().Members, func(known member.MemberStatus) bool { return known.RiseBlocker == "" })

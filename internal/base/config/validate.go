@@ -186,10 +186,18 @@ func (p *parser) validateLimits() error {
 		validateRange("max-unsynced-bytes", p.MaxUnsyncedBytes, minUnsyncedBytes, math.MaxInt),
 		validateRange("max-log-bytes", p.MaxLogBytes, 64<<10, math.MaxInt),
 		validateRange("segment-bytes", cmp.Or(p.SegmentBytes, 256<<10), 256<<10, 1<<30),
-		validateRange("max-cluster-version", p.MaxClusterVersion, int(version.Cluster1), int(version.MaxCluster)),
+		validateMaxClusterVersion(p.MaxClusterVersion),
 		validateRange("max-learners", p.MaxLearners, 0, math.MaxInt32),
 		validateRange("auth-token-ttl", p.tokenTTLSeconds, 1, math.MaxInt32),
 	)
+}
+
+func validateMaxClusterVersion(maxVersion int) error {
+	err := validateRange("max-cluster-version", maxVersion, int(version.MinCluster), int(version.MaxCluster))
+	if maxVersion >= int(version.Cluster1) && maxVersion < int(version.MinCluster) {
+		return fmt.Errorf("%w; this release does not run at cluster version %d: stop all members, and start them without the flag to migrate their data", err, maxVersion)
+	}
+	return err
 }
 
 func (p *parser) validateCompaction() error {
