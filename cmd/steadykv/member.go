@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,8 +35,7 @@ compare their logs and elect a leader. Otherwise it changes nothing.
 
 Start every member that you can, and list them in --endpoints. If a data directory was
 replaced by an older one, acknowledged writes that no running voter has are lost. The command
-fails while a running member's log is unknown, the member with the longest log cannot lead,
-or a voter runs a release before 0.4.0.
+fails while a running member's log is unknown, or the member with the longest log cannot lead.
 It asks the voters outside --endpoints at their advertised client URLs.
 A recovery skips revisions and compacts the history, so every watch ends as compacted.`,
 		Args: cobra.NoArgs,
@@ -81,8 +79,7 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 	var minLog voterLog
 	repeatUntil(func() bool {
 		if answers, err = sendAcceptance(ctx, flags, client, &minLog); err != nil {
-			// A repetition would count that member as stopped during its upgrade.
-			return errors.Is(err, errEarlierRelease)
+			return false
 		}
 		hasFailed := countFailures(answers) == len(answers) && !slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.isRefused })
 		return hasFailed || hasQuorum(answers) && !slices.ContainsFunc(answers, awaitsVerification) || slices.ContainsFunc(answers, needsAcceptance)
@@ -147,7 +144,7 @@ func awaitsVerification(answer endpointStatus) bool {
 
 func needsAcceptance(answer endpointStatus) bool {
 	status := answer.Status
-	return status != nil && (status.Recovery == raft.RecoveryAcceptUnverified.String() || status.Recovery == raft.RecoveryAcceptOld.String() || needsAcceptanceInFirstRelease(status))
+	return status != nil && (status.Recovery == raft.RecoveryAcceptUnverified.String() || status.Recovery == raft.RecoveryAcceptOld.String())
 }
 
 // hasQuorum reports whether a member has a leader, and none asks for the command.

@@ -29,9 +29,6 @@ type voterLog struct {
 // findLongestLog returns the longest of minLog and the logs of the voters in answers. It fails
 // if the log of a running member is unknown, because a recovery could give up its writes.
 func findLongestLog(answers []endpointStatus, minLog voterLog) (voterLog, error) {
-	if err := checkVoterReleases(answers); err != nil {
-		return minLog, err
-	}
 	longest := minLog
 	for _, answer := range answers {
 		switch status := answer.Status; {

@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"steadykv.example/steadykv/internal/api"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/member"
@@ -134,9 +133,8 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 			reason = fmt.Sprintf("%s handed off %v ago: %s", status.Name, status.LastHandoff.Age.Round(time.Second), status.LastHandoff.Reason)
 		}
 	}
-	// Release 0.2.0 reports no cluster version.
 	fmt.Fprintf(output, "cluster %x  version %d  term %d  revision %d  leader %s\nlast leader change: %s\n",
-		view.ClusterID, max(view.ClusterVersion, version.Cluster1), view.Term, view.Revision, escapeText(leader), escapeText(reason))
+		view.ClusterID, view.ClusterVersion, view.Term, view.Revision, escapeText(leader), escapeText(reason))
 	for _, alarm := range view.Alarms {
 		fmt.Fprintf(output, "alarm: %s\n", escapeText(alarm))
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// fetchInterval is the period at which a member fetches the changes of each peer's frontend.Census and tokens.
 	fetchInterval = 500 * time.Millisecond
-	// fetchRetryDelay follows a failure, such as the refusal by release 0.2.0.
+	// fetchRetryDelay follows a failure.
 	fetchRetryDelay = 2 * time.Second
 )
 

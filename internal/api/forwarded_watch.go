@@ -15,7 +15,6 @@ import (
 // A gRPC client receives each message whole, and does not reveal its size first. So a member
 // that forwards a watch stream asks for an announcement before each large response. That message
 // is announcementTag, which starts no protobuf message, and the size as 4 big-endian bytes.
-// Release 0.2.0 ignores announcesSizesKey.
 const (
 	announcesSizesKey = "steadykv-announces-sizes"
 	announcementTag   = 0

@@ -36,9 +36,6 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 	}
 	buffer := pool.Get(state.IdentityBytes + guard.GetMaxBytes() + len(command))
 	if write != nil {
-		if err := s.checkRequestIDSupport(); err != nil {
-			return state.Result{}, err
-		}
 		buffer.Data = write.appendIdentity(buffer.Data, guard.User)
 	}
 	if hasGuard {

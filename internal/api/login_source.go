@@ -7,7 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
-// loginSourceKey has the client's address and port in a login that a member forwards. Earlier releases neither send nor read it.
+// loginSourceKey has the client's address and port in a login that a member forwards.
 const loginSourceKey = "steadykv-login-source"
 
 // getClientAddress returns the address and port of the client that has made the unary call of ctx.

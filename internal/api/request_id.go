@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/apierror"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -21,7 +20,6 @@ import (
 
 var (
 	errMalformedSessionRequest = status.Error(codes.InvalidArgument, "steadykv: malformed request of "+requestid.ServiceName)
-	errRetirementUnsupported   = status.Error(codes.Unimplemented, "steadykv: retiring a request ID needs cluster version 3")
 )
 
 // identifiedWrite is the part of callMemory for a call of requestid.ServiceName.
@@ -89,13 +87,6 @@ func (w *identifiedWrite) appendIdentity(destination []byte, user string) []byte
 	return state.AppendIdentity(destination, w.id, w.requestDigest+xxhash.Sum64String(user))
 }
 
-func (s *backend) checkRequestIDSupport() error {
-	if machine := s.member.Machine(); machine == nil || machine.ClusterVersion() < version.Cluster2 {
-		return requestid.ErrUnsupported
-	}
-	return nil
-}
-
 // handleIdentifiedWrite calls the handler of the etcd method, and returns its outcome as a response.
 func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, error) {
 	reader, write := wire.NewReader(c.request.buffer.ReadOnlyData()), &memory.write
@@ -135,15 +126,6 @@ func (c *call) isMalformed() (isMalformed bool) {
 // describeSessionService has the methods that open a session and retire an ID. The writes use the etcd methods.
 func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 	open := func(ctx context.Context, request *requestid.OpenRequest) (*borrowedMessage, error) {
-		if a.backend.checkRequestIDSupport() != nil {
-			// A member that merely lags must not make a proxy give up request IDs.
-			if err := a.backend.member.WaitLinearizable(ctx); err != nil {
-				return nil, err
-			}
-		}
-		if err := a.backend.checkRequestIDSupport(); err != nil {
-			return nil, err
-		}
 		result, err := a.backend.propose(ctx, state.NewOpenSessionCommand(*request))
 		return &borrowedMessage{data: requestid.AppendSession(nil, requestid.Session{Index: result.SessionIndex, Secret: request.Secret})}, err
 	}
@@ -178,8 +160,6 @@ func (s *backend) retireID(ctx context.Context, request []byte) error {
 	switch machine := s.member.Machine(); {
 	case machine == nil:
 		return apierror.ErrRedirect
-	case machine.ClusterVersion() < version.Cluster3:
-		return errRetirementUnsupported
 	case !machine.HasSession(id.Session):
 		return requestid.ErrUnknownSession
 	}

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/api/serving"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -24,14 +23,13 @@ func (c *call) setPinTime() {
 }
 
 // canDetectStaticToken reports whether a JWT without a login proof indicates clientv3's Config.Token.
-// Releases before 3.7 lack that field, and cluster version 1 has no proofs.
+// Releases before 3.7 lack that field.
 func (c *call) canDetectStaticToken() bool {
 	switch grpcserver.GetMetadata(c.ctx).Get(rpctypes.MetadataClientAPIVersionKey) {
 	case "3.2", "3.3", "3.4", "3.5", "3.6":
 		return false
 	}
-	machine := c.server.member.Machine()
-	return machine == nil || machine.ClusterVersion() >= version.Cluster2
+	return true
 }
 
 // isPinned reports whether a move would end the stream's watches permanently, because its

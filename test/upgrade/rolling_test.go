@@ -222,12 +222,12 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 
 	u.RollBackData(returning)
 	harness.RequireNoError(t, returning.Start())
-	initial := u.WaitForStatus(returning, "runs", func(harness.Status) bool { return true })
-	load.WaitForWrites(5 * progressWrites)
-	if status := u.WaitForStatus(returning, "runs", func(harness.Status) bool { return true }); status.AppliedIndex != initial.AppliedIndex || status.CatchUp != "" || status.Mode != "redirect" {
-		t.Errorf("the previous release has the status %+v, expected no progress from index %d", status, initial.AppliedIndex)
+	harness.WaitUntil(t, "the previous release exits", func() bool { return !returning.IsRunning() })
+	if u.CountInLog(returning, "is in cluster version 4, which is not supported") == 0 {
+		t.Error("the previous release did not name the cluster version of its peers")
 	}
-	u.restartWithBinary(returning, u.current)
+	returning.Binary = u.current
+	u.StartMembers(returning)
 	load.Finish()
 	u.requireNoRepair()
 }

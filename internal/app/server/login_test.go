@@ -8,16 +8,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 func TestLoginsAfterARestartRunNoBcrypt(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 3)
-	for _, m := range members {
-		waitUntil(t, "the cluster version is 2", func() bool { return m.getStatus().ClusterVersion >= version.Cluster2 })
-	}
 	ctx, anonymous := t.Context(), newClient(members...)
 	requireValue(anonymous.UserAdd(ctx, "root", "secret"))
 	requireValue(anonymous.UserGrantRole(ctx, "root", "root"))

@@ -18,9 +18,9 @@ const (
 	eventsField        = 11 // of WatchResponse
 	keyValueField      = 2  // of Event
 	modRevisionField   = 3  // of KeyValue
-	// minRevisionField extends WatchRequest. Release 0.2.0 and etcd ignore it.
+	// minRevisionField extends WatchRequest. etcd ignores it.
 	minRevisionField = 1000
-	// earlyProgressField extends WatchRequest. Earlier releases and etcd ignore it.
+	// earlyProgressField extends WatchRequest. etcd ignores it.
 	earlyProgressField = 1001
 	// streamCountField extends the WatchResponses without events that a Relay gets.
 	streamCountField = 1000

@@ -19,7 +19,7 @@ import (
 //	          complete history, requests drain, disk full, CPU congested)
 //	catch-up  byte phase, uv transferred bytes, uv remaining bytes, uv bytes/s
 //	disk      time pending age, time peak, time mean
-//	slowness  share (in release 0.2.0, of timer lateness only)
+//	slowness  share
 //	verdict   byte code, uv conditions, time duration, u64 value, u64 threshold
 //	          (both IEEE 754)
 //	links     uv count, then for each: u64 peer, boolean silent, (uv lost,
@@ -27,7 +27,7 @@ import (
 //	          time unacknowledged age
 //	echo      u64 receiver's incarnation, v receiver's last send time plus the
 //	          time since it arrived, in nanoseconds
-//	clients   from cluster version 2: uv connections, uv watch streams, share of slow
+//	clients   optional: uv connections, uv watch streams, share of slow
 //	          connections, time round trip
 //	gap       after clients, during a backfill or before features: v first revision, v last revision
 //	features  boolean accepts deadlines, then any later fields, which a reader ignores

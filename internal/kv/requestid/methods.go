@@ -11,8 +11,8 @@ import (
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
-// ServiceName is the gRPC service of writes with an ID. Release 0.2.0 and etcd answer it with
-// Unimplemented, as does a member under cluster version 1. Its messages are not protobuf:
+// ServiceName is the gRPC service of writes with an ID. etcd answers it with Unimplemented.
+// Its messages are not protobuf:
 //
 //	Open request     secret 8 bytes | slot count uvarint
 //	Open response    AppendSession

@@ -3,7 +3,6 @@ package member
 import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/peer/transport"
 )
@@ -12,17 +11,13 @@ import (
 // batch (256 KiB), other entries of its append (1 MiB), earlier frames (1 MiB) and headers.
 const messageReserveBytes = 3 << 20
 
-// checkCommandSize refuses a command that some peer could not receive. A request's
+// checkCommandSize refuses a command that a peer could not receive. A request's
 // size does not bound it: small operations are several times larger in the log.
 func (n *node) checkCommandSize(command state.Command) error {
-	maxBytes := transport.MaxLegacyMessageBytes - messageReserveBytes
-	if len(command) > maxBytes && n.machine.ClusterVersion() >= version.Cluster2 {
-		maxBytes = transport.MaxMessageBytes - messageReserveBytes
-	}
+	const maxBytes = transport.MaxMessageBytes - messageReserveBytes
 	if len(command) <= maxBytes {
 		return nil
 	}
-	n.logger.Warn("refused a request whose log entry is too large for the cluster version",
-		"bytes", len(command), "max_bytes", maxBytes, "cluster_version", n.machine.ClusterVersion())
+	n.logger.Warn("refused a request whose log entry is too large", "bytes", len(command), "max_bytes", maxBytes)
 	return rpctypes.ErrGRPCRequestTooLarge
 }

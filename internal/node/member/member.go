@@ -44,7 +44,7 @@ type Member struct {
 	leaseLister  leaseLister
 	// markerError, unless nil, is why the restart marker did not open.
 	markerError atomic.Pointer[error]
-	// maxVersions has the result of collectMaxVersions by member ID. 0 stands for a release before 0.4.0.
+	// maxVersions has the result of collectMaxVersions by member ID.
 	maxVersions atomic.Pointer[map[uint64]version.Cluster]
 	// finished is closed when run returns, and stopping by Stop.
 	finished, stopping chan struct{}

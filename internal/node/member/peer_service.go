@@ -10,7 +10,7 @@ import (
 type PeerCall func(ctx context.Context, peer uint64, request []byte) ([]byte, error)
 
 // StartPeerService waits until the member belongs to a cluster. From then until it stops, answer gets
-// the peers' requests to service. Release 0.2.0 refuses a PeerCall, and logs nothing.
+// the peers' requests to service.
 func (m *Member) StartPeerService(ctx context.Context, service transport.Service, answer func(request []byte) ([]byte, error)) (PeerCall, error) {
 	select {
 	case <-m.started:

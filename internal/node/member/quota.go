@@ -109,7 +109,7 @@ func (q *quota) checkUsage(ctx context.Context) {
 	}
 	level = q.peers.getClusterLevel(ctx, status.Configuration, level)
 	if status.Leader == n.identity.ID {
-		// The leader's configured quota needs no peer's answer, which release 0.2.0 does not give.
+		// The leader's configured quota needs no peer's answer.
 		configured := quotaSample{limit: unlimitedUsage, stats: sample.stats, compactRevision: sample.compactRevision, hasAwaitedTrim: sample.hasAwaitedTrim}
 		configured.limit.RetainedBytes = sample.limit.RetainedBytes
 		level = max(level, configured.getLevel(0))

@@ -48,8 +48,6 @@ func (n *node) estimateRiseBlocker(member MemberStatus) raft.RiseBlocker {
 	switch {
 	case !member.Health.IsHeard:
 		return raft.BlockerSilent
-	case hasAnswered && maxVersion == 0:
-		return raft.BlockerOldRelease
 	case !member.Health.Report.IsPromoted:
 		return raft.BlockerNotPromoted
 	case hasAnswered && maxVersion < version.MaxCluster:

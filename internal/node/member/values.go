@@ -19,7 +19,7 @@ const (
 	maxValueFetchTimeout = 8 * valueFetchTimeout
 )
 
-// valuePeers implements mvcc.Peers. Release 0.2.0 refuses its connections, and logs nothing.
+// valuePeers implements mvcc.Peers.
 type valuePeers struct {
 	*replica.Replica
 	ctx    context.Context

@@ -117,7 +117,7 @@ func (r *Replica) compactLostHistory() {
 
 // findLastLostRevision returns the end of the intersection of all members' gaps, or 0 on a follower.
 // It returns 0 for an empty intersection too: two gaps are then disjoint, and those members backfill each other.
-// A member that is silent or reports no gap, as at cluster version 1, may have all history.
+// A member that is silent or reports no gap may have all history.
 func (r *Replica) findLastLostRevision() int64 {
 	lost := r.environment.historyGap
 	if lost.Last == 0 || !r.isLeader() {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -15,7 +14,7 @@ const (
 	// defaultMaxExpiryCost takes a few milliseconds to apply. At most one expiry starts
 	// in a tick, and only after the leader has applied the previous one.
 	defaultMaxExpiryCost = 4096
-	// undecidedTTL in the answer to a renewal asks the member to repeat it. It requires cluster version 2.
+	// undecidedTTL in the answer to a renewal asks the member to repeat it.
 	undecidedTTL = -1
 )
 
@@ -78,7 +77,7 @@ func (r *Replica) answerLeaseQuery(pending leaderQuery) (answers []Answer, isAns
 			undecidedCount++
 		}
 	}
-	allowsPartialAnswer := pending.kind == queryRenewLease && r.config.Machine.ClusterVersion() >= version.Cluster2
+	allowsPartialAnswer := pending.kind == queryRenewLease
 	return answers, undecidedCount == 0 || allowsPartialAnswer && undecidedCount < len(answers)
 }
 

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/routing"
 )
@@ -115,7 +114,7 @@ func (r *Replica) buildReport() health.Report {
 		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap, AcceptsDeadlines: true,
 		IsDiskFull: environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
 		Clients: health.ClientReport{
-			IsKnown:         r.status.CommittedConfiguration.GetVersion() >= version.Cluster2,
+			IsKnown:         true,
 			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
 			SlowShare: environment.Clients.SlowShare, RoundTrip: environment.Clients.RoundTrip,
 		},

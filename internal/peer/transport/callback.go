@@ -17,7 +17,7 @@ import (
 // flagCallback whose payload is the service (1 byte) and a random ID (8 bytes).
 // The peer dials with purposeCallback and that ID as the resume token, and then
 // serves the connection as if it had accepted it. A peer without the service answers
-// with such a frame, in which the service is callbackRefusal. Release 0.2.0 is never asked.
+// with such a frame, in which the service is callbackRefusal.
 
 const callbackRefusal Service = 0
 
@@ -71,7 +71,7 @@ func (l *link) requestCallback(ctx context.Context, service Service) (net.Conn, 
 	l.callbacks.addWaiter(id, callbackWaiter{service, result, ctx.Done(), cancel})
 	defer l.callbacks.takeWaiter(id)
 	s := l.getSession()
-	if s == nil || !s.hasChecksums {
+	if s == nil {
 		return nil, errNoCallback
 	}
 	c, isSent := s.sendCallbackFrame(service, id)
@@ -106,7 +106,7 @@ func (l *link) acceptCallback(socket *peerSocket, stream net.Conn, request *hand
 	if err := writeResponse(stream, request, handshakeResponse{}); err != nil {
 		return err
 	}
-	conn := l.newServiceConn(socket, stream, waiter.service, request.hasChecksum)
+	conn := l.newServiceConn(socket, stream, waiter.service)
 	select {
 	case waiter.result <- conn:
 	case <-waiter.canceled:
@@ -150,11 +150,11 @@ func (l *link) dialCallback(listener *serviceListener, service Service, id uint6
 	return l.dial(l.ctx, l.waitForSegmentLimit(l.ctx), func(socket *peerSocket, stream net.Conn) error {
 		request := l.newRequest(purposeCallback)
 		request.resumeToken = id
-		response, err := exchangeHandshake(stream, request)
+		_, err := exchangeHandshake(stream, request)
 		if err != nil {
 			return err
 		}
-		return listener.enqueueConnection(l.newServiceConn(socket, stream, service, response.hasChecksum))
+		return listener.enqueueConnection(l.newServiceConn(socket, stream, service))
 	})
 }
 

@@ -156,7 +156,8 @@ func (s *simulation) transmitPacket(end *simulatedEnd, data []byte) {
 		return
 	}
 	end.queueDelays = append(end.queueDelays, queueDelay)
-	end.linkIdleAt = s.now + queueDelay + time.Duration(float64(len(data))*float64(time.Second)/cmp.Or(model.bytesPerSecond, 1e9))
+	// The limits of TestChannelLatency were set for a link that takes no time for the checksum.
+	end.linkIdleAt = s.now + queueDelay + time.Duration(float64(len(data)-checksumBytes)*float64(time.Second)/cmp.Or(model.bytesPerSecond, 1e9))
 	end.isInBurst = s.random.Float64() < getLossProbability(model.loss, model.burstLength, end.isInBurst)
 	if end.isInBurst || model.isUDPBlocked || model.maxPacketBytes > 0 && len(data) > model.maxPacketBytes {
 		return

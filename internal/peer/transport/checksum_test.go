@@ -48,12 +48,16 @@ func TestDamagedRequestIsRefused(t *testing.T) {
 			if readRequest(bytes.NewReader(damaged), &received) == nil {
 				t.Fatalf("purpose %d: a request with bit %d inverted was accepted", purpose, first)
 			}
-			// Two bits can make a request pass for 0.2.0's. The dialer must then notice.
+			// Two bits can make a request pass for one of release 0.2.0. The dialer must not believe the rejection.
 			for second, damaged := range invertEachBit(damaged) {
-				if second <= first || readRequest(bytes.NewReader(damaged), &received) != nil {
+				if second <= first {
 					continue
 				}
-				if _, err := readResponse(bytes.NewReader(encodeResponse(&received, handshakeResponse{})), sent); !errors.Is(err, errDamaged) {
+				err := readRequest(bytes.NewReader(damaged), &received)
+				if err == nil {
+					t.Fatalf("purpose %d: a request with bits %d and %d inverted was accepted", purpose, first, second)
+				}
+				if _, err := readResponse(bytes.NewReader(encodeResponse(&received, handshakeResponse{rejection: RejectionVersion})), sent); errors.Is(err, RejectionVersion) {
 					t.Fatalf("purpose %d, bits %d and %d: the dialer got %v, expected %v", purpose, first, second, err, errDamaged)
 				}
 			}
@@ -63,7 +67,7 @@ func TestDamagedRequestIsRefused(t *testing.T) {
 
 // A member stops when it reads RejectionRemoved, so damage must not yield a Rejection either.
 func TestDamagedResponseIsRefused(t *testing.T) {
-	firstFrame := appendFrameHeader(nil, &frame{flags: flagPing}, true)
+	firstFrame := appendFrameHeader(nil, &frame{flags: flagPing})
 	for _, purpose := range allPurposes {
 		for _, response := range []handshakeResponse{{}, {rejection: RejectionCluster}, {rejection: RejectionUnavailable}} {
 			if purpose == purposeQuery && response.rejection == 0 {
@@ -77,11 +81,7 @@ func TestDamagedResponseIsRefused(t *testing.T) {
 					} else if second == first {
 						damaged = damagedOnce
 					}
-					source := bytes.NewReader(slices.Concat(damaged, firstFrame))
-					decoded, err := readResponse(source, request)
-					if err == nil && purpose == purposeSession && second != first {
-						_, _, err = readFrame(bufio.NewReader(source), decoded.hasChecksum)
-					}
+					_, err := readResponse(bytes.NewReader(slices.Concat(damaged, firstFrame)), request)
 					if err == nil || errors.As(err, new(Rejection)) {
 						t.Fatalf("purpose %d, response %+v, bits %d and %d: the error is %v", purpose, response, first, second, err)
 					}
@@ -94,19 +94,19 @@ func TestDamagedResponseIsRefused(t *testing.T) {
 // errDamaged, and not io.EOF, shows that the reader does not wait for a damaged length.
 func TestDamagedFrameIsRefused(t *testing.T) {
 	payload := []byte("payload")
-	encoded := append(appendFrameHeader(nil, &frame{length: len(payload), offset: 9}, true, payload[:3], payload[3:]), payload...)
-	if _, actual, err := readFrame(bufio.NewReader(bytes.NewReader(encoded)), true); err != nil || !bytes.Equal(actual, payload) {
+	encoded := append(appendFrameHeader(nil, &frame{length: len(payload), offset: 9}, payload[:3], payload[3:]), payload...)
+	if _, actual, err := readFrame(bufio.NewReader(bytes.NewReader(encoded))); err != nil || !bytes.Equal(actual, payload) {
 		t.Fatalf("the intact frame has payload %q and error %v", actual, err)
 	}
 	for bit, damaged := range invertEachBit(encoded) {
-		if _, _, err := readFrame(bufio.NewReader(bytes.NewReader(damaged)), true); !errors.Is(err, errDamaged) {
+		if _, _, err := readFrame(bufio.NewReader(bytes.NewReader(damaged))); !errors.Is(err, errDamaged) {
 			t.Fatalf("bit %d: the error is %v, expected %v", bit, err, errDamaged)
 		}
 	}
 }
 
 func TestDamagedPacketIsRefused(t *testing.T) {
-	codec := packetCodec{token: 1, hasChecksums: true}
+	codec := packetCodec{token: 1}
 	encoded := codec.appendPacket(nil, &packet{number: 1, kind: kindData}, []byte("payload"))
 	if _, payload, ok := codec.decodePacket(encoded); !ok || string(payload) != "payload" {
 		t.Fatalf("decodePacket of the intact packet returned %q and %v", payload, ok)
@@ -186,28 +186,26 @@ func TestServiceDeliversNoDamagedByte(t *testing.T) {
 // BenchmarkChecksums encodes and decodes one frame or packet.
 func BenchmarkChecksums(b *testing.B) {
 	for _, size := range []int{256, 1400, 40000} {
-		for _, hasChecksums := range []bool{false, true} {
-			payload, buffer := make([]byte, size), []byte(nil)
-			b.Run(fmt.Sprintf("frame/bytes=%d/checksums=%t", size, hasChecksums), func(b *testing.B) {
-				var source bytes.Reader
-				reader := bufio.NewReaderSize(&source, readBufferBytes)
-				for b.Loop() {
-					buffer = append(appendFrameHeader(buffer[:0], &frame{length: size}, hasChecksums, payload), payload...)
-					source.Reset(buffer)
-					if _, _, err := readFrame(reader, hasChecksums); err != nil {
-						b.Fatal(err)
-					}
+		payload, buffer := make([]byte, size), []byte(nil)
+		b.Run(fmt.Sprintf("frame/bytes=%d", size), func(b *testing.B) {
+			var source bytes.Reader
+			reader := bufio.NewReaderSize(&source, readBufferBytes)
+			for b.Loop() {
+				buffer = append(appendFrameHeader(buffer[:0], &frame{length: size}, payload), payload...)
+				source.Reset(buffer)
+				if _, _, err := readFrame(reader); err != nil {
+					b.Fatal(err)
 				}
-			})
-			b.Run(fmt.Sprintf("packet/bytes=%d/checksums=%t", size, hasChecksums), func(b *testing.B) {
-				codec := packetCodec{token: 1, hasChecksums: hasChecksums}
-				for b.Loop() {
-					buffer = codec.appendPacket(buffer[:0], &packet{number: 1, kind: kindData}, payload)
-					if _, _, ok := codec.decodePacket(buffer); !ok {
-						b.Fatal("decodePacket refused an intact packet")
-					}
+			}
+		})
+		b.Run(fmt.Sprintf("packet/bytes=%d", size), func(b *testing.B) {
+			codec := packetCodec{token: 1}
+			for b.Loop() {
+				buffer = codec.appendPacket(buffer[:0], &packet{number: 1, kind: kindData}, payload)
+				if _, _, ok := codec.decodePacket(buffer); !ok {
+					b.Fatal("decodePacket refused an intact packet")
 				}
-			})
-		}
+			}
+		})
 	}
 }

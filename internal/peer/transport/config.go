@@ -22,8 +22,6 @@ import (
 const (
 	// MaxMessageBytes is the largest message that Send accepts.
 	MaxMessageBytes = 64 << 20
-	// MaxLegacyMessageBytes replaces MaxMessageBytes for a peer that runs release 0.2.0.
-	MaxLegacyMessageBytes = 16 << 20
 	// MaxDatagramBytes is the largest message that SendDatagram accepts.
 	MaxDatagramBytes = 1200
 	// DefaultMaxQueuedBytes is the default of Config.MaxQueuedBytes.
@@ -164,8 +162,6 @@ type LinkStats struct {
 	PacketBytes int `json:"packet_bytes"`
 	// IsDegraded is set while loss has moved the sequenced channel to UDP.
 	IsDegraded bool `json:"is_degraded"`
-	// HasChecksums is false without a session, and if the peer runs release 0.2.0.
-	HasChecksums bool `json:"has_checksums"`
 	// RoundTrip is the smoothed round-trip time, or 0 before the first sample.
 	RoundTrip time.Duration `json:"round_trip"`
 	// OldestUnacknowledged is the time since Send accepted the oldest message

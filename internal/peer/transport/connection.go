@@ -20,17 +20,13 @@ import (
 //	21  payload checksum 4
 //	25  header checksum  4  of bytes 0 to 24, so that no reader waits for a damaged length
 //	29  payload
-//
-// If the peer runs release 0.2.0, both checksums and flagChecksums are absent.
 const (
-	frameFieldBytes  = 21
-	frameHeaderBytes = frameFieldBytes + 2*checksumBytes
+	frameHeaderBytes = 29
 
-	flagPing     = 1 << 0 // requests a frame with flagPong
-	flagPong     = 1 << 1
-	flagDatagram = 1 << 2 // the payload is a datagram, and both offsets are 0
-	// flagChecksums makes a reader that expects no checksums refuse the frame.
-	flagChecksums = 1 << 3
+	flagPing      = 1 << 0 // requests a frame with flagPong
+	flagPong      = 1 << 1
+	flagDatagram  = 1 << 2 // the payload is a datagram, and both offsets are 0
+	flagChecksums = 1 << 3 // set in every frame
 	flagCallback  = 1 << 4 // the payload is described in callback.go
 
 	readBufferBytes = 2 * maxFrameBytes
@@ -46,51 +42,37 @@ type frame struct {
 	offset         uint64
 }
 
-func getFrameHeaderBytes(hasChecksums bool) int {
-	if hasChecksums {
-		return frameHeaderBytes
-	}
-	return frameFieldBytes
-}
-
 // appendFrameHeader appends the header of f, whose payload is the concatenation of payload.
-func appendFrameHeader(buffer []byte, f *frame, hasChecksums bool, payload ...[]byte) []byte {
+func appendFrameHeader(buffer []byte, f *frame, payload ...[]byte) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, f.flags), uint32(f.length))
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, f.flags|flagChecksums), uint32(f.length))
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.receivedOffset)
 	buffer = binary.LittleEndian.AppendUint64(buffer, f.offset)
-	if !hasChecksums {
-		return buffer
-	}
-	buffer[start] |= flagChecksums
 	return appendChecksum(binary.LittleEndian.AppendUint32(buffer, computeChecksum(payload...)), start)
 }
 
 // readFrame returns the next frame. The payload is valid until the next read.
 // An error consumes nothing.
-func readFrame(source *bufio.Reader, hasChecksums bool) (f frame, payload []byte, err error) {
-	headerBytes := getFrameHeaderBytes(hasChecksums)
-	header, err := source.Peek(headerBytes)
+func readFrame(source *bufio.Reader) (f frame, payload []byte, err error) {
+	header, err := source.Peek(frameHeaderBytes)
 	if err != nil {
 		return f, nil, err
 	}
-	reader := wire.NewReader(header)
-	f = frame{flags: reader.Byte(), length: int(reader.Uint32()), receivedOffset: reader.Uint64(), offset: reader.Uint64()}
-	var payloadChecksum uint32
-	if hasChecksums {
-		if _, isValid := cutChecksum(header); !isValid {
-			return f, nil, errDamaged
-		}
-		f.flags, payloadChecksum = f.flags^flagChecksums, reader.Uint32()
+	if _, isValid := cutChecksum(header); !isValid {
+		return f, nil, errDamaged
 	}
+	reader := wire.NewReader(header)
+	f = frame{flags: reader.Byte() ^ flagChecksums, length: int(reader.Uint32()), receivedOffset: reader.Uint64(), offset: reader.Uint64()}
+	payloadChecksum := reader.Uint32()
 	if f.flags&^(flagPing|flagPong|flagDatagram|flagCallback) != 0 || uint(f.length) > maxFrameBytes || f.offset >= maxOffset {
 		return f, nil, fmt.Errorf("%w: frame with flags %#x, length %d and offset %d", wire.ErrMalformed, f.flags, f.length, f.offset)
 	}
-	data, err := source.Peek(headerBytes + f.length)
+	data, err := source.Peek(frameHeaderBytes + f.length)
 	if err != nil {
 		return f, nil, err
 	}
-	if payload = data[headerBytes:]; hasChecksums && computeChecksum(payload) != payloadChecksum {
+	payload = data[frameHeaderBytes:]
+	if computeChecksum(payload) != payloadChecksum {
 		return f, nil, errDamaged
 	}
 	_, err = source.Discard(len(data))
@@ -150,7 +132,7 @@ func (s *session) collectFrames(c *connection) {
 	if s.channel.hasFrame() {
 		f = s.channel.takeFrame(s.transport.getTime())
 		c.buffers = s.channel.queue.appendRange(c.buffers, f.offset, f.length)
-		c.headers = appendFrameHeader(c.headers, &f, s.hasChecksums, c.buffers[1:]...)
+		c.headers = appendFrameHeader(c.headers, &f, c.buffers[1:]...)
 	}
 	c.buffers[0] = c.headers
 	s.link.metrics.sentBytes.Add(float64(len(c.headers) + f.length))
@@ -174,7 +156,7 @@ func (s *session) sendUnsequencedFrame(flags byte, payload []byte) bool {
 	if c == nil || len(c.datagrams) >= maxQueuedDatagramBytes {
 		return false
 	}
-	c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flags, length: len(payload)}, s.hasChecksums, payload), payload...)
+	c.datagrams = append(appendFrameHeader(c.datagrams, &frame{flags: flags, length: len(payload)}, payload), payload...)
 	s.flushFrames()
 	return true
 }
@@ -228,11 +210,11 @@ func (s *session) runWriter(c *connection) {
 func (s *session) readFrames(source io.Reader) error {
 	reader := bufio.NewReaderSize(source, readBufferBytes)
 	for {
-		f, payload, err := readFrame(reader, s.hasChecksums)
+		f, payload, err := readFrame(reader)
 		if err != nil {
 			return err
 		}
-		s.link.metrics.receivedBytes.Add(float64(getFrameHeaderBytes(s.hasChecksums) + f.length))
+		s.link.metrics.receivedBytes.Add(float64(frameHeaderBytes + f.length))
 		if f.flags&flagCallback != 0 {
 			if err := s.handleCallbackFrame(payload); err != nil {
 				return err

@@ -11,7 +11,7 @@ const (
 	maxForeignDials = 64
 	// maxDescriptionBytes bounds a ForeignDial's Description. A longer one is omitted.
 	maxDescriptionBytes = 64 << 10
-	// queryDescription, as the acceptor ID of a query, selects Config.Describe. Releases up to 0.3.0 ignore it.
+	// queryDescription, as the acceptor ID of a query, selects Config.Describe.
 	queryDescription = 1
 	// dialPeriod is the time in which every peer that can reach this member dials it.
 	dialPeriod = slowRedialInterval + maxRedialInterval

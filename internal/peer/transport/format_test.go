@@ -3,12 +3,14 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/testing/testgolden"
 )
 
 func TestReplayWindowMatchesSet(t *testing.T) {
@@ -129,16 +131,14 @@ func FuzzSealedPacket(f *testing.F) {
 
 // FuzzFrames also drives the reassembler.
 func FuzzFrames(f *testing.F) {
-	for _, hasChecksums := range []bool{false, true} {
-		first, second := []byte{7, 8}, []byte{2, 0, 0, 0}
-		seed := append(appendFrameHeader(nil, &frame{length: 2, offset: 4}, hasChecksums, first), first...)
-		f.Add(append(appendFrameHeader(seed, &frame{flags: flagPing, length: 4}, hasChecksums, second), second...), hasChecksums)
-	}
-	f.Fuzz(func(t *testing.T, data []byte, hasChecksums bool) {
+	first, second := []byte{7, 8}, []byte{2, 0, 0, 0}
+	seed := append(appendFrameHeader(nil, &frame{length: 2, offset: 4}, first), first...)
+	f.Add(append(appendFrameHeader(seed, &frame{flags: flagPing, length: 4}, second), second...))
+	f.Fuzz(func(t *testing.T, data []byte) {
 		deliveredBytes := 0
 		r := reassembler{deliver: func(message *pool.Buffer) { deliveredBytes += len(message.Data) }}
 		for reader := bufio.NewReaderSize(bytes.NewReader(data), readBufferBytes); ; {
-			decoded, payload, err := readFrame(reader, hasChecksums)
+			decoded, payload, err := readFrame(reader)
 			if err != nil || r.add(decoded.offset, payload) != nil {
 				return
 			}
@@ -149,23 +149,31 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
+func encodeRequestFields(request *handshakeRequest) []byte {
+	buffer := append([]byte("SKVP\x01"), request.purpose)
+	for _, value := range []uint64{request.clusterID, request.from, request.to, request.token, request.resumeToken} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
 func FuzzHandshake(f *testing.F) {
-	query := &handshakeRequest{purpose: purposeQuery, hasChecksum: true, encoded: []byte("request")}
+	query := &handshakeRequest{purpose: purposeQuery, encoded: []byte("request")}
 	var request, response bytes.Buffer
 	_ = writeRequest(&request, &handshakeRequest{clusterID: 1, from: 2, to: 3})
 	_ = writeResponse(&response, query, handshakeResponse{answer: []byte("members")})
 	f.Add(request.Bytes())
 	f.Add(response.Bytes())
-	f.Add(encodeLegacyRequest(&handshakeRequest{clusterID: 1, from: 2, to: 3, token: 4}))
-	f.Add(encodeLegacyResponse(handshakeResponse{answer: []byte("members")}))
+	f.Add(testgolden.Read(f, "0.2.0/handshake_request"))
+	f.Add(testgolden.Read(f, "0.2.0/handshake_response"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var request handshakeRequest
-		if readRequest(bytes.NewReader(data), &request) == nil && !bytes.HasPrefix(data, encodeLegacyRequest(&request)) {
+		if readRequest(bytes.NewReader(data), &request) == nil && !bytes.HasPrefix(data, encodeRequestFields(&request)) {
 			t.Fatalf("%x was decoded as request %+v", data, request)
 		}
 		var response bytes.Buffer
 		if decoded, err := readResponse(bytes.NewReader(data), query); err == nil {
-			_ = writeResponse(&response, &handshakeRequest{purpose: purposeQuery, hasChecksum: decoded.hasChecksum, encoded: query.encoded}, decoded)
+			_ = writeResponse(&response, &handshakeRequest{purpose: purposeQuery, encoded: query.encoded}, decoded)
 		}
 		if !bytes.HasPrefix(data, response.Bytes()) {
 			t.Fatalf("%x was encoded again as response %x", data, response.Bytes())

@@ -29,17 +29,11 @@ import (
 // resume token is the acceptor's token of the dialer's current session, or random.
 // A response that repeats it continues that session on the new connection.
 //
-// Release 0.2.0 has no checksums, so the handshake's are in fields whose content
-// it ignores. If both sides send them, all frames and packets have checksums too.
-//
 //   - The top 16 bits of each token are tokenMarker.
 //   - The low 32 bits of the request's token are the checksum of its other bytes.
-//   - The answer ends with the checksum of the request, as it was received, and the
-//     response. Only the response to a query without a checksum has none, and token 0.
+//   - The answer ends with the checksum of the request, as it was received, and the response.
 //
-// A message counts as 0.2.0's only if it has neither the marker nor the checksum, so
-// damage to one of them cannot disable checksums. If both are damaged in a request,
-// the response's checksum fails; if in a response, the first frame's flags do.
+// A message with neither the marker nor the checksum is from release 0.2.0, which is refused.
 const (
 	handshakeMagic        = "SKVP"
 	preambleBytes         = len(handshakeMagic) + 1
@@ -48,7 +42,6 @@ const (
 	responseHeaderBytes   = 18
 	maxAnswerBytes        = 4 << 20
 
-	// A random token of 0.2.0 has the marker once in 65,536 handshakes, which is then repeated.
 	tokenMarker      = 0xC5A3
 	tokenMarkerShift = 48
 
@@ -61,6 +54,9 @@ const (
 var (
 	errForeignProtocol = errors.New("the other side does not speak the steadykv peer protocol, or only one side uses TLS")
 	errProtocolVersion = errors.New("unsupported peer protocol version")
+
+	// ErrOldRelease reports a peer whose handshake has no checksum.
+	ErrOldRelease = errors.New("the peer runs release 0.2.0, which cannot run beside this release: stop all members, and start this release on each")
 )
 
 type handshakeRequest struct {
@@ -69,17 +65,14 @@ type handshakeRequest struct {
 	resumeToken         uint64
 
 	// Set by writeRequest and readRequest.
-	token       uint64
-	hasChecksum bool
-	encoded     []byte
+	token   uint64
+	encoded []byte
 }
 
 type handshakeResponse struct {
 	rejection Rejection
 	token     uint64
 	answer    []byte
-	// hasChecksum is set by readResponse.
-	hasChecksum bool
 }
 
 // writeRequest sends request with a new token.
@@ -89,7 +82,7 @@ func writeRequest(destination io.Writer, request *handshakeRequest) error {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
 	}
 	binary.LittleEndian.PutUint32(buffer[requestChecksumOffset:], computeRequestChecksum(buffer))
-	request.token, request.hasChecksum, request.encoded = binary.LittleEndian.Uint64(buffer[requestChecksumOffset:]), true, buffer
+	request.token, request.encoded = binary.LittleEndian.Uint64(buffer[requestChecksumOffset:]), buffer
 	_, err := destination.Write(buffer)
 	return err
 }
@@ -99,16 +92,10 @@ func computeRequestChecksum(encoded []byte) uint32 {
 }
 
 func writeResponse(destination io.Writer, request *handshakeRequest, response handshakeResponse) error {
-	hasChecksum, length := request.hasChecksum || request.purpose != purposeQuery, len(response.answer)
-	if hasChecksum {
-		response.token, length = cmp.Or(response.token, generateToken()), length+checksumBytes
-	}
 	buffer := append([]byte(handshakeMagic), protocolVersion, byte(response.rejection))
-	buffer = binary.LittleEndian.AppendUint64(buffer, response.token)
-	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(length)), response.answer...)
-	if hasChecksum {
-		buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(request.encoded, buffer))
-	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, cmp.Or(response.token, generateToken()))
+	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(response.answer)+checksumBytes)), response.answer...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(request.encoded, buffer))
 	_, err := destination.Write(buffer)
 	return err
 }
@@ -145,9 +132,10 @@ func readRequest(source io.Reader, request *handshakeRequest) error {
 	marked := slices.Clone(request.encoded)
 	binary.LittleEndian.PutUint64(marked[requestChecksumOffset:], setMarker(request.token))
 	isChecksumValid := uint32(request.token) == computeRequestChecksum(marked)
-	// 0.2.0 sends a token only for a session.
-	request.hasChecksum = isChecksumValid || hasMarker(request.token) || request.purpose != purposeSession && request.token != 0
-	if request.hasChecksum && (!isChecksumValid || !hasMarker(request.token)) {
+	switch {
+	case !isChecksumValid && !hasMarker(request.token):
+		return fmt.Errorf("%w: %w", RejectionVersion, ErrOldRelease)
+	case !isChecksumValid || !hasMarker(request.token):
 		return fmt.Errorf("%w: %w", RejectionUnavailable, errDamaged)
 	}
 	return nil
@@ -161,12 +149,11 @@ func readResponse(source io.Reader, request *handshakeRequest) (handshakeRespons
 		return handshakeResponse{}, err
 	}
 	response, length := handshakeResponse{rejection: Rejection(reader.Byte()), token: reader.Uint64()}, reader.Uint32()
-	// 0.2.0 sends a token only for an accepted session, and an answer only for an accepted query.
-	isSession := response.rejection == 0 && request.purpose == purposeSession
 	isQuery := response.rejection == 0 && request.purpose == purposeQuery
-	response.hasChecksum = hasMarker(response.token) || !isSession && response.token != 0 || !isQuery && length != 0
 	switch {
-	case response.hasChecksum && (length < checksumBytes || !isQuery && length != checksumBytes):
+	case !hasMarker(response.token) && (response.token == 0 || length == 0):
+		return handshakeResponse{}, ErrOldRelease
+	case length < checksumBytes || !isQuery && length != checksumBytes:
 		return handshakeResponse{}, errDamaged
 	case length > maxAnswerBytes:
 		return handshakeResponse{}, fmt.Errorf("%w: answer of %d bytes exceeds %d", wire.ErrMalformed, length, maxAnswerBytes)
@@ -175,12 +162,10 @@ func readResponse(source io.Reader, request *handshakeRequest) (handshakeRespons
 	if _, err := io.ReadFull(source, response.answer); err != nil {
 		return handshakeResponse{}, err
 	}
-	if response.hasChecksum {
-		if _, isValid := cutChecksum(slices.Concat(request.encoded, header, response.answer)); !isValid {
-			return handshakeResponse{}, errDamaged
-		}
-		response.answer = response.answer[:length-checksumBytes]
+	if _, isValid := cutChecksum(slices.Concat(request.encoded, header, response.answer)); !isValid {
+		return handshakeResponse{}, errDamaged
 	}
+	response.answer = response.answer[:length-checksumBytes]
 	if response.rejection != 0 {
 		return response, response.rejection
 	}

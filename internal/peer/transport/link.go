@@ -163,15 +163,11 @@ func (l *link) dialSession() error {
 		case err != nil:
 			return err
 		case current == nil || response.token != request.resumeToken:
-			if current, err = newSession(l, stream, request.token, response.token, true, response.hasChecksum); err != nil {
+			if current, err = newSession(l, stream, request.token, response.token, true); err != nil {
 				return err
 			}
 		case current != l.getSession():
 			return errSuperseded
-		case current.hasChecksums != response.hasChecksum:
-			// A damaged response has passed for one of release 0.2.0.
-			current.cancel(errDamaged)
-			return errDamaged
 		}
 		l.installConnection(current, newConnection(socket, stream), true)
 		return nil
@@ -187,8 +183,8 @@ func (l *link) acceptSession(socket *peerSocket, stream net.Conn, request *hands
 		return RejectionUnavailable
 	}
 	s := l.getSession()
-	if s == nil || s.decoder.token != request.resumeToken || s.hasChecksums != request.hasChecksum {
-		if s, err = newSession(l, stream, generateToken(), request.token, false, request.hasChecksum); err != nil {
+	if s == nil || s.decoder.token != request.resumeToken {
+		if s, err = newSession(l, stream, generateToken(), request.token, false); err != nil {
 			return err
 		}
 	}
@@ -221,7 +217,7 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 		previous.cancel(nil)
 		l.replacements.recordReplacement(time.Now())
 	}
-	l.logger.Info("established a session with a peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil, "checksums", s.hasChecksums)
+	l.logger.Info("established a session with a peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil)
 	l.handler.HandleReset(l.peer)
 	t.tasks.Go(func() {
 		s.run()

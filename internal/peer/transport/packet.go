@@ -22,7 +22,7 @@ import (
 //	38  bitmap          32  received numbers; the last word contains largest
 //	70  offset           8  kindData only
 //	    payload             none in kindAcknowledgement; padding in kindPing
-//	    checksum         4  of everything before it; absent under TLS or if the peer runs 0.2.0
+//	    checksum         4  of everything before it; absent under TLS
 //
 // Under TLS, everything from byte 17 is sealed with AES-256-GCM. The nonce is
 // the packet number, and the first 17 bytes are the associated data.
@@ -81,10 +81,9 @@ func (p *packet) acknowledges(number uint64) bool {
 // packetCodec encodes or decodes the packets of one direction of a session.
 // It is not safe for concurrent use.
 type packetCodec struct {
-	token        uint64
-	hasChecksums bool
-	aead         cipher.AEAD // nil without TLS
-	nonce        [12]byte
+	token uint64
+	aead  cipher.AEAD // nil without TLS
+	nonce [12]byte
 }
 
 func (c *packetCodec) setKey(key []byte) error {
@@ -120,24 +119,18 @@ func (c *packetCodec) appendPacket(buffer []byte, p *packet, payload ...[]byte) 
 	for _, part := range payload {
 		buffer = append(buffer, part...)
 	}
-	switch {
-	case c.aead != nil:
+	if c.aead != nil {
 		return c.aead.Seal(buffer[:body], c.getNonce(p.number), buffer[body:], buffer[start:body])
-	case c.hasChecksums:
-		return appendChecksum(buffer, start)
 	}
-	return buffer
+	return appendChecksum(buffer, start)
 }
 
 // getPadding returns the payload that gives a ping size bytes.
 func (c *packetCodec) getPadding(size int) []byte {
-	switch {
-	case c.aead != nil:
-		size -= tagBytes
-	case c.hasChecksums:
-		size -= checksumBytes
+	if c.aead != nil {
+		return padding[:size-packetHeaderBytes-tagBytes]
 	}
-	return padding[:size-packetHeaderBytes]
+	return padding[:size-packetHeaderBytes-checksumBytes]
 }
 
 // readToken returns the token of an encoded packet, or 0 if data is not one.
@@ -160,7 +153,7 @@ func (c *packetCodec) decodePacket(data []byte) (p packet, payload []byte, ok bo
 		if body, err = c.aead.Open(body[:0], c.getNonce(p.number), body, data[:packetPrefixBytes]); err != nil {
 			return p, nil, false
 		}
-	} else if c.hasChecksums {
+	} else {
 		content, isValid := cutChecksum(data)
 		if !isValid {
 			return p, nil, false

@@ -74,9 +74,9 @@ func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (net
 
 func (l *link) dialService(ctx context.Context, service Service, segmentLimit int) (conn net.Conn, err error) {
 	err = l.dial(ctx, segmentLimit, func(socket *peerSocket, stream net.Conn) error {
-		response, err := exchangeHandshake(stream, l.newRequest(byte(service)))
+		_, err := exchangeHandshake(stream, l.newRequest(byte(service)))
 		if err == nil {
-			conn = l.newServiceConn(socket, stream, service, response.hasChecksum)
+			conn = l.newServiceConn(socket, stream, service)
 		}
 		return err
 	})
@@ -93,7 +93,7 @@ func (l *link) acceptService(socket *peerSocket, stream net.Conn, request *hands
 	if err := writeResponse(stream, request, handshakeResponse{}); err != nil {
 		return err
 	}
-	return listener.enqueueConnection(l.newServiceConn(socket, stream, service, request.hasChecksum))
+	return listener.enqueueConnection(l.newServiceConn(socket, stream, service))
 }
 
 // findListener returns nil if service has no open listener.
@@ -120,8 +120,8 @@ func (l *serviceListener) enqueueConnection(conn net.Conn) error {
 }
 
 // serviceConn counts a service's traffic, and paces it if it has low priority.
-// It carries the bytes in frames with checksums, or bare if the peer runs release
-// 0.2.0. A damaged frame ends the connection before any of its bytes is read.
+// It carries the bytes in frames with checksums. A damaged frame ends the
+// connection before any of its bytes is read.
 type serviceConn struct {
 	net.Conn
 	socket      *peerSocket
@@ -129,8 +129,8 @@ type serviceConn struct {
 	stopClosing func() bool
 
 	readMutex  sync.Mutex
-	frames     *bufio.Reader // nil without checksums
-	unread     []byte        // the rest of the last frame's payload
+	frames     *bufio.Reader
+	unread     []byte // the rest of the last frame's payload
 	readOffset uint64
 
 	writeMutex  sync.Mutex
@@ -139,13 +139,10 @@ type serviceConn struct {
 	pacer       *backgroundPacer // nil at normal priority
 }
 
-func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Service, hasChecksums bool) net.Conn {
+func (l *link) newServiceConn(socket *peerSocket, stream net.Conn, service Service) net.Conn {
 	_ = socket.SetDeadline(time.Time{}) // A failure here recurs on first use.
-	conn := &serviceConn{Conn: stream, socket: socket, link: l}
+	conn := &serviceConn{Conn: stream, socket: socket, link: l, frames: bufio.NewReaderSize(stream, frameHeaderBytes+maxFrameBytes)}
 	conn.stopClosing = context.AfterFunc(l.ctx, func() { socket.Close() })
-	if hasChecksums {
-		conn.frames = bufio.NewReaderSize(stream, frameHeaderBytes+maxFrameBytes)
-	}
 	socket.control(tolerateLoss)
 	if service == ServiceCatchUp {
 		socket.limitUnsentBytes()
@@ -161,13 +158,10 @@ func (c *serviceConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *serviceConn) readPayload(buffer []byte) (int, error) {
-	if c.frames == nil {
-		return c.Conn.Read(buffer)
-	}
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	for len(c.unread) == 0 && len(buffer) > 0 {
-		f, payload, err := readFrame(c.frames, true)
+		f, payload, err := readFrame(c.frames)
 		if err == nil && f.offset != c.readOffset {
 			err = fmt.Errorf("%w: frame at offset %d, expected %d", errDamaged, f.offset, c.readOffset)
 		}
@@ -187,10 +181,7 @@ func (c *serviceConn) readPayload(buffer []byte) (int, error) {
 
 // writePayload writes at most maxFrameBytes. It requires writeMutex.
 func (c *serviceConn) writePayload(payload []byte) (int, error) {
-	if c.frames == nil {
-		return c.Conn.Write(payload)
-	}
-	c.writeBuffer = appendFrameHeader(c.writeBuffer[:0], &frame{length: len(payload), offset: c.writeOffset}, true, payload)
+	c.writeBuffer = appendFrameHeader(c.writeBuffer[:0], &frame{length: len(payload), offset: c.writeOffset}, payload)
 	c.writeBuffer = append(c.writeBuffer, payload...)
 	if _, err := c.Conn.Write(c.writeBuffer); err != nil {
 		return 0, err

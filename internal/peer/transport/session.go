@@ -39,9 +39,7 @@ type session struct {
 	cancel    context.CancelCauseFunc
 	timer     *time.Timer
 	wake      chan struct{}
-	// hasChecksums is false if the peer runs release 0.2.0.
-	hasChecksums bool
-	startedAt    time.Duration
+	startedAt time.Duration
 	// updateTunnel sets these.
 	hasCutTCP, needsTunnel atomic.Bool
 
@@ -66,17 +64,16 @@ type session struct {
 }
 
 // newSession derives the packet keys from stream if that uses TLS.
-func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDialer, hasChecksums bool) (*session, error) {
+func newSession(l *link, stream net.Conn, localToken, remoteToken uint64, isDialer bool) (*session, error) {
 	t := l.transport
 	s := &session{
-		transport:    t,
-		link:         l,
-		wake:         make(chan struct{}, 1),
-		decoder:      packetCodec{token: localToken, hasChecksums: hasChecksums},
-		encoder:      packetCodec{token: remoteToken, hasChecksums: hasChecksums},
-		hasChecksums: hasChecksums,
-		startedAt:    t.getTime(),
-		channel:      newChannel(t.getTime(), t.config.MaxQueuedBytes),
+		transport: t,
+		link:      l,
+		wake:      make(chan struct{}, 1),
+		decoder:   packetCodec{token: localToken},
+		encoder:   packetCodec{token: remoteToken},
+		startedAt: t.getTime(),
+		channel:   newChannel(t.getTime(), t.config.MaxQueuedBytes),
 	}
 	if secured, ok := stream.(*tls.Conn); ok {
 		state := secured.ConnectionState()
@@ -202,12 +199,10 @@ func (s *session) armTimer(now time.Duration) {
 }
 
 func (s *session) send(parts [][]byte) bool {
-	maxBytes := MaxMessageBytes
-	if !s.hasChecksums {
-		maxBytes = MaxLegacyMessageBytes
-	}
-	if size := sumLengths(parts); size > maxBytes {
-		s.transport.logLimiter.Do(func() { s.link.logger.Error("a message is too large for a peer", "bytes", size, "max_bytes", maxBytes) })
+	if size := sumLengths(parts); size > MaxMessageBytes {
+		s.transport.logLimiter.Do(func() {
+			s.link.logger.Error("a message is too large for a peer", "bytes", size, "max_bytes", MaxMessageBytes)
+		})
 		return false
 	}
 	s.mutex.Lock()
@@ -366,7 +361,6 @@ func (s *session) getStats() (stats LinkStats, isConnected bool) {
 	defer s.mutex.Unlock()
 	now := s.transport.getTime()
 	stats = s.channel.getStats(now)
-	stats.HasChecksums = s.hasChecksums
 	return stats, s.connection != nil && !s.channel.isTCPUnresponsive(now)
 }
 

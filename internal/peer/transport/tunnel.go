@@ -15,7 +15,7 @@ import (
 //	kindTunnelRequest  destination uint64 | packet of the sender's session with destination
 //	kindTunneled       packet of one of the receiver's sessions
 //
-// The hop can neither read nor change the inner packet. Releases before 0.4.0 drop both kinds.
+// The hop can neither read nor change the inner packet.
 
 const (
 	// maxTunnelPackets bounds the packets that await runTunnel. Further ones count as lost.
