@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -174,19 +173,35 @@ func TestRestoredClusterRefusesLockTicket(t *testing.T) {
 }
 
 func TestLockTicketRewritesItsKeyAtMostOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, 782, "expected at most 3")
+	t.Parallel()
 	cluster := startCluster(t, harness.NewFaultOptions(1, formatJWTFlag(t)+",ttl=1h"))
-	conn := connect(t, cluster, 0)
-	ctx, client := logIn(t, conn, "root"), pb.NewKVClient(conn)
+	conn, root := connect(t, cluster, 0), newUserClient(t, cluster, "root")
+	ctx := logIn(t, conn, "root")
+	putKey := func(key string) (revision int64) {
+		response, err := root.Put(ctx, key, "")
+		harness.RequireNoError(t, err)
+		return response.Header.Revision
+	}
+	putKey("lock/holder")
 	ticket := issueLockTicket(ctx, t, conn)
-	_, err := client.Put(ctx, &pb.PutRequest{Key: []byte("lock/1")})
+	// This write is the claim of another call, which the first wait must void.
+	putKey("lock/1")
+	_, err := root.Delete(ctx, "lock/holder")
 	harness.RequireNoError(t, err)
+	waitWithTicket := func(expected error) {
+		t.Helper()
+		err := conn.Invoke(ctx, "/steadykv.LockTicket/Wait", ticket, &mvccpb.KeyValue{})
+		response, readErr := root.Get(ctx, "lock/1")
+		harness.RequireNoError(t, readErr)
+		if version := response.Kvs[0].Version; version != 3 {
+			t.Fatalf("the key has version %d, expected 3", version)
+		}
+		expectError(t, expected, err)
+	}
 	for range 3 {
-		harness.RequireNoError(t, conn.Invoke(ctx, "/steadykv.LockTicket/Wait", ticket, &mvccpb.KeyValue{}))
+		waitWithTicket(nil)
 	}
-	response, err := client.Range(ctx, &pb.RangeRequest{Key: []byte("lock/1")})
+	_, err = root.Compact(ctx, putKey("other"))
 	harness.RequireNoError(t, err)
-	if version := response.Kvs[0].Version; version > 3 {
-		t.Errorf("the key has version %d, expected at most 3", version)
-	}
+	waitWithTicket(rpctypes.ErrGRPCInvalidAuthToken)
 }

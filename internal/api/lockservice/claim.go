@@ -73,12 +73,18 @@ func (c lockCall) writeKey(name []byte, self contender, put *pb.RequestOp) (keyS
 
 // takeOverKey applies both rules to a key that another call has created. It does not write if
 // the key was the oldest at its mod revision already, as for a repeated call that never waited.
+//
+// After a compaction that is unknown. A ticket then permits no write, because each compaction would permit another.
 func (c lockCall) takeOverKey(name []byte, self contender, state keyState) (keyState, error) {
 	if state.isOldest {
 		query := newPredecessorRange(name, self)
 		query.Revision = state.key.ModRevision
 		response, err := c.runIfPresent(self, newRangeOperation(query))
-		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		isCompacted := errors.Is(err, rpctypes.ErrGRPCCompacted)
+		if isCompacted && c.isAuthorizedByTicket {
+			return state, rpctypes.ErrGRPCInvalidAuthToken
+		}
+		if err != nil && !isCompacted {
 			return state, err
 		}
 		if response.GetSucceeded() && len(response.Responses[0].GetResponseRange().Kvs) == 0 {

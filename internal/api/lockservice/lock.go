@@ -43,6 +43,8 @@ type lockCall struct {
 	ticketClient    TicketClient
 	// ticket is the result of requestTicket.
 	ticket *lockMessage
+	// isAuthorizedByTicket is set on the member that finishes a proxy's wait.
+	isAuthorizedByTicket bool
 	// hasEffect is set once the call may have changed something.
 	hasEffect bool
 	// send sends a response with values as its fields.
@@ -229,7 +231,7 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 func (c lockCall) waitUntilOldest(name []byte, self contender, claimRevision int64) (*pb.ResponseHeader, error) {
 	state, err := c.waitForPredecessors(name, self)
 	if err == nil && state.key.ModRevision != claimRevision {
-		state, err = c.rewriteKey(name, self)
+		state, err = c.takeOverKey(name, self, state)
 	}
 	return state.header, err
 }

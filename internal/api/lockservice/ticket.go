@@ -16,7 +16,8 @@ import (
 // Members treat a proxy as a client, so they reject its calls once the JWT of a waiting Lock or
 // Campaign has expired. Before it waits, the proxy therefore obtains a ticket for the existing key.
 // With that ticket and the expired JWT, any member finishes the wait or deletes the key. Neither
-// creates a key or changes a value, so a repeated or late copy is harmless.
+// creates a key or changes a value, so a repeated or late copy is harmless. The wait writes the key only to
+// void another call's claim, and the oldest key gets no further claim, so a ticket causes at most one write.
 // See journal/bugs/bug-610-lock-beyond-token-ttl.md.
 
 const ticketServiceName = "steadykv.LockTicket"
@@ -77,7 +78,7 @@ func (c lockCall) serveTicketWait(request lockMessage) (err error) {
 	if c.ctx, err = c.ticketAuthority.VerifyTicket(c.ctx, subject, request.getField("signature").Bytes()); err != nil {
 		return err
 	}
-	c.hasEffect = true
+	c.hasEffect, c.isAuthorizedByTicket = true, true
 	header, err := c.waitUntilOldest(request.getField("name").Bytes(), self, claimRevision)
 	if err != nil {
 		return err
