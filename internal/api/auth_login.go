@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/api/serving"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -49,9 +48,9 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 		}
 	}
 	// Only a repeated login of clientv3 gets a proof: it keeps that token in memory, beside the
-	// password. Any other caller may store its token. Release 0.2.0 rejects a token with a proof.
+	// password. Any other caller may store its token.
 	current, proof := s.loadState(), ""
-	if priority == auth.PriorityEstablished && actsForClientV3(ctx) && s.backend.member.Machine().ClusterVersion() >= version.Cluster2 {
+	if priority == auth.PriorityEstablished && actsForClientV3(ctx) {
 		proof = s.tokens.ComputeProof(current, user, request.Password)
 	}
 	// The token has the revision of the checked password, so a concurrent change invalidates it.

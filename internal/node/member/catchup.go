@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/consensus/health"
-	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/peer/transport"
@@ -48,7 +47,7 @@ func (n *node) runCatchUp(ctx context.Context) error {
 		if _, isNeeded := n.replica.GetImport(); isNeeded {
 			run = n.importState
 		}
-		if err := run(ctx, client); errors.Is(err, mvcc.ErrImportMismatch) || errors.Is(err, raft.ErrCommittedConflict) {
+		if err := run(ctx, client); errors.Is(err, mvcc.ErrImportMismatch) {
 			return storage.ClassifyError(err)
 		} else if err != nil {
 			return err

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
-	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
@@ -65,7 +64,7 @@ type Client struct {
 
 // Import returns nil once the machine durably holds a peer's state at the index
 // that getMinIndex returns, or later. Besides ctx's error and a failure of the
-// disk, it fails only with mvcc.ErrImportMismatch or raft.ErrCommittedConflict.
+// disk, it fails only with mvcc.ErrImportMismatch.
 func (c *Client) Import(ctx context.Context, getMinIndex func() uint64) error {
 	for isFirst := true; isFirst || c.Receiver.IsImporting(); isFirst = false {
 		c.Receiver.BeginImport(getMinIndex())
@@ -99,7 +98,6 @@ func (c *Client) attemptStream(ctx context.Context) error {
 	if sources := c.ListSources(); len(sources) > 0 {
 		maps.DeleteFunc(c.failedAt, func(_ uint64, failedAt time.Time) bool { return time.Since(failedAt) > failurePenalty })
 		source = slices.MinFunc(sources, func(a, b uint64) int { return c.failedAt[a].Compare(c.failedAt[b]) })
-		c.Receiver.SetSource(source)
 		if err = c.runStream(ctx, source, source == sources[0], request); err != nil {
 			err = fmt.Errorf("member %x: %w", source, err)
 		}
@@ -108,7 +106,7 @@ func (c *Client) attemptStream(ctx context.Context) error {
 		return ctx.Err()
 	}
 	c.OnProgress(c.Receiver.GetProgress(), err)
-	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) || errors.Is(err, raft.ErrCommittedConflict) {
+	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) {
 		return err
 	}
 	if c.failedAt[source] = time.Now(); !errors.Is(err, errSlowSource) {

@@ -10,6 +10,14 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
+// runImport returns the first error of an import and its backfill from log in chunks of chunkBytes.
+func (m *testMember) runImport(log *testLog, chunkBytes int) (err error) {
+	for m.receiver.BeginImport(log.getLastIndex()); err == nil && m.receiver.GetPhase() != PhaseNone; {
+		err = m.runSourceStream(&Source{Machine: log.machine, ChunkBytes: chunkBytes})
+	}
+	return err
+}
+
 func TestSourceRefusesAfterPartlyAppliedEntry(t *testing.T) {
 	log, member := newTestLog(t, 1), newTestMember(t)
 	log.commitPuts(0, 5, 10)

@@ -55,7 +55,6 @@ type Receiver struct {
 	checkedCompactRevision int64
 
 	lastRejection *mvcc.ChunkValueError
-	lastWrite     lastWriteCheck
 
 	meter   meter
 	decoder *zstd.Decoder
@@ -98,9 +97,6 @@ func (r *Receiver) GetPhase() Phase {
 // NextRequest returns the request for a new stream from any source, or nil in
 // PhaseNone. Responses of earlier streams must no longer be delivered.
 func (r *Receiver) NextRequest() []byte {
-	if r.lastWrite.comparison != nil {
-		return r.lastWrite.encodeRequest()
-	}
 	machine := r.config.Machine
 	next := request{minIndex: r.minIndex}
 	if r.IsImporting() {
@@ -129,8 +125,7 @@ func (r *Receiver) NextRequest() []byte {
 
 // HandleResponse applies the next response of the current stream, which it may
 // retain. After an error or the last response, call NextRequest again. An error
-// that wraps mvcc.ErrImportMismatch means that the local data must be discarded,
-// and one that wraps raft.ErrCommittedConflict that it has abandoned writes and is unchanged.
+// that wraps mvcc.ErrImportMismatch means that the local data must be discarded.
 func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast bool, err error) {
 	decoded, err := decodeResponse(message)
 	if err != nil {
@@ -141,23 +136,15 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 	case bodyRefusal:
 		// The changes accumulate while no source can serve the final round.
 		r.isFinalDue = false
-		// No source may have the history that lastWrite needs.
-		r.lastWrite.comparison = nil
 		return true, fmt.Errorf("%w: %q", ErrRefused, decoded.body)
 	case bodyCompressedRecord:
 		if record, err = r.decompress(record); err != nil {
 			return true, fmt.Errorf("decompress catch-up record: %w", err)
 		}
 	}
-	header, body, err := state.DecodeTransferHeader(record)
+	header, _, err := state.DecodeTransferHeader(record)
 	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkSourceEntry(header.GetSourceEntry()), r.checkLogCompared(header)); err != nil {
 		return true, err
-	}
-	if r.lastWrite.comparison != nil {
-		return r.lastWrite.compareChunk(now, body, r.config.SmallRoundBytes)
-	}
-	if r.beginLastWriteCheck(now, header) {
-		return true, nil
 	}
 	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {
 		return true, err

@@ -103,7 +103,6 @@ func (p *process) openTransfer() {
 	if len(sources) > 0 {
 		source := p.getHost(slices.MinFunc(sources, func(a, b uint64) int { return cmp.Compare(c.failedAt[a], c.failedAt[b]) }))
 		if p.canCall(source) {
-			c.receiver.SetSource(source.id)
 			c.transfer = &transfer{source: source.process, destination: p, request: request, isHistory: !c.isImporting, activeAt: p.now}
 			source.process.catchUp.served = append(source.process.catchUp.served, c.transfer)
 			source.process.sender.wake()
@@ -131,7 +130,7 @@ func (p *process) receiveResponse(t *transfer) bool {
 	isLast, err := p.catchUp.receiver.HandleResponse(p.now, message)
 	phase := p.catchUp.receiver.GetPhase()
 	switch {
-	case errors.Is(err, mvcc.ErrImportMismatch), errors.Is(err, raft.ErrCommittedConflict):
+	case errors.Is(err, mvcc.ErrImportMismatch):
 		p.fail("equal state", "member %d imports from member %d: %v", p.id, t.source.id, err)
 	case err != nil:
 		if !errors.Is(err, snapshot.ErrRefused) && !vfs.IsTransient(err) {
