@@ -39,7 +39,7 @@ func newRelayedWatch(c *call, local *watchSession) *relayedWatch {
 }
 
 func (w *relayedWatch) newRelay(handover resume.Handover) *watchrelay.Driver {
-	// The local stream may have sent, or may still send, a cancellation that clientv3 did not request.
+	// The local stream may have sent, or may still send, a cancellation.
 	isClientV3 := serving.IsClientV3(w.call.ctx)
 	handover.IsProgressSplit = isClientV3
 	w.protocol = watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover, IsClientV3: isClientV3})

@@ -159,7 +159,7 @@ func (w *Workload) Resume(members ...*harness.Member) {
 func (w *Workload) newClient(members ...*harness.Member) *clientv3.Client {
 	client, err := load.NewClient(harness.ListEndpoints(members), w.cluster.ClientTLS, grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff: backoff.Config{BaseDelay: reconnectDelay, Multiplier: 1, MaxDelay: reconnectDelay}, MinConnectTimeout: harness.Timeout,
-	}), grpc.WithChainStreamInterceptor(filterCancellations))
+	}))
 	harness.RequireNoError(w.t, err)
 	return client
 }

@@ -47,7 +47,7 @@ func TestEarlyProgressAdvancesOnlyStartedWatches(t *testing.T) {
 func TestClientGetsNoProgressBelowAStartRevision(t *testing.T) {
 	for isSplit, expectedCount := range map[bool]int{false: 1, true: 2} {
 		r := newRelayWithStartRevisions(t, 20, 10, 0)
-		r.isProgressSplit = isSplit
+		r.config.IsClientV3, r.isProgressSplit = isSplit, isSplit
 		r.submit(progressRequest, true)
 		r.assertProgressCount(8, 0)
 		r.submit(cancelRequest, true)

@@ -83,7 +83,7 @@ type Relay struct {
 	sentRevision int64
 	// seenRevision is the one that it had seen elsewhere at its last request. After a restore it can be too high.
 	seenRevision int64
-	// isProgressSplit is set once clientv3 has received a cancellation that it did not request.
+	// isProgressSplit is set once clientv3 has received a cancellation.
 	isProgressSplit bool
 	// allowsEarlyProgress is set if the client is another Relay, and its requests satisfy AllowsEarlyProgress.
 	allowsEarlyProgress bool
@@ -224,7 +224,9 @@ func (r *Relay) cancelUpstream(w *watch) {
 	}
 }
 
+// removeWatch precedes each cancellation that the client gets.
 func (r *Relay) removeWatch(w *watch) {
+	r.isProgressSplit = r.config.IsClientV3
 	delete(r.watches, w.id)
 	r.releaseWatch(w)
 }
@@ -341,7 +343,6 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 	case response.Canceled:
 		delete(r.active, w.upstreamID)
 		r.removeWatch(w)
-		r.isProgressSplit = r.config.IsClientV3
 	case len(events) > 0:
 		if events = w.filterEvents(events); len(events) == 0 {
 			return nil
@@ -386,7 +387,6 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 		return rpctypes.ErrGRPCInvalidAuthToken
 	}
 	r.removeWatch(w)
-	r.isProgressSplit = r.config.IsClientV3
 	return r.sendResponse(&pb.WatchResponse{Header: response.Header, WatchId: w.id, Canceled: true, CancelReason: response.CancelReason}, nil)
 }
 

@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-func TestProgressOfClientV3IsSplitAfterAnUnrequestedCancellation(t *testing.T) {
+func TestProgressOfClientV3IsSplitAfterACancellation(t *testing.T) {
 	revokeWatch := func(r *steppedRelay) {
 		r.respond(5, &pb.WatchResponse{WatchId: 1, Canceled: true, CancelReason: "denied"})
 	}
@@ -24,7 +24,7 @@ func TestProgressOfClientV3IsSplitAfterAnUnrequestedCancellation(t *testing.T) {
 	}{
 		"revoked":      {true, revokeWatch, []int64{0, 1, 2}},
 		"rejected":     {true, rejectResumedWatch, []int64{0, 1, 2}},
-		"requested":    {true, func(r *steppedRelay) { r.submit(cancelRequest, true) }, []int64{0, noWatchID}},
+		"requested":    {true, func(r *steppedRelay) { r.submit(cancelRequest, true) }, []int64{0, 1, 2}},
 		"other client": {false, revokeWatch, []int64{0, noWatchID}},
 	} {
 		r := newSteppedRelay(t, 3)

@@ -191,10 +191,7 @@ func (h *Hub) Dispatch() bool {
 		h.advanceRevision(to)
 		return true
 	}
-	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
-	// A compaction that follows a write at once must not cancel a live watcher.
-	query.IncludesCompacted = true
-	page, err := h.readChanges(query)
+	page, err := h.readChanges(h.buildQuery(&h.storage, h.live.selectKey, from, to))
 	if err == nil {
 		if h.dispatchPage(&page); page.isNextLarge {
 			from = page.nextRevision
@@ -218,9 +215,10 @@ func (h *Hub) Dispatch() bool {
 	return true
 }
 
+// buildQuery includes compacted history: a compaction ends no watcher while the store has the changes that it needs.
 func (h *Hub) buildQuery(storage *stepStorage, selectKey func([]byte) (isSelected, needsPrevious bool), from, to int64) mvcc.ChangeQuery {
 	return mvcc.ChangeQuery{
-		FromRevision: from, ToRevision: to, Select: selectKey, Buffer: &storage.changes,
+		FromRevision: from, ToRevision: to, Select: selectKey, Buffer: &storage.changes, IncludesCompacted: true,
 		MaxChanges: h.config.MaxStepChanges, MaxBytes: h.config.MaxStepBytes,
 		MaxRevisionEvents: largeRevisionFactor * h.config.MaxStepChanges, MaxRevisionBytes: largeRevisionFactor * h.config.MaxStepBytes,
 	}

@@ -35,6 +35,16 @@ func (h *Hub) readChanges(query mvcc.ChangeQuery) (historyPage, error) {
 	return historyPage{events: events, nextRevision: next}, err
 }
 
+// hasHistory reports whether the store still has the changes of revision, which may be compacted.
+func (h *Hub) hasHistory(revision int64) bool {
+	_, _, err := h.config.Source.ReadChanges(mvcc.ChangeQuery{
+		FromRevision: revision, ToRevision: revision, Select: selectNothing, MaxChanges: 1, MaxBytes: 1, Sequence: new(uint32), IncludesCompacted: true,
+	})
+	return err == nil
+}
+
+func selectNothing([]byte) (isSelected, needsPrevious bool) { return false, false }
+
 // matchRevision returns the buckets of watched that contain a key that revision changes.
 func (h *Hub) matchRevision(storage *stepStorage, watched *index, revision int64) (buckets []bucketID, err error) {
 	isMatched := map[bucketID]bool{}
@@ -47,7 +57,6 @@ func (h *Hub) matchRevision(storage *stepStorage, watched *index, revision int64
 		}
 		return false, false
 	}, revision, revision)
-	query.IncludesCompacted = true
 	_, err = h.readChanges(query)
 	return buckets, err
 }

@@ -185,7 +185,7 @@ func (s *Stream) takeResponse(isBlocked func() bool) queuedResponse {
 			response.list = nil
 		}
 	}
-	if response.kind == kindCanceled && response.reason != "" {
+	if response.kind == kindCanceled {
 		s.progress.isSplit = s.progress.isClientV3
 	}
 	s.publishQueue(wakeImmediate)

@@ -103,7 +103,7 @@ func (h *Hub) readPieceEvents(storage *stepStorage, key pieceKey) (page historyP
 		return keys.Contains(changedKey), key.filter.needsPrevious
 	}
 	query.Ranges, query.Sequence, query.MaxBytes = []keyrange.Range{keys}, &next.sequence, max(query.MaxBytes/piecesPerStep, 1)
-	query.OnLostValue, query.IncludesCompacted, query.WaitsForDisk = lost.add, true, true
+	query.OnLostValue, query.WaitsForDisk = lost.add, true
 	page, err = h.readChanges(query)
 	page.lost, next.revision = lost, page.nextRevision
 	return page, next, err

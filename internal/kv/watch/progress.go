@@ -17,10 +17,8 @@ type progressState struct {
 	isMaxStartStale bool
 	// allowsEarlyProgress is set by AllowEarlyProgress.
 	allowsEarlyProgress bool
-	// isSplit is set once a stream with isClientV3 has sent a cancellation that its client did not request.
+	// isSplit is set once a stream with isClientV3 has sent a cancellation.
 	isClientV3, isSplit bool
-	// isFinalProgressSplit is set once a stream with isClientV3 has confirmed a cancellation that its client requested.
-	isFinalProgressSplit bool
 	// hasQueuedSplitAnswer makes further requests wait, because each answer takes one response for each watch.
 	hasQueuedSplitAnswer bool
 	// recipientIDs are the watches that have yet to get the first queued response, if that is split progress.
@@ -174,7 +172,7 @@ func (s *Stream) Finish() {
 // finishExcept is Finish without progress for the watchers in excluded. The caller holds mutex.
 func (s *Stream) finishExcept(excluded map[*watcher]bool) {
 	revision := s.getLiveRevision()
-	if len(excluded) == 0 && !s.progress.isFinalProgressSplit && s.activeCount > 0 && s.laggingCount == 0 &&
+	if len(excluded) == 0 && s.activeCount > 0 && s.laggingCount == 0 &&
 		revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
 		s.enqueueStreamProgress(revision)
 	} else {

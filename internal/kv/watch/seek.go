@@ -26,9 +26,9 @@ const (
 type seekStep struct {
 	*scan
 	storage *stepStorage
-	// A reader needs a seek if its nextRevision is in [compactRevision, recentRevision).
-	compactRevision, recentRevision int64
-	batchSize, eventCount           int
+	// A reader needs a seek if its nextRevision is below recentRevision.
+	recentRevision        int64
+	batchSize, eventCount int
 	// unfinished readers got a page, but not the last one.
 	unfinished []reader
 }
@@ -37,10 +37,7 @@ type seekStep struct {
 // them to their streams. It reports whether it had to return none for lack of time.
 func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplete bool, err error) {
 	h := c.hub
-	step := seekStep{
-		scan: c, storage: storage, batchSize: c.readerCount,
-		compactRevision: h.config.Source.CompactRevision(), recentRevision: h.revision.Load() + 1 - int64(h.config.MaxStepChanges),
-	}
+	step := seekStep{scan: c, storage: storage, batchSize: c.readerCount, recentRevision: h.revision.Load() + 1 - int64(h.config.MaxStepChanges)}
 	for _, g := range slices.Clone(c.groups) {
 		step.seekGroup(g)
 	}
@@ -61,9 +58,7 @@ func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplet
 	return isComplete, nil
 }
 
-func (k *seekStep) needsSeek(r reader) bool {
-	return r.nextRevision >= k.compactRevision && r.nextRevision < k.recentRevision
-}
+func (k *seekStep) needsSeek(r reader) bool { return r.nextRevision < k.recentRevision }
 
 func (k *seekStep) isExhausted() bool { return k.eventCount >= k.hub.config.MaxStepChanges }
 

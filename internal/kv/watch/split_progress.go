@@ -1,7 +1,7 @@
 package watch
 
 // MarkClientV3 makes the stream replace progress for the whole stream by one response for each watch,
-// from its first cancellation that the client did not request. clientv3 treats both forms alike, but passes
+// from its first cancellation, requested or not. clientv3 treats both forms alike, but passes
 // the former to the closed channel of a watch that it has not removed yet, and panics.
 func (s *Stream) MarkClientV3() {
 	s.mutex.Lock()

@@ -49,11 +49,11 @@ func TestSplitProgressOmitsLaterAndEndedWatches(t *testing.T) {
 	expectResponses(t, stream, "0@2 canceled(denied)", "3@2 created", "1@2 canceled()", "2@2 canceled()", "3@2 PUT:c@2")
 }
 
-func TestRequestedCancellationDoesNotSplitProgress(t *testing.T) {
+func TestProgressIsSplitAfterARequestedCancellation(t *testing.T) {
 	_, stream := newClientV3Stream(t)
 	stream.Cancel(0)
 	stream.RequestProgress()
-	expectResponses(t, stream, "0@2 canceled()", "-1@2")
+	expectResponses(t, stream, "0@2 canceled()", "1@2", "2@2")
 }
 
 func TestEventWaitsForOnlyOneSplitAnswer(t *testing.T) {

@@ -162,8 +162,9 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	if w.startRevision == 0 {
 		w.nextRevision = revision + 1
 	}
-	compactRevision := h.config.Source.CompactRevision()
-	w.startsAtCompaction = w.startRevision == compactRevision && !resume.IsMarked(request)
+	// A watch that continues an earlier one may read compacted history, as that one could.
+	compactRevision, isResumed := h.config.Source.CompactRevision(), w.startRevision == 0 || resume.IsMarked(request)
+	w.startsAtCompaction = w.startRevision == compactRevision && !isResumed
 	if w.nextRevision > h.revision.Load() {
 		h.insertLive(w, keys)
 	} else {
@@ -171,7 +172,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 		s.markLagging(w)
 		s.addWaiting(w)
 	}
-	if w.startRevision > 0 && w.startRevision < compactRevision {
+	if w.nextRevision < compactRevision && !(isResumed && h.hasHistory(w.nextRevision)) {
 		s.endCompacted(w, compactRevision)
 	}
 	return true
@@ -190,8 +191,6 @@ func (s *Stream) Cancel(id int64) {
 	s.lockWithHub()
 	defer s.unlockWithHub()
 	if w := s.watchers.find(s.hub, id); w != nil && !s.isFinished {
-		// clientv3 can panic if progress for the whole stream follows the confirmation (bug 775).
-		s.progress.isFinalProgressSplit = s.progress.isClientV3
 		s.cancelWatcher(w, "")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 func describeResponse(response *pb.WatchResponse) string {
@@ -295,4 +296,19 @@ func FuzzRemoteMessages(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestResumedWatchReadsCompactedHistoryUntilItIsTrimmed(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	for _, key := range []string{"a", "a", "b", "b"} {
+		source.write(testValue, key)
+	}
+	source.compactRevision, source.trimRevision = 5, 3
+	for _, startRevision := range []int64{2, 3} {
+		request := newRequest("a", startRevision)
+		resume.Mark(request)
+		stream.Create(request)
+	}
+	stream.Create(newRequest("a", 3))
+	expectResponses(t, stream, "0@5 created", "0@0 canceled() compacted=5", "1@5 created", "2@5 created", "2@0 canceled() compacted=5", "1@3 PUT:a@3")
 }

@@ -32,6 +32,6 @@ type Handover struct {
 	// ProgressCount progress requests are unanswered. The last one arrived at MinProgressRevision.
 	ProgressCount       int
 	MinProgressRevision int64
-	// IsProgressSplit is set once clientv3 has received a cancellation that it did not request.
+	// IsProgressSplit is set once clientv3 has received a cancellation.
 	IsProgressSplit bool
 }

@@ -5,12 +5,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestIdleWatchSurvivesAGracefulStopJustAfterACompaction(t *testing.T) {
-	knownbug.AllowFailure(t, 779, "the idle watch ended as compacted")
 	cluster, proxy := startProxiedCluster(t, 3)
 	ctx := harness.NewContext(t)
 	stream, created := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("idle")})
