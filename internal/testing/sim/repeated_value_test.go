@@ -25,9 +25,12 @@ func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
 			if !wiped.injectWipe() {
 				s.fail("scenario", "member %d cannot be wiped", wiped.id)
 			}
-			s.waitUntil("the wiped member has imported the later version", func() bool {
-				return wiped.process != nil && wiped.process.machine.Applied().Index > 0
-			})
+			// waitUntil polls so seldom that the backfill could end between two polls.
+			for deadline := s.now + progressTimeout; wiped.process == nil || wiped.process.machine.Applied().Index == 0; s.runFor(100 * time.Microsecond) {
+				if s.now > deadline {
+					s.fail("scenario", "member %d has not imported the later version", wiped.id)
+				}
+			}
 			leader.recordLossOfEarlierVersions(value)
 			if damage := &s.faults.values; damage.isLost(later) || damage.isLost(earlier) != (founderCount == 2) {
 				s.fail("scenario", "lostVersions=%v with founderCount=%d", damage.lostVersions, founderCount)
