@@ -10,7 +10,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/testing/bench/latency"
 	"steadykv.example/steadykv/internal/testing/bench/payload"
@@ -29,7 +28,7 @@ type Generator struct {
 	valueBuffers    sync.Pool
 
 	// allClients includes clients, agents and those of wide watches and the monitor.
-	allClients    []*clientv3.Client
+	allClients    []*placedClient
 	clients       []*clientv3.Client
 	agents        []*clientv3.Client
 	watchStreams  []*watchStream
@@ -37,8 +36,6 @@ type Generator struct {
 	proxies       proxySet
 	// fleet is empty unless StartAgents was called.
 	fleet []*agent
-	// placements has one element for each of allClients.
-	placements []*clientPlacement
 
 	backgroundContext context.Context
 	cancelBackground  context.CancelFunc
@@ -108,7 +105,7 @@ func newGenerator(config Config) (*Generator, error) {
 
 func (g *Generator) prepare(ctx context.Context) error {
 	for i, endpoint := range g.config.Endpoints {
-		clients, err := g.addClients(1, [][]string{{endpoint}})
+		clients, err := g.addClients(1, [][]string{{endpoint}}, false)
 		if err != nil {
 			return err
 		}
@@ -118,7 +115,7 @@ func (g *Generator) prepare(ctx context.Context) error {
 	if len(g.config.ProxyEndpoints) > 0 {
 		endpointLists = slices.Collect(slices.Chunk(g.config.ProxyEndpoints, 1))
 	}
-	clients, err := g.addClients(g.config.ClientCount+g.config.AgentCount+g.config.WideWatchCount, endpointLists)
+	clients, err := g.addClients(g.config.ClientCount+g.config.AgentCount+g.config.WideWatchCount, endpointLists, g.config.UsesLeanTransport)
 	if err != nil {
 		return err
 	}
@@ -140,19 +137,16 @@ func (g *Generator) prepare(ctx context.Context) error {
 	return g.wrongAnswers.getError()
 }
 
-// addClients connects at once, so that later streams spread over all endpoints
-// instead of taking the first connection that is ready.
-func (g *Generator) addClients(count int, endpointLists [][]string) ([]*clientv3.Client, error) {
+func (g *Generator) addClients(count int, endpointLists [][]string, usesLeanTransport bool) (clients []*clientv3.Client, err error) {
 	for i := range count {
-		placement := new(clientPlacement)
-		client, err := NewClient(endpointLists[i%len(endpointLists)], g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver()))
+		placed, err := newPlacedClient(endpointLists[i%len(endpointLists)], g.config.TLS, usesLeanTransport)
 		if err != nil {
 			return nil, err
 		}
-		client.ActiveConnection().Connect()
-		g.allClients, g.placements = append(g.allClients, client), append(g.placements, placement)
+		g.allClients = append(g.allClients, placed)
+		clients = append(clients, placed.client)
 	}
-	return g.allClients[len(g.allClients)-count:], nil
+	return clients, nil
 }
 
 func (g *Generator) startBackground(run func(context.Context)) {
@@ -169,7 +163,7 @@ func (g *Generator) stopBackground() {
 func (g *Generator) Close() {
 	g.stopBackground()
 	for _, client := range g.allClients {
-		client.Close()
+		client.close()
 	}
 	g.proxies.close()
 }

@@ -114,10 +114,11 @@ func (g *Generator) RestoreStreams(ctx context.Context) error {
 	var failedCount atomic.Int64
 	err := RunParallel(ctx, len(g.fleet)+len(g.allClients), restoreWorkerCount, func(_ context.Context, i int) (err error) {
 		if i < len(g.allClients) {
-			err = g.placements[i].restoreStreams(restoreContext, g.allClients[i].ActiveConnection())
+			placed := g.allClients[i]
+			err = placed.placement.restoreStreams(restoreContext, placed.resetBackoff)
 		} else {
 			a := g.fleet[i-len(g.allClients)]
-			err = a.placement.restoreStreams(restoreContext, a.client.ActiveConnection())
+			err = a.placement.restoreStreams(restoreContext, a.client.ActiveConnection().ResetConnectBackoff)
 		}
 		if err != nil {
 			failedCount.Add(1)
@@ -135,12 +136,12 @@ func (g *Generator) RestoreStreams(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (client *clientPlacement) restoreStreams(ctx context.Context, connection *grpc.ClientConn) error {
+func (client *clientPlacement) restoreStreams(ctx context.Context, resetBackoff func()) error {
 	client.isRestoring.Store(true)
 	defer client.isRestoring.Store(false)
 	// A connection attempt that was in progress can fail and start another backoff.
 	for ctx.Err() == nil {
-		connection.ResetConnectBackoff()
+		resetBackoff()
 		for _, placement := range []*streamPlacement{&client.watch, &client.keepAlive} {
 			if cancel := placement.getCancelIfMoved(); cancel != nil {
 				cancel()

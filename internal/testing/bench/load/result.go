@@ -65,6 +65,8 @@ type Result struct {
 	ProxyCPUPerWrite latency.Milliseconds `json:"proxy_cpu_per_write_ms,omitzero"`
 
 	GeneratorCores float64 `json:"generator_cores"`
+	// GeneratorCPUPerWrite includes the cost of the reads, watches and renewals.
+	GeneratorCPUPerWrite latency.Milliseconds `json:"generator_cpu_per_write_ms"`
 	// StealShare is the fraction of this machine's CPU time that its hypervisor withheld.
 	StealShare float64 `json:"machine_steal_share"`
 	// ScheduleLag is the generator's own share of each latency.
@@ -157,6 +159,7 @@ func (r *Result) addCounters(start, end, verified checkpoint, meanValueBytes int
 	r.Proxies.Add(start.proxies, -1)
 	if r.CommitRate > 0 {
 		r.ProxyCPUPerWrite = latency.Milliseconds(1000 * r.Proxies.CPUSeconds / (r.CommitRate * r.Seconds))
+		r.GeneratorCPUPerWrite = latency.Milliseconds(1000 * r.GeneratorCores / r.CommitRate)
 		r.CPUPerWrite = latency.Milliseconds(1000 * r.ServerCores / r.CommitRate)
 		r.DiskBytesPerUserByte = float64(writtenBytes) / float64(len(end.usages)) / (r.CommitRate * r.Seconds * float64(meanValueBytes))
 	}
@@ -214,7 +217,8 @@ func (r *Result) Print(output io.Writer) {
 		p.PrintLine("disk", "%.2f bytes written per user byte on each member", r.DiskBytesPerUserByte)
 	}
 	p.PrintLine("values", "compress %.2fx with s2 and %.2fx with zstd", r.Compressibility.S2, r.Compressibility.Zstd)
-	p.PrintLine("generator", "%.2f cores; schedule lag p99 %s  max %s ms", r.GeneratorCores, r.ScheduleLag.P99, r.ScheduleLag.Max)
+	p.PrintLine("generator", "%.3f ms per write; %.2f cores; schedule lag p99 %s  max %s ms",
+		float64(r.GeneratorCPUPerWrite), r.GeneratorCores, r.ScheduleLag.P99, r.ScheduleLag.Max)
 	p.PrintErrors(r.Errors)
 	p.PrintLine("wrong answers", "%d", r.WrongAnswers)
 }
