@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"os"
 	"path/filepath"
@@ -14,7 +15,7 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
-	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 const comparedValue = "compared value"
@@ -57,7 +58,6 @@ func TestReplayRepeatsComparesOfDamagedValue(t *testing.T) {
 }
 
 func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
-	knownbug.ExpectFailure(t, 120, "the result of the Txn changed")
 	f := newCompareFixture(t, version.MaxCluster)
 	f.storage.Machine().SetCompareLogger(nil) // Every member crashes before it writes the result.
 	f.commitPutIf("b", "value", newCollidingCompare(pb.Compare_EQUAL))
@@ -65,9 +65,9 @@ func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
 	f.restartWithDamagedValue()
 	machine := f.storage.Machine()
 	machine.Store().SetPeers(mvcc.NoPeers{})
-	machine.SetAssumesEqualDigests(true) // as the replica does if no peer has applied the entry
-	if _, err := machine.Apply(f.restored.Entries[0], 0); err == nil && machine.Store().Revision() != expectedRevision {
-		t.Fatal("the result of the Txn changed")
+	_, err := machine.Apply(f.restored.Entries[0], 0)
+	if revision := machine.Store().Revision(); !errors.Is(err, state.ErrValueNeeded) || revision != expectedRevision {
+		t.Fatalf("Apply returned %v at revision %d, expected ErrValueNeeded at revision %d", err, revision, expectedRevision)
 	}
 }
 

@@ -1,4 +1,4 @@
-# Bug 120: a replay changed the result of a compare (partly open)
+# Bug 120: a replay changed the result of a compare
 
 Found by a model tester (known issues).
 
@@ -31,14 +31,19 @@ To be correct, every read, event and response at or after that entry would have 
 An export still assumes equality, so that it keeps the later writes, but lists that under `Missing:`.
 The cost is that import, and an exit if such a value becomes unreadable within its entry and no peer supplies it.
 
-**Open.** Equality is still assumed in two cases. Never assuming it was built and tried:
+**Third fix (0.5.0): a running member never assumes equality.** Until then it did if no member had applied the entry. By the proof above, the only
+alternative to a rare wrong answer is a stop, and the project ranks a wrong answer as worse. The stop needs a value that is damaged on every disk, a
+compare of it that commits while the value is still in memory, and a crash of all members before any of them logs the result. Status names the way out: an export,
+which lists its assumption, and a restore, which ends the watches of clients that may have seen the other branch.
 
-- If no member has applied the entry, the three processes then gave no wrong answer, but served nothing until a restore. So does every ordinary compare-and-swap
-  in that state, and the fault test `sim.TestCompareOfLostValueStopsNoWrites` failed. To get that behavior, make `Replica.isCompareResultLost` return false.
-- At cluster version 2, the log of release 04687cf has no results, and `TestReplayOfCompareOfDamagedValueKeepsTheDirectory` ended in a quarantine.
+Entries of cluster version 2 keep that version's rule. The log of release 04687cf has no results, and without the rule `TestReplayOfCompareOfDamagedValueKeepsTheDirectory` ended in a quarantine.
 
-**Tests.** `TestReplayRepeatsComparesOfDamagedValue` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`, and `sim.TestLaggingMemberImportsResultOfCollidingCompare`.
-`TestCompareOfLostValueWithoutLoggedResult` is expected to fail.
+Considered and not built: the proposer could add the compared key's revision and its own result to the entry, which decides every case in which the key did not change meanwhile.
+It would put a read of the value on the path of every value compare, for a case that needs a fault on every member.
+
+**Tests.** `TestReplayRepeatsComparesOfDamagedValue`, `TestCompareOfLostValueWithoutLoggedResult` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`,
+`sim.TestLaggingMemberImportsResultOfCollidingCompare` and `sim.TestNoMemberGuessesResultOfCompareOfLostValue`. The last one replaces `TestCompareOfLostValueStopsNoWrites`, which demanded the guess.
+A random run that reaches this state ends there, after the simulator has confirmed that its faults destroyed every copy.
 
 **Replaced tests.** The new record changes the simulator's schedules. `TestOperatorLosesNoWriteOfMemberWithHungDisk` no longer reached the operator's command with its seed; it now runs that seed and seven more.
 In `TestLossyFollowerRedirectsCallsAfterOneStall`, a simulated watch client had read 1,977 of 2,049 revisions at the limit, while the member waited for room in its queue. Such a client now polls faster after the workload; the limit is unchanged.

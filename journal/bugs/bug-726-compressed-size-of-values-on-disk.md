@@ -9,8 +9,9 @@
   its reservation frees everything and starts again (`api/reserved_read.go`). A write reserves again for its response. [Streams](bug-730-compressed-history.md) shorten their page.
 - **Cost.** Such a first Range can read the disk twice. A read-only Txn can start again many times, because each repetition may reserve only an eighth more:
   one of 127 ranges read 4.3 times the bytes (55 MB instead of 13 MB). The compressed copy also counted toward the limit, which was [bug 742](bug-742-refused-after-restart.md).
-- **Open.** Until that first read, a forwarded call reserves too little, though its peer bounds each response, and a write can commit before its response proves too large.
-  `server.TestForwardedReadAfterARestartReservesTheUncompressedValue` and `quota.TestWriteWithOversizedResponseIsRefusedAfterARestart` are expected to fail; both pass if the value is read first.
-  No fix was tried. One needs the length in the checkpoint, or a read of the local disk before such a call is proposed or forwarded, which a hung disk would block.
+- **Second fix (0.5.0).** Until that first read, a forwarded call reserved too little, and a write could commit before its response proved too large. Checkpoints of cluster version 4
+  store the length, which costs one to three bytes for each version. A flag in each chunk's kind says so, because an export must decode a chunk without the header.
+  The path above remains for history that a checkpoint of version 3 holds, until it is read or compacted.
+  `server.TestForwardedReadAfterARestartReservesTheUncompressedValue` and `quota.TestWriteWithOversizedResponseIsRefusedAfterARestart` were expected failures before.
 - **Tests.** `mvcc.TestRangeOfUnloadedValuesStaysWithinItsReservation`, `mvcc.TestPreviousValuesOnDiskAreMeasuredUncompressed` and `server.TestReadAfterARestartReservesTheUncompressedValue`.
   The tester's script now ends in `ResourceExhausted`. A member also survived a list, 12 concurrent pages and a delete with `prev_kv`, each just after a kill.

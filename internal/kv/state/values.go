@@ -25,7 +25,7 @@ func (m *Machine) getDigestPolicy() mvcc.DigestPolicy {
 }
 
 // SetAssumesEqualDigests makes Apply take a lost value for equal to an operand with its CRC32C.
-// It is for an entry whose result no member has. Only the caller of Apply may call it.
+// It is for an export, which reports the assumption; a running member never assumes. Only the caller of Apply may call it.
 func (m *Machine) SetAssumesEqualDigests(assumesEquality bool) {
 	m.compares.assumesEquality = assumesEquality
 }

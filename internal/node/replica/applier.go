@@ -138,7 +138,6 @@ func (r *Replica) ApplyNext() (*raft.Entry, state.Outcome, error) {
 	if entry == nil {
 		return nil, state.Outcome{}, nil
 	}
-	r.config.Machine.SetAssumesEqualDigests(r.isCompareResultLost())
 	outcome, err := r.config.Machine.Apply(entry, r.config.Raft.Incarnation)
 	if err != nil {
 		if err = fmt.Errorf("apply entry %d of term %d: %w", entry.Index, entry.Term, err); errors.Is(err, state.ErrValueNeeded) {

@@ -14,7 +14,7 @@ const (
 	// ApplyRetryInterval is the delay before ApplyNext is called again after state.ErrValueNeeded.
 	ApplyRetryInterval = 20 * time.Millisecond
 	// blockedApplyTimeout is how long the applier waits for a damaged value before the member
-	// imports instead. The peers may have compacted the value, or run release 0.2.0.
+	// imports instead. The peers may have compacted the value.
 	blockedApplyTimeout = 2 * time.Second
 )
 
@@ -34,21 +34,6 @@ func (r *Replica) GetApplyError() error {
 		return blocked.cause
 	}
 	return nil
-}
-
-// isCompareResultLost reports whether the next entry needs a value that no member has, and no member has applied it.
-// Otherwise the value or an import gives the right result, which an equal digest does not prove.
-func (r *Replica) isCompareResultLost() bool {
-	blocked := r.applier.blocked.Load()
-	if blocked == nil {
-		return false
-	}
-	if value, isValueError := errors.AsType[*mvcc.ValueError](blocked.cause); !isValueError || !value.IsLost {
-		return false
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return !r.hasPeerApplied(blocked.index)
 }
 
 func (r *Replica) hasPeerApplied(index uint64) bool {

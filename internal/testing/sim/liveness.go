@@ -70,7 +70,8 @@ func (s *simulation) checkMajorityLiveness() {
 		return len(isFaulty) > 0 && slices.ContainsFunc(s.oracle.listPossibleConfigurations(), lacksMajority)
 	}
 	isExempt := func() bool {
-		return s.acceptDisksIfSafe() || s.isBlockedByStaleLogBesideCopy(isFaulty) || isMinorityObsolete() || s.waitsForLostValue(isFaulty)
+		return s.acceptDisksIfSafe() || s.isBlockedByStaleLogBesideCopy(isFaulty) || isMinorityObsolete() ||
+			s.waitsForLostValue(isFaulty) || s.isCompareResultLost()
 	}
 	for range 2 {
 		start := s.now
@@ -160,11 +161,18 @@ func (s *simulation) checkConvergence() {
 		if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isPresent() }) || s.faults.changesMembership {
 			s.acceptDisksIfSafe()
 		}
+		if s.isCompareResultLost() {
+			return ""
+		}
 		if min(s.workload.lastWriteAt, s.workload.lastReadAt) <= start {
 			return "no write or no read has succeeded"
 		}
 		return s.findMemberViolation(func(p *process) bool { return p.isServing() && p.machine.Store().HasCompleteHistory() }, "does not serve or lacks history")
 	})
+	if s.isCompareResultLost() {
+		s.count(lostCompareCounter)
+		return
+	}
 	s.workload.isStopped = true
 	s.runUntil("full liveness", progressTimeout, s.findFinalViolation)
 	for _, p := range s.listMembers() {

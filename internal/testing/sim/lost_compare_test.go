@@ -47,3 +47,58 @@ func TestLaggingMemberImportsResultOfCollidingCompare(t *testing.T) {
 		s.workload.isPaused = false
 	})
 }
+
+// An equal CRC32C does not prove an equal value, and a client may have seen either result before the crash.
+func TestNoMemberGuessesResultOfCompareOfLostValue(t *testing.T) {
+	runCompareOfLostValue(t, false)
+	runCompareOfLostValue(t, true)
+}
+
+// runCompareOfLostValue damages every copy of a value, commits a compare of it, and restarts all members before they apply that.
+func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
+	counters := runConfigured(t, 3, func(p *parameters) { p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0 }, func(s *simulation) {
+		var segments [][]segmentFile
+		s.waitUntil("a current value can be damaged", func() bool {
+			var values [][]byte
+			segments, values = s.listDamageableValues()
+			for _, current := range s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision) {
+				if containsValue(values, current.Value) {
+					s.faults.values.lost = append(s.faults.values.lost, current.Value)
+				}
+			}
+			return len(s.faults.values.lost) > 0
+		})
+		s.workload.isPaused = true
+		for i, h := range s.hosts {
+			h.process.applier.starvedUntil, h.process.maintenance.starvedUntil = s.now+time.Hour, s.now+time.Hour
+			for _, value := range s.faults.values.lost {
+				s.damageValue(segments[i], value)
+			}
+		}
+		leader := s.findLeader()
+		appliedIndex := leader.machine.Applied().Index
+		leader.submitCompares()
+		s.runFor(100 * time.Millisecond)
+		absent := s.findFollower()
+		for _, h := range s.hosts {
+			h.killProcess()
+			h.downUntil = 0
+		}
+		if isMemberDown {
+			absent.crashPermanently()
+		}
+		s.waitUntil("the former leader runs", func() bool { return leader.process != nil })
+		s.runFor(progressTimeout)
+		for _, p := range s.listMembers() {
+			if p != nil && !s.isLostValueError(p.replica.GetApplyError()) {
+				s.fail("scenario", "member %d has applied index %d after %d, and its applier reports %v, expected the lost value",
+					p.id, p.machine.Applied().Index, appliedIndex, p.replica.GetApplyError())
+			}
+		}
+	})
+	if counters[lostCompareCounter] != 1 {
+		t.Errorf("isMemberDown=%t: the members did not keep waiting for the result of the compare", isMemberDown)
+	}
+}
+
+// This is the loss that canLoseData excludes during a membership change.
