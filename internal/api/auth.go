@@ -32,7 +32,10 @@ type authorizer struct {
 
 func newAuthorizer(source *backend, peers *forwarder) (*authorizer, error) {
 	tokens, err := auth.NewTokens(source.config.AuthToken, source.config.AuthTokenTTL)
-	return &authorizer{backend: source, forwarder: peers, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost)}, err
+	return &authorizer{
+		backend: source, forwarder: peers, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost),
+		imports: tokenImports{roundRequests: make(chan struct{}, 1)},
+	}, err
 }
 
 // protectServices returns services that check permissions before they call those of inner.

@@ -31,14 +31,14 @@ func (s *Server) fetchCensuses(ctx context.Context) {
 		census.RetainPeers(ids)
 		return true
 	}
-	s.pollPeers(ctx, s.member.ListServingPeers, retainMembers, func(id uint64) error {
+	s.pollPeers(ctx, s.member.ListServingPeers, nil, retainMembers, func(id uint64) error {
 		return census.UpdatePeer(id, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) })
 	})
 }
 
 // pollPeers calls fetch for each of listPeers in each round that beginRound accepts, until ctx ends.
-// A slow peer delays only its own.
-func (s *Server) pollPeers(ctx context.Context, listPeers func() []uint64, beginRound func() bool, fetch func(id uint64) error) {
+// A slow peer delays only its own. A value from roundRequests, which may be nil, starts a round early.
+func (s *Server) pollPeers(ctx context.Context, listPeers func() []uint64, roundRequests <-chan struct{}, beginRound func() bool, fetch func(id uint64) error) {
 	isFetching, finished := make(map[uint64]bool), make(chan uint64)
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
@@ -59,15 +59,17 @@ func (s *Server) pollPeers(ctx context.Context, listPeers func() []uint64, begin
 			return
 		case id := <-finished:
 			delete(isFetching, id)
+			continue
 		case <-ticker.C:
-			if !beginRound() {
-				continue
-			}
-			for _, id := range listPeers() {
-				if !isFetching[id] {
-					isFetching[id] = true
-					fetches.Go(func() { fetchFromPeer(id) })
-				}
+		case <-roundRequests:
+		}
+		if !beginRound() {
+			continue
+		}
+		for _, id := range listPeers() {
+			if !isFetching[id] {
+				isFetching[id] = true
+				fetches.Go(func() { fetchFromPeer(id) })
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -19,14 +20,13 @@ import (
 const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
 
 // waitForTokenImport delays the refusal of an expired simple token until a member that has just started or returned knows its uses elsewhere.
-// It returns ErrGRPCTimeout if ctx ends first. clientv3, which may be behind a proxy, keeps half of its time to log in and repeat its call.
+// It returns ErrGRPCTimeout if ctx ends first. clientv3, which may be behind a proxy, is redirected after half of its time, so that it can still log in.
 func (a *authorizer) waitForTokenImport(ctx context.Context) error {
-	timeout := a.imports.getRemainingWait()
-	mayBeClientV3 := actsForClientV3(ctx) || grpcserver.GetMetadata(ctx).Get(requestid.ProxyKey) != ""
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && mayBeClientV3 {
-		timeout = min(timeout, time.Until(deadline)/2)
+	if a.tokens.HasFixedExpiry() {
+		return nil
 	}
-	if a.tokens.HasFixedExpiry() || timeout <= 0 {
+	timeout := a.imports.getRemainingWait()
+	if timeout <= 0 {
 		return nil
 	}
 	current, token := a.loadState(), strings.TrimPrefix(serving.GetToken(ctx), "Bearer ")
@@ -36,12 +36,25 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) error {
 	if _, err := a.identify(ctx, current); err == nil {
 		return nil
 	}
-	minRequestTime := time.Now().Add(-a.getMaxImportAge())
-	_ = wait.Until(ctx, timeout, "the token extensions are imported", func() bool { return a.hasTokenUses(minRequestTime) }) // After timeout the token is refused.
-	if ctx.Err() != nil {
-		return rpctypes.ErrGRPCTimeout
+	var timeoutErr error
+	mayBeClientV3 := actsForClientV3(ctx) || grpcserver.GetMetadata(ctx).Get(requestid.ProxyKey) != ""
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && mayBeClientV3 && time.Until(deadline)/2 < timeout {
+		timeout, timeoutErr = time.Until(deadline)/2, apierror.ErrRedirect
 	}
-	return nil
+	minRequestTime := time.Now().Add(-a.getMaxImportAge())
+	if a.hasTokenUses(minRequestTime) {
+		return nil
+	}
+	wait.Notify(a.imports.roundRequests)
+	err := wait.Until(ctx, timeout, "the token extensions are imported", func() bool { return a.hasTokenUses(minRequestTime) })
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return rpctypes.ErrGRPCTimeout
+	default:
+		return timeoutErr
+	}
 }
 
 func (a *authorizer) hasTokenUses(minRequestTime time.Time) bool {
@@ -63,25 +76,14 @@ func (s *Server) shareTokens(ctx context.Context) {
 		return
 	}
 	imports := &s.authorizer.imports
-	imports.recordUnavailability()
+	imports.recordRound(true)
 	beginRound := func() bool {
-		if decision, _ := s.member.GetDecision(); decision.Mode == routing.ModeUnavailable {
-			imports.recordUnavailability()
-		}
+		decision, _ := s.member.GetDecision()
+		imports.recordRound(decision.Mode == routing.ModeUnavailable)
 		return s.isAuthEnabled()
 	}
-	s.pollPeers(ctx, s.member.ListHeardPeers, beginRound, func(id uint64) error {
-		requestTime := time.Now()
-		response, err := callPeer(ctx, id, imports.getCursor(id).EncodeRequest())
-		if err != nil {
-			return err
-		}
-		cursor, err := tokens.ImportExtensions(response, requestTime)
-		// The extensions count from requestTime, so those of a late response are fetched again.
-		if err == nil && time.Since(requestTime) <= tokens.GetPublicationInterval() {
-			imports.recordImport(id, cursor, requestTime)
-		}
-		return err
+	s.pollPeers(ctx, s.member.ListHeardPeers, imports.roundRequests, beginRound, func(id uint64) error {
+		return imports.importFromPeer(id, tokens, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) })
 	})
 }
 

@@ -6,4 +6,3 @@
 - **Fix.** A member reads the list of every peer that it hears. For 3 s after it has started or was unavailable, it refuses an expired token only once it has read each of them within 5 s (`api/token_imports.go`).
 - **Test.** `TestReturningMemberAcceptsTokenThatWasUsedElsewhere`, which depends on a race and failed in one of two runs without the fix. The tester's three cases pass.
 - **Cost.** The refusal of an expired token can then take 3 s, or half of its call's timeout. A first version caused bug 700.
-- **Limit.** A poll reads 8,192 uses, so with more tokens a returning member can still refuse some for a few seconds. This was not measured.

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -19,10 +18,9 @@ func TestRestartedMemberAcceptsTokenWithAShortTimeout(t *testing.T) {
 	expectValidTokenWithShortTimeouts(t)
 }
 
-// A clientv3 with Config.Token cannot log in after the refusal.
+// A clientv3 with Config.Token cannot log in after a refusal.
 func TestRestartedMemberAcceptsTokenOfClientV3WithAShortTimeout(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 777, "a token in use was refused")
 	expectValidTokenWithShortTimeouts(t, rpctypes.MetadataClientAPIVersionKey, "3.6")
 }
 

@@ -94,6 +94,11 @@ func (c ExtensionCursor) EncodeRequest() []byte {
 	return binary.AppendUvarint(binary.AppendUvarint([]byte{extensionsVersion}, c.incarnation), c.index)
 }
 
+// MayPrecedeMore reports whether the response that led from previous to c may have been full.
+func (c ExtensionCursor) MayPrecedeMore(previous ExtensionCursor) bool {
+	return c.incarnation != previous.incarnation && c.index >= maxExtensionsPerResponse || c.index >= previous.index+maxExtensionsPerResponse
+}
+
 func readExtensionCursor(reader *wire.Reader) ExtensionCursor {
 	reader.Version("token extensions", extensionsVersion)
 	return ExtensionCursor{incarnation: reader.Uvarint(), index: reader.Uvarint()}
