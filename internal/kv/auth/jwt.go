@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,14 +25,21 @@ type jwtSigner struct {
 	privateKeyFile []byte
 }
 
-type jwtClaims struct {
-	Username string `json:"username"`
-	Revision uint64 `json:"revision"`
-	Proof    string `json:"login_proof,omitempty"`
-	// CredentialID is a string, because many JSON parsers round large numbers.
-	CredentialID uint64 `json:"credential_id,omitempty,string"`
-	jwt.RegisteredClaims
-}
+// The claims of a JWT. As in etcd, only the first two are required, and a claim that is not used may have any type.
+const (
+	usernameClaim = "username"
+	revisionClaim = "revision"
+	expiryClaim   = "exp"
+	proofClaim    = "login_proof"
+	// credentialIDClaim is a decimal string, because many JSON parsers round large numbers.
+	credentialIDClaim = "credential_id"
+)
+
+// maxClaimedRevision exceeds every auth revision, and is exact as a float64.
+const maxClaimedRevision = 1 << 63
+
+// unlimitedExpiry is the expiry of a JWT without one.
+var unlimitedExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // computeCredentialID identifies one setting of the password of u. A JWT outlives a restore, after which auth
 // revisions can repeat. The result does not help to guess the password, because it depends on the secret salt.
@@ -112,20 +120,52 @@ func (s *jwtSigner) sign(identity Identity, proof string, now time.Time) (string
 	if s.privateKey == nil {
 		return "", rpctypes.ErrGRPCNotCapable
 	}
-	claims := jwtClaims{Username: identity.Name, Revision: identity.Revision, Proof: proof, CredentialID: identity.credentialID}
-	claims.ExpiresAt = jwt.NewNumericDate(now.Add(s.ttl))
+	claims := jwt.MapClaims{usernameClaim: identity.Name, revisionClaim: identity.Revision, expiryClaim: jwt.NewNumericDate(now.Add(s.ttl))}
+	if proof != "" {
+		claims[proofClaim] = proof
+	}
+	if identity.credentialID != 0 {
+		claims[credentialIDClaim] = strconv.FormatUint(identity.credentialID, 10)
+	}
 	return jwt.NewWithClaims(s.method, claims).SignedString(s.privateKey)
 }
 
 // verify returns nil unless token is valid at now, or has only expired.
 func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
-	var claims jwtClaims
-	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return s.publicKey, nil },
-		jwt.WithValidMethods([]string{s.method.Alg()}), jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
+	claims := jwt.MapClaims{}
+	_, err := jwt.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return s.publicKey, nil },
+		jwt.WithValidMethods([]string{s.method.Alg()}), jwt.WithTimeFunc(func() time.Time { return now }))
 	// The library checks the claims only after the signature.
 	if err != nil && !errors.Is(err, jwt.ErrTokenExpired) {
 		return nil
 	}
-	identity := Identity{Name: claims.Username, Revision: claims.Revision, credentialID: claims.CredentialID}
-	return &verifiedToken{identity: identity, expiry: claims.ExpiresAt.Time, proof: claims.Proof}
+	name, hasName := claims[usernameClaim].(string)
+	revision, hasRevision := claims[revisionClaim].(float64)
+	if !hasName || !hasRevision || revision < 0 {
+		return nil
+	}
+	verified := &verifiedToken{identity: Identity{Name: name, Revision: uint64(min(revision, maxClaimedRevision))}, expiry: unlimitedExpiry}
+	if expiry := readExpiry(claims); !expiry.IsZero() {
+		verified.expiry = expiry
+	} else if _, hasExpiry := claims[expiryClaim]; hasExpiry {
+		// A zero expiry is 1970, and must not mean that the token lasts forever.
+		verified.expiry = time.Time{}
+	}
+	verified.proof, _ = claims[proofClaim].(string)
+	if claim, hasID := claims[credentialIDClaim]; hasID {
+		text, _ := claim.(string)
+		if verified.identity.credentialID, err = strconv.ParseUint(text, 10, 64); err != nil {
+			return nil
+		}
+	}
+	return verified
+}
+
+// readExpiry returns the zero time unless claims have a valid expiry.
+func readExpiry(claims jwt.MapClaims) time.Time {
+	expiry, err := claims.GetExpirationTime()
+	if err != nil || expiry == nil {
+		return time.Time{}
+	}
+	return expiry.Time
 }

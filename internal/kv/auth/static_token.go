@@ -19,19 +19,20 @@ func (t *Tokens) GetStaticExpiry(token string) time.Time {
 // ReadStaticExpiry is Tokens.GetStaticExpiry for a caller that does not know the kind of the cluster's tokens.
 func ReadStaticExpiry(token string) time.Time {
 	claims := readUnverifiedClaims(token)
-	if claims.Proof != "" || claims.ExpiresAt == nil {
+	if _, hasProof := claims[proofClaim]; hasProof {
 		return time.Time{}
 	}
-	return claims.ExpiresAt.Time
+	return readExpiry(claims)
 }
 
 // IsExpiringJWT reports whether token is a JWT with an expiry. It does not verify token.
-func IsExpiringJWT(token string) bool { return readUnverifiedClaims(token).ExpiresAt != nil }
+func IsExpiringJWT(token string) bool { return !readExpiry(readUnverifiedClaims(token)).IsZero() }
 
-// readUnverifiedClaims returns the zero value unless token is a JWT.
-func readUnverifiedClaims(token string) (claims jwtClaims) {
-	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimPrefix(token, "Bearer "), &claims); err != nil {
-		return jwtClaims{}
+// readUnverifiedClaims returns nil unless token is a JWT.
+func readUnverifiedClaims(token string) jwt.MapClaims {
+	claims := jwt.MapClaims{}
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimPrefix(token, "Bearer "), claims); err != nil {
+		return nil
 	}
 	return claims
 }
