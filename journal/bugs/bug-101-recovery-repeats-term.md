@@ -20,3 +20,5 @@ So the command now [fails while a running voter has an earlier release](bug-712-
 
 The bug remains with the command of an earlier release, or a direct POST. No fix is possible: either no code of this release runs, or a peer that starts after the command sees a verified disk,
 exactly as after a process restart, which must count. `raft.TestUnobservedAcceptanceByEarlierReleaseRepeatsNoTerm` is the expected failure.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

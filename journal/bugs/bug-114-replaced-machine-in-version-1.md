@@ -29,3 +29,5 @@ if one had just been upgraded and the leader was down, so one crash during a rol
 It can also be lost if the replacement began with a copy of the old machine's disk, because a copy has the same tag.
 An attempt drew a new tag at each start without a marker. It kept the write, but after a power loss three of three members elected no leader, because a rebooted disk looks like a copy.
 Counting it needs a stored list of its earlier tags, and a new one whenever it is replaced. Those are the generations of version 2, whose hard state release 0.2.0 cannot read. `raft.TestMachineReplacedByCopyCannotLoseWriteInClusterVersion1` is the expected failure.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -38,3 +38,5 @@ an import on a nearly full disk discards keys, which really removes their histor
 **Attempt for cluster version 2.** The leader compacted nothing below version 3. With the three processes above and `--max-cluster-version=2`, the read of revision 2
 then failed with `Unavailable` instead of as compacted, because no member serves a revision inside its merged gap. That saves no history and ends no backfill, so it was not kept.
 Separate gaps need records that 04687cf cannot replay, and going back to it is the purpose of that option. Without the option, version 2 means that a member runs 04687cf, and a leader of this release then compacts nothing.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

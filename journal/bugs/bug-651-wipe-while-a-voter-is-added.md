@@ -1,4 +1,4 @@
-# Bug 651: in cluster version 1, a wipe while a voter is added leaves no leader (open)
+# Bug 651: in cluster version 1, a wipe while a voter is added leaves no leader
 
 **Found by** simulator seed 61012190, whose case the simulator then excluded (bug 508). It is shown in the simulator only.
 
@@ -10,3 +10,5 @@
 Until then, add a learner and promote it.
 
 **Tests.** `TestWipeWhileAVoterIsAddedNeedsNoOperator` and, expected to fail, `TestWipeWhileAVoterIsAddedInVersion1NeedsNoOperator`.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -18,3 +18,5 @@ A copy that other voters had elected still got the importer's vote from then on,
 
 **Cost and limit.** A poll has two more optional fields, which earlier releases ignore. An importer of such a release votes by its old log and reports no imported entry, so no peer can correct that.
 The command now refuses such a voter (bug 712). `raft.TestImporterOfEarlierReleaseElectsNoLogBehindItsImport` is the expected failure for the command of an earlier release.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -46,3 +46,5 @@ and now stops. A member that had merely been down still imports. Each case ran o
 **What remains.** The member still drops overwritten versions, and serves none of them, if the source has compacted that revision, refuses the history, exceeds the bound, or has the same write at the same revision.
 No fix exists for the first case: that leader's log and state are then the same whether the member's last entries were kept or given up.
 `snapshot.TestCompactedAbandonedWriteStopsMemberBeforeImport` and `raft.TestMemberWithLostWritesStopsUnderLeaderOfEarlierRelease` are the expected failures.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

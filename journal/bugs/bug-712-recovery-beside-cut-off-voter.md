@@ -24,3 +24,5 @@ A hung voter of an earlier release blocks the command despite `--ignore-members`
 
 `model/` cannot express the rule for messages of 0.2.0: it has no releases, and its command reaches all disks in one step. The simulator's random runs have no earlier release either,
 so `sim.TestCommandOnlyFromFirstReleaseElectsNoOldCopy` injects that message. Without the rule, it loses a committed entry.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

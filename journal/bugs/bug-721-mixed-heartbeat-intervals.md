@@ -18,3 +18,5 @@ that had to expire. It now grants a lease that nothing renews, with the same lim
 **Cost.** At most ten heartbeats a second to each peer, beside its 100 probes.
 
 **Limit.** The expected failure `TestFollowerWithDefaultTimeoutsIsHealthyBesideEarlierRelease` shows the bug under a leader of 04687cf. Its control, with a leader of this release, passes.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -21,3 +21,5 @@ and reports the result in a flag that earlier releases ignore. With limits of 51
 `raft.TestEarlierReleasesWithMinimumBuffersDoNotKeepStuckLeader` is the expected failure.
 
 **Cost.** One more flag in a follower's responses.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -18,3 +18,5 @@ The other still counted that member's pre-vote, and campaigned in the same term.
 
 **Limit.** An earlier release revokes nothing. Beside one such voter, a model tester measured up to 22 s without a leader.
 `raft.TestSlowDisksBesideEarlierReleaseRarelySplitTheVote` is the expected failure.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

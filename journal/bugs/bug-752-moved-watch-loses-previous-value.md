@@ -9,3 +9,5 @@
 - **Cost.** Three bytes for each moved watch. Earlier releases and etcd ignore the field, so a watch that moves to one of them still gets etcd's result. So does a watch that clientv3 creates again.
 - **Tests.** `TestWatchThatMovesAtCompactRevisionKeepsPreviousValue` in `test/proxy`, and `watchrelay.TestSecondRelayDistinguishesResumedFromNewWatch`.
   The expected failure `TestWatchThatMovesToEarlierReleaseKeepsPreviousValue` runs the first with members of 04687cf.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -14,3 +14,5 @@ The tester's script now imports before the first kill, in 2 of 2 runs.
 **Cost.** Bug 694 stays open for a member whose comparison takes longer. A restart still repeats those 10 s, or four chunks if they take longer.
 
 **Open.** Kills every 9 s still prevented the import in 2 of 2 runs. `snapshot.TestImportStartsBetweenFrequentRestarts` is the expected failure.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

@@ -1,4 +1,4 @@
-# Bug 789: an abandoned compaction blocks the import (open)
+# Bug 789: an abandoned compaction blocks the import
 
 **Found by** a model tester.
 
@@ -11,3 +11,5 @@ The member retries, and never receives the chunk that would start the last-write
 An untested idea is to request the first chunk without a compact revision, and use it only to start the comparison. That would not cover a recovery that gave up only the compaction.
 
 **Test.** `snapshot.TestAbandonedCompactionStopsMember` is the expected failure.
+
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

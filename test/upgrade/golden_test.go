@@ -157,19 +157,19 @@ func getBootHash(t *testing.T, release harness.Release) []byte {
 	return marker[:bootHashBytes]
 }
 
-func openArchive(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) (*upgrade, *harness.Member) {
+func openArchive(t *testing.T, root string, cluster *harness.Cluster) (*upgrade, *harness.Member) {
 	u, member := &upgrade{Cluster: cluster, t: t}, cluster.Members[0]
 	member.DataDirectory = filepath.Join(root, directoryName)
 	member.Arguments = append(member.Arguments, "--marker-dir="+filepath.Join(root, markersName))
-	u.restartWithBinary(member, member.Binary, formatHoldFlag(release))
+	u.restartWithBinary(member, member.Binary, formatHoldFlag(harness.PreviousRelease))
 	return u, member
 }
 
 func TestReleasedDirectoriesOpenAfterReboot(t *testing.T) {
 	t.Parallel()
-	runWithArchives(t, func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) {
+	runWithArchives(t, func(t *testing.T, _ harness.Release, root string, cluster *harness.Cluster) {
 		setBootHash(t, root, make([]byte, bootHashBytes))
-		_, member := openArchive(t, release, root, cluster)
+		_, member := openArchive(t, root, cluster)
 		if cluster.CountInLog(member, `"disk_status":"unverified","applied_index"`) != 1 {
 			t.Error("the marker of another boot did not leave the directory unverified")
 		}
@@ -181,7 +181,7 @@ func TestReleasedDirectoriesOpen(t *testing.T) {
 	t.Parallel()
 	runWithArchives(t, func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) {
 		setBootHash(t, root, getBootHash(t, release))
-		u, member := openArchive(t, release, root, cluster)
+		u, member := openArchive(t, root, cluster)
 		if cluster.CountInLog(member, `"disk_status":"verified","applied_index"`) != 1 {
 			t.Error("the release's marker did not verify its directory")
 		}

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -48,8 +47,7 @@ func formatHoldFlag(release harness.Release) string { return fmt.Sprint(holdFlag
 func (u *upgrade) stopForBinary(member *harness.Member, binary string, flags ...string) {
 	u.t.Helper()
 	harness.RequireNoError(u.t, member.Terminate(harness.Timeout))
-	member.Binary = binary
-	member.Arguments = append(slices.DeleteFunc(member.Arguments, func(flag string) bool { return strings.HasPrefix(flag, holdFlag) }), flags...)
+	setBinary([]*harness.Member{member}, binary, flags...)
 }
 
 func (u *upgrade) restartWithBinary(member *harness.Member, binary string, flags ...string) {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestClusterFormsAtVersionThatAllFoundersAllow(t *testing.T) {
-	for lowest := range version.MaxCluster + 1 {
+	for lowest := version.MinCluster; lowest <= version.MaxCluster; lowest++ {
 		var members []Identity
 		for i, maxVersion := range []version.Cluster{version.MaxCluster, lowest, version.MaxCluster} {
 			members = append(members, createIdentity(t, listPeers(3), i, uint64(i+1), 0))
@@ -24,7 +24,7 @@ func TestClusterFormsAtVersionThatAllFoundersAllow(t *testing.T) {
 		for _, member := range members {
 			configuration := member.Position.Configuration
 			namesDisk := configuration.FindMember(member.ID).Generation == member.Nonce
-			if !member.IsFormed || configuration.GetVersion() != max(lowest, version.Cluster1) || namesDisk != (lowest > version.Cluster1) {
+			if !member.IsFormed || configuration.GetVersion() != lowest || !namesDisk {
 				t.Errorf("lowest version %d: isFormed=%t, configuration %+v", lowest, member.IsFormed, configuration)
 			}
 		}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -114,6 +113,9 @@ func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error)
 }
 
 func joinCluster(own, formed Identity) (Identity, error) {
+	if err := formed.CheckVersion(); err != nil {
+		return own, err
+	}
 	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
 	member := FindByPeerURLs(formed.Position.Configuration, peerURLs)
 	// Entries of one name can belong to two members, and the answer can predate the addition of the second.
@@ -147,6 +149,9 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 	members := own.Position.Configuration.Members
 	hasSameID := func(a, b raft.Member) bool { return a.ID == b.ID }
 	for _, answer := range answers {
+		if err := answer.CheckVersion(); err != nil {
+			return own, err
+		}
 		if !slices.EqualFunc(answer.Position.Configuration.Members, members, hasSameID) {
 			err := fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
 			if own.StateDigest != 0 {
@@ -172,12 +177,10 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 		clusterVersion = min(clusterVersion, answer.MaxVersion)
 	}
 	// Founders that agree on the ID then agree on the version.
-	if clusterVersion > version.Cluster1 {
-		hashed = append(hashed, byte(clusterVersion))
-	}
+	hashed = append(hashed, byte(clusterVersion))
 	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
 	own.IsFormed = !slices.ContainsFunc(answers, func(answer Identity) bool { return answer.ClusterID != own.ClusterID })
-	if own.IsFormed && clusterVersion > version.Cluster1 {
+	if own.IsFormed {
 		configuration := raft.NewConfiguration(members)
 		for i, nonce := range nonces {
 			configuration.Members[i].Generation = nonce

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"steadykv.example/steadykv/internal/base/version"
 )
 
 func listPeers(count int) []Peer {
@@ -23,6 +25,7 @@ func createIdentity(t testing.TB, peers []Peer, index int, nonce, stateDigest ui
 	if err != nil {
 		t.Fatal(err)
 	}
+	identity.MaxVersion, identity.Position.Configuration.Version = version.MaxCluster, version.MaxCluster
 	return identity
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestSoleVoterLeadsAfterItsFirstSync(t *testing.T) {
@@ -170,15 +168,7 @@ func TestLeaderThatHearsNobodyAfterPauseIsReplaced(t *testing.T) {
 }
 
 // The quorum needs every voter, so two polls wait for the last disk, each with a grant from the other.
-func TestSlowUnverifiedDisksRarelySplitTheVote(t *testing.T) { requireFewSplitVotes(t, false) }
-
-func TestSlowDisksBesideEarlierReleaseRarelySplitTheVote(t *testing.T) {
-	knownbug.ExpectFailure(t, 744, "terms, expected at most")
-	requireFewSplitVotes(t, true)
-}
-
-// With hasEarlierRelease, one member revokes no pre-votes.
-func requireFewSplitVotes(t *testing.T, hasEarlierRelease bool) {
+func TestSlowUnverifiedDisksRarelySplitTheVote(t *testing.T) {
 	const seedCount = 100
 	termCount := uint64(0)
 	for seed := range uint64(seedCount) {
@@ -190,12 +180,7 @@ func requireFewSplitVotes(t *testing.T, hasEarlierRelease bool) {
 			c.start(node)
 			c.runFor(time.Second)
 		}
-		c.runUntil("a leader is elected", 5*time.Minute, func() bool {
-			if hasEarlierRelease {
-				c.nodes[1].core.election.grantedPolls = nil
-			}
-			return c.getLeader() != nil
-		})
+		c.runUntil("a leader is elected", 5*time.Minute, func() bool { return c.getLeader() != nil })
 		termCount += c.getLeader().core.term - term
 	}
 	if termCount > seedCount*5/4 {

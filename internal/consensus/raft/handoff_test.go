@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // measureHandoff returns the time from StartHandoff to the first commit of the next term.
@@ -188,21 +186,9 @@ func TestFollowersWithSmallerBuffersDoNotKeepStuckLeader(t *testing.T) {
 
 // A follower's limit equals MaxInflightBytes, so its window looks like that of a nearly full disk.
 func TestFollowersWithMinimumBuffersDoNotKeepStuckLeader(t *testing.T) {
-	replaceLeaderBesideMinimumBuffers(t, 0)
-}
-
-func TestEarlierReleasesWithMinimumBuffersDoNotKeepStuckLeader(t *testing.T) {
-	knownbug.ExpectFailure(t, 724, "another member leads")
-	replaceLeaderBesideMinimumBuffers(t, FlagHasFreeBuffer)
-}
-
-func replaceLeaderBesideMinimumBuffers(t *testing.T, omittedFlags MessageFlags) {
 	c, leader := newRunningCluster(t, 3, 1, Config{MaxUnsyncedBytes: 16 << 20, MaxInflightBytes: 16 << 20})
 	leader.core.config.MaxUnsyncedBytes = 512 << 20
-	c.block(func(m *Message) bool {
-		m.Flags &^= omittedFlags
-		return m.From == leader.id && !m.IsDatagram()
-	})
+	c.block(func(m *Message) bool { return m.From == leader.id && !m.IsDatagram() })
 	c.runWithLoad(time.Millisecond, 1)
 	c.runUntil("another member leads", 1500*time.Millisecond, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
 	c.commitCommand()

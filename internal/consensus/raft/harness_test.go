@@ -363,6 +363,9 @@ func (c *testCluster) checkLeader(node *testNode) {
 		return
 	}
 	c.leaderIncarnations[term] = core.config.Incarnation
+	if current := core.members.getLatest().GetVersion(); current < version.MinCluster {
+		c.failf("leader %d of term %d runs at cluster version %d", node.id, term, current)
+	}
 	for i, entry := range c.committed {
 		if c.commitTerms[i] < term && entry.Index >= core.log.baseIndex && !core.log.contains(entry.Index, entry.Term) {
 			c.failf("leader %d of term %d lacks committed index %d", node.id, term, entry.Index)

@@ -24,8 +24,7 @@ type leaderState struct {
 	backlogTime  time.Duration
 	// resizeDeadline is when an unused Configuration.IsResizing is withdrawn.
 	resizeDeadline time.Duration
-	// voterChangeTime is when the voters last changed. The new quorum has a full
-	// timeout from then, because a second voter counts only once it is started.
+	// voterChangeTime is when the voters last changed. The new quorum has a full timeout from then.
 	voterChangeTime time.Duration
 	// quorumTime is when checkQuorum last had a quorum's answers. quorumConnectedTime is the same on the connectedClock.
 	quorumTime, quorumConnectedTime time.Duration
@@ -135,10 +134,6 @@ func (c *Core) GetConfirmation() (round, index uint64) {
 }
 
 func (c *Core) tickLeader() {
-	if c.members.getCommitted().CountVoters() == 1 && c.log.disk.durableIndex < c.members.getLatestIndex() {
-		// The addition of a second voter is answered once it is durable, however slow the disk is.
-		c.leader.voterChangeTime = c.clock
-	}
 	if !c.leader.checkQuorum(&c.timing, c.getQuorumContactTime(), c.getQuorumTimeout()) {
 		c.resign(ReasonQuorumLost)
 		return
@@ -207,7 +202,7 @@ func (c *Core) hasFreeBuffer(peer *peer) bool {
 	if peer.flags.has(FlagHasFreeBuffer) {
 		return true
 	}
-	// An earlier release lacks that flag, so its limit is estimated.
+	// Only responses to appends and heartbeats have that flag, and an allowance can clear it, so the limit is also estimated.
 	unsyncedBytes := c.log.getBytesAfter(max(peer.durableIndex, c.log.baseIndex)) - c.log.getBytesAfter(max(peer.receivedIndex, c.log.baseIndex))
 	return peer.freeBufferBytes > min(c.config.MaxUnsyncedBytes*3/4, max(c.getUnrestrictedBytes(), 3*unsyncedBytes))
 }

@@ -334,6 +334,9 @@ func (n *node) validateDirectory() error {
 			return fmt.Errorf("data directory %q belongs to member %q, not to --name=%q", n.config.DataDirectory, n.identity.Name, n.config.Name)
 		}
 	}
+	if err := n.waitForMigratingPeer(); err != nil {
+		return err
+	}
 	recordedURLs := n.readPeerURLHistory()
 	if err := n.confirmDirectory(recordedURLs); err != nil {
 		return err

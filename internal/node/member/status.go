@@ -122,7 +122,7 @@ func (m *Member) Status() Status {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
 	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
-	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core))
+	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core), n.describeMigration(core))
 	if err := m.markerError.Load(); err != nil {
 		status.Errors = append(status.Errors, fmt.Sprintf("cannot open the restart marker in --marker-dir %q, so this disk is unverified after every restart: %v", m.config.MarkerDirectory, *err))
 	}

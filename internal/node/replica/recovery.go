@@ -66,6 +66,13 @@ func (r *Replica) AcceptDisksForLog(minLog raft.LogEnd) error {
 	return nil
 }
 
+// ListUnreportedVoters is raft.Core.ListUnreportedVoters.
+func (r *Replica) ListUnreportedVoters() []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.ListUnreportedVoters()
+}
+
 // IsAbandoned is raft.Core.IsAbandoned.
 func (r *Replica) IsAbandoned(entry raft.LogEnd) bool {
 	r.mutex.Lock()
