@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
@@ -29,12 +30,15 @@ const (
 	ChangePublish
 	// ChangeRemove removes Member.ID.
 	ChangeRemove
+	// ChangeCopyLimit sets CopyLimit, and names no member. It needs cluster version 4.
+	ChangeCopyLimit
 )
 
-// Change is a request to change one member.
+// Change is a request to change one member, or the copy limit.
 type Change struct {
-	Type   ChangeType
-	Member Member
+	Type      ChangeType
+	Member    Member
+	CopyLimit CopyLimit
 }
 
 // Errors of Propose and ProposeChange. Test for them with errors.Is.
@@ -56,9 +60,13 @@ var (
 
 // AppendChange appends the encoding of change:
 //
-//	version byte | type byte | member (see AppendConfiguration)
+//	version byte | type byte | member (see AppendConfiguration) | only for ChangeCopyLimit: copy limit byte
 func AppendChange(destination []byte, change Change) []byte {
-	return appendMember(append(destination, formatVersion, byte(change.Type)), &change.Member)
+	destination = appendMember(append(destination, formatVersion, byte(change.Type)), &change.Member)
+	if change.Type == ChangeCopyLimit {
+		destination = append(destination, byte(change.CopyLimit))
+	}
+	return destination
 }
 
 // DecodeChange decodes the output of AppendChange.
@@ -66,6 +74,9 @@ func DecodeChange(data []byte) (Change, error) {
 	reader := wire.NewReader(data)
 	readVersion(reader)
 	change := Change{Type: ChangeType(reader.Byte()), Member: readMember(reader)}
+	if change.Type == ChangeCopyLimit {
+		change.CopyLimit = CopyLimit(reader.Byte())
+	}
 	if err := reader.Finish(); err != nil {
 		return Change{}, fmt.Errorf("decode membership change: %w", err)
 	}
@@ -75,6 +86,9 @@ func DecodeChange(data []byte) (Change, error) {
 // IsReflectedIn reports whether configuration has the effect of the change. A
 // requester repeats a change until its applied configuration reflects it.
 func (c Change) IsReflectedIn(configuration *Configuration) bool {
+	if c.Type == ChangeCopyLimit {
+		return configuration.GetVersion() >= version.Cluster4 && configuration.CopyLimit == c.CopyLimit
+	}
 	member := configuration.FindMember(c.Member.ID)
 	if member == nil {
 		return c.Type == ChangeRemove && configuration.IsRemoved(c.Member.ID)
@@ -100,8 +114,13 @@ func (c Change) Validate(configuration *Configuration) error {
 	id := c.Member.ID
 	member := configuration.FindMember(id)
 	switch {
-	case configuration == nil || c.Type < ChangeAdd || c.Type > ChangeRemove:
+	case configuration == nil || c.Type < ChangeAdd || c.Type > ChangeCopyLimit:
 		return fmt.Errorf("%w: type %d for member %x", ErrInvalidChange, c.Type, id)
+	case c.Type == ChangeCopyLimit && configuration.GetVersion() < version.Cluster4:
+		return fmt.Errorf("%w: the number of disk copies is %v until the cluster version rises from %d to %d",
+			ErrInvalidChange, configuration.GetCopyLimit(), configuration.GetVersion(), version.Cluster4)
+	case c.Type == ChangeCopyLimit:
+		return nil
 	case c.Type != ChangeAdd && member == nil:
 		return fmt.Errorf("%w: %x", ErrMemberNotFound, id)
 	case c.Type == ChangeAdd && (member != nil || configuration.IsRemoved(id)):
@@ -149,6 +168,8 @@ func (c Change) applyTo(configuration *Configuration) *Configuration {
 		member.PeerURLs = c.Member.PeerURLs
 	case ChangePublish:
 		member.Name, member.ClientURLs = c.Member.Name, c.Member.ClientURLs
+	case ChangeCopyLimit:
+		next.CopyLimit = c.CopyLimit
 	case ChangeRemove:
 		next.Members = slices.DeleteFunc(next.Members, func(other Member) bool { return other.ID == c.Member.ID })
 		next.RemovedIDs = append(next.RemovedIDs, c.Member.ID)

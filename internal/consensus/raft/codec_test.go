@@ -81,7 +81,7 @@ func FuzzDecodeRecoveries(f *testing.F) {
 }
 
 func FuzzDecodeChange(f *testing.F) {
-	fuzzCodec(f, Change{ChangePublish, newSampleConfiguration().Members[1]}, AppendChange, DecodeChange, nil)
+	fuzzCodec(f, Change{Type: ChangePublish, Member: newSampleConfiguration().Members[1]}, AppendChange, DecodeChange, nil)
 }
 
 // FuzzDecodeMessage also checks that no decodable message makes a leader or a follower panic.

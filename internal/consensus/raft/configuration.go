@@ -39,9 +39,11 @@ type Configuration struct {
 	Members []Member
 	// RemovedIDs lists the latest maxRemovedIDs former members in order of removal.
 	RemovedIDs []uint64
-	// IsResizing announces that a cluster of two voters is about to gain or
-	// lose one. It suspends the two-voter exception of hasQuorum.
+	// IsResizing announces that a cluster with an even number of voters is about
+	// to gain or lose one. Unverified disks are then no quorum merely because all voters answer.
 	IsResizing bool
+	// CopyLimit needs cluster version 4. Read it with GetCopyLimit.
+	CopyLimit CopyLimit
 	// Version is the cluster version, or 0 for version 1. Read it with GetVersion.
 	Version version.Cluster
 	// RecoveryEntry is the latest one, or zero.
@@ -155,6 +157,8 @@ func (c *Configuration) CountVoters() int {
 // From cluster version 2 on, each member ends with: generation uint64 | is joining bool,
 // and the whole with: recovery entry. Version 3 adds: earlier recovery count uvarint | recovery entries
 //
+// Version 4 adds: copy limit byte, which is 0 for any number, and otherwise the count + 1
+//
 //	recovery entry: index uvarint | term uvarint | previous term uvarint
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
 	destination = binary.AppendUvarint(append(destination, byte(configuration.GetVersion())), uint64(len(configuration.Members)))
@@ -171,6 +175,9 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 	}
 	if configuration.Version >= version.Cluster3 {
 		destination = appendRecoveryEntries(destination, configuration.EarlierRecoveries)
+	}
+	if configuration.Version >= version.Cluster4 {
+		destination = append(destination, byte(configuration.CopyLimit))
 	}
 	return destination
 }
@@ -211,6 +218,9 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	}
 	if configuration.Version >= version.Cluster3 {
 		configuration.EarlierRecoveries = readRecoveryEntries(reader)
+	}
+	if configuration.Version >= version.Cluster4 {
+		configuration.CopyLimit = CopyLimit(reader.Byte())
 	}
 	return configuration
 }

@@ -24,7 +24,7 @@ func (c *testCluster) requestChange(change Change) (err error) {
 
 func (c *testCluster) expectChange(changeType ChangeType, member Member, expected error) {
 	c.t.Helper()
-	if err := c.requestChange(Change{changeType, member}); !errors.Is(err, expected) {
+	if err := c.requestChange(Change{Type: changeType, Member: member}); !errors.Is(err, expected) {
 		c.failf("change %d of member %d returned %v, expected %v", changeType, member.ID, err, expected)
 	}
 }
@@ -34,8 +34,8 @@ func (c *testCluster) addMember(isLearner bool) *testNode {
 	c.t.Helper()
 	member := newTestMember(uint64(len(c.nodes) + 1))
 	member.IsLearner = isLearner
-	node := c.addNode(Change{ChangeAdd, member}.applyTo(c.getLeader().core.members.getLatest()))
-	if err := c.getLeader().core.ProposeChange(Change{ChangeAdd, member}); err != nil {
+	node := c.addNode(Change{Type: ChangeAdd, Member: member}.applyTo(c.getLeader().core.members.getLatest()))
+	if err := c.getLeader().core.ProposeChange(Change{Type: ChangeAdd, Member: member}); err != nil {
 		c.expectChange(ChangeAdd, member, nil)
 	}
 	return node
@@ -128,12 +128,12 @@ func TestChangeThatLosesActiveQuorumIsRefused(t *testing.T) {
 func TestVotersChangeOneAtATime(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
 	others := c.getOtherNodes(leader)
-	first := leader.core.ProposeChange(Change{ChangeRemove, Member{ID: others[0].id}})
-	second := leader.core.ProposeChange(Change{ChangeRemove, Member{ID: others[1].id}})
+	first := leader.core.ProposeChange(Change{Type: ChangeRemove, Member: Member{ID: others[0].id}})
+	second := leader.core.ProposeChange(Change{Type: ChangeRemove, Member: Member{ID: others[1].id}})
 	if first != nil || !errors.Is(second, ErrBusy) {
 		t.Errorf("errors=%v and %v, expected nil and ErrBusy", first, second)
 	}
-	if err := others[0].core.ProposeChange(Change{ChangeAdd, newTestMember(6)}); !errors.Is(err, ErrNotLeader) {
+	if err := others[0].core.ProposeChange(Change{Type: ChangeAdd, Member: newTestMember(6)}); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("error on a follower=%v, expected ErrNotLeader", err)
 	}
 }
@@ -158,7 +158,7 @@ func TestTwoVoterExceptionWaitsForCommitOfThirdVotersRemoval(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	partner, third := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
 	c.isolate(leader)
-	if err := leader.core.ProposeChange(Change{ChangeRemove, Member{ID: third.id}}); err != nil {
+	if err := leader.core.ProposeChange(Change{Type: ChangeRemove, Member: Member{ID: third.id}}); err != nil {
 		t.Fatal(err)
 	}
 	c.commitCommand()
@@ -171,7 +171,7 @@ func TestTwoVoterExceptionWaitsForCommitOfThirdVotersRemoval(t *testing.T) {
 
 func TestAbandonedResizeIsWithdrawn(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
-	if err := leader.core.ProposeChange(Change{ChangeRemove, Member{ID: leader.id}}); !errors.Is(err, ErrBusy) || !leader.core.members.getLatest().IsResizing {
+	if err := leader.core.ProposeChange(Change{Type: ChangeRemove, Member: Member{ID: leader.id}}); !errors.Is(err, ErrBusy) || !leader.core.members.getLatest().IsResizing {
 		t.Fatalf("error=%v, expected ErrBusy and an announced resize", err)
 	}
 	c.runFor(3 * time.Second)
@@ -187,17 +187,17 @@ func TestValidateChange(t *testing.T) {
 		change   Change
 		expected error
 	}{
-		{Change{ChangeAdd, newTestMember(3)}, nil},
-		{Change{ChangeAdd, newTestMember(1)}, ErrMemberExists},
-		{Change{ChangeAdd, newTestMember(7)}, ErrMemberExists},
-		{Change{ChangeAdd, newTestMember(0)}, ErrInvalidChange},
-		{Change{ChangeAdd, Member{ID: 3}}, ErrInvalidChange},
-		{Change{ChangeAdd, Member{ID: 3, PeerURLs: newTestMember(1).PeerURLs}}, ErrPeerURLExists},
-		{Change{ChangeUpdate, Member{ID: 2, PeerURLs: newTestMember(1).PeerURLs}}, ErrPeerURLExists},
-		{Change{ChangeUpdate, newTestMember(1)}, nil},
-		{Change{ChangePromote, Member{ID: 1}}, ErrMemberNotLearner},
-		{Change{ChangeRemove, Member{ID: 7}}, ErrMemberNotFound},
-		{Change{ChangeRemove + 1, Member{ID: 1}}, ErrInvalidChange},
+		{Change{Type: ChangeAdd, Member: newTestMember(3)}, nil},
+		{Change{Type: ChangeAdd, Member: newTestMember(1)}, ErrMemberExists},
+		{Change{Type: ChangeAdd, Member: newTestMember(7)}, ErrMemberExists},
+		{Change{Type: ChangeAdd, Member: newTestMember(0)}, ErrInvalidChange},
+		{Change{Type: ChangeAdd, Member: Member{ID: 3}}, ErrInvalidChange},
+		{Change{Type: ChangeAdd, Member: Member{ID: 3, PeerURLs: newTestMember(1).PeerURLs}}, ErrPeerURLExists},
+		{Change{Type: ChangeUpdate, Member: Member{ID: 2, PeerURLs: newTestMember(1).PeerURLs}}, ErrPeerURLExists},
+		{Change{Type: ChangeUpdate, Member: newTestMember(1)}, nil},
+		{Change{Type: ChangePromote, Member: Member{ID: 1}}, ErrMemberNotLearner},
+		{Change{Type: ChangeRemove, Member: Member{ID: 7}}, ErrMemberNotFound},
+		{Change{Type: ChangeRemove + 1, Member: Member{ID: 1}}, ErrInvalidChange},
 	} {
 		if err := test.change.Validate(configuration); !errors.Is(err, test.expected) {
 			t.Errorf("change=%+v: error=%v, expected %v", test.change, err, test.expected)

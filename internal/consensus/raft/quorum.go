@@ -10,7 +10,18 @@ type ballot struct {
 }
 
 func (c *Core) hasQuorum(votes tally) bool {
-	return c.members.hasQuorum(votes, c.clock < c.acceptance.deadline)
+	return c.members.hasQuorum(votes, c.isAcceptanceActive())
+}
+
+// isAcceptanceActive reports whether the operator's command is in effect.
+func (c *Core) isAcceptanceActive() bool { return c.clock < c.acceptance.deadline }
+
+// hasVerifiedVotes reports whether the votes of this member's latest campaign include a majority of verified disks,
+// whatever the operator has accepted. Otherwise the winner can lack an entry that was committed on disks since replaced by copies.
+func (c *Core) hasVerifiedVotes() bool {
+	ownStatus := c.trust.getReport().classifyDisk(c.members.namedGeneration)
+	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.vote.classifyDisk(p.namedGeneration), p.vote.isGranted })
+	return votes[DiskVerified] > c.members.voterCount/2
 }
 
 // countVoters tallies this member, if it is a voter, and each other voter that
