@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -114,20 +115,22 @@ func (c contender) newClaimDeletion(claimRevision int64) *pb.TxnRequest {
 }
 
 // deleteClaimedKey deletes the key of self if claimRevision is its mod revision. It
-// continues in the background while the cluster is unreachable or overloaded.
-func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) {
+// continues in the background while the cluster is unreachable or overloaded. It returns true only if it has seen that deletion.
+func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) bool {
 	request := self.newClaimDeletion(claimRevision)
 	isTransient := func(err error) bool {
 		return isOverloadError(err) || status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), deletionTimeout)
+	var isDeleted atomic.Bool
 	go func() {
 		defer cancel()
 		// After any other error the key remains until its lease ends.
 		_ = retryWithBackoff(ctx, isTransient, func() error {
 			attemptCtx, cancelAttempt := context.WithTimeout(ctx, deletionAttemptTimeout)
 			defer cancelAttempt()
-			_, err := pb.NewKVClient(c.conn).Txn(attemptCtx, request)
+			response, err := pb.NewKVClient(c.conn).Txn(attemptCtx, request)
+			isDeleted.Store(err == nil && response.Succeeded)
 			if c.shouldUseTicket(err) {
 				err = c.callTicketMethod(attemptCtx, deleteMethodName, *c.ticket, c.schema.newMessage("Header"))
 			}
@@ -143,4 +146,5 @@ func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) {
 			cancel()
 		}
 	}
+	return isDeleted.Load()
 }

@@ -184,8 +184,10 @@ func (c lockCall) followLeader(query *pb.RangeRequest, sendLeader func(*pb.Respo
 
 // acquire creates the caller's key, and waits until no older contender is left. It keeps the value of an
 // existing key unless updatesValue. If the wait fails, it deletes the key by the rules in claim.go.
-func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue bool) (*pb.ResponseHeader, contender, error) {
-	if lease == 0 {
+func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue bool) (_ *pb.ResponseHeader, _ contender, err error) {
+	defer func() { err = c.convertRefusal(err) }()
+	hasLease := lease != 0
+	if !hasLease {
 		granted, err := pb.NewLeaseClient(c.conn).LeaseGrant(c.ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
 			return nil, contender{}, err
@@ -221,7 +223,8 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 			header, err = c.waitWithTicket()
 		}
 		if err != nil && !errors.Is(err, errSessionExpired) {
-			c.deleteClaimedKey(self, claimRevision)
+			isDeleted := c.deleteClaimedKey(self, claimRevision)
+			c.hasEffect = !isDeleted || !isCreated || !hasLease
 		}
 		return header, self, err
 	}

@@ -2,12 +2,14 @@ package lockservice
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 )
 
@@ -20,6 +22,15 @@ const (
 // isOverloadError reports whether err is `too many requests`, with which a call has no effect.
 func isOverloadError(err error) bool {
 	return err != nil && rpctypes.ErrorDesc(err) == rpctypes.ErrTooManyRequests.Error()
+}
+
+// convertRefusal replaces an error that promises no effect with a timeout, if c has had one.
+func (c lockCall) convertRefusal(err error) error {
+	isRefusal := errors.Is(err, apierror.ErrRedirect) || errors.Is(err, rpctypes.ErrGRPCNoLeader) || isOverloadError(err)
+	if isRefusal && c.hasEffect {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
 }
 
 // retryWithBackoff repeats attempt while isRetryable accepts its error, or until ctx ends.

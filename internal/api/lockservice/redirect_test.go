@@ -11,8 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 var errRedirected = status.Error(codes.Unavailable, "there is no connection available")
@@ -35,7 +33,6 @@ func (c *redirectingConnection) Invoke(_ context.Context, _ string, request, res
 }
 
 func TestRedirectedLockLeavesNoKey(t *testing.T) {
-	knownbug.ExpectFailure(t, 793, "the redirected call has left its key")
 	runWithCluster(t, func(cluster *testCluster) {
 		for _, lease := range []int64{1, 2} {
 			call := lockCall{ctx: cluster.t.Context(), conn: &redirectingConnection{cluster: cluster}, deletionSlots: semaphore.NewWeighted(1)}
