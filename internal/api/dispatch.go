@@ -208,6 +208,7 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 
 func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grpcserver.Call) error {
 	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.Start()}
+	c.inheritDeadline()
 	if m.stream.ClientStreams || m.delegatesToken {
 		c.ctx = withTokenRecord(c.ctx)
 	}

@@ -186,6 +186,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	var cancel context.CancelFunc
 	if c.method.unaryHandler != nil {
 		ctx, cancel = context.WithTimeout(ctx, forwardTimeout)
+		ctx = c.forwardWriteOrder(ctx, peerID)
 	} else {
 		ctx, cancel = context.WithCancel(ctx)
 	}

@@ -17,6 +17,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
@@ -31,10 +32,18 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 	}
 	guard, hasGuard := getGuard(ctx)
 	write := getIdentifiedWrite(ctx)
-	if !hasGuard && write == nil {
+	fence, err := s.getFence(ctx)
+	if err != nil {
+		return state.Result{}, err
+	}
+	hasFence := fence != requestid.Fence{}
+	if !hasGuard && write == nil && !hasFence {
 		return s.member.Propose(ctx, command)
 	}
-	buffer := pool.Get(state.IdentityBytes + guard.GetMaxBytes() + len(command))
+	buffer := pool.Get(state.MaxFenceBytes + state.IdentityBytes + guard.GetMaxBytes() + len(command))
+	if hasFence {
+		buffer.Data = state.AppendFence(buffer.Data, fence)
+	}
 	if write != nil {
 		buffer.Data = write.appendIdentity(buffer.Data, guard.User)
 	}

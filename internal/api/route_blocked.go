@@ -6,8 +6,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
 // This file has what a member that can neither serve nor forward does with clientv3. It cannot know whether
@@ -38,6 +40,16 @@ const (
 // isBlocked reports whether calls can be neither served nor forwarded in mode. The routeState can be older.
 func (s *Server) isBlocked(mode routing.Mode) bool {
 	return !canServeLocally(mode) && s.member.SelectForwardTarget(false) == 0
+}
+
+// answerPing tells a proxy that this member redirects new calls. Those that it has proposed cannot be redirected, and need copies.
+func (s *Server) answerPing(fullMethodName string) error {
+	decision, _ := s.member.GetDecision()
+	isRedirecting := decision.MayRedirect && decision.Mode != routing.ModeServe && decision.Mode != routing.ModeForward
+	if fullMethodName == requestid.PingMethod && isRedirecting {
+		return apierror.ErrRedirect
+	}
+	return nil
 }
 
 // isStreamLogin reports whether c is the login before a keepalive stream, or before a watch stream that requires a leader.

@@ -198,6 +198,7 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	settings := serving.NewGRPCConfig(s.config, codec{}, from == originClient)
 	if from == originClient {
 		settings.Admit, settings.GetAccount = s.admitCall, s.getCallAccount
+		settings.AnswerUnknownMethod = s.answerPing
 	}
 	server := grpcserver.New(settings)
 	for _, description := range s.describeServices(from) {

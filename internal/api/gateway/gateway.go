@@ -91,6 +91,12 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request, caller Caller) {
 	_, rest, _ := strings.Cut(request.URL.Path[1:], "/")
 	class := admission.CallWorking
+	// The generated handlers would count the timeout only from the end of the wait for memory and a processor.
+	if timeout, isValid := grpcserver.ParseTimeout(request.Header.Get("Grpc-Timeout")); isValid {
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
+		defer cancel()
+		request = request.WithContext(ctx)
+	}
 	counted := &Request{
 		ResponseWriter: writer, ctx: request.Context(), responses: g.config.Responses, Caller: caller,
 		body: request.Body, maxBodyBytes: g.config.MaxBodyBytes, isHTTP1: request.ProtoMajor == 1,

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
@@ -34,6 +35,7 @@ func NewGRPCConfig(settings *config.Config, codec encoding.CodecV2, servesClient
 		result.MaxConcurrentStreams, result.MinPingInterval = uint32(settings.MaxConcurrentStreams), settings.KeepaliveMinTime
 		result.KeepaliveInterval, result.KeepaliveTimeout = settings.KeepaliveInterval, settings.KeepaliveTimeout
 		result.ConvertRefusal = PreserveWatches
+		result.IsRepeatable = func(fullMethodName string) bool { return fullMethodName == pb.KV_Range_FullMethodName }
 	}
 	return result
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"net"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -24,6 +26,9 @@ type Pipe struct {
 	Client *grpc.ClientConn
 	// Server must be set before the first call.
 	Server *grpcserver.Server
+	// callers maps the value of pipeCallerKey in each open call to a context.Context.
+	callers   sync.Map
+	callCount atomic.Uint64
 }
 
 // Open sets Client, which connects at its first call.
@@ -32,7 +37,7 @@ func (p *Pipe) Open(codec encoding.CodecV2) (err error) {
 		clientEnd, serverEnd := net.Pipe()
 		p.Server.AddConnection(context.Background(), serverEnd)
 		return clientEnd, nil
-	}, grpc.WithStaticStreamWindowSize(gateway.WindowBytes))
+	}, grpc.WithStaticStreamWindowSize(gateway.WindowBytes), grpc.WithUnaryInterceptor(p.interceptUnary), grpc.WithStreamInterceptor(p.interceptStream))
 	return err
 }
 

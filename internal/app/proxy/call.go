@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"context"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,8 +29,10 @@ type call struct {
 	*grpcserver.Call
 	caller
 	responseMemory
-	service *service
-	method  *method
+	// ctx is the context of the call. It ends with callerCtx, which differs from it on the pipe.
+	ctx, callerCtx context.Context
+	service        *service
+	method         *method
 	// gatewayRequest is nil unless the responses will be converted to JSON.
 	gatewayRequest *gateway.Request
 	// startTime is the result of MethodCounters.Start.
@@ -44,7 +47,9 @@ type call struct {
 func (s *service) dispatch(m *method, stream *grpcserver.Call) error {
 	from := s.getCaller(stream.Context())
 	c := &call{Call: stream, caller: *from, service: s, method: m, startTime: m.counters.Start()}
+	c.ctx, c.callerCtx = stream.Context(), stream.Context()
 	if from == s.pipeCaller {
+		c.ctx, c.callerCtx = s.pipe.JoinCaller(c.ctx)
 		if c.gatewayRequest = s.gateway.FindRequest(c.Context()); c.gatewayRequest != nil {
 			c.account = c.gatewayRequest.Account
 			c.gatewayRequest.ReleaseProcessor()
@@ -55,6 +60,8 @@ func (s *service) dispatch(m *method, stream *grpcserver.Call) error {
 	}
 	return nil
 }
+
+func (c *call) Context() context.Context { return c.ctx }
 
 // finish counts the end of the call, and returns the error for the client.
 func (c *call) finish(err error) error {
@@ -113,6 +120,7 @@ func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer,
 	previous := c.service.seenRevision.Load()
 	response, err := c.cluster.CallWithLeaderSearch(c.Context(), upstream.Request{
 		Method: fullMethodName, Metadata: c.getMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.reserveResponse,
+		OnAbandon: func(abandon func()) { grpcserver.CallOnEnd(c.callerCtx, abandon) },
 	})
 	if name := c.method.serviceName; err == nil && (name == pb.KV_ServiceDesc.ServiceName || name == pb.Lease_ServiceDesc.ServiceName) {
 		c.service.recordRevision(previous, readRevision(response.Data))

@@ -40,7 +40,6 @@ type Server struct {
 	// clientServer serves the gRPC connections of frontend, and httpCallServer the calls on those of httpServers.
 	clientServer, httpCallServer *grpcserver.Server
 	httpServers                  []*http.Server
-	pipe                         serving.Pipe
 	health                       *health.Server
 }
 
@@ -111,7 +110,7 @@ func (s *Server) addLocksAndGateway() error {
 	}
 	locks.TicketClient = s
 	for _, m := range locks.ListMethods(delegateToken) {
-		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(nil, c.Call) })
+		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(nil, c) })
 	}
 	s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.Client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: serving.GetMaxBodyBytes(s.settings)})
 	return err

@@ -31,7 +31,8 @@ type service struct {
 	clients   *admission.Clients
 	// watchBudget pays for the state of watches.
 	watchBudget *admission.ByteBudget
-	// gateway and pipeCaller are nil for Sidecars.
+	// Sidecars have no gateway, pipe or pipeCaller.
+	pipe       serving.Pipe
 	gateway    *gateway.Gateway
 	pipeCaller *caller
 	// seenRevision is the highest revision in a response of the KV or Lease service.

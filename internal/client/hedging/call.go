@@ -48,6 +48,8 @@ const (
 	OutcomeError
 	// OutcomeLoss is a transport's error that leaves the effect unknown.
 	OutcomeLoss
+	// OutcomeFenced had no effect, because of its number. A new copy has a higher one.
+	OutcomeFenced
 )
 
 // Verdict is the state of a call.
@@ -250,6 +252,8 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 	if p.budget.hasDebt() {
 		silenceTimeout = max(2*delay, longSilence)
 	}
+	target := p.selectMemberWhere(func(m *Member) bool { return !m.isSilent && c.findCopy(m) < 0 })
+	// areAllSilent also counts a member that answers pings, but redirects calls while target does not.
 	areAllSilent, minPenalty := true, failedPenalty
 	for _, sent := range c.copies {
 		if sent.member == nil || sent.member.isRetired {
@@ -258,10 +262,10 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 		if c.kind != KindScan && c.kind != KindOnce && now.Sub(sent.sendTime) >= p.GetStallTimeout() {
 			p.SuspectMember(sent.member, now)
 		}
-		areAllSilent = p.checkSilence(sent.member, silenceTimeout, now) && areAllSilent
+		isStranded := target != nil && target.redirectTime.IsZero() && sent.member.redirectTime.After(sent.sendTime) && now.Sub(sent.sendTime) >= silenceTimeout
+		areAllSilent = (p.checkSilence(sent.member, silenceTimeout, now) || isStranded) && areAllSilent
 		minPenalty = min(minPenalty, sent.member.penalty)
 	}
-	target := p.selectMemberWhere(func(m *Member) bool { return !m.isSilent && c.findCopy(m) < 0 })
 	var lateAfter time.Duration
 	switch {
 	case target == nil || c.kind == KindOnce || c.findCopy(nil) < 0 || now.Before(c.retryTime) || c.errorCount >= maxErrorCount:
@@ -310,6 +314,8 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 		p.SuspectMember(ended.member, now)
 	case OutcomeLoss:
 		c.isUncertain = true
+	case OutcomeFenced:
+		c.lastMember = nil // That member is as good as before.
 	}
 }
 

@@ -44,6 +44,8 @@ type Member struct {
 	pingTime                time.Time
 	roundTrip, minRoundTrip time.Duration
 	isPingPending, isSilent bool
+	// redirectTime is when the latest answer to a ping arrived if RecordRedirectedPing followed it, and otherwise zero.
+	redirectTime time.Time
 }
 
 // IsSuspect reports whether m has trials to pass.
@@ -172,8 +174,12 @@ func (p *Policy) RecordPing(m *Member, now time.Time) {
 		p.wakeAt(now)
 	}
 	m.isPingPending, m.isSilent, m.roundTrip = false, false, now.Sub(m.pingTime)
-	m.minRoundTrip = min(m.minRoundTrip, m.roundTrip)
+	m.minRoundTrip, m.redirectTime = min(m.minRoundTrip, m.roundTrip), time.Time{}
 }
+
+// RecordRedirectedPing follows RecordPing if the answer was a redirect, as from a member that is cut off from its peers. Its late calls are
+// then copied outside the budget.
+func (p *Policy) RecordRedirectedPing(m *Member, now time.Time) { m.redirectTime = now }
 
 // checkSilence reports whether m has left a ping unanswered for timeout, and for much longer than another
 // member needed. An overloaded cluster and a paused proxy delay all answers, and so make no member silent.

@@ -11,6 +11,7 @@ const maxSlots = 8 * requestid.MaxSessionSlots
 
 // Slots hands out the request IDs of a proxy's sessions. The zero value has none.
 type Slots struct {
+	// The first of sessions has requestid.FenceSlot.
 	sessions []sessionSlots
 }
 
@@ -68,10 +69,21 @@ func (s *Slots) GetNextSlotCount(waitingCount int) int {
 
 // AddSession adds the slots of a new session.
 func (s *Slots) AddSession(session requestid.Session, slotCount int) {
-	s.sessions = append(s.sessions, sessionSlots{Session: session, slotCount: uint32(slotCount)})
+	added := sessionSlots{Session: session, slotCount: uint32(slotCount)}
+	if len(s.sessions) == 0 {
+		added.usedCount = requestid.FenceSlot + 1
+	}
+	s.sessions = append(s.sessions, added)
 }
 
+// GetFenceSession returns requestid.Fence.Session for the ID that Acquire has just returned.
+func (s *Slots) GetFenceSession() requestid.Session { return s.sessions[0].Session }
+
 // RemoveSession forgets a session that the cluster does not know. Its IDs may still be released.
+// With the fence's session it forgets all. Their writes are refused, so none can pass those behind the next fence.
 func (s *Slots) RemoveSession(session requestid.Session) {
+	if len(s.sessions) > 0 && s.GetFenceSession() == session {
+		s.sessions = nil
+	}
 	s.sessions = slices.DeleteFunc(s.sessions, func(known sessionSlots) bool { return known.Session == session })
 }

@@ -60,6 +60,10 @@ type Request struct {
 	Body []byte
 	// IsLight is hedging.Call.IsLight.
 	IsLight bool
+	// OnAbandon, if not nil, runs before a write is sent. Its argument keeps that write from taking effect after any that
+	// starts later. Call does so itself when it returns, which may be too late for a caller that has moved on.
+	// The argument may run once the context of Call has ended, on any goroutine, and does not block.
+	OnAbandon func(abandon func())
 	// ReserveResponse, if not nil, runs on the caller's goroutine before a response that exceeds
 	// UnreservedResponseBytes is buffered. It may block, and its error ends the call. The sum of
 	// its arguments covers what the call holds.

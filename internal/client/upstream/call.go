@@ -28,6 +28,8 @@ const (
 	defaultTimeout = 10 * time.Second
 	// maxTokenBytes keeps one caller's headers from ending a connection that all share.
 	maxTokenBytes = grpcwire.MaxHeaderListBytes / 2
+	// fenceFieldIndex is that of requestid.FenceKey in the result of newHeader.
+	fenceFieldIndex = 5
 )
 
 var errResponseCount = fmt.Errorf("%w: a unary call succeeded without exactly one response", grpcclient.ErrLost)
@@ -39,8 +41,8 @@ func (c *Cluster) Call(ctx context.Context, request Request) (*pool.Buffer, erro
 		return nil, err
 	}
 	kind := classifyRequest(request.Method, request.Body)
-	if kind == hedging.KindWrite {
-		return c.write(ctx, request)
+	if isFenced(request.Method, kind) {
+		return c.write(ctx, request, kind)
 	}
 	response, _, err := c.execute(ctx, operation{Request: request, kind: kind})
 	return response, err
@@ -79,6 +81,7 @@ func newHeader(ctx context.Context, method string, caller Metadata, proxyValue s
 	return grpcclient.Header{Method: method, Deadline: deadline, Metadata: [...]hpack.HeaderField{
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
 		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
+		fenceFieldIndex: {Name: requestid.FenceKey},
 	}}
 }
 
@@ -88,6 +91,9 @@ type operation struct {
 	kind hedging.Kind
 	// id precedes the body, unless it is the zero value.
 	id requestid.ID
+	// fenced, unless it is nil, numbers the copies for the fence in fenceSession.
+	fenced       *hedging.FencedWrite
+	fenceSession requestid.Session
 	// subject is the member on trial, or nil.
 	subject *hedging.Member
 }
@@ -175,7 +181,9 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 		case c.ctx.Err() != nil:
 			return hedging.VerdictPending, ErrClosed
 		case target != nil:
-			x.sendCopy(ctx, target, proxyValue, step)
+			if !x.sendCopy(ctx, target, proxyValue, step) {
+				return hedging.VerdictPending, convertContextError(ctx)
+			}
 		case step.Target != nil, !hasDeadline && x.state.CountPendingCopies() == 0 && now.Sub(startTime) >= defaultTimeout:
 			// The first case is the trial of a member whose connection has just been closed.
 			return hedging.VerdictPending, rpctypes.ErrGRPCTimeout
@@ -211,13 +219,24 @@ func (x *execution) retireAfterDenial(ctx context.Context) {
 	x.isRetired, x.hasTriedRetirement = err == nil, true
 }
 
-func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue string, step hedging.Step) {
+// sendCopy returns false if ctx has ended.
+func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue string, step hedging.Step) bool {
+	fence := requestid.Fence{Session: x.fenceSession}
+	if x.fenced != nil {
+		fence.Floor, fence.Number = x.fenced.NumberCopy()
+	}
+	if ctx.Err() != nil {
+		return false
+	}
 	preamble := make([]byte, 0, requestid.IDBytes)
 	if x.id != (requestid.ID{}) {
 		preamble = requestid.AppendID(preamble, x.id)
 	}
+	header := newHeader(ctx, x.Method, x.Metadata, proxyValue, step.LateAfter)
+	header.Metadata[fenceFieldIndex].Value = fence.Format()
 	x.copies[step.CopyIndex].member = step.Target
-	x.copies[step.CopyIndex].stream = target.StartCall(newHeader(ctx, x.Method, x.Metadata, proxyValue, step.LateAfter), preamble, x.Body, x.changed)
+	x.copies[step.CopyIndex].stream = target.StartCall(header, preamble, x.Body, x.changed)
+	return true
 }
 
 // collectOutcomes records the copies that have ended, up to the first answer. Its error is that of ReserveResponse.
@@ -262,6 +281,8 @@ func (x *execution) endCopy(index int, err error) hedging.Outcome {
 	default:
 		if outcome, x.err = ClassifyError(x.kind, err), err; outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
 			x.err = rpctypes.ErrGRPCTimeout
+		} else if outcome == hedging.OutcomeFenced && x.fenced != nil {
+			x.fenced.RecordRefusal()
 		}
 	}
 	x.closeCopy(index)

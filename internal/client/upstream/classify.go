@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"errors"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -57,6 +58,12 @@ func classifyRequest(method string, body []byte) hedging.Kind {
 	return readKinds[method]
 }
 
+// isFenced reports whether a call of kind is a command in the log. Membership changes are not.
+func isFenced(method string, kind hedging.Kind) bool {
+	isCommand := method == pb.Maintenance_Alarm_FullMethodName || strings.HasPrefix(method, "/"+pb.Auth_ServiceDesc.ServiceName+"/")
+	return kind == hedging.KindWrite || kind == hedging.KindOnce && isCommand
+}
+
 // classifyTxn returns KindWrite unless every operation is a Range, which implies mvcc.IsReadOnly or a malformed request.
 func classifyTxn(body []byte) hedging.Kind {
 	isScan := false
@@ -97,6 +104,10 @@ func ClassifyError(kind hedging.Kind, err error) hedging.Outcome {
 		return hedging.OutcomeLoss
 	case converted.Code() == codes.Canceled || converted.Code() == codes.DeadlineExceeded:
 		return hedging.OutcomeError
+	case errors.Is(err, requestid.ErrFenced):
+		return hedging.OutcomeFenced
+	case errors.Is(err, requestid.ErrUnknownFence):
+		return hedging.OutcomeRejection
 	case kind == hedging.KindOnce:
 		return hedging.OutcomeAnswer
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoLeader):

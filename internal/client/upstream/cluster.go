@@ -31,6 +31,8 @@ type Cluster struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 
+	fence hedging.Fence
+
 	// mutex guards the fields below. It is released by unlock.
 	mutex  sync.Mutex
 	policy *hedging.Policy

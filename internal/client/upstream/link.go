@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcclient"
@@ -24,8 +25,6 @@ const (
 	deadTimeout = 20 * time.Second
 	// streamResponseTimeout starts pings if no data follows a stream's request, at most once per streamPingInterval.
 	streamResponseTimeout, streamPingInterval = 25 * time.Millisecond, 100 * time.Millisecond
-	// pingMethod exists on no server, so each answers it without a handler. Servers limit HTTP/2's own pings.
-	pingMethod = "/" + requestid.ServiceName + "/Ping"
 )
 
 var errDead = errors.New("the member has not answered for " + deadTimeout.String())
@@ -181,22 +180,29 @@ func (c *Cluster) startPings(members []*hedging.Member) {
 }
 
 func (l *link) ping() {
-	if pingConnection(l.Connection) {
-		l.cluster.update(func(now time.Time) { l.cluster.policy.RecordPing(l.member, now) })
+	isAnswered, isRedirected := pingConnection(l.Connection)
+	if !isAnswered {
+		return
 	}
+	l.cluster.update(func(now time.Time) {
+		l.cluster.policy.RecordPing(l.member, now)
+		if isRedirected {
+			l.cluster.policy.RecordRedirectedPing(l.member, now)
+		}
+	})
 }
 
-// pingConnection closes connection and returns false if a ping is unanswered after deadTimeout.
-func pingConnection(connection *grpcclient.Connection) bool {
+// pingConnection closes connection if a ping is unanswered after deadTimeout. It is a call, because servers limit HTTP/2's own pings.
+func pingConnection(connection *grpcclient.Connection) (isAnswered, isRedirected bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
 	defer cancel()
-	response, err := fetchResponse(ctx, connection, pingMethod, nil)
+	response, err := fetchResponse(ctx, connection, requestid.PingMethod, nil)
 	response.Release()
 	if _, hasStatus := status.FromError(err); !hasStatus && ctx.Err() != nil {
 		connection.Close(errDead)
-		return false
+		return false, false
 	}
-	return true
+	return true, errors.Is(err, apierror.ErrRedirect)
 }
 
 // expectResponse says that a stream awaits data, so that a proxy without calls notices a silent member too.

@@ -35,42 +35,65 @@ type sessions struct {
 	openedCount     uint64
 }
 
-// write sends request under a request ID, or once if the cluster has none.
-func (c *Cluster) write(ctx context.Context, request Request) (*pool.Buffer, error) {
-	identified := operation{Request: request, kind: hedging.KindWrite}
-	identified.Method = identifiedMethods[request.Method]
+// write sends request behind the proxy's fence, and under a request ID if kind is KindWrite. If the cluster has no IDs, it is sent once.
+func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind) (*pool.Buffer, error) {
+	op := operation{Request: request, kind: kind, fenced: &hedging.FencedWrite{Fence: &c.fence}}
+	if request.OnAbandon != nil {
+		request.OnAbandon(op.fenced.Abandon)
+	}
 	for range maxIDsPerWrite {
-		var err error
-		if identified.id, err = c.acquireID(ctx, request.Metadata); errors.Is(err, errors.ErrUnsupported) {
+		id, fenceSession, err := c.acquireID(ctx, request.Metadata)
+		if errors.Is(err, errors.ErrUnsupported) {
 			response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOnce})
 			return response, err
 		} else if err != nil {
 			return nil, err
 		}
-		response, verdict, err := c.execute(ctx, identified)
-		isSessionLost := errors.Is(err, requestid.ErrUnknownSession) || status.Code(err) == codes.Unimplemented
-		c.mutex.Lock()
-		if c.sessions.slots.Release(identified.id); isSessionLost {
-			c.sessions.slots.RemoveSession(identified.id.Session)
+		op.fenceSession = fenceSession
+		if kind == hedging.KindWrite {
+			op.Method, op.id = identifiedMethods[request.Method], id
 		}
-		c.unlock()
+		response, verdict, err := c.execute(ctx, op)
+		if err == nil || verdict == hedging.VerdictRefused {
+			op.fenced.Finish()
+		} else {
+			op.fenced.Abandon()
+		}
+		isSessionLost := c.releaseID(id, fenceSession, err)
 		if isSessionLost && verdict == hedging.VerdictRefused {
 			continue
 		}
-		if err == nil {
-			if response.Data, err = requestid.DecodeOutcome(response.Data); err == nil {
-				return response, nil
-			}
-			response.Release()
+		if err != nil || kind != hedging.KindWrite {
+			return response, err
 		}
-		return nil, err
+		if response.Data, err = requestid.DecodeOutcome(response.Data); err != nil {
+			response.Release()
+			return nil, err
+		}
+		return response, nil
 	}
 	return nil, rpctypes.ErrGRPCRequestTooManyRequests
 }
 
+// releaseID takes the results of acquireID, and the error of their write.
+func (c *Cluster) releaseID(id requestid.ID, fenceSession requestid.Session, err error) (isSessionLost bool) {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.sessions.slots.Release(id)
+	switch {
+	case errors.Is(err, requestid.ErrUnknownFence):
+		c.sessions.slots.RemoveSession(fenceSession)
+	case errors.Is(err, requestid.ErrUnknownSession) || status.Code(err) == codes.Unimplemented:
+		c.sessions.slots.RemoveSession(id.Session)
+	default:
+		return false
+	}
+	return true
+}
+
 // acquireID returns errors.ErrUnsupported if the cluster has no request IDs. A caller that finds
 // no free slot opens a session with its own token. If it fails, the next one tries with its own.
-func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (requestid.ID, error) {
+func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.ID, fenceSession requestid.Session, _ error) {
 	s := &c.sessions
 	var timeout <-chan time.Time
 	c.mutex.Lock()
@@ -80,9 +103,9 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (requestid.ID,
 		var err error
 		switch opened := s.opened; {
 		case isFree:
-			return id, nil
+			return id, s.slots.GetFenceSession(), nil
 		case !s.unsupportedTime.IsZero() && (opened != nil || time.Since(s.unsupportedTime) < supportCheckInterval):
-			return id, errors.ErrUnsupported
+			return id, fenceSession, errors.ErrUnsupported
 		case opened == nil:
 			err = c.openSession(ctx, caller)
 		default:
@@ -102,7 +125,7 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (requestid.ID,
 			s.waitingCount--
 		}
 		if err != nil {
-			return id, err
+			return id, fenceSession, err
 		}
 	}
 }

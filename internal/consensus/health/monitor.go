@@ -111,8 +111,6 @@ type peer struct {
 	// relayID has been needed for relayProbeCount consecutive probes.
 	relayID         uint64
 	relayProbeCount int
-	// relayedClock is the zero value until ObserveRelayedClock.
-	relayedClock ClockSample
 }
 
 // Monitor measures the local member and holds the latest probe of each peer.

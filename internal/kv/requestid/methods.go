@@ -32,6 +32,10 @@ const OpenMethod = "/" + ServiceName + "/Open"
 // session's secret is its only credential, because the token of that write may be invalid. It needs cluster version 3.
 const RetireMethod = "/" + ServiceName + "/Retire"
 
+// PingMethod has no handler, so every server answers it at once with Unimplemented. A member that
+// redirects calls answers with a redirect instead.
+const PingMethod = "/" + ServiceName + "/Ping"
+
 // ProxyKey is a header field of every call from a proxy, which chooses its members itself.
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"

@@ -110,18 +110,10 @@ func (t *Table) Open(session Session, slotCount, maxSlots int) {
 // Admit returns the slot of the write id, which the entry at index contains. Unless
 // isRepeated, the caller applies the write and completes record before it uses t again.
 func (t *Table) Admit(id ID, digest, index uint64) (record *Record, isRepeated bool, refusal error) {
-	state := t.findState(id.Session)
-	if state == nil || id.Slot >= uint32(state.slotCount) {
+	record = t.useSlot(id.Session, id.Slot, index)
+	switch {
+	case record == nil:
 		return nil, false, ErrUnknownSession
-	}
-	if state.owner != t.owner {
-		state = &sessionState{state.slotCount, slices.Clone(state.records), state.lastIndex, t.owner}
-		t.sessions.Set(tableRow{Session: id.Session, state: state})
-	}
-	if missingCount := int(id.Slot) + 1 - len(state.records); missingCount > 0 {
-		state.records = append(state.records, make([]Record, missingCount)...)
-	}
-	switch record, state.lastIndex = &state.records[id.Slot], index; {
 	case id.Sequence > record.Sequence:
 		*record = Record{Sequence: id.Sequence, Digest: digest}
 		return record, false, nil
@@ -129,6 +121,23 @@ func (t *Table) Admit(id ID, digest, index uint64) (record *Record, isRepeated b
 		return record, true, nil
 	}
 	return nil, false, ErrSlotReused
+}
+
+// useSlot returns a Record that the entry at index may change, or nil if session is not open or has no such slot.
+func (t *Table) useSlot(session Session, slot uint32, index uint64) *Record {
+	state := t.findState(session)
+	if state == nil || slot >= uint32(state.slotCount) {
+		return nil
+	}
+	if state.owner != t.owner {
+		state = &sessionState{state.slotCount, slices.Clone(state.records), state.lastIndex, t.owner}
+		t.sessions.Set(tableRow{Session: session, state: state})
+	}
+	if missingCount := int(slot) + 1 - len(state.records); missingCount > 0 {
+		state.records = append(state.records, make([]Record, missingCount)...)
+	}
+	state.lastIndex = index
+	return &state.records[slot]
 }
 
 // AppendTable appends t. Integers are varints, except for digests and lease IDs.

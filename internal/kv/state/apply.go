@@ -16,6 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
 // Outcome is the effect of one entry. The caller owns its slices.
@@ -137,6 +138,14 @@ func isClientError(err error) bool {
 func (m *Machine) applyCommand(current *batch, command Command, address uint64) Result {
 	reader := wire.NewReader(command)
 	write, isIdentified, kind := readIdentity(reader)
+	if kind == kindSkipped {
+		return Result{Err: ErrSkipped}
+	}
+	if write.fence != (requestid.Fence{}) && reader.Err() == nil {
+		if err := m.requests.PassFence(write.fence, current.entry.Index); err != nil {
+			return Result{Err: err}
+		}
+	}
 	if kind == kindGuarded {
 		if err := m.checkGuard(reader); err != nil {
 			return Result{Err: err}

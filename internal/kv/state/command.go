@@ -37,6 +37,8 @@ const (
 	kindOpenSession                 // requestid.AppendOpenRequest
 	kindIdentified                  // requestid.AppendID | digest | a command of another kind
 	kindRetirement                  // nothing; only after kindIdentified
+	kindSkipped                     // nothing
+	kindFenced                      // requestid.AppendFence | a command of another kind
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.

@@ -17,6 +17,9 @@ import (
 // IdentityBytes is what AppendIdentity adds to a command.
 const IdentityBytes = KindBytes + requestid.IDBytes + 8
 
+// MaxFenceBytes bounds what AppendFence adds to a command.
+const MaxFenceBytes = KindBytes + requestid.MaxFenceBytes
+
 // recordedErrors is indexed by requestid.Record.ErrorCode, which is stored, so it may only grow.
 var recordedErrors = []error{
 	nil, errUnlisted, rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCCorrupt, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist,
@@ -49,18 +52,30 @@ func (m *Machine) HasSession(session requestid.Session) bool {
 	return m.requests.HasSession(session)
 }
 
-// identity is the output of AppendIdentity.
+// AppendFence starts a command that is applied only if it passes fence. The output of
+// AppendIdentity or a client's write must follow. It requires cluster version 4.
+func AppendFence(destination []byte, fence requestid.Fence) []byte {
+	return requestid.AppendFence(append(destination, kindFenced), fence)
+}
+
+// identity has the arguments of AppendFence and AppendIdentity, or zero values.
 type identity struct {
+	fence  requestid.Fence
 	id     requestid.ID
 	digest uint64
 }
 
 // readIdentity reads the start of a command up to its next kind byte.
 func readIdentity(reader *wire.Reader) (write identity, isIdentified bool, kind byte) {
-	if kind = reader.Byte(); kind != kindIdentified {
-		return identity{}, false, kind
+	kind = reader.Byte()
+	if kind == kindFenced {
+		write.fence, kind = requestid.ReadFence(reader), reader.Byte()
 	}
-	return identity{requestid.ReadID(reader), reader.Uint64()}, true, reader.Byte()
+	if kind != kindIdentified {
+		return write, false, kind
+	}
+	write.id, write.digest = requestid.ReadID(reader), reader.Uint64()
+	return write, true, reader.Byte()
 }
 
 // CountSessionSlots returns the slots of all sessions of request IDs.

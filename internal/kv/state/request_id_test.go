@@ -56,3 +56,21 @@ func TestRefusalsAreNotRecorded(t *testing.T) {
 		t.Errorf("response=%v err=%v, expected only version 2 of the key a", response, err)
 	}
 }
+
+func TestFenceRefusesOnlyCopiesUpToAnAppliedFloor(t *testing.T) {
+	m := newTestMachine(t)
+	request := requestid.OpenRequest{Secret: 99, SlotCount: requestid.MinSessionSlots}
+	session := requestid.Session{Index: m.expectError(nil, NewOpenSessionCommand(request)).Results[0].SessionIndex, Secret: request.Secret}
+	newFencedPut := func(floor, number uint64) Command {
+		return append(AppendFence(nil, requestid.Fence{Session: session, Floor: floor, Number: number}), newPut("a", 0)...)
+	}
+	m.expectError(nil, newFencedPut(0, 3), newFencedPut(0, 1), newFencedPut(4, 6))
+	m.Install(m.Capture())
+	m.expectError(requestid.ErrFenced, newFencedPut(0, 2), newFencedPut(0, 4))
+	m.expectError(nil, newFencedPut(0, 5))
+	m.expectError(ErrSkipped, SkippedCommand)
+	if revision := m.Store().Revision(); revision != 5 {
+		t.Errorf("revision=%d, expected 5 after four puts", revision)
+	}
+	newTestMachine(t).expectError(requestid.ErrUnknownFence, newFencedPut(0, 7))
+}

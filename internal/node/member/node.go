@@ -90,7 +90,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
 		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
-		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime,
+		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime,
 	}, restored, 0)
 	n.startStatus = n.replica.GetRaftStatus()
 	n.machine.Store().SetPeers(n.newValuePeers())

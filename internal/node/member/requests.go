@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -26,12 +27,14 @@ type LeaseAnswer = replica.Answer
 
 // call receives the single callback of one request.
 type call struct {
-	done     chan struct{}
-	result   state.Result
-	answer   LeaseAnswer
-	err      error
-	onResult func(state.Result, error)
-	onAnswer func(LeaseAnswer, error)
+	done chan struct{}
+	// isCanceled is set only in a call that is not reused.
+	isCanceled atomic.Bool
+	result     state.Result
+	answer     LeaseAnswer
+	err        error
+	onResult   func(state.Result, error)
+	onAnswer   func(LeaseAnswer, error)
 }
 
 func newCallPool() *sync.Pool {
@@ -61,6 +64,7 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 	select {
 	case <-c.done:
 	case <-ctx.Done():
+		c.isCanceled.Store(true)
 		// The replica ends every request within its own timeout.
 		go func() {
 			<-c.done
@@ -89,7 +93,13 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 		return state.Result{}, err
 	}
 	defer n.growth.release(reserved)
-	result, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Propose(command, c.onResult) })
+	deadline, err := n.getWriteDeadline(ctx)
+	if err != nil {
+		return state.Result{}, err
+	}
+	result, _, err := m.execute(ctx, func(r *replica.Replica, c *call) {
+		r.ProposeFor(replica.Caller{Deadline: deadline, IsCanceled: &c.isCanceled}, command, c.onResult)
+	})
 	if err != nil {
 		if !errors.Is(err, apierror.ErrRedirect) {
 			n.failedProposalCount.Add(1)
@@ -155,7 +165,13 @@ func (m *Member) ChangeMembership(ctx context.Context, change raft.Change) error
 	if err := m.node.Load().checkChangeKeepsHistory(ctx, change); err != nil {
 		return err
 	}
-	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ChangeMembership(change, c.onAnswer) })
+	deadline, err := m.node.Load().getWriteDeadline(ctx)
+	if err != nil {
+		return err
+	}
+	_, _, err = m.execute(ctx, func(r *replica.Replica, c *call) {
+		r.ChangeMembershipFor(replica.Caller{Deadline: deadline, IsCanceled: &c.isCanceled}, change, c.onAnswer)
+	})
 	return err
 }
 

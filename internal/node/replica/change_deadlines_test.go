@@ -36,7 +36,7 @@ func TestLeaderDoesNotRetryChangeAfterItsTimeout(t *testing.T) {
 	c := newChangeCluster(t, 3)
 	c.delaysRequests = true
 	result := c.startChange(2, lateRemoval)
-	c.runFor(defaultRequestTimeout - 2*resendInterval)
+	c.runFor(DefaultRequestTimeout - 2*resendInterval)
 	for _, m := range c.members {
 		m.isDiskHung = true
 	}
@@ -58,7 +58,7 @@ func TestCopyOfChangeReplacesDeadlineThatWasTooEarly(t *testing.T) {
 	c.runFor(TickInterval)
 	pending := c.members[1].queries.findCurrentChange()
 	request := pending.buildRequest()
-	request.scope, request.deadline = changeScope{term: pending.attempt.term, incarnation: 2}, leaderDeadline{incarnation: 1, time: c.now - time.Second}
+	request.scope, request.deadline = changeScope{term: pending.attempt.term, incarnation: 2}, PeerDeadline{Incarnation: 1, Time: c.now - time.Second}
 	c.members[0].enqueueChange(2, request)
 	c.delaysRequests = false
 	c.requireResult(result, nil)

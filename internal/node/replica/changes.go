@@ -61,7 +61,7 @@ func (q *queries) findCurrentChange() *queryBatch {
 
 // prepareChange reports whether the change in pending may be sent to the current leader.
 func (r *Replica) prepareChange(pending *queryBatch) bool {
-	if pending != r.queries.findCurrentChange() {
+	if pending != r.queries.findCurrentChange() || pending.requests[0].caller.hasAbandoned(r.now) {
 		return false
 	}
 	if pending.attempt.term == 0 {
@@ -109,6 +109,7 @@ func (r *Replica) enqueueChange(from uint64, request queryRequest) {
 	} else if request.scope.term != r.status.Term {
 		return
 	}
+	r.supplyClock(from, r.ConvertToLocalClock(request.deadline))
 	l := &r.leadership
 	index := slices.IndexFunc(l.changes, func(other leaderChange) bool {
 		return other.from == from && other.scope.incarnation == request.scope.incarnation

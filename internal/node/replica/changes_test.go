@@ -27,6 +27,8 @@ type changeCluster struct {
 	dropsAnswers bool
 	// delaysRequests leaves their delivery to the test.
 	delaysRequests bool
+	// interceptFrame, unless it is nil, gets each frame instead of its receiver.
+	interceptFrame func(kind frameKind, deliver func())
 }
 
 type changeMember struct {
@@ -67,6 +69,10 @@ func (m *changeMember) Send(to uint64, parts ...[]byte) bool {
 		payload := reader.Raw(int(reader.Uint32()))
 		frame := sealFrame(append(newFrame(kind, len(payload)), payload...))
 		deliver := func() { c.members[to-1].HandleMessage(m.id, pool.Clone(frame)) }
+		if c.interceptFrame != nil {
+			c.interceptFrame(kind, deliver)
+			continue
+		}
 		if kind == frameQuery {
 			c.requests = append(c.requests, deliver)
 			if c.delaysRequests {

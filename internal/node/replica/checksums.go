@@ -37,7 +37,7 @@ func (r *Replica) hasDamagedBatch(from uint64, frame []byte) bool {
 		message, err := raft.DecodeMessage(payload)
 		return err == nil && r.hasDamagedEntry(from, message.Entries)
 	}
-	if kind != frameProposal && kind != frameDeadlineProposal {
+	if !kind.isProposal() {
 		return false
 	}
 	data, _, err := r.decodeProposal(kind, payload)

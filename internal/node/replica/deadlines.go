@@ -1,18 +1,35 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
-// A link or the leader's backlog can hold a batch for longer than Config.RequestTimeout. So a batch has a
-// deadline on the leader's monotonic clock, after which the leader does not append it. A deadline that is
-// too early equals a lost frame: the member sends the batch again, with a deadline from a newer probe.
-// The same holds for a membership change.
+// A link or the leader's backlog can hold a request for longer than its caller waits. The invariant is:
+//
+//	No leader appends a command or a membership change after its deadline.
+//
+// An entry that was appended earlier can still commit later, but not behind one that was appended later, in any term.
+// So a write never follows one that was sent after its deadline.
+//
+//   - Each transmission of a batch has each command's deadline on the leader's clock (peer_clocks.go).
+//   - The leader replaces the expired commands with state.SkippedCommand. So does the member in each
+//     transmission, for canceled ones too. Deduplication applies one of these variants of the batch.
+//   - A converted deadline can be too early. The member proposes a skipped command again while its caller waits.
+//
+// Cluster version 3 has no SkippedCommand. There a batch has one deadline, from Config.RequestTimeout, or none
+// without a clock sample. The leader drops an expired batch, and the member sends it again.
 
 const (
 	noDeadline      = time.Duration(math.MaxInt64)
@@ -21,64 +38,150 @@ const (
 	deadlineBytes = 16
 )
 
+// Caller says for how long a write is awaited. With the zero value, that is Config.RequestTimeout.
+type Caller struct {
+	// Deadline, unless it is 0, is on the clock of Step.
+	Deadline time.Duration
+	// IsCanceled, unless it is nil, stops further transmissions of the write once it is set.
+	IsCanceled *atomic.Bool
+}
+
+func (c *Caller) limitDeadline(limit time.Duration) {
+	c.Deadline = min(cmp.Or(c.Deadline, limit), limit)
+}
+
+// hasAbandoned requires limitDeadline.
+func (c Caller) hasAbandoned(now time.Duration) bool {
+	return now > c.Deadline || c.IsCanceled != nil && c.IsCanceled.Load()
+}
+
+// hasCallerDeadlines reports whether batches are sent as frameCommandDeadlines.
+func (r *Replica) hasCallerDeadlines() bool {
+	return r.config.Machine.ClusterVersion() >= version.Cluster4
+}
+
 // getDeadline returns the local time after which expireRequests fails pending.
 func (r *Replica) getDeadline(pending *batch) time.Duration {
 	return pending.createdAt + r.config.RequestTimeout
 }
 
-// leaderDeadline is a time on the monotonic clock of one incarnation of the leader. The zero value means no deadline.
-type leaderDeadline struct {
-	incarnation uint64
-	time        time.Duration
+// removeAbandoned ends the abandoned requests of a batch that was never sent.
+func (r *Replica) removeAbandoned(pending *batch) {
+	pending.requests = slices.DeleteFunc(pending.requests, func(request proposal) bool {
+		if !request.caller.hasAbandoned(r.now) {
+			return false
+		}
+		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCTimeout)
+		return true
+	})
 }
 
-// convertToLeaderClock returns the zero value without a recent sample of the leader's clock, and so on the leader.
-func (r *Replica) convertToLeaderClock(deadline time.Duration) leaderDeadline {
-	sample, hasSample := r.monitor.GetClockSample(r.status.Leader)
-	// The clocks may have diverged since the sample. The limit on its age leaves time for a copy without a deadline.
-	if !hasSample || !sample.AcceptsDeadlines || r.now-sample.ReceivedAt > r.config.RequestTimeout/2 || r.peers.GetVersion() < version.Cluster3 {
-		return leaderDeadline{}
+// failAbandonedChange lets the next membership change of this process begin.
+func (r *Replica) failAbandonedChange() {
+	current := r.queries.findCurrentChange()
+	if current != nil && current.requests[0].caller.hasAbandoned(r.now) {
+		r.failQueriesIf(func(pending *queryBatch) bool { return pending == current }, rpctypes.ErrGRPCTimeout)
 	}
-	// The result is early by the delay of the sample, which the leader's append also has on its way back.
-	return leaderDeadline{sample.Incarnation, deadline - sample.ReceivedAt + sample.SentAt}
 }
 
-// convertToLocalClock returns expiredDeadline for another incarnation's deadline, because a relay can hold a frame across a restart.
-func (r *Replica) convertToLocalClock(deadline leaderDeadline) time.Duration {
-	if deadline == (leaderDeadline{}) {
-		return noDeadline
+// convertToLeaderClock returns the zero value if cluster version 3 has no sample, because its leader may not supply one.
+func (r *Replica) convertToLeaderClock(deadline time.Duration) PeerDeadline {
+	converted := r.getClockSample(r.status.Leader).convertDeadline(deadline)
+	if converted == unknownDeadline && !r.hasCallerDeadlines() {
+		return PeerDeadline{}
 	}
-	if deadline.incarnation != r.config.Raft.Incarnation {
-		return expiredDeadline
-	}
-	return deadline.time
+	return converted
 }
 
-// getChangeDeadline returns the time after which expireRequests fails the membership change in pending.
-func (r *Replica) getChangeDeadline(pending *queryBatch) leaderDeadline {
-	deadline := pending.createdAt + r.config.RequestTimeout
-	if r.isLeader() {
-		return leaderDeadline{r.config.Raft.Incarnation, deadline}
+// encodeProposal returns the frame of one transmission of pending.
+func (r *Replica) encodeProposal(pending *batch) []byte {
+	commands, hasCallerDeadlines := r.proposals.commands, r.hasCallerDeadlines()
+	for _, request := range pending.requests {
+		if hasCallerDeadlines && request.caller.hasAbandoned(r.now) {
+			request.command = state.SkippedCommand
+		}
+		commands = append(commands, request.command)
 	}
-	return r.convertToLeaderClock(deadline)
+	var frame []byte
+	if hasCallerDeadlines {
+		frame = r.newCommandDeadlinesFrame(pending, state.GetBatchSizeBound(commands))
+	} else {
+		frame = r.newBatchDeadlineFrame(pending, state.GetBatchSizeBound(commands))
+	}
+	frame = sealFrame(state.AppendBatch(frame, pending.header, commands))
+	clear(commands)
+	r.proposals.commands = commands[:0]
+	return frame
 }
 
-// newProposalFrame returns the start of a frame to which the caller appends batchBytes of pending.
-func (r *Replica) newProposalFrame(pending *batch, batchBytes int) []byte {
+// newCommandDeadlinesFrame returns the start of a frame to which the caller appends batchBytes of pending.
+func (r *Replica) newCommandDeadlinesFrame(pending *batch, batchBytes int) []byte {
+	sample := r.getClockSample(r.status.Leader)
+	frame := r.outbox.newFrame(frameCommandDeadlines, 8+binary.MaxVarintLen32+8*len(pending.requests)+batchBytes)
+	frame = binary.LittleEndian.AppendUint64(frame, sample.incarnation)
+	frame = binary.AppendUvarint(frame, uint64(len(pending.requests)))
+	for _, request := range pending.requests {
+		frame = binary.LittleEndian.AppendUint64(frame, uint64(sample.convertDeadline(request.caller.Deadline).Time))
+	}
+	return frame
+}
+
+// newBatchDeadlineFrame is newCommandDeadlinesFrame for cluster version 3.
+func (r *Replica) newBatchDeadlineFrame(pending *batch, batchBytes int) []byte {
 	deadline := r.convertToLeaderClock(r.getDeadline(pending))
-	if deadline == (leaderDeadline{}) {
+	if deadline == (PeerDeadline{}) {
 		return r.outbox.newFrame(frameProposal, batchBytes)
 	}
-	frame := binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameDeadlineProposal, deadlineBytes+batchBytes), deadline.incarnation)
-	return binary.LittleEndian.AppendUint64(frame, uint64(deadline.time))
+	frame := binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameDeadlineProposal, deadlineBytes+batchBytes), deadline.Incarnation)
+	return binary.LittleEndian.AppendUint64(frame, uint64(deadline.Time))
 }
 
-// decodeProposal returns the batch and the local deadline in the payload of either kind of proposal frame.
-func (r *Replica) decodeProposal(kind frameKind, payload []byte) (data []byte, deadline time.Duration, err error) {
-	if kind == frameProposal {
-		return payload, noDeadline, nil
-	}
+// batchDeadlines has the deadlines of a received batch on the local clock.
+type batchDeadlines struct {
+	earliest time.Duration
+	// byCommand is nil under cluster version 3.
+	byCommand []time.Duration
+}
+
+// decodeProposal decodes the payload of a frame for which isProposal holds.
+func (r *Replica) decodeProposal(kind frameKind, payload []byte) (data []byte, deadlines batchDeadlines, err error) {
 	reader := wire.NewReader(payload)
-	deadline = r.convertToLocalClock(leaderDeadline{reader.Uint64(), time.Duration(reader.Uint64())})
-	return reader.Raw(reader.Remaining()), deadline, reader.Err()
+	deadlines.earliest = noDeadline
+	switch kind {
+	case frameDeadlineProposal:
+		deadlines.earliest = r.ConvertToLocalClock(PeerDeadline{reader.Uint64(), time.Duration(reader.Uint64())})
+	case frameCommandDeadlines:
+		incarnation := reader.Uint64()
+		deadlines.byCommand = make([]time.Duration, reader.Count())
+		for index := range deadlines.byCommand {
+			deadlines.byCommand[index] = r.ConvertToLocalClock(PeerDeadline{incarnation, time.Duration(reader.Uint64())})
+			deadlines.earliest = min(deadlines.earliest, deadlines.byCommand[index])
+		}
+	}
+	return reader.Raw(reader.Remaining()), deadlines, reader.Err()
+}
+
+// skipExpired replaces the commands whose deadline precedes now. It returns false if b must be dropped instead.
+func (b *backlogBatch) skipExpired(now time.Duration) bool {
+	d := &b.deadlines
+	if now <= d.earliest {
+		return true
+	}
+	if d.byCommand == nil {
+		return false
+	}
+	data, err := state.AppendBatchWithout(nil, b.buffer.Data, func(index int) bool {
+		return index >= len(d.byCommand) || now > d.byCommand[index]
+	})
+	if err != nil {
+		return false
+	}
+	b.buffer.Release()
+	b.buffer, d.earliest = pool.Clone(data), noDeadline
+	for _, deadline := range d.byCommand {
+		if deadline >= now {
+			d.earliest = min(d.earliest, deadline)
+		}
+	}
+	return true
 }

@@ -3,12 +3,15 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/version"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 func encodeDeadlineProposal(incarnation uint64, deadline time.Duration, isDamaged bool) []byte {
@@ -76,31 +79,130 @@ func TestRelayVerifiesBatchWithDeadline(t *testing.T) {
 	}
 }
 
-func TestProposalHasDeadlineOnlyInVersion3AfterARecentProbe(t *testing.T) {
+func TestProposalOfVersion3HasADeadlineOnlyAfterARecentProbe(t *testing.T) {
 	const leaderTime, probeTime = time.Hour, time.Second
-	for _, c := range []struct {
-		clusterVersion     version.Cluster
-		probeAge, expected time.Duration
-		acceptsDeadlines   bool
-	}{
-		{version.Cluster3, defaultRequestTimeout / 2, leaderTime + defaultRequestTimeout, true},
-		{version.Cluster3, defaultRequestTimeout/2 + 1, noDeadline, true},
-		{version.Cluster2, 0, noDeadline, true},
-		{version.Cluster3, 0, noDeadline, false},
+	for probeAge, expected := range map[time.Duration]time.Duration{
+		DefaultRequestTimeout / 2:   leaderTime + DefaultRequestTimeout - DefaultRequestTimeout/maxDriftDivisor,
+		DefaultRequestTimeout/2 + 1: noDeadline,
 	} {
 		r := newFollower(t, discardNetwork{})
-		r.now, r.status.Leader, r.peers.Version = probeTime, 2, c.clusterVersion
+		r.now, r.status.Leader = probeTime, 2
 		leader := health.New(health.Config{ID: 2, Incarnation: r.config.Raft.Incarnation}, 0)
 		leader.SetMembers(0, []health.Member{{ID: 1}, {ID: 2}})
-		leader.Tick(leaderTime, health.Report{AcceptsDeadlines: c.acceptsDeadlines, Clients: health.ClientReport{IsKnown: true}}, health.Slowness{}, func(_ uint64, probe []byte) {
+		leader.Tick(leaderTime, health.Report{}, health.Slowness{}, func(_ uint64, probe []byte) {
 			if err := r.receiveProbe(2, probe); err != nil {
 				t.Fatal(err)
 			}
 		})
-		r.now += c.probeAge
-		frame := r.newProposalFrame(&batch{createdAt: probeTime}, 0)
-		if _, deadline, err := r.decodeProposal(frameKind(frame[1]), frame[frameHeaderBytes:]); err != nil || deadline != c.expected {
-			t.Errorf("clusterVersion=%d probeAge=%v: deadline=%v err=%v, expected %v", c.clusterVersion, c.probeAge, deadline, err, c.expected)
+		r.now += probeAge
+		r.updatePeerClocks()
+		frame := r.encodeProposal(&batch{createdAt: probeTime})
+		if _, deadlines, err := r.decodeProposal(frameKind(frame[1]), frame[frameHeaderBytes:]); err != nil || deadlines.earliest != expected {
+			t.Errorf("probeAge=%v: deadline=%v err=%v, expected %v", probeAge, deadlines.earliest, err, expected)
 		}
 	}
+}
+
+// startGrant proposes the lease with id on member 2, and returns the variable that receives the result.
+func (c *changeCluster) startGrant(id int64, caller Caller) *error {
+	result := errNotAnswered
+	c.members[1].ProposeFor(caller, state.NewLeaseGrantCommand(id, 600), func(_ state.Result, err error) { result = err })
+	return &result
+}
+
+func (c *changeCluster) requireLeases(expected ...int64) {
+	c.t.Helper()
+	var actual []int64
+	for _, granted := range c.members[0].config.Machine.Leases().List() {
+		actual = append(actual, granted.ID)
+	}
+	if slices.Sort(actual); !slices.Equal(actual, expected) {
+		c.t.Fatalf("the leases are %v, expected %v", actual, expected)
+	}
+}
+
+// holdProposals makes the links hold each proposal until the result is called.
+func (c *changeCluster) holdProposals() (deliver func()) {
+	var held []func()
+	c.interceptFrame = func(kind frameKind, deliver func()) {
+		if kind.isProposal() {
+			held = append(held, deliver)
+		} else {
+			deliver()
+		}
+	}
+	return func() {
+		c.interceptFrame = nil
+		for _, deliver := range held {
+			deliver()
+		}
+	}
+}
+
+func TestDelayedBatchLosesOnlyItsExpiredCommands(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	deliver := c.holdProposals()
+	expired := c.startGrant(1, Caller{Deadline: c.now + 100*time.Millisecond})
+	live := c.startGrant(2, Caller{Deadline: c.now + 300*time.Millisecond})
+	c.runFor(101 * time.Millisecond)
+	deliver()
+	c.requireResult(live, nil)
+	c.requireResult(expired, rpctypes.ErrGRPCTimeout)
+	c.requireLeases(2)
+}
+
+func TestCanceledCommandIsNotSentAgain(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	var isCanceled atomic.Bool
+	c.holdProposals()
+	canceled, live := c.startGrant(1, Caller{IsCanceled: &isCanceled}), c.startGrant(2, Caller{})
+	c.runFor(TickInterval)
+	isCanceled.Store(true)
+	c.interceptFrame = nil
+	c.moveLeader(3)
+	c.requireResult(live, nil)
+	c.requireResult(canceled, rpctypes.ErrGRPCTimeout)
+	c.requireLeases(2)
+}
+
+// The leader's process pauses after it has read the time for a Step, and the batch arrives meanwhile.
+func TestPauseWithinAStepDoesNotExtendADeadline(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	deliver := c.holdProposals()
+	result := c.startGrant(1, Caller{Deadline: c.now + 100*time.Millisecond})
+	c.runFor(TickInterval)
+	c.members[0].config.GetTime = func() time.Duration { return c.now + 100*time.Millisecond }
+	deliver()
+	c.requireResult(result, rpctypes.ErrGRPCTimeout)
+	c.requireLeases()
+}
+
+func TestFollowerWithoutAUsableClockSampleWritesPromptly(t *testing.T) {
+	for name, sample := range map[string]clockSample{"none": {}, "earlier incarnation": {incarnation: 99, receivedAt: time.Hour}} {
+		c := newChangeCluster(t, 3)
+		c.interceptFrame = func(kind frameKind, deliver func()) {
+			if kind != frameProbe {
+				deliver()
+			}
+		}
+		c.runFor(TickInterval)
+		c.members[1].clocks.samples[1] = sample
+		result := c.startGrant(1, Caller{Deadline: c.now + time.Second})
+		if c.runFor(5 * TickInterval); *result != nil {
+			t.Fatalf("sample=%s: the grant has the result %v after %v", name, *result, 5*TickInterval)
+		}
+		c.requireLeases(1)
+	}
+}
+
+func TestDelayedChangeIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	c.requests, c.delaysRequests = nil, true
+	c.members[1].ChangeMembershipFor(Caller{Deadline: c.now + 100*time.Millisecond}, lateRemoval, func(Answer, error) {})
+	c.runFor(101 * time.Millisecond)
+	c.delaysRequests = false
+	for _, deliver := range c.requests {
+		deliver()
+	}
+	c.requireNoLateRemoval()
 }

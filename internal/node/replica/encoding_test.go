@@ -52,6 +52,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
 	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
 	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameDeadlineProposal, 0), make([]byte, deadlineBytes)...), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
+	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameCommandDeadlines, 0), 1, 0, 0, 0, 0, 0, 0, 0, 1, 9, 0, 0, 0, 0, 0, 0, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, []state.Command{state.SkippedCommand})))
 	f.Add(sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), raft.NewConfiguration([]raft.Member{{ID: 2}}))))
 	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
@@ -67,7 +68,7 @@ func FuzzHandleMessage(f *testing.F) {
 
 func FuzzQueryEncodings(f *testing.F) {
 	f.Add(appendQueryRequest(nil, queryRequest{id: 1, kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}}))
-	f.Add(appendQueryRequest(nil, queryRequest{kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}, scope: changeScope{1, 2}, deadline: leaderDeadline{3, 4}}))
+	f.Add(appendQueryRequest(nil, queryRequest{kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}, scope: changeScope{1, 2}, deadline: PeerDeadline{3, 4}}))
 	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, answers: []Answer{{3, 4}}, refusal: raft.ErrQuorumLoss}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := decodeQueryRequest(data); err == nil {

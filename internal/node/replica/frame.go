@@ -33,7 +33,13 @@ const (
 	frameRelayed                            // source uint64 | one frame
 	// frameDeadlineProposal requires cluster version 3. It is valid wherever frameProposal is.
 	frameDeadlineProposal // leader's incarnation uint64 | deadline in nanoseconds uint64 | state.AppendBatch
+	// frameCommandDeadlines requires cluster version 4. It is valid wherever frameProposal is.
+	frameCommandDeadlines // leader's incarnation uint64 | count uvarint | count * deadline in nanoseconds uint64 | state.AppendBatch
 )
+
+func (k frameKind) isProposal() bool {
+	return k == frameProposal || k == frameDeadlineProposal || k == frameCommandDeadlines
+}
 
 // newFrame returns a frame header with capacity for payloadBytes. The caller
 // appends the payload and calls sealFrame. The frame is valid until flush.
@@ -65,14 +71,14 @@ func isUrgentMessage(message []byte) bool {
 }
 
 // receive handles each frame of message. It stops at the first one that is
-// malformed or has a kind above maxKind, other than frameDeadlineProposal. It does not retain message.
+// malformed or has a kind above maxKind, other than a proposal. It does not retain message.
 func (r *Replica) receive(from uint64, message []byte, maxKind frameKind) error {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		version, kind := reader.Byte(), frameKind(reader.Byte())
 		if version != frameVersion {
 			return fmt.Errorf("frame version %d, expected %d", version, frameVersion)
 		}
-		if kind > maxKind && kind != frameDeadlineProposal {
+		if kind > maxKind && !kind.isProposal() {
 			return fmt.Errorf("frame kind %d, expected at most %d", kind, maxKind)
 		}
 		payload := reader.Raw(int(reader.Uint32()))
@@ -92,12 +98,12 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		return r.receiveRaftMessage(from, payload)
 	case frameProbe:
 		return r.receiveProbe(from, payload)
-	case frameProposal, frameDeadlineProposal:
-		data, deadline, err := r.decodeProposal(kind, payload)
+	case frameProposal, frameDeadlineProposal, frameCommandDeadlines:
+		data, deadlines, err := r.decodeProposal(kind, payload)
 		if err != nil || r.isBatchDamaged(from, data) {
 			return err
 		}
-		return r.receiveProposal(data, deadline)
+		return r.receiveProposal(from, data, deadlines)
 	case frameQuery:
 		return r.receiveQuery(from, payload)
 	case frameAnswer:
@@ -221,6 +227,9 @@ func (r *Replica) receiveProbe(from uint64, payload []byte) error {
 	}
 	err := r.monitor.HandleProbe(r.now, from, payload)
 	if err == nil {
+		if incarnation, sentAt, hasProbe := r.monitor.GetProbeTime(from); hasProbe {
+			r.recordClockSample(from, incarnation, sentAt)
+		}
 		r.core.ObserveProbe(r.now, raft.Probe{
 			From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from), IsOneWay: r.monitor.IsSilentFor(from),
 		})

@@ -101,12 +101,32 @@ func (r *Replica) ReportSynced(writeID uint64) {
 // ErrRedirect and ErrGRPCRequestTooManyRequests mean that the command had no
 // effect. After any other error its outcome is unknown. command must not change before done is called.
 func (r *Replica) Propose(command state.Command, done func(state.Result, error)) {
-	request := proposal{command, done}
+	r.ProposeFor(Caller{}, command, done)
+}
+
+// ProposeFor is Propose for a caller that may abandon command. See deadlines.go.
+func (r *Replica) ProposeFor(caller Caller, command state.Command, done func(state.Result, error)) {
+	request := proposal{command, done, caller}
 	r.inbox.pendingProposalCount.Add(1)
 	if r.inbox.pendingProposalBytes.Add(int64(len(command))) > maxPendingProposalBytes {
 		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
 	} else if !r.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
 		r.inbox.finishProposal(request, state.Result{}, apierror.ErrRedirect)
+	}
+}
+
+// repeatProposal queues a pending request again, after a batch in which it had no effect.
+func (i *inbox) repeatProposal(request proposal) {
+	i.mutex.Lock()
+	isOpen := !i.isClosed
+	if isOpen {
+		i.inputs.proposals = append(i.inputs.proposals, request)
+	}
+	i.mutex.Unlock()
+	if isOpen {
+		i.wake.notify()
+	} else {
+		i.finishProposal(request, state.Result{}, apierror.ErrRedirect)
 	}
 }
 
@@ -138,7 +158,12 @@ func (r *Replica) GetLeaseRemaining(id int64, done func(Answer, error)) {
 // ChangeMembership calls done once change is committed and, unless it removes
 // this member, applied here. A refusal wraps one of raft's errors.
 func (r *Replica) ChangeMembership(change raft.Change, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryChange, change: &change, done: done})
+	r.ChangeMembershipFor(Caller{}, change, done)
+}
+
+// ChangeMembershipFor is ChangeMembership for a caller that may abandon change.
+func (r *Replica) ChangeMembershipFor(caller Caller, change raft.Change, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryChange, change: &change, caller: caller, done: done})
 }
 
 func (r *Replica) submitQuery(request query) {

@@ -47,9 +47,11 @@ type receivedPrefix struct {
 }
 
 type backlogBatch struct {
-	header   state.BatchHeader
-	buffer   *pool.Buffer
-	deadline time.Duration
+	header    state.BatchHeader
+	buffer    *pool.Buffer
+	deadlines batchDeadlines
+	// receivedBytes is the length of buffer before skipExpired.
+	receivedBytes int
 }
 
 type leaderQuery struct {
@@ -65,10 +67,11 @@ type leaderQuery struct {
 
 func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
 
-func (r *Replica) receiveProposal(payload []byte, deadline time.Duration) error {
+func (r *Replica) receiveProposal(from uint64, payload []byte, deadlines batchDeadlines) error {
 	header, err := state.DecodeBatchHeader(payload)
 	if err == nil && r.isLeader() {
-		r.leadership.addToBacklog(header, payload, deadline)
+		r.supplyClock(from, deadlines.earliest)
+		r.leadership.addToBacklog(header, payload, deadlines)
 		r.sendHeartbeatsAfterCopy(len(payload))
 	}
 	return err
@@ -77,7 +80,7 @@ func (r *Replica) receiveProposal(payload []byte, deadline time.Duration) error 
 // addToBacklog drops a batch that it has already received. Members repeat batches
 // when commits are slow, and appending the copies would make commits slower still.
 // After a lost batch, the following ones can be appended once more.
-func (l *leadership) addToBacklog(header state.BatchHeader, data []byte, deadline time.Duration) {
+func (l *leadership) addToBacklog(header state.BatchHeader, data []byte, deadlines batchDeadlines) {
 	prefix := l.receivedBatches[header.Member]
 	if prefix.incarnation != header.Incarnation {
 		prefix = receivedPrefix{incarnation: header.Incarnation}
@@ -93,7 +96,7 @@ func (l *leadership) addToBacklog(header state.BatchHeader, data []byte, deadlin
 		l.receivedBatches = map[uint64]receivedPrefix{}
 	}
 	l.receivedBatches[header.Member] = prefix
-	l.backlog, l.backlogBytes = append(l.backlog, backlogBatch{header, pool.Clone(data), deadline}), l.backlogBytes+len(data)
+	l.backlog, l.backlogBytes = append(l.backlog, backlogBatch{header, pool.Clone(data), deadlines, len(data)}), l.backlogBytes+len(data)
 }
 
 // markExpired makes addToBacklog accept another copy of the batch with header.
@@ -130,16 +133,16 @@ func (r *Replica) startRequests() bool {
 		l.queries[i].round, hasQueries = r.core.RequestConfirmation(), true
 	}
 	removedCount := 0
-	for _, pending := range l.backlog {
-		buffer := pending.buffer
-		if r.now > pending.deadline {
+	for index := range l.backlog {
+		pending := &l.backlog[index]
+		if !pending.skipExpired(r.readClock()) {
 			l.markExpired(pending.header)
-		} else if r.applier.isFull() || r.core.Propose(buffer.Data) != nil {
+		} else if r.applier.isFull() || r.core.Propose(pending.buffer.Data) != nil {
 			break
 		}
-		r.sendHeartbeatsAfterCopy(len(buffer.Data))
-		removedCount, l.backlogBytes = removedCount+1, l.backlogBytes-len(buffer.Data)
-		buffer.Release()
+		r.sendHeartbeatsAfterCopy(len(pending.buffer.Data))
+		removedCount, l.backlogBytes = removedCount+1, l.backlogBytes-pending.receivedBytes
+		pending.buffer.Release()
 	}
 	l.backlog = slices.Delete(l.backlog, 0, removedCount)
 	return hasQueries || removedCount > 0
@@ -175,7 +178,7 @@ func (r *Replica) advanceChanges() {
 			continue
 		}
 		var refusal error
-		if pending.index == 0 && r.now <= r.convertToLocalClock(pending.deadline) {
+		if pending.index == 0 && r.readClock() <= r.ConvertToLocalClock(pending.deadline) {
 			refusal = r.proposeChange(pending)
 		}
 		status := r.core.Status()

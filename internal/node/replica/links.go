@@ -27,8 +27,6 @@ type links struct {
 	// relays has an element for each peer whose direct link is cut while
 	// another peer reaches both ends.
 	relays []relay
-	// nextClockTime is when sendRelayedClocks sends again.
-	nextClockTime time.Duration
 	// returnRoutes has the hop of each recent sender that the local configuration lacked.
 	returnRoutes []returnRoute
 	// isCommitPathStalled is set while there is no leader, or the link to it or

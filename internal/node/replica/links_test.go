@@ -52,7 +52,7 @@ func (l *slowLink) runUntil(t *testing.T, elapsed time.Duration) {
 		dueAt := r.now
 		if r.now >= l.onsetTime {
 			dueAt += l.getDelay(r.now - l.onsetTime)
-			r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) {
+			r.acceptProposals([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) {
 				if errors.Is(err, apierror.ErrRedirect) {
 					l.redirectCount++
 				}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,7 @@ const (
 type proposal struct {
 	command state.Command
 	done    func(state.Result, error)
+	caller  Caller
 }
 
 // batch is the unit of replication and deduplication. It is one log entry.
@@ -114,6 +116,7 @@ func (r *Replica) acceptProposals(requests []proposal) {
 	for len(requests) > 0 {
 		count, byteCount := 0, 0
 		for count < len(requests) && byteCount < maxBatchBytes {
+			requests[count].caller.limitDeadline(r.now + r.config.RequestTimeout)
 			byteCount += len(requests[count].command)
 			count++
 		}
@@ -154,6 +157,10 @@ func (r *Replica) sendProposals() {
 	for len(p.unsent) > 0 && p.sentBytes < windowBytes {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
+		r.removeAbandoned(pending)
+		if len(pending.requests) == 0 {
+			continue
+		}
 		pending.header = r.newBatchHeader()
 		p.nextSequence++
 		p.sent = append(p.sent, pending)
@@ -230,19 +237,15 @@ func (r *Replica) newBatchHeader() state.BatchHeader {
 // sendBatch encodes pending for each transmission, so that no frame outlives a Step. It
 // requires proposals.mutex, because the callers reuse the commands of a completed batch.
 func (r *Replica) sendBatch(pending *batch) {
-	commands := r.proposals.commands
-	for _, request := range pending.requests {
-		commands = append(commands, request.command)
-	}
-	frame := sealFrame(state.AppendBatch(r.newProposalFrame(pending, state.GetBatchSizeBound(commands)), pending.header, commands))
-	clear(commands)
-	r.proposals.commands, pending.sentAt, pending.frameBytes = commands[:0], r.now, len(frame)
-	if r.isLeader() {
-		// A member has no sample of its own clock, so this is a frameProposal.
-		_ = r.receiveProposal(frame[frameHeaderBytes:], r.getDeadline(pending)) // AppendBatch wrote a valid header.
-	} else {
+	frame := r.encodeProposal(pending)
+	pending.sentAt, pending.frameBytes = r.now, cmp.Or(pending.frameBytes, len(frame))
+	if !r.isLeader() {
 		r.outbox.add(r, r.status.Leader, frame)
+		return
 	}
+	// encodeProposal has written a valid frame.
+	data, deadlines, _ := r.decodeProposal(frameKind(frame[1]), frame[frameHeaderBytes:])
+	_ = r.receiveProposal(r.id, data, deadlines)
 }
 
 // complete delivers the results of the batch with sequence, unless it was abandoned.
@@ -266,7 +269,11 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	p.recentBytes += finished.frameBytes
 	p.mutex.Unlock()
 	for i, request := range finished.requests {
-		p.inbox.finishProposal(request, results[i], nil)
+		if errors.Is(results[i].Err, state.ErrSkipped) {
+			p.inbox.repeatProposal(request)
+		} else {
+			p.inbox.finishProposal(request, results[i], nil)
+		}
 	}
 }
 
@@ -311,4 +318,5 @@ func (r *Replica) expireRequests() {
 	r.proposals.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
 	r.proposals.failSent(isExpired, rpctypes.ErrGRPCTimeout)
 	r.failQueries(cutoff, rpctypes.ErrGRPCTimeout)
+	r.failAbandonedChange()
 }

@@ -77,7 +77,7 @@ func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 	p, command := &r.proposals, make(state.Command, load.offeredBytesPerSecond/ticksPerSecond)
 	for writtenBytes := 0; r.now < durationSeconds*time.Second || len(p.sent) > 0; r.now += TickInterval {
 		if startTime := r.now; startTime < durationSeconds*time.Second {
-			r.acceptProposals([]proposal{{command, func(_ state.Result, err error) {
+			r.acceptProposals([]proposal{{command: command, done: func(_ state.Result, err error) {
 				if result.maxLatency = max(result.maxLatency, r.now-startTime); err == nil {
 					result.committedBytesPerSecond += len(command) / durationSeconds
 				} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
@@ -138,10 +138,10 @@ func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]time.Duration{0: time.Second, 250 * time.Millisecond: 2500 * time.Millisecond, time.Second: 2500 * time.Millisecond} {
 		r := newFollower(t, discardNetwork{})
 		r.serving.mode, r.status.Leader, r.resendsAll, r.serving.signals.Delays.BestRoundTrip = routing.ModeServe, 2, false, roundTrip
-		r.acceptProposals([]proposal{{make(state.Command, minSentBytes), func(state.Result, error) {}}})
+		r.acceptProposals([]proposal{{command: make(state.Command, minSentBytes), done: func(state.Result, error) {}}})
 		var firstError error
 		for ; ; r.now += TickInterval {
-			r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) { firstError = err }}})
+			r.acceptProposals([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { firstError = err }}})
 			r.sendProposals()
 			if r.expireRequests(); firstError != nil {
 				break
@@ -156,7 +156,7 @@ func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
 func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
-	request := proposal{make(state.Command, minSentBytes), func(state.Result, error) {}}
+	request := proposal{command: make(state.Command, minSentBytes), done: func(state.Result, error) {}}
 	r.acceptProposals([]proposal{request, request})
 	for _, expected := range []int{1, 0} {
 		r.sendProposals()
@@ -189,7 +189,7 @@ func requireRedirectAtImport(t *testing.T, staleEntryCount uint64, isolationDura
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.CommitIndex, r.status.LeaderCommitIndex = routing.ModeServe, commitIndex, commitIndex
 	var writeError error
-	r.acceptProposals([]proposal{{state.NewCompactCommand(1), func(_ state.Result, err error) { writeError = err }}})
+	r.acceptProposals([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { writeError = err }}})
 	r.sendProposals()
 
 	r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+isolationDuration

@@ -50,8 +50,10 @@ type query struct {
 	usesDatagrams bool
 	leaseID       int64
 	change        *raft.Change
-	done          func(Answer, error)
-	answer        Answer
+	// caller is used only for a membership change.
+	caller Caller
+	done   func(Answer, error)
+	answer Answer
 }
 
 // queryBatch is queries of one kind that arrived before the batch was first
@@ -83,6 +85,7 @@ func (q *queries) addBatch(createdAt time.Duration) *queryBatch {
 func (r *Replica) acceptQueries(requests []query) {
 	var open [queryAuthRead + 1]*queryBatch
 	for _, request := range requests {
+		request.caller.limitDeadline(r.now + r.config.RequestTimeout)
 		current := open[request.kind]
 		if current == nil || !current.canInclude(request) {
 			current = r.queries.addBatch(r.now)
@@ -124,7 +127,7 @@ func (r *Replica) sendQueries() {
 		request := pending.buildRequest()
 		request.scope = changeScope{term: pending.attempt.term, incarnation: r.config.Raft.Incarnation}
 		if request.kind == queryChange {
-			request.deadline = r.getChangeDeadline(pending)
+			request.deadline = r.convertToLeaderClock(pending.requests[0].caller.Deadline)
 		}
 		if r.isLeader() {
 			r.enqueueQuery(r.id, request)
@@ -157,7 +160,7 @@ func (b *queryBatch) buildRequest() queryRequest {
 
 func (r *Replica) receiveAnswer(from uint64, payload []byte) error {
 	response, err := decodeQueryResponse(payload)
-	if err == nil && !r.recordRelayedClock(from, response) {
+	if err == nil && !r.recordClockAnswer(from, response) {
 		r.handleAnswer(response)
 	}
 	return err

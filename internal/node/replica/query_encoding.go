@@ -17,7 +17,7 @@ type queryRequest struct {
 	change   *raft.Change
 	scope    changeScope
 	// deadline is sent only with a scope.
-	deadline leaderDeadline
+	deadline PeerDeadline
 }
 
 type queryResponse struct {
@@ -53,8 +53,8 @@ func (e *remoteRefusal) Unwrap() error { return e.cause }
 func appendQueryRequest(destination []byte, request queryRequest) []byte {
 	if request.scope.term != 0 {
 		request.leaseIDs = []int64{int64(request.scope.term), int64(request.scope.incarnation)}
-		if request.deadline != (leaderDeadline{}) {
-			request.leaseIDs = append(request.leaseIDs, int64(request.deadline.incarnation), int64(request.deadline.time))
+		if request.deadline != (PeerDeadline{}) {
+			request.leaseIDs = append(request.leaseIDs, int64(request.deadline.Incarnation), int64(request.deadline.Time))
 		}
 	}
 	destination = append(binary.LittleEndian.AppendUint64(destination, request.id), byte(request.kind))
@@ -88,7 +88,7 @@ func decodeQueryRequest(payload []byte) (queryRequest, error) {
 			request.scope = changeScope{term: uint64(request.leaseIDs[0]), incarnation: uint64(request.leaseIDs[1])}
 		}
 		if len(request.leaseIDs) >= 4 {
-			request.deadline = leaderDeadline{uint64(request.leaseIDs[2]), time.Duration(request.leaseIDs[3])}
+			request.deadline = PeerDeadline{uint64(request.leaseIDs[2]), time.Duration(request.leaseIDs[3])}
 		}
 	}
 	return request, reader.Finish()

@@ -28,8 +28,8 @@ import (
 const TickInterval = 10 * time.Millisecond
 
 const (
-	// defaultRequestTimeout is etcd's at its default election timeout.
-	defaultRequestTimeout = 7 * time.Second
+	// DefaultRequestTimeout is etcd's at its default election timeout.
+	DefaultRequestTimeout = 7 * time.Second
 	// defaultMaxUnsyncedBytes holds a 1 s disk stall at five times the reference load.
 	defaultMaxUnsyncedBytes = 512 << 20
 	// maxStepGap is the most that the time between two steps adds to runningTime.
@@ -82,6 +82,8 @@ type Config struct {
 	MaxLearners int
 	// TakeRunningTime, unless nil, returns for how long the process may have run since its previous call.
 	TakeRunningTime func() time.Duration
+	// GetTime reads the clock of Step. It may be nil if that clock does not advance during a Step.
+	GetTime func() time.Duration
 
 	Log     Log
 	Machine *state.Machine
@@ -106,6 +108,7 @@ type Replica struct {
 	monitor *health.Monitor
 	outbox  outbox
 	links   links
+	clocks  peerClocks
 	// status is the core's as of the last refreshStatus.
 	status raft.Status
 	// peers is the membership that the network and the monitor have.
@@ -142,7 +145,7 @@ type published struct {
 
 // New returns a Replica that continues from restored.
 func New(config Config, restored raft.Restored, now time.Duration) *Replica {
-	config.RequestTimeout = cmp.Or(config.RequestTimeout, defaultRequestTimeout)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
 	config.MaxExpiryCost = cmp.Or(config.MaxExpiryCost, defaultMaxExpiryCost)
 	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
 	config.Raft = config.Raft.WithDefaults()
@@ -160,6 +163,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	// A reply to a query of an earlier incarnation must match no query of this one.
 	r.queries.nextID = config.Raft.Random.Uint64()
 	r.leaseClock = newLeaseClock()
+	r.clocks.samples = map[uint64]clockSample{}
 	r.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})

@@ -28,7 +28,7 @@ type Header struct {
 	// Method is the full name of the method.
 	Method string
 	// Metadata is the custom fields, of which those without a value are omitted.
-	Metadata [5]hpack.HeaderField
+	Metadata [6]hpack.HeaderField
 	// Deadline is told to the server unless it is zero. It does not end the stream.
 	Deadline time.Time
 }
@@ -144,7 +144,7 @@ func (s *Stream) enqueue() {
 
 func (s *Stream) addHeaders() {
 	c := s.connection
-	fields := append(make([]hpack.HeaderField, 0, 12),
+	fields := append(make([]hpack.HeaderField, 0, 13),
 		hpack.HeaderField{Name: ":method", Value: "POST"}, hpack.HeaderField{Name: ":scheme", Value: c.scheme},
 		hpack.HeaderField{Name: ":path", Value: s.header.Method}, hpack.HeaderField{Name: ":authority", Value: c.authority},
 		hpack.HeaderField{Name: "content-type", Value: grpcwire.ContentType}, hpack.HeaderField{Name: "te", Value: "trailers"})

@@ -39,6 +39,8 @@ type Connection struct {
 	lastLargeStreamID uint32
 	// authority is the :authority of the first call.
 	authority string
+	// isBalancer is set by a setting for which isBalancerSetting holds.
+	isBalancer bool
 	// unaryCallCount is the number of streams that expect a single response.
 	unaryCallCount int
 	// refusesIncompleteCalls is set by DrainPromptly.

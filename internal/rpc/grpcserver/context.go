@@ -19,6 +19,8 @@ type callContext struct {
 	// done is nil until the first Done.
 	done  chan struct{}
 	cause error
+	// onEnd is the argument of CallOnEnd, or nil.
+	onEnd func()
 }
 
 func (c *callContext) Deadline() (time.Time, bool) { return c.deadline, !c.deadline.IsZero() }
@@ -49,6 +51,9 @@ func (c *callContext) Value(key any) any {
 	if key == (metadataKey{}) {
 		return &c.metadata
 	}
+	if key == (callContextKey{}) {
+		return c
+	}
 	return c.values.Value(key)
 }
 
@@ -68,7 +73,23 @@ func (c *callContext) end(cause error) bool {
 	if c.cause = cause; c.done != nil {
 		close(c.done)
 	}
+	if c.onEnd != nil {
+		c.onEnd()
+	}
 	return true
+}
+
+type callContextKey struct{}
+
+// CallOnEnd replaces the function that runs when the context of the call of ctx ends, if there is such a call and it has
+// not ended. Unlike with context.AfterFunc, onEnd precedes every call that the client starts on the same Connection
+// after resetting this one. onEnd must neither block nor use ctx.
+func CallOnEnd(ctx context.Context, onEnd func()) {
+	if c, isCall := ctx.Value(callContextKey{}).(*callContext); isCall {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.onEnd = onEnd
+	}
 }
 
 // Metadata holds the custom header fields of a call. It is immutable, so the

@@ -167,6 +167,7 @@ func (c *Connection) handleSettings(f grpcwire.Frame) error {
 		return nil
 	}
 	err := f.DecodeSettings(func(setting http2.Setting) {
+		c.isBalancer = c.isBalancer || isBalancerSetting(setting)
 		if c.output.ApplySetting(setting); setting.ID == http2.SettingInitialWindowSize {
 			c.parser.hasLargerWindows = c.parser.hasLargerWindows || int(setting.Val) > c.initialSendWindow
 			c.initialSendWindow = int(setting.Val)

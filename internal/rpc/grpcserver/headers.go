@@ -107,7 +107,7 @@ func (h *requestHeaders) addField(name, value []byte) {
 	case "content-type":
 		h.isGRPC = isGRPCContentType(string(value))
 	case "grpc-timeout":
-		if h.timeout, h.hasTimeout = parseTimeout(string(value)); !h.hasTimeout {
+		if h.timeout, h.hasTimeout = ParseTimeout(string(value)); !h.hasTimeout {
 			h.err = status.Errorf(codes.Internal, "malformed grpc-timeout %q", value)
 		}
 	case "grpc-encoding":
@@ -133,8 +133,8 @@ func isGRPCContentType(value string) bool {
 	return hasPrefix && (suffix == "" || suffix[0] == '+' || suffix[0] == ';')
 }
 
-// parseTimeout parses up to eight digits and a unit. It saturates at the longest time.Duration.
-func parseTimeout(text string) (time.Duration, bool) {
+// ParseTimeout parses up to eight digits and a unit. It saturates at the longest time.Duration.
+func ParseTimeout(text string) (time.Duration, bool) {
 	const units, maxDigitCount = "HMSmun", 8
 	if len(text) < 2 || len(text) > maxDigitCount+1 {
 		return 0, false
@@ -170,7 +170,7 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 	case h.err != nil:
 		return h.err
 	case h.method == nil:
-		return status.Errorf(codes.Unimplemented, "unknown method %s", h.unknownPath)
+		return h.server.getUnknownMethodError(h.unknownPath)
 	}
 	config := &h.server.config
 	if config.GetAccount != nil {
@@ -188,6 +188,15 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 		}
 	}
 	return nil
+}
+
+func (s *Server) getUnknownMethodError(path string) error {
+	if s.config.AnswerUnknownMethod != nil {
+		if err := s.config.AnswerUnknownMethod(path); err != nil {
+			return err
+		}
+	}
+	return status.Errorf(codes.Unimplemented, "unknown method %s", path)
 }
 
 // handleHeaders starts or refuses the call whose complete header block is in f.

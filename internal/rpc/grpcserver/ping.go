@@ -68,6 +68,8 @@ func (c *Connection) handlePing(f grpcwire.Frame) error {
 		} else if data == ownerPing && len(p.callbacks) > 0 {
 			go p.callbacks[0]()
 			p.callbacks = append([]func(){}, p.callbacks[1:]...)
+		} else {
+			c.handleConfirmation(data)
 		}
 		return nil
 	case data == bandwidthPing && p.deferralBytes == 0:

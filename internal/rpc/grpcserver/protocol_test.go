@@ -249,7 +249,7 @@ func FuzzParseTimeout(f *testing.F) {
 	f.Add("99999999H")
 	f.Add("15m")
 	f.Fuzz(func(t *testing.T, text string) {
-		timeout, isValid := parseTimeout(text)
+		timeout, isValid := ParseTimeout(text)
 		if !isValid {
 			return
 		}

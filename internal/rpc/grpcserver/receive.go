@@ -223,8 +223,14 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	for {
-		if received, isReady, err := s.takeMessage(); isReady || err != nil {
+		if received, isReady, err := s.takeMessage(); err != nil {
 			return received, err
+		} else if isReady {
+			if err := s.confirmHeaders(); err != nil {
+				received.buffer.Free()
+				return receivedMessage{}, err
+			}
+			return received, nil
 		}
 		s.call.memory.ExpectRequest()
 		if err := s.waitForChange(); err != nil {

@@ -148,8 +148,7 @@ func (s *stream) sendMessage(message outgoingMessage) error {
 			return err
 		}
 		if !s.hasSentHeaders {
-			s.hasSentHeaders = true
-			c.output.AddHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.call.compressor))
+			s.addHeaders()
 		}
 		for message.byteCount > 0 && s.getSendWindow() > 0 && c.canSendData() {
 			frameBytes := min(message.byteCount, grpcwire.MaxFrameBytes, s.getSendWindow(), c.sendWindow)
@@ -168,6 +167,11 @@ func (s *stream) sendMessage(message outgoingMessage) error {
 		}
 	}
 	return nil
+}
+
+func (s *stream) addHeaders() {
+	s.hasSentHeaders = true
+	s.connection.output.AddHeaders(s.id, 0, appendResponseHeaders(make([]hpack.HeaderField, 0, 3), "200", s.call.compressor))
 }
 
 func (s *stream) flush() {

@@ -41,6 +41,11 @@ type Config struct {
 	GetAccount func(ctx context.Context, fullMethodName string) (*admission.Account, admission.CallClass)
 	// ConvertRefusal, if not nil, replaces the error with which that account refuses a call. ctx has the call's metadata.
 	ConvertRefusal func(ctx context.Context, fullMethodName string, err error) error
+	// AnswerUnknownMethod, if not nil, runs like Admit for a method that is not registered. Its error replaces Unimplemented.
+	AnswerUnknownMethod func(fullMethodName string) error
+	// IsRepeatable, if not nil, is asked about each grpc.StreamDesc with one request and one response. If it
+	// returns false, no balancer makes a client repeat such a call. See balancer.go.
+	IsRepeatable func(fullMethodName string) bool
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
 	// A client that sent nothing for KeepaliveInterval must answer a ping within
@@ -52,6 +57,7 @@ type method struct {
 	fullName                         string
 	handle                           func(grpc.ServerStream) error
 	hasClientStream, hasServerStream bool
+	isUnrepeatable                   bool
 }
 
 // Server serves calls on the connections that it is given.
@@ -93,6 +99,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 			fullName:        prefix + streaming.StreamName,
 			handle:          func(call grpc.ServerStream) error { return streaming.Handler(service, call) },
 			hasClientStream: streaming.ClientStreams, hasServerStream: streaming.ServerStreams,
+			isUnrepeatable: !streaming.ClientStreams && !streaming.ServerStreams && s.config.IsRepeatable != nil && !s.config.IsRepeatable(prefix+streaming.StreamName),
 		}
 	}
 }

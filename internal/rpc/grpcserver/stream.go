@@ -17,6 +17,8 @@ type stream struct {
 	isRemoved                       bool
 	isRequestComplete               bool
 	hasSentHeaders, isInsideMessage bool
+	// isConfirmed is set by handleConfirmation.
+	isConfirmed bool
 	// changed is signaled when waitForMessage or sendMessage may be able to continue.
 	changed sync.Cond
 	input   input

@@ -55,6 +55,8 @@ const (
 	defectClaimNamedGeneration
 	// defectKeepMarkerBesideToken ignores the revocation of the marker at a clean stop.
 	defectKeepMarkerBesideToken
+	// defectIgnoreCallerDeadline proposes each direct write with the member's own timeout.
+	defectIgnoreCallerDeadline
 	// defectPassFirstRefusal gives a proxy's client the refusal of one copy.
 	defectPassFirstRefusal
 	// defectNewIDAfterFirstRefusal repeats a write in a new session once one copy finds the old one evicted.
@@ -63,6 +65,8 @@ const (
 	defectLossIsRefusal
 	// defectReuseSequence gives the ID of an unanswered write to the next one, without a digest.
 	defectReuseSequence
+	// defectKeepFloor does not raise a proxy's fence when it abandons a write.
+	defectKeepFloor
 	// defectMoveWatchWithoutRevision creates a proxy's watches at the member's current revision.
 	defectMoveWatchWithoutRevision
 	// defectKeepOldRenewalAnswers passes on the answers of a member that a keepalive stream has left.

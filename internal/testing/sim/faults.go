@@ -188,6 +188,9 @@ func (h *host) injectPause() bool {
 	h.pausedUntil = h.drawEnd()
 	p.clockGaps = append(p.clockGaps, clockGap{h.now, h.pausedUntil})
 	p.isClockStopped = h.drawBool(0.3)
+	if p.isClockStopped {
+		h.workload.order.recordClockFault(h.pausedUntil)
+	}
 	return true
 }
 
@@ -208,6 +211,7 @@ func (h *host) injectClockJump() bool {
 	}
 	p.clockOffset += h.drawDuration(choose(h.simulation, 100*time.Millisecond, 3*time.Second, time.Hour))
 	p.clockGaps = append(p.clockGaps, clockGap{h.now, h.now})
+	h.workload.order.recordClockFault(h.now)
 	return true
 }
 

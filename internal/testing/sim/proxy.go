@@ -32,6 +32,9 @@ type proxy struct {
 	blockedUntil [maxHosts]time.Duration
 
 	slots hedging.Slots
+	fence hedging.Fence
+	// latestSubmission is the highest submittedAt of its applied writes that had a fence.
+	latestSubmission time.Duration
 	// waiting has the writes that need the session which is being opened.
 	waiting  []*write
 	renewals renewalRelay

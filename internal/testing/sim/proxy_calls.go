@@ -26,6 +26,8 @@ type proxyCall struct {
 	deadline time.Duration
 	// serve handles one copy on a member.
 	serve func(p *process, reply func(error))
+	// prepareCopy, unless it is nil, replaces serve before each copy is sent.
+	prepareCopy func() func(p *process, reply func(error))
 	// finish gets VerdictPending at the deadline. err is that of the last copy that ended.
 	finish func(verdict hedging.Verdict, err error)
 
@@ -40,8 +42,12 @@ func (x *proxy) startCall(c *proxyCall) {
 }
 
 func (x *proxy) startClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Verdict, error)) {
+	x.startCall(x.newClientCall(kind, serve, finish))
+}
+
+func (x *proxy) newClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Verdict, error)) *proxyCall {
 	startedAt := x.now
-	x.startCall(&proxyCall{
+	return &proxyCall{
 		kind: kind, state: x.policy.NewCall(kind, x.getTime()), deadline: x.now + choose(x.simulation, 50*time.Millisecond, time.Second, 3*time.Second), serve: serve,
 		finish: func(verdict hedging.Verdict, err error) {
 			if verdict == hedging.VerdictAnswered {
@@ -49,7 +55,7 @@ func (x *proxy) startClientCall(kind hedging.Kind, serve func(*process, func(err
 			}
 			finish(verdict, err)
 		},
-	})
+	}
 }
 
 func (c *proxyCall) advance() {
@@ -81,6 +87,9 @@ func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
 		// It may arrive after a compaction, a later write in its slot, or the eviction of its session.
 		delay = c.drawDuration(c.parameters.maxFaultLength)
 	}
+	if c.prepareCopy != nil {
+		c.serve = c.prepareCopy()
+	}
 	target.call(delay, c.serve, func(err error) {
 		if c.serve == nil {
 			return
@@ -109,12 +118,17 @@ func (x *proxy) submitWrite(request *write) {
 		return
 	}
 	command := append(state.AppendIdentity(nil, id, x.plantDigestDefect(xxhash.Sum64(request.command))), request.command...)
-	x.workload.identified[string(command)] = &identifiedWrite{write: request}
-	x.startClientCall(hedging.KindWrite, func(p *process, reply func(error)) { p.serveCopy(request, command, reply) }, func(verdict hedging.Verdict, err error) {
+	identified, fenced, fenceSession := &identifiedWrite{write: request}, &hedging.FencedWrite{Fence: &x.fence}, x.slots.GetFenceSession()
+	request.sender = x
+	call := x.newClientCall(hedging.KindWrite, nil, func(verdict hedging.Verdict, err error) {
 		x.slots.Release(x.plantSequenceDefect(id, verdict))
 		isSessionLost := errors.Is(err, requestid.ErrUnknownSession) || errors.Is(err, requestid.ErrUnsupported)
 		if isSessionLost {
 			x.slots.RemoveSession(id.Session)
+		}
+		if errors.Is(err, requestid.ErrUnknownFence) {
+			isSessionLost = true
+			x.slots.RemoveSession(fenceSession)
 		}
 		switch {
 		case verdict == hedging.VerdictAnswered:
@@ -122,6 +136,10 @@ func (x *proxy) submitWrite(request *write) {
 			x.acknowledgeWrite(request)
 		case verdict != hedging.VerdictRefused:
 			x.count("proxied write with unknown outcome")
+			request.abandonedAt = x.now
+			if x.options.defect != defectKeepFloor {
+				fenced.Abandon()
+			}
 		case isSessionLost && !x.workload.isStopped:
 			x.count("write repeated in a new session")
 			x.submitWrite(request)
@@ -130,6 +148,28 @@ func (x *proxy) submitWrite(request *write) {
 			x.checkRefusal(request)
 		}
 	})
+	call.prepareCopy = func() func(*process, func(error)) {
+		if errors.Is(call.lastErr, requestid.ErrFenced) {
+			fenced.RecordRefusal()
+		}
+		fence := requestid.Fence{Session: fenceSession}
+		fence.Floor, fence.Number = fenced.NumberCopy()
+		return func(p *process, reply func(error)) {
+			p.serveCopy(request, p.addFence(identified, command, fence), reply)
+		}
+	}
+	x.startCall(call)
+}
+
+// addFence returns the command that p proposes for a copy of request.
+func (p *process) addFence(request *identifiedWrite, command state.Command, fence requestid.Fence) state.Command {
+	if p.ordersWrites() {
+		command = append(state.AppendFence(nil, fence), command...)
+	} else {
+		request.isUnordered = true
+	}
+	p.workload.identified[string(command)] = request
+	return command
 }
 
 // openSession continues the waiting writes, or drops them if it fails.

@@ -75,6 +75,7 @@ func Run(seed uint64, options Options) Result {
 		if options.defect == 0 && seed%4 >= 2 || options.defect.needsProxies() {
 			s.configureProxies()
 		}
+		s.workload.order.usesTimeouts = true
 		s.foundCluster()
 		s.startWorkload()
 		s.startFaults()

@@ -148,6 +148,8 @@ func TestChecksFindPlantedDefects(t *testing.T) {
 		{"abandon import", defectAbandonImport, "full liveness"},
 		{"claim named generation", defectClaimNamedGeneration, "replaced disk is not trusted"},
 		{"keep marker beside token", defectKeepMarkerBesideToken, "one proof per disk"},
+		{"ignore caller deadline", defectIgnoreCallerDeadline, "abandoned write order"},
+		{"keep floor", defectKeepFloor, "abandoned write order"},
 		{"pass first refusal", defectPassFirstRefusal, "refusal has no effect"},
 		{"new ID after first refusal", defectNewIDAfterFirstRefusal, "exactly once"},
 		{"loss is refusal", defectLossIsRefusal, "refusal has no effect"},

@@ -35,6 +35,7 @@ type workload struct {
 	identified map[string]*identifiedWrite
 	// lastWriteAt and lastReadAt are the latest start times of requests that succeeded.
 	lastWriteAt, lastReadAt time.Duration
+	order                   writeOrder
 }
 
 // write is one proposed command.
@@ -48,6 +49,7 @@ type write struct {
 	// onSuccess, unless nil, runs when the client learns that the command succeeded.
 	onSuccess func()
 
+	abandonment
 	isApplied, isRefused bool
 	expected             outcome
 	// acknowledgedAt is 0 until the client has a response.
@@ -219,7 +221,7 @@ func (p *process) submitWrite(request *write) {
 		return
 	}
 	request.proposer = p.incarnation
-	p.replica.Propose(request.command, newCallback(p, func(result state.Result, err error) { p.finishWrite(request, result, err) }))
+	p.replica.ProposeFor(p.newCaller(request), request.command, newCallback(p, func(result state.Result, err error) { p.finishWrite(request, result, err) }))
 }
 
 // newCallback returns the callback of one request, which runs handle as a later event of p.
@@ -242,6 +244,7 @@ func (s *simulation) commitWrite(request *write) {
 		s.fail("exactly once", "the write submitted at %v was applied twice", request.submittedAt)
 	}
 	request.isApplied, request.expected = true, request.execute()
+	s.checkWriteOrder(request)
 	s.checkRefusal(request)
 }
 

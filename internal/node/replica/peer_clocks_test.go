@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+// The follower has had no probe from the leader, whose clock has another origin.
+func TestRelayedClockYieldsDeadlineWhileItIsRecent(t *testing.T) {
+	r := newFollower(t, discardNetwork{})
+	r.now, r.status.Leader, r.peers.Version = time.Second, 2, version.Cluster3
+	frame := r.newAnswerFrame(queryResponse{id: clockAnswerID, index: 7, answers: []Answer{{Remaining: time.Hour}}})
+	if err := r.receive(2, frame, frameConfiguration); err != nil {
+		t.Fatal(err)
+	}
+	localDeadline := r.now + DefaultRequestTimeout
+	for _, expected := range []PeerDeadline{{Incarnation: 7, Time: time.Hour + DefaultRequestTimeout - DefaultRequestTimeout/maxDriftDivisor}, {}} {
+		r.now += DefaultRequestTimeout / 2
+		r.updatePeerClocks()
+		if actual := r.convertToLeaderClock(localDeadline); actual != expected {
+			t.Errorf("now=%v: deadline=%+v, expected %+v", r.now, actual, expected)
+		}
+	}
+}
+
+func TestConvertedDeadlineIsNotLateOnASlowerClock(t *testing.T) {
+	sample := clockSample{incarnation: 7, sentAt: time.Hour, receivedAt: time.Second}
+	for _, interval := range []time.Duration{time.Millisecond, time.Second, time.Minute} {
+		peerTimeAtDeadline := sample.sentAt + interval*99/100
+		if actual := sample.convertDeadline(sample.receivedAt + interval).Time; actual > peerTimeAtDeadline {
+			t.Errorf("interval=%v: deadline=%v, expected at most %v", interval, actual, peerTimeAtDeadline)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	benchclients "steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/test/harness"
+)
+
+// startHTTP2Balancer returns a Member that has only the URL of an HAProxy in `mode http`.
+func startHTTP2Balancer(t *testing.T, first, second *harness.Member) *harness.Member {
+	t.Helper()
+	balancer, err := benchclients.StartHAProxy([]string{getAddress(first), getAddress(second)}, true)
+	if errors.Is(err, errors.ErrUnsupported) {
+		harness.SkipOutsideCI(t, err.Error())
+	}
+	harness.RequireNoError(t, err)
+	t.Cleanup(balancer.Close)
+	return &harness.Member{ClientURL: "http://" + balancer.Address}
+}
+
+func requireNoRepeatedPutAcrossACrash(t *testing.T, client *clientv3.Client, victim *harness.Member) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	for writerIndex := range 64 {
+		writers.Go(func() {
+			successCount := 0
+			for index := 0; ctx.Err() == nil; index++ {
+				key := fmt.Sprint(writerIndex, "/", index)
+				response, err := client.Put(ctx, key, "", clientv3.WithPrevKV())
+				if err != nil {
+					continue
+				}
+				successCount++
+				if response.PrevKv != nil {
+					t.Errorf("the put of %s was applied twice", key)
+				}
+			}
+			if successCount == 0 {
+				t.Errorf("no put of writer %d succeeded", writerIndex)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	victim.Kill()
+}
+
+func TestCrashBehindHTTP2BalancerAppliesNoPutTwice(t *testing.T) {
+	t.Parallel()
+	t.Run("balancer, members", func(t *testing.T) {
+		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+		followers := cluster.ListOthers(cluster.WaitForLeader())
+		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(startHTTP2Balancer(t, followers[0], followers[1])), followers[0])
+	})
+	t.Run("balancer, proxies, members", func(t *testing.T) {
+		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+		victim := cluster.StartProxy()
+		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(startHTTP2Balancer(t, victim, cluster.StartProxy())), victim)
+	})
+	t.Run("proxy, balancer, members", func(t *testing.T) {
+		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+		followers := cluster.ListOthers(cluster.WaitForLeader())
+		proxy, err := cluster.Cluster.NewProxy([]string{startHTTP2Balancer(t, followers[0], followers[1]).ClientURL})
+		harness.RequireNoError(t, err)
+		proxy.Binary = harness.BuildSteadykv(t)
+		cluster.StartMembers(proxy)
+		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(proxy), followers[0])
+	})
+}

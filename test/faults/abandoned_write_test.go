@@ -1,0 +1,251 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
+)
+
+const (
+	peerCutDuration = 1500 * time.Millisecond
+	callTimeout     = time.Second
+	cutWorkerCount  = 20
+)
+
+var outboundCut = harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{0}}}
+
+func callWithTimeout(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call(ctx)
+}
+
+// callWithCancellation gives call no deadline, so the server learns of its end only by the cancellation.
+func callWithCancellation(ctx context.Context, delay time.Duration, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(delay, cancel).Stop()
+	return call(ctx)
+}
+
+func newPutCall(client *clientv3.Client, key, value string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := client.Put(ctx, key, value)
+		return err
+	}
+}
+
+// healAndFlush ends the fault of member, and returns once the writes that its links held have reached the leader.
+func healAndFlush(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
+	t.Helper()
+	cluster.SetFault(member, harness.Fault{})
+	harness.RequireNoError(t, newPutCall(cluster.NewClient(member), "flush", "")(harness.NewContext(t)))
+}
+
+func requireKeyValue(t *testing.T, client *clientv3.Client, key, expected string) {
+	t.Helper()
+	response, err := client.Get(harness.NewContext(t), key)
+	harness.RequireNoError(t, err)
+	if len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected {
+		t.Errorf("%s has %v, expected the value %q", key, response.Kvs, expected)
+	}
+}
+
+// findProxiedMember returns the member that gets the calls of a client of a proxy.
+func findProxiedMember(t *testing.T, cluster *harness.Cluster, client *clientv3.Client) *harness.Member {
+	t.Helper()
+	response, err := client.Put(harness.NewContext(t), "probe", "")
+	harness.RequireNoError(t, err)
+	for _, member := range cluster.Members {
+		status, err := cluster.GetStatus(member)
+		harness.RequireNoError(t, err)
+		if status.Header.MemberId == response.Header.MemberId {
+			return member
+		}
+	}
+	t.Fatalf("no member has the ID %x", response.Header.MemberId)
+	return nil
+}
+
+// startProxyOnFollower returns a client of a new proxy, and the follower that gets its calls.
+func startProxyOnFollower(t *testing.T, cluster *harness.Cluster) (*clientv3.Client, *harness.Member) {
+	t.Helper()
+	client := cluster.NewClient(cluster.StartProxy())
+	member := findProxiedMember(t, cluster, client)
+	if cluster.WaitForLeader() == member {
+		successor, err := cluster.GetStatus(cluster.ListOthers(member)[0])
+		harness.RequireNoError(t, err)
+		_, err = cluster.NewClient(member).MoveLeader(harness.NewContext(t), successor.Header.MemberId)
+		harness.RequireNoError(t, err)
+	}
+	return client, member
+}
+
+func TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
+	t.Parallel()
+	const timeout = 300 * time.Millisecond
+	putOverGRPC := func(ctx context.Context, client *clientv3.Client, _ *harness.Member) error {
+		return callWithTimeout(ctx, timeout, newPutCall(client, "key", "timed out"))
+	}
+	putOverJSON := func(ctx context.Context, _ *clientv3.Client, member *harness.Member) error {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, member.ClientURL+"/v3/kv/put", strings.NewReader(`{"key":"a2V5"}`))
+		request.Header.Set("Grpc-Timeout", fmt.Sprint(timeout.Milliseconds(), "m"))
+		response, err := http.DefaultClient.Do(request)
+		if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("status %d", response.StatusCode)
+		}
+		return err
+	}
+	for name, test := range map[string]struct {
+		put         func(context.Context, *clientv3.Client, *harness.Member) error
+		isForwarded bool
+	}{"gRPC": {put: putOverGRPC}, "JSON": {put: putOverJSON}, "forwarded": {putOverGRPC, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{harness.SmallBufferFlag}})
+			leader := cluster.WaitForLeader()
+			follower := cluster.ListOthers(leader)[0]
+			leaderClient, followerClient, ctx := cluster.NewClient(leader), cluster.NewClient(follower), harness.NewContext(t)
+			fault := outboundCut
+			if test.isForwarded {
+				cluster.HangDiskUntilForwarding(follower)
+				// The member keeps forwarding. Its peer gets the call after the deadline, and the cancellation later still.
+				fault = harness.Fault{Disk: vfs.DiskFault{Hang: true}, Link: transport.LinkFault{Delay: 2 * timeout}}
+			}
+			harness.RequireNoError(t, newPutCall(followerClient, "other", "")(ctx))
+
+			cluster.SetFault(follower, fault)
+			if test.put(ctx, followerClient, follower) == nil {
+				t.Fatal("a put succeeded although it could reach no peer in time")
+			}
+			harness.RequireNoError(t, newPutCall(leaderClient, "key", "acknowledged")(ctx))
+			if test.isForwarded {
+				time.Sleep(2 * timeout)
+			}
+			healAndFlush(t, cluster, follower)
+			requireKeyValue(t, leaderClient, "key", "acknowledged")
+		})
+	}
+}
+
+// cutWorkload has workers that each release a lock or put a key, and repeat with a later write if that fails.
+type cutWorkload struct {
+	// first gets the abandoned calls, and second the later ones.
+	first, second *clientv3.Client
+	abandon       func(context.Context, time.Duration, func(context.Context) error) error
+	timeout       time.Duration
+}
+
+// run cuts the peer links of victim, checks the locks and keys, and returns the number of first calls that failed.
+func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, victim *harness.Member) (failureCount int64) {
+	ctx, observer := harness.NewContext(t), cluster.NewClient(cluster.ListOthers(victim)...)
+	session, err := concurrency.NewSession(w.first)
+	harness.RequireNoError(t, err)
+	defer session.Orphan()
+	// Both sessions have one lease, and so the same lock keys.
+	laterSession, err := concurrency.NewSession(w.second, concurrency.WithLease(session.Lease()))
+	harness.RequireNoError(t, err)
+	defer laterSession.Orphan()
+	rivalSession, err := concurrency.NewSession(observer)
+	harness.RequireNoError(t, err)
+	defer rivalSession.Orphan()
+	mutexes := make([]*concurrency.Mutex, cutWorkerCount)
+	for index := range mutexes {
+		mutexes[index] = concurrency.NewMutex(session, fmt.Sprint("lock", index))
+		harness.RequireNoError(t, mutexes[index].Lock(ctx))
+	}
+
+	var failures atomic.Int64
+	var workers sync.WaitGroup
+	startWorker := func(firstCall, laterCall func(context.Context) error) {
+		workers.Go(func() {
+			if w.abandon(ctx, w.timeout, firstCall) != nil {
+				failures.Add(1)
+			}
+			if err := laterCall(ctx); err != nil {
+				t.Errorf("a later write failed: %v", err)
+			}
+		})
+	}
+	cluster.SetFault(victim, harness.NewIsolation())
+	for index, mutex := range mutexes {
+		key := fmt.Sprint("key", index)
+		startWorker(mutex.Unlock, concurrency.NewMutex(laterSession, fmt.Sprint("lock", index)).Lock)
+		startWorker(newPutCall(w.first, key, "abandoned"), newPutCall(w.second, key, "acknowledged"))
+	}
+	time.Sleep(peerCutDuration)
+	healAndFlush(t, cluster, victim)
+	workers.Wait()
+
+	for index := range mutexes {
+		if concurrency.NewMutex(rivalSession, fmt.Sprint("lock", index)).TryLock(ctx) == nil {
+			t.Errorf("lock%d has two holders", index)
+		}
+		requireKeyValue(t, observer, fmt.Sprint("key", index), "acknowledged")
+	}
+	return failures.Load()
+}
+
+func TestPeerCutGivesNoLockTwoHoldersAndOverwritesNoPut(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	victim := cluster.ListOthers(cluster.WaitForLeader())[0]
+	workload := cutWorkload{cluster.NewClient(victim), cluster.NewClient(cluster.ListOthers(victim)...), callWithTimeout, callTimeout}
+	if workload.run(t, cluster, victim) == 0 {
+		t.Error("no call was abandoned")
+	}
+}
+
+func TestProxyMasksAPeerCutOfItsMember(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	client, victim := startProxyOnFollower(t, cluster)
+	if failureCount := (cutWorkload{client, client, callWithTimeout, callTimeout}).run(t, cluster, victim); failureCount > 0 {
+		t.Errorf("%d of %d writes failed", failureCount, 2*cutWorkerCount)
+	}
+}
+
+// The calls are canceled before the proxy has sent most of them to another member.
+func TestCanceledWriteDoesNotOvertakeALaterOneThroughTheProxy(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	client, victim := startProxyOnFollower(t, cluster)
+	if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond}).run(t, cluster, victim) == 0 {
+		t.Error("no call was abandoned")
+	}
+}
+
+// A change of roles has no request ID, so the proxy sends no copy of it.
+func TestCanceledAuthChangeDoesNotOvertakeALaterWriteThroughTheProxy(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	client, _ := startProxyOnFollower(t, cluster)
+	ctx, victim := harness.NewContext(t), findProxiedMember(t, cluster, client)
+	cluster.SetFault(victim, outboundCut)
+	err := callWithCancellation(ctx, 300*time.Millisecond, func(ctx context.Context) error {
+		_, err := client.RoleAdd(ctx, "role")
+		return err
+	})
+	if err == nil {
+		t.Fatal("a role was added through a member that can send to no peer")
+	}
+	harness.RequireNoError(t, newPutCall(client, "key", "")(ctx))
+	healAndFlush(t, cluster, victim)
+	roles, err := client.RoleList(ctx)
+	harness.RequireNoError(t, err)
+	if len(roles.Roles) > 0 {
+		t.Errorf("the roles are %v: the canceled change was applied after a later write", roles.Roles)
+	}
+}
