@@ -198,7 +198,7 @@ func (s *Storage) getWorthwhileBytes() int64 {
 func (s *Storage) isLogTooLong() bool {
 	store := s.machine.Store()
 	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
-	replayRevisions := store.Revision() - s.maintenance.checkpointRevision
+	replayRevisions := store.RevisionGaps().CountRevisions(s.maintenance.checkpointRevision, store.Revision())
 	return replayBytes >= max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load()) ||
 		replayRevisions >= max(minReplayRevisions, store.Stats().Versions/replayVersionDivisor)
 }

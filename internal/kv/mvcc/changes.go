@@ -62,7 +62,8 @@ type ChangeQuery struct {
 
 // ReadChanges returns one event per selected change of the revisions
 // [query.FromRevision, nextRevision). It fails with ErrGRPCCompacted if
-// FromRevision is below the compact revision.
+// FromRevision is below the compact revision. It crosses a RevisionGap like one revision
+// without a change, also from inside it.
 func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error) {
 	reader := changeReader{
 		ChangeBuffer: query.Buffer, selectKey: query.Select, splitsRevisions: query.Sequence != nil,
@@ -83,7 +84,7 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 	if err != nil {
 		return nil, query.FromRevision, err
 	}
-	reader.buffer = byteBuffer{unused: storage}
+	reader.buffer, reader.gaps = byteBuffer{unused: storage}, s.RevisionGaps()
 	reader.lastRevision = min(reader.baseRevision, cmp.Or(query.ToRevision, reader.baseRevision))
 	if err = reader.collect(&query); err == nil {
 		reader.unlock()
@@ -104,6 +105,7 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 type changeReader struct {
 	session
 	*ChangeBuffer
+	gaps                                RevisionGaps
 	selectKey                           func(key []byte) (isSelected, needsPrevious bool)
 	nextRevision, lastRevision          int64
 	remainingChanges, remainingBytes    int
@@ -134,7 +136,7 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 	if !isComplete {
 		return ErrHistoryUnavailable
 	}
-	maxKeys := cmp.Or(query.MaxRangeKeys, min(r.lastRevision-r.nextRevision, maxListedKeys))
+	maxKeys := cmp.Or(query.MaxRangeKeys, min(r.gaps.CountRevisions(r.nextRevision, r.lastRevision), maxListedKeys))
 	if r.splitsRevisions && r.findChange(changeID{r.nextRevision, maxListedKeys}) != nil {
 		maxKeys = maxListedKeys
 	}
@@ -146,6 +148,7 @@ func (r *changeReader) collect(query *ChangeQuery) error {
 		return err
 	}
 	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision, r.nextSequence = r.nextRevision+1, 0 {
+		r.nextRevision = min(r.gaps.RoundUp(r.nextRevision), r.lastRevision)
 		if isComplete, err := r.scanChanges(changeID{r.nextRevision, r.nextSequence}, r.visitChange); !isComplete {
 			return err
 		}
@@ -184,14 +187,15 @@ func (r *changeReader) listNewestVersions(ranges []keyrange.Range, maxKeys int64
 // that start at newestVersions. A chain leads from new to old, so the oldest changes
 // are found by lowering lastRevision whenever there are more than remainingChanges.
 func (r *changeReader) listChanges(newestVersions []*versionRecord) (changes []changeID, err error) {
+	firstRevision := r.gaps.RoundUp(r.nextRevision)
 	for _, version := range newestVersions {
 		for ; ; version = r.getPrevious(version) {
 			if version = r.seekRevision(version, r.lastRevision); version == nil || version.modRevision < r.nextRevision {
 				break
 			}
 			changes = append(changes, version.getChangeID())
-			for len(changes) > r.remainingChanges && r.lastRevision > r.nextRevision {
-				r.lastRevision = r.nextRevision + (r.lastRevision-r.nextRevision)/windowDivisor
+			for len(changes) > r.remainingChanges && r.lastRevision > firstRevision {
+				r.lastRevision = r.gaps.AddRevisions(firstRevision, r.gaps.CountRevisions(firstRevision, r.lastRevision)/windowDivisor)
 				changes = slices.DeleteFunc(changes, func(change changeID) bool { return change.revision > r.lastRevision })
 			}
 			if err := r.yieldIfDue(); err != nil {

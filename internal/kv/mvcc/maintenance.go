@@ -271,7 +271,7 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		})
 	} else {
 		// A cutover can skip any number of revisions. A value that this misses only keeps its segment.
-		next.nextRevision = max(r.nextRevision, s.CompactRevision())
+		next.nextRevision = s.RevisionGaps().RoundUp(max(r.nextRevision, s.CompactRevision()))
 		for limit := next.nextRevision + int64(recordsPerWork*s.config.BatchKeys); next.nextRevision <= min(s.Revision(), limit); next.nextRevision++ {
 			if err := x.scanRevision(next.nextRevision, collect); err != nil {
 				return false, err

@@ -107,7 +107,7 @@ func (x *session) checkRevision(revision, currentRevision int64) error {
 	switch {
 	case revision > currentRevision:
 		return rpctypes.ErrGRPCFutureRev
-	case revision < x.baseCompactRevision:
+	case x.isCompacted(revision):
 		return rpctypes.ErrGRPCCompacted
 	case !x.transfer.hasStateAt(revision):
 		return ErrHistoryUnavailable

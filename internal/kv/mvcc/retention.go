@@ -18,7 +18,7 @@ type retention struct {
 	requested atomic.Int64
 	// delayed is the argument of DelayTrim.
 	delayed atomic.Int64
-	// bumpedRevision is the result of the last BumpRevision. No query reads changes below it.
+	// bumpedRevision is the argument of the last discardHistory. No query reads changes below it.
 	bumpedRevision atomic.Int64
 
 	mutex sync.Mutex

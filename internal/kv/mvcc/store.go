@@ -108,9 +108,10 @@ type Stats struct {
 type Store struct {
 	config Config
 
-	// revision and compactRevision change under mutex and are read without it.
+	// revision, compactRevision and revisionGaps change under mutex and are read without it.
 	revision        atomic.Int64
 	compactRevision atomic.Int64
+	revisionGaps    atomic.Pointer[RevisionGaps]
 	// isApplyWaiting makes scans release mutex early. Without it the applier
 	// would wait for one whole batch per write.
 	isApplyWaiting atomic.Bool
@@ -211,7 +212,8 @@ func (s *Store) Hash() uint64 {
 	return s.publishedHash
 }
 
-// Compact makes revisions below revision unreadable, in constant time.
+// Compact makes revisions below revision unreadable, in constant time. For a
+// skipped revision it compacts at the end of the gap, so the compact revision stays readable.
 func (s *Store) Compact(revision int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -221,7 +223,7 @@ func (s *Store) Compact(revision int64) error {
 	if revision > s.Revision() {
 		return rpctypes.ErrGRPCFutureRev
 	}
-	s.compactRevision.Store(revision)
+	s.compactRevision.Store(s.RevisionGaps().RoundUp(revision))
 	s.discardCompactedGap()
 	return nil
 }

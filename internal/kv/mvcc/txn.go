@@ -310,7 +310,7 @@ func (t *transaction) checkStep(step *operation) error {
 	case kindRange:
 		if revision := step.query.revision; revision > t.baseRevision {
 			return rpctypes.ErrGRPCFutureRev
-		} else if revision != 0 && revision < t.baseCompactRevision {
+		} else if revision != 0 && t.isCompacted(revision) {
 			return rpctypes.ErrGRPCCompacted
 		}
 	case kindPut:

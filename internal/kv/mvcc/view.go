@@ -298,7 +298,7 @@ func (s *Store) HashKVInto(scratch *Scratch, revision int64) (HistoryHash, error
 	switch {
 	case err != nil:
 		return HistoryHash{}, err
-	case revision > 0 && revision < x.baseCompactRevision:
+	case revision > 0 && x.isCompacted(revision):
 		return HistoryHash{}, rpctypes.ErrGRPCCompacted
 	case revision > x.baseRevision:
 		return HistoryHash{}, rpctypes.ErrGRPCFutureRev

@@ -17,6 +17,8 @@ const (
 	captureVersion = 1
 	// captureVersionWithRequests is written once there is a session of request IDs, which needs cluster version 2.
 	captureVersionWithRequests = 2
+	// captureVersionWithGaps is written with a revision gap or a pending jump. Release 0.4.0 cannot read it.
+	captureVersionWithGaps = 3
 )
 
 // Metadata is the replicated state other than keys and membership.
@@ -27,6 +29,10 @@ type Metadata struct {
 	// Origin identifies the backup and the options that the cluster was
 	// restored from. It is 0 for a cluster that started empty.
 	Origin uint64
+	// PendingJump is set from a restore to the new cluster's first entry.
+	PendingJump PendingJump
+	// RevisionGaps are those of the key store.
+	RevisionGaps mvcc.RevisionGaps
 
 	sessions sessionTable
 	requests requestid.Table
@@ -73,7 +79,7 @@ func (m *Machine) captureLocked() *Capture {
 		Position: m.applied, Revision: m.store.Revision(), CompactRevision: m.store.CompactRevision(),
 		Metadata: Metadata{
 			Leases: m.leases.Clone(), Auth: m.Auth(), Alarms: m.Alarms(), Origin: m.Origin(), sessions: m.sessions.clone(),
-			requests: m.requests.Clone(),
+			requests: m.requests.Clone(), PendingJump: m.pendingJump, RevisionGaps: m.store.RevisionGaps(),
 		},
 	}
 }
@@ -84,6 +90,8 @@ func (m *Machine) installLocked(capture *Capture) {
 	m.leases.Replace(capture.Leases)
 	m.alarms.Store(&capture.Alarms)
 	m.origin.Store(capture.Origin)
+	m.pendingJump = capture.PendingJump
+	m.store.SetRevisionGaps(capture.RevisionGaps)
 	m.sessions, m.hashCheck = capture.sessions.clone(), hashCheck{}
 	m.requests = capture.requests.Clone()
 	m.sessionSlotCount.Store(int64(m.requests.CountSlots()))
@@ -95,10 +103,12 @@ func (m *Machine) installLocked(capture *Capture) {
 //	version byte | length uvarint | raft.AppendPosition | revision varint |
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
 //	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
-//	requestid.AppendTable, in version 2
+//	from version 2: requestid.AppendTable | in version 3: pending jump byte | mvcc.AppendRevisionGaps
 func AppendCapture(destination []byte, capture *Capture) []byte {
 	formatVersion := byte(captureVersion)
-	if capture.requests.CountSlots() > 0 {
+	if len(capture.RevisionGaps) > 0 || capture.PendingJump != JumpNone {
+		formatVersion = captureVersionWithGaps
+	} else if capture.requests.CountSlots() > 0 {
 		formatVersion = captureVersionWithRequests
 	}
 	destination = wire.AppendBytes(append(destination, formatVersion), raft.AppendPosition(nil, capture.Position))
@@ -109,16 +119,20 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 	for _, alarm := range capture.Alarms {
 		destination = appendAlarm(destination, alarm)
 	}
-	if destination = capture.sessions.appendTo(destination); formatVersion == captureVersion {
-		return destination
+	destination = capture.sessions.appendTo(destination)
+	if formatVersion >= captureVersionWithRequests {
+		destination = requestid.AppendTable(destination, &capture.requests)
 	}
-	return requestid.AppendTable(destination, &capture.requests)
+	if formatVersion >= captureVersionWithGaps {
+		destination = mvcc.AppendRevisionGaps(append(destination, byte(capture.PendingJump)), capture.RevisionGaps)
+	}
+	return destination
 }
 
 // DecodeCapture decodes the output of AppendCapture. The result does not alias data.
 func DecodeCapture(data []byte) (*Capture, error) {
 	reader := wire.NewReader(data)
-	formatVersion := reader.Version("format", captureVersionWithRequests)
+	formatVersion := reader.Version("format", captureVersionWithGaps)
 	encodedPosition := reader.Bytes()
 	capture := &Capture{
 		Revision: reader.Varint(), CompactRevision: reader.Varint(),
@@ -130,8 +144,15 @@ func DecodeCapture(data []byte) (*Capture, error) {
 	if !slices.IsSortedFunc(capture.Alarms, compareAlarms) {
 		reader.Fail("unsorted alarms")
 	}
-	if capture.sessions = readSessionTable(reader); formatVersion == captureVersionWithRequests {
+	capture.sessions = readSessionTable(reader)
+	if formatVersion >= captureVersionWithRequests {
 		capture.requests = requestid.ReadTable(reader)
+	}
+	if formatVersion >= captureVersionWithGaps {
+		capture.PendingJump, capture.RevisionGaps = PendingJump(reader.Byte()), mvcc.ReadRevisionGaps(reader, capture.Revision)
+	}
+	if capture.PendingJump > JumpCompactingHistory {
+		reader.Fail(fmt.Sprintf("unknown pending jump %d", capture.PendingJump))
 	}
 	err := reader.Finish()
 	if err == nil {

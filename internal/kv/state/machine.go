@@ -48,6 +48,8 @@ type Machine struct {
 	compares   compareLog
 	transfer   transferState
 	failure    error
+	// pendingJump is Metadata.PendingJump.
+	pendingJump PendingJump
 
 	// applied is written with both mutexes held, and read with either.
 	appliedMutex sync.Mutex

@@ -1,6 +1,10 @@
 package member
 
-import "time"
+import (
+	"time"
+
+	"steadykv.example/steadykv/internal/kv/mvcc"
+)
 
 const (
 	// revisionCompactionInterval is etcd's period for retention by revision count.
@@ -53,10 +57,10 @@ func newCompactor(period time.Duration, retainedRevisions int64) *compactor {
 func (c *compactor) observe(now time.Duration, revision int64) { c.periodic.observe(now, revision) }
 
 // chooseRevision returns the revision to compact at, which may be compacted already.
-func (c *compactor) chooseRevision(now time.Duration, revision int64) int64 {
+func (c *compactor) chooseRevision(now time.Duration, revision int64, gaps mvcc.RevisionGaps) int64 {
 	if c.retainedRevisions > 0 && now-c.compactedAt >= revisionCompactionInterval {
 		c.compactedAt = now
-		return revision - c.retainedRevisions
+		return gaps.AddRevisions(revision, -c.retainedRevisions)
 	}
 	return c.periodic.getExpiredRevision(now)
 }

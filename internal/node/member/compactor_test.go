@@ -31,8 +31,24 @@ func TestCompactorChoosesRevision(t *testing.T) {
 		}
 		sample := quotaSample{limit: unlimitedUsage, stats: mvcc.Stats{RetainedBytes: test.retainedBytes}, revision: revision}
 		sample.limit.RetainedBytes = quotaBytes
-		if actual := max(c.chooseRevision(test.elapsed, revision), sample.chooseCompaction(history.getExpiredRevision(test.elapsed))); actual != test.expected {
+		if actual := max(c.chooseRevision(test.elapsed, revision, nil), sample.chooseCompaction(history.getExpiredRevision(test.elapsed))); actual != test.expected {
 			t.Errorf("%s: revision=%d, expected %d", name, actual, test.expected)
 		}
+	}
+}
+
+func TestCompactionCountsNoSkippedRevision(t *testing.T) {
+	// 400 revisions precede the gap, and 40 follow it.
+	const gapEnd, revision = 3e13, 3e13 + 40
+	gaps := mvcc.RevisionGaps{{Last: 400, Next: gapEnd}}
+	for retainedCount, expected := range map[int64]int64{30: gapEnd + 10, 40: gapEnd, 100: 340, 1000: -560} {
+		if actual := newCompactor(0, retainedCount).chooseRevision(revisionCompactionInterval, revision, gaps); actual != expected {
+			t.Errorf("a retention of %d revisions compacts at %d, expected %d", retainedCount, actual, expected)
+		}
+	}
+	sample := quotaSample{limit: unlimitedUsage, stats: mvcc.Stats{RetainedBytes: 900}, revision: revision, revisionGaps: gaps}
+	sample.limit.RetainedBytes = 1000
+	if actual := sample.chooseCompaction(revision); actual != 110 {
+		t.Errorf("the oldest quarter ends at revision %d, expected 110", actual)
 	}
 }

@@ -56,7 +56,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		if status.Leader != n.identity.ID {
 			continue
 		}
-		n.compactHistory(ctx, compactor.chooseRevision(now, revision), "retention")
+		n.compactHistory(ctx, compactor.chooseRevision(now, revision, store.RevisionGaps()), "retention")
 		if now-hashCheckedAt >= hashCheckInterval && revision != hashedRevision && len(status.Configuration.Members) > 1 {
 			hashCheckedAt, hashedRevision = now, revision
 			n.proposeInternal(ctx, state.NewHashCheckCommand())

@@ -52,7 +52,7 @@ func (q *quota) takeSample() quotaSample {
 	n, store := q.node, q.node.machine.Store()
 	sample := quotaSample{
 		appliedIndex: n.machine.Applied().Index, stats: store.Stats(), leaseCount: int64(n.machine.Leases().Len()),
-		compactRevision: store.CompactRevision(), revision: store.Revision(),
+		compactRevision: store.CompactRevision(), revision: store.Revision(), revisionGaps: store.RevisionGaps(),
 	}
 	if n.config.QuotaBytes >= 0 {
 		sample.space = n.storage.GetSpace()

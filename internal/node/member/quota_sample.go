@@ -67,6 +67,7 @@ type quotaSample struct {
 	// space is zero if the disk has no quota.
 	space                     storage.Space
 	revision, compactRevision int64
+	revisionGaps              mvcc.RevisionGaps
 	// appliedIndex is not later than any other field.
 	appliedIndex uint64
 	// hasAwaitedTrim is the result of awaitedTrim.hasFinished.
@@ -139,7 +140,7 @@ func (s *quotaSample) chooseCompaction(expiredRevision int64) (revision int64) {
 	}
 	share := s.getShare(s.stats.GetQuotaUsage())
 	if share > nearQuotaShare {
-		oldestQuarterEnd := s.compactRevision + (s.revision-s.compactRevision)/4
+		oldestQuarterEnd := s.revisionGaps.AddRevisions(s.compactRevision, s.revisionGaps.CountRevisions(s.compactRevision, s.revision)/4)
 		revision = min(oldestQuarterEnd, expiredRevision)
 	}
 	// A compaction at the revision of a large delete frees the quota, but only the next one frees the memory and the disk.

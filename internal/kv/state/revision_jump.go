@@ -1,0 +1,55 @@
+package state
+
+import (
+	"math/bits"
+	"time"
+)
+
+// A revision jump follows each event that may have lost writes: a restore, an operator's recovery, or an
+// election without a verified majority. The disks do not say how far the lost history went, so only the wall
+// clock can order it before the new one. The revision jumps to the microseconds since revisionEpoch. No cluster
+// writes a million revisions a second, so that exceeds every revision of every history that jumped earlier.
+// See journal/revision-gaps.md.
+const (
+	// maxExactRevision is the first integer that a JSON client's float64 cannot tell from its successor.
+	maxExactRevision = 1 << 53
+	// maxClockRevision is the year 2168. A later clock is wrong, and the rest is for the jumps that wrong clocks cause.
+	maxClockRevision = maxExactRevision / 2
+	// wrongClockPeriod is 19 hours. With a wrong clock, the jump is at least a minJumpDivisor-th of it.
+	wrongClockPeriod = 1 << 36
+	minJumpDivisor   = 16
+	// headroomDivisor limits that period to a share of the revisions that remain below maxExactRevision.
+	headroomDivisor = 1 << 16
+)
+
+var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+
+// PendingJump is what a restore asks of the new cluster's first entry. Members restore at different times, so
+// they cannot agree on a clock before that.
+type PendingJump uint8
+
+const (
+	// JumpNone keeps the revision.
+	JumpNone PendingJump = iota
+	// JumpKeepingHistory leaves a mvcc.RevisionGap.
+	JumpKeepingHistory
+	// JumpCompactingHistory compacts at the new revision.
+	JumpCompactingHistory
+)
+
+// ComputeJumpTarget returns the revision to which a store at revision jumps when the voters' clock shows clockMicros, in Unix time.
+//
+// A clock that does not exceed the revision is wrong, or was wrong at an earlier jump. The target then equals the clock modulo
+// a period, so that a clock that merely runs still orders two jumps from one copy, unless a period ends between them.
+func ComputeJumpTarget(revision, clockMicros int64) int64 {
+	clockRevision := clockMicros - revisionEpoch
+	if revision < clockRevision && clockRevision <= maxClockRevision {
+		return clockRevision
+	}
+	period := int64(wrongClockPeriod)
+	if headroom := maxExactRevision - revision; headroom > 0 {
+		period = min(period, 1<<bits.Len64(uint64(headroom/headroomDivisor)))
+	}
+	lowest := revision + max(period/minJumpDivisor, 1)
+	return lowest + (clockRevision-lowest)&(period-1)
+}
