@@ -17,6 +17,7 @@ import (
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -247,6 +248,51 @@ func TestMigrationOfKilledMembersKeepsEverything(t *testing.T) {
 		m.requireMigrated(expected, m.Members...)
 		m.requireWritable()
 	})
+}
+
+func TestMigrationOfStoppedAndRebootedMembersKeepsEverything(t *testing.T) {
+	runWithMigrationSources(t, func(_ *testing.T, m *migration) {
+		expected := m.describeCluster()
+		for _, member := range m.Members {
+			m.stopForBinary(member, m.current)
+			m.DeleteMarkers(member)
+		}
+		m.startWithoutWaiting(m.Members...)
+		m.requireMigrated(expected, m.Members...)
+		m.requireWritable()
+	})
+}
+
+func TestMigrationFinishesImportOfEarlierRelease(t *testing.T) {
+	runWithMigrationSources(t, func(t *testing.T, m *migration) {
+		importer := m.ListOthers(m.Members[0], m.findLeader(), m.learner)[0]
+		slowLink := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 300 << 10, Peers: []uint64{m.ReadStatus(importer).ID}}}
+		importer.Kill()
+		client := newRootClient(t, m.Members[0])
+		for index := range 200 {
+			_, err := client.Put(harness.NewContext(t), fmt.Sprint("imported/", index%190), harness.NewRandomValue(16<<10))
+			harness.RequireNoError(t, err)
+		}
+		expected, storedBytes := m.describeCluster(), countStoredBytes(importer)
+		for _, member := range m.ListOthers(importer) {
+			m.SetFault(member, slowLink)
+		}
+		m.startWithoutWaiting(importer)
+		m.WaitForStatus(importer, "has stored a part of its import", func(status harness.Status) bool {
+			return strings.Contains(status.CatchUp, "current state") && countStoredBytes(importer) > storedBytes+1<<20
+		})
+		m.Kill()
+		setBinary(m.Members, m.current)
+		m.startWithoutWaiting(m.Members...)
+		m.requireMigrated(expected, m.Members...)
+	})
+}
+
+func countStoredBytes(member *harness.Member) (byteCount int64) {
+	for _, size := range harness.ListDataFiles(member) {
+		byteCount += size
+	}
+	return byteCount
 }
 
 func TestInterruptedMigrationKeepsEverything(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
@@ -29,8 +31,8 @@ func (n *node) waitForMigratingPeer() error {
 	if directoryVersion >= version.MinCluster {
 		return nil
 	}
-	defer n.setRetriedError(nil)
-	peers := listAllPeers(directory)
+	defer n.retriedError.Store(nil)
+	peers, waitLog := listAllPeers(directory), rate.Sometimes{Interval: waitLogInterval}
 	for startedAt := time.Now(); ; {
 		answers, queryErr := n.queryPeers(n.ctx, peers)
 		hasMigratingPeer, err := findMigratingPeer(n.identity.ClusterID, answers, queryErr)
@@ -43,7 +45,8 @@ func (n *node) waitForMigratingPeer() error {
 			return fmt.Errorf("data directory %q is at cluster version %d, which has no rolling upgrade: %w; the data is unchanged, so either "+
 				"start the earlier release again, or stop all members and then start this release on each", n.config.DataDirectory, directoryVersion, err)
 		}
-		n.setRetriedError(fmt.Errorf("waiting to migrate data directory %q from cluster version %d: %w", n.config.DataDirectory, directoryVersion, err))
+		n.retriedError.Store(new(fmt.Errorf("waiting to migrate from cluster version %d: %w", directoryVersion, err)))
+		waitLog.Do(func() { n.logger.Warn("waiting to migrate", "cluster_version", directoryVersion, "error", err) })
 		if err := wait.Sleep(n.ctx, migrationPollInterval); err != nil {
 			return err
 		}
