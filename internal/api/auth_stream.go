@@ -131,6 +131,13 @@ func (s *watchAccess) hasPassword() bool {
 	return a.tokens.HasProof(a.loadState(), a.backend.getCredentials(s.access.ctx).Token, time.Now())
 }
 
+func (s *watchAccess) getUserName() string {
+	if identity := s.access.identity.Load(); identity != nil {
+		return identity.Name
+	}
+	return ""
+}
+
 func (s *watchAccess) recheckWatch(keys keyrange.Range) error {
 	return s.access.checkLocally(func(c *caller) error { return c.checkRead(keys.Key, keys.End) }, false)
 }

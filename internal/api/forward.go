@@ -30,7 +30,7 @@ import (
 
 const (
 	// endsOnCloseKey marks a watch stream that a member forwards or relays. When the forwarding
-	// member closes its half, the peer sends the progress from which to resume, and ends it.
+	// member closes its half, the peer finishes the stream as it would its own.
 	endsOnCloseKey = "steadykv-ends-on-close"
 	// forwardTimeout bounds a forwarded unary call whose peer stops answering.
 	// It exceeds the peer's own request timeout.
@@ -166,8 +166,7 @@ func (c *call) forward() error {
 }
 
 // forwardEncoded proxies the call to peer without decoding it. Its only bidirectional
-// calls are watches of clientv3, which get progress before they end, so that idle
-// watches resume at a recent revision.
+// calls are watches of clientv3, which the peer finishes before they end.
 func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	if err := c.reserveForwardedResponse(); err != nil {
 		return err

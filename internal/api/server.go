@@ -69,6 +69,7 @@ type Server struct {
 	isLeaderless atomic.Bool
 	routes       *routeMonitor
 	streams      streamRegistry
+	idleExchange idleExchange
 
 	frontend *frontend.Frontend
 	// endLoading lets frontend serve gRPC connections. Until then the member can neither answer nor forward.
@@ -117,6 +118,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{backend: backend{config: settings, member: options.Member}, logger: options.Logger}
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
+	s.idleExchange.member = s.member
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
@@ -178,6 +180,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.supervisor.Go(func() { s.fetchCensuses(ctx) })
 	s.supervisor.Go(func() { s.shareTokens(ctx) })
 	s.supervisor.Go(func() { s.announceCompactions(ctx) })
+	s.supervisor.Go(func() { s.shareIdleWatches(ctx) })
 
 	clientPort := frontend.PortShared
 	if len(settings.ListenClientHTTPURLs) > 0 {
@@ -218,6 +221,8 @@ func (s *Server) Drain(ctx context.Context) {
 	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer, s.peerServer)
 	s.streams.close()
 	waitForCalls()
+	// A paused client can use up ctx.
+	s.idleExchange.announceRecords(context.WithoutCancel(ctx))
 }
 
 // Close closes all listeners and connections, and waits for the gRPC handlers.

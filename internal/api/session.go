@@ -56,9 +56,6 @@ func (c *call) openSession() (grpcserver.Session, error) {
 		return nil, apierror.ErrRedirect
 	}
 	local := s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}})
-	if serving.IsClientV3(c.ctx) {
-		local.stream.MarkClientV3()
-	}
 	if c.watchStream = local.stream; c.isResumedByCaller() && c.pinTime == nil {
 		return local, nil
 	}

@@ -43,6 +43,8 @@ type watchAuthorizer interface {
 	recheckWatch(keys keyrange.Range) error
 	// hasAuthChanged reports whether permissions may differ from its last call.
 	hasAuthChanged() bool
+	// getUserName returns the user of the last checkWatch, or "" without auth.
+	getUserName() string
 }
 
 // watchService has what all watch sessions share.
@@ -73,8 +75,9 @@ type watchSession struct {
 	// response belongs to SendResponses.
 	response borrowedMessage
 
-	requestCount  int
-	confirmations authConfirmations
+	requestCount          int
+	confirmations         authConfirmations
+	hasFetchedIdleRecords bool
 	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
 	hasSent      sync.Cond
 	backlogMutex sync.Mutex
@@ -87,6 +90,9 @@ type watchSession struct {
 func (s *watchService) newSession(hub *watch.Hub, call sessionCall, authorizer watchAuthorizer) *watchSession {
 	w := &watchSession{service: s, call: call, stream: hub.NewStream(call), authorizer: authorizer}
 	w.hasSent.L = &w.backlogMutex
+	if serving.IsClientV3(call.Context()) {
+		w.stream.MarkClientV3()
+	}
 	return w
 }
 
@@ -109,9 +115,7 @@ func (w *watchSession) sendQueued() error {
 			return err
 		}
 	}
-	// clientv3 gets the revision at which to resume. Other clients do not expect
-	// progress that they did not request: Node's etcd3 throws an uncaught exception.
-	// A proxy passes it on after errNeedsLogin.
+	// A proxy ends its clientv3's stream after errNeedsLogin.
 	needsLogin := errors.Is(w.call.GetCause(), rpctypes.ErrGRPCInvalidAuthToken)
 	if serving.IsClientV3(w.call.Context()) || needsLogin {
 		// After the reconnection, clientv3 could deadlock on two rejections in a row.
@@ -308,6 +312,12 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool)
 	}
 	if request.ProgressNotify {
 		w.needsIdleTimer.Store(true)
+	}
+	w.stream.SetUser(w.authorizer.getUserName())
+	// The client has ended its previous stream before this one, so one fetch finds all records of that stream.
+	if c, isMemberCall := w.call.(*call); isMemberCall && !w.hasFetchedIdleRecords && w.stream.LacksIdleRecord(request) {
+		w.hasFetchedIdleRecords = true
+		c.server.idleExchange.fetchFromPeers(c.ctx)
 	}
 	if mayWait {
 		return w.stream.TryCreate(request)

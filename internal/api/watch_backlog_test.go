@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 
@@ -14,9 +15,10 @@ import (
 // yieldingCall lets the receiving side run during each SendMsg.
 type yieldingCall struct{ sessionCall }
 
-func (yieldingCall) Wake()           {}
-func (yieldingCall) Flush()          {}
-func (yieldingCall) GetCause() error { return nil }
+func (yieldingCall) Context() context.Context { return context.Background() }
+func (yieldingCall) Wake()                    {}
+func (yieldingCall) Flush()                   {}
+func (yieldingCall) GetCause() error          { return nil }
 
 func (yieldingCall) SendMsg(any) error {
 	synctest.Wait()

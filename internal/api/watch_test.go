@@ -52,6 +52,8 @@ type watchTestStream struct {
 
 func (s *watchTestStream) hasAuthChanged() bool { return s.hasChanged.Swap(false) }
 
+func (*watchTestStream) getUserName() string { return "" }
+
 func (s *watchTestStream) recheckWatch(keys keyrange.Range) error { return s.checkWatch(keys) }
 
 func (s *watchTestStream) checkWatch(keys keyrange.Range) error {
@@ -273,14 +275,15 @@ func TestWatchNotifiesIdleWatchRepeatedly(t *testing.T) {
 	}
 }
 
-func TestWatchSendsProgressBeforeUnavailable(t *testing.T) {
+func TestOnlyAWatchWithProgressNotifyGetsProgressBeforeUnavailable(t *testing.T) {
 	f := newWatchFixture(t, watch.Config{})
 	stream := f.openStream()
 	f.create(stream, &pb.WatchCreateRequest{Key: []byte("a")})
+	f.create(stream, &pb.WatchCreateRequest{Key: []byte("a"), ProgressNotify: true})
 	f.write("other", []byte("1"))
 	(<-f.sessions).cancel(apierror.ErrRedirect)
-	if response := f.receive(stream); response.WatchId != -1 || response.Header.Revision != 2 {
-		t.Errorf("response=%v, expected progress at revision 2", response)
+	if response := f.receive(stream); response.WatchId != 1 || response.Header.Revision != 2 {
+		t.Errorf("response=%v, expected progress of watch 1 at revision 2", response)
 	}
 	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("err=%v, expected Unavailable", err)

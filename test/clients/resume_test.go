@@ -77,6 +77,12 @@ func (p *watchProcess) waitForValue(t *testing.T, key, value string) (values []s
 	return values
 }
 
+func (p *watchProcess) listProgress() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.values["progress"])
+}
+
 // resumeFixture has one watchProcess of each release, which watch the keys "busy" and "idle".
 type resumeFixture struct {
 	t         *testing.T
@@ -105,7 +111,7 @@ func (f *resumeFixture) putKey(key string) (revision int64) {
 	return response.Header.Revision
 }
 
-// deliverEvent writes key, and requires that every client gets each of its values once.
+// deliverEvent writes key, and requires that every client gets each of its values once, and no progress.
 func (f *resumeFixture) deliverEvent(key string) (revision int64) {
 	f.t.Helper()
 	revision = f.putKey(key)
@@ -113,6 +119,9 @@ func (f *resumeFixture) deliverEvent(key string) (revision int64) {
 	for _, process := range f.processes {
 		if actual := process.waitForValue(f.t, key, expected[len(expected)-1]); !slices.Equal(actual, expected) {
 			f.t.Errorf("client %s received the values %v for key %q, expected %v", process.release, actual, key, expected)
+		}
+		if revisions := process.listProgress(); len(revisions) > 0 {
+			f.t.Errorf("client %s received progress at the revisions %v, which it did not request", process.release, revisions)
 		}
 	}
 	return revision

@@ -18,7 +18,7 @@ func TestRelayGetsProgressDespiteAFutureWatch(t *testing.T) {
 	stream, _ := openWatch(ctx, dialWithoutRetries(t, member), &pb.WatchCreateRequest{Key: []byte("future"), StartRevision: 1000})
 	revision := requireValue(cluster.NewClient(member).Put(ctx, "other", "")).Header.Revision
 
-	relay := watchrelay.New(watchrelay.Config{Handover: resume.Handover{Watches: []*pb.WatchCreateRequest{{StartRevision: 1000}}, Revision: revision}})
+	relay := watchrelay.New(watchrelay.Config{Handover: resume.Handover{Watches: []resume.Watch{{Request: &pb.WatchCreateRequest{StartRevision: 1000}}}, Revision: revision}})
 	harness.RequireNoError(t, relay.HandleResponse(requireValue(proto.Marshal(&pb.WatchResponse{Header: &pb.ResponseHeader{}, WatchId: 1, Created: true}))))
 	relay.TakeRequests()
 	relay.RequestProgress()

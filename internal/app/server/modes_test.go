@@ -156,7 +156,7 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 	t.Error("the watch ended during the recovery")
 }
 
-func TestClientV3GetsProgressBeforeItsWatchEnds(t *testing.T) {
+func TestClientV3GetsOnlyRequestedProgressBeforeItsWatchEnds(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 3, smallBufferFlag)
 	leader, followers := findLeader(members)
@@ -165,8 +165,11 @@ func TestClientV3GetsProgressBeforeItsWatchEnds(t *testing.T) {
 	assertWatchEnd := func(cause string, endWatches func()) {
 		stream := requireValue(pb.NewWatchClient(newClient(hung).ActiveConnection()).Watch(newContext(t)))
 		servingID = createWatch(t, stream, &pb.WatchCreateRequest{Key: []byte("a")}).Header.MemberId
+		notifiedID := createWatch(t, stream, &pb.WatchCreateRequest{Key: []byte("a"), ProgressNotify: true}).WatchId
 		endWatches()
-		assertError(t, "progress at the "+cause, getError(stream.Recv()), nil)
+		if response, err := stream.Recv(); err != nil || response.WatchId != notifiedID {
+			t.Errorf("%s: response=%v and err=%v, expected progress for watch %d", cause, response, err, notifiedID)
+		}
 		if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
 			t.Errorf("%s: the watch returned %v, expected Unavailable", cause, err)
 		}

@@ -12,7 +12,7 @@ import (
 func TestRelayAnswersAProgressRequestOfTheHandover(t *testing.T) {
 	r, revisions := &steppedRelay{t: t}, []int64(nil)
 	r.Relay = New(Config{
-		Handover: resume.Handover{Watches: []*pb.WatchCreateRequest{{StartRevision: 2}}, Revision: 3, ProgressCount: 1, MinProgressRevision: 5},
+		Handover: resume.Handover{Watches: []resume.Watch{{Request: &pb.WatchCreateRequest{StartRevision: 2}}}, Revision: 3, ProgressCount: 1, MinProgressRevision: 5},
 		Send: decodeBefore(func(response *pb.WatchResponse) error {
 			revisions = append(revisions, response.Header.Revision)
 			return nil

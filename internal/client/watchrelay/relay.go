@@ -120,8 +120,11 @@ func New(config Config) *Relay {
 		header: &pb.ResponseHeader{Revision: handover.Revision}, sentRevision: handover.Revision, isProgressSplit: handover.IsProgressSplit,
 		progressCount: handover.ProgressCount, minProgressRevision: handover.MinProgressRevision, seenRevision: handover.MinProgressRevision,
 	}
-	for _, request := range handover.Watches {
-		r.watches[request.WatchId] = &watch{request: request, id: request.WatchId, nextRevision: request.StartRevision}
+	for _, w := range handover.Watches {
+		r.watches[w.Request.WatchId] = &watch{
+			request: w.Request, id: w.Request.WatchId, nextRevision: w.Request.StartRevision,
+			isClientV3: w.IdleRevision != 0, idleRevision: w.IdleRevision, hasEarlierEvent: w.HasEarlierEvent,
+		}
 	}
 	r.Restart()
 	return r
@@ -134,14 +137,14 @@ func (r *Relay) Close() {
 	}
 }
 
-// SendFinalProgress tells clientv3 where to resume each idle watch. As watch.Stream.Finish
-// explains, a watch gets no progress at the revision of its last event.
+// SendFinalProgress sends clientv3 the progress that watch.Stream.Finish would.
 func (r *Relay) SendFinalProgress() error {
 	for _, w := range r.active {
 		r.applyProgress(w)
 	}
 	for _, w := range r.watches {
-		if revision := w.nextRevision - 1; r.fragmented == nil && !w.isCompacted && revision > w.lastEventRevision && revision >= w.request.StartRevision {
+		needsProgress := !w.isCompacted && (w.request.ProgressNotify || w.hasEarlierEvent && w.lastEventRevision == 0)
+		if revision := w.nextRevision - 1; needsProgress && r.fragmented == nil && revision > w.lastEventRevision && revision >= w.request.StartRevision {
 			header := proto.CloneOf(r.header)
 			header.Revision = revision
 			if err := r.sendResponse(&pb.WatchResponse{Header: header, WatchId: w.id}, nil); err != nil {
@@ -268,11 +271,12 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 	r.allowsEarlyProgress = AllowsEarlyProgress(data)
 	switch cancel := request.GetCancelRequest(); {
 	case request.GetCreateRequest() != nil:
-		// The client may be another Relay, whose resume.MarkField decodeMessage has discarded.
+		// The client may be another Relay, whose extensions decodeMessage has discarded.
 		if wire.FindField(data, createRequestField, resume.MarkField).Varint != 0 {
 			resume.Mark(request.GetCreateRequest())
 		}
-		return r.createWatch(&watch{request: request.GetCreateRequest()})
+		idle := wire.FindField(data, createRequestField, resume.IdleRevisionField)
+		return r.createWatch(&watch{request: request.GetCreateRequest(), isClientV3: r.config.IsClientV3 || idle.Number != 0, idleRevision: int64(idle.Varint)})
 	case len(r.pending) > 0:
 		// The request may concern a watch that an earlier one creates.
 		return false, nil
@@ -320,7 +324,7 @@ func (r *Relay) HandleResponse(data []byte) error {
 	}
 	switch w := r.active[response.WatchId]; {
 	case response.Created:
-		return r.handleCreation(response)
+		return r.handleCreation(response, wire.FindField(head, resume.IdleCreationField).Varint != 0)
 	case response.WatchId == noWatchID:
 		return r.handleProgress(response)
 	case w != nil:
@@ -359,7 +363,7 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 	return r.sendResponse(response, events)
 }
 
-func (r *Relay) handleCreation(response *pb.WatchResponse) error {
+func (r *Relay) handleCreation(response *pb.WatchResponse, isIdleCreation bool) error {
 	if len(r.pending) == 0 {
 		return errUnexpectedResponse
 	}
@@ -379,7 +383,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 	}
 	switch {
 	case len(r.creating) > 0 && r.creating[0] == w:
-		return r.finishCreation(takeFirst(&r.creating), response)
+		return r.finishCreation(takeFirst(&r.creating), response, isIdleCreation)
 	case !response.Canceled:
 		return nil
 	case response.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error():
@@ -391,7 +395,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse) error {
 }
 
 // finishCreation assigns the ID that etcd would to w, and answers the client.
-func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse) error {
+func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse, isIdleCreation bool) error {
 	switch w.id = w.request.WatchId; {
 	case response.Canceled:
 		r.releaseWatch(w)
@@ -407,9 +411,7 @@ func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse) error {
 		r.releaseWatch(w)
 		return r.sendRejection(reasonDuplicateID)
 	}
-	if w.nextRevision = w.request.StartRevision; w.nextRevision == 0 {
-		w.nextRevision = response.Header.Revision + 1
-	}
+	w.recordCreation(response.Header.Revision, isIdleCreation)
 	r.watches[w.id], r.sentRevision, response.WatchId = w, max(r.sentRevision, response.Header.Revision), w.id
 	return r.sendResponse(response, nil)
 }

@@ -109,7 +109,7 @@ func TestUpstreamFailuresCauseNoGapOrDuplicate(t *testing.T) {
 			random, eventCounts := rand.New(rand.NewPCG(seed, 0)), make([]int64, 3)
 			var handover resume.Handover
 			for id := range eventCounts {
-				handover.Watches = append(handover.Watches, &pb.WatchCreateRequest{WatchId: int64(id), StartRevision: 1})
+				handover.Watches = append(handover.Watches, resume.Watch{Request: &pb.WatchCreateRequest{WatchId: int64(id), StartRevision: 1}})
 			}
 			var previous *pb.WatchResponse
 			relay := newDecodingDriver(handover, func(response *pb.WatchResponse) error {

@@ -1,6 +1,8 @@
 package watchrelay
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +21,8 @@ type watch struct {
 	deliveredCount, receivedCount int
 	// lastEventRevision is that of the last event that the relay has delivered.
 	lastEventRevision int64
+	// idleRevision is the lowest revision at which clientv3 can resume the watch before lastEventRevision is set.
+	idleRevision int64
 	// minStartRevision follows a revision that an upstream could not serve.
 	minStartRevision int64
 	// upstreamStartRevision is the StartRevision of the upstream's copy.
@@ -26,6 +30,8 @@ type watch struct {
 	// startsEarly is set while the upstream's copy starts at nextRevision-1.
 	startsEarly bool
 	isCompacted bool
+	// isClientV3 makes the members keep idle records of the watch. hasEarlierEvent is that of resume.Watch, until the first event.
+	isClientV3, hasEarlierEvent bool
 	// isReserved is set if the Budget pays for the watch.
 	isReserved bool
 }
@@ -50,8 +56,29 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 		w.startsEarly = request.StartRevision < w.nextRevision
 		resume.Mark(request)
 	}
+	if w.isClientV3 {
+		resume.SetIdleRevision(request, w.getIdleRevision())
+	}
 	w.upstreamStartRevision = request.StartRevision
 	return request
+}
+
+// getIdleRevision returns the revision from which the watch has had no event. It never follows a partly delivered one.
+func (w *watch) getIdleRevision() int64 {
+	if w.lastEventRevision == 0 {
+		return w.idleRevision
+	}
+	return min(w.lastEventRevision+1, w.nextRevision)
+}
+
+// recordCreation sets the position of a watch whose "created" response has createdRevision.
+func (w *watch) recordCreation(createdRevision int64, isIdleCreation bool) {
+	w.nextRevision = cmp.Or(w.request.StartRevision, createdRevision+1)
+	w.hasEarlierEvent = w.request.StartRevision == 0 && !isIdleCreation
+	if isIdleCreation {
+		w.idleRevision = createdRevision
+	}
+	w.idleRevision = cmp.Or(w.idleRevision, w.nextRevision)
 }
 
 // filterEvents returns the encoded events that are not delivered yet. The last one is at nextRevision.

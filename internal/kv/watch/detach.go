@@ -33,7 +33,9 @@ func (s *Stream) Detach() resume.Handover {
 		if w.skipsDeletes {
 			request.Filters = append(request.Filters, pb.WatchCreateRequest_NODELETE)
 		}
-		handover.Watches = append(handover.Watches, request)
+		handover.Watches = append(handover.Watches, resume.Watch{
+			Request: request, IdleRevision: w.getIdleRevision(), HasEarlierEvent: w.hasEarlierEvent && w.lastRevision == 0,
+		})
 	}
 	return handover
 }

@@ -17,8 +17,8 @@ func TestDetachReturnsTheFirstUndeliveredRevisions(t *testing.T) {
 	}
 	handover := stream.Detach()
 	var revisions []int64
-	for _, request := range handover.Watches {
-		revisions = append(revisions, request.StartRevision)
+	for _, w := range handover.Watches {
+		revisions = append(revisions, w.Request.StartRevision)
 	}
 	if expected := []int64{4, 2, 9, 5}; !slices.Equal(revisions, expected) || handover.NextID != 4 {
 		t.Errorf("start revisions %v and NextID=%d, expected %v and 4", revisions, handover.NextID, expected)

@@ -1,8 +1,9 @@
 package watch
 
-// FinishWithoutBacklog is Finish for a client that gets the queued events sooner from another member. It
-// discards them if they are larger than one progress response for each watch, which the client gets instead.
+// FinishWithoutBacklog is Finish for a client that gets the queued events sooner from another member.
+// It discards them if they are larger than the responses with which that member would resume the watches.
 func (s *Stream) FinishWithoutBacklog() {
+	s.recordIdleWatches(0)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	backlog, byteCount := s.findDiscardableBacklog()
@@ -12,19 +13,16 @@ func (s *Stream) FinishWithoutBacklog() {
 	}
 	hasDiscardedEvents := map[*watcher]bool{}
 	for i := range backlog {
-		response, replacement := &backlog[i], queuedResponse{kind: kindDiscarded}
+		response := &backlog[i]
 		if w := response.watcher; response.kind == kindEvents && !hasDiscardedEvents[w] {
-			// firstRevision-1 may be the "created" revision, whose change clientv3 up to 3.5.7 would get after progress there.
-			if w.startRevision == 0 && response.previousRevision == 0 && response.firstRevision <= w.nextRevision {
+			// Only this response keeps clientv3 from resuming at the "created" revision.
+			if w.hasEarlierEvent && response.previousRevision == 0 {
 				continue
 			}
 			hasDiscardedEvents[w] = true
-			// Otherwise the client resumes at firstRevision anyway, and clientv3 up to 3.5.7 would resume before it.
-			if response.firstRevision > max(w.startRevision, response.previousRevision+1) {
-				replacement = queuedResponse{kind: kindProgress, watchID: w.id, revision: response.firstRevision - 1}
-			}
+			s.recordIdleInterval(w, response.previousRevision, response.firstRevision-1)
 		}
-		s.replaceResponse(response, replacement)
+		s.replaceResponse(response, queuedResponse{kind: kindDiscarded})
 	}
 	s.publishQueue(wakeNone)
 	s.finishExcept(hasDiscardedEvents)

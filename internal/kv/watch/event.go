@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // eventsField is the number of WatchResponse.events.
@@ -110,6 +111,10 @@ func (r *queuedResponse) encode(isFragment bool, fillHeader func(*pb.ResponseHea
 	envelope.WatchId, envelope.CancelReason, envelope.Fragment = r.watchID, strings.ToValidUTF8(r.reason, "?"), isFragment
 	envelope.Created = r.kind == kindCreated || r.kind == kindRejected
 	envelope.Canceled = r.kind == kindRejected || r.kind == kindCanceled || r.kind == kindCompacted
+	if r.isIdleCreation {
+		resume.SetIdleCreation(envelope)
+		defer envelope.ProtoReflect().SetUnknown(nil)
+	}
 	fillHeader(envelope.Header)
 	size := proto.Size(envelope)
 	for _, e := range r.getEvents() {

@@ -26,6 +26,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // Defaults of Config.
@@ -67,6 +68,8 @@ type Config struct {
 	// mvcc.ErrHistoryUnavailable or a *mvcc.ValueError, and tries again after an
 	// error. A stream's sender calls it for unloaded events. It may be nil.
 	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
+	// ProcessID is random. It tells peers that the idle records are those of a new process.
+	ProcessID uint64
 
 	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream
 	// and for all streams. The total counts a shared event once. A stream can exceed
@@ -141,6 +144,11 @@ type Hub struct {
 	replayNeeded        chan struct{}
 	hasReleasedRevision atomic.Bool
 
+	idleRecords *resume.Records
+	// RecordIdleWatches has work if isRecordingDue is set, or recordedCompaction is not the compact revision.
+	recordedCompaction atomic.Int64
+	isRecordingDue     atomic.Bool
+
 	unloader unloader
 	pieces   pieceCache
 
@@ -161,6 +169,7 @@ func NewHub(config Config) *Hub {
 	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
 	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
 	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
+	h.idleRecords = resume.NewRecords(config.ProcessID, config.MaxWatcherBytes/recordShareDivisor/resume.RecordBytes)
 	h.live.buckets, h.pieces.reads = &h.buckets, newStepSemaphore(func() {})
 	h.advanceRevision(config.Source.Revision())
 	return h

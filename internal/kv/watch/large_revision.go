@@ -35,16 +35,6 @@ func (h *Hub) readChanges(query mvcc.ChangeQuery) (historyPage, error) {
 	return historyPage{events: events, nextRevision: next}, err
 }
 
-// hasHistory reports whether the store still has the changes of revision, which may be compacted.
-func (h *Hub) hasHistory(revision int64) bool {
-	_, _, err := h.config.Source.ReadChanges(mvcc.ChangeQuery{
-		FromRevision: revision, ToRevision: revision, Select: selectNothing, MaxChanges: 1, MaxBytes: 1, Sequence: new(uint32), IncludesCompacted: true,
-	})
-	return err == nil
-}
-
-func selectNothing([]byte) (isSelected, needsPrevious bool) { return false, false }
-
 // matchRevision returns the buckets of watched that contain a key that revision changes.
 func (h *Hub) matchRevision(storage *stepStorage, watched *index, revision int64) (buckets []bucketID, err error) {
 	isMatched := map[bucketID]bool{}
@@ -126,8 +116,8 @@ func (s *Stream) enqueueUnloaded(w *watcher, revision int64, retained *retainedR
 	w.hasEvents, w.lastRevision = true, revision
 }
 
-// undoEmptyResponse records that the first response has no event. It returns true if Finish has already
-// taken that response for an event, and may therefore have omitted the progress that clientv3 needs.
+// undoEmptyResponse records that the first response has no event. If Finish has taken that response
+// for an event, it adds the missing idle record, and reports whether the final progress is missing too.
 func (s *Stream) undoEmptyResponse() (needsProgress bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -138,7 +128,11 @@ func (s *Stream) undoEmptyResponse() (needsProgress bool) {
 	} else if index := slices.IndexFunc(responses, func(r queuedResponse) bool { return r.watcher == w && r.previousRevision == empty.revision }); index >= 0 {
 		responses[index].previousRevision = empty.previousRevision
 	}
-	return s.isFinished && s.progress.isClientV3 && w.state != stateEnded
+	if !s.isFinished || w.state == stateEnded {
+		return false
+	}
+	s.recordIdleInterval(w, empty.previousRevision, empty.revision)
+	return s.needsFinalProgress(w)
 }
 
 func (h *Hub) releaseRetained(retained *retainedRevision) {

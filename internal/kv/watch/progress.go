@@ -158,44 +158,30 @@ func (s *Stream) NotifyIdle() {
 	}
 }
 
-// Finish queues the progress from which the client can resume on another member.
-// The stream queues nothing afterwards, and Next returns what remains.
-//
-// A watch gets no progress at the revision of its last event. clientv3 up to 3.5.7
-// resumes at a progress revision, not after it, and would get that event again.
+// Finish prepares clientv3 to resume the stream on another member. The stream queues nothing afterwards,
+// and Next returns what remains. A program receives each progress response, so most watches get an idle record instead.
 func (s *Stream) Finish() {
+	s.recordIdleWatches(0)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.finishExcept(nil)
 }
 
-// finishExcept is Finish without progress for the watchers in excluded. The caller holds mutex.
+// finishExcept queues the final progress, except for the watchers in excluded. The caller holds mutex.
+//
+// A watch gets no progress at the revision of its last event. clientv3 up to 3.5.7
+// resumes at a progress revision, not after it, and would get that event again.
 func (s *Stream) finishExcept(excluded map[*watcher]bool) {
-	revision := s.getLiveRevision()
-	if len(excluded) == 0 && s.activeCount > 0 && s.laggingCount == 0 &&
-		revision >= s.progress.minRevision && !s.startsAfter(revision) && !s.hasEventAt(revision) {
-		s.enqueueStreamProgress(revision)
-	} else {
-		for _, w := range s.listWatchers(func(w *watcher) bool { return w.state != stateEnded && w.lastRevision < revision && !excluded[w] }) {
-			switch {
-			case w.state == stateLive && w.startRevision <= revision:
-				s.enqueueProgress(w, max(revision, w.nextRevision-1))
-			case w.startRevision == 0 && w.lastRevision == 0:
-				// With nothing received, clientv3 would resume at the "created"
-				// revision and see a change that is older than the watch.
-				s.enqueueProgress(w, w.nextRevision-1)
-			}
+	for _, w := range s.listWatchers(func(w *watcher) bool { return s.needsFinalProgress(w) && !excluded[w] }) {
+		if revision := s.getQueuedRevision(w); revision > w.lastRevision && revision >= w.startRevision {
+			s.enqueueProgress(w, revision)
 		}
 	}
 	s.isFinished = true
 }
 
-// hasEventAt reports whether a watcher's last event is at revision. The caller holds mutex.
-func (s *Stream) hasEventAt(revision int64) bool {
-	for w := range s.watchers.iterate(s.hub) {
-		if w.lastRevision == revision {
-			return true
-		}
-	}
-	return false
+// needsFinalProgress reports whether w has asked for progress, or would otherwise get an event
+// from before its creation. A relay decides that for its own client. The caller holds mutex.
+func (s *Stream) needsFinalProgress(w *watcher) bool {
+	return s.progress.isClientV3 && w.state != stateEnded && (w.notifiesIdle || w.hasEarlierEvent && w.lastRevision == 0)
 }

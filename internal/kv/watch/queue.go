@@ -49,7 +49,9 @@ type queuedResponse struct {
 	isPartial bool
 	// ownsWatcher is true in the last response of a canceled watch.
 	ownsWatcher bool
-	watchID     int64
+	// isIdleCreation adds resume.IdleCreationField to a "created" response.
+	isIdleCreation bool
+	watchID        int64
 	// revision is that of the header, or the compact revision for kindCompacted.
 	revision int64
 	// previousRevision is that of the watch's event before this response, or 0.

@@ -48,9 +48,10 @@ func TestRevokeReplacesEventsOfEveryWatchByOneCancellation(t *testing.T) {
 			func(source *fakeSource, stream *Stream) {
 				source.write(testValue, "public")
 				stream.hub.Dispatch()
+				stream.MarkClientV3()
 				stream.Finish()
 			},
-			[]string{"-1@3"},
+			nil,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,8 +73,8 @@ func TestRevokeReplacesEventsOfEveryWatchByOneCancellation(t *testing.T) {
 func TestFinishSendsNoStreamProgressAfterARevocation(t *testing.T) {
 	source, stream := newTestStream(Config{})
 	stream.MarkClientV3()
-	stream.Create(newRequest("a", 0))
-	stream.Create(newRequest("b", 0))
+	stream.Create(newNotifiedRequest("a", 0))
+	stream.Create(newNotifiedRequest("b", 0))
 	source.write(testValue, "c")
 	receiveAll(t, stream)
 	stream.Revoke(func(keys keyrange.Range) error {

@@ -7,7 +7,7 @@ func newClientV3Stream(t *testing.T) (*fakeSource, *Stream) {
 	source, stream := newTestStream(Config{})
 	stream.MarkClientV3()
 	for _, key := range []string{"secret", "a", "b"} {
-		stream.Create(newRequest(key, 0))
+		stream.Create(newNotifiedRequest(key, 0))
 	}
 	source.write(testValue, "c")
 	receiveAll(t, stream)
@@ -66,15 +66,4 @@ func TestEventWaitsForOnlyOneSplitAnswer(t *testing.T) {
 	source.write(testValue, "a")
 	runSteps(t, stream.hub)
 	expectResponses(t, stream, "1@2", "2@2", "1@3 PUT:a@3", "1@3", "2@3", "1@3", "2@3")
-}
-
-func TestFinalProgressOfClientV3IsSplitAfterARequestedCancellation(t *testing.T) {
-	_, stream := newClientV3Stream(t)
-	stream.Cancel(0)
-	stream.Finish()
-	expectResponses(t, stream, "0@2 canceled()", "1@2", "2@2")
-
-	_, stream = newClientV3Stream(t)
-	stream.Finish()
-	expectResponses(t, stream, "-1@2")
 }

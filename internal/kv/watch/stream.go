@@ -47,6 +47,8 @@ type Stream struct {
 	// watchers keeps a compacted watcher until the client cancels it, as etcd does.
 	watchers watcherSet
 	nextID   int64
+	// user is the argument of SetUser.
+	user string
 	// activeCount counts the watchers that have not ended, lagging ones included.
 	activeCount, laggingCount int
 	queue                     responseQueue
@@ -128,8 +130,9 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	if !hasMemory {
 		return false
 	}
+	firstRevision, isCompacted, _ := s.findFirstRevision(request)
 	// A watch that resumes does not enter the live index yet.
-	if request.StartRevision > 0 && request.StartRevision <= h.revision.Load() {
+	if firstRevision > 0 && firstRevision <= h.revision.Load() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 	} else {
@@ -156,15 +159,13 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	w.usesReserve = usesReserve
 	s.addWatcherBytes(getWatcherBytes(keys), usesReserve)
 	h.watcherCount.Add(1)
-	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision})
+	isIdleCreation := s.beginIdleInterval(w, request, revision)
+	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision, isIdleCreation: isIdleCreation})
 	s.progress.observeCreation(w, revision)
 
-	if w.startRevision == 0 {
-		w.nextRevision = revision + 1
-	}
-	// A watch that continues an earlier one may read compacted history, as that one could.
-	compactRevision, isResumed := h.config.Source.CompactRevision(), w.startRevision == 0 || resume.IsMarked(request)
-	w.startsAtCompaction = w.startRevision == compactRevision && !isResumed
+	w.nextRevision = cmp.Or(firstRevision, revision+1)
+	compactRevision := h.config.Source.CompactRevision()
+	w.startsAtCompaction = w.startRevision == compactRevision && !resume.IsMarked(request)
 	if w.nextRevision > h.revision.Load() {
 		h.insertLive(w, keys)
 	} else {
@@ -172,7 +173,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 		s.markLagging(w)
 		s.addWaiting(w)
 	}
-	if w.nextRevision < compactRevision && !(isResumed && h.hasHistory(w.nextRevision)) {
+	if isCompacted {
 		s.endCompacted(w, compactRevision)
 	}
 	return true
@@ -246,6 +247,7 @@ func (s *Stream) endWatcher(w *watcher) {
 // Close releases the stream's watches and queue. It may be called again.
 func (s *Stream) Close() {
 	h := s.hub
+	s.recordIdleWatches(0)
 	s.lockWithHub()
 	defer s.unlockWithHub()
 	if s.isClosed {

@@ -139,22 +139,6 @@ func TestNotifyIdleSkipsWatchesWithEvents(t *testing.T) {
 	expectResponses(t, stream, "0@1 created", "1@1 created", "2@1 created", "0@2 PUT:a@2", "1@2", "0@2", "1@2")
 }
 
-func TestFinishSendsResumeRevisions(t *testing.T) {
-	source, stream := newTestStream(Config{})
-	stream.Create(newRequest("a", 0))
-	source.write(testValue, "b")
-	runSteps(t, stream.hub)
-	mixed := stream.hub.NewStream(nil)
-	mixed.Create(newRequest("a", 0))
-	mixed.Create(newRequest("b", 2))
-	mixed.Create(newRequest("c", 9))
-	stream.Finish()
-	mixed.Finish()
-	source.write(testValue, "a")
-	expectResponses(t, stream, "0@1 created", "-1@2")
-	expectResponses(t, mixed, "0@2 created", "1@2 created", "2@2 created", "0@2")
-}
-
 func TestRevokeDiscardsQueuedEvents(t *testing.T) {
 	source, stream := newTestStream(Config{})
 	stream.Create(newRequest("public", 0))

@@ -4,12 +4,9 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestPausedClientResumesIdleWatchesAfterCancellation(t *testing.T) {
-	knownbug.ExpectFailure(t, 791, "idle watches ended as compacted")
 	checkPausedClientResumesIdleWatches(t, true)
 }
 
@@ -25,7 +22,7 @@ func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool) {
 	stream.MarkClientV3()
 	resumeRevisions := make([]int64, watchCount)
 	for id := range resumeRevisions {
-		stream.Create(newRequest("idle", 0))
+		stream.Create(newNotifiedRequest("idle", 0))
 		resumeRevisions[id] = receiveAll(t, stream)[0].Header.Revision
 	}
 	stream.Create(newRequest("temporary", 0))
@@ -53,7 +50,7 @@ func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool) {
 	}
 	stream.Close()
 
-	resumedStream, compactedCount := stream.hub.NewStream(nil), 0
+	resumedStream, compactedCount := newClientV3StreamOf(stream.hub), 0
 	for _, revision := range resumeRevisions {
 		resumedStream.Create(newRequest("idle", revision))
 		for _, response := range receiveAll(t, resumedStream) {

@@ -47,6 +47,7 @@ type watcherID uint32
 // watcher's state, nextRevision and bucket change only under Hub.mutex as well.
 type watcher struct {
 	eventFilter
+	idleState
 	id int64
 	// lastSequence is the queue sequence number of the last response with events.
 	lastSequence uint64
@@ -65,6 +66,9 @@ type watcher struct {
 	allowsFragments, notifiesIdle, hasEvents bool
 	// usesReserve means that Hub.reserveBytes counts the watcher.
 	usesReserve bool
+	// hasEarlierEvent means that the "created" revision may have a matching change. clientv3
+	// would get it if it resumed the watch before any other response (bug 692).
+	hasEarlierEvent bool
 }
 
 // eventFilter selects the events of a watcher among those of its range.
@@ -110,13 +114,17 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 	w := s.hub.getWatcher(row)
 	*w = watcher{
 		row: row, streamIndex: s.hubIndex, id: id, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify,
-		eventFilter: eventFilter{
-			startRevision: request.StartRevision, nextRevision: request.StartRevision, needsPrevious: request.PrevKv,
-			skipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
-			skipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
-		},
+		eventFilter: newEventFilter(request),
 	}
 	return w
+}
+
+func newEventFilter(request *pb.WatchCreateRequest) eventFilter {
+	return eventFilter{
+		startRevision: request.StartRevision, needsPrevious: request.PrevKv,
+		skipsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
+		skipsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+	}
 }
 
 // releaseWatcher frees the row of w, which is in no index, set or queue. The caller holds mutex.

@@ -97,7 +97,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.machine.Store().SetTimedValues(n.newTimedValues())
 	n.hub = watch.NewHub(watch.Config{
 		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
-		MaxTotalBytes: m.config.MaxWatchQueueBytes, MaxWatcherBytes: m.config.MaxWatcherBytes,
+		MaxTotalBytes: m.config.MaxWatchQueueBytes, MaxWatcherBytes: m.config.MaxWatcherBytes, ProcessID: rand.Uint64(),
 	})
 	return n
 }

@@ -139,6 +139,8 @@ const (
 	ServiceCensus
 	// ServiceTokens carries the extensions of simple tokens.
 	ServiceTokens
+	// ServiceIdleWatches carries the records from which idle watches resume after a compaction.
+	ServiceIdleWatches
 )
 
 // Mode says which protocols a link can use.

@@ -4,12 +4,20 @@ package resume
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
-// MarkField extends WatchCreateRequest. etcd ignores it.
-const MarkField = 1000
+// These fields extend etcd's messages between a relay and a member.
+const (
+	// MarkField and IdleRevisionField extend WatchCreateRequest.
+	MarkField         = 1000
+	IdleRevisionField = 1001
+	// IdleCreationField extends a "created" response to a request with IdleRevisionField and without a start
+	// revision. It means that the revision of that response has no change that matches the watch.
+	IdleCreationField = 1001
+)
 
 // IsMarked reports whether a relay sent request to continue a watch that its client has already created.
 func IsMarked(request *pb.WatchCreateRequest) bool {
@@ -18,13 +26,44 @@ func IsMarked(request *pb.WatchCreateRequest) bool {
 
 // Mark makes IsMarked true for request.
 func Mark(request *pb.WatchCreateRequest) {
-	request.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, MarkField, protowire.VarintType), 1))
+	if !IsMarked(request) {
+		appendField(request, MarkField, 1)
+	}
+}
+
+// SetIdleRevision states that request is for clientv3, and that no change matches the watch from idleRevision up to
+// its start revision. idleRevision is 0 for a new watch.
+func SetIdleRevision(request *pb.WatchCreateRequest, idleRevision int64) {
+	appendField(request, IdleRevisionField, idleRevision)
+}
+
+// GetIdleRevision returns the argument of SetIdleRevision.
+func GetIdleRevision(request *pb.WatchCreateRequest) (idleRevision int64, isSet bool) {
+	field := wire.FindField(request.ProtoReflect().GetUnknown(), IdleRevisionField)
+	return int64(field.Varint), field.Number != 0
+}
+
+// SetIdleCreation adds IdleCreationField to response.
+func SetIdleCreation(response *pb.WatchResponse) { appendField(response, IdleCreationField, 1) }
+
+func appendField(message proto.Message, number protowire.Number, value int64) {
+	fields := protowire.AppendTag(message.ProtoReflect().GetUnknown(), number, protowire.VarintType)
+	message.ProtoReflect().SetUnknown(protowire.AppendVarint(fields, uint64(value)))
+}
+
+// Watch is one watch of a Handover.
+type Watch struct {
+	// Request has the client's ID, and starts at the first undelivered revision.
+	Request *pb.WatchCreateRequest
+	// IdleRevision is the lowest revision at which clientv3 can resume the watch, or 0 for another client.
+	IdleRevision int64
+	// HasEarlierEvent means that clientv3 would resume the watch at an event from before its creation.
+	HasEarlierEvent bool
 }
 
 // Handover describes the watches that a client has created before a relay takes its stream.
 type Handover struct {
-	// Watches have the client's IDs, and start at their first undelivered revisions.
-	Watches []*pb.WatchCreateRequest
+	Watches []Watch
 	// NextID is the lowest ID that a new watch may be assigned.
 	NextID int64
 	// Revision is the highest revision of the events that were delivered.

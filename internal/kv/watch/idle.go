@@ -1,0 +1,187 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
+)
+
+// This file writes and reads the idle records of clientv3's watches, which package resume explains.
+
+const (
+	// recordShareDivisor limits the idle records to this fraction of Config.MaxWatcherBytes.
+	recordShareDivisor = 8
+	// maxCreationChanges bounds the changes of its "created" revision that a new watch examines.
+	maxCreationChanges = 256
+)
+
+// idleState is the part of a watcher that says where clientv3 would resume it. It is zero for other clients.
+type idleState struct {
+	// idleRevision is the lowest revision at which the client can resume before the watcher's first event.
+	idleRevision int64
+	// recordedRevision is the end of the watcher's latest idle record.
+	recordedRevision int64
+}
+
+// getIdleRevision returns the lowest revision at which clientv3 can resume w after its queued events, or 0 for another client.
+func (w *watcher) getIdleRevision() int64 {
+	if w.idleRevision == 0 {
+		return 0
+	}
+	return max(w.idleRevision, w.lastRevision+1)
+}
+
+// GetIdleRecords returns the records that the member must exchange with its peers.
+func (h *Hub) GetIdleRecords() *resume.Records { return h.idleRecords }
+
+// SetUser names the user whose idle records the stream's watches write and read.
+func (s *Stream) SetUser(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.user = name
+}
+
+// findFirstRevision returns the revision from which to serve request. That is its start revision, unless an idle record
+// covers a compacted one. isCompacted means that the watch must end, and acceptsRecord that another record could prevent it.
+func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted, acceptsRecord bool) {
+	revision, compactRevision := request.StartRevision, s.hub.config.Source.CompactRevision()
+	if revision <= 0 || revision >= compactRevision {
+		return revision, false, false
+	}
+	// A watch that continues an earlier one may read compacted history, as that one could.
+	isResumed := resume.IsMarked(request)
+	idleRevision, isRelayed := resume.GetIdleRevision(request)
+	s.mutex.Lock()
+	user, acceptsRecord := s.user, s.progress.isClientV3 || isRelayed
+	s.mutex.Unlock()
+	if acceptsRecord {
+		filter := newEventFilter(request)
+		key := resume.ComputeKey(user, GetRange(request), filter.skipsPuts, filter.skipsDeletes)
+		// A relay resumes one revision early, which may be that of the last event.
+		if throughRevision, isFound := s.hub.idleRecords.Find(key, max(revision, idleRevision)); isFound {
+			revision, isResumed = min(throughRevision, compactRevision-1)+1, true
+		}
+	}
+	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), acceptsRecord
+}
+
+// LacksIdleRecord reports whether the watch of request would end as compacted, which the records of a peer might prevent.
+func (s *Stream) LacksIdleRecord(request *pb.WatchCreateRequest) bool {
+	_, isCompacted, acceptsRecord := s.findFirstRevision(request)
+	return isCompacted && acceptsRecord
+}
+
+// beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision.
+// It reports whether a relay must learn that w has no earlier event. It requires the locks of TryCreate.
+func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, createdRevision int64) (isIdleCreation bool) {
+	idleRevision, isRelayed := resume.GetIdleRevision(request)
+	switch {
+	case !isRelayed && !s.progress.isClientV3:
+	case w.startRevision != 0:
+		w.idleRevision = cmp.Or(max(idleRevision, 0), w.startRevision)
+		if w.idleRevision < s.hub.config.Source.CompactRevision() {
+			s.hub.isRecordingDue.Store(true)
+		}
+	case s.hub.mayChangeRange(GetRange(request), createdRevision):
+		w.idleRevision, w.hasEarlierEvent = createdRevision+1, true
+	default:
+		w.idleRevision = createdRevision
+		return isRelayed
+	}
+	return false
+}
+
+// mayChangeRange returns false only if revision changes no key in keys. The caller holds mutex.
+func (h *Hub) mayChangeRange(keys keyrange.Range, revision int64) bool {
+	isChanged := false
+	query := h.buildQuery(&h.storage, func(key []byte) (isSelected, needsPrevious bool) {
+		isChanged = isChanged || keys.Contains(key)
+		return false, false
+	}, revision, revision)
+	query.MaxChanges, query.Sequence = maxCreationChanges, new(uint32)
+	_, nextRevision, err := h.config.Source.ReadChanges(query)
+	return isChanged || err != nil || nextRevision <= revision
+}
+
+// hasHistory reports whether the store still has the changes of revision, which may be compacted.
+func (h *Hub) hasHistory(revision int64) bool {
+	_, _, err := h.config.Source.ReadChanges(mvcc.ChangeQuery{
+		FromRevision: revision, ToRevision: revision, MaxChanges: 1, MaxBytes: 1, Sequence: new(uint32), IncludesCompacted: true,
+		Select: func([]byte) (isSelected, needsPrevious bool) { return false, false },
+	})
+	return err == nil
+}
+
+// RecordIdleWatches writes the idle records that a compaction or a resumed watch has made necessary since its last call.
+func (h *Hub) RecordIdleWatches() {
+	compactRevision := h.config.Source.CompactRevision()
+	isDue := h.isRecordingDue.Swap(false)
+	if h.recordedCompaction.Swap(compactRevision) == compactRevision && !isDue {
+		return
+	}
+	h.mutex.Lock()
+	streams := slices.Clone(h.streams)
+	h.mutex.Unlock()
+	for _, s := range streams {
+		if s != nil {
+			s.recordIdleWatches(compactRevision - 1)
+		}
+	}
+}
+
+// recordIdleWatches writes the missing idle records of the stream. It leaves those that
+// would end before minThroughRevision to a later Hub.RecordIdleWatches. The caller holds no lock.
+func (s *Stream) recordIdleWatches(minThroughRevision int64) {
+	compactRevision := s.hub.config.Source.CompactRevision()
+	for references := range slices.Chunk(s.listUnrecordedWatchers(compactRevision), maxLockedWatchers) {
+		s.mutex.Lock()
+		for _, reference := range references {
+			// A finished stream queues no events, so its watchers only seem idle.
+			w := s.resolveReference(reference)
+			if s.isFinished || w == nil || w.state == stateEnded {
+				continue
+			}
+			if throughRevision := s.getQueuedRevision(w); throughRevision >= minThroughRevision {
+				s.recordIdleInterval(w, w.lastRevision, throughRevision)
+			} else {
+				s.hub.isRecordingDue.Store(true)
+			}
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (s *Stream) listUnrecordedWatchers(compactRevision int64) (references []watcherReference) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for w := range s.watchers.iterate(s.hub) {
+		if w.idleRevision != 0 && max(w.getIdleRevision(), w.recordedRevision+1) < compactRevision {
+			references = append(references, s.hub.makeReference(w))
+		}
+	}
+	return references
+}
+
+// getQueuedRevision returns the revision up to which the events of w are queued. The caller holds mutex.
+func (s *Stream) getQueuedRevision(w *watcher) int64 {
+	if w.state == stateLive {
+		return max(s.getLiveRevision(), w.nextRevision-1)
+	}
+	return w.nextRevision - 1
+}
+
+// recordIdleInterval records that w has no event after eventRevision, which is 0 before its
+// first one, up to throughRevision. It does nothing unless the client needs that. The caller holds mutex.
+func (s *Stream) recordIdleInterval(w *watcher, eventRevision, throughRevision int64) {
+	fromRevision := max(w.idleRevision, eventRevision+1)
+	if w.idleRevision != 0 && fromRevision < s.hub.config.Source.CompactRevision() {
+		key := resume.ComputeKey(s.user, s.hub.buckets.getRange(w.bucket), w.skipsPuts, w.skipsDeletes)
+		s.hub.idleRecords.Add(key, resume.Interval{From: fromRevision, Through: throughRevision})
+		w.recordedRevision = throughRevision
+	}
+}

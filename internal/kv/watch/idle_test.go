@@ -1,0 +1,90 @@
+package watch
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/kv/watch/resume"
+)
+
+func newClientV3StreamOf(hub *Hub) *Stream {
+	stream := hub.NewStream(nil)
+	stream.MarkClientV3()
+	return stream
+}
+
+// recordIdleWatch gives request, a watch of "a", an event at revision 2, and compacts at revision 5.
+func recordIdleWatch(t *testing.T, request *pb.WatchCreateRequest) (*fakeSource, *Hub) {
+	source, stream := newTestStream(Config{})
+	stream.MarkClientV3()
+	stream.SetUser("owner")
+	stream.Create(request)
+	for _, key := range []string{"a", "b", "b", "b"} {
+		source.write(testValue, key)
+	}
+	receiveAll(t, stream)
+	source.compact(5)
+	stream.hub.RecordIdleWatches()
+	source.write(testValue, "a")
+	return source, stream.hub
+}
+
+func TestIdleRecordCoversOnlyItsUserRangeFiltersAndRevisions(t *testing.T) {
+	_, hub := recordIdleWatch(t, &pb.WatchCreateRequest{Key: []byte("a"), Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NODELETE}})
+	for name, test := range map[string]struct {
+		change    func(*Stream, *pb.WatchCreateRequest)
+		isCovered bool
+	}{
+		"after the event": {func(*Stream, *pb.WatchCreateRequest) {}, true},
+		"after progress":  {func(_ *Stream, r *pb.WatchCreateRequest) { r.StartRevision = 4 }, true},
+		"early relay":     {func(_ *Stream, r *pb.WatchCreateRequest) { r.StartRevision = 2; resume.SetIdleRevision(r, 3) }, true},
+		"at the event":    {func(_ *Stream, r *pb.WatchCreateRequest) { r.StartRevision = 2 }, false},
+		"other key":       {func(_ *Stream, r *pb.WatchCreateRequest) { r.Key = []byte("b") }, false},
+		"other end":       {func(_ *Stream, r *pb.WatchCreateRequest) { r.RangeEnd = []byte("c") }, false},
+		"other filter":    {func(_ *Stream, r *pb.WatchCreateRequest) { r.Filters = nil }, false},
+		"other user":      {func(s *Stream, _ *pb.WatchCreateRequest) { s.SetUser("other") }, false},
+		"other client":    {func(s *Stream, _ *pb.WatchCreateRequest) { s.progress.isClientV3 = false }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream, request := newClientV3StreamOf(hub), newRequest("a", 3)
+			request.Filters = append(request.Filters, pb.WatchCreateRequest_NODELETE)
+			stream.SetUser("owner")
+			test.change(stream, request)
+			stream.Create(request)
+			if test.isCovered {
+				expectResponses(t, stream, "0@6 created", "0@6 PUT:a@6")
+			} else {
+				expectResponses(t, stream, "0@6 created", "0@0 canceled() compacted=5")
+			}
+		})
+	}
+}
+
+func TestOutdatedIdleRecordEndsAWatchAsCompacted(t *testing.T) {
+	source, hub := recordIdleWatch(t, newRequest("a", 0))
+	source.write(testValue, "b")
+	runSteps(t, hub)
+	source.compact(7)
+	stream := newClientV3StreamOf(hub)
+	stream.SetUser("owner")
+	stream.Create(newRequest("a", 3))
+	expectResponses(t, stream, "0@7 created", "0@0 canceled() compacted=7")
+}
+
+func TestFinishedStreamRecordsNoLaterRevision(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	stream.MarkClientV3()
+	stream.Create(newRequest("a", 1))
+	receiveAll(t, stream)
+	stream.Finish()
+	source.write(testValue, "a")
+	source.write(testValue, "b")
+	runSteps(t, stream.hub)
+	source.compact(3)
+	stream.hub.RecordIdleWatches()
+	stream.Close()
+	resumed := newClientV3StreamOf(stream.hub)
+	resumed.Create(newRequest("a", 1))
+	expectResponses(t, resumed, "0@3 created", "0@0 canceled() compacted=3")
+}

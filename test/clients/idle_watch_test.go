@@ -1,0 +1,76 @@
+package clients
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/test/harness"
+)
+
+// recordingDelay lets the members exchange their idle records after a compaction. Only a crash or a cut needs it.
+const recordingDelay = time.Second
+
+func killAndRestart(cluster *harness.Cluster, member *harness.Member) {
+	member.Kill()
+	cluster.StartMembers(member)
+}
+
+func stopAndRestart(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
+	harness.RequireNoError(t, member.Terminate(harness.Timeout))
+	cluster.StartMembers(member)
+}
+
+// In each case, the watches of every clientv3 release get each event once and no other response, although their last events are compacted.
+func TestIdleWatchesResumeSilentlyAfterACompaction(t *testing.T) {
+	t.Parallel()
+	listAll := func(cluster *harness.Cluster) []*harness.Member { return cluster.Members }
+	listFirst := func(cluster *harness.Cluster) []*harness.Member { return cluster.Members[:1] }
+	startProxy := func(cluster *harness.Cluster) []*harness.Member { return []*harness.Member{cluster.StartProxy()} }
+	stopServers := func(t *testing.T, cluster *harness.Cluster, servers []*harness.Member) {
+		for _, server := range servers {
+			stopAndRestart(t, cluster, server)
+		}
+	}
+	killServers := func(_ *testing.T, cluster *harness.Cluster, servers []*harness.Member) {
+		for _, server := range servers {
+			time.Sleep(recordingDelay)
+			killAndRestart(cluster, server)
+		}
+	}
+	for name, test := range map[string]struct {
+		listServers func(*harness.Cluster) []*harness.Member
+		injectFault func(*testing.T, *harness.Cluster, []*harness.Member)
+	}{
+		"stop of the only endpoint": {listFirst, stopServers},
+		"kill of the only endpoint": {listFirst, killServers},
+		"kill of each member":       {listAll, killServers},
+		"stop of the proxy":         {startProxy, stopServers},
+		"kill of the proxy":         {startProxy, killServers},
+		"kill of each member and then the proxy": {startProxy, func(t *testing.T, cluster *harness.Cluster, proxies []*harness.Member) {
+			killServers(t, cluster, cluster.Members)
+			killServers(t, cluster, proxies)
+		}},
+		"cut of each member": {listAll, func(_ *testing.T, cluster *harness.Cluster, members []*harness.Member) {
+			for _, member := range members {
+				time.Sleep(recordingDelay)
+				cluster.SetFault(member, harness.NewIsolation())
+				time.Sleep(2 * time.Second)
+				cluster.SetFault(member, harness.Fault{})
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+			servers := test.listServers(cluster)
+			f := startResumeFixture(t, cluster.NewClient(servers...), harness.ListEndpoints(servers)...)
+			// The second compaction outdates the records of the first.
+			for range 2 {
+				f.compactAtEvent()
+				test.injectFault(t, cluster, servers)
+				f.deliverEvent("busy")
+			}
+			f.deliverEvent("idle")
+		})
+	}
+}
