@@ -83,10 +83,10 @@ func (r *streamRegistry) close() {
 	}
 }
 
-// endForShutdown ends a stream, and reports whether it may first reach the age of serving.RenewalGracePeriod. Patroni and
-// python-etcd3 open a stream for each renewal, and Patroni demotes PostgreSQL if that fails.
+// endForShutdown ends a stream, and reports whether it may first reach the age of serving.RenewalGracePeriod. Patroni,
+// python-etcd3 and KeepAliveOnce open a stream for each renewal, and Patroni demotes PostgreSQL if that fails.
 func (c *call) endForShutdown() (hasGracePeriod bool) {
-	if c.isWatch() || c.isResumedByCaller() {
+	if c.isWatch() || c.isForwarded() || !serving.MayBeSingleRenewal(c.ctx) {
 		c.Interrupt(errStreamMoved)
 		return false
 	}

@@ -13,9 +13,7 @@ const maxReplayWait = time.Second
 // of a refused one. If it ends before gRPC has sent its request again, clientv3 gets io.EOF and closes all its watches.
 // KeepAliveOnce likewise returns io.EOF if its stream ends before it has sent the request.
 func (c *call) waitForReplayedRequest() {
-	// The stream of clientv3's KeepAlive, which may be idle, has no deadline and requires a leader.
-	_, hasDeadline := c.ctx.Deadline()
-	expectsRequest := c.isWatch() || hasDeadline || !serving.RequiresLeader(c.ctx)
+	expectsRequest := c.isWatch() || serving.MayBeSingleRenewal(c.ctx)
 	if expectsRequest && c.isRetriedByClient() && c.connection.IsPolled() {
 		c.WaitForRequestData(maxReplayWait)
 	}

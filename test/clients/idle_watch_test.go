@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -73,4 +74,27 @@ func TestIdleWatchesResumeSilentlyAfterACompaction(t *testing.T) {
 			f.deliverEvent("idle")
 		})
 	}
+}
+
+// No member is left that knows the watch, and the store is the same as after a compacted creation and deletion of its key.
+func TestIdleWatchResumesAfterARestartOfAllMembers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 130, "missed nothing")
+	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(1)), harness.NewContext(t)
+	f := &resumeFixture{t: t, writer: cluster.NewClient(), values: map[string][]string{}}
+	responses := f.writer.Watch(ctx, "idle")
+	f.putKey("unwatched")
+	f.compactAtEvent()
+	killAndRestart(cluster, cluster.Members[0])
+	f.putKey("idle")
+	if response := <-responses; response.CompactRevision != 0 {
+		t.Error("a watch that missed nothing ended as compacted")
+	}
+}
+
+// The proxy keeps the position of each watch, so a client that would resume at a progress revision never resumes.
+func TestClient357ThroughTheProxyRepeatsNoEventAfterAKillOfItsMember(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	checkResumptionAfterRequestedProgress(t, cluster, cluster.StartProxy(), harness.Etcd357)
 }

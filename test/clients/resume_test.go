@@ -143,8 +143,7 @@ func TestGoClientsGetEachEventOnceAcrossRollingRestarts(t *testing.T) {
 	for _, changeRevision := range []func(){f.compactAtEvent, func() { f.deliverEvent("busy"); f.putKey("unwatched") }} {
 		changeRevision()
 		for _, member := range cluster.Members {
-			harness.RequireNoError(t, member.Terminate(harness.Timeout))
-			cluster.StartMembers(member)
+			stopAndRestart(t, cluster, member)
 		}
 	}
 	f.deliverEvent("busy")
@@ -157,10 +156,7 @@ func TestGoClientsGetEachEventOnceWhenForwardingEnds(t *testing.T) {
 		"recovery": func(_ *testing.T, cluster *harness.Cluster, member *harness.Member) {
 			cluster.SetFault(member, harness.Fault{})
 		},
-		"restart": func(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
-			harness.RequireNoError(t, member.Terminate(harness.Timeout))
-			cluster.StartMembers(member)
-		},
+		"restart": stopAndRestart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -191,22 +187,22 @@ func TestGoClientsGetEachEventOnceWhenForwardingEnds(t *testing.T) {
 func TestClient357RepeatsNoEventAfterRequestedProgress(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 130, "repeated an event")
-	checkResumptionAfterRequestedProgress(t, harness.Etcd357)
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	checkResumptionAfterRequestedProgress(t, cluster, cluster.Members[0], harness.Etcd357)
 }
 
 func TestLaterClientRepeatsNoEventAfterRequestedProgress(t *testing.T) {
 	t.Parallel()
-	checkResumptionAfterRequestedProgress(t, harness.Etcd35)
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	checkResumptionAfterRequestedProgress(t, cluster, cluster.Members[0], harness.Etcd35)
 }
 
-func checkResumptionAfterRequestedProgress(t *testing.T, release harness.EtcdRelease) {
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+func checkResumptionAfterRequestedProgress(t *testing.T, cluster *harness.Cluster, endpoint *harness.Member, release harness.EtcdRelease) {
 	f := &resumeFixture{t: t, writer: cluster.NewClient(), values: map[string][]string{}}
 	revision := f.putKey("key")
-	process := startWatchProcess(t, release, cluster.Endpoints(), revision, []string{"key"}, "--request-progress")
+	process := startWatchProcess(t, release, []string{endpoint.ClientURL}, revision, []string{"key"}, "--request-progress")
 	process.waitForValue(t, "progress", fmt.Sprint(revision))
-	cluster.Members[0].Kill()
-	cluster.StartMembers(cluster.Members[0])
+	killAndRestart(cluster, cluster.Members[0])
 	f.writer = cluster.NewClient()
 	f.putKey("key")
 	if actual := process.waitForValue(t, "key", "1"); !slices.Equal(actual, f.values["key"]) {

@@ -38,6 +38,31 @@ func TestKeepAliveOnceOfABusyClientOutlastsACut(t *testing.T) {
 	}
 }
 
+func TestStoppingServerAwaitsTheRequestOfKeepAliveOnce(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(1)), harness.NewContext(t)
+	for _, server := range []*harness.Member{cluster.StartProxy(), cluster.Members[0]} {
+		var stop sync.WaitGroup
+		stopBeforeRequest := func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := openStream(ctx, description, conn, method, options...)
+			time.Sleep(50 * time.Millisecond) // The server gets the headers.
+			stop.Go(func() { _ = server.Terminate(harness.Timeout) })
+			time.Sleep(300 * time.Millisecond)
+			return stream, err
+		}
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{server.ClientURL}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(stopBeforeRequest)}})
+		harness.RequireNoError(t, err)
+		lease, err := client.Grant(ctx, 600)
+		harness.RequireNoError(t, err)
+		if _, err := client.KeepAliveOnce(ctx, lease.ID); err != nil {
+			t.Errorf("KeepAliveOnce on %s failed: %v", server.ClientURL, err)
+		}
+		client.Close()
+		stop.Wait()
+	}
+}
+
+// No server can prevent this: it has exited before the request.
 func TestKeepAliveOnceOutlastsAStopBeforeItsRequest(t *testing.T) {
 	knownbug.AllowFailure(t, 757, "KeepAliveOnce failed: EOF")
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))

@@ -7,14 +7,16 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// expectOnlyTheLaterWrite calls interrupt between the creation of a watch and its first event.
-func expectOnlyTheLaterWrite(t *testing.T, interrupt func(*harness.Cluster)) {
-	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
-	ctx, client := harness.NewContext(t), cluster.NewClient(cluster.Members[0])
+// expectOnlyTheLaterWrite kills and restarts victims between the creation of a watch on endpoint and its first event.
+func expectOnlyTheLaterWrite(t *testing.T, cluster *harness.Cluster, endpoint *harness.Member, victims ...*harness.Member) {
+	ctx, client := harness.NewContext(t), cluster.NewClient(endpoint)
 	_, err := client.Put(ctx, "key", "before")
 	harness.RequireNoError(t, err)
 	responses := client.Watch(ctx, "key")
-	interrupt(cluster)
+	for _, victim := range victims {
+		victim.Kill()
+		cluster.StartMembers(victim)
+	}
 	_, err = cluster.NewClient(cluster.Members[0]).Put(ctx, "key", "after")
 	harness.RequireNoError(t, err)
 	switch response := <-responses; {
@@ -27,14 +29,27 @@ func expectOnlyTheLaterWrite(t *testing.T, interrupt func(*harness.Cluster)) {
 
 func TestFirstResponseOfAWatchIsItsFirstEvent(t *testing.T) {
 	t.Parallel()
-	expectOnlyTheLaterWrite(t, func(*harness.Cluster) {})
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
+	expectOnlyTheLaterWrite(t, cluster, cluster.Members[0])
+}
+
+func TestIdleWatchThroughTheProxyGetsNoEarlierWriteAfterAKillOfItsMember(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
+	expectOnlyTheLaterWrite(t, cluster, cluster.StartProxy(), cluster.Members[0])
+}
+
+func TestIdleWatchGetsNoEarlierWriteAfterAKillOfTheProxy(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 692, "a write from before its creation")
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
+	proxy := cluster.StartProxy()
+	expectOnlyTheLaterWrite(t, cluster, proxy, proxy)
 }
 
 func TestIdleWatchGetsNoEarlierWriteAfterAKill(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 692, "a write from before its creation")
-	expectOnlyTheLaterWrite(t, func(cluster *harness.Cluster) {
-		cluster.Members[0].Kill()
-		cluster.StartMembers(cluster.Members[0])
-	})
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1))
+	expectOnlyTheLaterWrite(t, cluster, cluster.Members[0], cluster.Members[0])
 }

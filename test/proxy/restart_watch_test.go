@@ -12,13 +12,19 @@ func TestIdleWatchGetsNoEarlierWriteAfterAGracefulRestart(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 1)
 	ctx, direct := harness.NewContext(t), cluster.NewClient(cluster.Members[0])
 	requireValue(direct.Put(ctx, "key", "before"))
-	responses := cluster.NewClient(proxy).Watch(ctx, "key", clientv3.WithCreatedNotify())
+	client := cluster.NewClient(proxy)
+	unwritten := client.Watch(ctx, "unwritten")
+	responses := client.Watch(ctx, "key", clientv3.WithCreatedNotify())
 	if !(<-responses).Created {
 		t.Fatal("the watch was not created")
 	}
 	harness.RequireNoError(t, proxy.Terminate(harness.Timeout))
 	requireValue(direct.Put(ctx, "key", "after"))
+	requireValue(direct.Put(ctx, "unwritten", ""))
 	cluster.StartMembers(proxy)
+	if response := <-unwritten; len(response.Events) != 1 {
+		t.Errorf("the watch of a key without an earlier write got %+v, expected only its event", response)
+	}
 	response := <-responses
 	for response.IsProgressNotify() {
 		response = <-responses

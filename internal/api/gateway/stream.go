@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -110,10 +111,14 @@ func (g *Gateway) serveStream(r *Request, request *http.Request, method streamMe
 
 // sendRequests returns nil at the end of the body or of the call.
 func (r *Request) sendRequests(stream grpc.ClientStream, marshaler runtime.Marshaler, method streamMethod) error {
-	for decoder := marshaler.NewDecoder(r).(runtime.DecoderWrapper); ; {
+	for decoder, hasSent := marshaler.NewDecoder(r).(runtime.DecoderWrapper), false; ; hasSent = true {
 		message, startOffset := method.request.ProtoReflect().New().Interface(), decoder.InputOffset()
 		if err := decoder.Decode(message); errors.Is(err, io.EOF) {
 			return nil
+		} else if hasSent && !method.endsAfterRequests && isStrayData(err, decoder.Buffered()) {
+			// As in etcd, the watches continue. Only a read shows that their client has disconnected.
+			_, err = io.Copy(io.Discard, r)
+			return err
 		} else if err != nil {
 			return err
 		}
@@ -129,4 +134,13 @@ func (r *Request) sendRequests(stream grpc.ClientStream, marshaler runtime.Marsh
 		r.readBytes -= sentBytes
 		r.memory.ReleaseRequest(CopyCount * sentBytes)
 	}
+}
+
+// isStrayData reports whether err is the syntax error of unread data that does not begin a request, such as a C string's terminator.
+func isStrayData(err error, unread io.Reader) bool {
+	if _, isSyntaxError := errors.AsType[*json.SyntaxError](err); !isSyntaxError {
+		return false
+	}
+	data, _ := io.ReadAll(unread) // It is in memory.
+	return !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{"))
 }

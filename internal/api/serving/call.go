@@ -25,7 +25,7 @@ import (
 // dispatcher and get etcd's error instead of gRPC's.
 const messageOverheadBytes = 512 << 10
 
-// RenewalGracePeriod is how long a shutdown waits for a keepalive stream that its caller does not resume.
+// RenewalGracePeriod is how long a shutdown waits for a keepalive stream that satisfies MayBeSingleRenewal.
 const RenewalGracePeriod = time.Second
 
 // NewGRPCConfig returns the configuration of a server. The limits on streams and pings apply only if servesClients.

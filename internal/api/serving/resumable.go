@@ -30,3 +30,10 @@ func PreserveWatches(ctx context.Context, fullMethodName string, err error) erro
 	}
 	return err
 }
+
+// MayBeSingleRenewal reports whether a keepalive stream may carry one renewal, whose caller gets an error if the stream ends
+// before the request. That includes clientv3's KeepAliveOnce. The stream of its KeepAlive has no deadline and requires a leader.
+func MayBeSingleRenewal(ctx context.Context) bool {
+	_, hasDeadline := ctx.Deadline()
+	return !IsClientV3(ctx) || hasDeadline || !RequiresLeader(ctx)
+}

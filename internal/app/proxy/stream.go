@@ -93,7 +93,7 @@ func (c *call) serveKeepAlive() error {
 	s := &session{call: c}
 	s.renewals = watchrelay.NewRenewals(func(response []byte) error { return s.sendResponse(response, nil) })
 	gracePeriod := serving.RenewalGracePeriod
-	if serving.IsClientV3(c.Context()) {
+	if !serving.MayBeSingleRenewal(c.Context()) {
 		gracePeriod = 0
 	}
 	return s.start(s.renewals, gracePeriod, func() {})

@@ -33,21 +33,6 @@ func TestRepeatedRevokeSucceeds(t *testing.T) {
 	}
 }
 
-// A client that has received nothing since the creation of its watch resumes at that revision.
-func TestIdleWatchResumesAfterACompaction(t *testing.T) {
-	knownbug.ExpectFailure(t, 130, "missed nothing")
-	leader, _ := findLeader(startCluster(t, 1))
-	ctx, client := newContext(t), newClient(leader)
-	startRevision := requireValue(client.Put(ctx, "other", "1")).Header.Revision
-	requireValue(client.Compact(ctx, requireValue(client.Put(ctx, "other", "2")).Header.Revision))
-	requireValue(client.Put(ctx, "idle", "1"))
-	watch := requireValue(pb.NewWatchClient(leader.dial()).Watch(ctx))
-	createWatch(t, watch, &pb.WatchCreateRequest{Key: []byte("idle"), StartRevision: startRevision})
-	if requireValue(watch.Recv()).CompactRevision != 0 {
-		t.Error("a watch that missed nothing ended as compacted")
-	}
-}
-
 // The follower's proposal commits, but it does not learn that before its request timeout.
 func TestGrantThatTimesOutIsNotRepeated(t *testing.T) {
 	t.Parallel()

@@ -93,6 +93,24 @@ func TestMalformedRequestEndsItsJSONStream(t *testing.T) {
 	})
 }
 
+func TestStrayByteAfterAJSONWatchRequestKeepsTheWatch(t *testing.T) {
+	t.Parallel()
+	runOnEachListener(t, func(t *testing.T, l *testListener) {
+		for _, client := range l.newHTTPClients(t) {
+			for _, strayByte := range []string{"\x00", ","} {
+				stream := openJSONStream(t, client, "http://localhost/v3/watch", jsonWatchRequest+strayByte)
+				stream.requireLine(`"created":true`)
+				l.direct.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"YQ=="}`, 200, "")
+				stream.requireLine(`"events"`)
+			}
+			stream := openJSONStream(t, client, "http://localhost/v3/watch", jsonWatchRequest)
+			stream.requireLine(`"created":true`)
+			stream.sendRequest(" {x")
+			stream.requireLine("invalid character 'x'")
+		}
+	})
+}
+
 func TestConnectionIsReusedOnlyAfterTheWholeBodyOfAJSONStream(t *testing.T) {
 	t.Parallel()
 	runOnEachListener(t, func(t *testing.T, l *testListener) {
