@@ -44,6 +44,9 @@ spec:
         - --peer-key-file=/etc/kubernetes/pki/etcd/peer.key
         - --peer-trusted-ca-file=/etc/kubernetes/pki/etcd/ca.crt
         - --peer-client-cert-auth=true
+      env:
+        # Release 0.4.0 would refuse the flag.
+        - {name: ETCD_HOST_RECORD_DIR, value: /var/lib/steadykv-host}
       # /livez passes while the member loads or catches up. kubeadm's own startup
       # probe uses /readyz, and would kill such a member.
       startupProbe:
@@ -70,6 +73,7 @@ spec:
         - {name: etcd-data, mountPath: /var/lib/etcd}
         - {name: previous-data, mountPath: /var/lib/steadykv}
         - {name: markers, mountPath: /run/steadykv}
+        - {name: host-records, mountPath: /var/lib/steadykv-host}
         - {name: certificates, mountPath: /etc/kubernetes/pki/etcd, readOnly: true}
   volumes:
     # kubeadm reset deletes the data only under this name, and at the path of its etcd.local.dataDir.
@@ -82,5 +86,8 @@ spec:
     # deleted at each change of this manifest.
     - name: markers
       hostPath: {path: /dev/shm/steadykv, type: DirectoryOrCreate}
+    # By this record a wiped first node waits for its peers. It does not apply after kubeadm init has created a new authority.
+    - name: host-records
+      hostPath: {path: /var/lib/steadykv-host, type: DirectoryOrCreate}
     - name: certificates
       hostPath: {path: /etc/kubernetes/pki/etcd, type: Directory}

@@ -57,6 +57,7 @@ var routings = map[string]methodRouting{
 	pb.Maintenance_HashKV_FullMethodName:     routeToThisMember,
 	pb.Maintenance_MoveLeader_FullMethodName: routeToThisMember,
 	pb.Cluster_MemberList_FullMethodName:     routeBestEffort,
+	requestid.SuccessionMethod:               routeToThisMember,
 }
 
 // method is one gRPC method. Exactly one of unaryHandler and stream.Handler is set.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -123,7 +124,7 @@ func (c *call) isMalformed() (isMalformed bool) {
 	return isMalformed
 }
 
-// describeSessionService has the methods that open a session and retire an ID. The writes use the etcd methods.
+// describeSessionService has the methods that open a session, retire an ID and report a restore. The writes use the etcd methods.
 func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 	open := func(ctx context.Context, request *requestid.OpenRequest) (*borrowedMessage, error) {
 		result, err := a.backend.propose(ctx, state.NewOpenSessionCommand(*request))
@@ -143,6 +144,12 @@ func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 		MethodName: "Retire",
 		Handler: func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 			return &borrowedMessage{}, a.backend.retireID(ctx, getCallMemory(ctx).encodedRequest)
+		},
+	}, {
+		MethodName: "Succession",
+		Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+			succession := a.backend.member.GetSuccession()
+			return &borrowedMessage{data: binary.LittleEndian.AppendUint64(wire.AppendBool(nil, a.backend.member.IsRestored()), succession.Epoch)}, nil
 		},
 	}}}
 }

@@ -108,7 +108,7 @@ func (c *Creation) RemoveFiles() error {
 	for _, name := range segments {
 		names = append(names, filepath.Join(segmentsName, name))
 	}
-	for _, name := range []string{checkpointName, identityName, lastSegmentName, formatName} {
+	for _, name := range []string{checkpointName, identityName, lineageName, lastSegmentName, formatName} {
 		names = append(names, name, name+vfs.TemporarySuffix)
 	}
 	for _, name := range slices.Concat(names, []string{segmentsName, incompleteName}) {

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
 // maxHostRecordBytes bounds the result of ReadHostRecord.
@@ -16,7 +18,7 @@ func ReadHostRecord(path string) ([]byte, error) {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	file, err := openPrivateFile(path)
+	file, err := openPrivateFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -24,22 +26,32 @@ func ReadHostRecord(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxHostRecordBytes))
 }
 
-// WriteHostRecord atomically replaces the file at path, which is in the marker directory, or deletes it if content is nil.
-// It does not sync, because that directory is empty after a reboot.
+// WriteHostRecord atomically and durably replaces the file at path, or deletes it if content is nil.
 func WriteHostRecord(path string, content []byte) error {
 	if content == nil {
-		return os.RemoveAll(path)
+		return removeHostRecord(path)
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := (vfs.OS{}).MakeDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := openPrivateFile(path + ".tmp")
+	file, err := openPrivateFile(path+vfs.TemporarySuffix, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Close()); err != nil {
+	if err := errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	return vfs.PublishFile(vfs.OS{}, path)
+}
+
+func removeHostRecord(path string) error {
+	// On a read-only file system, the removal of a missing file fails too.
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return vfs.OS{}.SyncDirectory(filepath.Dir(path))
 }

@@ -57,7 +57,7 @@ func mapMarker(path, bootID string) (Marker, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	file, err := openPrivateFile(path)
+	file, err := openPrivateFile(path, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
@@ -76,10 +76,10 @@ func mapMarker(path, bootID string) (Marker, error) {
 	return marker, nil
 }
 
-// openPrivateFile opens or creates the file at path, unless another user could
+// openPrivateFile opens the file at path with flags, unless another user could
 // change or replace it. Any user can create a directory in /dev/shm, and a false
 // marker makes a current disk stale or an old one verified.
-func openPrivateFile(path string) (*os.File, error) {
+func openPrivateFile(path string, flags int) (*os.File, error) {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func openPrivateFile(path string) (*os.File, error) {
 	if err := checkOwnership(directory); err != nil {
 		return nil, err
 	}
-	descriptor, err := unix.Openat(int(directory.Fd()), filepath.Base(path), unix.O_RDWR|unix.O_CREAT|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o600)
+	descriptor, err := unix.Openat(int(directory.Fd()), filepath.Base(path), flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}

@@ -1,6 +1,6 @@
 # Bug 112: wiped founders served an empty store
 
-**Found by** the model testers `consensus` and `known`. One part stays open.
+**Found by** the model testers `consensus` and `known`.
 
 **Symptom.** Two wiped founders of a cluster of five formed a second cluster while the others dialed them. A sole founder whose URL had changed, or
 that had been added again, did so for good if its links were down at its start.
@@ -24,13 +24,5 @@ A cluster that is rebuilt on a running machine, while its former peers' machines
 **Failed attempt.** A build waited for every former peer without a timeout. After all directories of a grown cluster were deleted, no new one formed
 (both cases of `TestNewClusterFormsAfterAllDirectoriesWereDeleted`). That is also what `kubeadm reset` and `kubeadm init` do.
 
-**Open, and no complete fix is possible.** Take two histories:
-
-1. A cluster grew. The operator stops it, deletes all directories, and starts the founders as a new cluster.
-2. The same, but the other members' directories still exist, and those members are down or cut off.
-
-The founders have the same files, in any location, and the same flags and messages, for any length of time. They must serve in the first, so they serve in the second.
-A record on a durable path would only extend the 10 s wait to reboots. The unit and the pod can write no such path outside their data, and a reinstallation deletes it.
-`wiped_founder.py` deletes the markers, so its three variants still report the bug.
-Once the operator has restored, grown or shrunk the new cluster, it equals an intended one beside forgotten machines.
-`--initial-cluster-state=existing`, or a complete `--initial-cluster`, tells the histories apart. `TestWipedSoleFounderDoesNotServeWhileItsPeersAreDown` is the expected failure.
+**Third fix.** The [host record](../host-record.md) outlasts a reboot, and the wait has no timeout. That entry says how a new cluster still forms, and proves the limit that remains.
+The earlier proof overlooked that one command can tell a rebuilt cluster from a wiped founder. `TestWipedSoleFounderDoesNotServeWhileItsPeersAreDown` fails without it.

@@ -22,4 +22,4 @@ it is dialed. No fix is possible, because it must serve in the second of these h
 
 A block-level copy keeps inode numbers and file times, and an image of the machine includes any file outside the data directory. Without a reboot, the marker makes the copy stale.
 
-**Expected failure.** `TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown`.
+**Second fix.** The [host record](../host-record.md) makes a copy of the volume stale after a reboot too, so the limit holds only for an image of the whole machine (`TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown`).

@@ -23,4 +23,4 @@ equals one that the voter lost in a crash, so the voter leads. Releases before 0
 a sole voter whose learner had never started did not serve, so the learner could not be removed either. A failed `kubeadm join` and a reboot lead there.
 That member has the same disk, flags and messages as the copy.
 
-**Expected failure.** `TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown`, for flags that list no learner.
+**Second fix.** The [host record](../host-record.md) shows the promotions, so these limits hold only for an image of the whole machine (`TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown`).

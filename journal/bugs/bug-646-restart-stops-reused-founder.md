@@ -13,10 +13,6 @@
 **Second fix** (`internal/node/member/host_record.go`). A dialer that was down lacks the removal, but the founder knew of it. A member that exits as removed now records that in `--marker-dir`,
 and a later member of another cluster ignores dials that expect it. `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder` fails without it. It costs one small file for each removal, until a reboot.
 
-**Limit.** A dialer that lacks the removal still stops a new cluster with the same token and URL if the founder has rebooted, was down at its removal, or ran an earlier release then.
-Another `--initial-cluster-token` prevents that.
+**Third fix.** The [host record](../host-record.md) of the removal outlasts a reboot. A founder that was down at its removal writes it when a former peer reports the removal. The same test covers both.
 
-No fix is possible then. Both have the same files, flags and messages if the founder was never removed, only wiped.
-Then the founder must stop, or it serves an empty store in place of its cluster's.
-
-**Expected failure.** `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRebootedFounder`.
+**Limit.** A reinstalled founder has no record, and equals a wiped one. Another `--initial-cluster-token` prevents its stop.

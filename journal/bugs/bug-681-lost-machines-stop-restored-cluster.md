@@ -20,7 +20,4 @@ The [record in the marker directory](bug-112-wiped-founders.md) shows which clus
 
 **Failed attempt.** Restored members kept running beside the cluster that they had replaced. That was undone, because it caused [bug 735](bug-735-restored-cluster-splits.md).
 
-**Limits.** A quorum of the former cluster stops restored members that list it. An empty survivor still joins the former cluster after a reboot, or if that serves or runs an earlier release.
-After a reboot it has the files, flags and answers of a wiped member of a cluster that was never restored.
-
-**Expected failures.** `TestReturnOfFormerQuorumDoesNotStopRestoredCluster` and `TestRebootedEmptySurvivorDoesNotJoinFormerCluster`.
+**Third fix.** The [replaced cluster stops](../restore-succession.md) instead (`TestReturningQuorumStopsBeforeItServes`), and the record of an empty survivor outlasts a reboot (`TestRebootedEmptySurvivorDoesNotJoinFormerCluster`).

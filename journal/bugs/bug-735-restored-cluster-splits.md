@@ -8,4 +8,4 @@
 
 **Fix.** It was undone, because an outage is better than wrong answers. The cost is that bug 681 stays open.
 
-**Test.** `TestReturnOfFormerQuorumDoesNotStopRestoredCluster` is an expected failure, so it fails the suite unless the restored member exits.
+**Test.** Since the [replaced cluster stops](../restore-succession.md), only a quorum of release 0.4.0 makes restored members exit (`TestQuorumOfPreviousReleaseStopsRestoredMembersThatListIt`).

@@ -11,4 +11,4 @@
 **Test.** `faults.TestEmptiedMachineWithAnotherNameFormsNewCluster`.
 
 **Cost.** Founders still wait without a limit for a former peer that runs but cannot open its directory, because it may hold their cluster. The log names it.
-The expected failure `TestNewClusterFormsBesideFormerPeerWithFullDisk` shows that. Its control, in which the peer can open its directory, passes.
+That wait is correct, and the status now names the [command that ends it](../host-record.md) (`TestOperatorEndsWaitForFormerPeerWithFullDisk`).

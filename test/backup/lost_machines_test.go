@@ -2,18 +2,15 @@ package backup_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
-	"time"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
 // restoreSurvivors restores two survivors of five, which keep their flags, and a new machine, which is last in restored.
 func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []*harness.Member) {
-	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5})
+	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-cluster-version=3"}})
 	// The former cluster gets the longer log.
 	client := cluster.NewClient()
 	for range 100 {
@@ -40,57 +37,30 @@ func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []
 func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	t.Parallel()
 	cluster, restored, lost := restoreSurvivors(t)
-	survivors := restored[:2]
+	// The previous release does not stop by itself.
 	for _, member := range lost[:2] {
+		member.Binary = harness.PreviousRelease.Build(t)
 		harness.RequireNoError(t, member.Start())
 		cluster.WaitForStatus(member, "has loaded its directory", func(status harness.Status) bool { return len(status.Members) == 5 })
 	}
-	select {
-	case <-survivors[0].Exited():
-		t.Fatal("two members of the former cluster stopped a restored member")
-	case <-time.After(4 * time.Second):
-	}
-	survivors[0].Kill()
-	cluster.StartMembers(survivors[0])
-	cluster.WaitForMembers(restored...)
-	_, err := cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
-	harness.RequireNoError(t, err)
+	requireServing(t, cluster, restored...)
+	restored[0].Kill()
+	cluster.StartMembers(restored[0])
+	requireServing(t, cluster, restored...)
 	// An empty member that joined the former cluster, which has no quorum, would never be ready.
-	harness.RequireNoError(t, survivors[0].Wipe())
-	cluster.StartMembers(survivors[0])
+	harness.RequireNoError(t, restored[0].Wipe())
+	cluster.StartMembers(restored[0])
 }
 
-func TestReturnOfFormerQuorumDoesNotStopRestoredCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, 681, "if a restore has replaced that cluster")
-	cluster, restored, lost := restoreSurvivors(t)
-	cluster.StartMembers(lost...)
-	select {
-	case <-restored[0].Exited():
-		t.Fatal("a quorum of the former cluster stopped a restored member")
-	case <-time.After(harness.Timeout):
-	}
-	_, err := cluster.NewClient(restored...).Put(harness.NewContext(t), "key", "value")
-	harness.RequireNoError(t, err)
-}
-
-func TestRestoredMembersExitIfFormerClusterNeverStopped(t *testing.T) {
+// Both clusters would serve, because the previous release does not stop by itself.
+func TestQuorumOfPreviousReleaseStopsRestoredMembersThatListIt(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
-	path, formerList, restored := saveSnapshot(t, cluster), cluster.Members[0].InitialCluster, cluster.ListOthers(cluster.WaitForLeader())[:2]
-	for _, member := range restored {
-		member.Kill()
-		member.InitialCluster = localcluster.FormatInitialCluster(restored)
+	cluster, restored, lost := restoreSurvivors(t)
+	for _, member := range lost {
+		member.Binary = harness.PreviousRelease.Build(t)
 	}
-	restoreMembers(t, path, restored)
-	for _, member := range restored {
-		member.InitialCluster = formerList
-		harness.RequireNoError(t, member.Start())
-	}
-	harness.WaitUntil(t, "the restored cluster has lost its quorum", func() bool {
-		return slices.ContainsFunc(restored, func(member *harness.Member) bool {
-			return !member.IsRunning() && cluster.CountInLog(member, "if a restore has replaced that cluster") > 0
-		})
-	})
+	cluster.StartMembers(lost...)
+	waitForExit(t, cluster, "if a restore has replaced that cluster", restored[:2]...)
 }
 
 func TestEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
@@ -98,9 +68,8 @@ func TestEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
 	startEmptySurvivorBesideLostMachines(t, false)
 }
 
-// Its files, flags and answers equal those of a wiped member of a cluster that was never restored.
 func TestRebootedEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, 681, "has joined the former cluster")
+	t.Parallel()
 	startEmptySurvivorBesideLostMachines(t, true)
 }
 

@@ -1,11 +1,6 @@
 package faults
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,12 +18,7 @@ func wipeFounderOfRunningCluster(t *testing.T) (cluster *harness.Cluster, founde
 	putKey(t, cluster, "old", cluster.Members...)
 	waitForVerifiedDisks(cluster, cluster.Members...)
 	founder := cluster.Members[0]
-	harness.WaitUntil(t, "the founder has recorded its peers", func() bool {
-		return slices.ContainsFunc(listHostRecords(founder, "membership"), func(path string) bool {
-			content, _ := os.ReadFile(path)
-			return bytes.Contains(content, []byte(cluster.Members[2].PeerURL))
-		})
-	})
+	cluster.WaitForHostRecord(founder, cluster.Members[2])
 	founderID = cluster.GetMemberID(founder)
 	harness.RequireNoError(t, founder.Wipe())
 	return cluster, founderID
@@ -59,25 +49,7 @@ func TestWipedSoleFounderWaitsForPausedPeers(t *testing.T) {
 	for _, peer := range peers {
 		harness.RequireNoError(t, peer.Resume())
 	}
-	// It exits instead if a peer dials it at its very start.
-	if founder.WaitReady(harness.NewContext(t)) == nil {
-		requireKey(t, cluster, "old", founder)
-	} else if cluster.CountInLog(founder, "expects a member at its peer URL") == 0 {
-		t.Fatal("the founder has neither rejoined nor refused to form a cluster")
-	}
-}
-
-func TestNewClusterFormsAfterAllDirectoriesWereDeleted(t *testing.T) {
-	for name, removePeer := range map[string]func(*harness.Member) error{"stopped peers": (*harness.Member).Wipe, "unreachable machines": (*harness.Member).Pause} {
-		t.Run(name, func(t *testing.T) {
-			cluster, _ := wipeFounderOfRunningCluster(t)
-			for _, peer := range cluster.Members[1:] {
-				harness.RequireNoError(t, removePeer(peer))
-			}
-			cluster.StartMembers(cluster.Members[0])
-			putKey(t, cluster, "new", cluster.Members[0])
-		})
-	}
+	requireKey(t, cluster, "old", founder)
 }
 
 func TestEmptiedMachineWithAnotherNameFormsNewCluster(t *testing.T) {
@@ -102,18 +74,11 @@ func TestRemovalRecordEndsWhenItsMemberRunsAgain(t *testing.T) {
 	cluster.CopyData(removed)
 	cluster.StartMembers(removed)
 	removeMember(t, cluster, cluster.NewClient(cluster.Members[1:]...), removed)
-	if paths := listHostRecords(removed, "removal"); len(paths) != 1 {
+	if paths := harness.ListHostRecords(removed, "removal"); len(paths) != 1 {
 		t.Fatalf("the removal records are %q, expected one", paths)
 	}
 	cluster.Kill()
 	cluster.RollBackData(removed)
 	startWithoutWaiting(t, removed)
-	harness.WaitUntil(t, "the removal record is deleted", func() bool { return len(listHostRecords(removed, "removal")) == 0 })
-}
-
-func listHostRecords(member *harness.Member, kind string) []string {
-	const markerFlag = "--marker-dir="
-	flagIndex := slices.IndexFunc(member.Arguments, func(argument string) bool { return strings.HasPrefix(argument, markerFlag) })
-	paths, _ := filepath.Glob(filepath.Join(member.Arguments[flagIndex][len(markerFlag):], kind+"-*[0-9a-f]"))
-	return paths
+	harness.WaitUntil(t, "the removal record is deleted", func() bool { return len(harness.ListHostRecords(removed, "removal")) == 0 })
 }

@@ -3,7 +3,6 @@ package faults
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -52,6 +51,7 @@ func TestWipedSoleFounderStopsWhenItsPreviousClusterReturns(t *testing.T) {
 			const advice = "--initial-cluster-state=existing"
 			cluster, founder, joiners := startGrownCluster(t)
 			harness.RequireNoError(t, founder.Wipe())
+			cluster.ReinstallMachine(founder)
 			cluster.StartMembers(founder)
 			putKey(t, cluster, "new", founder)
 			for range restartCount {
@@ -85,6 +85,7 @@ func TestWipedSoleFounderStopsWhenItsPreviousClusterReturns(t *testing.T) {
 func TestOperatorKeepsNewClusterOfWipedSoleFounder(t *testing.T) {
 	cluster, founder, joiners := startGrownCluster(t)
 	harness.RequireNoError(t, founder.Wipe())
+	cluster.ReinstallMachine(founder)
 	cluster.StartMembers(founder)
 	putKey(t, cluster, "new", founder)
 	startWithoutWaiting(t, joiners[0])
@@ -113,16 +114,11 @@ func TestMembersOfAnotherClusterCannotStopSoleFounder(t *testing.T) {
 			cluster.StartMembers(founder)
 			removeMember(t, cluster, cluster.NewClient(founder), joinAsKubeadm(t, cluster, []*harness.Member{founder}))
 		},
-		"restored from a backup": func(t *testing.T, cluster *harness.Cluster, founder *harness.Member) {
-			path := filepath.Join(t.TempDir(), "backup")
-			harness.RunCommand(t, exec.Command(founder.Binary, "snapshot", "export", cluster.Members[1].DataDirectory, path))
-			harness.RunCommand(t, exec.Command(founder.Binary, "snapshot", "restore", "--data-dir="+founder.DataDirectory, path))
-			cluster.StartMembers(founder)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, founder, joiners := startGrownCluster(t)
 			harness.RequireNoError(t, founder.Wipe())
+			cluster.ReinstallMachine(founder)
 			formCluster(t, cluster, founder)
 			putKey(t, cluster, "new", founder)
 			startWithoutWaiting(t, joiners...)

@@ -18,7 +18,7 @@ func requireCopyIsRefused(t *testing.T, cluster *harness.Cluster, founder *harne
 	putKey(t, cluster, "new", founder, added)
 	cluster.Kill()
 	cluster.RollBackData(founder)
-	cluster.DeleteMarkers(founder)
+	cluster.ReinstallMachine(founder)
 	founder.InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{founder, added})
 	requireDelayedRefusal(t, cluster, founder, added, "was the only voter")
 }

@@ -50,7 +50,7 @@ func TestCopyOfSoleVoterDoesNotLeadItsPromotedLearners(t *testing.T) {
 			restoreCopy := func() {
 				cluster.Kill()
 				cluster.RollBackData(founder)
-				cluster.DeleteMarkers(founder)
+				cluster.ReinstallMachine(founder)
 			}
 
 			// Its flags list no peer, so it serves until one returns. By then its log is the longer one.

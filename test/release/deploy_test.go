@@ -77,7 +77,11 @@ func TestStaticPodSurvivesCatchUpAndKeepsItsMarker(t *testing.T) {
 	var pod corev1.Pod
 	harness.RequireNoError(t, yaml.UnmarshalStrict([]byte(readRepositoryFile(t, "deploy/kubeadm-static-pod.yaml")), &pod))
 	container := pod.Spec.Containers[0]
-	settings, err := config.Load(container.Command[1:], nil)
+	var environment []string
+	for _, variable := range container.Env {
+		environment = append(environment, variable.Name+"="+variable.Value)
+	}
+	settings, err := config.Load(container.Command[1:], environment)
 	harness.RequireNoError(t, err)
 	if len(settings.Notices) > 0 {
 		t.Errorf("flags without effect: %v", settings.Notices)
@@ -101,7 +105,20 @@ func TestStaticPodSurvivesCatchUpAndKeepsItsMarker(t *testing.T) {
 	if actual := hostPaths[settings.PreviousDataDirectory]; actual != "/var/lib/steadykv" {
 		t.Errorf("--previous-data-dir has the host path %q, expected /var/lib/steadykv of the released manifests", actual)
 	}
+	if actual := hostPaths[settings.HostRecordDirectory]; actual != "/var/lib/steadykv-host" {
+		t.Errorf("--host-record-dir has the host path %q, expected the durable /var/lib/steadykv-host", actual)
+	}
 	if hostPaths[settings.DataDirectory] == "" || !strings.HasPrefix(hostPaths[settings.MarkerDirectory], "/dev/shm/") {
 		t.Errorf("host paths are %v, expected one for %q and one in /dev/shm for %q", hostPaths, settings.DataDirectory, settings.MarkerDirectory)
+	}
+}
+
+func TestUnitAndImageProvideTheirHostRecordDirectory(t *testing.T) {
+	for path, declaration := range map[string]string{"deploy/steadykv.service": `(?m)^StateDirectory=(.* )?`, "deploy/Dockerfile": `(?m)^VOLUME /var/lib/`} {
+		content := readRepositoryFile(t, path)
+		match := regexp.MustCompile(`(?m)^\w+[= ]ETCD_HOST_RECORD_DIR=/var/lib/(\S+)$`).FindStringSubmatch(content)
+		if match == nil || !regexp.MustCompile(declaration+match[1]+`( |$)`).MatchString(content) {
+			t.Errorf("%s sets no ETCD_HOST_RECORD_DIR that it makes writable and durable", path)
+		}
 	}
 }

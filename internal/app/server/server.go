@@ -105,6 +105,8 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		FS:                      vfs.OS{},
 		DataDirectory:           settings.DataDirectory,
 		MarkerDirectory:         settings.MarkerDirectory,
+		HostRecordDirectory:     settings.HostRecordDirectory,
+		ListPeerAuthorities:     settings.PeerTLS.ListAuthorityDigests,
 		ListenPeerURLs:          config.FormatURLs(settings.ListenPeerURLs),
 		ClientURLs:              config.FormatURLs(settings.AdvertiseClientURLs),
 		InitialClusterToken:     settings.InitialClusterToken,

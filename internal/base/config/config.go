@@ -20,6 +20,8 @@ type Config struct {
 	Name            string
 	DataDirectory   string
 	MarkerDirectory string
+	// HostRecordDirectory is empty if only MarkerDirectory has the host records.
+	HostRecordDirectory string
 	// PreviousDataDirectory, unless empty, must have no data.
 	PreviousDataDirectory string
 

@@ -45,6 +45,8 @@ func (p *parser) defineMemberFlags() {
 	f.StringVar(&p.DataDirectory, "data-dir", "", "Data directory (default NAME.steadykv, or NAME.etcd if that exists).")
 	f.StringVar(&p.PreviousDataDirectory, "previous-data-dir", "", "Data directory of an earlier deployment. The member refuses to start while data is left there.")
 	f.StringVar(&p.MarkerDirectory, "marker-dir", "/dev/shm/steadykv", "Directory for restart markers. It must survive a process restart and be empty after a reboot.")
+	f.StringVar(&p.HostRecordDirectory, "host-record-dir", "", "Durable directory outside the data volume, by which a member detects that it was wiped or rolled back "+
+		"(default "+systemHostRecordDirectory+" for root, otherwise ~/.local/state/steadykv; none for loopback peer URLs).")
 	f.Var((*urlsValue)(&p.ListenPeerURLs), "listen-peer-urls", "URLs to listen on for peers, over TCP and UDP (default "+defaultPeerURL+").")
 	f.Var((*urlsValue)(&p.AdvertisePeerURLs), "initial-advertise-peer-urls", "URLs at which peers reach this member (default: its entry in --initial-cluster, or --listen-peer-urls).")
 	f.StringVar(&p.initialCluster, "initial-cluster", "", "NAME=PEER_URL of every member, comma-separated (default: this member alone).")

@@ -119,6 +119,7 @@ func (c *Cluster) NewMember() (*Member, error) {
 		Name:                name,
 		Binary:              c.config.Binary,
 		DataDirectory:       filepath.Join(c.config.Directory, name),
+		HostRecordDirectory: filepath.Join(c.config.Directory, name+".host"),
 		LogPath:             filepath.Join(c.config.Directory, name+".log"),
 		ClientURL:           clientURL,
 		PeerURL:             peerURL,

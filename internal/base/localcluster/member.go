@@ -33,6 +33,8 @@ type Member struct {
 	Name          string
 	Binary        string
 	DataDirectory string
+	// HostRecordDirectory is passed in the environment, which other servers ignore.
+	HostRecordDirectory string
 	// LogPath accumulates the standard output and error of every start.
 	LogPath             string
 	ClientURL           string
@@ -132,6 +134,9 @@ func (m *Member) buildCommand() *exec.Cmd {
 	commandLine := slices.Concat(m.CommandPrefix, []string{m.Binary}, flags, m.Arguments)
 	command := exec.Command(commandLine[0], commandLine[1:]...)
 	inherited := slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "ETCD_") })
+	if m.HostRecordDirectory != "" {
+		inherited = append(inherited, "ETCD_HOST_RECORD_DIR="+m.HostRecordDirectory)
+	}
 	command.Env = append(inherited, m.Environment...)
 	command.SysProcAttr = newProcessAttributes()
 	return command

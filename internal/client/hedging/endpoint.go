@@ -30,8 +30,8 @@ type Endpoint struct {
 	isGiven, isAdvertised bool
 	// clusterID is that of the latest connection, or 0 after a failed dial.
 	clusterID uint64
-	// isRestored is Identity.IsRestored of the latest connection.
-	isRestored bool
+	// succession is that of the latest connection.
+	succession Succession
 	// memberID is that of the member that advertises the URL, or 0.
 	memberID uint64
 

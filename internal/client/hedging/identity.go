@@ -22,8 +22,8 @@ type Identity struct {
 	ClusterID, MemberID uint64
 	// Members may be stale or empty.
 	Members []Advertisement
-	// IsRestored is set for a cluster, other than the proxy's, whose revision shows that it was restored from a backup.
-	IsRestored bool
+	// Succession is set for another cluster than the proxy's.
+	Succession Succession
 }
 
 // GetClusterID returns the ID of the cluster of all members, or 0 before the first.
@@ -32,7 +32,7 @@ func (p *Policy) GetClusterID() uint64 { return p.clusterID }
 // RecordConnection ends a dial. roundTrip is the time that the request for identity took.
 // The member is used only after Maintain has admitted it.
 func (p *Policy) RecordConnection(e *Endpoint, identity Identity, roundTrip time.Duration, now time.Time) *Member {
-	e.dialTime, e.isConnected, e.clusterID, e.isRestored = time.Time{}, true, identity.ClusterID, identity.IsRestored
+	e.dialTime, e.isConnected, e.clusterID, e.succession = time.Time{}, true, identity.ClusterID, identity.Succession
 	m := &Member{Endpoint: e, identity: identity, connectTime: now, pingTime: now, roundTrip: roundTrip, minRoundTrip: roundTrip}
 	p.arrivals = append(p.arrivals, m)
 	p.wakeAt(now)
@@ -48,9 +48,8 @@ func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
 
 // selectCluster returns the cluster to serve, or 0 while too few endpoints have answered.
 //
-// The first is the one that most given endpoints report, so that one wrong endpoint misleads no proxy. It is
-// replaced, as after a restore, only if none of its members answers and a majority of the given endpoints agree,
-// or findRestoredCluster has a result.
+// The first is the one that most given endpoints report, so that one wrong endpoint misleads no proxy. Only a cluster for which
+// mayFollow holds replaces it: if none of its members answers and a majority of the given endpoints agree, or as the result of findRestoredCluster.
 func (p *Policy) selectCluster(now time.Time) uint64 {
 	given := p.endpoints[:p.countGivenEndpoints()]
 	var leadingID uint64
@@ -77,7 +76,10 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 	isUnanimous := leadingCount == answerCount && leadingCount >= targetMembers
 	hasMajority := 2*leadingCount > len(given)
 	isCurrent := func(e *Endpoint) bool { return e.clusterID == p.clusterID }
-	if p.clusterID == 0 && (isComplete || isUnanimous || hasMajority) || hasMajority && !slices.ContainsFunc(p.endpoints, isCurrent) {
+	if p.clusterID == 0 && (isComplete || isUnanimous || hasMajority) {
+		return leadingID
+	}
+	if hasMajority && !slices.ContainsFunc(p.endpoints, isCurrent) && p.history.mayFollow(leadingID, p.findSuccession(leadingID)) {
 		return leadingID
 	}
 	return cmp.Or(p.findRestoredCluster(), p.clusterID)
@@ -86,7 +88,9 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 // findRestoredCluster returns the ID of a restored cluster at the URL of a current member, if the latest
 // dial of each endpoint has failed or reached that cluster. Otherwise it returns 0.
 func (p *Policy) findRestoredCluster() uint64 {
-	index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return e.isAdvertised && e.isRestored && e.clusterID != 0 })
+	index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool {
+		return e.isAdvertised && e.clusterID != 0 && p.history.mayFollow(e.clusterID, e.succession)
+	})
 	if index < 0 || slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool {
 		return e.clusterID != p.endpoints[index].clusterID && (e.clusterID != 0 || !e.hasFailed())
 	}) {
@@ -95,15 +99,28 @@ func (p *Policy) findRestoredCluster() uint64 {
 	return p.endpoints[index].clusterID
 }
 
+// findSuccession returns the latest one that an endpoint of clusterID has reported.
+func (p *Policy) findSuccession(clusterID uint64) (latest Succession) {
+	for _, e := range p.endpoints {
+		if e.clusterID == clusterID && cmp.Or(cmp.Compare(e.succession.Epoch, latest.Epoch), compareBools(e.succession.IsRestored, latest.IsRestored)) > 0 {
+			latest = e.succession
+		}
+	}
+	return latest
+}
+
 func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	if len(p.arrivals) == 0 {
 		return
 	}
-	isFirst := p.clusterID == 0
+	formerID := p.clusterID
 	if p.clusterID = p.selectCluster(now); p.clusterID == 0 {
 		return
 	}
-	if isFirst {
+	if p.clusterID != formerID {
+		p.history.replaceCluster(formerID, p.findSuccession(p.clusterID))
+	}
+	if formerID == 0 {
 		// The dials may have been slow, but a delay that is too short costs only copies within the budget.
 		distance := min(p.arrivals[0].roundTrip, minDelay)
 		p.readDelay.quantile, p.writeDelay.quantile = p.readDelay.quantile+distance, p.writeDelay.quantile+distance
@@ -119,7 +136,8 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	switch e := m.Endpoint; {
 	case m.identity.ClusterID != p.clusterID:
-		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x", ErrForeignCluster, m.identity.ClusterID, p.clusterID), now)
+		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x; the proxy follows only a restore, and uses any other cluster after a restart",
+			ErrForeignCluster, m.identity.ClusterID, p.clusterID), now)
 		return false
 	case p.isMemberConnected(m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)

@@ -55,7 +55,7 @@ func TestProxyFollowsARestoreToOneMember(t *testing.T) {
 			for _, e := range p.Maintain(now).Dials {
 				switch {
 				case e == restored:
-					p.RecordConnection(e, Identity{ClusterID: 2, MemberID: 9, IsRestored: c.isRestored}, 0, now)
+					p.RecordConnection(e, Identity{ClusterID: 2, MemberID: 9, Succession: Succession{IsRestored: c.isRestored}}, 0, now)
 				case e == unused && c.hasSurvivor:
 					p.RecordConnection(e, Identity{ClusterID: 1, MemberID: 3}, 0, now)
 				default:

@@ -36,6 +36,7 @@ type Policy struct {
 	members, arrivals []*Member
 	// clusterID is 0 until the first member is admitted.
 	clusterID uint64
+	history   clusterHistory
 	dialing   dialState
 
 	// primary got the first copy of the latest call.

@@ -14,12 +14,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcclient"
 )
 
-// minRestoredRevision tells a cluster that a restore has bumped from one that was founded empty by mistake.
+// minRestoredRevision tells a restored cluster from one that was founded empty by mistake, if its member lacks requestid.SuccessionMethod.
 const minRestoredRevision = 1_000_000_000
 
 var (
@@ -93,11 +94,24 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 	identity := hedging.Identity{ClusterID: list.Header.ClusterId, MemberID: list.Header.MemberId, Members: c.convertMembers(&list, source.isLocal())}
 	var currentID uint64
 	c.update(func(time.Time) { currentID = c.policy.GetClusterID() })
-	if currentID != 0 && currentID != identity.ClusterID {
-		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
-		identity.IsRestored = header.GetRevision() >= minRestoredRevision
+	if currentID != identity.ClusterID {
+		identity.Succession, err = fetchSuccession(ctx, connection)
 	}
-	return identity, nil
+	return identity, err
+}
+
+func fetchSuccession(ctx context.Context, connection *grpcclient.Connection) (hedging.Succession, error) {
+	response, err := fetchResponse(ctx, connection, requestid.SuccessionMethod, nil)
+	if status.Code(err) == codes.Unimplemented {
+		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
+		return hedging.Succession{IsRestored: header.GetRevision() >= minRestoredRevision}, nil
+	}
+	if err != nil {
+		return hedging.Succession{}, fmt.Errorf("read whether the cluster was restored: %w", err)
+	}
+	defer response.Release()
+	reader := wire.NewReader(response.Data)
+	return hedging.Succession{IsRestored: reader.Bool(), Epoch: reader.Uint64()}, reader.Err()
 }
 
 // fetchHeader needs no user. Unlike that of MemberList, the header has a revision.

@@ -3,6 +3,7 @@ package formation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
@@ -14,7 +15,8 @@ const descriptionVersion = 2
 // AppendDescription appends identity with the fields that no data directory records:
 //
 //	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
-//	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64
+//	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64 |
+//	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -22,7 +24,11 @@ func AppendDescription(destination []byte, identity Identity) []byte {
 	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
 	destination = wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
 	destination = wire.AppendBool(wire.AppendBool(destination, identity.IsServing), identity.HasUnconfirmedAddition)
-	return appendUint64s(destination, identity.TokenDigest)
+	destination = appendUint64s(destination, identity.TokenDigest)
+	if !identity.StopsIfReplaced {
+		return destination
+	}
+	return appendUint64s(appendSuccession(destination, identity.Succession), uint64(identity.SuccessionAge), uint64(identity.ServingDuration))
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -38,10 +44,15 @@ func DecodeDescription(data []byte) (Identity, error) {
 	if reader.Remaining() > 0 {
 		tokenDigest = reader.Uint64()
 	}
+	identity, err := DecodeIdentity([]byte(encodedIdentity))
+	identity.StopsIfReplaced = reader.Remaining() > 0
+	if identity.StopsIfReplaced {
+		identity.Succession = readSuccession(reader)
+		identity.SuccessionAge, identity.ServingDuration = time.Duration(reader.Uint64()), time.Duration(reader.Uint64())
+	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}
-	identity, err := DecodeIdentity([]byte(encodedIdentity))
 	if err != nil {
 		return Identity{}, err
 	}

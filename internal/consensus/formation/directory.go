@@ -63,7 +63,8 @@ func (d Directory) CheckCluster(answers []Identity) error {
 		if !answer.IsFormed || clusterID == d.Identity.ClusterID || FindByPeerURLs(configuration, d.OwnURLs) == nil {
 			continue
 		}
-		if d.isRestoredAtOwnURLs() && !d.isClaimedBy(answer) {
+		// A replaced cluster stops by itself.
+		if answer.StopsIfReplaced && d.Identity.Replaces(answer) || d.isRestoredAtOwnURLs() && !d.isClaimedBy(answer) {
 			continue
 		}
 		counts[clusterID]++

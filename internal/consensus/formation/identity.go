@@ -3,6 +3,7 @@ package formation
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
@@ -41,6 +42,13 @@ type Identity struct {
 	HasUnconfirmedAddition bool
 	// TokenDigest identifies the --initial-cluster-token of the process, which need not be the cluster's. It is 0 if unknown.
 	TokenDigest uint64
+	// StopsIfReplaced is false for releases before 0.5.0, which report none of the following fields.
+	StopsIfReplaced bool
+	// Succession is a proposal until IsFormed. SuccessionAge is the time since the member adopted it.
+	Succession    Succession
+	SuccessionAge time.Duration
+	// ServingDuration is the time for which the member has served without an outage.
+	ServingDuration time.Duration
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -7,19 +7,6 @@ import (
 
 // The predecessor of an unformed member is the last one that ran at its peer URLs. It is not formed if none is known.
 
-// ListFormerPeers returns the peers of predecessor that listed lacks. Another token than its cluster's asks for a new cluster, and has none.
-func ListFormerPeers(predecessor Identity, token string, listed []Peer) (peers []Peer) {
-	if !predecessor.IsFormed || predecessor.TokenDigest != ComputeTokenDigest(token) && !predecessor.HasToken(token, listed) {
-		return nil
-	}
-	for _, member := range predecessor.Position.Configuration.Members {
-		if member.ID != predecessor.ID && !slices.ContainsFunc(listed, func(peer Peer) bool { return haveCommonURL(peer.PeerURLs, member.PeerURLs) }) {
-			peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
-		}
-	}
-	return peers
-}
-
 // DropReplacedClusters removes the answers of machines that a restore may have replaced, and describes them in the error.
 // If predecessor was in a restored cluster, own joins another only if that serves, has added own, or has it as a founder.
 func DropReplacedClusters(own, predecessor Identity, answers []Identity) (kept []Identity, err error) {

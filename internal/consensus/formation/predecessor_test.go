@@ -1,7 +1,6 @@
 package formation
 
 import (
-	"slices"
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/version"
@@ -13,17 +12,6 @@ func createDescription(t *testing.T, peers []Peer, index int, clusterID uint64) 
 	identity.IsFormed, identity.ClusterID, identity.MaxVersion = true, clusterID, version.MaxCluster
 	identity.FirstConfiguration, identity.TokenDigest = identity.Position.Configuration, ComputeTokenDigest("token")
 	return identity
-}
-
-func TestFormerPeersAreUnlistedMembersWithTheSameToken(t *testing.T) {
-	peers := listPeers(3)
-	predecessor := createDescription(t, peers, 0, 7)
-	if former := ListFormerPeers(predecessor, "token", peers[:2]); len(former) != 1 || former[0].Name != peers[2].Name {
-		t.Errorf("the former peers are %v, expected %v", former, peers[2:])
-	}
-	if former := slices.Concat(ListFormerPeers(predecessor, "new token", peers[:2]), ListFormerPeers(Identity{}, "token", peers[:2])); len(former) > 0 {
-		t.Errorf("another token or a missing record yields the former peers %v", former)
-	}
 }
 
 func TestEmptyMemberOfRestoredClusterDropsOnlyIdleOtherClusters(t *testing.T) {

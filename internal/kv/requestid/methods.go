@@ -36,6 +36,10 @@ const RetireMethod = "/" + ServiceName + "/Retire"
 // redirects calls answers with a redirect instead.
 const PingMethod = "/" + ServiceName + "/Ping"
 
+// SuccessionMethod tells a proxy whether it may follow to this cluster. It needs no user, and release 0.5.0. The request
+// is empty, and the response is: is restored bool | epoch 8 bytes. A reader ignores any later fields.
+const SuccessionMethod = "/" + ServiceName + "/Succession"
+
 // ProxyKey is a header field of every call from a proxy, which chooses its members itself.
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"

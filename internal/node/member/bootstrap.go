@@ -3,16 +3,11 @@ package member
 import (
 	"bytes"
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
-	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -24,11 +19,6 @@ import (
 const (
 	discoveryInterval = 25 * time.Millisecond
 	discoveryTimeout  = 2 * time.Second
-	// notAddedTimeout is how long a running cluster may deny this member, because
-	// the answers can come from members that have not seen its addition yet.
-	notAddedTimeout = 10 * time.Second
-	// waitLogInterval is the period of the log line that names the missing members.
-	waitLogInterval = 5 * time.Second
 )
 
 // run is the life of a member, from opening its directory until Stop.
@@ -68,6 +58,9 @@ func (m *Member) openMarker(encodedIdentity []byte) (storage.Marker, error) {
 
 // prepareNode establishes the member's identity, forming or joining a cluster if necessary.
 func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
+	if err := m.loadLineage(store); err != nil {
+		return nil, err
+	}
 	restored := store.TakeRestored()
 	var recorded formation.Identity
 	if encoded := store.ReadIdentity(); encoded != nil {
@@ -81,6 +74,9 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		if recorded.FirstConfiguration, err = store.ReadFirstConfiguration(); err != nil {
 			m.config.Logger.Warn("cannot read the cluster's first members; an empty peer may need --initial-cluster-state=existing", "error", err)
 		}
+		if err := m.markRolledBackDisk(store, recorded, &restored); err != nil {
+			return nil, err
+		}
 		n := newNode(m, store, recorded, restored, false)
 		// No answer may precede the node, because a sole voter relies on the first one that it gets.
 		m.loadedNode.Store(n)
@@ -88,8 +84,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		n.deferLearners()
 		return n, n.validateDirectory()
 	}
-	predecessor := m.readHostRecord(m.getMembershipRecordPath())
-	identity, err := m.formCluster(store, recorded, predecessor)
+	identity, err := m.formCluster(store, recorded)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +103,9 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 	}
+	if err := m.adoptSuccession(store, identity.Succession); err != nil {
+		return nil, err
+	}
 	if err := store.WriteInitialStatus(&restored); err != nil {
 		return nil, err
 	}
@@ -119,104 +117,6 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	n := newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified)
 	n.startPeerURLHistory(nil)
 	return n, nil
-}
-
-// formCluster returns a formed identity, which is not recorded yet.
-func (m *Member) formCluster(store *storage.Storage, recorded, predecessor formation.Identity) (formation.Identity, error) {
-	// After a restore at other addresses, --initial-cluster may still list the former ones. One of another member is a mistake.
-	ownURLs := m.getOwnURLs()
-	if restored := recorded.Position.Configuration; restored != nil && formation.FindByPeerURLs(restored, ownURLs) == nil {
-		ownURLs = slices.Concat(ownURLs, m.config.AdvertisePeerURLs)
-	}
-	peers := formation.ListRestoredPeers(recorded, m.config.Name, ownURLs)
-	if peers == nil {
-		if m.config.FormationError != nil {
-			return recorded, m.config.FormationError
-		}
-		peers = m.config.InitialCluster
-	}
-	nonce := recorded.Nonce
-	if nonce == 0 {
-		nonce = rand.Uint64() | 1
-	}
-	identity, err := formation.NewIdentity(m.config.Name, m.config.InitialClusterToken, peers, nonce, store.Machine().Origin())
-	if err != nil {
-		return identity, err
-	}
-	if err := formation.CheckRestored(recorded, identity); err != nil {
-		return identity, err
-	}
-	identity.MaxVersion = m.getMaxVersion()
-	// A restored directory is for a new cluster, whichever way its member joined the old one.
-	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
-	if joinsOnly && len(peers) == 1 {
-		return identity, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
-	}
-	// A sole founder has no peer to ask whether it was wiped after its cluster grew.
-	if len(peers) == 1 && identity.StateDigest == 0 {
-		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
-			return identity, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
-				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
-		}
-	}
-	// A new cluster would elect a leader without the quarantined data, and then delete it.
-	hasQuarantine := store.GetQuarantineReason() != ""
-	if hasQuarantine && len(peers) == 1 {
-		return identity, m.newUnrepairableError(store)
-	}
-	startedAt, loggedAt := time.Now(), time.Now()
-	var expectedAt time.Time
-	formerPeers := formation.ListFormerPeers(predecessor, m.config.InitialClusterToken, peers)
-	for !identity.IsFormed {
-		// Until the cluster is formed, a stored digest marks the restore's list, which a start with wrong flags must not replace.
-		stored := identity
-		if recorded.StateDigest != 0 {
-			stored = recorded
-		}
-		stored.Nonce, stored.StateDigest = nonce, recorded.StateDigest
-		if err := m.recordIdentity(store, stored, identity); err != nil {
-			return identity, err
-		}
-		answers, failures := m.queryPeers(m.ctx, m.listOthers(peers))
-		mayForm := !joinsOnly && !hasQuarantine
-		if mayForm {
-			if identity.StateDigest == 0 && !slices.ContainsFunc(answers, func(answer formation.Identity) bool { return answer.IsFormed }) {
-				// All founders may have been wiped after their cluster grew.
-				formerAnswers, formerErr := m.queryFormerPeers(predecessor, formerPeers, time.Since(startedAt))
-				answers, failures = append(answers, formerAnswers...), errors.Join(failures, formerErr)
-				mayForm = m.transport.GetRemainingDialWait() == 0 && formerErr == nil
-				dialers, expectation := m.takeDialers(identity)
-				if answers, failures = append(answers, dialers...), errors.Join(failures, expectation); expectation != nil {
-					expectedAt = time.Now()
-				}
-			}
-			answers, err = dropOtherTokens(answers, m.config.InitialClusterToken, peers)
-			mayForm, failures = mayForm && time.Since(expectedAt) > discoveryTimeout, errors.Join(failures, err)
-			if identity.StateDigest == 0 {
-				answers, err = formation.DropReplacedClusters(identity, predecessor, answers)
-				mayForm, failures = mayForm && err == nil, errors.Join(failures, err)
-			}
-		}
-		answers, err = formation.SelectCluster(identity, answers)
-		failures = errors.Join(failures, err)
-		identity, err = formation.Advance(identity, answers, !mayForm)
-		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
-			// The peers poll too, and should report the conflict before this member exits.
-			_ = wait.Sleep(m.ctx, 10*discoveryInterval)
-			return identity, err
-		}
-		if time.Since(loggedAt) > waitLogInterval {
-			loggedAt = time.Now()
-			if identity.StateDigest != 0 && recorded.StateDigest == 0 {
-				failures = errors.Join(failures, errors.New("the restore listed no other member; to run this one alone, list only it in --initial-cluster"))
-			}
-			m.config.Logger.Warn("waiting for a running cluster, or for every initial member to start", "error", errors.Join(err, failures))
-		}
-		if !identity.IsFormed && wait.Sleep(m.ctx, discoveryInterval) != nil {
-			return identity, m.ctx.Err()
-		}
-	}
-	return identity, nil
 }
 
 // recordIdentity makes stored durable, and only then identity, which has the same nonce, visible to peers.
@@ -247,8 +147,8 @@ func (m *Member) getMaxVersion() version.Cluster {
 	return cmp.Or(m.config.MaxClusterVersion, version.MaxCluster)
 }
 
-// encodeIdentity returns this member's identity with its current configuration, or nil before it has one.
-func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) []byte) []byte {
+// describeSelf returns this member's identity with its current configuration, or nil before it has one.
+func (m *Member) describeSelf() *formation.Identity {
 	recorded := m.identity.Load()
 	if recorded == nil {
 		return nil
@@ -256,6 +156,9 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 	identity := *recorded
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
+	lineage := m.guard.lineage.Load()
+	identity.StopsIfReplaced, identity.Succession = true, lineage.Succession
+	identity.SuccessionAge, identity.ServingDuration = max(time.Since(lineage.AdoptedAt), 0), m.guard.serving.getDuration(time.Now())
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		status := n.replica.GetRaftStatus()
 		identity.IsServing, identity.HasUnconfirmedAddition = n.isServing(status), !n.identity.IsAddedBy(status.CommittedConfiguration)
@@ -268,7 +171,14 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 			identity.Position = position
 		}
 	}
-	return appendEncoding(nil, identity)
+	return &identity
+}
+
+func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) []byte) []byte {
+	if identity := m.describeSelf(); identity != nil {
+		return appendEncoding(nil, *identity)
+	}
+	return nil
 }
 
 func (m *Member) answerDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
@@ -287,31 +197,6 @@ func (m *Member) getOwnURLs() []string {
 
 func (m *Member) listOthers(peers []formation.Peer) []formation.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(peer formation.Peer) bool { return peer.Name == m.config.Name })
-}
-
-// queryPeers returns the identities of the peers that answer, and the errors of those that do not.
-func (m *Member) queryPeers(ctx context.Context, peers []formation.Peer) ([]formation.Identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
-	answers := make([]formation.Identity, len(peers))
-	failures := make([]error, len(answers))
-	var queries sync.WaitGroup
-	for i, peer := range peers {
-		queries.Go(func() { answers[i], failures[i] = m.queryPeer(ctx, peer) })
-	}
-	queries.Wait()
-	return slices.DeleteFunc(answers, func(answer formation.Identity) bool { return answer.ID == 0 }), errors.Join(failures...)
-}
-
-func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.Identity, error) {
-	var err error
-	for _, url := range peer.PeerURLs {
-		var answer []byte
-		if answer, err = m.transport.Query(ctx, url); err == nil {
-			return formation.DecodeDescription(answer)
-		}
-	}
-	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)
 }
 
 func (m *Member) newUnrepairableError(store *storage.Storage) error {
@@ -335,6 +220,9 @@ func (n *node) validateDirectory() error {
 		}
 	}
 	if err := n.waitForMigratingPeer(); err != nil {
+		return err
+	}
+	if err := n.checkReplacementAtStart(); err != nil {
 		return err
 	}
 	recordedURLs := n.readPeerURLHistory()

@@ -22,6 +22,8 @@ type Config struct {
 	FS              vfs.FS
 	DataDirectory   string
 	MarkerDirectory string
+	// HostRecordDirectory, unless empty, keeps the host records across a reboot.
+	HostRecordDirectory string
 	// FollowsDiskFailure is true if an earlier Member of this process ended after a failed write or sync.
 	FollowsDiskFailure bool
 	// IsRestart is true if an earlier Member of this process has used DataDirectory.
@@ -35,6 +37,8 @@ type Config struct {
 	PeerServerTLS, PeerClientTLS *tls.Config
 	// GetPeerAuthorities, if set, replaces the RootCAs of PeerClientTLS at each dial.
 	GetPeerAuthorities func() *x509.CertPool
+	// ListPeerAuthorities, if set, returns formation.HostRecord.Authorities.
+	ListPeerAuthorities func() []string
 
 	// InitialCluster includes this member under Name. It, InitialClusterToken and
 	// JoinsExistingCluster give a new data directory its identity, and serve to detect a wrong one.

@@ -22,7 +22,9 @@ const directoryCheckInterval = time.Second
 const maxUnaddedDialers = 64
 
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
-	return formation.Directory{Identity: n.identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
+	identity := n.identity
+	identity.Succession = n.GetSuccession()
+	return formation.Directory{Identity: identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
 }
 
 // confirmDirectory delays the start of a member that could serve without any member
@@ -66,6 +68,8 @@ func (n *node) detectForeignDirectory(ctx context.Context) error {
 	needsCurrentMembers := n.describeDirectory(n.replica.GetRaftStatus()).HasOtherAddress()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.detectPreviousCluster(ctx) })
+	group.Go(func() error { return n.detectReplacement(ctx) })
+	group.Go(func() error { return n.measureServingPeriod(ctx) })
 	group.Go(func() error {
 		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 			// A leader says nothing about the peers that are outside its cluster.
@@ -107,6 +111,9 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
 	}
 	for _, answer := range answers {
+		if err := n.checkRestoreMistake(answer); err != nil {
+			return nil, err
+		}
 		if err := n.checkDeferredLearner(answer); err != nil {
 			return nil, err
 		}

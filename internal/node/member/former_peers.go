@@ -1,46 +1,64 @@
 package member
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"syscall"
-	"time"
+	"strings"
 
+	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/consensus/formation"
-	"steadykv.example/steadykv/internal/peer/transport"
 )
 
-// formerPeerTimeout is how long an unreachable former peer delays a new cluster. Its machine may no longer exist.
-const formerPeerTimeout = 10 * time.Second
+func (m *Member) listFormerPeers(record formation.HostRecord, listed []formation.Peer) []formation.Peer {
+	return record.ListFormerPeers(formation.Founder{Name: m.config.Name, Token: m.config.InitialClusterToken, Authorities: m.listPeerAuthorities(), Listed: listed})
+}
 
-// queryFormerPeers returns the answers of those of peers that are in predecessor's cluster, and list this member's name at its peer URLs.
-// While the error is not nil, this member must not form a cluster. elapsed is the time since the first call.
-func (m *Member) queryFormerPeers(predecessor formation.Identity, peers []formation.Peer, elapsed time.Duration) ([]formation.Identity, error) {
-	ctx, cancel := context.WithTimeout(m.ctx, discoveryTimeout)
-	defer cancel()
-	answers, failures := make([]formation.Identity, len(peers)), make([]error, len(peers))
-	var queries sync.WaitGroup
-	for i, peer := range peers {
-		queries.Go(func() {
-			answer, err := m.queryPeer(ctx, peer)
-			isLoading, isDown := errors.Is(err, transport.RejectionUnavailable), errors.Is(err, syscall.ECONNREFUSED)
-			switch {
-			case err == nil && answer.ClusterID == predecessor.ClusterID:
-				if member := formation.FindByPeerURLs(answer.Position.Configuration, m.getOwnURLs()); member != nil && member.Name == m.config.Name {
-					answers[i] = answer
-				}
-			case isLoading, err != nil && !isDown && elapsed < formerPeerTimeout:
-				failures[i] = err
-			}
-		})
+// queryFormerPeers returns the answers of the recorded peers that expect this empty member, which listed does not name.
+// While the error is not nil, this member must not form a cluster. The wait has no timeout, because those peers may have the only data.
+func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.Identity, err error) {
+	// The operator ends the wait by deleting the record.
+	record, paths := m.readMembershipRecord()
+	var awaited []formation.Peer
+	for _, result := range m.queryEach(m.ctx, m.listFormerPeers(record, listed), nil) {
+		verdict := formation.PeerUnknown
+		if result.err == nil {
+			verdict = record.JudgeFormerPeer(result.answer, m.config.Name, m.getOwnURLs())
+		} else if config.AreLoopback(result.peer.PeerURLs) && m.getHostRecords().hasDeletedData(result.peer.PeerURLs, record.ClusterID) {
+			verdict = formation.PeerWithoutData
+		}
+		switch verdict {
+		case formation.PeerExpectsMember:
+			answers = append(answers, result.answer)
+		case formation.PeerReleasedMember:
+			m.recordMissedRemoval(record, result.answer)
+			return nil, nil
+		case formation.PeerUnknown:
+			awaited = append(awaited, result.peer)
+		}
 	}
-	queries.Wait()
-	err := errors.Join(failures...)
-	if err != nil {
-		err = fmt.Errorf("the data directory is empty, but this peer URL was a member of cluster %x: %w", predecessor.ClusterID, err)
+	if len(awaited) > 0 {
+		err = fmt.Errorf("the data directory is empty, but this peer URL was a member of cluster %x, whose data may be on %s; "+
+			"start those members to rejoin them, or, to give up that cluster and form an empty one, run `rm %s`",
+			record.ClusterID, formatPeers(awaited), strings.Join(paths, " "))
 	}
-	return slices.DeleteFunc(answers, func(answer formation.Identity) bool { return !answer.IsFormed }), err
+	return answers, err
+}
+
+// recordMissedRemoval keeps the members that have missed it too from stopping the new cluster.
+func (m *Member) recordMissedRemoval(record formation.HostRecord, answer formation.Identity) {
+	if answer.Position.Configuration.IsRemoved(record.ID) && !m.isRemovedPredecessor(record.ClusterID, record.ID) {
+		// updateHostRecords reports a directory that cannot be used.
+		_ = m.getHostRecords().writeRecord(getRemovalRecordName(record.ClusterID, record.ID), formation.AppendHostRecord(nil, record))
+	}
+}
+
+// formatPeers uses the syntax of --initial-cluster.
+func formatPeers(peers []formation.Peer) string {
+	var entries []string
+	for _, peer := range peers {
+		for _, url := range peer.PeerURLs {
+			entries = append(entries, peer.Name+"="+url)
+		}
+	}
+	return strings.Join(slices.Sorted(slices.Values(entries)), ",")
 }

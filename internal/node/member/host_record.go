@@ -1,11 +1,14 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
@@ -17,50 +20,151 @@ import (
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// Host records are files in the marker directory, so they outlast a wipe of the data directory, but not a reboot.
-// A membership record has the description of the last member at some peer URLs, if it had peers. A removal
-// record has the description of a member that was removed.
+const (
+	// hostRecordPollInterval and one sync bound the time in which the record lacks a new peer.
+	hostRecordPollInterval = 10 * time.Millisecond
+	// hostRecordRefreshInterval is the period at which a failed write is repeated, and a change of the peer authorities is recorded.
+	hostRecordRefreshInterval = 10 * time.Second
+)
 
-func (m *Member) getMembershipRecordPath() string {
-	digest := xxhash.Sum64(wire.AppendStrings(nil, slices.Sorted(slices.Values(m.getOwnURLs()))))
-	return filepath.Join(m.config.MarkerDirectory, fmt.Sprintf("membership-%016x", digest))
+// hostRecords are the files with formation.HostRecord. A membership record is of the last member at some peer URLs, if
+// that had peers or has replaced a cluster. A removal record is of a member that was removed.
+//
+// Each is in both of the directories: the second outlasts a reboot, and the first a container without a mount for the second.
+type hostRecords struct{ directories []string }
+
+func (m *Member) getHostRecords() hostRecords {
+	if m.config.HostRecordDirectory == "" {
+		return hostRecords{[]string{m.config.MarkerDirectory}}
+	}
+	return hostRecords{slices.Compact([]string{m.config.MarkerDirectory, m.config.HostRecordDirectory})}
 }
 
-func (m *Member) getRemovalRecordPath(clusterID, memberID uint64) string {
-	return filepath.Join(m.config.MarkerDirectory, fmt.Sprintf("removal-%016x-%016x", clusterID, memberID))
+func getMembershipRecordName(peerURLs []string) string {
+	return fmt.Sprintf("membership-%016x", xxhash.Sum64(wire.AppendStrings(nil, slices.Sorted(slices.Values(peerURLs)))))
 }
 
-// readHostRecord returns an identity that is not formed if path has no valid record.
-func (m *Member) readHostRecord(path string) formation.Identity {
-	// Status reports a marker directory that cannot be used.
-	content, _ := storage.ReadHostRecord(path)
-	identity, _ := formation.DecodeDescription(content)
-	return identity
+func getRemovalRecordName(clusterID, memberID uint64) string {
+	return fmt.Sprintf("removal-%016x-%016x", clusterID, memberID)
 }
 
-// updateHostRecords follows the configuration until ctx ends. A failure only loses evidence, as a reboot does.
+// readRecord returns the first valid copy of name, and the paths of all.
+func (h hostRecords) readRecord(name string) (record formation.HostRecord, paths []string) {
+	for _, directory := range h.directories {
+		path := filepath.Join(directory, name)
+		// updateHostRecords reports a directory that cannot be used.
+		content, _ := storage.ReadHostRecord(path)
+		decoded, err := formation.DecodeHostRecord(content)
+		if err != nil {
+			continue
+		}
+		if paths == nil {
+			record = decoded
+		}
+		paths = append(paths, path)
+	}
+	return record, paths
+}
+
+// writeRecord deletes name if content is nil.
+func (h hostRecords) writeRecord(name string, content []byte) (err error) {
+	for _, directory := range h.directories {
+		err = errors.Join(err, storage.WriteHostRecord(filepath.Join(directory, name), content))
+	}
+	return err
+}
+
+// hasDeletedData reports whether the member that ran last at peerURLs on this host has no data of clusterID any more.
+func (h hostRecords) hasDeletedData(peerURLs []string, clusterID uint64) bool {
+	record, _ := h.readRecord(getMembershipRecordName(peerURLs))
+	if record.DataDirectory == "" {
+		return false
+	}
+	entries, err := os.ReadDir(record.DataDirectory)
+	return record.ClusterID != clusterID || errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0
+}
+
+// readMembershipRecord returns the record for this member's peer URLs, and the paths of its copies.
+func (m *Member) readMembershipRecord() (formation.HostRecord, []string) {
+	return m.getHostRecords().readRecord(getMembershipRecordName(m.getOwnURLs()))
+}
+
+func (m *Member) listPeerAuthorities() []string {
+	if m.config.ListPeerAuthorities == nil {
+		return nil
+	}
+	return m.config.ListPeerAuthorities()
+}
+
+// newHostRecord describes this member with a commit index that its disk has.
+func (n *node) newHostRecord(status raft.Status) formation.HostRecord {
+	// Without the path, a wiped peer on this host waits for this member.
+	directory, _ := filepath.Abs(n.config.DataDirectory)
+	record := formation.HostRecord{Identity: *n.describeSelf(), DataDirectory: directory, Authorities: n.listPeerAuthorities()}
+	record.CommitIndex = getDurableCommitIndex(status)
+	return record
+}
+
+func getDurableCommitIndex(status raft.Status) uint64 {
+	if status.DiskStatus != raft.DiskVerified || status.IsImporting {
+		return 0
+	}
+	return min(status.CommitIndex, status.DurableIndex)
+}
+
+// updateHostRecords follows the configuration until ctx ends. No commit waits for it, and a failure only loses evidence.
 func (n *node) updateHostRecords(ctx context.Context) error {
-	failureLog := rate.Sometimes{First: 1}
-	writeRecord := func(path string, exists bool) {
-		var content []byte
-		if exists {
-			content = n.describeIdentity()
+	records, failureLog := n.getHostRecords(), rate.Sometimes{First: 1}
+	membershipName, removalName := getMembershipRecordName(n.getOwnURLs()), getRemovalRecordName(n.identity.ClusterID, n.identity.ID)
+	writeRecord := func(name string, content []byte) error {
+		err := records.writeRecord(name, content)
+		if err != nil {
+			failureLog.Do(func() {
+				n.logger.Warn("cannot record the membership in --host-record-dir or --marker-dir, so a wipe of the data directory may go unnoticed", "error", err)
+			})
 		}
-		if err := storage.WriteHostRecord(path, content); err != nil {
-			failureLog.Do(func() { n.logger.Warn("cannot record the membership in --marker-dir", "error", err) })
-		}
+		return err
 	}
 	// The cluster may have gone back to directories from before a removal.
-	writeRecord(n.getRemovalRecordPath(n.identity.ClusterID, n.identity.ID), false)
-	for recorded := (*raft.Configuration)(nil); ctx.Err() == nil; _ = wait.Sleep(ctx, housekeepingInterval) {
-		if current := n.replica.GetRaftStatus().Configuration; current != recorded {
-			recorded = current
-			writeRecord(n.getMembershipRecordPath(), len(current.Members) > 1 && len(n.getOwnURLs()) > 0)
+	_ = writeRecord(removalName, nil)
+	written, _ := n.readMembershipRecord()
+	var (
+		configuration *raft.Configuration
+		// neededIndex is at or above that of configuration.
+		neededIndex uint64
+		writeErr    error
+	)
+	for refreshedAt := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, hostRecordPollInterval) {
+		status := n.replica.GetRaftStatus()
+		// A disk that may be an old copy must not erase the evidence against it.
+		if written.ClusterID == n.identity.ClusterID && written.CommitIndex > 0 && getDurableCommitIndex(status) == 0 {
+			continue
 		}
+		isDue := status.Configuration != configuration || written.CommitIndex < neededIndex && getDurableCommitIndex(status) >= neededIndex
+		if time.Since(refreshedAt) > hostRecordRefreshInterval {
+			refreshedAt = time.Now()
+			isDue = isDue || writeErr != nil || !slices.Equal(written.Authorities, n.listPeerAuthorities())
+		}
+		if !isDue {
+			continue
+		}
+		if status.Configuration != configuration {
+			configuration, neededIndex = status.Configuration, status.LastIndex
+		}
+		written = n.newHostRecord(status)
+		var content []byte
+		if len(n.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.Succession.Replaced) > 0) {
+			content = formation.AppendHostRecord(nil, written)
+		}
+		writeErr = writeRecord(membershipName, content)
 	}
-	if errors.Is(n.Err(), ErrRemoved) || n.replica.GetRaftStatus().IsRemoved {
-		writeRecord(n.getRemovalRecordPath(n.identity.ClusterID, n.identity.ID), true)
-		writeRecord(n.getMembershipRecordPath(), false)
+	status := n.replica.GetRaftStatus()
+	isRemoved := errors.Is(n.Err(), ErrRemoved) || status.IsRemoved
+	if isRemoved {
+		_ = writeRecord(removalName, formation.AppendHostRecord(nil, n.newHostRecord(status)))
+	}
+	if isRemoved || n.guard.hasYielded.Load() {
+		_ = writeRecord(membershipName, nil)
 	}
 	return nil
 }
@@ -68,6 +172,41 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 // isRemovedPredecessor reports whether memberID ran on this host until another cluster than the present one removed it.
 // A dialer that expects it has missed that removal, so it does not show that this member was wiped.
 func (m *Member) isRemovedPredecessor(clusterID, memberID uint64) bool {
-	own := m.identity.Load()
-	return (own == nil || own.ClusterID != clusterID) && m.readHostRecord(m.getRemovalRecordPath(clusterID, memberID)).IsFormed
+	if own := m.identity.Load(); own != nil && own.ClusterID == clusterID {
+		return false
+	}
+	record, _ := m.getHostRecords().readRecord(getRemovalRecordName(clusterID, memberID))
+	return record.IsFormed
+}
+
+// markRolledBackDisk makes restored stale if the host record shows that the directory is from before its cluster grew.
+func (m *Member) markRolledBackDisk(store *storage.Storage, identity formation.Identity, restored *raft.Restored) error {
+	end := findLogEnd(identity.Position.Configuration, restored)
+	record, _ := m.readMembershipRecord()
+	if !record.ShowsRollback(identity, end.Configuration, end.Index) {
+		return nil
+	}
+	reason := fmt.Sprintf("the data directory is a copy from before its cluster grew: its log ends at index %d, but this machine had committed %d; start %s, from which it catches up",
+		end.Index, record.CommitIndex, formatPeers(m.listOthers(record.ListPeers())))
+	m.config.Logger.Warn("waiting for a leader", "reason", reason)
+	m.guard.rollbackWait.Store(&reason)
+	restored.DiskStatus = raft.DiskStale
+	return store.WriteInitialStatus(restored)
+}
+
+// findLogEnd returns the last index of restored, and the configuration there. first is the one before any entry.
+func findLogEnd(first *raft.Configuration, restored *raft.Restored) raft.Position {
+	end := raft.Position{Index: restored.Applied.Index, Configuration: cmp.Or(restored.Applied.Configuration, first)}
+	for _, entry := range restored.Entries {
+		if entry.Index <= end.Index {
+			continue
+		}
+		end.Index = entry.Index
+		if entry.Type == raft.EntryConfiguration {
+			// The core reports an entry that does not decode.
+			configuration, _ := raft.DecodeConfiguration(entry.Data)
+			end.Configuration = cmp.Or(configuration, end.Configuration)
+		}
+	}
+	return end
 }

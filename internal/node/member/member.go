@@ -51,6 +51,7 @@ type Member struct {
 
 	// identity is nil until the data directory is open.
 	identity atomic.Pointer[formation.Identity]
+	guard    identityGuard
 	// loadedNode is the node of a formed directory, also while that is being validated.
 	loadedNode atomic.Pointer[node]
 	// node is nil until the member belongs to a cluster. started is closed then.
@@ -64,6 +65,7 @@ func Start(config Config) (*Member, error) {
 	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
 	m.leaseLister = newLeaseLister()
+	m.guard.foreignPeerFound = make(chan struct{}, 1)
 	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
 	var err error
 	m.transport, err = transport.New(transport.Config{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/peer/transport"
@@ -68,6 +69,9 @@ func (h peerHandler) HandleRejection(peer uint64, reason transport.Rejection) {
 	if reason == transport.RejectionRemoved {
 		h.node.cancel(ErrRemoved)
 		return
+	}
+	if reason == transport.RejectionCluster {
+		wait.Notify(h.node.guard.foreignPeerFound)
 	}
 	h.node.logger.Warn("a peer refused the connection", "peer", replica.FormatID(peer), "reason", reason.Error())
 }

@@ -44,6 +44,10 @@ func (m *Member) identifyDialer(dial transport.ForeignDial) (dialer formation.Id
 func (m *Member) takeDialers(own formation.Identity) (dialers []formation.Identity, expectation error) {
 	for range len(m.transport.ForeignDials()) {
 		dial := <-m.transport.ForeignDials()
+		// The record of the removal can be newer than the dial.
+		if m.isRemovedPredecessor(dial.ClusterID, dial.ExpectedID) {
+			continue
+		}
 		if dialer, isExpected := m.identifyDialer(dial); isExpected {
 			dialers = append(dialers, dialer)
 		}
@@ -92,6 +96,10 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
 		return n.checkDeferredDial(dial)
 	}
+	dialer, hasName := n.identifyDialer(dial)
+	if err := n.checkRestoreMistake(dialer); err != nil {
+		return err
+	}
 	status := n.replica.GetRaftStatus()
 	directory := n.describeDirectory(status)
 	// A dialer with the ID of a member of this cluster has the wrong directory itself.
@@ -104,7 +112,6 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 		}
 		return nil
 	}
-	dialer, hasName := n.identifyDialer(dial)
 	if hasName && directory.HasOtherAddress() && n.identity.Name != n.config.Name {
 		return fmt.Errorf("data directory %q belongs to cluster %x, but cluster %x has a member with this name and peer URL; "+
 			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)

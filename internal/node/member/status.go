@@ -91,6 +91,9 @@ func (m *Member) Status() Status {
 	n := m.node.Load()
 	if n == nil {
 		status.Errors = m.describeDiskErrors()
+		if reason := m.guard.formationWait.Load(); reason != nil {
+			status.Errors = append(status.Errors, *reason)
+		}
 		if m.identity.Load() != nil {
 			status.Phase = "forming"
 		}
@@ -123,6 +126,9 @@ func (m *Member) Status() Status {
 	}
 	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
 	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core), n.describeMigration(core))
+	if reason := m.guard.rollbackWait.Load(); reason != nil && core.Leader == 0 && core.DiskStatus == raft.DiskStale {
+		status.Errors = append(status.Errors, *reason)
+	}
 	if err := m.markerError.Load(); err != nil {
 		status.Errors = append(status.Errors, fmt.Sprintf("cannot open the restart marker in --marker-dir %q, so this disk is unverified after every restart: %v", m.config.MarkerDirectory, *err))
 	}

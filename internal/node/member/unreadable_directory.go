@@ -14,7 +14,7 @@ const minUnreadableOpenCount = 10
 
 // isServing returns formation.Identity.IsServing.
 func (n *node) isServing(status raft.Status) bool {
-	return status.Leader != 0 && status.IsPromoted && status.DiskStatus == raft.DiskVerified &&
+	return n.ctx.Err() == nil && status.Leader != 0 && status.IsPromoted && status.DiskStatus == raft.DiskVerified &&
 		n.CheckDisk() == nil && n.machine.Store().HasCompleteHistory()
 }
 
@@ -25,10 +25,10 @@ func (m *Member) canPeersReplaceData(encodedIdentity []byte, refusalLog *rate.So
 	if err != nil || !identity.IsFormed {
 		return false
 	}
-	answers, _ := m.queryPeers(m.ctx, slices.Concat(listPeers(identity), m.listOthers(m.config.InitialCluster)))
+	answers, _ := m.queryPeers(m.ctx, slices.Concat(identity.ListPeers(), m.listOthers(m.config.InitialCluster)))
 	// The answers name the members that were added since.
 	if newest := identity.FindNewestAnswer(answers); newest != nil {
-		answers, _ = m.queryPeers(m.ctx, listPeers(*newest))
+		answers, _ = m.queryPeers(m.ctx, newest.ListPeers())
 	}
 	hasQuorum := identity.HasServingQuorum(answers)
 	if !hasQuorum {
@@ -37,11 +37,4 @@ func (m *Member) canPeersReplaceData(encodedIdentity []byte, refusalLog *rate.So
 		})
 	}
 	return hasQuorum
-}
-
-func listPeers(identity formation.Identity) (peers []formation.Peer) {
-	for _, member := range identity.Position.Configuration.Members {
-		peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
-	}
-	return peers
 }

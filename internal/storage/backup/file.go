@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 )
@@ -40,6 +41,9 @@ type Summary struct {
 	LeaseCount      int    `json:"totalLeases"`
 	UserCount       int    `json:"totalUsers"`
 	IsAuthEnabled   bool   `json:"authEnabled"`
+
+	// configuration is the membership of the cluster that wrote the file, or nil for an etcd snapshot.
+	configuration *raft.Configuration
 }
 
 // verifiedFile is an open Source whose checksum was accepted.
@@ -121,6 +125,7 @@ func (f *verifiedFile) read(ctx context.Context, phase string, visit func(mvcc.V
 	}
 	summary.Revision, summary.CompactRevision, summary.LeaseCount = capture.Revision, capture.CompactRevision, capture.Leases.Len()
 	summary.UserCount, summary.IsAuthEnabled = len(capture.Auth.ListUsers()), capture.Auth.IsEnabled()
+	summary.configuration = capture.Position.Configuration
 	return capture, summary, nil
 }
 

@@ -95,8 +95,10 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 		encodedIdentity = formation.AppendIdentity(nil, identity)
 	}
 	err = creation.Finish(encodedIdentity, func(machine *state.Machine, writeValue mvcc.ValueWriter) (err error) {
-		summary, err = fillMachine(ctx, opened, machine, writeValue, options.BumpRevision, origin)
-		return err
+		if summary, err = fillMachine(ctx, opened, machine, writeValue, options.BumpRevision, origin); err != nil {
+			return err
+		}
+		return creation.WriteLineage(formation.AppendLineage(nil, formation.Lineage{Source: summary.configuration}))
 	})
 	return summary, err
 }

@@ -1,0 +1,45 @@
+package hedging
+
+import (
+	"testing"
+	"time"
+)
+
+// moveEndpoints makes every endpoint of p lead to the cluster id for a minute.
+func moveEndpoints(p *Policy, id uint64, succession Succession, start time.Time) {
+	for _, m := range p.ListMembers() {
+		p.RemoveMember(m, errFailed, start)
+	}
+	for now := start; now.Sub(start) < time.Minute; now = now.Add(100 * time.Millisecond) {
+		for _, e := range p.Maintain(now).Dials {
+			p.RecordConnection(e, Identity{ClusterID: id, MemberID: uint64(1 + getIndex(e)), Succession: succession}, 0, now)
+		}
+	}
+}
+
+func TestProxyFollowsOnlyLaterRestoredClusters(t *testing.T) {
+	p := New([]string{"0", "1", "2"}, 1, startTime)
+	for index, step := range []struct {
+		name       string
+		id         uint64
+		succession Succession
+		expectedID uint64
+	}{
+		{"first cluster", 1, Succession{false, 100}, 1},
+		{"new empty cluster", 2, Succession{false, 200}, 1},
+		{"restore with a slow clock", 3, Succession{true, 50}, 3},
+		{"replaced cluster", 1, Succession{false, 100}, 3},
+		{"second restore", 4, Succession{true, 300}, 4},
+		{"replaced restore", 3, Succession{true, 50}, 4},
+		{"unknown earlier restore", 5, Succession{true, 250}, 4},
+		{"reinstated cluster", 1, Succession{true, 301}, 1},
+		{"restore that it replaces", 4, Succession{true, 300}, 1},
+		{"restore by an earlier release", 6, Succession{true, 0}, 6},
+		{"cluster that it replaces", 1, Succession{true, 301}, 6},
+	} {
+		moveEndpoints(p, step.id, step.succession, startTime.Add(time.Duration(index)*time.Minute))
+		if p.GetClusterID() != step.expectedID {
+			t.Fatalf("%s: cluster ID %d, expected %d", step.name, p.GetClusterID(), step.expectedID)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package formation
+
+import (
+	"fmt"
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// A host record describes the member that ran last at some peer URLs. It outlasts the data directory.
+//
+//	The data directory   The record has                                        The member
+//	is empty             another name, token or peer authority, or is missing  founds a cluster with --initial-cluster
+//	is empty             peers that the flag lacks                             asks them (JudgeFormerPeer)
+//	is formed            a commit and a member that the log lacks              has a stale disk (ShowsRollback)
+//	is formed            a cluster that replaces its own                       stops (Survey.FindReplacement)
+//
+// Invariant: the record's CommitIndex was durable in the data directory, so an intact directory is never behind it.
+
+// hostRecordVersion follows descriptionVersion, because release 0.4.0 stores a bare description.
+const hostRecordVersion = 3
+
+// HostRecord is the zero value if there is none.
+type HostRecord struct {
+	Identity
+	// DataDirectory is an absolute path.
+	DataDirectory string
+	// Authorities has the digests of the certificates that the member trusted for peers.
+	Authorities []string
+}
+
+// AppendHostRecord appends the encoding of record:
+//
+//	version byte | length-prefixed description | data directory | authorities
+func AppendHostRecord(destination []byte, record HostRecord) []byte {
+	destination = wire.AppendBytes(append(destination, hostRecordVersion), AppendDescription(nil, record.Identity))
+	return wire.AppendStrings(wire.AppendString(destination, record.DataDirectory), record.Authorities)
+}
+
+// DecodeHostRecord decodes the output of AppendHostRecord or AppendDescription.
+func DecodeHostRecord(data []byte) (HostRecord, error) {
+	if len(data) == 0 || data[0] != hostRecordVersion {
+		identity, err := DecodeDescription(data)
+		// That release records commits that its disk lacks.
+		identity.CommitIndex = 0
+		return HostRecord{Identity: identity}, err
+	}
+	reader := wire.NewReader(data[1:])
+	description, record := reader.Bytes(), HostRecord{DataDirectory: reader.Text(), Authorities: reader.Strings()}
+	err := reader.Finish()
+	if err == nil {
+		record.Identity, err = DecodeDescription(description)
+	}
+	if err != nil {
+		return HostRecord{}, fmt.Errorf("decode host record: %w", err)
+	}
+	return record, nil
+}
+
+// Founder has the settings of an empty member that say whether it continues a HostRecord.
+type Founder struct {
+	Name, Token string
+	Authorities []string
+	// Listed is --initial-cluster.
+	Listed []Peer
+}
+
+// ListFormerPeers returns the recorded peers that may have data and that founder does not list.
+// Another name, token or authority asks for a new cluster, and has none.
+func (r HostRecord) ListFormerPeers(founder Founder) (peers []Peer) {
+	if !r.IsFormed {
+		return nil
+	}
+	own := r.Position.Configuration.FindMember(r.ID)
+	hasName := r.Name == founder.Name || own != nil && own.Name == founder.Name
+	hasToken := r.TokenDigest == ComputeTokenDigest(founder.Token) || r.HasToken(founder.Token, founder.Listed)
+	hasAuthority := len(r.Authorities) == 0 || len(founder.Authorities) == 0 ||
+		slices.ContainsFunc(r.Authorities, func(digest string) bool { return slices.Contains(founder.Authorities, digest) })
+	if !hasName || !hasToken || !hasAuthority {
+		return nil
+	}
+	for _, member := range r.Position.Configuration.Members {
+		if member.ID != r.ID && hasStarted(member) && !hasPeerAt(founder.Listed, member.PeerURLs) {
+			peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		}
+	}
+	return peers
+}
+
+// hasStarted reports whether member may have data. An added member publishes its name once it runs.
+func hasStarted(member raft.Member) bool { return member.Name != "" || member.Incarnation != 0 }
+
+// PeerVerdict is what the answer of a former peer means for an empty member.
+type PeerVerdict int
+
+const (
+	// PeerUnknown is for a peer that does not answer, or whose log is too old to decide. The member waits.
+	PeerUnknown PeerVerdict = iota
+	// PeerWithoutData is for one that is empty, or in a cluster without the member.
+	PeerWithoutData
+	// PeerExpectsMember is for one whose cluster the member rejoins.
+	PeerExpectsMember
+	// PeerReleasedMember is for one whose cluster has removed or moved the member. No other peer is then awaited.
+	PeerReleasedMember
+)
+
+// JudgeFormerPeer evaluates answer for the empty member name at peerURLs.
+func (r HostRecord) JudgeFormerPeer(answer Identity, name string, peerURLs []string) PeerVerdict {
+	if !answer.IsFormed {
+		return PeerWithoutData
+	}
+	listed := FindByPeerURLs(answer.Position.Configuration, peerURLs)
+	switch {
+	case listed != nil && listed.Name == name:
+		return PeerExpectsMember
+	case answer.ClusterID != r.ClusterID:
+		return PeerWithoutData
+	case answer.Position.Configuration.IsRemoved(r.ID), listed == nil && answer.CommitIndex > r.Position.Index:
+		return PeerReleasedMember
+	}
+	return PeerUnknown
+}
+
+// ShowsRollback reports whether the directory of own, whose log ends at lastIndex with latest, is a copy from before its cluster grew.
+func (r HostRecord) ShowsRollback(own Identity, latest *raft.Configuration, lastIndex uint64) bool {
+	if !r.IsFormed || r.ClusterID != own.ClusterID || r.ID != own.ID || r.CommitIndex <= lastIndex {
+		return false
+	}
+	return slices.ContainsFunc(r.Position.Configuration.Members, func(member raft.Member) bool {
+		known := latest.FindMember(member.ID)
+		return hasStarted(member) && (known == nil || !hasStarted(*known) || known.IsLearner && !member.IsLearner)
+	})
+}

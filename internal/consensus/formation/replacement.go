@@ -1,0 +1,204 @@
+package formation
+
+import (
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// A restored cluster replaces an earlier one if its founders took the peer URL of one of that cluster's members.
+//
+// Before it forms (CheckPredecessors):
+//
+//	The earlier cluster                          The restored member
+//	serves                                       stops
+//	runs a majority of its voters                waits
+//	runs fewer, or is unreachable                forms its cluster
+//
+// Afterwards (FindReplacement and YieldsTo):
+//
+//	The earlier cluster        The later one                    Which stops
+//	does not serve             answers, or is in a host record  the earlier
+//	serves                     does not serve                   neither
+//	serves                     serves                           the earlier
+//	served since before it     has one member                   the later
+//
+// Invariants:
+//
+//   - Replaces is antisymmetric, so two clusters never stop each other.
+//   - Only an answer from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
+//   - A stop changes no data, and lasts until an operator reinstates the member, which reverses the order.
+
+// Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
+func (i Identity) Replaces(other Identity) bool {
+	if !i.IsFormed || !other.IsFormed || i.ClusterID == other.ClusterID {
+		return false
+	}
+	isMember := func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil }
+	if !slices.ContainsFunc(i.Succession.Replaced, isMember) {
+		return false
+	}
+	// A generation is random, so a cluster that knows one is later, whatever the clocks were.
+	knowsOther := i.knowsGeneration(other)
+	if knowsOther != other.knowsGeneration(i) && !i.Succession.IsReinstated && !other.Succession.IsReinstated {
+		return knowsOther
+	}
+	return i.Succession.Epoch > other.Succession.Epoch
+}
+
+func (i Identity) knowsGeneration(other Identity) bool {
+	return slices.ContainsFunc(other.Position.Configuration.Members, func(member raft.Member) bool {
+		return member.Generation != 0 && slices.Contains(i.Succession.Replaced, ReplacedMember{member.ID, member.Generation})
+	})
+}
+
+// YieldsTo reports whether i is a sole member that was restored by mistake while it could not reach earlier's cluster.
+func (i Identity) YieldsTo(earlier Identity) bool {
+	hasOutlasted := earlier.ServingDuration > i.SuccessionAge || !earlier.StopsIfReplaced
+	return i.Replaces(earlier) && len(i.Position.Configuration.Members) == 1 && earlier.IsServing && hasOutlasted
+}
+
+// getPeerURLs returns those of the member that i describes.
+func (i Identity) getPeerURLs() []string {
+	if own := i.Position.Configuration.FindMember(i.ID); own != nil {
+		return own.PeerURLs
+	}
+	return nil
+}
+
+// Survey is what a member of a formed cluster has found at its peers' URLs.
+type Survey struct {
+	// Own is the member's description.
+	Own     Identity
+	Answers []Identity
+	// HostRecord describes the member that ran last at Own's peer URLs, unless it is not formed.
+	HostRecord Identity
+	// ConnectedIDs has the peers with which Own has a session. It is incomplete while IsStarting.
+	ConnectedIDs []uint64
+	IsStarting   bool
+	// Reinstatement has an Epoch if the operator has overridden a stop. That holds unless the other cluster serves.
+	Reinstatement Succession
+}
+
+// FindReplacement returns the description for which Own must stop, or nil.
+func (s Survey) FindReplacement() *Identity {
+	members := []Identity{s.Own}
+	for _, answer := range s.Answers {
+		if answer.IsFormed && answer.ClusterID == s.Own.ClusterID {
+			members = append(members, answer)
+		}
+	}
+	// A member that was down can lack a removal or a reinstatement.
+	cluster := *s.Own.FindNewestAnswer(members)
+	cluster.Succession = s.Own.MergeSuccessions(members)
+	isServing := slices.ContainsFunc(members, func(member Identity) bool { return member.IsServing })
+	isReinstating := s.Reinstatement.Epoch != 0
+	if !isServing && !isReinstating && s.HostRecord.Replaces(cluster) {
+		return &s.HostRecord
+	}
+	for _, other := range s.Answers {
+		displaced := FindByPeerURLs(cluster.Position.Configuration, other.getPeerURLs())
+		if !other.Replaces(cluster) || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
+			continue
+		}
+		switch {
+		case (isServing || isReinstating) && !other.IsServing:
+		case isServing && (s.IsStarting || slices.ContainsFunc(members, other.YieldsTo)):
+		default:
+			return &other
+		}
+	}
+	return nil
+}
+
+// PlanReinstatement returns the succession with which i's cluster would replace other's.
+func (i Identity) PlanReinstatement(other Identity) Succession {
+	planned := i.Succession.Succeed(i.Position.Configuration, other)
+	planned.IsReinstated = true
+	return planned
+}
+
+// ProposeSuccession returns the succession of the unformed member own, which follows the clusters of earlier.
+func ProposeSuccession(own Identity, earlier []Identity, now time.Time) Succession {
+	succession, founders := NewSuccession(now), own.Position.Configuration
+	if own.StateDigest == 0 {
+		for _, cluster := range earlier {
+			succession.Epoch = succession.Succeed(founders, cluster).Epoch
+		}
+		return succession
+	}
+	// A founder with the same token and peer URLs had the same ID, also in a cluster of which nothing is known.
+	for _, founder := range founders.Members {
+		succession.Replaced = append(succession.Replaced, ReplacedMember{ID: founder.ID})
+	}
+	for _, cluster := range earlier {
+		succession = succession.Succeed(founders, cluster)
+	}
+	return succession
+}
+
+// ListPredecessorPeers returns the peers that may run a cluster that own's would replace: the members of those of earlier
+// that had a peer URL of own's founders, and listed. It leaves out the founders.
+func ListPredecessorPeers(own Identity, earlier []Identity, listed []Peer) (peers []Peer) {
+	founders, candidates := own.Position.Configuration, slices.Clone(listed)
+	for _, cluster := range earlier {
+		if len(listSharedMembers(cluster.Position.Configuration, founders)) > 0 {
+			candidates = append(candidates, cluster.ListPeers()...)
+		}
+	}
+	for _, peer := range candidates {
+		if len(peer.PeerURLs) > 0 && FindByPeerURLs(founders, peer.PeerURLs) == nil && !hasPeerAt(peers, peer.PeerURLs) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// ListPeers returns every member of i's configuration, including its own.
+func (i Identity) ListPeers() (peers []Peer) {
+	for _, member := range i.Position.Configuration.Members {
+		peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+	}
+	return peers
+}
+
+func hasPeerAt(peers []Peer, peerURLs []string) bool {
+	return slices.ContainsFunc(peers, func(peer Peer) bool { return haveCommonURL(peer.PeerURLs, peerURLs) })
+}
+
+// Predecessors is what the unformed, restored member Own has found of earlier clusters.
+type Predecessors struct {
+	Own Identity
+	// Recorded has the clusters of the backup and of the host record.
+	Recorded []Identity
+	// Running has the current answers and dials.
+	Running []Identity
+	// Loading has the peers that run, but have not opened their data directories.
+	Loading []Peer
+}
+
+// CheckPredecessors returns a serving member for which Own must stop, or else the majority for which it must wait.
+func CheckPredecessors(found Predecessors) (serving *Identity, majority []Peer) {
+	founders, running := found.Own.Position.Configuration, slices.Clone(found.Loading)
+	for _, answer := range found.Running {
+		// Every founder has answered since any dial from its peer URL.
+		if !answer.IsFormed || FindByPeerURLs(founders, answer.getPeerURLs()) != nil || len(listSharedMembers(answer.Position.Configuration, founders)) == 0 {
+			continue
+		}
+		if answer.IsServing {
+			return &answer, nil
+		}
+		running = append(running, Peer{PeerURLs: answer.getPeerURLs()})
+	}
+	for _, cluster := range slices.Concat(found.Running, found.Recorded) {
+		configuration := cluster.Position.Configuration
+		voters := slices.DeleteFunc(ListPredecessorPeers(found.Own, []Identity{cluster}, nil), func(peer Peer) bool {
+			return !hasPeerAt(running, peer.PeerURLs) || FindByPeerURLs(configuration, peer.PeerURLs).IsLearner
+		})
+		if len(voters) > 0 && len(voters) > configuration.CountVoters()/2 {
+			return nil, voters
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,144 @@
+package formation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+const (
+	// maxReplacedMembers bounds Succession.Replaced. The members of the oldest clusters are dropped.
+	maxReplacedMembers = 256
+	lineageVersion     = 1
+)
+
+// Succession orders the clusters that have used one peer URL.
+type Succession struct {
+	// Epoch is the Unix time in milliseconds of the formation or reinstatement, raised above that
+	// of every earlier cluster that a founder knew. It is 0 if a release before 0.5.0 formed the cluster.
+	Epoch uint64
+	// Replaced has the members of earlier clusters whose peer URLs this one took. It is empty unless the cluster was restored or reinstated.
+	Replaced []ReplacedMember
+	// IsReinstated is true once an operator has returned to this cluster after another had stopped it.
+	IsReinstated bool
+}
+
+// ReplacedMember is the ID of a member, and its raft.Member.Generation or 0.
+type ReplacedMember struct{ ID, Generation uint64 }
+
+// Lineage is what a data directory records about the clusters before and after its own.
+type Lineage struct {
+	Succession Succession
+	// AdoptedAt is the local time at which Succession took effect.
+	AdoptedAt time.Time
+	// Reinstatement, unless its Epoch is 0, replaces Succession if the operator overrides the stop of this member.
+	Reinstatement Succession
+	// Source is the membership in the backup from which the directory was restored, or nil.
+	Source *raft.Configuration
+}
+
+// NewSuccession returns the succession of a cluster that forms at now and replaces none.
+func NewSuccession(now time.Time) Succession {
+	return Succession{Epoch: uint64(max(now.UnixMilli(), 1))}
+}
+
+// Merge returns the succession that has the information of both s and other, which belong to one cluster.
+func (s Succession) Merge(other Succession) Succession {
+	merged := Succession{Epoch: max(s.Epoch, other.Epoch), IsReinstated: s.IsReinstated || other.IsReinstated}
+	for _, member := range slices.Concat(s.Replaced, other.Replaced) {
+		if len(merged.Replaced) < maxReplacedMembers && !slices.Contains(merged.Replaced, member) {
+			merged.Replaced = append(merged.Replaced, member)
+		}
+	}
+	return merged
+}
+
+// Equal reports whether s and other have the same fields.
+func (s Succession) Equal(other Succession) bool {
+	return s.Epoch == other.Epoch && s.IsReinstated == other.IsReinstated && slices.Equal(s.Replaced, other.Replaced)
+}
+
+// Succeed returns s for a cluster of the members own that follows earlier. It is s itself if they have no common peer URL.
+func (s Succession) Succeed(own *raft.Configuration, earlier Identity) Succession {
+	var replaced []ReplacedMember
+	for _, member := range listSharedMembers(earlier.Position.Configuration, own) {
+		replaced = append(replaced, ReplacedMember{member.ID, member.Generation})
+	}
+	if len(replaced) == 0 {
+		return s
+	}
+	return s.Merge(Succession{Epoch: earlier.Succession.Epoch + 1, Replaced: append(replaced, earlier.Succession.Replaced...)})
+}
+
+// listSharedMembers returns the members of configuration, which may be nil, that have a peer URL of other.
+func listSharedMembers(configuration, other *raft.Configuration) []raft.Member {
+	if configuration == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(configuration.Members), func(member raft.Member) bool { return FindByPeerURLs(other, member.PeerURLs) == nil })
+}
+
+// MergeSuccessions returns i's succession with those of the answers from its cluster.
+func (i Identity) MergeSuccessions(answers []Identity) Succession {
+	merged := i.Succession
+	for _, answer := range answers {
+		if answer.ClusterID == i.ClusterID {
+			merged = merged.Merge(answer.Succession)
+		}
+	}
+	return merged
+}
+
+// appendSuccession appends:
+//
+//	epoch uint64 | is reinstated bool | replaced count uvarint | replaced members
+//	replaced member: ID uint64 | generation uint64
+func appendSuccession(destination []byte, succession Succession) []byte {
+	destination = wire.AppendBool(appendUint64s(destination, succession.Epoch), succession.IsReinstated)
+	destination = binary.AppendUvarint(destination, uint64(len(succession.Replaced)))
+	for _, member := range succession.Replaced {
+		destination = appendUint64s(destination, member.ID, member.Generation)
+	}
+	return destination
+}
+
+func readSuccession(reader *wire.Reader) Succession {
+	succession := Succession{Epoch: reader.Uint64(), IsReinstated: reader.Bool()}
+	for range reader.Count() {
+		succession.Replaced = append(succession.Replaced, ReplacedMember{reader.Uint64(), reader.Uint64()})
+	}
+	return succession
+}
+
+// AppendLineage appends the encoding of lineage:
+//
+//	version byte | succession | adoption time in Unix milliseconds varint | reinstatement | length-prefixed source configuration, or length 0
+func AppendLineage(destination []byte, lineage Lineage) []byte {
+	destination = appendSuccession(append(destination, lineageVersion), lineage.Succession)
+	destination = appendSuccession(binary.AppendVarint(destination, lineage.AdoptedAt.UnixMilli()), lineage.Reinstatement)
+	var source []byte
+	if lineage.Source != nil {
+		source = raft.AppendConfiguration(nil, lineage.Source)
+	}
+	return wire.AppendBytes(destination, source)
+}
+
+// DecodeLineage decodes the output of AppendLineage.
+func DecodeLineage(data []byte) (Lineage, error) {
+	reader := wire.NewReader(data)
+	reader.Version("lineage", lineageVersion)
+	lineage := Lineage{Succession: readSuccession(reader), AdoptedAt: time.UnixMilli(reader.Varint()), Reinstatement: readSuccession(reader)}
+	source := reader.Bytes()
+	err := reader.Finish()
+	if err == nil && len(source) > 0 {
+		lineage.Source, err = raft.DecodeConfiguration(source)
+	}
+	if err != nil {
+		return Lineage{}, fmt.Errorf("decode lineage: %w", err)
+	}
+	return lineage, nil
+}

@@ -1,0 +1,189 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+const (
+	// notAddedTimeout is how long a running cluster may deny this member, because
+	// the answers can come from members that have not seen its addition yet.
+	notAddedTimeout = 10 * time.Second
+	// waitLogInterval is the period of the log line that names the missing members.
+	waitLogInterval = 5 * time.Second
+)
+
+// forming is the state of a member that polls its peers until it has formed or joined a cluster.
+type forming struct {
+	*Member
+	identity formation.Identity
+	// peers includes this member.
+	peers []formation.Peer
+	// joinsOnly is true if this member never forms a cluster.
+	joinsOnly bool
+	gate      restoreGate
+	// expectedAt is the time of the last dial from a cluster that expects this member's ID.
+	expectedAt time.Time
+}
+
+// round is the result of one poll.
+type round struct {
+	answers []formation.Identity
+	mayForm bool
+	// failures has the reasons why no cluster may result.
+	failures error
+}
+
+// forbidForming takes the reason, and does nothing if that is nil.
+func (r *round) forbidForming(reason error) {
+	r.mayForm, r.failures = r.mayForm && reason == nil, errors.Join(r.failures, reason)
+}
+
+// newForming fails if the flags and the directory allow neither to form nor to join a cluster.
+func (m *Member) newForming(store *storage.Storage, recorded formation.Identity) (*forming, error) {
+	// After a restore at other addresses, --initial-cluster may still list the former ones. One of another member is a mistake.
+	ownURLs := m.getOwnURLs()
+	if restored := recorded.Position.Configuration; restored != nil && formation.FindByPeerURLs(restored, ownURLs) == nil {
+		ownURLs = slices.Concat(ownURLs, m.config.AdvertisePeerURLs)
+	}
+	peers := formation.ListRestoredPeers(recorded, m.config.Name, ownURLs)
+	if peers == nil {
+		if m.config.FormationError != nil {
+			return nil, m.config.FormationError
+		}
+		peers = m.config.InitialCluster
+	}
+	nonce := recorded.Nonce
+	if nonce == 0 {
+		nonce = rand.Uint64() | 1
+	}
+	identity, err := formation.NewIdentity(m.config.Name, m.config.InitialClusterToken, peers, nonce, store.Machine().Origin())
+	if err != nil {
+		return nil, err
+	}
+	if err := formation.CheckRestored(recorded, identity); err != nil {
+		return nil, err
+	}
+	identity.MaxVersion = m.getMaxVersion()
+	// A restored directory is for a new cluster, whichever way its member joined the old one.
+	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
+	if joinsOnly && len(peers) == 1 {
+		return nil, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
+	}
+	// Without a host record, a sole founder has no peer to ask whether it was wiped after its cluster grew.
+	record, _ := m.readMembershipRecord()
+	if len(peers) == 1 && identity.StateDigest == 0 && len(m.listFormerPeers(record, peers)) == 0 {
+		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
+			return nil, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
+				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
+		}
+	}
+	// A new cluster would elect a leader without the quarantined data, and then delete it.
+	hasQuarantine := store.GetQuarantineReason() != ""
+	if hasQuarantine && len(peers) == 1 {
+		return nil, m.newUnrepairableError(store)
+	}
+	return &forming{Member: m, identity: identity, peers: peers, joinsOnly: joinsOnly || hasQuarantine, gate: m.newRestoreGate(store)}, nil
+}
+
+// formCluster returns a formed identity with its succession. Neither is recorded yet.
+func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
+	f, err := m.newForming(store, recorded)
+	if err != nil {
+		return recorded, err
+	}
+	defer m.guard.formationWait.Store(nil)
+	startedAt := time.Now()
+	for loggedAt := startedAt; ; {
+		// Until the cluster is formed, a stored digest marks the restore's list, which a start with wrong flags must not replace.
+		stored := f.identity
+		if recorded.StateDigest != 0 {
+			stored = recorded
+		}
+		stored.Nonce, stored.StateDigest = f.identity.Nonce, recorded.StateDigest
+		if err := m.recordIdentity(store, stored, f.identity); err != nil {
+			return recorded, err
+		}
+		current, err := f.pollPeers()
+		if err != nil {
+			return recorded, err
+		}
+		// The proposal is public before the cluster ID, so every founder merges all of them.
+		f.identity.Succession = m.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
+		f.identity, err = formation.Advance(f.identity, current.answers, !current.mayForm)
+		if f.identity.IsFormed {
+			f.identity.Succession = f.identity.MergeSuccessions(current.answers)
+			return f.identity, nil
+		}
+		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
+			// The peers poll too, and should report the conflict before this member exits.
+			_ = wait.Sleep(m.ctx, 10*discoveryInterval)
+			return recorded, err
+		}
+		if f.identity.StateDigest != 0 && recorded.StateDigest == 0 && len(f.peers) > 1 {
+			current.forbidForming(errors.New("the restore listed no other member; to run this one alone, list only it in --initial-cluster"))
+		}
+		const waitText = "waiting for a running cluster, or for every initial member to start"
+		reason := errors.Join(err, current.failures)
+		if reason != nil {
+			m.guard.formationWait.Store(new(fmt.Sprintf("%s: %s", waitText, strings.ReplaceAll(reason.Error(), "\n", "; "))))
+		}
+		if time.Since(loggedAt) > waitLogInterval {
+			loggedAt = time.Now()
+			m.config.Logger.Warn(waitText, "error", reason)
+		}
+		if err := wait.Sleep(m.ctx, discoveryInterval); err != nil {
+			return recorded, err
+		}
+	}
+}
+
+// pollPeers returns an error only if the member must exit.
+func (f *forming) pollPeers() (current round, err error) {
+	current.answers, current.failures = f.queryPeers(f.ctx, f.listOthers(f.peers))
+	current.mayForm = !f.joinsOnly
+	hasFormedAnswer := slices.ContainsFunc(current.answers, func(answer formation.Identity) bool { return answer.IsFormed })
+	isRestored := f.identity.StateDigest != 0
+	if !f.joinsOnly {
+		if isRestored {
+			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedAnswer && current.failures == nil)
+			if conflict != nil {
+				return current, conflict
+			}
+			current.forbidForming(waitReason)
+		} else if !hasFormedAnswer {
+			f.seekFormerCluster(&current)
+		}
+		current.answers, err = dropOtherTokens(current.answers, f.config.InitialClusterToken, f.peers)
+		current.mayForm, current.failures = current.mayForm && time.Since(f.expectedAt) > discoveryTimeout, errors.Join(current.failures, err)
+		if !isRestored {
+			predecessor, _ := f.readMembershipRecord()
+			current.answers, err = formation.DropReplacedClusters(f.identity, predecessor.Identity, current.answers)
+			current.forbidForming(err)
+		}
+	}
+	current.answers, err = formation.SelectCluster(f.identity, current.answers)
+	current.failures = errors.Join(current.failures, err)
+	return current, nil
+}
+
+// seekFormerCluster adds the recorded peers and the dialers to current, because all founders may have been wiped after their cluster grew.
+func (f *forming) seekFormerCluster(current *round) {
+	formerAnswers, waitReason := f.queryFormerPeers(f.peers)
+	current.forbidForming(waitReason)
+	current.mayForm = current.mayForm && f.transport.GetRemainingDialWait() == 0
+	dialers, expectation := f.takeDialers(f.identity)
+	current.answers = slices.Concat(current.answers, formerAnswers, dialers)
+	current.forbidForming(expectation)
+	if expectation != nil {
+		f.expectedAt = time.Now()
+	}
+}

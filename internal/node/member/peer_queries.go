@@ -1,0 +1,62 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"steadykv.example/steadykv/internal/consensus/formation"
+)
+
+// queryResult has the description of peer, or an error.
+type queryResult struct {
+	peer   formation.Peer
+	answer formation.Identity
+	err    error
+}
+
+// queryEach asks peers concurrently, for at most discoveryTimeout. An answer for which isDecisive holds ends the other queries.
+func (m *Member) queryEach(ctx context.Context, peers []formation.Peer, isDecisive func(formation.Identity) bool) []queryResult {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	results := make([]queryResult, len(peers))
+	var queries sync.WaitGroup
+	for i, peer := range peers {
+		queries.Go(func() {
+			answer, err := m.queryPeer(ctx, peer)
+			results[i] = queryResult{peer, answer, err}
+			if err == nil && isDecisive != nil && isDecisive(answer) {
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	return results
+}
+
+// splitResults returns the identities of the peers that have answered, and the errors of the others.
+func splitResults(results []queryResult) (answers []formation.Identity, err error) {
+	for _, result := range results {
+		if result.err == nil {
+			answers = append(answers, result.answer)
+		}
+		err = errors.Join(err, result.err)
+	}
+	return answers, err
+}
+
+func (m *Member) queryPeers(ctx context.Context, peers []formation.Peer) ([]formation.Identity, error) {
+	return splitResults(m.queryEach(ctx, peers, nil))
+}
+
+func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.Identity, error) {
+	var err error
+	for _, url := range peer.PeerURLs {
+		var answer []byte
+		if answer, err = m.transport.Query(ctx, url); err == nil {
+			return formation.DecodeDescription(answer)
+		}
+	}
+	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)
+}

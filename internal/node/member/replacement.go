@@ -1,0 +1,186 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+// This file collects the inputs of formation.Survey, and stops the member on its result.
+
+const (
+	// startSurveyTimeout bounds how long an unreachable peer delays a start while no member serves.
+	startSurveyTimeout = time.Second
+	// sessionSetupDuration is the time in which a starting member has a session with each running peer.
+	sessionSetupDuration = time.Second
+)
+
+// identityGuard is the state of the checks against other clusters at this member's addresses.
+type identityGuard struct {
+	// lineage is nil until the data directory is open.
+	lineage atomic.Pointer[formation.Lineage]
+	serving servingPeriod
+	// foreignPeerFound holds a value once a peer URL has rejected this member's cluster ID.
+	foreignPeerFound chan struct{}
+	// hasYielded is set if this member has stopped for the cluster that it was to replace.
+	hasYielded atomic.Bool
+	// formationWait, unless nil, is why the member has not formed or joined a cluster.
+	formationWait atomic.Pointer[string]
+	// rollbackWait, unless nil, is why the host record has made the disk stale.
+	rollbackWait atomic.Pointer[string]
+}
+
+// GetSuccession returns how the member's cluster relates to earlier ones.
+func (m *Member) GetSuccession() formation.Succession {
+	if lineage := m.guard.lineage.Load(); lineage != nil {
+		return lineage.Succession
+	}
+	return formation.Succession{}
+}
+
+// IsRestored reports whether the member's cluster began with a restore, or was reinstated after one.
+func (m *Member) IsRestored() bool {
+	n := m.node.Load()
+	return n != nil && (n.identity.StateDigest != 0 || m.GetSuccession().IsReinstated)
+}
+
+// loadLineage fails if an earlier process has recorded a conflict.
+func (m *Member) loadLineage(store *storage.Storage) error {
+	reason, err := store.ReadConflict()
+	if err != nil {
+		return err
+	}
+	if reason != "" {
+		return m.newConflictError(store, reason)
+	}
+	var lineage formation.Lineage
+	encoded, err := store.ReadLineage()
+	if encoded != nil {
+		lineage, err = formation.DecodeLineage(encoded)
+	}
+	if err != nil {
+		m.config.Logger.Warn("cannot read which clusters this one has replaced; this member takes that from its peers", "error", err)
+	}
+	m.guard.lineage.Store(&lineage)
+	return nil
+}
+
+// publishSuccession makes succession visible to peers, and returns the lineage with it.
+func (m *Member) publishSuccession(succession formation.Succession) formation.Lineage {
+	lineage := formation.Lineage{Succession: succession, AdoptedAt: time.Now(), Source: m.guard.lineage.Load().Source}
+	m.guard.lineage.Store(&lineage)
+	return lineage
+}
+
+func (m *Member) adoptSuccession(store *storage.Storage, succession formation.Succession) error {
+	return store.WriteLineage(formation.AppendLineage(nil, m.publishSuccession(succession)))
+}
+
+func (m *Member) newConflictError(store *storage.Storage, reason string) error {
+	return fmt.Errorf("data directory %q is kept, but must not serve: %s; to use this directory instead, stop every member of that cluster and delete %q",
+		m.config.DataDirectory, reason, store.GetConflictPath())
+}
+
+// recordConflict stops the member, and every later one until the operator deletes a file. That one then adopts reinstatement.
+func (m *Member) recordConflict(store *storage.Storage, reason string, reinstatement formation.Succession) error {
+	cause := m.newConflictError(store, reason)
+	// Serving ends now, however slow the disk is.
+	m.cancel(cause)
+	lineage := *m.guard.lineage.Load()
+	lineage.Reinstatement = reinstatement
+	// In the other order, a crash would look like the deletion of the file.
+	err := store.MarkConflict(reason)
+	if err == nil {
+		err = store.WriteLineage(formation.AppendLineage(nil, lineage))
+	}
+	if err != nil {
+		m.config.Logger.Error("cannot record the conflict with another cluster; do not start this member on the same data directory", "error", err)
+	}
+	return cause
+}
+
+func (n *node) stopAsReplaced(own, replacement formation.Identity) error {
+	reason := fmt.Sprintf("its cluster %x was replaced by cluster %x at the peer URL of member %q; "+
+		"to join that cluster, move the directory away and add this machine with `etcdctl member add`", own.ClusterID, replacement.ClusterID, replacement.Name)
+	return n.recordConflict(n.storage, reason, own.PlanReinstatement(replacement))
+}
+
+// checkRestoreMistake stops this member if it yields to the cluster of other, which has answered or dialed.
+func (n *node) checkRestoreMistake(other formation.Identity) error {
+	own := *n.describeSelf()
+	if !own.YieldsTo(other) {
+		return nil
+	}
+	n.guard.hasYielded.Store(true)
+	return n.recordConflict(n.storage, describeServingPredecessor(other), own.PlanReinstatement(other))
+}
+
+// listUnconnectedPeers splits the other members by whether this one has a session with them.
+func (n *node) listUnconnectedPeers() (unconnected []formation.Peer, connectedIDs []uint64) {
+	for _, member := range n.replica.GetRaftStatus().Configuration.Members {
+		switch {
+		case member.ID == n.identity.ID:
+		case n.transport.GetLinkStats(member.ID).Mode == transport.ModeDown:
+			unconnected = append(unconnected, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		default:
+			connectedIDs = append(connectedIDs, member.ID)
+		}
+	}
+	return unconnected, connectedIDs
+}
+
+// checkReplacementAtStart asks every peer, before this member can vote or serve.
+func (n *node) checkReplacementAtStart() error {
+	ctx, cancel := context.WithTimeout(n.ctx, startSurveyTimeout)
+	defer cancel()
+	peers, _ := n.listUnconnectedPeers()
+	// While the cluster serves, this member adds no risk, and detectReplacement decides.
+	answers, _ := splitResults(n.queryEach(ctx, peers, func(answer formation.Identity) bool {
+		return answer.ClusterID == n.identity.ClusterID && answer.IsServing
+	}))
+	record, _ := n.readMembershipRecord()
+	own, reinstatement := *n.describeSelf(), n.guard.lineage.Load().Reinstatement
+	survey := formation.Survey{Own: own, Answers: answers, HostRecord: record.Identity, IsStarting: true}
+	if reinstatement.Epoch != 0 {
+		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))
+	}
+	if replacement := survey.FindReplacement(); replacement != nil {
+		return n.stopAsReplaced(own, *replacement)
+	}
+	succession := own.MergeSuccessions(answers).Merge(survey.Reinstatement)
+	if succession.Equal(own.Succession) {
+		return nil
+	}
+	if err := n.adoptSuccession(n.storage, succession); err != nil {
+		n.logger.Warn("cannot record which clusters this one has replaced", "error", err)
+	}
+	return nil
+}
+
+// detectReplacement repeats the survey from the time at which another cluster answers at a peer URL until every peer is connected.
+func (n *node) detectReplacement(ctx context.Context) error {
+	startedAt, hasForeignPeer := time.Now(), false
+	for ctx.Err() == nil {
+		unconnected, _ := n.listUnconnectedPeers()
+		if !hasForeignPeer || len(unconnected) == 0 {
+			waitForSignal(ctx, n.guard.foreignPeerFound)
+			hasForeignPeer = true
+			continue
+		}
+		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
+		survey.Answers, _ = n.queryPeers(ctx, n.describeSelf().ListPeers())
+		survey.Own = *n.describeSelf()
+		_, survey.ConnectedIDs = n.listUnconnectedPeers()
+		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {
+			return n.stopAsReplaced(survey.Own, *replacement)
+		}
+		_ = wait.Sleep(ctx, directoryCheckInterval)
+	}
+	return nil
+}

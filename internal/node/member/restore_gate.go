@@ -1,0 +1,112 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+const (
+	// dialerLifetime is how long a dial shows that its member runs. That member dials again twice in this time.
+	dialerLifetime = 1200 * time.Millisecond
+	// maxGateDialers bounds restoreGate.dialers.
+	maxGateDialers = 64
+)
+
+var errAwaitingDials = errors.New("listening for the members of an earlier cluster")
+
+// restoreGate keeps a restored member from forming a cluster while the one that it would replace runs.
+type restoreGate struct {
+	member *Member
+	store  *storage.Storage
+	// recorded has the clusters of the backup and of the host record, and running the last ones that have answered or dialed.
+	recorded, running []formation.Identity
+	dialers           map[uint64]recentDialer
+	// isOpen saves the queries of unreachable machines while the founders finish their agreement.
+	isOpen bool
+}
+
+type recentDialer struct {
+	identity formation.Identity
+	dialedAt time.Time
+}
+
+func (m *Member) newRestoreGate(store *storage.Storage) restoreGate {
+	record, _ := m.readMembershipRecord()
+	backup := formation.Identity{Position: raft.Position{Configuration: m.guard.lineage.Load().Source}}
+	recorded := slices.DeleteFunc([]formation.Identity{record.Identity, backup}, func(cluster formation.Identity) bool { return cluster.Position.Configuration == nil })
+	return restoreGate{member: m, store: store, recorded: recorded, dialers: map[uint64]recentDialer{}}
+}
+
+// listEarlierClusters returns every description of another cluster that the gate has.
+func (g *restoreGate) listEarlierClusters() []formation.Identity {
+	return slices.Concat(g.recorded, g.running)
+}
+
+// takeDialers returns the members that have dialed within dialerLifetime.
+func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
+	maps.DeleteFunc(g.dialers, func(_ uint64, dialer recentDialer) bool { return time.Since(dialer.dialedAt) > dialerLifetime })
+	dials := g.member.transport.ForeignDials()
+	for range len(dials) {
+		identity, err := formation.DecodeDescription((<-dials).Description)
+		if err == nil && len(g.dialers) < maxGateDialers {
+			g.dialers[identity.ID] = recentDialer{identity, time.Now()}
+		}
+	}
+	for _, dialer := range g.dialers {
+		dialers = append(dialers, dialer.identity)
+	}
+	return dialers
+}
+
+// checkPredecessors returns a reason to wait, or a conflict, with which the member exits. It decides only once every
+// founder runs, so that the members of a cluster can be restored one after the other.
+func (g *restoreGate) checkPredecessors(own formation.Identity, hasAllFounders bool) (waitReason, conflict error) {
+	m, dialers := g.member, g.takeDialers()
+	g.isOpen = g.isOpen && hasAllFounders
+	if g.isOpen || !hasAllFounders {
+		return nil, nil
+	}
+	if m.transport.GetRemainingDialWait() > 0 {
+		return errAwaitingDials, nil
+	}
+	found := formation.Predecessors{Own: own, Recorded: g.recorded}
+	peers := formation.ListPredecessorPeers(own, slices.Concat(g.recorded, dialers), m.config.InitialCluster)
+	for _, result := range m.queryEach(m.ctx, peers, nil) {
+		if result.err == nil && result.answer.IsFormed {
+			found.Running = append(found.Running, result.answer)
+		} else if errors.Is(result.err, transport.RejectionUnavailable) {
+			found.Loading = append(found.Loading, result.peer)
+		}
+	}
+	// A founder that has formed the new cluster meanwhile dials too.
+	found.Running = slices.DeleteFunc(append(found.Running, g.takeDialers()...), func(other formation.Identity) bool {
+		return slices.Contains(other.FounderNonces, own.Nonce)
+	})
+	// A cluster that the operator then stops is still an earlier one.
+	if len(found.Running) > 0 {
+		g.running = found.Running
+	}
+	serving, majority := formation.CheckPredecessors(found)
+	if serving != nil {
+		// Otherwise the next outage of that cluster would let this member replace it.
+		return nil, m.recordConflict(g.store, describeServingPredecessor(*serving), formation.Succession{})
+	}
+	if majority != nil {
+		return fmt.Errorf("this restore replaces a cluster of which a majority still runs; stop %s", formatPeers(majority)), nil
+	}
+	g.isOpen = true
+	return nil, nil
+}
+
+func describeServingPredecessor(serving formation.Identity) string {
+	return fmt.Sprintf("it was restored in place of a member of cluster %x, which still serves on member %q; "+
+		"to rejoin that cluster, empty the directory, and list its members in --initial-cluster", serving.ClusterID, serving.Name)
+}

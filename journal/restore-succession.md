@@ -1,0 +1,48 @@
+# A restore stops the cluster that it replaces
+
+**Problem** ([bug 681](bugs/bug-681-lost-machines-stop-restored-cluster.md)). Two survivors of five are restored, and the three lost machines boot again.
+In release 0.4.0 both clusters served different values, or the restored members exited and the old values returned.
+The fix must not let a drill or a mistaken restore stop production. `internal/consensus/formation/replacement.go` has the rules as a table.
+
+## What shows that one cluster replaces another
+
+| Option | Result |
+|---|---|
+| The restored members tell the backup's members to stop | Rejected. A drill has the same backup, and often the same certificates. |
+| A backup names its cluster ID | Rejected. Backups of earlier releases and of etcd lack it, and two restores of one backup name the same cluster, so neither follows the other. |
+| Any restored cluster that answers at a peer's URL | Rejected. `member update` to a drill's machine, or a drill that grows onto a dead member's address, would stop production. |
+| The restored founders took the peer URL of a member, and answer at a peer URL of that cluster | **Chosen.** |
+
+A founder lists the members that it displaces by ID. It takes them from the configuration that every steadykv backup already has, from the [host record](host-record.md), and from answers and dials.
+It adds the founders' own IDs, which are hashes of the token and the URL. So no backup format changed. An old member believes only an answer at one of its cluster's current peer URLs,
+while it has no session with the member of that URL. The stop is the file `conflict`.
+
+## Which one is later
+
+Founders with one token and URL have the same ID in every cluster, so two restores list each other. Each cluster therefore has an epoch: the founders' highest clock, raised above every epoch that they know.
+A clock alone would fail on a reinstalled machine that starts in 1970. The backup's disk generations are random, so a cluster that lists one is the later, whatever the epochs say.
+`TestClustersNeverReplaceEachOther` runs every history of four formations, restores and returns with three clocks.
+
+A return on purpose reverses the order: deleting `conflict` gives the old cluster a higher epoch, and lists the restored members as displaced. It fails while the restored cluster serves, so one deletion on a forgotten machine stops nothing.
+
+## Mistakes
+
+A restored member that finds the old cluster serving **stops for good**. The first design waited. The next power loss would then have let it form a cluster, which would have stopped every returning member.
+An exit without a file has the same effect under a supervisor. The check runs only once all founders are present, so that members can be restored one after the other.
+
+If the restore happened during a partition, both clusters have served when it heals, and either stop gives up acknowledged writes. The two histories, a site that was given up and a mistake, have the same messages.
+One member beside a cluster that has served without a gap of 2 s since before the restore counts as the mistake. Several members, or an old cluster that was down or paused, count as intended. Both sides compare the same two durations, so no clocks must agree.
+
+## Cost
+
+A starting member asks every peer before it votes. The first answer from a serving member ends that. Otherwise a peer that neither answers nor refuses delays the start by 1 s.
+A restored member listens for 600 ms, and waits up to 2 s for unreachable machines. A running member asks only after a peer URL has rejected its cluster ID.
+
+## What no server can tell
+
+1. **An old majority that reaches no restored member serves.** It has the files and messages of a majority whose other members are down, which must serve. It stops at the first answer.
+2. **A restore in which no peer URL is reused stops nothing.** Old members have the messages of a cluster beside a drill, and restored ones those of the drill.
+
+The proxy closes both while it runs. It asks each cluster whether it was restored, and for its epoch, and follows only a later restored one. It keeps no state on disk.
+
+Members of release 0.4.0 do not stop by themselves, so beside their quorum the restored members still exit if their flags list it, or if there is only one.
