@@ -21,9 +21,10 @@ type syntheticSource struct {
 	selected []*mvccpb.Event
 }
 
-func (s *syntheticSource) Revision() int64        { return s.revision }
-func (s *syntheticSource) CompactRevision() int64 { return 0 }
-func (s *syntheticSource) RetainHistory(int64)    {}
+func (s *syntheticSource) Revision() int64                 { return s.revision }
+func (s *syntheticSource) CompactRevision() int64          { return 0 }
+func (s *syntheticSource) RevisionGaps() mvcc.RevisionGaps { return nil }
+func (s *syntheticSource) RetainHistory(int64)             {}
 
 func (s *syntheticSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
 	s.selected = s.selected[:0]

@@ -56,6 +56,7 @@ const (
 type Source interface {
 	Revision() int64
 	CompactRevision() int64
+	RevisionGaps() mvcc.RevisionGaps
 	ReadChanges(mvcc.ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error)
 	RetainHistory(fromRevision int64)
 }
@@ -130,6 +131,8 @@ type Hub struct {
 	freeStreamIndexes fifo[uint32]
 	// retainedRevisions is in ascending order.
 	retainedRevisions []*retainedRevision
+	// checkedGapEnd is the end of the latest gap that checkNewGaps has seen.
+	checkedGapEnd int64
 	// Scratch space of a dispatch step.
 	storage        stepStorage
 	matches        []match
@@ -196,6 +199,7 @@ func (h *Hub) Dispatch() bool {
 	if to < from {
 		return false
 	}
+	h.checkNewGaps()
 	if h.live.isEmpty() {
 		h.advanceRevision(to)
 		return true

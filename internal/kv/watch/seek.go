@@ -37,7 +37,8 @@ type seekStep struct {
 // them to their streams. It reports whether it had to return none for lack of time.
 func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplete bool, err error) {
 	h := c.hub
-	step := seekStep{scan: c, storage: storage, batchSize: c.readerCount, recentRevision: h.revision.Load() + 1 - int64(h.config.MaxStepChanges)}
+	recentRevision := h.config.Source.RevisionGaps().AddRevisions(h.revision.Load(), 1-int64(h.config.MaxStepChanges))
+	step := seekStep{scan: c, storage: storage, batchSize: c.readerCount, recentRevision: recentRevision}
 	for _, g := range slices.Clone(c.groups) {
 		step.seekGroup(g)
 	}
@@ -95,8 +96,9 @@ func (k *seekStep) seekFrom(g *group, from int64) {
 	if k.needsPrevious(g) {
 		query.Select = selectWithPrevious
 	}
-	keyShare := min(maxSeekOverhead*(to-from), maxStepSeekKeys) * int64(len(g.readers)) / int64(k.batchSize)
-	query.Ranges, query.MaxRangeKeys = []keyrange.Range{k.getRange(g)}, max(min(to-from, keyShare), 1)
+	lag := h.config.Source.RevisionGaps().CountRevisions(from, to)
+	keyShare := min(maxSeekOverhead*lag, maxStepSeekKeys) * int64(len(g.readers)) / int64(k.batchSize)
+	query.Ranges, query.MaxRangeKeys = []keyrange.Range{k.getRange(g)}, max(min(lag, keyShare), 1)
 	page, err := h.readChanges(query)
 	k.eventCount += len(page.events)
 	defer func() { g.eventIndexes = g.eventIndexes[:0] }()

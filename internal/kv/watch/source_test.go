@@ -76,6 +76,8 @@ func (f *fakeSource) CompactRevision() int64 {
 	return f.compactRevision
 }
 
+func (f *fakeSource) RevisionGaps() mvcc.RevisionGaps { return nil }
+
 func (f *fakeSource) RetainHistory(fromRevision int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

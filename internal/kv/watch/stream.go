@@ -176,6 +176,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	if isCompacted {
 		s.endCompacted(w, compactRevision)
 	}
+	s.endIfStartIsLost(w, h.config.Source.RevisionGaps())
 	return true
 }
 

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // watcherOverheadBytes estimates a watcher's rows and index entries, and one queued response.
@@ -66,6 +67,8 @@ type watcher struct {
 	allowsFragments, notifiesIdle, hasEvents bool
 	// usesReserve means that Hub.reserveBytes counts the watcher.
 	usesReserve bool
+	// hasSeenStart means that a relay has resumed the watch, which it does one revision early.
+	hasSeenStart bool
 	// hasEarlierEvent means that the "created" revision may have a matching change. clientv3
 	// would get it if it resumed the watch before any other response (bug 692).
 	hasEarlierEvent bool
@@ -113,7 +116,7 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 	row := s.hub.watchers.allocate()
 	w := s.hub.getWatcher(row)
 	*w = watcher{
-		row: row, streamIndex: s.hubIndex, id: id, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify,
+		row: row, streamIndex: s.hubIndex, id: id, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify, hasSeenStart: resume.IsMarked(request),
 		eventFilter: newEventFilter(request),
 	}
 	return w
