@@ -31,7 +31,7 @@ The core's first write has generations, which 0.2.0 cannot read. So the node doe
 Waiting for every voter or a majority at that point was rejected: a lagging directory lists outdated voters, and status and the operator's command need the running node.
 The exit comes after 10 s, because a simultaneous restart finds some old processes still draining.
 
-An unrestricted 0.4.0 and a 0.5.0 with `--max-cluster-version=3` report the same maximum, but only the first would serve at version 2. The description therefore has one more byte.
+An unrestricted 0.4.0 and a 0.5.0 with `--max-cluster-version=3` report the same maximum, but only the first would serve at version 2. The fields that 0.5.0 appends to its description tell them apart.
 
 ## Checks
 

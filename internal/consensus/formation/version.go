@@ -17,7 +17,8 @@ func (i Identity) CheckVersion() error {
 		return fmt.Errorf("member %q runs a release before 0.4.0, and %w", i.Name, ErrBelowMinVersion)
 	case i.MaxVersion < version.MinCluster:
 		return fmt.Errorf("member %q runs release 0.4.0 with --max-cluster-version=%d, and %w", i.Name, i.MaxVersion, ErrBelowMinVersion)
-	case i.IsServing && current < version.MinCluster:
+	// Only StopsIfReplaced tells release 0.4.0 from a later one that is held at its version.
+	case i.IsFormed && !i.StopsIfReplaced && current < version.MinCluster:
 		return fmt.Errorf("member %q runs release 0.4.0 at cluster version %d, and %w", i.Name, current, ErrBelowMinVersion)
 	default:
 		return nil

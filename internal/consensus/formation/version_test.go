@@ -22,7 +22,7 @@ func TestMemberNeitherFormsNorJoinsBelowMinVersion(t *testing.T) {
 	} {
 		own, answer := createIdentity(t, listPeers(2), 0, 1, 0), createIdentity(t, listPeers(2), 1, 2, 0)
 		answer.MaxVersion, answer.Position.Configuration.Version = test.maxVersion, test.clusterVersion
-		answer.IsFormed, answer.IsServing = test.isFormed, test.isFormed && !test.canMigrate
+		answer.IsFormed, answer.StopsIfReplaced = test.isFormed, test.canMigrate
 		_, err := Advance(own, []Identity{answer}, false)
 		if test.isRefused && !errors.Is(err, ErrBelowMinVersion) || !test.isRefused && err != nil {
 			t.Errorf("%s: error=%v, expected isRefused=%t", name, err, test.isRefused)
