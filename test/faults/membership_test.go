@@ -194,6 +194,12 @@ func TestWipedSoleFounderDoesNotFormSecondCluster(t *testing.T) {
 	harness.RequireNoError(t, founder.Wipe())
 	load.Resume(cluster.Members...)
 	load.WaitForWrites(progressWrites)
+	// Its host record has the peers.
+	cluster.StartMembers(founder)
+	load.WaitForWrites(progressWrites)
+	harness.RequireNoError(t, founder.Wipe())
+	cluster.ReinstallMachine(founder)
+	load.WaitForWrites(progressWrites)
 	startWithoutWaiting(t, founder)
 	if err := founder.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || cluster.CountInLog(founder, "--initial-cluster-state=existing") == 0 {
 		t.Fatalf("the wiped founder did not refuse to start: %v", err)
