@@ -45,7 +45,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags.BoolVar(&marksCompacted, "mark-compacted", false, "Accepted as in etcdutl. Every bump implies it.")
 	// These are parsed as the server parses them.
 	memberFlags := [][2]string{
-		{"data-dir", "Directory to create (default ETCD_DATA_DIR, or NAME.steadykv)."},
+		{"data-dir", "Directory in which to create the subdirectory member (default ETCD_DATA_DIR, or NAME.etcd)."},
 		{"name", "Name of the member (default ETCD_NAME, or \"default\")."},
 		{"initial-cluster", "NAME=PEER_URL of every member of the new cluster, comma-separated (default ETCD_INITIAL_CLUSTER)."},
 		{"initial-cluster-token", "Accepted as in etcdutl. The value given to the server applies."},

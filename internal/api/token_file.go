@@ -4,33 +4,27 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/storage"
 )
 
 // The extensions of simple tokens are saved in the data directory, for a restart after which no peer knows them.
 // Nothing is synced: a sync could consume an I/O error that the log must see, and a lost file costs only a login.
-const (
-	tokenFileName = "token-uses"
-	// tokenSaveTimeout bounds the time for which a hung disk delays a stop.
-	tokenSaveTimeout = time.Second
-)
 
-func (a *authorizer) getTokenPath() string {
-	return filepath.Join(a.backend.config.DataDirectory, tokenFileName)
-}
+// tokenSaveTimeout bounds the time for which a hung disk delays a stop.
+const tokenSaveTimeout = time.Second
 
 // runTokenFile loads the file, and saves it for each of saveRequests. It is the only goroutine that waits for that file.
 func (s *Server) runTokenFile(saveRequests <-chan struct{}) {
-	if err := s.authorizer.loadTokenFile(); err != nil {
+	if err := s.member.AccessStateFile(storage.TokenUsesName, s.authorizer.loadTokenFile); err != nil {
 		s.logger.Warn("cannot load the uses of tokens", "error", err)
 	}
 	s.authorizer.hasLoadedTokenFile.Store(true)
 	for range saveRequests {
-		if err := s.authorizer.saveTokenFile(); err != nil {
+		if err := s.member.AccessStateFile(storage.TokenUsesName, s.authorizer.saveTokenFile); err != nil {
 			s.logger.Warn("cannot save the uses of tokens", "error", err)
 		}
 	}
@@ -52,8 +46,8 @@ func (s *Server) startTokenFile() (_ chan<- struct{}, stop func()) {
 	}
 }
 
-func (a *authorizer) loadTokenFile() error {
-	file, err := os.Open(a.getTokenPath())
+func (a *authorizer) loadTokenFile(path string) error {
+	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -67,8 +61,7 @@ func (a *authorizer) loadTokenFile() error {
 	return a.tokens.LoadExtensions(saved, time.Now())
 }
 
-func (a *authorizer) saveTokenFile() error {
-	path := a.getTokenPath()
+func (a *authorizer) saveTokenFile(path string) error {
 	if saved := a.tokens.SaveExtensions(time.Now()); saved != nil {
 		temporaryPath := path + vfs.TemporarySuffix
 		if err := os.WriteFile(temporaryPath, saved, 0o600); err != nil {

@@ -79,7 +79,7 @@ func TestExportReportsAssumedCompareAndKeepsLaterWrites(t *testing.T) {
 	expectedHash := f.storage.Machine().Store().Hash()
 	f.restartWithDamagedValue()
 	exportedDirectory := t.TempDir()
-	segmentNames, err := f.memory.List(filepath.Join(testDirectory, segmentsName))
+	segmentNames, err := f.memory.List(filepath.Join(testStateDirectory, segmentsName))
 	f.requireNoError(err)
 	f.requireNoError(os.Mkdir(filepath.Join(exportedDirectory, segmentsName), 0o700))
 	paths := []string{formatName, checkpointName}
@@ -87,7 +87,7 @@ func TestExportReportsAssumedCompareAndKeepsLaterWrites(t *testing.T) {
 		paths = append(paths, filepath.Join(segmentsName, name))
 	}
 	for _, path := range paths {
-		content, err := vfs.ReadFile(f.memory, filepath.Join(testDirectory, path))
+		content, err := vfs.ReadFile(f.memory, filepath.Join(testStateDirectory, path))
 		f.requireNoError(err)
 		f.requireNoError(os.WriteFile(filepath.Join(exportedDirectory, path), content, 0o600))
 	}
@@ -96,37 +96,5 @@ func TestExportReportsAssumedCompareAndKeepsLaterWrites(t *testing.T) {
 	defer opened.Close()
 	if hash := opened.Machine.Store().Hash(); hash != expectedHash || len(opened.Losses) != 1 || !strings.Contains(opened.Losses[0], "the result of log entry 3") {
 		t.Fatalf("hash %x and losses %q, expected hash %x and the result of log entry 3", hash, opened.Losses, expectedHash)
-	}
-}
-
-// Release 0.2.0 quarantines a directory when it reads a damaged value or a placeholder.
-func TestFirstReleaseRefusesDirectoryWithLostValue(t *testing.T) {
-	for _, isVersionRaised := range []bool{false, true} {
-		f := newCompareFixture(t, version.Cluster1)
-		expectFormatVersion := func(expected uint32) {
-			t.Helper()
-			f.storage.Machine().Store().SetPeers(mvcc.NoPeers{})
-			f.maintainUntilIdle()
-			if _, actual, err := f.storage.directory.readVersionedFile(formatName); actual != expected {
-				t.Fatalf("isVersionRaised=%t: format version %d and error %v, expected %d", isVersionRaised, actual, err, expected)
-			}
-		}
-		expectFormatVersion(baseFormatVersion)
-		f.restartWithDamagedValue()
-		expectFormatVersion(guardFormatVersion)
-		// After the restart the value is history, which no read meets.
-		f.commitPutIf("a", "replaced")
-		f.commitPutIf("b", "value")
-		f.requireNoError(f.open())
-		expectFormatVersion(guardFormatVersion)
-		expected := baseFormatVersion
-		if isVersionRaised {
-			// As release 0.3.0 does, this leaves the file unchanged.
-			expected, f.storage.format.storedVersion = guardFormatVersion, guardFormatVersion
-			f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: version.Cluster2}))
-			f.requireNoError(f.open())
-		}
-		f.commitEntry(raft.EntryCommand, operation{compactRevision: f.storage.Machine().Store().Revision()}.encode(1000))
-		expectFormatVersion(expected)
 	}
 }

@@ -257,7 +257,7 @@ func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 	f := newRunningFixture(t)
 	f.writeHistory(40, 20)
 	f.requireNoError(f.storage.directory.markCorrupt("hash mismatch"))
-	segments, _ := f.memory.List(testDirectory + "/" + segmentsName)
+	segments, _ := f.memory.List(testStateDirectory + "/" + segmentsName)
 	marked := f.memory
 	for crashPoint, isFinished := 0, false; !isFinished; crashPoint++ {
 		f.replaceDisk(marked.Clone())
@@ -274,7 +274,7 @@ func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 		f.memory.LosePower(f.random)
 
 		f.expectStatus(raft.DiskStale)
-		quarantined, _ := f.memory.List(testDirectory + "/" + quarantineName)
+		quarantined, _ := f.memory.List(testStateDirectory + "/" + quarantineName)
 		if f.storage.GetQuarantineReason() != "hash mismatch" || f.restored.Applied.Index != 0 ||
 			string(f.storage.ReadIdentity()) != testIdentity || len(quarantined) != len(segments)+4 {
 			t.Fatalf("crash point %d: reason %q, quarantined %q", crashPoint, f.storage.GetQuarantineReason(), quarantined)

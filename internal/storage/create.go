@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,15 +16,26 @@ import (
 // Creation is a new data directory. It is locked until Close, and Open refuses it unless Finish has succeeded.
 type Creation struct{ storage *Storage }
 
-// MakeIncompleteDirectory creates path in its existing parent. The directory is never
-// visible without the file for which Open refuses it, even if the process is killed.
-func MakeIncompleteDirectory(path string) error {
-	path = filepath.Clean(path)
+// MakeIncompleteDirectory creates member in the data directory dataPath, whose parent must exist, unless it is there already. No
+// directory that it creates is ever visible without the file for which Open refuses it, even if the process is killed.
+func MakeIncompleteDirectory(dataPath string) error {
+	data := dataDirectory{directory{vfs.OS{}, filepath.Clean(dataPath)}}
+	if err := data.checkNoState(); err != nil {
+		return err
+	}
+	path, memberName := data.getPath(MemberDirectoryName), ""
+	if _, err := os.Lstat(path); err == nil {
+		return nil
+	}
+	if _, err := os.Lstat(data.root); err != nil {
+		path, memberName = data.root, MemberDirectoryName
+	}
 	temporaryPath, err := os.MkdirTemp(filepath.Dir(path), "."+filepath.Base(path)+vfs.TemporarySuffix)
 	if err != nil {
 		return err
 	}
-	if err = (directory{vfs.OS{}, temporaryPath}).markIncomplete(); err == nil {
+	member := directory{vfs.OS{}, filepath.Join(temporaryPath, memberName)}
+	if err = errors.Join(member.fileSystem.MakeDirectory(member.root), member.markIncomplete()); err == nil {
 		err = os.Rename(temporaryPath, path)
 	}
 	if err != nil {
@@ -42,23 +52,31 @@ func (d directory) markIncomplete() error {
 	return errors.Join(file.Close(), d.fileSystem.SyncDirectory(d.root))
 }
 
-func (d directory) checkEmpty() error {
-	names, err := d.listNames("")
+// checkNoState accepts files of the operator beside member, but not in it.
+func (d dataDirectory) checkNoState() error {
+	found, err := d.findLayout()
+	if err != nil {
+		return fmt.Errorf("data directory %q: %w", d.root, err)
+	}
+	if found == layoutFlat || found == layoutMoving {
+		return fmt.Errorf("data directory %q is not empty: it has a member's state in the layout of release 0.4.0, outside %q; "+
+			"to replace that state, stop the member and move the directory's whole content elsewhere", d.root, d.getPath(MemberDirectoryName))
+	}
+	names, err := d.listNames(MemberDirectoryName)
 	for _, name := range names {
 		if name != "lost+found" && name != vfs.LockName && name != incompleteName {
-			return fmt.Errorf("data directory %q is not empty: it contains %q", d.root, name)
+			return fmt.Errorf("%q is not empty: it contains %q", d.getPath(MemberDirectoryName), name)
 		}
 	}
 	return err
 }
 
-// BeginCreation locks config.Directory, which must be missing or empty, and marks it as incomplete.
+// BeginCreation locks config.Directory, which must have no state, and marks its subdirectory member as incomplete.
 func BeginCreation(config Config) (*Creation, error) {
 	s := newStorage(config)
+	data := dataDirectory{s.directory}
 	// The first check leaves no lock file in a directory that is refused.
-	for _, step := range []func() error{
-		s.directory.checkEmpty, s.lockDirectory, s.directory.checkEmpty, func() error { return s.directory.markIncomplete() },
-	} {
+	for _, step := range []func() error{data.checkNoState, s.lockDirectory, data.checkNoState, func() error { return s.directory.markIncomplete() }} {
 		if err := step(); err != nil {
 			s.CloseWithoutFlush()
 			return nil, err
@@ -94,7 +112,7 @@ func (c *Creation) Finish(identity []byte, fill func(machine *state.Machine, wri
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
-// RemoveFiles empties the directory after a failure. Open refuses it until all data is gone.
+// RemoveFiles empties member after a failure. Open refuses it until all data is gone.
 func (c *Creation) RemoveFiles() error {
 	d := c.storage.directory
 	if err := d.markIncomplete(); err != nil && !vfs.IsNoSpace(err) {
@@ -116,11 +134,8 @@ func (c *Creation) RemoveFiles() error {
 			return err
 		}
 	}
-	// Without its file the lock reports the directory as lost.
-	if err := d.fileSystem.Remove(d.getPath(vfs.LockName)); !errors.Is(err, vfs.ErrDirectoryLost) && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	data := c.storage.location.data
+	return errors.Join(vfs.RemoveIfPresent(data.fileSystem, d.getPath(vfs.LockName)), vfs.RemoveIfPresent(data.fileSystem, data.getPath(vfs.LockName)))
 }
 
 // Close releases the directory.

@@ -34,7 +34,7 @@ func TestInterruptedCreationIsRefusedOrComplete(t *testing.T) {
 			}
 			f.memory.SetHook(nil)
 			wasInterrupted = remainingCount < 0
-			names, err := f.memory.List(testDirectory)
+			names, err := directory{f.memory, testStateDirectory}.listNames("")
 			if f.requireNoError(err); len(names) == 0 {
 				continue
 			}

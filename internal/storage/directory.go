@@ -14,7 +14,7 @@ import (
 	"steadykv.example/steadykv/internal/storage/wal"
 )
 
-// The names in a data directory.
+// The names in the directory of a member's state. A new one also belongs in stateNames.
 const (
 	formatName     = "format"
 	identityName   = "identity"
@@ -27,13 +27,9 @@ const (
 	divergedName = "diverged"
 	// incompleteName exists until Creation.Finish has succeeded.
 	incompleteName = "incomplete"
-	etcdName       = "member"
 )
 
 const smallFileMagic = "steadykv"
-
-// ErrEtcdDirectory reports a directory that etcd wrote.
-var ErrEtcdDirectory = errors.New("data directory belongs to etcd")
 
 // encodeSmallFile returns two copies of the following, so that one damaged byte
 // does not cost a member its identity:
@@ -61,7 +57,7 @@ func decodeSmallFile(data []byte) (payload []byte, fileVersion uint32, err error
 	return nil, 0, fmt.Errorf("%w: no copy matches its checksum", ErrCorrupt)
 }
 
-// directory is a data directory's small files and names.
+// directory is a state directory's small files and names.
 type directory struct {
 	fileSystem vfs.FS
 	root       string
@@ -102,21 +98,6 @@ func (d directory) readVersionedFile(name string) (payload []byte, fileVersion u
 
 func (d directory) writeSmallFile(name string, payload []byte) error {
 	return vfs.ReplaceFile(d.fileSystem, d.getPath(name), encodeSmallFile(baseFormatVersion, payload))
-}
-
-// checkForeignFormat refuses a directory of etcd or of a later release, in which no lock file may be created.
-func (d directory) checkForeignFormat() error {
-	names, err := d.listNames("")
-	if err != nil {
-		return err
-	}
-	if slices.Contains(names, etcdName) {
-		return fmt.Errorf("%w (it contains %q): take a snapshot with etcdctl and import it into a new directory with `steadykv snapshot restore`", ErrEtcdDirectory, etcdName)
-	}
-	if _, err := d.readSmallFile(formatName); err != nil && !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	return nil
 }
 
 // prepare refuses an unfinished restore, and removes temporary files.

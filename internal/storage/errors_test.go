@@ -46,7 +46,7 @@ func (f *fixture) readTree(path string) map[string]string {
 }
 
 func (f *fixture) corruptCheckpoint() {
-	f.requireNoError(f.memory.CorruptByte(filepath.Join(testDirectory, checkpointName), blockHeaderBytes))
+	f.requireNoError(f.memory.CorruptByte(filepath.Join(testStateDirectory, checkpointName), blockHeaderBytes))
 }
 
 func TestFailedOpenOrReadInRecoveryChangesNothing(t *testing.T) {
@@ -89,7 +89,7 @@ func TestEntryThatReplayCannotApplyChangesNothing(t *testing.T) {
 }
 
 func TestDamagedCheckpointIsRewrittenFromMemory(t *testing.T) {
-	path := filepath.Join(testDirectory, checkpointName)
+	path := filepath.Join(testStateDirectory, checkpointName)
 	for name, damage := range map[string]func(*fixture){
 		"changed byte": (*fixture).corruptCheckpoint,
 		"missing":      func(f *fixture) { f.requireNoError(f.memory.Remove(path)) },
@@ -144,7 +144,7 @@ func TestQuarantineIsKeptUntilThePromotionIsDurable(t *testing.T) {
 	f.expectStatus(raft.DiskStale)
 	for index, status := range []raft.Status{{Leader: 1, DiskStatus: raft.DiskStale}, {IsPromoted: true, DiskStatus: raft.DiskStale}, repairedStatus} {
 		f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(status))
-		if names, _ := f.memory.List(filepath.Join(testDirectory, quarantineName)); (len(names) == 0) != (index == 2) {
+		if names, _ := f.memory.List(filepath.Join(testStateDirectory, quarantineName)); (len(names) == 0) != (index == 2) {
 			t.Fatalf("the quarantine has %d files after status %+v", len(names), status)
 		}
 	}

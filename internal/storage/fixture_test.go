@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	testDirectory    = "/data"
-	testSegmentBytes = 8 << 10
-	testIdentity     = "member 1"
+	testDirectory      = "/data"
+	testStateDirectory = testDirectory + "/" + MemberDirectoryName
+	testSegmentBytes   = 8 << 10
+	testIdentity       = "member 1"
 )
 
 // operation is what an entry does: a put, a delete (no value) or a compaction (no key).

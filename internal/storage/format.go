@@ -1,96 +1,109 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-// The version of the format file is the highest cluster version whose records the
-// directory may hold. A release refuses a higher one than its own and changes nothing.
+// The version of the format file is the highest cluster version whose records recovery may
+// have to decode. A release refuses a higher one than its own and changes nothing.
+//
+// It rises before the log stores such a record. It falls only if a rise of the cluster version was overwritten
+// before its commit, and only after the overwriting entry is durable: recovery decodes no overwritten entry.
 const (
 	// baseFormatVersion is that of a new directory, and of every other small file.
-	baseFormatVersion  = uint32(version.Cluster1)
-	guardFormatVersion = uint32(version.Cluster2)
-	maxFormatVersion   = uint32(version.MaxCluster)
+	baseFormatVersion = uint32(version.Cluster1)
+	maxFormatVersion  = uint32(version.MaxCluster)
 )
 
-// formatFile raises the version of the format file before a record needs it.
+// formatFile keeps the version of the format file at what the log requires.
 type formatFile struct {
 	directory directory
 	// salt is the log's, and the payload of the file.
-	salt            uint32
-	requiredVersion atomic.Uint32
+	salt uint32
+	// requiredVersion changes under Storage.mutex. Only the log's writer changes storedVersion.
+	requiredVersion, storedVersion atomic.Uint32
 
-	// mutex guards the file and the fields below. Only the log's writer changes storedVersion, so it reads that without the mutex.
-	mutex         sync.Mutex
-	storedVersion uint32
-	// isGuarded means that storedVersion is baseFormatVersion, but the file has guardFormatVersion and a byte after the salt.
-	isGuarded bool
+	// Storage.mutex guards the fields below. firstIndexes has the index of the log's first configuration entry of each version, or 0.
+	firstIndexes [version.MaxCluster + 1]uint64
+	// overwriteAddress is at or after the record that last removed such an entry.
+	overwriteAddress uint64
 }
 
+// newFormatFile ignores what follows the salt. Releases 0.3.0 and 0.4.0 could write one more byte.
 func newFormatFile(d directory, payload []byte, fileVersion uint32) *formatFile {
-	reader := wire.NewReader(payload)
-	f := &formatFile{directory: d, salt: reader.Uint32(), storedVersion: max(fileVersion, baseFormatVersion)}
-	if fileVersion == guardFormatVersion && reader.Remaining() > 0 {
-		f.storedVersion, f.isGuarded = baseFormatVersion, true
-	}
+	f := &formatFile{directory: d, salt: wire.NewReader(payload).Uint32()}
+	f.storedVersion.Store(max(fileVersion, baseFormatVersion))
+	f.requiredVersion.Store(f.storedVersion.Load())
 	return f
 }
 
-func (f *formatFile) hasGuard() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.isGuarded
-}
-
-// setGuard does nothing once the version has risen. See lost_value_guard.go.
-func (f *formatFile) setGuard(isGuarded bool) (hasChanged bool, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.storedVersion > baseFormatVersion || f.isGuarded == isGuarded {
-		return false, nil
-	}
-	err = f.writeFile(baseFormatVersion, isGuarded)
-	return err == nil, err
-}
-
-func (f *formatFile) writeFile(storedVersion uint32, isGuarded bool) error {
-	fileVersion, payload := storedVersion, binary.LittleEndian.AppendUint32(nil, f.salt)
-	if isGuarded {
-		fileVersion, payload = guardFormatVersion, append(payload, 1)
-	}
-	if err := vfs.ReplaceFile(f.directory.fileSystem, f.directory.getPath(formatName), encodeSmallFile(fileVersion, payload)); err != nil {
-		return fmt.Errorf("change the directory's format to version %d: %w", fileVersion, err)
-	}
-	f.isGuarded = isGuarded
-	return nil
-}
-
 // require must precede the append of record, whose first byte is its version.
-// Calls must not be concurrent.
 func (f *formatFile) require(record []byte) {
 	if len(record) > 0 {
 		f.requiredVersion.Store(max(f.requiredVersion.Load(), min(uint32(record[0]), maxFormatVersion)))
 	}
 }
 
+// observeEntry follows each entry that the log has taken, at its address.
+func (f *formatFile) observeEntry(entry *raft.Entry) {
+	f.forgetEntries(entry.Index, entry.Address)
+	if entry.Type == raft.EntryConfiguration && len(entry.Data) > 0 {
+		firstIndex := &f.firstIndexes[min(version.Cluster(entry.Data[0]), version.MaxCluster)]
+		*firstIndex = cmp.Or(*firstIndex, entry.Index)
+	}
+}
+
+// forgetEntries notes that the record at address removes the entries from index on.
+func (f *formatFile) forgetEntries(index, address uint64) {
+	for clusterVersion, firstIndex := range f.firstIndexes {
+		if firstIndex >= index {
+			f.firstIndexes[clusterVersion], f.overwriteAddress = 0, address
+		}
+	}
+}
+
 // writeRequiredVersion runs before each write of the log.
 func (f *formatFile) writeRequiredVersion() error {
 	required := f.requiredVersion.Load()
-	if required <= f.storedVersion {
+	if required == f.storedVersion.Load() {
 		return nil
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if err := f.writeFile(required, false); err != nil {
-		return err
+	data := encodeSmallFile(required, binary.LittleEndian.AppendUint32(nil, f.salt))
+	if err := vfs.ReplaceFile(f.directory.fileSystem, f.directory.getPath(formatName), data); err != nil {
+		// The file may have either version now.
+		f.storedVersion.Store(0)
+		return fmt.Errorf("change the directory's format to version %d: %w", required, err)
 	}
-	f.storedVersion = required
+	f.storedVersion.Store(required)
 	return nil
+}
+
+// lowerFormatIfDue is the step of maintenance that lets the previous release open the directory again after an overwritten rise.
+func (s *Storage) lowerFormatIfDue() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f, applied := s.format, s.machine.ClusterVersion()
+	if applied < version.MinCluster || f.requiredVersion.Load() <= uint32(applied) || s.machine.IsImporting() {
+		return
+	}
+	if slices.Max(f.firstIndexes[applied+1:]) != 0 || !s.log.IsSynced(f.overwriteAddress) {
+		return
+	}
+	f.requiredVersion.Store(uint32(applied))
+	f.require(raft.AppendHardState(nil, s.consensus.hardState))
+	if f.requiredVersion.Load() < f.storedVersion.Load() {
+		s.config.Logger.Info("a rise of the cluster version was overwritten; lowering the format version", "version", f.requiredVersion.Load())
+		// The writer changes the file before its next write.
+		s.stageApplied(s.machine.Applied().Index)
+		s.appendStaged()
+	}
 }

@@ -48,8 +48,13 @@ func TestLockExcludesProcessWithoutLockFile(t *testing.T) {
 
 func TestLostDirectoryEndsSyncsAndMaintenance(t *testing.T) {
 	for name, loseDirectory := range map[string]func(path string) error{
-		"deleted": os.RemoveAll,
-		"moved":   func(path string) error { return os.Rename(path, path+".old") },
+		"deleted":        os.RemoveAll,
+		"member deleted": func(path string) error { return os.RemoveAll(filepath.Join(path, MemberDirectoryName)) },
+		"member replaced": func(path string) error {
+			member := filepath.Join(path, MemberDirectoryName)
+			return errors.Join(os.Rename(member, member+".old"), os.CopyFS(member, os.DirFS(member+".old")))
+		},
+		"moved": func(path string) error { return os.Rename(path, path+".old") },
 		"replaced": func(path string) error {
 			return errors.Join(os.Rename(path, path+".old"), os.CopyFS(path, os.DirFS(path+".old")))
 		},
@@ -76,7 +81,7 @@ func TestLostDirectoryEndsSyncsAndMaintenance(t *testing.T) {
 }
 
 func sumSegmentBytes(directory string) (total int64) {
-	entries, _ := os.ReadDir(filepath.Join(directory, segmentsName))
+	entries, _ := os.ReadDir(filepath.Join(directory, MemberDirectoryName, segmentsName))
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
 			total += info.Size()
@@ -87,7 +92,7 @@ func sumSegmentBytes(directory string) (total int64) {
 
 func TestWriteToDeletedSegmentIsNotSynced(t *testing.T) {
 	f := newFixtureOnDisk(t)
-	f.requireNoError(os.RemoveAll(filepath.Join(f.config.Directory, segmentsName)))
+	f.requireNoError(os.RemoveAll(filepath.Join(f.config.Directory, MemberDirectoryName, segmentsName)))
 	f.storage.Append(&raft.HardState{Term: 2}, nil, 100)
 	if err := f.storage.flushLog(); !errors.Is(err, vfs.ErrSyncFailed) {
 		t.Errorf("the write returned %v, expected %v", err, vfs.ErrSyncFailed)

@@ -46,7 +46,6 @@ type maintenanceState struct {
 	verification checkpointVerification
 	repair       repairState
 	space        spaceState
-	guard        lostValueGuard
 	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
 	hasLackedSpace bool
 	// lastError is that of a step, until a checkpoint succeeds or no work remains. It is read without the mutex.
@@ -86,7 +85,7 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 		return false, err
 	}
 	// An idle member has no other file access that would notice.
-	if err := s.lock.Check(); errors.Is(err, vfs.ErrDirectoryLost) {
+	if err := s.location.Check(); errors.Is(err, vfs.ErrDirectoryLost) {
 		return false, err
 	}
 	if didWork, err = s.stepMaintenance(); err == nil {
@@ -125,6 +124,10 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
 		s.measureSpace()
 	}
+	s.lowerFormatIfDue()
+	if err := s.moveToMemberIfDue(); err != nil {
+		return false, err
+	}
 	// The writer creates a file itself if there is no spare one.
 	if didWork, err := s.log.RefillPool(); !vfs.IsTransient(err) && (didWork || err != nil) {
 		s.maintenance.writeDuration += s.config.Now() - started
@@ -132,9 +135,6 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	if didWork, err := s.stepRelease(); didWork || err != nil {
 		return true, err
-	}
-	if err := s.beginGuardIfNeeded(); err != nil && !vfs.IsTransient(err) {
-		return false, err
 	}
 	if s.maintenance.checkpoint != nil {
 		return s.stepCheckpoint()
@@ -179,9 +179,6 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	}
 	if err := s.syncLastSegment(); err != nil {
 		return false, err
-	}
-	if didWork, err := s.stepGuardEnd(); didWork || err != nil {
-		return true, err
 	}
 	return s.stepVerification()
 }

@@ -28,21 +28,18 @@ func newStorage(config Config) *Storage {
 	return &Storage{config: config, directory: directory{config.FS, config.Directory}, maintenanceSignal: make(chan struct{}, 1)}
 }
 
-// lockDirectory creates and locks the directory, and confines all later file access to it.
+// lockDirectory creates and locks the data directory, and confines all later file access to its state.
 func (s *Storage) lockDirectory() (err error) {
-	if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
+	if s.location, err = lockState(dataDirectory{s.directory}); err != nil {
 		return err
 	}
-	if s.lock, err = s.config.FS.Lock(s.config.Directory); err != nil {
-		return err
-	}
-	s.config.FS = vfs.Guarded{FS: s.config.FS, DirectoryLock: s.lock}
-	s.directory.fileSystem = s.config.FS
+	s.config.FS, s.config.Directory = vfs.Guarded{FS: s.location.files, DirectoryLock: s.location}, s.location.root
+	s.directory = directory{s.config.FS, s.config.Directory}
 	return nil
 }
 
 func (s *Storage) open() error {
-	if err := s.directory.checkForeignFormat(); err != nil {
+	if err := (dataDirectory{s.directory}).checkForeignFormat(); err != nil {
 		return err
 	}
 	if err := s.lockDirectory(); err != nil {
@@ -84,7 +81,6 @@ func (s *Storage) load() error {
 	s.capacityBytes.Store(vfs.UnlimitedBytes)
 	s.measureSpace()
 	s.resumeCleaning()
-	s.requireRecoveredVersions()
 	if err := s.beginRun(end); err != nil {
 		return ClassifyError(err)
 	}
@@ -150,6 +146,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	for _, entry := range replay.entries.Items() {
 		s.restored.Entries = append(s.restored.Entries, entry.Entry)
 		s.unapplied.add(makeEntryReference(entry.Entry))
+		s.format.observeEntry(entry.Entry)
 	}
 	s.maintenance = maintenanceState{
 		replaySegment:      wal.GetSegmentNumber(manifest.replayStart.address),
@@ -185,7 +182,8 @@ func (s *Storage) beginRun(end wal.End) error {
 	s.marker.recordAppend(disk)
 	s.consensus.pendingStatus, s.consensus.startMarker = s.restored.DiskStatus, marker.End
 	s.stageRecord(s.consensus.appendTo([]byte{recordStart}), nil)
-	s.appendStaged()
+	// What recovery has read is durable once this record is.
+	s.format.overwriteAddress = s.appendStaged().address
 	s.RequestMaintenance()
 	return nil
 }

@@ -16,7 +16,7 @@ func CheckPreviousDirectory(current, previous string) error {
 		if info, err := os.Stat(path); err == nil && os.SameFile(info, currentInfo) {
 			continue
 		}
-		for _, name := range []string{identityName, segmentsName} {
+		for _, name := range []string{identityName, segmentsName, filepath.Join(MemberDirectoryName, identityName), filepath.Join(MemberDirectoryName, segmentsName), filepath.Join(movingName, formatName)} {
 			_, err := os.Stat(filepath.Join(path, name))
 			if errors.Is(err, fs.ErrNotExist) {
 				continue

@@ -14,7 +14,7 @@ import (
 )
 
 // readOnlyFiles presents the files of a data directory, of a quarantine, or of an
-// interrupted move between the two as one flat directory.
+// interrupted move as one flat directory.
 type readOnlyFiles struct {
 	vfs.ReadOnly
 	pathsByName map[string]string
@@ -27,31 +27,50 @@ type readOnlyFiles struct {
 func listReadOnlyFiles(root string) (*readOnlyFiles, error) {
 	files := &readOnlyFiles{pathsByName: map[string]string{}}
 	files.OnUnreadable = func(path string, cause error) { files.readErrors.Store(path, cause) }
-	names, err := files.ReadOnly.List(root)
-	switch {
-	case err != nil:
+	if _, err := files.ReadOnly.List(root); err != nil {
 		return nil, err
-	case slices.Contains(names, etcdName):
-		return nil, fmt.Errorf("%w: restore its member/snap/db with --skip-hash-check instead", ErrEtcdDirectory)
-	case slices.Contains(names, incompleteName):
-		return nil, errors.New("the restore that created it did not finish")
+	}
+	data := dataDirectory{directory{files.ReadOnly, root}}
+	found, err := data.findLayout()
+	if errors.Is(err, ErrEtcdDirectory) {
+		return nil, fmt.Errorf("%w: restore its member/snap/db with --skip-hash-check instead", err)
+	} else if err != nil {
+		return nil, err
+	}
+	switch found {
+	case layoutMember:
+		return files, files.addDirectory(data.getSubdirectory(MemberDirectoryName))
+	case layoutMoving:
+		return files, errors.Join(files.addDirectory(data.directory), files.addDirectory(data.getSubdirectory(movingName)))
+	}
+	return files, files.addDirectory(data.directory)
+}
+
+// addDirectory adds the files of d, which replace earlier ones with the same names.
+func (f *readOnlyFiles) addDirectory(d directory) error {
+	names, err := d.listNames("")
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, incompleteName) {
+		return errors.New("the restore that created it did not finish")
 	}
 	subdirectories := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantineName) })
 	for _, subdirectory := range append(subdirectories, segmentsName, "") {
-		names, err := directory{fileSystem: files.ReadOnly, root: root}.listNames(subdirectory)
+		names, err := d.listNames(subdirectory)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		// The file with the cause is moved last.
 		if strings.HasPrefix(subdirectory, quarantineName) && slices.Contains(names, corruptName) {
-			files.quarantines = append(files.quarantines, filepath.Join(root, subdirectory))
+			f.quarantines = append(f.quarantines, d.getPath(subdirectory))
 			continue
 		}
 		for _, name := range names {
-			files.pathsByName[name] = filepath.Join(root, subdirectory, name)
+			f.pathsByName[name] = d.getPath(subdirectory, name)
 		}
 	}
-	return files, nil
+	return nil
 }
 
 func (f *readOnlyFiles) Open(path string, flags vfs.OpenFlags) (vfs.File, error) {

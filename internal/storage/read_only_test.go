@@ -15,7 +15,7 @@ func FuzzSalvage(fuzzer *testing.F) {
 	seed := newRunningFixture(fuzzer)
 	seed.requireNoError(seed.storage.writeCheckpointNow())
 	for _, name := range []string{checkpointName, filepath.Join(segmentsName, "00000001.segment")} {
-		content, err := vfs.ReadFile(seed.memory, filepath.Join(testDirectory, name))
+		content, err := vfs.ReadFile(seed.memory, filepath.Join(testStateDirectory, name))
 		seed.requireNoError(err)
 		fuzzer.Add(content)
 		for payload, _ := splitBlock(content); payload != nil; payload, _ = splitBlock(content) {

@@ -157,7 +157,7 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 		path, _ := f.findValue(last.value)
 		switch name {
 		case "checkpoint":
-			path = filepath.Join(testDirectory, checkpointName)
+			path = filepath.Join(testStateDirectory, checkpointName)
 		case "free file":
 			path = filepath.Join(filepath.Dir(path), "00009999.segment")
 			f.requireNoError(vfs.ReplaceFile(f.memory, path, make([]byte, testSegmentBytes)))
@@ -170,7 +170,7 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 			t.Fatalf("%s: Open returned %v, expected EIO", name, err)
 		}
 		isReplaceable = true
-		space, err := f.memory.GetSpace(testDirectory)
+		space, err := f.memory.GetSpace(testStateDirectory)
 		f.requireNoError(err)
 		f.memory.SetCapacity(space.TotalBytes - space.AvailableBytes + testSegmentBytes)
 		if err := f.open(); !vfs.IsDeviceFailure(err) {
@@ -182,7 +182,7 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 		}
 		f.commitOperations()
 		f.requireNoError(f.storage.writeCheckpointNow())
-		f.failReads(filepath.Join(testDirectory, checkpointName))
+		f.failReads(filepath.Join(testStateDirectory, checkpointName))
 		if err := f.open(); !vfs.IsDeviceFailure(err) {
 			t.Fatalf("%s: Open returned %v, expected EIO instead of a second quarantine", name, err)
 		}

@@ -29,7 +29,7 @@ type Storage struct {
 	config      Config
 	directory   directory
 	format      *formatFile
-	lock        vfs.DirectoryLock
+	location    *stateLocation
 	log         *wal.Log
 	machine     *state.Machine
 	marker      markerHolder
@@ -64,9 +64,10 @@ type Storage struct {
 	// identityMutex serializes WriteIdentity.
 	identityMutex sync.Mutex
 
-	// maintenanceMutex guards maintenance. It is held across I/O.
+	// maintenanceMutex guards maintenance and isClosed. It is held across I/O.
 	maintenanceMutex  sync.Mutex
 	maintenance       maintenanceState
+	isClosed          bool
 	maintenanceSignal chan struct{}
 	// writerNeedsSpace asks maintenance to release all free space.
 	writerNeedsSpace atomic.Bool
@@ -139,6 +140,7 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	for index, entry := range entries {
 		entry.Address = s.records[firstEntry+index].Address
 		s.unapplied.add(makeEntryReference(entry))
+		s.format.observeEntry(entry)
 	}
 	s.clearStaged()
 }
@@ -246,6 +248,9 @@ func (s *Storage) ApplyTransfer(record []byte) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.unapplied.discardUnlessContains(after)
+		if s.unapplied.Len() == 0 {
+			s.format.forgetEntries(1, address)
+		}
 	}
 	return err
 }
@@ -349,7 +354,7 @@ func (s *Storage) Close() error {
 func (s *Storage) CloseWithoutFlush() {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	if s.lock == nil {
+	if s.location == nil || s.isClosed {
 		return
 	}
 	s.closeCheckpointWriter()
@@ -357,8 +362,8 @@ func (s *Storage) CloseWithoutFlush() {
 	s.maintenance.release.closeReplacedCheckpoint()
 	s.closeData()
 	s.marker.replace(nil)
-	s.lock.Close()
-	s.lock = nil
+	s.location.Close()
+	s.isClosed = true
 }
 
 func (s *Storage) closeData() {

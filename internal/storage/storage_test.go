@@ -24,7 +24,7 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 	if _, err := Open(f.config); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("a locked directory gave %v", err)
 	}
-	f.requireNoError(vfs.ReplaceFile(f.memory, filepath.Join(testDirectory, formatName), encodeSmallFile(maxFormatVersion+1, nil)))
+	f.requireNoError(vfs.ReplaceFile(f.memory, filepath.Join(testStateDirectory, formatName), encodeSmallFile(maxFormatVersion+1, nil)))
 	if err := f.open(); !errors.Is(err, version.ErrUnsupported) {
 		t.Fatalf("a newer format gave %v", err)
 	}
@@ -43,7 +43,7 @@ func TestMissingFileIsCorruption(t *testing.T) {
 	intact := f.memory
 	for _, name := range []string{formatName, checkpointName} {
 		f.replaceDisk(intact.Clone())
-		f.requireNoError(f.memory.Remove(filepath.Join(testDirectory, name)))
+		f.requireNoError(f.memory.Remove(filepath.Join(testStateDirectory, name)))
 		if f.expectStatus(raft.DiskStale); f.storage.GetQuarantineReason() == "" {
 			t.Fatalf("the loss of %q was not reported", name)
 		}
@@ -228,7 +228,7 @@ func FuzzDecodeSmallFile(fuzzer *testing.F) {
 }
 
 func FuzzLoadCheckpoint(fuzzer *testing.F) {
-	path := filepath.Join(testDirectory, checkpointName)
+	path := filepath.Join(testStateDirectory, checkpointName)
 	seed := newRunningFixture(fuzzer)
 	seed.requireNoError(seed.storage.writeCheckpointNow())
 	valid, _ := vfs.ReadFile(seed.memory, path)

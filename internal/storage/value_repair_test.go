@@ -27,7 +27,7 @@ func (p singlePeer) FetchValues(_ uint64, request []byte) ([]byte, error) {
 
 // findValue returns the location of the first copy of value.
 func (f *fixture) findValue(value string) (path string, offset int64) {
-	directory := filepath.Join(testDirectory, segmentsName)
+	directory := filepath.Join(testStateDirectory, segmentsName)
 	names, err := f.memory.List(directory)
 	f.requireNoError(err)
 	for _, name := range names {

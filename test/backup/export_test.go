@@ -149,11 +149,11 @@ func TestExportOfDamagedAndQuarantinedData(t *testing.T) {
 	checkExport(member.DataDirectory)
 
 	// These are the steps of a quarantine, in release 0.2.0 too.
-	quarantine := filepath.Join(member.DataDirectory, "quarantine")
-	harness.RequireNoError(t, os.WriteFile(filepath.Join(member.DataDirectory, "corrupt"), nil, 0o600))
+	quarantine := filepath.Join(harness.FindStateDirectory(member), "quarantine")
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(harness.FindStateDirectory(member), "corrupt"), nil, 0o600))
 	harness.RequireNoError(t, os.Mkdir(quarantine, 0o700))
 	for _, pattern := range []string{"format", "segments/*", "corrupt"} {
-		paths, err := filepath.Glob(filepath.Join(member.DataDirectory, pattern))
+		paths, err := filepath.Glob(filepath.Join(harness.FindStateDirectory(member), pattern))
 		harness.RequireNoError(t, err)
 		for _, path := range paths {
 			harness.RequireNoError(t, os.Rename(path, filepath.Join(quarantine, filepath.Base(path))))

@@ -76,7 +76,7 @@ func startClusterStoppedByEntry(t *testing.T, data []byte, expectedTexts ...stri
 			if !member.IsRunning() {
 				startWithoutWaiting(t, member)
 			}
-			if paths, _ := filepath.Glob(filepath.Join(member.DataDirectory, "quarantine*")); len(paths) > 0 {
+			if paths, _ := filepath.Glob(filepath.Join(harness.FindStateDirectory(member), "quarantine*")); len(paths) > 0 {
 				t.Fatalf("%s quarantined its data", member.Name)
 			}
 		}

@@ -90,7 +90,7 @@ func TestOperatorKeepsNewClusterOfWipedSoleFounder(t *testing.T) {
 	putKey(t, cluster, "new", founder)
 	startWithoutWaiting(t, joiners[0])
 	harness.WaitUntil(t, "the founder exits", func() bool { return !founder.IsRunning() })
-	path := filepath.Join(founder.DataDirectory, "previous-cluster")
+	path := filepath.Join(harness.FindStateDirectory(founder), "previous-cluster")
 	if cluster.CountInLog(founder, path) == 0 {
 		t.Fatalf("the error does not name %q", path)
 	}

@@ -128,7 +128,7 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 	for _, file := range []struct{ name, text string }{{"checkpoint", "fill/"}, {"format", "steadykv"}, {"identity", "steadykv"}} {
 		member := cluster.WaitForLeader()
 		harness.WaitUntil(t, "the leader has a checkpoint", func() bool {
-			content, _ := os.ReadFile(filepath.Join(member.DataDirectory, "checkpoint"))
+			content, _ := os.ReadFile(filepath.Join(harness.FindStateDirectory(member), "checkpoint"))
 			return bytes.Contains(content, []byte("fill/"))
 		})
 		member.Kill()
@@ -142,7 +142,7 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 			t.Errorf("the metrics of %s do not report the repair of its %s file", member.Name, file.name)
 		}
 		harness.WaitUntil(t, "the quarantine is deleted", func() bool {
-			_, err := os.Stat(filepath.Join(member.DataDirectory, "quarantine"))
+			_, err := os.Stat(filepath.Join(harness.FindStateDirectory(member), "quarantine"))
 			return os.IsNotExist(err)
 		})
 	}

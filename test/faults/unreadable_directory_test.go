@@ -12,7 +12,7 @@ import (
 func failCheckpointReads(t *testing.T, member *harness.Member) {
 	member.CommandPrefix = []string{
 		harness.FindProgram(t, "strace", "install the package strace"), "--daemonize", "--follow-forks", "--seccomp-bpf",
-		"--output=" + filepath.Join(t.TempDir(), "trace"), "--trace-path=" + filepath.Join(member.DataDirectory, "checkpoint"),
+		"--output=" + filepath.Join(t.TempDir(), "trace"), "--trace-path=" + filepath.Join(harness.FindStateDirectory(member), "checkpoint"),
 		"--trace=pread64", "--inject=pread64:error=EIO",
 	}
 }
@@ -26,7 +26,7 @@ func TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe(t *testing.T) 
 	failCheckpointReads(t, member)
 	harness.RequireNoError(t, member.Start())
 	harness.WaitUntil(t, "the member has asked its peers", func() bool { return c.CountInLog(member, "too few other members serve") > 0 })
-	if _, err := os.Stat(filepath.Join(member.DataDirectory, "quarantine")); !os.IsNotExist(err) {
+	if _, err := os.Stat(filepath.Join(harness.FindStateDirectory(member), "quarantine")); !os.IsNotExist(err) {
 		t.Fatalf("the quarantine exists or is unreadable (%v), expected none without a quorum", err)
 	}
 	c.StartMembers(other)

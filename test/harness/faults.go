@@ -13,6 +13,7 @@ import (
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/storage"
 )
 
 // Status is the answer to GET /steadykv/status.
@@ -88,6 +89,15 @@ func (c *Cluster) replaceDirectory(destination, source string) {
 	RequireNoError(c.t, os.RemoveAll(destination))
 	RequireNoError(c.t, os.MkdirAll(source, 0o700))
 	RequireNoError(c.t, os.CopyFS(destination, os.DirFS(source)))
+}
+
+// FindStateDirectory returns the directory with the files of a member that has started: member in its data directory, if that exists.
+func FindStateDirectory(member *Member) string {
+	path := filepath.Join(member.DataDirectory, storage.MemberDirectoryName)
+	if _, err := os.Stat(path); err != nil {
+		return member.DataDirectory
+	}
+	return path
 }
 
 // ListDataFiles returns the size of each file in the data directory, by path.

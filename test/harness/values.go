@@ -31,7 +31,7 @@ func (c *Cluster) ReadMetric(member *Member, name string) float64 {
 // FindValue returns, by path, the offsets of the copies of an incompressible value in member's segments.
 func FindValue(member *Member, value string) map[string][]int64 {
 	offsets := map[string][]int64{}
-	paths, _ := filepath.Glob(filepath.Join(member.DataDirectory, "segments", "*.segment")) // The pattern is valid.
+	paths, _ := filepath.Glob(filepath.Join(FindStateDirectory(member), "segments", "*.segment")) // The pattern is valid.
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // A running member may have removed it.
 		for start := 0; ; start += len(value) {

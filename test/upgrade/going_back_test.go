@@ -10,8 +10,56 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/test/harness"
+	"steadykv.example/steadykv/test/workload"
 )
+
+// The leader stores the rise and crashes before a majority has it. The other members then overwrite it.
+func TestOverwrittenRiseLetsEveryMemberGoBack(t *testing.T) {
+	holdsVersion := formatHoldFlag(harness.PreviousRelease)
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, ConfigureMember: func(member *harness.Member) {
+		if member.Index == 0 {
+			member.Arguments = append(member.Arguments, holdsVersion)
+		}
+	}})
+	u := &upgrade{Cluster: cluster, t: t, previous: harness.PreviousRelease.Build(t), current: harness.BuildSteadykv(t)}
+	load := workload.Start(t, u.Cluster, workload.Options{})
+	load.WaitForWrites(progressWrites)
+	// A silent member delays the rise until the disks of a majority hang.
+	silent := u.ListOthers(u.Members[0], u.WaitForLeader())[0]
+	harness.RequireNoError(t, silent.Pause())
+	u.waitForStatusOutput(silent.Name + " does not answer")
+	u.restartWithBinary(u.Members[0], u.current)
+	load.WaitForWrites(progressWrites)
+	leader := u.WaitForLeader(u.ListOthers(silent)...)
+	majority := u.ListOthers(leader, silent)
+	for _, member := range majority {
+		u.WaitForStatus(member, "is promoted", func(status harness.Status) bool { return status.DiskStatus == "verified" })
+		u.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	}
+	harness.RequireNoError(t, silent.Resume())
+	harness.WaitUntil(t, "the leader proposes the rise", func() bool { return u.CountInLog(leader, "raising the cluster version") > 0 })
+	u.WaitForStatus(leader, "has stored the rise", func(status harness.Status) bool { return status.UnsyncedBytes == 0 })
+	u.Kill()
+
+	leader.Binary = u.previous
+	harness.RequireNoError(t, leader.Start())
+	harness.WaitUntil(t, "the previous release refuses the stored rise", func() bool {
+		return !leader.IsRunning() && u.CountInLog(leader, "format version 4 is not supported") > 0
+	})
+	for _, member := range u.Members {
+		u.stopForBinary(member, u.current, holdsVersion)
+	}
+	u.StartMembers(majority...)
+	u.StartMembers(leader, silent)
+	for _, member := range u.Members {
+		u.restartWithBinary(member, u.previous)
+	}
+	load.WaitForWrites(progressWrites)
+	load.Finish()
+	u.requireNoRepair()
+}
 
 // The steps are those of "Going back" in docs/upgrade.md.
 func TestRollbackFromBackupEndsWatchesAsCompacted(t *testing.T) {

@@ -11,8 +11,13 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 	"steadykv.example/steadykv/test/workload"
 )
@@ -163,6 +168,64 @@ func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
 	u.requireNoRepair()
 }
 
+// These are the steps of docs/upgrade.md: a trial, the way back, and the upgrade.
+func TestTrialRollbackAndUpgradeFailNoWrite(t *testing.T) {
+	for name, isSecured := range map[string]bool{"plain": false, "TLS and auth": true} {
+		t.Run(name, func(t *testing.T) {
+			options := harness.Options{MemberCount: 3, Arguments: []string{"--segment-bytes=524288", "--bcrypt-cost=4"}}
+			if isSecured {
+				options.Authority = testcert.NewAuthority(t)
+			}
+			u := startPreviousRelease(t, options)
+			checkAuth := func() {}
+			if isSecured {
+				checkAuth = u.enableAuth()
+			}
+			load := workload.Start(t, u.Cluster, workload.Options{RequiresEveryWrite: true})
+			rollAll := func(binary string, flags ...string) {
+				for _, member := range u.Members {
+					u.restartWithBinary(member, binary, flags...)
+					load.WaitForWrites(progressWrites)
+					checkAuth()
+				}
+				// This causes checkpoints and cleaning, which the other release must read.
+				load.Fill(40, 64<<10)
+			}
+			rollAll(u.current, formatHoldFlag(harness.PreviousRelease))
+			rollAll(u.previous)
+			rollAll(u.current)
+			u.waitForRise(u.Members...)
+			u.waitForMemberLayout(u.Members...)
+			rollAll(u.current)
+			load.Finish()
+			u.requireNoRepair()
+		})
+	}
+}
+
+// enableAuth returns a check that a user with a password may read only its own keys. The harness's clients are root by their certificate.
+func (u *upgrade) enableAuth() (check func()) {
+	for _, command := range []string{
+		"user add root:" + rootPassword, "user add reader:secret", "role add readers", "role grant-permission readers read --prefix readable/",
+		"user grant-role reader readers", "auth enable",
+	} {
+		runEtcdctl(u.t, u.Cluster, command)
+	}
+	reader, err := clientv3.New(clientv3.Config{Endpoints: u.Endpoints(), TLS: u.ClientTLS, Username: "reader", Password: "secret", Logger: zap.NewNop()})
+	harness.RequireNoError(u.t, err)
+	u.t.Cleanup(func() { reader.Close() })
+	return func() {
+		// The client sends each call to its next endpoint.
+		for range u.Members {
+			_, err := reader.Get(harness.NewContext(u.t), "readable/key")
+			harness.RequireNoError(u.t, err)
+		}
+		if _, err := reader.Get(harness.NewContext(u.t), "other"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			u.t.Fatalf("the read of another key returned %v, expected %v", err, rpctypes.ErrPermissionDenied)
+		}
+	}
+}
+
 func TestEachReleaseImportsFromTheOther(t *testing.T) {
 	u := startPreviousRelease(t, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{DisablesCompaction: true})
@@ -205,13 +268,14 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 		u.restartWithBinary(member, u.current)
 	}
 	u.waitForRise(u.Members...)
+	u.waitForMemberLayout(u.Members...)
 	// The leader's log then starts after the copy's ends.
 	load.Fill(10, 64<<10)
 
 	u.stopForBinary(returning, u.previous)
 	before := readDataFiles(t, returning)
 	harness.RequireNoError(t, returning.Start())
-	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, "format version 4 is not supported") == 0 {
+	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, `it contains "member"`) == 0 {
 		t.Fatalf("the previous release did not refuse a directory of version %d: %v", version.MaxCluster, err)
 	}
 	if !maps.Equal(before, readDataFiles(t, returning)) {

@@ -22,7 +22,7 @@ import (
 // corruptValue inverts one byte of each copy of value in the segments of a stopped member.
 func corruptValue(m *testMember, value []byte) {
 	count := 0
-	for _, path := range requireValue(filepath.Glob(filepath.Join(m.getDataDirectory(), "segments", "*"))) {
+	for _, path := range requireValue(filepath.Glob(filepath.Join(m.getDataDirectory(), "member", "segments", "*"))) {
 		content := requireValue(os.ReadFile(path))
 		if offset := bytes.Index(content, value[:32]); offset >= 0 {
 			content[offset] ^= 0xff

@@ -1,8 +1,11 @@
 package config
 
-import "fmt"
+import (
+	"fmt"
+	"os"
+)
 
-// LoadMembership reads the sources that Load reads, for a command that starts no member. arguments take
+// LoadMembership reads the sources that Load reads, for a restore. arguments take
 // precedence over environment and its ETCD_CONFIG_FILE. It validates only the name, the data directory and the initial cluster.
 func LoadMembership(arguments, environment []string) (*Config, error) {
 	p := newParser()
@@ -17,6 +20,10 @@ func LoadMembership(arguments, environment []string) (*Config, error) {
 	}
 	if err := p.parseArguments(arguments); err != nil {
 		return nil, err
+	}
+	// Restore scripts expect etcd's default. The server prefers that directory, so it must not appear beside NAME.steadykv.
+	if _, err := os.Stat(p.Name + ".steadykv"); p.DataDirectory == "" && err != nil {
+		p.DataDirectory = p.Name + ".etcd"
 	}
 	p.setDefaultDataDirectory()
 	if err := p.validateCluster(); err != nil {

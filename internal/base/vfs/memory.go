@@ -41,9 +41,10 @@ type Memory struct {
 	directories map[string]bool
 	files       map[string]*inode
 	// durableFiles with nameChanges applied in order equals files.
-	durableFiles map[string]*inode
-	nameChanges  []nameChange
-	locks        map[string]bool
+	durableFiles     map[string]*inode
+	nameChanges      []nameChange
+	directoryRenames []directoryRename
+	locks            map[string]bool
 	// generation counts crashes. Handles of an earlier generation are closed.
 	generation     int
 	capacityBytes  int64
@@ -183,6 +184,7 @@ func (m *Memory) LosePower(random *rand.Rand) {
 		}
 	}
 	m.nameChanges = nil
+	m.loseDirectoryRenames(survives)
 	m.files = maps.Clone(m.durableFiles)
 	for _, path := range slices.Sorted(maps.Keys(m.files)) {
 		file := m.files[path]
@@ -326,6 +328,9 @@ func (m *Memory) Rename(oldPath, newPath string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	oldPath, newPath = filepath.Clean(oldPath), filepath.Clean(newPath)
+	if m.directories[oldPath] {
+		return m.renameDirectory(oldPath, newPath)
+	}
 	return m.changeName(OperationRename, oldPath, nameChange{oldPath, newPath, m.files[oldPath]})
 }
 
@@ -356,6 +361,7 @@ func (m *Memory) SyncDirectory(path string) error {
 // syncNames makes the name changes in directory durable, with the earlier
 // changes to the same files.
 func (m *Memory) syncNames(directory string) {
+	m.syncDirectoryRenames(directory)
 	lastIndexes := map[*inode]int{}
 	for index, change := range m.nameChanges {
 		if filepath.Dir(change.oldPath) == directory || filepath.Dir(change.newPath) == directory {
@@ -445,6 +451,9 @@ func (f *memoryFile) runLocked(action func() error) error {
 }
 
 func (f *memoryFile) Alignment() int { return SectorBytes }
+
+// SetPath does nothing, because Sync checks no path.
+func (*memoryFile) SetPath(string) {}
 
 func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err error) {
 	err = f.runLocked(func() error {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -94,7 +95,11 @@ func (OS) GetSpace(path string) (Space, error) {
 type osFile struct {
 	*os.File
 	directAlignment int // 0 if the file uses the page cache
+	// renamedPath, unless nil, replaces the path by which the file was opened.
+	renamedPath atomic.Pointer[string]
 }
+
+func (f *osFile) SetPath(path string) { f.renamedPath.Store(&path) }
 
 func (f *osFile) Alignment() int { return max(f.directAlignment, SectorBytes) }
 
@@ -102,7 +107,11 @@ func (f *osFile) Sync() error {
 	if err := syncData(f.File); err != nil {
 		return markSyncFailure(err)
 	}
-	return markSyncFailure(checkPath(f.File))
+	path := f.Name()
+	if renamedPath := f.renamedPath.Load(); renamedPath != nil {
+		path = *renamedPath
+	}
+	return markSyncFailure(checkPath(f.File, path))
 }
 
 func (f *osFile) Size() (int64, error) {

@@ -55,7 +55,7 @@ func (l *osLock) Check() error {
 	if l.file == nil {
 		return nil
 	}
-	err := checkPath(l.file)
+	err := checkPath(l.file, l.file.Name())
 	if errors.Is(err, errUnlinked) {
 		return fmt.Errorf("%w: %w", ErrDirectoryLost, err)
 	}
@@ -69,13 +69,13 @@ func (l *osLock) Close() error {
 
 var errUnlinked = errors.New("was deleted, moved or replaced")
 
-// checkPath fails with errUnlinked if the path by which file was opened no longer names it.
-func checkPath(file *os.File) error {
+// checkPath fails with errUnlinked if path no longer names file.
+func checkPath(file *os.File, path string) error {
 	opened, openedErr := file.Stat()
-	current, currentErr := os.Stat(file.Name())
+	current, currentErr := os.Stat(path)
 	err := errors.Join(openedErr, currentErr)
 	if matchesAny(err, unix.ENOENT, unix.ENOTDIR, unix.ESTALE) || err == nil && !os.SameFile(opened, current) {
-		return fmt.Errorf("%q %w", file.Name(), errUnlinked)
+		return fmt.Errorf("%q %w", path, errUnlinked)
 	}
 	return err
 }

@@ -43,7 +43,7 @@ type FS interface {
 	Open(path string, flags OpenFlags) (File, error)
 	// Remove removes a file or an empty directory.
 	Remove(path string) error
-	// Rename atomically replaces newPath with the file at oldPath.
+	// Rename atomically replaces newPath with the file at oldPath. For a directory, newPath must be missing.
 	Rename(oldPath, newPath string) error
 	// MakeDirectory durably creates path and its missing parents.
 	MakeDirectory(path string) error
@@ -87,6 +87,8 @@ type File interface {
 	Size() (int64, error)
 	// Alignment returns the unit of writes to a file opened with Direct.
 	Alignment() int
+	// SetPath tells the file the path that it has after a rename, which Sync then expects.
+	SetPath(path string)
 }
 
 // AlignUp rounds value up to a multiple of alignment, which is a power of two.

@@ -84,8 +84,14 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		n.deferLearners()
 		return n, n.validateDirectory()
 	}
+	if err := selectLayout(store, m.getMaxVersion()); err != nil {
+		return nil, err
+	}
 	identity, err := m.formCluster(store, recorded)
 	if err != nil {
+		return nil, err
+	}
+	if err := selectLayout(store, identity.Position.Configuration.GetVersion()); err != nil {
 		return nil, err
 	}
 	switch {

@@ -57,7 +57,7 @@ func TestMemberWithOutvotedHashStopsUntilItsDataIsReplaced(t *testing.T) {
 	directory := diverged.config.DataDirectory
 	refused := restart(diverged, directory)
 	waitUntil("the member refuses its directory", func() bool { return refused.Err() != nil })
-	if paths, _ := filepath.Glob(filepath.Join(directory, "quarantine*")); len(paths) > 0 || refused.Machine() != nil {
+	if paths, _ := filepath.Glob(filepath.Join(directory, "member", "quarantine*")); len(paths) > 0 || refused.Machine() != nil {
 		t.Errorf("the diverged directory was opened, or has the quarantines %q", paths)
 	}
 	repaired := restart(refused, t.TempDir())

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"strings"
 
 	"steadykv.example/steadykv/internal/base/vfs"
@@ -13,11 +12,8 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/storage"
 )
-
-// previousClusterName is a file in the data directory that prevents every start.
-// Its text is the ID of the cluster to which the member belonged before it was wiped.
-const previousClusterName = "previous-cluster"
 
 // mayBeWipedFounder reports whether this cluster may exist only because all members of
 // --initial-cluster lost their directories. A restore or an added or removed member
@@ -60,7 +56,11 @@ func (m *Member) takeDialers(own formation.Identity) (dialers []formation.Identi
 
 // checkPreviousCluster fails on the evidence of an earlier process, or of a dial while this one started.
 func (n *node) checkPreviousCluster() error {
-	content, err := vfs.ReadFile(n.config.FS, n.getPreviousClusterPath())
+	var content []byte
+	err := n.storage.AccessFile(storage.PreviousClusterName, func(path string) (err error) {
+		content, err = vfs.ReadFile(n.config.FS, path)
+		return err
+	})
 	if err == nil {
 		return n.newPreviousClusterError(strings.TrimSpace(string(content)))
 	}
@@ -132,19 +132,16 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 	cause := n.newPreviousClusterError(clusterID)
 	// Serving ends now, however slow the disk is.
 	n.cancel(cause)
-	if err := vfs.ReplaceFile(n.config.FS, n.getPreviousClusterPath(), []byte(clusterID+"\n")); err != nil {
+	writeFile := func(path string) error { return vfs.ReplaceFile(n.config.FS, path, []byte(clusterID+"\n")) }
+	if err := n.storage.AccessFile(storage.PreviousClusterName, writeFile); err != nil {
 		n.logger.Error("cannot record the previous cluster; after a restart this member serves until that cluster dials again", "error", err)
 	}
 	return cause
-}
-
-func (n *node) getPreviousClusterPath() string {
-	return filepath.Join(n.config.DataDirectory, previousClusterName)
 }
 
 func (n *node) newPreviousClusterError(clusterID string) error {
 	return fmt.Errorf("this member formed the new cluster %x from an empty data directory, but cluster %s has it as a member; "+
 		"to rejoin that cluster, move %q away and list its members in --initial-cluster with --initial-cluster-state=existing; "+
 		"to keep the new cluster, stop those members and delete %q",
-		n.identity.ClusterID, clusterID, n.config.DataDirectory, n.getPreviousClusterPath())
+		n.identity.ClusterID, clusterID, n.config.DataDirectory, n.storage.GetFilePath(storage.PreviousClusterName))
 }

@@ -194,9 +194,9 @@ func TestExportReportsEveryLoss(t *testing.T) {
 	if _, report := f.checkExport("none"); len(report.Losses)+len(report.Notes) > 0 {
 		t.Fatalf("an intact directory has the report %+v", report)
 	}
-	paths, err := filepath.Glob(filepath.Join(f.directory, "segments", "*"))
+	paths, err := filepath.Glob(filepath.Join(f.directory, "member", "segments", "*"))
 	requireNoError(t, err)
-	for _, path := range append(paths, filepath.Join(f.directory, "checkpoint")) {
+	for _, path := range append(paths, filepath.Join(f.directory, "member", "checkpoint")) {
 		byteCount := countUnpaddedBytes(t, path)
 		for offset := 0; offset < byteCount; offset += byteCount/30 + 1 {
 			if keyCount, report := f.checkInvertedByte(path, offset); keyCount < 30 {
@@ -214,7 +214,7 @@ func TestExportLosesNothingWithDamagedManifest(t *testing.T) {
 	t.Parallel()
 	f := newExportFixture(t)
 	f.writeUntilCheckpoint(6, true)
-	path := filepath.Join(f.directory, "checkpoint")
+	path := filepath.Join(f.directory, "member", "checkpoint")
 	if _, report := f.checkInvertedByte(path, countUnpaddedBytes(t, path)-1); len(report.Losses) > 0 || !containsText(report.Notes, "The checkpoint is damaged") {
 		t.Fatalf("report %+v, expected only a note", report)
 	}
@@ -224,7 +224,7 @@ func TestExportRebuildsDamagedCheckpointFromCompleteLog(t *testing.T) {
 	t.Parallel()
 	f := newExportFixture(t)
 	f.writeUntilCheckpoint(1, false)
-	path := filepath.Join(f.directory, "checkpoint")
+	path := filepath.Join(f.directory, "member", "checkpoint")
 	if _, report := f.checkInvertedByte(path, countUnpaddedBytes(t, path)/2); len(report.Losses) > 0 || !containsText(report.Notes, "rebuilt from the log") {
 		t.Fatalf("report %+v, expected only a note", report)
 	}
@@ -238,7 +238,7 @@ func TestExportReportsDamageToLastWrite(t *testing.T) {
 		f.syncAndMaintain()
 	}
 	f.storage.CloseWithoutFlush()
-	paths, err := filepath.Glob(filepath.Join(f.directory, "segments", "*"))
+	paths, err := filepath.Glob(filepath.Join(f.directory, "member", "segments", "*"))
 	requireNoError(t, err)
 	content, err := os.ReadFile(paths[0])
 	requireNoError(t, err)
@@ -288,7 +288,7 @@ func TestExportLosesNothingWithoutFormatFile(t *testing.T) {
 	f := newExportFixture(t)
 	f.writeUntilCheckpoint(6, true)
 	for description, content := range map[string][]byte{"removed": nil, "zeroed": make([]byte, 40)} {
-		_, report := f.checkDamage(filepath.Join(f.directory, "format"), description, func([]byte) []byte { return content })
+		_, report := f.checkDamage(filepath.Join(f.directory, "member", "format"), description, func([]byte) []byte { return content })
 		if len(report.Losses) > 0 || int(report.Position.Index) != len(f.keysByIndex)-1 {
 			t.Errorf("%s: report %+v, expected every entry and no loss", description, report)
 		}

@@ -21,7 +21,7 @@ func restoreDirectory(t *testing.T) (directory string, paths []string) {
 	directory = t.TempDir()
 	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
 	requireNoError(t, err)
-	paths, err = filepath.Glob(filepath.Join(directory, "segments", "*"))
+	paths, err = filepath.Glob(filepath.Join(directory, "member", "segments", "*"))
 	requireNoError(t, err)
 	return directory, paths
 }
@@ -34,7 +34,7 @@ func TestExportReportsDeletedLastSegment(t *testing.T) {
 	data := state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 1, Sequence: 1}, []state.Command{state.NewPutCommand(&pb.PutRequest{Key: value})})
 	opened.Append(nil, []*raft.Entry{{Index: applied.Index + 1, Term: applied.Term, Type: raft.EntryCommand, Data: data}}, 1)
 	requireNoError(t, opened.Close())
-	paths, _ := filepath.Glob(filepath.Join(directory, "segments", "*"))
+	paths, _ := filepath.Glob(filepath.Join(directory, "member", "segments", "*"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); bytes.Contains(content, value) {
 			requireNoError(t, os.Remove(path))

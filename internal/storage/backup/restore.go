@@ -28,7 +28,7 @@ const DefaultBumpRevision = 1_000_000_000_000
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Source Source
-	// Directory must be missing or empty.
+	// Directory must have no state. The restore creates its subdirectory member.
 	Directory string
 	// BumpRevision is added to the revision, and all earlier history is marked
 	// as compacted, so that clients cannot resume from a lost revision.
@@ -43,8 +43,8 @@ type RestoreOptions struct {
 // Restore creates a data directory from which a member of a new cluster starts.
 // After an error, nothing that it created remains.
 func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err error) {
-	missingDirectories := listMissingDirectories(options.Directory)
-	creation, err := beginCreation(options.Directory, len(missingDirectories) > 0)
+	missingDirectories := listMissingDirectories(filepath.Join(options.Directory, storage.MemberDirectoryName))
+	creation, err := beginCreation(options.Directory)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -60,14 +60,12 @@ func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err 
 }
 
 // beginCreation precedes the verification of the file, so that the server refuses a restore that is killed then.
-func beginCreation(directory string, isMissing bool) (*storage.Creation, error) {
-	if isMissing {
-		if err := (vfs.OS{}).MakeDirectory(filepath.Dir(filepath.Clean(directory))); err != nil {
-			return nil, err
-		}
-		if err := storage.MakeIncompleteDirectory(directory); err != nil {
-			return nil, err
-		}
+func beginCreation(directory string) (*storage.Creation, error) {
+	if err := (vfs.OS{}).MakeDirectory(filepath.Dir(filepath.Clean(directory))); err != nil {
+		return nil, err
+	}
+	if err := storage.MakeIncompleteDirectory(directory); err != nil {
+		return nil, err
 	}
 	return storage.BeginCreation(storage.Config{Directory: directory})
 }

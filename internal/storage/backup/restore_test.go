@@ -14,7 +14,7 @@ import (
 func TestRestoredDirectoryWithoutCheckpointIsQuarantined(t *testing.T) {
 	directory := t.TempDir()
 	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
-	requireNoError(t, errors.Join(err, os.Remove(filepath.Join(directory, "checkpoint"))))
+	requireNoError(t, errors.Join(err, os.Remove(filepath.Join(directory, "member", "checkpoint"))))
 	opened, err := storage.Open(storage.Config{Directory: directory})
 	requireNoError(t, err)
 	defer opened.CloseWithoutFlush()

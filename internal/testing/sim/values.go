@@ -70,7 +70,7 @@ func (h *host) listUnreplayedSegments() (files []segmentFile) {
 		h.fail("recovery", "a copy of the disk of member %d does not open: %v", h.id, err)
 	}
 	store.CloseWithoutFlush()
-	directory := filepath.Join(config.Directory, "segments")
+	directory := filepath.Join(config.Directory, storage.MemberDirectoryName, "segments")
 	names, _ := clone.List(directory) // The clone has no faults.
 	for _, name := range names {
 		if path := filepath.Join(directory, name); !isRead[path] {
@@ -227,7 +227,7 @@ func (h *host) recordLossOfEarlierVersions(value []byte) {
 }
 
 func (h *host) countStoredCopies(value []byte) (copyCount int) {
-	clone, directory := h.disk.Clone(), filepath.Join(h.parameters.storage.Directory, "segments")
+	clone, directory := h.disk.Clone(), filepath.Join(h.parameters.storage.Directory, storage.MemberDirectoryName, "segments")
 	names, _ := clone.List(directory) // The clone has no faults.
 	for _, name := range names {
 		content, _ := vfs.ReadFile(clone, filepath.Join(directory, name))

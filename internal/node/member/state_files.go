@@ -1,0 +1,26 @@
+package member
+
+import (
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+// selectLayout lets the previous release open the directory of a member that is about to run at clusterVersion.
+func selectLayout(store *storage.Storage, clusterVersion version.Cluster) error {
+	if clusterVersion >= version.Cluster4 {
+		return nil
+	}
+	return store.UseFlatLayout()
+}
+
+// AccessStateFile is storage.Storage.AccessFile. It waits until the member belongs to a cluster, and does nothing if it stops first.
+func (m *Member) AccessStateFile(name string, access func(path string) error) error {
+	select {
+	case <-m.started:
+	case <-m.ctx.Done():
+	}
+	if n := m.node.Load(); n != nil {
+		return n.storage.AccessFile(name, access)
+	}
+	return nil
+}
