@@ -40,6 +40,15 @@ after three without a response in between, and the second member gets no calls.
 Still weak: a sidecar whose two members hang together waits 1 s. If both are cut off from the quorum but answer pings, it
 dials within 1 s of suspecting both.
 
+## A member that answers pings but has no peers
+
+After a cut of its member's peer links for 1.5 s, 36 of a proxy's 40 concurrent writes missed their timeout of 1 s. The member had proposed them, so it could not
+redirect them. It answered pings, so it was not silent, and the budget of a quiet proxy held four copies.
+
+A member that redirects new calls now answers a ping with a redirect. Its late calls are then copied like those of a silent member, unless the other member redirects too.
+The members' own budget keeps a shared overload from doing that. No write failed in 8 runs of `TestProxyMasksAPeerCutOfItsMember`.
+A first try signaled only the mode `unavailable`, and 36 still failed: the member redirects within about 0.1 s, and takes 0.5 s more to become unavailable.
+
 ## Refusals
 
 Three errors could look like a refusal after a commit: grpc-go's `ResourceExhausted` or `PermissionDenied` for a reset

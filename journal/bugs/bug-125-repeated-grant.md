@@ -6,3 +6,4 @@
 - **Why a server cannot fix a broken connection.** In one history a client loses the response, reconnects and repeats `Grant(600)`. In another it gets the response, loses the connection before it acknowledges it, and grants a second lease. The server receives the same bytes. Returning the first lease in the second history would let one owner's `Revoke` delete the other's keys. The same two histories exist for `Revoke`, whose second call must fail.
 - **Fixed variant.** A member or proxy reported its own timeouts and lost forwarding connections as `Unavailable`, which clientv3 retries too. It now sends `request timed out` with the code `Unknown` (`server.TestGrantThatTimesOutIsNotRepeated`). The cost is that the application sees this timeout, as it does for a put.
 - **Test.** `server.TestRepeatedGrantCreatesOneLease` and `TestRepeatedRevokeSucceeds` send what clientv3 sends, and are expected to fail. The surplus lease has no keys, and expires.
+- **Through the proxy** a member's crash breaks no connection of the client, and the proxy repeats the call under its request ID (`proxy.TestMemberCrashRepeatsNoGrantOrRevoke`).

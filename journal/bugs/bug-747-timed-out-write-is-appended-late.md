@@ -1,4 +1,4 @@
-# Bug 747: a write is first appended long after its timeout (fixed in part)
+# Bug 747: a write is first appended long after its timeout (fixed)
 
 **Found by** a model tester, on real processes. 04687cf and etcd have it too.
 
@@ -50,7 +50,9 @@ At the first interval of 10 ms, a model tester measured 28% fewer puts on links 
 
 **Tests.** `sim.TestTimedOutWriteOfARelayedMemberIsNotAppliedAfterACut`, and `relayed_clock_test.go` and `change_deadlines_test.go` in `internal/node/replica`.
 
-## Still open
+## The deadline of the caller
+
+Release 0.5.0 closes the cases below from cluster version 4; see [abandoned writes](../abandoned-writes.md). This is what remained in 0.4.0:
 
 | Case | Bound |
 |---|---|
@@ -58,7 +60,7 @@ At the first interval of 10 ms, a model tester measured 28% fewer puts on links 
 | Cluster version 1 or 2, whose peers know no deadlines | The session's 60 s of silence, for each hop |
 | A follower still has a leader, but for 3.5 s no datagram with its clock (by reading) | The same |
 
-`faults.TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller` shows the first case, and failed as expected in 20 of 20 runs.
+`faults.TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller` showed the first case in 20 of 20 runs.
 
 **Attempt.** `Member.Propose` passed the time until its context's deadline, and a batch expired at the latest deadline of its callers.
 These are the puts with a 300 ms deadline that were applied after a cut of 0.8 s, out of 60 in three cuts:

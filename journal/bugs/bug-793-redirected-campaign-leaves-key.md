@@ -1,4 +1,4 @@
-# Bug 793: a Campaign left its key after an error that promises no effect (open)
+# Bug 793: a Campaign left its key after an error that promises no effect (fixed)
 
 **Found by** a model tester's record check at 64c1e05, once in 583,218 calls. It was not repeated.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Probably that the lock service passes on that error from a step after the key's creation, even if it cannot delete the key. That run's cause is not confirmed.
 
-**Fix.** None was tried.
+**Fix.** Once a call has granted a lease or written its key, a redirect, `no leader` or `too many requests` becomes `request timed out`.
+The error stays if the call created the key and saw its deletion, so clientv3 still repeats such a call on its next endpoint.
 
-**Test.** `lockservice.TestRedirectedLockLeavesNoKey` shows that mechanism as an expected failure.
+**Test.** `lockservice.TestRedirectedLockLeavesNoKey` shows that mechanism, and failed before the fix.

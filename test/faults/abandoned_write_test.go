@@ -79,10 +79,9 @@ func findProxiedMember(t *testing.T, cluster *harness.Cluster, client *clientv3.
 	return nil
 }
 
-// startProxyOnFollower returns a client of a new proxy, and the follower that gets its calls.
-func startProxyOnFollower(t *testing.T, cluster *harness.Cluster) (*clientv3.Client, *harness.Member) {
+// demoteProxiedMember returns the result of findProxiedMember, after it has passed on any leadership.
+func demoteProxiedMember(t *testing.T, cluster *harness.Cluster, client *clientv3.Client) *harness.Member {
 	t.Helper()
-	client := cluster.NewClient(cluster.StartProxy())
 	member := findProxiedMember(t, cluster, client)
 	if cluster.WaitForLeader() == member {
 		successor, err := cluster.GetStatus(cluster.ListOthers(member)[0])
@@ -90,7 +89,7 @@ func startProxyOnFollower(t *testing.T, cluster *harness.Cluster) (*clientv3.Cli
 		_, err = cluster.NewClient(member).MoveLeader(harness.NewContext(t), successor.Header.MemberId)
 		harness.RequireNoError(t, err)
 	}
-	return client, member
+	return member
 }
 
 func TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
@@ -146,11 +145,12 @@ type cutWorkload struct {
 	first, second *clientv3.Client
 	abandon       func(context.Context, time.Duration, func(context.Context) error) error
 	timeout       time.Duration
+	cut           harness.Fault
 }
 
-// run cuts the peer links of victim, checks the locks and keys, and returns the number of first calls that failed.
-func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, victim *harness.Member) (failureCount int64) {
-	ctx, observer := harness.NewContext(t), cluster.NewClient(cluster.ListOthers(victim)...)
+// run cuts the peer links of a member, checks the locks and keys, and returns the number of first calls that failed.
+func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, selectVictim func() *harness.Member) (failureCount int64) {
+	ctx := harness.NewContext(t)
 	session, err := concurrency.NewSession(w.first)
 	harness.RequireNoError(t, err)
 	defer session.Orphan()
@@ -158,28 +158,36 @@ func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, victim *harness
 	laterSession, err := concurrency.NewSession(w.second, concurrency.WithLease(session.Lease()))
 	harness.RequireNoError(t, err)
 	defer laterSession.Orphan()
-	rivalSession, err := concurrency.NewSession(observer)
-	harness.RequireNoError(t, err)
-	defer rivalSession.Orphan()
 	mutexes := make([]*concurrency.Mutex, cutWorkerCount)
 	for index := range mutexes {
 		mutexes[index] = concurrency.NewMutex(session, fmt.Sprint("lock", index))
 		harness.RequireNoError(t, mutexes[index].Lock(ctx))
 	}
+	// A proxy must have a request slot for each worker before the cut, or it holds their writes back.
+	var workers sync.WaitGroup
+	for range 4 * cutWorkerCount {
+		workers.Go(func() { _ = newPutCall(w.first, "warm-up", "")(ctx) })
+	}
+	workers.Wait()
+	victim := selectVictim()
+	observer := cluster.NewClient(cluster.ListOthers(victim)...)
 
 	var failures atomic.Int64
-	var workers sync.WaitGroup
+	// Concurrent later writes would reuse the request slots of all abandoned ones, which refuses those too.
+	var laterMutex sync.Mutex
 	startWorker := func(firstCall, laterCall func(context.Context) error) {
 		workers.Go(func() {
 			if w.abandon(ctx, w.timeout, firstCall) != nil {
 				failures.Add(1)
 			}
+			laterMutex.Lock()
+			defer laterMutex.Unlock()
 			if err := laterCall(ctx); err != nil {
 				t.Errorf("a later write failed: %v", err)
 			}
 		})
 	}
-	cluster.SetFault(victim, harness.NewIsolation())
+	cluster.SetFault(victim, w.cut)
 	for index, mutex := range mutexes {
 		key := fmt.Sprint("key", index)
 		startWorker(mutex.Unlock, concurrency.NewMutex(laterSession, fmt.Sprint("lock", index)).Lock)
@@ -189,6 +197,9 @@ func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, victim *harness
 	healAndFlush(t, cluster, victim)
 	workers.Wait()
 
+	rivalSession, err := concurrency.NewSession(observer)
+	harness.RequireNoError(t, err)
+	defer rivalSession.Orphan()
 	for index := range mutexes {
 		if concurrency.NewMutex(rivalSession, fmt.Sprint("lock", index)).TryLock(ctx) == nil {
 			t.Errorf("lock%d has two holders", index)
@@ -202,8 +213,8 @@ func TestPeerCutGivesNoLockTwoHoldersAndOverwritesNoPut(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
 	victim := cluster.ListOthers(cluster.WaitForLeader())[0]
-	workload := cutWorkload{cluster.NewClient(victim), cluster.NewClient(cluster.ListOthers(victim)...), callWithTimeout, callTimeout}
-	if workload.run(t, cluster, victim) == 0 {
+	workload := cutWorkload{cluster.NewClient(victim), cluster.NewClient(cluster.ListOthers(victim)...), callWithTimeout, callTimeout, harness.NewIsolation()}
+	if workload.run(t, cluster, func() *harness.Member { return victim }) == 0 {
 		t.Error("no call was abandoned")
 	}
 }
@@ -211,18 +222,21 @@ func TestPeerCutGivesNoLockTwoHoldersAndOverwritesNoPut(t *testing.T) {
 func TestProxyMasksAPeerCutOfItsMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
-	client, victim := startProxyOnFollower(t, cluster)
-	if failureCount := (cutWorkload{client, client, callWithTimeout, callTimeout}).run(t, cluster, victim); failureCount > 0 {
+	client := cluster.NewClient(cluster.StartProxy())
+	selectVictim := func() *harness.Member { return demoteProxiedMember(t, cluster, client) }
+	if failureCount := (cutWorkload{client, client, callWithTimeout, callTimeout, harness.NewIsolation()}).run(t, cluster, selectVictim); failureCount > 0 {
 		t.Errorf("%d of %d writes failed", failureCount, 2*cutWorkerCount)
 	}
 }
 
 // The calls are canceled before the proxy has sent most of them to another member.
+// The member keeps its leader, so its link keeps their frames.
 func TestCanceledWriteDoesNotOvertakeALaterOneThroughTheProxy(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
-	client, victim := startProxyOnFollower(t, cluster)
-	if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond}).run(t, cluster, victim) == 0 {
+	client := cluster.NewClient(cluster.StartProxy())
+	selectVictim := func() *harness.Member { return demoteProxiedMember(t, cluster, client) }
+	if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond, outboundCut}).run(t, cluster, selectVictim) == 0 {
 		t.Error("no call was abandoned")
 	}
 }
@@ -231,8 +245,8 @@ func TestCanceledWriteDoesNotOvertakeALaterOneThroughTheProxy(t *testing.T) {
 func TestCanceledAuthChangeDoesNotOvertakeALaterWriteThroughTheProxy(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	client, _ := startProxyOnFollower(t, cluster)
-	ctx, victim := harness.NewContext(t), findProxiedMember(t, cluster, client)
+	client := cluster.NewClient(cluster.StartProxy())
+	ctx, victim := harness.NewContext(t), demoteProxiedMember(t, cluster, client)
 	cluster.SetFault(victim, outboundCut)
 	err := callWithCancellation(ctx, 300*time.Millisecond, func(ctx context.Context) error {
 		_, err := client.RoleAdd(ctx, "role")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -27,14 +26,12 @@ type LeaseAnswer = replica.Answer
 
 // call receives the single callback of one request.
 type call struct {
-	done chan struct{}
-	// isCanceled is set only in a call that is not reused.
-	isCanceled atomic.Bool
-	result     state.Result
-	answer     LeaseAnswer
-	err        error
-	onResult   func(state.Result, error)
-	onAnswer   func(LeaseAnswer, error)
+	done     chan struct{}
+	result   state.Result
+	answer   LeaseAnswer
+	err      error
+	onResult func(state.Result, error)
+	onAnswer func(LeaseAnswer, error)
 }
 
 func newCallPool() *sync.Pool {
@@ -64,7 +61,6 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 	select {
 	case <-c.done:
 	case <-ctx.Done():
-		c.isCanceled.Store(true)
 		// The replica ends every request within its own timeout.
 		go func() {
 			<-c.done
@@ -98,7 +94,7 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 		return state.Result{}, err
 	}
 	result, _, err := m.execute(ctx, func(r *replica.Replica, c *call) {
-		r.ProposeFor(replica.Caller{Deadline: deadline, IsCanceled: &c.isCanceled}, command, c.onResult)
+		r.ProposeFor(replica.Caller{Deadline: deadline, Canceled: ctx.Done()}, command, c.onResult)
 	})
 	if err != nil {
 		if !errors.Is(err, apierror.ErrRedirect) {
@@ -170,7 +166,7 @@ func (m *Member) ChangeMembership(ctx context.Context, change raft.Change) error
 		return err
 	}
 	_, _, err = m.execute(ctx, func(r *replica.Replica, c *call) {
-		r.ChangeMembershipFor(replica.Caller{Deadline: deadline, IsCanceled: &c.isCanceled}, change, c.onAnswer)
+		r.ChangeMembershipFor(replica.Caller{Deadline: deadline, Canceled: ctx.Done()}, change, c.onAnswer)
 	})
 	return err
 }

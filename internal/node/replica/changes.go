@@ -21,9 +21,8 @@ import (
 // maxChangeSources bounds leadership.changes. The oldest element is dropped for each further one.
 const maxChangeSources = 1024
 
-// changeScope is the part of a change's request that releases up to 0.3.0 neither send nor read.
+// changeScope names the term in which a change may be appended, and the process that requests it.
 type changeScope struct {
-	// term is 0 in a request of such a release.
 	term, incarnation uint64
 }
 
@@ -104,9 +103,7 @@ func (r *Replica) resolveChange(committed []*raft.Entry) {
 
 // enqueueChange drops a request for another term, and one that its process has since superseded.
 func (r *Replica) enqueueChange(from uint64, request queryRequest) {
-	if request.scope.term == 0 {
-		request.scope.incarnation = request.id
-	} else if request.scope.term != r.status.Term {
+	if request.scope.term != r.status.Term {
 		return
 	}
 	r.supplyClock(from, r.ConvertToLocalClock(request.deadline))
@@ -134,8 +131,7 @@ func (r *Replica) enqueueChange(from uint64, request queryRequest) {
 // proposeChange returns the reason to refuse pending, or nil.
 func (r *Replica) proposeChange(pending *leaderChange) error {
 	configuration := r.core.Status().Configuration
-	// Earlier releases cannot decode this refusal.
-	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && pending.scope.term != 0 && r.config.MaxLearners > 0 {
+	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && r.config.MaxLearners > 0 {
 		learners := slices.DeleteFunc(slices.Clone(configuration.Members), func(member raft.Member) bool { return !member.IsPermanentLearner() })
 		if len(learners) >= r.config.MaxLearners && !change.IsReflectedIn(configuration) {
 			return fmt.Errorf("%w: the limit is %d", raft.ErrTooManyLearners, r.config.MaxLearners)

@@ -60,18 +60,10 @@ func TestDamagedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
 	}
 }
 
-func TestBatchHasChecksumOnceClusterVersion2IsApplied(t *testing.T) {
+func TestBatchHasAChecksum(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
-	for index, clusterVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
-		configuration := raft.NewConfiguration([]raft.Member{{ID: 1, Generation: uint64(index)}})
-		configuration.Version = clusterVersion
-		entry := &raft.Entry{Index: uint64(index + 1), Term: 1, Type: raft.EntryConfiguration, Data: raft.AppendConfiguration(nil, configuration)}
-		if _, err := r.config.Machine.Apply(entry, 0); err != nil {
-			t.Fatal(err)
-		}
-		header, err := state.DecodeBatchHeader(state.AppendBatch(nil, r.newBatchHeader(), nil))
-		if err != nil || header.HasChecksum != (clusterVersion == version.Cluster2) {
-			t.Errorf("cluster version %d: header %+v, error %v", clusterVersion, header, err)
-		}
+	header, err := state.DecodeBatchHeader(state.AppendBatch(nil, r.newBatchHeader(), nil))
+	if err != nil || !header.HasChecksum {
+		t.Errorf("header=%+v err=%v, expected a checksum", header, err)
 	}
 }

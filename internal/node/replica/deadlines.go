@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -42,8 +41,8 @@ const (
 type Caller struct {
 	// Deadline, unless it is 0, is on the clock of Step.
 	Deadline time.Duration
-	// IsCanceled, unless it is nil, stops further transmissions of the write once it is set.
-	IsCanceled *atomic.Bool
+	// Canceled, unless it is nil, stops further transmissions of the write once it is closed.
+	Canceled <-chan struct{}
 }
 
 func (c *Caller) limitDeadline(limit time.Duration) {
@@ -52,7 +51,12 @@ func (c *Caller) limitDeadline(limit time.Duration) {
 
 // hasAbandoned requires limitDeadline.
 func (c Caller) hasAbandoned(now time.Duration) bool {
-	return now > c.Deadline || c.IsCanceled != nil && c.IsCanceled.Load()
+	select {
+	case <-c.Canceled:
+		return true
+	default:
+		return now > c.Deadline
+	}
 }
 
 // hasCallerDeadlines reports whether batches are sent as frameCommandDeadlines.

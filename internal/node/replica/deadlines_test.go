@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,11 +152,11 @@ func TestDelayedBatchLosesOnlyItsExpiredCommands(t *testing.T) {
 
 func TestCanceledCommandIsNotSentAgain(t *testing.T) {
 	c := newChangeCluster(t, 3)
-	var isCanceled atomic.Bool
+	cancellation := make(chan struct{})
 	c.holdProposals()
-	canceled, live := c.startGrant(1, Caller{IsCanceled: &isCanceled}), c.startGrant(2, Caller{})
+	canceled, live := c.startGrant(1, Caller{Canceled: cancellation}), c.startGrant(2, Caller{})
 	c.runFor(TickInterval)
-	isCanceled.Store(true)
+	close(cancellation)
 	c.interceptFrame = nil
 	c.moveLeader(3)
 	c.requireResult(live, nil)

@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/apierror"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -226,7 +225,7 @@ func (r *Replica) newBatchHeader() state.BatchHeader {
 	p := &r.proposals
 	header := state.BatchHeader{
 		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: p.nextSequence, Floor: p.nextSequence,
-		AppliedIndex: r.applier.absorbed.index, HasChecksum: r.config.Machine.ClusterVersion() >= version.Cluster2,
+		AppliedIndex: r.applier.absorbed.index, HasChecksum: true,
 	}
 	if len(p.sent) > 0 {
 		header.Floor = p.sent[0].header.Sequence

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
@@ -54,8 +53,9 @@ func (p *process) newCaller(request *write) (caller replica.Caller) {
 			request.abandonedAt = min(request.abandonedAt, p.now+timeout)
 		}
 		if writeCount%cancellationPeriod == 0 {
-			caller.IsCanceled = new(atomic.Bool)
-			p.schedule(cancellationDelay, func() { caller.IsCanceled.Store(true) })
+			cancellation := make(chan struct{})
+			caller.Canceled = cancellation
+			p.schedule(cancellationDelay, func() { close(cancellation) })
 		}
 	}
 	if p.options.defect != defectIgnoreCallerDeadline {

@@ -1,0 +1,49 @@
+# The order of abandoned writes
+
+## Problem
+
+A follower loses its peer links for 1.5 s, and its clients time out after 1 s and write again elsewhere. The link then delivers the first writes.
+Without the design below, 20 of 20 retaken locks had two holders, and acknowledged puts were overwritten ([bug 747](bugs/bug-747-timed-out-write-is-appended-late.md)).
+
+## Direct clients: a deadline for each command
+
+No leader appends a command after its deadline. That suffices across terms: an entry never commits behind one that was appended later.
+
+| Option | Result |
+|---|---|
+| A batch has its latest deadline | Tried for 0.4.0: 14 of 60 puts were still late beside puts with longer deadlines |
+| A batch has its earliest deadline, or one batch for each deadline | Not built. One client with a short timeout would delay all others, or split their batches |
+| The entry has the deadlines and the append time, and appliers skip | Not built. It costs log bytes, and the leader's time would lie outside the proposer's checksum |
+| **The frame has the deadlines, and the leader replaces expired commands** | Chosen: 8 bytes for each command on the way to the leader, and none in the log. Only a batch with an expired command is encoded again |
+
+The member proposes a skipped command again while its caller waits. So a deadline that is too early costs one commit and fails nothing, and a follower without
+a clock sample need not wait: its deadlines count as expired, and the leader answers with its clock.
+
+Three hops restarted the timeout, and now pass the deadline itself: a forward to a peer, the in-process connection of the gateway and the lock service,
+and the gateway's wait for a processor. The time of a `Step` was unsound too. It is read before the input is taken, so a pause in between made both a sample and an append look
+earlier than they were. Both now read the clock again.
+
+The conversion allows for clocks whose rates differ by 1%, so a write must reach the leader within 99% of its timeout. The latest sample is used rather than the
+best one, which would keep the error of a stopped clock for minutes.
+
+## The proxy: a fence
+
+| Option | Result |
+|---|---|
+| Retire the abandoned request ID before the next write | Not built. Each later write waits for a read and a commit, most often during an overload, and auth changes have no ID |
+| An epoch that each abandonment raises | Not built. Under frequent timeouts it refuses every write that is reordered, however young |
+| **A number for each copy, and a floor** | Chosen. Later writes carry the highest abandoned number, and the state machine refuses numbers up to it. Nothing waits, and only a write that is older than an abandoned one can be refused. It costs about 23 bytes in each entry's command |
+
+The floor lives in one slot of the proxy's first session, so no stored format changes. A refused write is sent again with a number far ahead, or frequent cancellations could starve it.
+The floor rises while the proxy parses the client's RST_STREAM, because the next call's goroutine can run before the canceled one's.
+Without the fence, a healthy cluster let 14 canceled puts overwrite their successors in 3 s (`TestFrequentCancellationsKeepTheOrderAndStarveNoWrite`).
+
+A first test passed without the fence. Its later writes ran concurrently and reused the abandoned writes' request slots, which refuses those too.
+
+## What no member can fix
+
+- **A request that the network delays before its arrival.** `grpc-timeout` is a duration, so it has the bytes of a new request.
+- **A cancellation or a broken connection,** once the write is in a link. The leader sees what it would see if the caller still waited, and the member cannot tell it sooner than the link delivers the write.
+- **A leader whose clock stands still,** as in a suspended machine. It cannot tell that from a prompt delivery.
+
+The proxy closes all three, for the writes that pass one process of it.
