@@ -13,5 +13,5 @@ an empty member joins when all of them run with its token, and are a serving quo
 
 **Cost.** Eight more bytes in the description, which no release has. In such a cluster, a new token separates nothing once a quorum has been restarted with it on the old data.
 
-**Limit.** Without a serving quorum of upgraded peers, as with two voters, the member still needs `--initial-cluster-state=existing`.
-The expected failure `TestWipedMemberRejoinsWithoutUpgradedQuorum` shows that with two voters, and beside peers of 04687cf. Its control, with the flag, passes.
+**Second fix** (`formation.DropOtherTokens`). The [host record](../host-record.md) shows in which cluster the peer URL last ran with this token (`TestWipedMemberRejoinsWithoutServingQuorum`).
+Only a reinstalled machine without a serving quorum still needs `--initial-cluster-state=existing`, as every added member does in etcd.

@@ -14,3 +14,5 @@
 
 **Second fix.** A member that had not begun to serve still believed one dial. It now delays its start by up to 5 s, until that dialer has described itself
 (`TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition`). A dialer that never does still stops it.
+
+**Since 0.5.0** every peer sends a description, so a dial without one is ignored, and both fixes are deleted.

@@ -46,6 +46,20 @@ func TestWipedSoleFounderDoesNotServeWhileItsPeersAreDown(t *testing.T) {
 	requireKey(t, cluster, "old", founder)
 }
 
+// The token of a member with data has no effect, so its flag may have changed unnoticed.
+func TestWipedFounderRejoinsWithTheTokenOfItsLastRun(t *testing.T) {
+	cluster, founder, joiners := startGrownCluster(t)
+	founder.InitialClusterToken += "-changed"
+	cluster.StartMembers(cluster.Members...)
+	putKey(t, cluster, "recorded", founder)
+	cluster.Kill()
+	harness.RequireNoError(t, founder.Wipe())
+	startWithoutWaiting(t, joiners...)
+	cluster.WaitForMembers(joiners...)
+	cluster.StartMembers(founder)
+	requireKey(t, cluster, "old", founder)
+}
+
 func TestOperatorEndsWaitOfWipedFounder(t *testing.T) {
 	for name, removePeer := range map[string]func(*harness.Member) error{"stopped peers": (*harness.Member).Wipe, "unreachable machines": (*harness.Member).Pause} {
 		t.Run(name, func(t *testing.T) {
@@ -178,6 +192,28 @@ func TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown(t *testing.T) {
 		joinAsKubeadm(t, cluster, cluster.Members)
 	}
 	requireCopyWaitsForItsPeers(t, cluster, founder)
+}
+
+func TestOperatorAcceptsCopyOfSoleVoterWhosePeersAreLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	founder := cluster.Members[0]
+	putKey(t, cluster, "old", founder)
+	founder.Kill()
+	cluster.CopyData(founder)
+	cluster.StartMembers(founder)
+	for range 2 {
+		joinAsKubeadm(t, cluster, cluster.Members)
+	}
+	cluster.Kill()
+	cluster.RollBackData(founder)
+	cluster.DeleteMarkers(founder)
+	startWithoutWaiting(t, founder)
+	cluster.WaitForError(founder, "a copy from before its cluster grew")
+	cluster.WaitForStatus(founder, "names the command", harness.NeedsOperator)
+	harness.RunCommand(t, exec.Command(founder.Binary, "member", "accept-unverified-disks", "--endpoints="+founder.ClientURL))
+	requireKey(t, cluster, "old", founder)
+	harness.WaitUntil(t, "the record is deleted", func() bool { return len(harness.ListHostRecords(founder, "membership")) == 0 })
 }
 
 // The copy has both learners, but the founder's --initial-cluster lists neither.

@@ -1,6 +1,7 @@
 package formation
 
 import (
+	"fmt"
 	"slices"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -23,4 +24,19 @@ func (i Identity) IsConfiguredWithToken(token string, answers []Identity) bool {
 		}
 	}
 	return Identity{ClusterID: i.ClusterID}.HasServingQuorum(answers)
+}
+
+// DropOtherTokens removes the answers of clusters that are not founder's, and describes them in the error. A cluster
+// is founder's if it was formed with its token, or if record shows that this peer URL last ran in it with that token.
+func DropOtherTokens(founder Founder, record HostRecord, answers []Identity) (kept []Identity, err error) {
+	for _, answer := range answers {
+		isRecorded := answer.ClusterID == record.ClusterID && record.TokenDigest == ComputeTokenDigest(founder.Token)
+		if !answer.IsFormed || isRecorded || answer.HasToken(founder.Token, founder.Listed) || answer.IsConfiguredWithToken(founder.Token, answers) {
+			kept = append(kept, answer)
+		} else {
+			err = fmt.Errorf("member %q runs cluster %x, which knows no founder with --initial-cluster-token=%q; "+
+				"join that cluster with --initial-cluster-state=existing, or, to give up its data for a new cluster, empty that member", answer.Name, answer.ClusterID, founder.Token)
+		}
+	}
+	return kept, err
 }

@@ -172,8 +172,7 @@ func (d Directory) MayBeForeign(answers []Identity) bool {
 // lacks the current membership that CheckMember needs. A peer without a commit may answer with its first one.
 func (d Directory) MayBeOfOtherMember(name string, answers []Identity) bool {
 	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSoleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(answers, func(answer Identity) bool {
-		// Releases before 0.4.0 report neither field.
-		return answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > 0 || answer.MaxVersion == 0)
+		return answer.ClusterID == d.Identity.ClusterID && answer.CommitIndex > 0
 	})
 }
 

@@ -115,3 +115,19 @@ func FuzzDecodeHostRecord(f *testing.F) {
 		}
 	})
 }
+
+// TestTokenTable gives the cluster, the record and the empty member each of two tokens.
+func TestTokenTable(t *testing.T) {
+	peers := listPeers(3)
+	for _, token := range []string{"token", "other"} {
+		for _, recordedToken := range []string{"token", "other"} {
+			for _, recordedID := range []uint64{7, 9} {
+				record := HostRecord{Identity: Identity{ClusterID: recordedID, TokenDigest: ComputeTokenDigest(recordedToken)}}
+				kept, err := DropOtherTokens(Founder{Token: token, Listed: peers}, record, []Identity{createDescription(t, peers, 1, 7)})
+				if expected := token == "token" || token == recordedToken && recordedID == 7; (len(kept) == 1) != expected || (err == nil) != expected {
+					t.Errorf("token %q, record of cluster %d with %q: %d answers remain, and the error is %v", token, recordedID, recordedToken, len(kept), err)
+				}
+			}
+		}
+	}
+}

@@ -12,8 +12,7 @@ import (
 func DropReplacedClusters(own, predecessor Identity, answers []Identity) (kept []Identity, err error) {
 	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
 	for _, answer := range answers {
-		// Releases before 0.4.0 report neither MaxVersion nor IsServing.
-		isIdle := answer.IsFormed && answer.MaxVersion != 0 && !answer.IsServing && !slices.Contains(answer.FounderNonces, own.Nonce)
+		isIdle := answer.IsFormed && !answer.IsServing && !slices.Contains(answer.FounderNonces, own.Nonce)
 		member := FindByPeerURLs(answer.Position.Configuration, peerURLs)
 		if predecessor.StateDigest != 0 && answer.ClusterID != predecessor.ClusterID && isIdle && member != nil && member.Name != "" {
 			err = fmt.Errorf("member %q runs cluster %x, which does not serve, but this peer URL was last in the restored cluster %x; "+

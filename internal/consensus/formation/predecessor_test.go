@@ -18,14 +18,13 @@ func TestEmptyMemberOfRestoredClusterDropsOnlyIdleOtherClusters(t *testing.T) {
 	peers := listPeers(3)
 	own := createIdentity(t, peers, 0, 1, 0)
 	for name, modify := range map[string]func(predecessor, answer *Identity){
-		"dropped":         func(_, _ *Identity) {},
-		"not restored":    func(predecessor, _ *Identity) { predecessor.StateDigest = 0 },
-		"same cluster":    func(predecessor, answer *Identity) { answer.ClusterID = predecessor.ClusterID },
-		"serving":         func(_, answer *Identity) { answer.IsServing = true },
-		"earlier release": func(_, answer *Identity) { answer.MaxVersion = 0 },
-		"not formed":      func(_, answer *Identity) { answer.IsFormed = false },
-		"founder":         func(_, answer *Identity) { answer.FounderNonces = []uint64{own.Nonce} },
-		"added":           func(_, answer *Identity) { answer.Position.Configuration.FindMember(own.ID).Name = "" },
+		"dropped":      func(_, _ *Identity) {},
+		"not restored": func(predecessor, _ *Identity) { predecessor.StateDigest = 0 },
+		"same cluster": func(predecessor, answer *Identity) { answer.ClusterID = predecessor.ClusterID },
+		"serving":      func(_, answer *Identity) { answer.IsServing = true },
+		"not formed":   func(_, answer *Identity) { answer.IsFormed = false },
+		"founder":      func(_, answer *Identity) { answer.FounderNonces = []uint64{own.Nonce} },
+		"added":        func(_, answer *Identity) { answer.Position.Configuration.FindMember(own.ID).Name = "" },
 	} {
 		predecessor, answer := createDescription(t, peers, 0, 7), createDescription(t, peers, 1, 9)
 		predecessor.StateDigest = 1

@@ -136,19 +136,6 @@ func (m *Member) recordIdentity(store *storage.Storage, stored, identity formati
 	return nil
 }
 
-// dropOtherTokens removes the answers of clusters that were not formed with token, and describes them in the error.
-func dropOtherTokens(answers []formation.Identity, token string, peers []formation.Peer) (kept []formation.Identity, err error) {
-	for _, answer := range answers {
-		if !answer.IsFormed || answer.HasToken(token, peers) || answer.IsConfiguredWithToken(token, answers) {
-			kept = append(kept, answer)
-		} else {
-			err = fmt.Errorf("member %q runs cluster %x, which knows no founder with --initial-cluster-token=%q; "+
-				"join that cluster with --initial-cluster-state=existing, or, to give up its data for a new cluster, empty that member", answer.Name, answer.ClusterID, token)
-		}
-	}
-	return kept, err
-}
-
 func (m *Member) getMaxVersion() version.Cluster {
 	return cmp.Or(m.config.MaxClusterVersion, version.MaxCluster)
 }

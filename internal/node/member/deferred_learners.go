@@ -46,10 +46,6 @@ func (n *node) checkDeferredDial(dial transport.ForeignDial) error {
 	if dialer, err := formation.DecodeDescription(dial.Description); err == nil {
 		return n.checkDeferredLearner(dialer)
 	}
-	// Releases before 0.4.0 send no description. They get one query, which need not succeed.
-	if _, err := n.checkDirectoryWithPeers(n.ctx); err != nil {
-		return err
-	}
-	n.transport.AdmitDeferred(dial.DialerID)
+	// A broken connection loses the description. The next dial has it.
 	return nil
 }

@@ -142,16 +142,16 @@ func (m *Member) rejectsUnknownMembers() bool {
 // checkUnknownDialer stops a sole voter if the dialer, a member of its cluster that directory lacks, shows that it is an old copy.
 func (n *node) checkUnknownDialer(dial transport.ForeignDial, directory formation.Directory) error {
 	dialer, err := formation.DecodeDescription(dial.Description)
-	if err == nil && !directory.LacksSender(dialer) {
+	if err != nil {
+		// A broken connection loses the description. The next dial has it.
+		return nil
+	}
+	if !directory.LacksSender(dialer) {
 		if !slices.Contains(n.unaddedDialerIDs, dial.DialerID) && len(n.unaddedDialerIDs) < maxUnaddedDialers {
 			n.unaddedDialerIDs = append(n.unaddedDialerIDs, dial.DialerID)
 			n.logger.Warn("a peer has joined by an addition that this member lacks; add it again, and start it on an empty directory",
 				"peer", replica.FormatID(dial.DialerID), "name", dialer.Name)
 		}
-		return nil
-	}
-	// Releases before 0.4.0 send no description, and a broken connection loses it.
-	if err != nil && (slices.Contains(n.unaddedDialerIDs, dial.DialerID) || !n.undescribedDials.observeDial(dial.DialerID, n.getTime())) {
 		return nil
 	}
 	return n.refuseOutdatedDirectory(dial.DialerID)

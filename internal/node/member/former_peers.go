@@ -9,8 +9,8 @@ import (
 	"steadykv.example/steadykv/internal/consensus/formation"
 )
 
-func (m *Member) listFormerPeers(record formation.HostRecord, listed []formation.Peer) []formation.Peer {
-	return record.ListFormerPeers(formation.Founder{Name: m.config.Name, Token: m.config.InitialClusterToken, Authorities: m.listPeerAuthorities(), Listed: listed})
+func (m *Member) describeFounder(listed []formation.Peer) formation.Founder {
+	return formation.Founder{Name: m.config.Name, Token: m.config.InitialClusterToken, Authorities: m.listPeerAuthorities(), Listed: listed}
 }
 
 // queryFormerPeers returns the answers of the recorded peers that expect this empty member, which listed does not name.
@@ -19,7 +19,7 @@ func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.
 	// The operator ends the wait by deleting the record.
 	record, paths := m.readMembershipRecord()
 	var awaited []formation.Peer
-	for _, result := range m.queryEach(m.ctx, m.listFormerPeers(record, listed), nil) {
+	for _, result := range m.queryEach(m.ctx, record.ListFormerPeers(m.describeFounder(listed)), nil) {
 		verdict := formation.PeerUnknown
 		if result.err == nil {
 			verdict = record.JudgeFormerPeer(result.answer, m.config.Name, m.getOwnURLs())

@@ -80,7 +80,7 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 	}
 	// Without a host record, a sole founder has no peer to ask whether it was wiped after its cluster grew.
 	record, _ := m.readMembershipRecord()
-	if len(peers) == 1 && identity.StateDigest == 0 && len(m.listFormerPeers(record, peers)) == 0 {
+	if len(peers) == 1 && identity.StateDigest == 0 && len(record.ListFormerPeers(m.describeFounder(peers))) == 0 {
 		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
 			return nil, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
 				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
@@ -162,11 +162,11 @@ func (f *forming) pollPeers() (current round, err error) {
 		} else if !hasFormedAnswer {
 			f.seekFormerCluster(&current)
 		}
-		current.answers, err = dropOtherTokens(current.answers, f.config.InitialClusterToken, f.peers)
+		record, _ := f.readMembershipRecord()
+		current.answers, err = formation.DropOtherTokens(f.describeFounder(f.peers), record, current.answers)
 		current.mayForm, current.failures = current.mayForm && time.Since(f.expectedAt) > discoveryTimeout, errors.Join(current.failures, err)
 		if !isRestored {
-			predecessor, _ := f.readMembershipRecord()
-			current.answers, err = formation.DropReplacedClusters(f.identity, predecessor.Identity, current.answers)
+			current.answers, err = formation.DropReplacedClusters(f.identity, record.Identity, current.answers)
 			current.forbidForming(err)
 		}
 	}

@@ -43,7 +43,6 @@ type node struct {
 	startStatus raft.Status
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
-	undescribedDials undescribedDials
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -69,7 +68,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n := &node{
 		Member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
-		isRepair: store.GetQuarantineReason() != "", undescribedDials: undescribedDials{},
+		isRepair: store.GetQuarantineReason() != "",
 	}
 	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)

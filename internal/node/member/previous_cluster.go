@@ -15,24 +15,10 @@ import (
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// mayBeWipedFounder reports whether this cluster may exist only because all members of
-// --initial-cluster lost their directories. A restore or an added or removed member
-// shows that an operator intended the cluster, and then no other cluster can stop it.
-func (n *node) mayBeWipedFounder(status raft.Status) bool {
-	// A stale disk may lack the entries that added members.
-	hasOnlyFounders := status.DiskStatus != raft.DiskStale && len(status.Configuration.Members) == len(n.identity.FounderNonces) &&
-		len(status.Configuration.RemovedIDs) == 0
-	return hasOnlyFounders && n.identity.IsFounder() && n.identity.StateDigest == 0
-}
-
 // identifyDialer returns the dialer's identity if the member that it expects has this member's name.
 func (m *Member) identifyDialer(dial transport.ForeignDial) (dialer formation.Identity, isExpected bool) {
 	dialer, err := formation.DecodeDescription(dial.Description)
-	if err != nil {
-		return dialer, false
-	}
-	expected := dialer.Position.Configuration.FindMember(dial.ExpectedID)
-	return dialer, dialer.IsFormed && expected != nil && expected.Name == m.config.Name
+	return dialer, err == nil && dialer.Expects(dial.ExpectedID, m.config.Name)
 }
 
 // takeDialers returns the identities of the members that have dialed a member which is not formed
@@ -73,7 +59,7 @@ func (n *node) checkPreviousCluster() error {
 			return err
 		}
 	}
-	return n.waitForDescriptions(dialerIDs)
+	return nil
 }
 
 func (n *node) detectPreviousCluster(ctx context.Context) error {
@@ -116,12 +102,9 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 		return fmt.Errorf("data directory %q belongs to cluster %x, but cluster %x has a member with this name and peer URL; "+
 			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)
 	}
-	// A founder's ID is a hash of its peer URLs and --initial-cluster-token. Its
-	// previous cluster expects another one after an update or a second addition.
-	isExpected := dial.ExpectedID == n.identity.ID || hasName && dialer.HasToken(n.config.InitialClusterToken, n.config.InitialCluster)
-	// A member dials a removed one until it has applied the removal.
-	isRemoved := dialer.IsFormed && dialer.Position.Configuration.IsRemoved(dial.ExpectedID)
-	if !isExpected || isRemoved || !n.mayBeWipedFounder(status) {
+	// A stale disk may lack the entries that added members.
+	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder()
+	if !mayBeWiped || !dialer.IsFormerClusterOf(n.describeFounder(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
 		return nil
 	}
 	// One forgotten machine must not stop a cluster of three or more.
