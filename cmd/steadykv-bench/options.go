@@ -120,7 +120,7 @@ func (o *options) register(flags *pflag.FlagSet) {
 	flags.DurationVar(&w.RenewInterval, "renew-interval", w.RenewInterval, "time between renewals of a lease")
 	flags.DurationVar(&w.CompactionInterval, "compaction-interval", w.CompactionInterval, "period of compaction at the previous round's revision; 0 disables it")
 	flags.IntVar(&w.ClientCount, "clients", w.ClientCount, "clients for writes, reads and lists")
-	flags.BoolVar(&w.UsesLeanTransport, "lean-transport", false, "carry clientv3's calls without grpc-go, for loads beyond about 30,000 writes/s")
+	flags.BoolVar(&w.UsesLeanClient, "lean-client", false, "replace clientv3 by a client that needs far less CPU time, for loads beyond 30,000 writes/s; without TLS")
 	flags.IntVar(&w.AgentCount, "agents", w.AgentCount, "clients for narrow watches and leases")
 	flags.DurationVar(&w.RequestTimeout, "request-timeout", w.RequestTimeout, "time after which a request has failed")
 	flags.IntVar(&w.MaxInFlight, "max-in-flight", w.MaxInFlight, "writes in flight beyond which a write fails without being sent")

@@ -138,3 +138,18 @@ func TestCatchUpComparesHashes(t *testing.T) {
 		t.Errorf("results=%+v, expected a voter with an equal hash", results)
 	}
 }
+
+// The isolated leader redirects or loses calls and streams, and the compactor runs meanwhile. A wrong answer fails the command.
+func TestLeanClientChecksAnswersAcrossALeaderChange(t *testing.T) {
+	t.Parallel()
+	runs, _ := runBench[matrixRun](t, "faults --members=3 --faults=none,isolate --roles=leader --cooldown=0s --lean-client --compaction-interval=2s",
+		"--duration=5s", "--server="+harness.BuildSteadykv(t))
+	if len(runs) != 2 || len(runs[1].Result.LeaderChanges) == 0 {
+		t.Fatalf("runs=%+v, expected two, the second with a leader change", runs)
+	}
+	for _, run := range runs {
+		if r := run.Result; r.Writes.Count <= r.Writes.Failed || r.Reads.Count <= r.Reads.Failed || r.WatchDelivery.Count == 0 {
+			t.Errorf("run=%+v, expected successful writes and reads, and watch events", run)
+		}
+	}
+}

@@ -9,10 +9,19 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// The first two tests use etcd, which moves no stream by itself when CPUs are scarce.
+// The first three tests use etcd, which moves no stream by itself when CPUs are scarce.
 
 func TestSeriesCountsHungStreamsAndRestoresThemBetweenRows(t *testing.T) {
 	t.Parallel()
+	checkSeriesOfStreamFaults(t, "--lean-client=false")
+}
+
+func TestLeanClientCountsHungStreamsAndRestoresThem(t *testing.T) {
+	t.Parallel()
+	checkSeriesOfStreamFaults(t, "--lean-client")
+}
+
+func checkSeriesOfStreamFaults(t *testing.T, clientFlag string) {
 	runs, _ := runBench[struct {
 		Victims []int
 		Result  struct {
@@ -23,7 +32,7 @@ func TestSeriesCountsHungStreamsAndRestoresThemBetweenRows(t *testing.T) {
 			Final   []int `json:"final_watch_streams"`
 		}
 	}](t, "faults --members=3 --agents=60 --cooldown=0s --roles=follower --faults=kill,freeze=1h",
-		"--duration=3s", "--request-timeout=1s", "--server="+harness.BuildEtcd(t))
+		"--duration=3s", "--request-timeout=1s", clientFlag, "--server="+harness.BuildEtcd(t))
 	killed, frozen := runs[0], runs[1]
 	if victim := killed.Victims[0]; killed.Reaction.Final[victim] >= killed.Reaction.Initial[victim] {
 		t.Errorf("run=%+v, expected that the killed member has lost watch streams", killed)

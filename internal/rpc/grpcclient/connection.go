@@ -53,6 +53,7 @@ type Config struct {
 
 // Connection is one HTTP/2 connection. It is safe for concurrent use.
 type Connection struct {
+	// socket is nil on a polled connection.
 	socket *socket
 	// transport is socket, or TLS above it.
 	transport         net.Conn
@@ -86,10 +87,8 @@ type Connection struct {
 
 // Connect takes over conn. ctx bounds the TLS handshake.
 func Connect(ctx context.Context, conn net.Conn, config Config) (*Connection, error) {
-	c := &Connection{
-		socket: newSocket(conn), authority: config.Authority, scheme: "http", streams: map[uint32]*Stream{}, nextStreamID: 1,
-		maxStreams: math.MaxInt32, sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
-	}
+	c := newConnection(config.Authority)
+	c.socket = newSocket(conn)
 	if c.transport = c.socket; config.TLS != nil {
 		secured := tls.Client(c.socket, config.TLS)
 		if err := secured.HandshakeContext(ctx); err != nil {
@@ -98,16 +97,28 @@ func Connect(ctx context.Context, conn net.Conn, config Config) (*Connection, er
 		}
 		c.transport, c.scheme = secured, "https"
 	}
-	c.usable, c.markUnusable = context.WithCancelCause(context.Background())
 	// A failure ends the reading goroutine.
 	_, _ = c.transport.Write([]byte(http2.ClientPreface))
+	c.addInitialFrames()
+	go c.readFrames()
+	return c, nil
+}
+
+func newConnection(authority string) *Connection {
+	c := &Connection{
+		authority: authority, scheme: "http", streams: map[uint32]*Stream{}, nextStreamID: 1,
+		maxStreams: math.MaxInt32, sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
+	}
+	c.usable, c.markUnusable = context.WithCancelCause(context.Background())
+	return c
+}
+
+func (c *Connection) addInitialFrames() {
 	c.output.AddSettings([]http2.Setting{
 		{ID: http2.SettingEnablePush}, {ID: http2.SettingInitialWindowSize, Val: StreamWindowBytes},
 		{ID: http2.SettingMaxHeaderListSize, Val: grpcwire.MaxHeaderListBytes},
 	})
 	c.output.AddWindowUpdate(0, connectionWindowBytes-grpcwire.InitialWindowBytes)
-	go c.readFrames()
-	return c, nil
 }
 
 // Context ends once no stream can be opened. Its cause is the reason.
@@ -146,7 +157,9 @@ func (c *Connection) closeLocked(cause error) {
 	for _, s := range c.streams {
 		s.finish(fmt.Errorf("%w: %s", ErrLost, cause.Error()))
 	}
-	c.socket.Close()
+	if !c.isPolled() {
+		c.socket.Close()
+	}
 }
 
 // CloseWhenIdle closes the connection once it has no stream.
@@ -192,7 +205,7 @@ func (c *Connection) flushAndUnlock() {
 	if c.closesWhenIdle && len(c.streams) == 0 && len(c.unopened) == 0 {
 		c.closeLocked(net.ErrClosed)
 	}
-	if !c.fillOutput() || c.isFlushing {
+	if !c.fillOutput() || c.isFlushing || c.isPolled() {
 		return
 	}
 	if c.isFlushing = true; !c.socket.hasBacklog() {

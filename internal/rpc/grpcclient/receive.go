@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"steadykv.example/steadykv/internal/base/pool"
-	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
@@ -43,7 +42,7 @@ func (s *Stream) receiveData(f grpcwire.Frame) {
 		return
 	}
 	if s.grantWindow(); len(in.messages) > 0 || in.needsAcceptance() {
-		wait.Notify(s.received)
+		s.notifyReceived()
 	}
 }
 

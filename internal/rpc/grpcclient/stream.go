@@ -39,6 +39,7 @@ type Stream struct {
 	header     Header
 	// received is notified when Receive may have a new result, and sent, unless it is nil, when IsSending turns false.
 	received, sent chan<- struct{}
+	observer       Observer
 	// id is 0 until the headers are in the output.
 	id uint32
 	// err is nil until the stream ends, and io.EOF after a success.
@@ -201,7 +202,7 @@ func (s *Stream) finish(err error) {
 	}
 	delete(c.streams, s.id)
 	s.err, s.head, s.body = err, nil, nil
-	wait.Notify(s.received)
+	s.notifyReceived()
 	wait.Notify(s.sent)
 }
 

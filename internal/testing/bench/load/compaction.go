@@ -73,3 +73,10 @@ func (g *Generator) checkCompacted(ctx context.Context, requestedRevision int64)
 			requestedRevision, compactedRevision))
 	}
 }
+
+// checkCompactedLater is checkCompacted for a caller that must not block. A check of a higher revision covers a lower one.
+func (g *Generator) checkCompactedLater(requestedRevision int64) {
+	if raiseTo(&g.uncheckedRevision, requestedRevision) < requestedRevision {
+		g.startBackground(func(ctx context.Context) { g.checkCompacted(ctx, requestedRevision) })
+	}
+}

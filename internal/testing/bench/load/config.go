@@ -73,10 +73,10 @@ type Config struct {
 	ClientCount    int           `json:"clients"`
 	AgentCount     int           `json:"agents"`
 	RequestTimeout time.Duration `json:"request_timeout_ns"`
-	// UsesLeanTransport replaces grpc-go below those clients, which saves most of the generator's CPU time.
-	// It is off because the promises are made to stock clients. Turn it on for loads at which the generator
-	// would compete with the members. See journal/lean-generator.md.
-	UsesLeanTransport bool `json:"lean_transport,omitempty"`
+	// UsesLeanClient replaces clientv3 for the writes, point reads, watches and renewals, which saves most of the
+	// generator's CPU time. It is off because the promises are made to stock clients. Turn it on for loads
+	// at which the generator would compete with the members. See journal/lean-generator.md.
+	UsesLeanClient bool `json:"lean_client,omitempty"`
 	// MaxInFlight bounds the writes in flight, and likewise the reads and the
 	// lists. A request beyond it fails without being sent.
 	MaxInFlight int `json:"max_in_flight"`

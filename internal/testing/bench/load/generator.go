@@ -10,6 +10,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/testing/bench/latency"
 	"steadykv.example/steadykv/internal/testing/bench/payload"
@@ -27,15 +28,19 @@ type Generator struct {
 	startTime       time.Time
 	valueBuffers    sync.Pool
 
-	// allClients includes clients, agents and those of wide watches and the monitor.
-	allClients    []*placedClient
-	clients       []*clientv3.Client
-	agents        []*clientv3.Client
+	// allClients includes clients, streamClients and those of the monitor.
+	allClients []*clientv3.Client
+	clients    []*clientv3.Client
+	// streamClients are the agents, followed by those of the wide watches. The lean clients replace them.
+	streamClients []*clientv3.Client
 	watchStreams  []*watchStream
 	leaseRenewers []*leaseRenewer
 	proxies       proxySet
+	lean          leanClients
 	// fleet is empty unless StartAgents was called.
 	fleet []*agent
+	// placements has one element for each of allClients.
+	placements []*clientPlacement
 
 	backgroundContext context.Context
 	cancelBackground  context.CancelFunc
@@ -47,6 +52,8 @@ type Generator struct {
 	measurement  atomic.Pointer[measurement]
 	// compactedRevision caches the value of compactionKey.
 	compactedRevision atomic.Int64
+	// uncheckedRevision is the highest revision that checkCompactedLater was given.
+	uncheckedRevision atomic.Int64
 	// overdueRevision was acknowledged at least Config.RequestTimeout ago.
 	overdueRevision atomic.Int64
 	counters        struct {
@@ -105,7 +112,7 @@ func newGenerator(config Config) (*Generator, error) {
 
 func (g *Generator) prepare(ctx context.Context) error {
 	for i, endpoint := range g.config.Endpoints {
-		clients, err := g.addClients(1, [][]string{{endpoint}}, false)
+		clients, err := g.addClients(1, [][]string{{endpoint}})
 		if err != nil {
 			return err
 		}
@@ -115,19 +122,16 @@ func (g *Generator) prepare(ctx context.Context) error {
 	if len(g.config.ProxyEndpoints) > 0 {
 		endpointLists = slices.Collect(slices.Chunk(g.config.ProxyEndpoints, 1))
 	}
-	clients, err := g.addClients(g.config.ClientCount+g.config.AgentCount+g.config.WideWatchCount, endpointLists, g.config.UsesLeanTransport)
-	if err != nil {
+	if err := g.addLoadClients(endpointLists); err != nil {
 		return err
 	}
-	g.clients, clients = clients[:g.config.ClientCount], clients[g.config.ClientCount:]
-	g.agents, clients = clients[:g.config.AgentCount], clients[g.config.AgentCount:]
 	if err := g.prepareKeys(ctx); err != nil {
 		return fmt.Errorf("prepare keys on %v: %w", g.GetLoadEndpoints(), err)
 	}
 	if err := g.startLeases(ctx); err != nil {
 		return err
 	}
-	if err := g.startWatches(ctx, clients); err != nil {
+	if err := g.startWatches(ctx); err != nil {
 		return err
 	}
 	g.startBackground(g.trackOverdueRevision)
@@ -137,16 +141,35 @@ func (g *Generator) prepare(ctx context.Context) error {
 	return g.wrongAnswers.getError()
 }
 
-func (g *Generator) addClients(count int, endpointLists [][]string, usesLeanTransport bool) (clients []*clientv3.Client, err error) {
+func (g *Generator) addLoadClients(endpointLists [][]string) error {
+	count := g.config.ClientCount
+	if !g.config.UsesLeanClient {
+		count += g.config.AgentCount + g.config.WideWatchCount
+	}
+	clients, err := g.addClients(count, endpointLists)
+	if err != nil {
+		return err
+	}
+	g.clients, g.streamClients = clients[:g.config.ClientCount], clients[g.config.ClientCount:]
+	if g.config.UsesLeanClient {
+		return g.startLeanClients(endpointLists)
+	}
+	return nil
+}
+
+// addClients connects at once, so that later streams spread over all endpoints
+// instead of taking the first connection that is ready.
+func (g *Generator) addClients(count int, endpointLists [][]string) ([]*clientv3.Client, error) {
 	for i := range count {
-		placed, err := newPlacedClient(endpointLists[i%len(endpointLists)], g.config.TLS, usesLeanTransport)
+		placement := new(clientPlacement)
+		client, err := NewClient(endpointLists[i%len(endpointLists)], g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver()))
 		if err != nil {
 			return nil, err
 		}
-		g.allClients = append(g.allClients, placed)
-		clients = append(clients, placed.client)
+		client.ActiveConnection().Connect()
+		g.allClients, g.placements = append(g.allClients, client), append(g.placements, placement)
 	}
-	return clients, nil
+	return g.allClients[len(g.allClients)-count:], nil
 }
 
 func (g *Generator) startBackground(run func(context.Context)) {
@@ -154,6 +177,7 @@ func (g *Generator) startBackground(run func(context.Context)) {
 }
 
 func (g *Generator) stopBackground() {
+	g.lean.close()
 	g.cancelBackground()
 	g.background.Wait()
 	g.DisconnectAgents()
@@ -163,7 +187,7 @@ func (g *Generator) stopBackground() {
 func (g *Generator) Close() {
 	g.stopBackground()
 	for _, client := range g.allClients {
-		client.close()
+		client.Close()
 	}
 	g.proxies.close()
 }

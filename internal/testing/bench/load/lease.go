@@ -56,12 +56,15 @@ func (g *Generator) formatLeaseKey(id int64) string {
 
 // startLeases grants the leases, attaches one key to each and starts renewing.
 func (g *Generator) startLeases(ctx context.Context) error {
-	for _, agent := range g.agents[:min(len(g.agents), g.config.LeaseCount)] {
-		g.startBackground(g.addLeaseRenewer(pb.NewLeaseClient(agent.ActiveConnection())).run)
+	for agentIndex := range min(g.config.AgentCount, g.config.LeaseCount) {
+		if g.config.UsesLeanClient {
+			g.addLeaseRenewer(nil).runOnLeanClient(g.lean.streamClients[agentIndex])
+		} else {
+			g.startBackground(g.addLeaseRenewer(pb.NewLeaseClient(g.streamClients[agentIndex].ActiveConnection())).run)
+		}
 	}
 	return g.runWithProgress(ctx, "grant leases", g.config.LeaseCount, smallRequestWorkerCount, func(ctx context.Context, index int) error {
-		agentIndex := index % len(g.agents)
-		return g.leaseRenewers[agentIndex].grantLease(ctx, g.agents[agentIndex])
+		return g.leaseRenewers[index%g.config.AgentCount].grantLease(ctx, g.getClient(index))
 	})
 }
 
@@ -101,10 +104,14 @@ func (r *leaseRenewer) run(ctx context.Context) {
 		if wait.Sleep(ctx, renewRetryInterval) != nil {
 			return
 		}
-		r.generator.requestErrors.add(fmt.Errorf("keepalive stream: %w", err))
-		r.generator.counters.keepAliveStreamRestarts.Add(1)
-		r.forgetRequests()
+		r.recordRestart(err)
 	}
+}
+
+func (r *leaseRenewer) recordRestart(cause error) {
+	r.generator.requestErrors.add(fmt.Errorf("keepalive stream: %w", cause))
+	r.generator.counters.keepAliveStreamRestarts.Add(1)
+	r.forgetRequests()
 }
 
 // forgetRequests discards the unanswered renewals of a stream that has ended.

@@ -75,10 +75,12 @@ func newModel(keyPrefix string, keyCount int, values *payload.Source) *model {
 	return &model{keyPrefix: keyPrefix, values: values, keys: make([]lockedKeyState, keyCount)}
 }
 
-func (m *model) formatKey(index int) string {
+func (m *model) formatKey(index int) string { return string(m.appendKey(make([]byte, 0, 64), index)) }
+
+func (m *model) appendKey(destination []byte, index int) []byte {
 	// A leading 1 pads the index with zeros.
 	var digits [keyDigits + 1]byte
-	return m.keyPrefix + string(strconv.AppendInt(digits[:0], int64(index)+maxKeyCount+1, 10)[1:])
+	return append(append(destination, m.keyPrefix...), strconv.AppendInt(digits[:0], int64(index)+maxKeyCount+1, 10)[1:]...)
 }
 
 // parseKey returns the index of key, which must be in [firstIndex, endIndex).

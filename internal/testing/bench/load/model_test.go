@@ -67,7 +67,7 @@ func buildFailedCompare(revision int64, keyValues ...*mvccpb.KeyValue) *clientv3
 	}}
 }
 
-func (f fixture) beginWrite(index int, kind writeKind) writeAttempt {
+func (f fixture) beginWrite(index int, kind writeKind) keyAttempt {
 	f.t.Helper()
 	attempt, isClaimed := f.model.beginWrite(index, kind)
 	if !isClaimed {

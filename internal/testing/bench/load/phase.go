@@ -67,6 +67,12 @@ func (g *Generator) getMeasurement(instant time.Time) *measurement {
 	return current
 }
 
+func (g *Generator) recordCommit(now time.Time) {
+	if current := g.getMeasurement(now); current != nil {
+		current.recordCommit(now)
+	}
+}
+
 func (m *measurement) recordCommit(now time.Time) {
 	m.commitCount.Add(1)
 	m.closeCommitGap(now.Sub(m.startTime))

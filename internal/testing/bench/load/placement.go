@@ -114,11 +114,10 @@ func (g *Generator) RestoreStreams(ctx context.Context) error {
 	var failedCount atomic.Int64
 	err := RunParallel(ctx, len(g.fleet)+len(g.allClients), restoreWorkerCount, func(_ context.Context, i int) (err error) {
 		if i < len(g.allClients) {
-			placed := g.allClients[i]
-			err = placed.placement.restoreStreams(restoreContext, placed.resetBackoff)
+			err = g.placements[i].restoreStreams(restoreContext, g.allClients[i].ActiveConnection())
 		} else {
 			a := g.fleet[i-len(g.allClients)]
-			err = a.placement.restoreStreams(restoreContext, a.client.ActiveConnection().ResetConnectBackoff)
+			err = a.placement.restoreStreams(restoreContext, a.client.ActiveConnection())
 		}
 		if err != nil {
 			failedCount.Add(1)
@@ -128,6 +127,7 @@ func (g *Generator) RestoreStreams(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	failedCount.Add(int64(g.lean.restoreStreams(restoreContext)))
 	err = wait.Until(restoreContext, placementTimeout, "the watches exist", func() bool { return g.counters.createdWatches.Load() >= watchCount })
 	if err != nil || failedCount.Load() > 0 {
 		g.Logf("after timeout=%s, %d clients have a stream that is not on its initial member, and %d of %d watches exist",
@@ -136,12 +136,12 @@ func (g *Generator) RestoreStreams(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (client *clientPlacement) restoreStreams(ctx context.Context, resetBackoff func()) error {
+func (client *clientPlacement) restoreStreams(ctx context.Context, connection *grpc.ClientConn) error {
 	client.isRestoring.Store(true)
 	defer client.isRestoring.Store(false)
 	// A connection attempt that was in progress can fail and start another backoff.
 	for ctx.Err() == nil {
-		resetBackoff()
+		connection.ResetConnectBackoff()
 		for _, placement := range []*streamPlacement{&client.watch, &client.keepAlive} {
 			if cancel := placement.getCancelIfMoved(); cancel != nil {
 				cancel()

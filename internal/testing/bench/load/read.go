@@ -10,11 +10,16 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/payload"
 )
 
+// beginRead returns what checkRead needs. It claims nothing.
+func (m *model) beginRead(keyIndex int) keyAttempt {
+	return keyAttempt{keyIndex: keyIndex, before: m.getState(keyIndex), minRevision: m.observedRevision.Load()}
+}
+
 func (g *Generator) sendRead(ctx context.Context, client clientv3.KV, keyIndex int) error {
-	before, minRevision := g.model.getState(keyIndex), g.model.observedRevision.Load()
+	attempt := g.model.beginRead(keyIndex)
 	response, err := client.Get(ctx, g.model.formatKey(keyIndex), clientv3.WithLimit(1))
 	if err == nil {
-		g.wrongAnswers.add(g.model.checkRead(keyIndex, before, minRevision, response))
+		g.wrongAnswers.add(g.model.checkRead(keyIndex, attempt.before, attempt.minRevision, response))
 	}
 	return err
 }

@@ -52,12 +52,18 @@ type request struct {
 	measurement *measurement
 }
 
+func (r request) recordScheduleLag(now time.Time) {
+	if r.measurement != nil {
+		r.measurement.scheduleLag.Record(r.scheduledAt.Sub(r.measurement.startTime), now.Sub(r.scheduledAt), nil)
+	}
+}
+
 // traffic is the open-loop load of one phase.
 type traffic struct {
 	generator *Generator
 	// workerCounts is bounded by Config.MaxInFlight for each kind of request.
 	workerCounts   [requestKindCount]atomic.Int64
-	schedulers     []*scheduler
+	arrivals       []*arrivals
 	stopScheduling context.CancelFunc
 	goroutines     sync.WaitGroup
 }
@@ -70,14 +76,25 @@ func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]fl
 	g.phaseCount++
 	seeds := rand.New(rand.NewPCG(g.config.Seed, g.phaseCount))
 	for kind, rate := range rates {
-		schedulerCount := math.Ceil(rate / maxSchedulerRate)
-		for range int(schedulerCount) {
-			s := &scheduler{traffic: t, random: splitRandom(seeds), idleWorkers: make(chan request), startingWorkers: make(chan struct{}, maxStartingWorkers)}
-			t.schedulers = append(t.schedulers, s)
-			t.goroutines.Go(func() { s.run(ctx, requestKind(kind), rate/schedulerCount, startTime, duration) })
+		current := schedule{requestKind(kind), rate, startTime, duration}
+		switch {
+		case rate == 0:
+		case g.config.UsesLeanClient && current.kind != requestList:
+			t.startLeanSchedulers(ctx, current, seeds)
+		default:
+			t.startSchedulers(ctx, current, seeds)
 		}
 	}
 	return t
+}
+
+func (t *traffic) startSchedulers(ctx context.Context, schedule schedule, seeds *rand.Rand) {
+	schedulerCount := math.Ceil(schedule.rate / maxSchedulerRate)
+	for range int(schedulerCount) {
+		s := &scheduler{traffic: t, random: splitRandom(seeds), idleWorkers: make(chan request), startingWorkers: make(chan struct{}, maxStartingWorkers)}
+		arrivals := t.addArrivals(schedule, 1/schedulerCount, s.random)
+		t.goroutines.Go(func() { s.run(ctx, arrivals) })
+	}
 }
 
 func splitRandom(parent *rand.Rand) *rand.Rand {
@@ -93,15 +110,13 @@ func (t *traffic) stop() {
 // hasDispatchedUntil reports whether every request scheduled before instant has
 // been dispatched.
 func (t *traffic) hasDispatchedUntil(instant time.Time) bool {
-	return !slices.ContainsFunc(t.schedulers, func(s *scheduler) bool { return s.nextUnixNanos.Load() < instant.UnixNano() })
+	return !slices.ContainsFunc(t.arrivals, func(a *arrivals) bool { return a.nextUnixNanos.Load() < instant.UnixNano() })
 }
 
 // scheduler dispatches Poisson arrivals of one kind, whatever the server does.
 type scheduler struct {
 	*traffic
 	random *rand.Rand
-	// nextUnixNanos is the scheduled time of the first request not yet dispatched.
-	nextUnixNanos atomic.Int64
 	// Workers are reused, because growing a new goroutine's stack for gRPC costs
 	// more than the call.
 	idleWorkers chan request
@@ -110,17 +125,12 @@ type scheduler struct {
 	startingWorkers chan struct{}
 }
 
-func (s *scheduler) run(ctx context.Context, kind requestKind, rate float64, startTime time.Time, duration time.Duration) {
-	defer s.nextUnixNanos.Store(math.MaxInt64)
+func (s *scheduler) run(ctx context.Context, arrivals *arrivals) {
+	defer arrivals.nextUnixNanos.Store(math.MaxInt64)
 	defer close(s.idleWorkers)
 	timer := time.NewTimer(0)
-	for scheduledAt := startTime; ctx.Err() == nil; {
-		scheduledAt = scheduledAt.Add(time.Duration(s.random.ExpFloat64() / rate * float64(time.Second)))
-		if scheduledAt.Sub(startTime) >= duration {
-			return
-		}
-		s.nextUnixNanos.Store(scheduledAt.UnixNano())
-		if delay := time.Until(scheduledAt); delay > 0 {
+	for ; ctx.Err() == nil && !arrivals.isOver(); arrivals.advance() {
+		if delay := time.Until(arrivals.nextAt); delay > 0 {
 			timer.Reset(delay)
 			select {
 			case <-timer.C:
@@ -128,12 +138,9 @@ func (s *scheduler) run(ctx context.Context, kind requestKind, rate float64, sta
 				return
 			}
 		}
-		next := request{kind, scheduledAt, s.generator.getMeasurement(scheduledAt)}
-		if next.measurement != nil {
-			next.measurement.inFlightCount.Add(1)
-		}
+		next := arrivals.takeRequest(s.generator)
 		if err := s.dispatch(next); err != nil {
-			s.recordResult(next, err)
+			s.recordResult(next, err, time.Now())
 		}
 	}
 }
@@ -172,15 +179,16 @@ func (s *scheduler) runWorker(w *worker, next request) {
 	runtime.Gosched()
 	<-s.startingWorkers
 	for isOpen := true; isOpen; s.idleCount.Add(-1) {
-		s.recordResult(next, w.send(next))
+		err := w.send(next)
+		s.recordResult(next, err, time.Now())
 		if isOpen = s.idleCount.Add(1) <= maxIdleWorkers; isOpen {
 			next, isOpen = <-s.idleWorkers
 		}
 	}
 }
 
-func (t *traffic) recordResult(finished request, err error) {
-	duration := time.Since(finished.scheduledAt)
+func (t *traffic) recordResult(finished request, err error, now time.Time) {
+	duration := now.Sub(finished.scheduledAt)
 	if finished.kind == requestWrite {
 		t.generator.recentWrites.Load().Record(duration, err)
 	}
@@ -210,9 +218,7 @@ func (w *worker) drawKeyIndex() int {
 
 func (w *worker) send(next request) error {
 	g := w.generator
-	if next.measurement != nil {
-		next.measurement.scheduleLag.Record(next.scheduledAt.Sub(next.measurement.startTime), time.Since(next.scheduledAt), nil)
-	}
+	next.recordScheduleLag(time.Now())
 	// A cancelable parent would make all workers contend for its mutex.
 	ctx, cancel := context.WithDeadline(context.Background(), next.scheduledAt.Add(g.config.RequestTimeout))
 	defer cancel()
@@ -231,11 +237,13 @@ func (w *worker) send(next request) error {
 		firstIndex := w.random.IntN(g.config.KeyCount - keyCount + 1)
 		return g.sendList(ctx, client, firstIndex, firstIndex+keyCount, g.config.ListPageSize)
 	}
-	isCommitted, err := w.sendRandomWrite(ctx, client, next.scheduledAt)
-	if now := time.Now(); isCommitted {
-		if current := g.getMeasurement(now); current != nil {
-			current.recordCommit(now)
-		}
+	attempt, err := w.beginRandomWrite()
+	if err != nil {
+		return err
+	}
+	isCommitted, err := g.sendWrite(ctx, client, attempt, next.scheduledAt)
+	if isCommitted {
+		g.recordCommit(time.Now())
 	}
 	return err
 }

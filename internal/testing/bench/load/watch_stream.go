@@ -28,6 +28,8 @@ const (
 type watchStream struct {
 	generator *Generator
 	client    pb.WatchClient
+	// isWide streams request progress.
+	isWide bool
 
 	mutex sync.Mutex
 	// The ID of watches[i] is i+1, because ID 0 asks the server to choose.
@@ -49,20 +51,24 @@ type streamWatch struct {
 }
 
 // startWatches creates all watches and waits for their confirmation.
-func (g *Generator) startWatches(ctx context.Context, wideClients []*clientv3.Client) error {
-	keyCount, watchCount := g.config.KeyCount, g.config.WatchCount
-	addStream := func(client *clientv3.Client, watches []streamWatch) {
-		g.startBackground(g.addWatchStream(pb.NewWatchClient(client.ActiveConnection()), watches).run)
+func (g *Generator) startWatches(ctx context.Context) error {
+	keyCount, watchCount, wideCount := g.config.KeyCount, g.config.WatchCount, g.config.WideWatchCount
+	addStream := func(clientIndex int, watches []streamWatch) {
+		if g.config.UsesLeanClient {
+			g.addWatchStream(nil, watches).runOnLeanClient(g.lean.streamClients[clientIndex])
+		} else {
+			g.startBackground(g.addWatchStream(pb.NewWatchClient(g.streamClients[clientIndex].ActiveConnection()), watches).run)
+		}
 	}
-	for agentIndex, agent := range g.agents[:min(len(g.agents), watchCount)] {
-		addStream(agent, g.newNarrowWatches(agentIndex, len(g.agents), watchCount))
+	for agentIndex := range min(g.config.AgentCount, watchCount) {
+		addStream(agentIndex, g.newNarrowWatches(agentIndex, g.config.AgentCount, watchCount))
 	}
-	for i, client := range wideClients {
+	for i := range wideCount {
 		length := max(ScaleCount(keyCount, g.config.WideWatchShare), 1)
-		firstIndex := min(i*keyCount/len(wideClients), keyCount-length)
-		addStream(client, []streamWatch{{watchChecker: g.model.newWatchChecker(firstIndex, firstIndex+length, true)}})
+		firstIndex := min(i*keyCount/wideCount, keyCount-length)
+		addStream(g.config.AgentCount+i, []streamWatch{{watchChecker: g.model.newWatchChecker(firstIndex, firstIndex+length, true)}})
 	}
-	startTime, expectedCount := time.Now(), int64(watchCount+len(wideClients))
+	startTime, expectedCount := time.Now(), int64(watchCount+wideCount)
 	if expectedCount == 0 {
 		return nil
 	}
@@ -75,6 +81,7 @@ func (g *Generator) startWatches(ctx context.Context, wideClients []*clientv3.Cl
 
 func (g *Generator) addWatchStream(client pb.WatchClient, watches []streamWatch) *watchStream {
 	stream := &watchStream{generator: g, client: client, watches: watches, baseRevision: g.model.observedRevision.Load()}
+	stream.isWide = len(watches) > 0 && watches[0].needsPrevious
 	g.watchStreams = append(g.watchStreams, stream)
 	return stream
 }
@@ -95,13 +102,17 @@ func (s *watchStream) run(ctx context.Context) {
 		if wait.Sleep(ctx, watchReopenDelay) != nil {
 			return
 		}
-		s.generator.counters.watchStreamRestarts.Add(1)
-		s.generator.requestErrors.add(fmt.Errorf("watch stream: %w", err))
-		s.mutex.Lock()
-		for i := range s.watches {
-			s.setCreated(&s.watches[i], false)
-		}
-		s.mutex.Unlock()
+		s.recordRestart(err)
+	}
+}
+
+func (s *watchStream) recordRestart(cause error) {
+	s.generator.counters.watchStreamRestarts.Add(1)
+	s.generator.requestErrors.add(fmt.Errorf("watch stream: %w", cause))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range s.watches {
+		s.setCreated(&s.watches[i], false)
 	}
 }
 
@@ -150,7 +161,7 @@ func (s *watchStream) serveStream(ctx context.Context) error {
 // sendRequests leaves errors to the receiver, which sees the same failure.
 func (s *watchStream) sendRequests(stream pb.Watch_WatchClient, creations <-chan int) {
 	var progressTicks <-chan time.Time
-	if s.watches[0].needsPrevious {
+	if s.isWide {
 		progressTicks = time.Tick(progressRequestInterval)
 	}
 	for {

@@ -33,17 +33,24 @@ const (
 	writeConflict
 )
 
-// writeAttempt is one compare-and-swap on a claimed key.
-type writeAttempt struct {
+// keyAttempt is one compare-and-swap on a claimed key, or one read.
+type keyAttempt struct {
 	keyIndex    int
 	kind        writeKind
 	before      keyState
 	minRevision int64
 }
 
+func (a keyAttempt) getExpectedRevision() int64 {
+	if a.kind == writeConflict {
+		return staleRevision
+	}
+	return a.before.revision
+}
+
 // beginWrite claims a key, unless it has a write in flight. kind becomes writePut
 // where the key's state rules it out.
-func (m *model) beginWrite(keyIndex int, kind writeKind) (attempt writeAttempt, isClaimed bool) {
+func (m *model) beginWrite(keyIndex int, kind writeKind) (attempt keyAttempt, isClaimed bool) {
 	m.updateState(keyIndex, func(state *keyState) {
 		if state.isClaimed {
 			return
@@ -51,7 +58,7 @@ func (m *model) beginWrite(keyIndex int, kind writeKind) (attempt writeAttempt, 
 		if state.hasPendingWrite() || kind == writeDelete && (!state.exists() || state.hasFailedWrite) {
 			kind = writePut
 		}
-		attempt, isClaimed = writeAttempt{keyIndex, kind, *state, m.observedRevision.Load()}, true
+		attempt, isClaimed = keyAttempt{keyIndex, kind, *state, m.observedRevision.Load()}, true
 		state.isClaimed = true
 		switch kind {
 		case writePut:
@@ -65,13 +72,13 @@ func (m *model) beginWrite(keyIndex int, kind writeKind) (attempt writeAttempt, 
 }
 
 // abandonWrite releases the key of a write whose outcome is unknown.
-func (m *model) abandonWrite(attempt writeAttempt) {
+func (m *model) abandonWrite(attempt keyAttempt) {
 	m.updateState(attempt.keyIndex, func(state *keyState) { state.isClaimed, state.hasFailedWrite = false, true })
 }
 
 // finishWrite checks the response and releases the key. After a wrong answer the
 // model follows the server where it can, so that one error is reported once.
-func (m *model) finishWrite(attempt writeAttempt, response *clientv3.TxnResponse) error {
+func (m *model) finishWrite(attempt keyAttempt, response *clientv3.TxnResponse) error {
 	check := m.checkFailedCompare
 	if response.Succeeded {
 		check = m.checkCommit
@@ -87,7 +94,7 @@ func (m *model) finishWrite(attempt writeAttempt, response *clientv3.TxnResponse
 	return nil
 }
 
-func (m *model) checkCommit(attempt writeAttempt, response *clientv3.TxnResponse) (keyVersion, error) {
+func (m *model) checkCommit(attempt keyAttempt, response *clientv3.TxnResponse) (keyVersion, error) {
 	revision := response.Header.GetRevision()
 	current := attempt.before.getSuccessor(revision)
 	if attempt.kind == writeDelete {
@@ -106,7 +113,7 @@ func (m *model) checkCommit(attempt writeAttempt, response *clientv3.TxnResponse
 
 // checkFailedCompare accepts a failure only if the compare was stale on purpose,
 // or an earlier write with an unknown outcome has committed.
-func (m *model) checkFailedCompare(attempt writeAttempt, response *clientv3.TxnResponse) (keyVersion, error) {
+func (m *model) checkFailedCompare(attempt keyAttempt, response *clientv3.TxnResponse) (keyVersion, error) {
 	before := attempt.before
 	if len(response.Responses) != 1 || response.Responses[0].GetResponseRange() == nil {
 		return before.keyVersion, errors.New("the failure branch returned no range response")
@@ -142,9 +149,8 @@ func getOnlyKey(keyValues []*mvccpb.KeyValue) (*mvccpb.KeyValue, error) {
 	return nil, fmt.Errorf("a single-key range returned %d keys", len(keyValues))
 }
 
-// sendRandomWrite writes to a Zipf-distributed key and reports whether that
-// committed a change.
-func (w *worker) sendRandomWrite(ctx context.Context, client clientv3.KV, scheduledAt time.Time) (isCommitted bool, err error) {
+// beginRandomWrite claims a Zipf-distributed key.
+func (w *worker) beginRandomWrite() (keyAttempt, error) {
 	config, kind := &w.generator.config, writePut
 	if draw := w.random.Float64(); draw < config.DeleteShare {
 		kind = writeDelete
@@ -157,18 +163,15 @@ func (w *worker) sendRandomWrite(ctx context.Context, client clientv3.KV, schedu
 			keyIndex = w.random.IntN(config.KeyCount)
 		}
 		if attempt, isClaimed := w.generator.model.beginWrite(keyIndex, kind); isClaimed {
-			return w.generator.sendWrite(ctx, client, attempt, scheduledAt)
+			return attempt, nil
 		}
 	}
-	return false, errNoIdleKey
+	return keyAttempt{}, errNoIdleKey
 }
 
 // sendWrite sends the Txn that Kubernetes uses to create, update or delete a key.
-func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt writeAttempt, scheduledAt time.Time) (isCommitted bool, err error) {
-	key, expectedRevision := g.model.formatKey(attempt.keyIndex), attempt.before.revision
-	if attempt.kind == writeConflict {
-		expectedRevision = staleRevision
-	}
+func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt keyAttempt, scheduledAt time.Time) (isCommitted bool, err error) {
+	key := g.model.formatKey(attempt.keyIndex)
 	var operation clientv3.Op
 	if attempt.kind == writeDelete {
 		operation = clientv3.OpDelete(key)
@@ -179,7 +182,7 @@ func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt w
 	}
 	// This equals clientv3.Compare with "=", without its deep copy by reflection.
 	isUnchanged := clientv3.ModRevision(key)
-	isUnchanged.GetCompare().TargetUnion = &pb.Compare_ModRevision{ModRevision: expectedRevision}
+	isUnchanged.GetCompare().TargetUnion = &pb.Compare_ModRevision{ModRevision: attempt.getExpectedRevision()}
 	response, err := client.Txn(ctx).If(isUnchanged).Then(operation).Else(clientv3.OpGet(key)).Commit()
 	if err != nil {
 		g.model.abandonWrite(attempt)
