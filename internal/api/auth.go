@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -28,6 +29,8 @@ type authorizer struct {
 	imports          tokenImports
 	// hasLoadedTokenFile is set once loadTokenFile has returned.
 	hasLoadedTokenFile atomic.Bool
+	// authConfirmedAt, unless nil, is a time before which no auth change was committed that the member lacks.
+	authConfirmedAt atomic.Pointer[time.Time]
 }
 
 func newAuthorizer(source *backend, peers *forwarder) (*authorizer, error) {

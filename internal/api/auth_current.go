@@ -2,11 +2,15 @@ package api
 
 import (
 	"context"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
@@ -23,11 +27,69 @@ func serveLocalRead[Request, Response any](ctx context.Context, a *authorizer, c
 	return serveRead(ctx, a, check, read, request)
 }
 
-// needsCurrentAuthState reports whether a new watch or a renewal must wait for every acknowledged auth change.
-// Auth cannot be enabled without the root user, so a cluster that has none does not wait.
-func (c *call) needsCurrentAuthState() bool {
+// From cluster version 4, no new watch and no renewal passes on an auth state that misses an acknowledged change:
+//
+//   - A renewal carries the stamp of that state. If the leader refuses it, the member waits for the current state, and checks again.
+//   - With auth, a watch waits for the current state.
+//   - Without auth, it needs only a confirmation of that from the last disabledAuthLifetime, which AuthEnable outwaits.
+//
+// See journal/current-auth-state.md.
+const (
+	disabledAuthLifetime = 600 * time.Millisecond
+	// disabledAuthRefreshInterval leaves the rest of the lifetime for a slow round.
+	disabledAuthRefreshInterval = 150 * time.Millisecond
+	// authEnableDelay allows for clocks that run at different rates.
+	authEnableDelay = disabledAuthLifetime * 11 / 10
+)
+
+func (a *authorizer) isAtVersion4() bool {
+	machine := a.backend.member.Machine()
+	return machine != nil && machine.ClusterVersion() >= version.Cluster4
+}
+
+// getRenewalStamp returns auth.NoStamp if the leader may be unable to check one.
+func (a *authorizer) getRenewalStamp() auth.Stamp {
+	if !a.isAtVersion4() {
+		return auth.NoStamp
+	}
+	return a.loadState().GetStamp()
+}
+
+// mayNeedPermission is the rule below cluster version 4. Auth cannot be enabled without the root user.
+func (c *call) mayNeedPermission() bool {
 	a := c.server.authorizer
 	return a.loadState().GetUser(auth.Root) != nil || a.backend.getCredentials(c.ctx).Token != ""
+}
+
+// needsCurrentAuthState reports whether a new watch must wait for every acknowledged auth change.
+func (c *call) needsCurrentAuthState() bool {
+	a := c.server.authorizer
+	if !a.isAtVersion4() {
+		return c.mayNeedPermission()
+	}
+	// The state that is loaded next is at least as new as the confirmed one.
+	confirmedAt := a.authConfirmedAt.Load()
+	return confirmedAt == nil || time.Since(*confirmedAt) >= disabledAuthLifetime || a.loadState().IsEnabled()
+}
+
+// confirmDisabledAuth refreshes authConfirmedAt while auth is disabled, until ctx ends.
+func (s *Server) confirmDisabledAuth(ctx context.Context) {
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		decision, _ := s.member.GetDecision()
+		if canServeLocally(decision.Mode) && !s.isAuthEnabled() && s.member.WaitForAuthChanges(ctx) == nil {
+			s.authorizer.authConfirmedAt.Store(&startTime)
+		}
+		_ = wait.Sleep(ctx, disabledAuthRefreshInterval-time.Since(startTime)) // The loop checks ctx.
+	}
+}
+
+// waitForDisabledAuthToExpire follows the commit of auth enable. It returns once no member relies on an earlier confirmation.
+func (a *authorizer) waitForDisabledAuthToExpire(ctx context.Context) error {
+	if len(a.backend.member.GetConfiguration().Members) > 1 && wait.Sleep(ctx, authEnableDelay) != nil {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return nil
 }
 
 // queueConfirmation queues a renewal until the member's auth state is current. It does not block.
@@ -54,7 +116,7 @@ func (k *keepAliveSession) confirmRenewals() {
 		for _, id := range ids {
 			if !isCurrent {
 				k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
-			} else if k.renewIfPermitted(id) != nil {
+			} else if k.renewIfPermitted(id, auth.NoStamp) != nil {
 				return // The stream has been interrupted.
 			}
 		}

@@ -66,6 +66,9 @@ func (s authService) AuthStatus(ctx context.Context, _ *pb.AuthStatusRequest) (*
 
 func (s authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
 	header, err := s.applyChange(ctx, auth.Change{Kind: auth.Enable})
+	if err == nil {
+		err = s.waitForDisabledAuthToExpire(ctx)
+	}
 	return &pb.AuthEnableResponse{Header: header}, err
 }
 

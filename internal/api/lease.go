@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -166,20 +167,28 @@ func (k *keepAliveSession) renewLease(id int64) error {
 		k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
 		return nil
 	}
-	if k.call.needsCurrentAuthState() {
+	stamp := k.call.server.authorizer.getRenewalStamp()
+	if stamp == auth.NoStamp && k.call.mayNeedPermission() {
 		k.queueConfirmation(id)
 		return nil
 	}
-	return k.renewIfPermitted(id)
+	return k.renewIfPermitted(id, stamp)
 }
 
-func (k *keepAliveSession) renewIfPermitted(id int64) error {
+// renewIfPermitted takes a stamp from before its call, or auth.NoStamp if the member's auth state is current.
+func (k *keepAliveSession) renewIfPermitted(id int64, stamp auth.Stamp) error {
 	// Nothing may wait between the check and the renewal.
 	if err := k.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(id) }); err != nil {
 		k.recordAnswer(renewal{id: id}, err)
 		return k.call.GetCause()
 	}
-	k.call.server.member.RenewLease(id, func(answer member.LeaseAnswer, err error) { k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err) })
+	k.call.server.member.RenewLease(id, stamp, func(answer member.LeaseAnswer, err error) {
+		if errors.Is(err, member.ErrAuthOutdated) {
+			k.queueConfirmation(id)
+		} else {
+			k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err)
+		}
+	})
 	return nil
 }
 

@@ -144,19 +144,20 @@ func (k *keepAliveSession) forwardRenewals(unanswered *renewalSet) error {
 }
 
 // renewByDatagram sends the renewals to the leader, and does not block. One packet passes a
-// saturated link long before a forwarding connection opens. As in etcd, the permissions are
-// those of the member's own state, which must not be that of an old or empty disk.
+// saturated link long before a forwarding connection opens. Below cluster version 4, the permissions are
+// those of the member's own state, as in etcd. That must not be the state of an old or empty disk.
 func (k *keepAliveSession) renewByDatagram(unanswered *renewalSet) {
 	s := k.call.server
 	if !s.routes.hasServed.Load() || unanswered.datagramCount.Load() > 0 {
 		return
 	}
+	stamp := s.authorizer.getRenewalStamp()
 	for _, id := range unanswered.listIDs() {
 		if k.access.checkLocally(func(c *caller) error { return c.checkLeaseWrite(id) }, s.authorizer.tokens.HasFixedExpiry()) != nil {
 			continue
 		}
 		unanswered.datagramCount.Add(1)
-		s.member.RenewLeaseByDatagram(id, func(answer member.LeaseAnswer, err error) {
+		s.member.RenewLeaseByDatagram(id, stamp, func(answer member.LeaseAnswer, err error) {
 			if unanswered.datagramCount.Add(-1); err == nil && unanswered.takeRenewal(id) {
 				k.recordAnswer(renewal{id: id, ttl: answer.TTL}, nil)
 			}

@@ -179,6 +179,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.supervisor.Go(func() { s.supervise(ctx) })
 	s.supervisor.Go(func() { s.fetchCensuses(ctx) })
 	s.supervisor.Go(func() { s.shareTokens(ctx) })
+	s.supervisor.Go(func() { s.confirmDisabledAuth(ctx) })
 	s.supervisor.Go(func() { s.announceCompactions(ctx) })
 	s.supervisor.Go(func() { s.shareIdleWatches(ctx) })
 

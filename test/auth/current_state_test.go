@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -68,7 +67,7 @@ func TestLaggingMemberRefusesAnonymousStreamsAfterAuthEnable(t *testing.T) {
 }
 
 func TestMemberThatLacksTheRootUserRefusesAnonymousStreams(t *testing.T) {
-	knownbug.AllowFailure(t, 213, "after auth enable")
+	t.Parallel()
 	_, _, leader, follower := startLaggingCluster(t)
 	anonymous := harness.NewContext(t)
 	canWatch, canRenew := checkStreamAccess(anonymous, t, follower, func() {
@@ -81,6 +80,29 @@ func TestMemberThatLacksTheRootUserRefusesAnonymousStreams(t *testing.T) {
 	})
 	if canWatch || canRenew {
 		t.Errorf("canWatch=%t and canRenew=%t after auth enable", canWatch, canRenew)
+	}
+}
+
+// The follower lags for longer than auth enable takes, so only the expiry of its confirmation protects it.
+func TestMemberThatLagsBeyondAuthEnableRefusesAnonymousWatches(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--bcrypt-cost=4"}})
+	leaderMember, ctx := cluster.WaitForLeader(), harness.NewContext(t)
+	followerMember := cluster.ListOthers(leaderMember)[0]
+	leader, follower := connect(t, cluster, leaderMember.Index), connect(t, cluster, followerMember.Index)
+	replay := newWatchRequest("secret", "")
+	replay.GetCreateRequest().StartRevision = 1
+	expectError(t, nil, invoke(ctx, follower, "Watch/Watch", replay))
+	// A single increase of the delay would count as silence.
+	for delay := 300 * time.Millisecond; delay <= 1200*time.Millisecond; delay += 300 * time.Millisecond {
+		cluster.DelayTrafficTo(followerMember, delay)
+		time.Sleep(100 * time.Millisecond)
+	}
+	expectError(t, nil, invoke(ctx, leader, "Auth/UserAdd", &pb.AuthUserAddRequest{Name: "root", Password: password}))
+	expectError(t, nil, invoke(ctx, leader, "Auth/UserGrantRole", &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}))
+	expectError(t, nil, invoke(ctx, leader, "Auth/AuthEnable", &pb.AuthEnableRequest{}))
+	if invoke(ctx, follower, "Watch/Watch", replay) == nil {
+		t.Error("a watch without a token was created after auth enable")
 	}
 }
 

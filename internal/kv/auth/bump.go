@@ -5,5 +5,6 @@ package auth
 func (s *State) WithBumpedRevision(count uint64) *State {
 	bumped := *s
 	bumped.revision += count
+	bumped.additionCount = 0
 	return &bumped
 }

@@ -64,6 +64,8 @@ type State struct {
 	users      btree.Map[string, *User]
 	roles      btree.Map[string, *Role]
 	recordHash uint64 // the sum of the hashes of users and roles
+	// additionCount is a number of last revisions that have taken no access away. It is not stored, so members differ in it.
+	additionCount uint64
 }
 
 // NewState returns the state of a new cluster: disabled, at revision 1.
@@ -145,6 +147,7 @@ func (s *Store) Apply(change Change) error {
 	if err := next.apply(change); err != nil {
 		return err
 	}
+	next.countAddition(s.Load(), change)
 	s.Replace(&next)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/replica"
 )
@@ -23,6 +24,9 @@ const (
 
 // LeaseAnswer is the leader's answer about a lease. Its TTL is 0 for an unknown lease.
 type LeaseAnswer = replica.Answer
+
+// ErrAuthOutdated is described in package replica.
+var ErrAuthOutdated = replica.ErrAuthOutdated
 
 // call receives the single callback of one request.
 type call struct {
@@ -119,18 +123,18 @@ func (m *Member) WaitForAuthChanges(ctx context.Context) error {
 
 // RenewLease restarts the TTL of the lease with id. It calls done once, perhaps
 // before it returns and not in the order of the calls. done must not block or call the Member.
-func (m *Member) RenewLease(id int64, done func(LeaseAnswer, error)) {
+func (m *Member) RenewLease(id int64, authStamp auth.Stamp, done func(LeaseAnswer, error)) {
 	if n := m.node.Load(); n != nil {
-		n.replica.RenewLease(id, done)
+		n.replica.RenewLease(id, authStamp, done)
 	} else {
 		done(LeaseAnswer{}, apierror.ErrRedirect)
 	}
 }
 
 // RenewLeaseByDatagram is described in package replica.
-func (m *Member) RenewLeaseByDatagram(id int64, done func(LeaseAnswer, error)) {
+func (m *Member) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(LeaseAnswer, error)) {
 	if n := m.node.Load(); n != nil {
-		n.replica.RenewLeaseByDatagram(id, done)
+		n.replica.RenewLeaseByDatagram(id, authStamp, done)
 	} else {
 		done(LeaseAnswer{}, apierror.ErrRedirect)
 	}

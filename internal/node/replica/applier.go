@@ -35,6 +35,8 @@ type applier struct {
 	blocked atomic.Pointer[blockedEntry]
 	// absorbed belongs to Step. It is the progress whose lease changes the keeper has.
 	absorbed appliedProgress
+	// authCommandIndex is the last committed entry with an auth command. It belongs to Step.
+	authCommandIndex uint64
 
 	mutex    sync.Mutex
 	queue    pool.Queue[*raft.Entry]
@@ -62,6 +64,9 @@ func (a *applier) enqueue(entries []*raft.Entry) {
 	for _, entry := range entries {
 		if byteCount += len(entry.Data); state.MayChangeAuth(entry) {
 			authIndex = entry.Index
+		}
+		if authIndex == entry.Index && entry.Type == raft.EntryCommand {
+			a.authCommandIndex = entry.Index
 		}
 	}
 	a.queuedCount.Add(int64(len(entries)))

@@ -1,5 +1,19 @@
 package replica
 
+import (
+	"errors"
+
+	"steadykv.example/steadykv/internal/kv/auth"
+)
+
+// ErrAuthOutdated is the leader's refusal of a renewal whose permission check may have missed an auth change.
+var ErrAuthOutdated = errors.New("the renewal was checked with an outdated auth state")
+
+// isAuthOutdated reports whether a committed entry can have taken away access that the state with stamp gave.
+func (r *Replica) isAuthOutdated(stamp auth.Stamp) bool {
+	return stamp != auth.NoStamp && (r.applier.authCommandIndex > r.applier.absorbed.index || !r.config.Machine.Auth().UpholdsChecks(stamp))
+}
+
 // ReadAuth calls done once the state machine has every auth change that was acknowledged before
 // this call. Unlike Read, it does not wait for other entries, of which one can take seconds.
 func (r *Replica) ReadAuth(done func(Answer, error)) {

@@ -49,6 +49,7 @@ func newFollower(t *testing.T, network Network) *Replica {
 func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &raft.Message{Type: raft.MessageHeartbeat, From: 2, To: 1, Term: 1})))
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
+	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}, authStamp: 3})))
 	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
 	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
 	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameDeadlineProposal, 0), make([]byte, deadlineBytes)...), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))

@@ -9,6 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
@@ -139,14 +140,15 @@ func (i *inbox) finishProposal(request proposal, result state.Result, err error)
 // Read calls done once the state machine has every write that was acknowledged before this call.
 func (r *Replica) Read(done func(Answer, error)) { r.submitQuery(query{kind: queryRead, done: done}) }
 
-// RenewLease restarts the TTL of the lease with id on the leader.
-func (r *Replica) RenewLease(id int64, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryRenewLease, leaseID: id, done: done})
+// RenewLease restarts the TTL of the lease with id on the leader, which fails with ErrAuthOutdated unless
+// its auth state upholds authStamp. Below cluster version 4, that must be auth.NoStamp.
+func (r *Replica) RenewLease(id int64, authStamp auth.Stamp, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryRenewLease, leaseID: id, authStamp: authStamp, done: done})
 }
 
 // RenewLeaseByDatagram is RenewLease in every serving mode. It does not wait behind sequenced messages.
-func (r *Replica) RenewLeaseByDatagram(id int64, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, done: done})
+func (r *Replica) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(Answer, error)) {
+	r.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, authStamp: authStamp, done: done})
 }
 
 // GetLeaseRemaining asks the leader for the remaining time of the lease with id.

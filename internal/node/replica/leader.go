@@ -227,6 +227,11 @@ func (r *Replica) answerQuery(pending leaderQuery) bool {
 		// The sender may have reached the index with entries that a recovery gave up.
 		return r.now-pending.receivedAt >= r.config.RequestTimeout
 	}
+	if r.isAuthOutdated(pending.authStamp) {
+		// A refusal needs no round. An answer repeats this check once every entry up to its read index is known.
+		r.sendAnswer(pending.from, queryResponse{id: pending.id, refusal: ErrAuthOutdated})
+		return true
+	}
 	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index)}, pending.index != 0
 	if isAnswered && pending.kind != queryRead {
 		response.answers, isAnswered = r.answerLeaseQuery(pending)

@@ -8,6 +8,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 const (
@@ -49,6 +50,7 @@ type query struct {
 	// usesDatagrams is set by RenewLeaseByDatagram.
 	usesDatagrams bool
 	leaseID       int64
+	authStamp     auth.Stamp
 	change        *raft.Change
 	// caller is used only for a membership change.
 	caller Caller
@@ -100,7 +102,7 @@ func (b *queryBatch) canInclude(request query) bool {
 	if request.usesDatagrams {
 		maxLength = maxDatagramRenewals
 	}
-	return request.kind != queryChange && request.usesDatagrams == b.usesDatagrams() && len(b.requests) < maxLength
+	return request.kind != queryChange && request.usesDatagrams == b.usesDatagrams() && request.authStamp == b.requests[0].authStamp && len(b.requests) < maxLength
 }
 
 func (b *queryBatch) usesDatagrams() bool { return b.requests[0].usesDatagrams }
@@ -148,7 +150,7 @@ func (r *Replica) newQueryFrame(request queryRequest) []byte {
 
 func (b *queryBatch) buildRequest() queryRequest {
 	first := b.requests[0]
-	request := queryRequest{id: b.id, kind: first.kind.getSentKind(), change: first.change}
+	request := queryRequest{id: b.id, kind: first.kind.getSentKind(), change: first.change, authStamp: first.authStamp}
 	if first.kind == queryRenewLease || first.kind == queryLeaseRemaining {
 		request.leaseIDs = make([]int64, len(b.requests))
 		for i := range b.requests {

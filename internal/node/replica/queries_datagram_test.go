@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/peer/transport"
 )
@@ -30,7 +31,7 @@ func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeUnavailable, 2, false
 	r.setNextHop(2, 3)
 	for range maxDatagramRenewals + 1 {
-		r.RenewLeaseByDatagram(7, func(answer Answer, err error) {
+		r.RenewLeaseByDatagram(7, auth.NoStamp, func(answer Answer, err error) {
 			if answeredCount++; answer.TTL != lease.MaxTTL || err != nil {
 				t.Fatalf("answer %+v and error %v, expected the TTL %d", answer, err, lease.MaxTTL)
 			}

@@ -8,14 +8,16 @@ import (
 
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 type queryRequest struct {
-	id       uint64
-	kind     queryKind
-	leaseIDs []int64
-	change   *raft.Change
-	scope    changeScope
+	id        uint64
+	kind      queryKind
+	leaseIDs  []int64
+	authStamp auth.Stamp
+	change    *raft.Change
+	scope     changeScope
 	// deadline is sent only with a scope.
 	deadline PeerDeadline
 }
@@ -25,14 +27,14 @@ type queryResponse struct {
 	// index is at least every index that was committed when the request arrived.
 	index   uint64
 	answers []Answer
-	// refusal is the leader's reason to refuse a membership change.
+	// refusal is the leader's reason to refuse a membership change or a renewal.
 	refusal error
 }
 
 // refusalCauses is indexed by the cause byte of a response, so only appending to it is compatible.
 var refusalCauses = []error{
 	raft.ErrInvalidChange, raft.ErrMemberExists, raft.ErrPeerURLExists, raft.ErrMemberNotFound,
-	raft.ErrMemberNotLearner, raft.ErrLearnerNotReady, raft.ErrQuorumLoss, raft.ErrTooManyLearners,
+	raft.ErrMemberNotLearner, raft.ErrLearnerNotReady, raft.ErrQuorumLoss, raft.ErrTooManyLearners, ErrAuthOutdated,
 }
 
 // remoteRefusal is an error of the leader's core, with its text and cause.
@@ -46,7 +48,8 @@ func (e *remoteRefusal) Unwrap() error { return e.cause }
 
 // appendQueryRequest appends the payload of a frameQuery:
 //
-//	ID uint64 | kind byte | lease count uvarint | lease IDs uint64 | raft.AppendChange, for queryChange
+//	ID uint64 | kind byte | lease count uvarint | lease IDs uint64 | raft.AppendChange, for queryChange |
+//	auth stamp uvarint, optional for queryRenewLease from cluster version 4
 //
 // A queryChange has the term and the incarnation of its scope in place of two lease IDs. From cluster
 // version 3, the incarnation and the nanoseconds of its deadline can follow as two more. A reader ignores further ones.
@@ -65,6 +68,9 @@ func appendQueryRequest(destination []byte, request queryRequest) []byte {
 	if request.kind == queryChange {
 		destination = raft.AppendChange(destination, *request.change)
 	}
+	if request.authStamp != auth.NoStamp {
+		destination = binary.AppendUvarint(destination, uint64(request.authStamp))
+	}
 	return destination
 }
 
@@ -77,6 +83,9 @@ func decodeQueryRequest(payload []byte) (queryRequest, error) {
 	}
 	if request.kind > queryChange {
 		reader.Fail("unknown query kind")
+	}
+	if request.kind == queryRenewLease && reader.Remaining() > 0 {
+		request.authStamp = auth.Stamp(reader.Uvarint())
 	}
 	if request.kind == queryChange {
 		change, err := raft.DecodeChange(reader.Raw(reader.Remaining()))

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
 	"steadykv.example/steadykv/internal/node/replica"
@@ -44,7 +45,7 @@ func TestMassExpiryIsBoundedByKeysAndTakesSmallLeasesFirst(t *testing.T) {
 
 		renewed, clients, leader := clients[leaseCount-1], clients[:leaseCount-1], s.findLeader()
 		renewed.renewedAt = s.now // checkExpiry requires a full TTL from here.
-		leader.replica.RenewLease(renewed.id, func(replica.Answer, error) {})
+		leader.replica.RenewLease(renewed.id, auth.NoStamp, func(replica.Answer, error) {})
 		leader.finishStep()
 		s.waitUntil("the large leases expire", func() bool {
 			return !slices.ContainsFunc(clients, func(c *leaseClient) bool { return c.expiry == nil })
@@ -71,7 +72,7 @@ func TestRenewalWaitsOnlyForChangesOfItsOwnLease(t *testing.T) {
 
 		ttls := map[int64]int64{}
 		for _, id := range []int64{revoked.id, kept.id, granted.id} {
-			follower.replica.RenewLease(id, newCallback(follower, func(answer replica.Answer, err error) {
+			follower.replica.RenewLease(id, auth.NoStamp, newCallback(follower, func(answer replica.Answer, err error) {
 				if ttls[id] = answer.TTL; err != nil {
 					s.fail("scenario", "the renewal of lease %d failed: %v", id, err)
 				}

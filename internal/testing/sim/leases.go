@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/replica"
 )
@@ -87,7 +88,7 @@ func (p *process) submitRenewal(client *leaseClient) {
 		granted, _ := p.machine.Leases().Get(client.id)
 		done(replica.Answer{TTL: max(granted.TTL, 1)}, nil)
 	case isRenewal:
-		p.replica.RenewLease(client.id, done)
+		p.replica.RenewLease(client.id, auth.NoStamp, done)
 	default:
 		p.replica.GetLeaseRemaining(client.id, done)
 	}

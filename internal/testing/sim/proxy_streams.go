@@ -10,6 +10,7 @@ import (
 
 	"steadykv.example/steadykv/internal/client/watchrelay"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 	"steadykv.example/steadykv/internal/node/replica"
 )
@@ -229,7 +230,7 @@ func (r *renewalRelay) poll() {
 	for _, data := range r.renewals.TakeRequests() {
 		request := &pb.LeaseKeepAliveRequest{}
 		x.requireNoError(proto.Unmarshal(data, request))
-		p.replica.RenewLease(request.ID, func(answer replica.Answer, err error) {
+		p.replica.RenewLease(request.ID, auth.NoStamp, func(answer replica.Answer, err error) {
 			var response *pb.LeaseKeepAliveResponse
 			if err == nil {
 				response = &pb.LeaseKeepAliveResponse{ID: request.ID, TTL: answer.TTL}
