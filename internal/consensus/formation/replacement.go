@@ -94,7 +94,8 @@ func (s Survey) FindReplacement() *Identity {
 	cluster.Succession = s.Own.MergeSuccessions(members)
 	isServing := slices.ContainsFunc(members, func(member Identity) bool { return member.IsServing })
 	isReinstating := s.Reinstatement.Epoch != 0
-	if !isServing && !isReinstating && s.HostRecord.Replaces(cluster) {
+	// An equal ID is too little here, because a developer runs unrelated clusters at one URL in turn.
+	if !isServing && !isReinstating && s.HostRecord.Replaces(cluster) && s.HostRecord.knowsGeneration(cluster) {
 		return &s.HostRecord
 	}
 	for _, other := range s.Answers {

@@ -158,6 +158,14 @@ func TestBackupOrdersClustersWithoutClocksOrHostRecords(t *testing.T) {
 	}
 }
 
+func TestHostRecordOfUnrelatedRestoreStopsNothing(t *testing.T) {
+	own := createCluster(t, listPeers(1), 1, false, nil, formationTime)[0]
+	unrelated := createCluster(t, listPeers(1), 2, true, nil, formationTime.Add(time.Hour))[0]
+	if (Survey{Own: own, HostRecord: unrelated}).FindReplacement() != nil {
+		t.Error("the restore of another cluster's backup at the same peer URL stops this one")
+	}
+}
+
 // TestPredecessorTable restores two of five members, and gives each of the others every state.
 func TestPredecessorTable(t *testing.T) {
 	const down, empty, loading, idle, serving, stateCount = 0, 1, 2, 3, 4, 5
