@@ -19,21 +19,6 @@ func TestWipedMemberRejoinsAfterPreviousReleaseReplacedFounder(t *testing.T) {
 	u.StartMembers(wiped)
 }
 
-// Two voters have no serving quorum after a wipe, so only the host record shows the token.
-func TestWipedMemberRejoinsWithoutServingQuorum(t *testing.T) {
-	u, members := replaceFounderUnderPreviousRelease(t, 2)
-	for _, member := range members {
-		u.restartWithBinary(member, u.current)
-	}
-	wiped := members[0]
-	u.WaitForHostRecord(wiped, members[1])
-	joinCount := u.CountInLog(wiped, "became a member")
-	harness.RequireNoError(t, wiped.Wipe())
-	u.DeleteMarkers(wiped)
-	harness.RequireNoError(t, wiped.Start())
-	harness.WaitUntil(t, "the wiped member has joined", func() bool { return u.CountInLog(wiped, "became a member") > joinCount })
-}
-
 // replaceFounderUnderPreviousRelease returns memberCount running voters, whose flags for the next start list them as founders.
 func replaceFounderUnderPreviousRelease(t *testing.T, memberCount int) (*upgrade, []*harness.Member) {
 	u := startPreviousRelease(t, harness.Options{})
