@@ -44,3 +44,18 @@ At 715faa9: `operations --operations login-rolling` with 300 users, five members
 |---|---|---|---|
 | steadykv | 666, 677, 675 | 6, 6, 5 | 0, 0, 0 |
 | etcd 3.7.4 | 1,291, 1,475, 1,365 | 229, 221, 291 | 1, 8, 0 |
+
+## The key of a proof
+
+A proof under the signing key let a token and a copy of a data directory confirm a guess in microseconds ([bug 217](bugs/bug-217-password-guessing.md)).
+
+| Option | Verdict |
+|---|---|
+| A key in memory only, and no expiry of leases while logins queue after a full restart | Rejected by reading. clientv3 closes a keepalive channel one TTL after its last response, whatever the server does. Its session would end during the two minutes that 19,000 logins take. |
+| A proof of a few bits | Rejected. Each bit that protects the login halves the guesses that need bcrypt. |
+| Seal the key with the TLS key | Rejected. Clusters without TLS would lose their leases, and so would a restart with new certificates. |
+| Shares of the key in the data directories | Rejected. Snapshots of the volumes would have all shares, and a single member has no peer. |
+| A key beside the [host record](host-record.md) | Chosen. It outlasts a reboot, and one member that keeps it is enough. |
+
+The key cannot pass through the log, which is in the data directory. Electing one outside the log would need a second agreement, so members merge sets of keys instead, and any of them verifies a proof.
+If every member loses both directories, as when all containers are recreated without those mounts, each client needs bcrypt once, as on etcd.

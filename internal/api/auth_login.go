@@ -51,7 +51,11 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	// password. Any other caller may store its token.
 	current, proof := s.loadState(), ""
 	if priority == auth.PriorityEstablished && actsForClientV3(ctx) {
-		proof = s.tokens.ComputeProof(current, user, request.Password)
+		computeProof := s.tokens.ComputeVersion3Proof
+		if s.isAtVersion4() {
+			computeProof = s.tokens.ComputeProof
+		}
+		proof = computeProof(current, user, request.Password)
 	}
 	// The token has the revision of the checked password, so a concurrent change invalidates it.
 	token, err := s.tokens.Issue(current, auth.Identity{Name: request.Name, Revision: checked.Revision()}, proof, time.Now())

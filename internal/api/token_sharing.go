@@ -69,6 +69,7 @@ func (s *Server) shareTokens(ctx context.Context) {
 		return
 	}
 	s.supervisor.Go(func() { s.publishTokens(ctx) })
+	s.supervisor.Go(func() { s.shareProofKeys(ctx) })
 	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceTokens, func(request []byte) ([]byte, error) {
 		return tokens.ListExtensions(request, time.Now())
 	})

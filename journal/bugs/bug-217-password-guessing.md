@@ -1,12 +1,12 @@
-# Bug 217: a stored token and the signing key allow fast password guessing (open), and so did logins
+# Bug 217: a stored token and a data directory allowed fast password guessing, and so did logins
 
 - **Found in** the project's own documents.
-- **Cause:** a login proof is an HMAC of the password under the signing key, so that a restarted member can check a fleet's logins without bcrypt.
-  Whoever has a member's state and such a token can check a guess as quickly as that member.
-- **Done:** the documents said that every backup has the key. `backup/format.go` strips it, so only data directories have it.
-- **Why no other proof helps:** after a restart of all members, a member has only its files and the client's request. Whoever has those files and the token can run the same check at the same cost.
-  So either logins pay for bcrypt then, or guesses do not. Without proofs, such a restart [lost 53 of 300 leases](../login-waves.md), which is worse: the holder of those files can already sign any token.
-- **Test:** `TestTokenAndSigningKeyDoNotConfirmAPassword`, an expected failure.
+- **Cause:** a login proof was an HMAC of the password under the signing key, so that a restarted member can check a fleet's logins without bcrypt.
+  For simple tokens, that key is in every data directory.
+- **Fix:** from cluster version 4, a proof also needs a key that is stored only outside the data directory. [Waves of logins](../login-waves.md#the-key-of-a-proof) has the options.
+- **Tests:** `TestTokenAndSigningKeyDoNotConfirmAPassword` and `TestLoginProofOutlastsARebootButNeedsMoreThanTheDataDirectory`.
+- **What no server can fix:** after a reboot of all members, a member has only its machine's files and the client's request. Whoever has all those files and the token can run the same check at the same cost.
+  So either logins pay for bcrypt then, or such guesses do not. A token that was issued below version 4 keeps its old proof until the password changes.
 
 ## Online guessing (fixed)
 

@@ -14,7 +14,8 @@ import (
 // as it does. A login proof in that token lets any member verify the password without
 // bcrypt, also after a restart of all members. It is an HMAC of the user's name, bcrypt
 // hash and password, so it is useless without the password and ends with a change of it.
-// Whoever has its key can sign any token anyway. See journal/login-waves.md.
+// With its key it allows fast guessing, so that key is outside the data directory: it is the
+// priv-key of JWTs, or derived from ProofKeys and the key of simple tokens. See journal/login-waves.md.
 
 const (
 	// proofSeparator precedes the proof in a simple token.
@@ -53,21 +54,57 @@ func computePasswordDigest(key []byte, user *User, password string) string {
 	return base64.RawURLEncoding.EncodeToString(computeSignature(derivedKey, message))[:digestLength]
 }
 
-// ComputeProof returns the login proof of password, or "" if there is no key to sign tokens.
-func (t *Tokens) ComputeProof(state *State, user *User, password string) string {
-	key := state.tokenKey
+// ProofKeys returns the keys that the members share for the proofs of simple tokens.
+func (t *Tokens) ProofKeys() *ProofKeys { return &t.proofKeys }
+
+// getSigningKey returns the key that signs tokens, which may be empty.
+func (t *Tokens) getSigningKey(state *State) []byte {
 	if t.jwt != nil {
-		key = t.jwt.privateKeyFile
+		return t.jwt.privateKeyFile
 	}
+	return state.tokenKey
+}
+
+// computeProof uses the signing key alone if proofKey is nil.
+func (t *Tokens) computeProof(state *State, user *User, password string, proofKey []byte) string {
+	key := t.getSigningKey(state)
 	if len(key) == 0 || !user.hasPassword() {
 		return ""
+	}
+	if proofKey != nil {
+		key = computeSignature(proofKey, key)
 	}
 	return computePasswordDigest(key, user, password)
 }
 
+// ComputeProof returns the login proof of password, or "" if a key for it is missing.
+func (t *Tokens) ComputeProof(state *State, user *User, password string) string {
+	if t.jwt != nil {
+		return t.computeProof(state, user, password, nil)
+	}
+	if keys := t.proofKeys.listKeys(); len(keys) > 0 {
+		return t.computeProof(state, user, password, keys[0])
+	}
+	return ""
+}
+
+// ComputeVersion3Proof is ComputeProof below cluster version 4, where a member may have no ProofKeys.
+func (t *Tokens) ComputeVersion3Proof(state *State, user *User, password string) string {
+	return t.computeProof(state, user, password, nil)
+}
+
 // IsProven reports whether a token had the proof that password is the current one of user, which may be nil.
+// It accepts a proof from version 3, so that the first restart after an upgrade needs no bcrypt either.
 func (t *Tokens) IsProven(state *State, user *User, password string) bool {
-	return user != nil && t.proofs.hasDigest(user.Name, t.ComputeProof(state, user, password))
+	if user == nil {
+		return false
+	}
+	// Every key is tried, so that the duration does not depend on password.
+	isProven := t.proofs.hasDigest(user.Name, t.ComputeVersion3Proof(state, user, password))
+	for _, proofKey := range t.proofKeys.listKeys() {
+		isProven = t.proofs.hasDigest(user.Name, t.computeProof(state, user, password, proofKey)) || isProven
+	}
+	return isProven
 }
 
 // RecognizeUser reports whether token was issued for the current password of the user

@@ -16,12 +16,14 @@ func TestProofVerifiesOnlyTheCurrentPasswordOfItsUser(t *testing.T) {
 		store := newEnabledStore(t)
 		applyChanges(t, store, Change{Kind: ChangePassword, User: "agent", Secret: []byte("hash")}, Change{Kind: AddUser, User: "other", Secret: []byte("hash")})
 		state, issuer := store.Load(), requireValue(NewTokens(options, 0))
+		issuer.ProofKeys().EnsureKey()
 		issue := func(name, proof string) string {
 			return requireValue(issuer.Issue(state, Identity{Name: name, Revision: state.Revision()}, proof, startTime))
 		}
 		// isProven asks a member that has just started, long after the token's expiry.
 		isProven := func(token, name, password string) bool {
 			restarted, current := requireValue(NewTokens(options, 0)), store.Load()
+			mergeProofKeys(t, restarted, issuer)
 			restarted.RecognizeUser(current, token, name, startTime.Add(time.Hour))
 			return restarted.IsProven(current, current.GetUser(name), password)
 		}

@@ -73,7 +73,8 @@ type Tokens struct {
 	rotationTime      time.Time
 	extensions        extensionList
 
-	proofs digestTable
+	proofs    digestTable
+	proofKeys ProofKeys
 }
 
 type verifiedToken struct {

@@ -141,6 +141,8 @@ const (
 	ServiceTokens
 	// ServiceIdleWatches carries the records from which idle watches resume after a compaction.
 	ServiceIdleWatches
+	// ServiceProofKeys carries the keys of login proofs.
+	ServiceProofKeys
 )
 
 // Mode says which protocols a link can use.
