@@ -81,10 +81,6 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 	if err != nil {
 		return nil, err
 	}
-	// Under cluster version 1, a second voter's addition commits only after it has started.
-	if !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.ID == added.ID }) {
-		members = append(members, convertMember(added))
-	}
 	return &pb.MemberAddResponse{Header: s.newHeader(0), Member: convertMember(added), Members: members}, nil
 }
 

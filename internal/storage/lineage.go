@@ -27,4 +27,4 @@ func (s *Storage) MarkConflict(reason string) error {
 func (s *Storage) ReadConflict() (string, error) { return s.directory.readReason(conflictName) }
 
 // GetConflictPath returns the file that MarkConflict writes.
-func (s *Storage) GetConflictPath() string { return s.directory.getPath(conflictName) }
+func (s *Storage) GetConflictPath() string { return s.GetFilePath(conflictName) }

@@ -11,3 +11,5 @@
 **Test.** `snapshot.TestChangeOfSourceDuringComparisonStopsNoMember`.
 
 **Cost.** Bug 694 stays open for a member whose source changes then.
+
+**Since 0.5.0.** No member runs below cluster version 3, from which the log records each recovery. The comparison of the last write and its tests are removed.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -57,9 +56,6 @@ func TestFollowerCatchesUpPastEntryDamagedInLeaderMemory(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	value, lagging := generateIncompressibleValue(512), cluster.ListOthers(cluster.WaitForLeader())[0]
-	for _, member := range cluster.Members {
-		cluster.WaitForStatus(member, "adds checksums to batches", func(status harness.Status) bool { return status.ClusterVersion >= version.Cluster2 })
-	}
 	lagging.Kill()
 	running := cluster.ListOthers(lagging)
 	putThroughMember(t, cluster, running[0], "key", value)

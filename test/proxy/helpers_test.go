@@ -31,12 +31,9 @@ func startProxiedCluster(t *testing.T, memberCount int, memberFlags ...string) (
 	return startClusterAndProxy(t, memberCount, memberFlags...)
 }
 
-// startClusterAndProxy returns a cluster that has request IDs, and its proxy.
+// startClusterAndProxy returns a cluster and its proxy.
 func startClusterAndProxy(t *testing.T, memberCount int, memberFlags ...string) (*harness.Cluster, *harness.Member) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount, Arguments: append(memberFlags, "--bcrypt-cost=4")})
-	for _, member := range cluster.Members {
-		cluster.WaitForStatus(member, "has cluster version 3", func(status harness.Status) bool { return status.ClusterVersion >= 3 })
-	}
 	return cluster, cluster.StartProxy()
 }
 

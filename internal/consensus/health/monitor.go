@@ -74,7 +74,7 @@ type HistoryGap struct {
 
 // ClientReport describes a member's clients.
 type ClientReport struct {
-	// IsKnown must be false while a peer may run release 0.2.0, which rejects a probe with these fields.
+	// IsKnown is false in the probe of a member of release 0.4.0 that has no configuration yet.
 	IsKnown         bool          `json:"is_known"`
 	ConnectionCount int           `json:"connection_count"`
 	StreamCount     int           `json:"stream_count"`

@@ -64,8 +64,7 @@ func (r *Receiver) checkLogCompared(header state.TransferHeader) error {
 	if applied.Index == 0 {
 		applied.Index, applied.Term = r.config.Machine.GetImportedEntry()
 	}
-	// Below cluster version 3, the leader may run a release that sends importers no recovery entries.
-	if applied.Index == 0 || header.SourceVersion < version.Cluster3 || r.config.GetComparedTerm == nil {
+	if applied.Index == 0 || r.config.GetComparedTerm == nil {
 		return nil
 	}
 	if raft.MaySpanRecovery(max(applied.Term, r.config.GetComparedTerm()), sourceTerm) {
