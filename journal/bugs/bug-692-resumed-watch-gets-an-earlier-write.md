@@ -10,5 +10,5 @@
 - **Why no response can fix it.** The kill can follow the "created" response directly, so that response must set the resume revision. clientv3 takes it from the header's revision
   or from the last event. A program with `WithCreatedNotify` receives both, and that option is not sent. So the response needs a revision that is too high, or an event from before the creation.
   An empty revision for each such watch would avoid both, but turn watches into writes, and give later writes other revisions than on etcd.
-- **Test.** `faults.TestIdleWatchGetsNoEarlierWriteAfterAKill` is expected to fail. `faults.TestFirstResponseOfAWatchIsItsFirstEvent` fails with the attempt.
-- **Not affected.** A watch with a start revision, and a graceful stop of a member or the proxy (bug 682).
+- **Test.** `faults.TestIdleWatchGetsNoEarlierWriteAfterAKill` and `TestIdleWatchGetsNoEarlierWriteAfterAKillOfTheProxy` are expected to fail. `faults.TestFirstResponseOfAWatchIsItsFirstEvent` fails with the attempt.
+- **Not affected.** A watch with a start revision, a member's kill behind the proxy, and a graceful stop of a member or the proxy (bug 682). [Resuming idle watches](../idle-watches.md) shows why no memory in a server can help either.

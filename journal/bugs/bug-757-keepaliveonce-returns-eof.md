@@ -6,4 +6,6 @@
 - **Fix.** As for a watch stream, the member waits up to 1 s for the request before it redirects. The stream of `KeepAlive`, which has no deadline and requires a leader, does not wait.
 - **Test.** `TestKeepAliveOnceOfABusyClientOutlastsACut` failed 5 of 6 runs without the fix, and none of 20 with it.
 - **Cost.** None measured.
-- **Open.** By reading, a call that requires a leader and has no deadline looks like that stream. A stream that a stop, `no leader` or a lost connection ends before its `Send` can return `EOF` too; a model tester saw one or two in each rolling restart. No server can prevent that for a lost connection. `TestKeepAliveOnceOutlastsAStopBeforeItsRequest` is an expected failure.
+- **At a stop.** A stopping member or proxy now serves such a stream until it is 1 s old, as it does for other clients. `TestStoppingServerAwaitsTheRequestOfKeepAliveOnce` fails without that.
+- **Open.** By reading, a call that requires a leader and has no deadline looks like the stream of `KeepAlive`, and `no leader` can end a stream before its `Send`. If the connection is lost before `Send`, clientv3 returns `EOF`
+  without contacting any server, so none can prevent it. `TestKeepAliveOnceOutlastsAStopBeforeItsRequest` is an expected failure.

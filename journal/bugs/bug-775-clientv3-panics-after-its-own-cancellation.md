@@ -31,6 +31,8 @@ By reading, a move sends the same final progress as a stop. The proxy's final pr
 **Fix for unrequested progress.** Once clientv3 has canceled a watch, the final progress of its stream is one response for each watch, as it already was after a recent event.
 `watch.TestFinalProgressOfClientV3IsSplitAfterARequestedCancellation` fails without the fix. It costs those responses, once, when such a stream ends.
 
-**Open: requested progress**, as on etcd. The expected failure is `clients.TestClientV3SurvivesRequestedProgressDuringCancellations`.
-Splitting those answers too should avoid the panic, but was not tried. After one cancellation, each request would take one response for each watch for the rest of the stream,
-and kube-apiserver's consistent lists depend on ten requests a second.
+**Fix for requested progress**, which replaces the one above. Once clientv3 has received any cancellation, a member or relay answers each progress request of that stream with one response for each watch.
+`clients.TestClientV3SurvivesRequestedProgressDuringCancellations` fails without that. The guard in the workload is removed, so the fault tests run an unchanged clientv3 again.
+It costs those responses for the rest of the stream, one answer at a time. clientv3 visits every watch for each answer in any case.
+
+**Not chosen.** Delaying the confirmations depends on how long a client can pause, and would delay them for a program that uses clientv3's connection with its own stream.

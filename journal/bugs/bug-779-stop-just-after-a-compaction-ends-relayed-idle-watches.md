@@ -1,4 +1,4 @@
-# Bug 779: a member's stop just after a compaction ends the proxy's idle watches (open)
+# Bug 779: a member's stop just after a compaction ends the proxy's idle watches
 
 - **Found by** a model tester. 04687cf has it too.
 - **Symptom.** Writes, a compaction at the current revision and SIGTERM of the stream's member follow each other at once. An idle watch through the proxy then ends as compacted,
@@ -7,5 +7,6 @@
   A member that stops before both sends final progress only to clientv3.
 - **Attempt.** At the end of a relayed stream without a backlog, `watchSession.sendQueued` requested progress and sent one more response.
   The tester's script still failed 3 of 8 times, against 3 of 4 without it, so the change was not kept. The likely reason, not confirmed, is that the proxy cancels the route of a draining member before that response arrives.
-- **Left to try.** That change, with a proxy that reads the stream to its end before it moves. This would delay moves from a slow member, and cannot cover a crash.
-- **Test.** `proxy.TestIdleWatchSurvivesAGracefulStopJustAfterACompaction` is an allowed failure. It showed the bug in 20 of 20 runs.
+- **Fix.** The store keeps compacted history for 10 to 20 s, and a relay's position is at most 10 s old. A watch that a relay resumes may now start in that history, and every replay reads it. That covers a crash too.
+  A member that has just restarted or imported may lack that history, so members still announce compactions.
+- **Tests.** `proxy.TestIdleWatchSurvivesAGracefulStopJustAfterACompaction`, `watch.TestResumedWatchReadsCompactedHistoryUntilItIsTrimmed`.

@@ -1,4 +1,4 @@
-# Bug 791: a stop truncates the final progress of a paused clientv3 (open)
+# Bug 791: a stop truncates the final progress of a paused clientv3
 
 **Found by** a model tester, who checked d3b48b7, the fix of bug 775.
 
@@ -9,8 +9,6 @@ None ended at 158964e (5 runs), without the cancellation (2 runs), with a pause 
 **Cause.** Since d3b48b7, `Stream.Cancel` sets `isFinalProgressSplit` for the life of the stream, so the final progress is one response for each watch.
 They are not all sent within `drainTimeout`, presumably because they exceed the HTTP/2 window. A watch that gets none resumes at its old revision.
 
-**Why it is open.** No fix was tried: it was found too late to test one. An untested idea is to split only for some time after the last cancellation.
-d3b48b7 stays, because the client's panic that it prevents is worse than an explicit error: 12 of 12 runs had it before, and 0 of 12 after.
+**Fix.** An idle watch no longer depends on final progress: it resumes from the members' [idle records](../idle-watches.md).
 
-**Test.** `watch.TestPausedClientResumesIdleWatchesAfterCancellation` is the expected failure, and `TestPausedClientResumesIdleWatchesWithoutCancellation` its control.
-Both pass without that assignment in `Stream.Cancel`. They use no network or clock: the paused client is modeled as one that gets only the first 64 KiB of the final responses. They would therefore not notice a fix in the transport or the stop.
+**Test.** `watch.TestPausedClientResumesIdleWatchesAfterCancellation`. It uses no network or clock: the paused client is modeled as one that gets only the first 64 KiB of the final responses.

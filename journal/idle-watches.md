@@ -1,0 +1,70 @@
+# Resuming idle watches of clientv3
+
+## The problem
+
+clientv3 resumes a watch after its last response. For an idle watch that revision may be long compacted, so 0.4.0 sent progress at the end of every stream.
+But clientv3 passes every progress response to the program. `<-client.Watch(...)` woke, `Events[0]` panicked, and kube-apiserver sent a `BOOKMARK` to
+a client that had not allowed one. A model found that by reading the clients' contracts. The progress also could not help after a kill (bug 130), and did not fit through the window of a paused client (bug 791).
+
+`serveSubstream` in `watch.go` is the same in clientv3 3.5.7, 3.5.37, 3.6.18 and 3.7.4, except that the first resumes *at* a progress revision. Only a "created" response is hidden from the program,
+and clientv3 accepts one only for a watch that it is creating. So no response can advance an open watch silently.
+
+## Options
+
+Three members served 30 clients (3.7.4), each with three watches on one stream. *Old* was idle across a compaction 25 s earlier, and *new* was created after it. *Written* was created
+without a start revision just after a put of its key. Each member in turn got the fault: SIGTERM and a restart, eight pauses of 300 ms, a peer cut of 1.5 s, or SIGKILL and a restart.
+Each cell is one run on a busy machine, in that order of faults. No run missed or repeated an event. The cut cannot be applied to etcd on loopback.
+
+| Option | Empty responses, *old* and *new* | *Old* ends as compacted | *Written*: earlier event | *Written*: empty response | kube-apiserver 1.34 after restarts |
+|---|---|---|---|---|---|
+| etcd 3.7.4 | 0, 0, -, 0 | 30, 0, -, 30 | 30, 3, -, 30 | 0, 0, -, 0 | `Expired` |
+| Progress for every watch (0.4.0) | 72, 70, 70, 21 | 0, 0, 0, 23 | 0, 0, 0, 23 | 36, 35, 35, 13 | `BOOKMARK` |
+| Only with `progress_notify` | 0, 0, 0, 0 | 30, 30, 30, 30 | 30, 30, 30, 30 | 0, 0, 0, 0 | `Expired` |
+| Also where a watch would otherwise break | 30, 24, 30, 6 | 0, 0, 0, 24 | 0, 0, 0, 24 | 30, 24, 30, 6 | `BOOKMARK` |
+| **Idle records** | 0, 0, 0, 0 | 0, 0, 0, 0 | 0, 0, 0, 26 | 30, 13, 30, 4 | The watch continues |
+
+The Kubernetes column is a watch of Events without `allowWatchBookmarks`, with a compaction every 2 s. Some streams moved before their member's kill, which explains the last figures.
+The third and fourth options are the chosen code with `findFirstRevision` ignoring the records and one other condition in `needsFinalProgress`, so they have no commits.
+
+The third deletes the most code, but steadykv moves streams where etcd does not, so it ends more watches than etcd. Three more were rejected without being built:
+
+- **Move only streams that can resume.** One idle watch would keep a whole stream on a lossy or cut-off member, and a stop would end it as compacted anyway.
+- **Prove from the store that a range was idle.** That needs a persistent summary of compacted deletions, and changes the answer to every watch from a compacted revision.
+- **Commit an empty revision.** Each revision must change a key.
+
+## Idle records
+
+After a compaction, each member records for every watch of clientv3 whose resumption would be compacted: "no change matches this user's range and filters from revision A through B".
+Members copy each other's records. A watch that starts in such an interval is served from the revision after it. That is a fact about history, so it does not matter
+whether the watch is resumed or new, which no server can tell. A missing record gives etcd's answer. `watch/resume/records.go` has the invariants.
+
+- A relay tells each member since when its watch has been idle. The records thus outlast moves, and a kill of the proxy, which still stores nothing.
+  A member cannot verify that start, so the key of a record includes the user.
+- Members fetch twice a second, when a peer announces records, and once for each stream that lacks one. A stopping member announces and waits, for at most 500 ms.
+  A restarted member gets its own records back, for clients that have no other endpoint.
+- Records are not in the log: a compaction would then cost megabytes of consensus traffic, and they need no agreement.
+
+The costs:
+
+- A new watch of clientv3 from a compacted revision is served if the same user had an idle watch of that range across it. It gets the right events, where etcd fails.
+- Recording 300,000 watches of distinct keys took 0.51 s (`BenchmarkRecordIdleWatches`, one run on a busy machine). A pause of 20 times that duration, at most 5 s, follows.
+  A record is about 26 bytes on the wire, and the records take at most an eighth of the watches' memory budget in addition.
+- A moved idle watch replays from its last event or the compaction, as after a kill, instead of starting at the current revision. That was not measured.
+- A sole member that restarts gracefully now ends an idle watch as compacted, as etcd does.
+
+## What no server can fix
+
+**The write before a watch (bug 692).** Take a watch without a start revision whose "created" revision R changed its key, and that has received nothing else.
+In one history, its stream ends and clientv3 resumes it at R, whose event it must not get. In another, the program cancels it while disconnected and watches from R, whose event it must get.
+Both send the same bytes, so no memory in a server or proxy separates them. Only an earlier response can, and the program sees each one. A "created" response with R+1 or with an event is wrong without any fault
+for programs with `WithCreatedNotify`, as [the bug's entry](bugs/bug-692-resumed-watch-gets-an-earlier-write.md) shows. So when the stream ends, this watch gets either an empty response or the earlier event.
+It gets the empty response, since the event would wake the program too and is false. Kubernetes always names a start revision. After a kill of the process that holds the stream, nothing can be sent.
+
+To keep this exception narrow, a new watch examines up to 256 changes of R. It ignores the filters, and assumes a match in a larger revision.
+
+**The repeated event (bug 130).** clientv3 up to 3.5.7 resumes at requested progress, with the same bytes as a new watch from that revision.
+Through the proxy, the client resumes only if the proxy ends the stream.
+
+**Compacted although idle (bug 130).** If no running member has the record, a history with a compacted creation and deletion of the key leaves the same store as one without.
+That remains after a restart of all members at once, for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member.
+The first of these could be narrowed by saving the records, which was not built.
