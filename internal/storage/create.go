@@ -106,6 +106,10 @@ func (c *Creation) Finish(identity []byte, fill func(machine *state.Machine, wri
 			return err
 		}
 	}
+	// Scripts expect nothing beside member. They remove the directory after moving that, or change only its owner.
+	if err := s.location.data.removeLockFile(); err != nil {
+		return err
+	}
 	if err := s.config.FS.Remove(s.directory.getPath(incompleteName)); err != nil {
 		return err
 	}
@@ -135,7 +139,12 @@ func (c *Creation) RemoveFiles() error {
 		}
 	}
 	data := c.storage.location.data
-	return errors.Join(vfs.RemoveIfPresent(data.fileSystem, d.getPath(vfs.LockName)), vfs.RemoveIfPresent(data.fileSystem, data.getPath(vfs.LockName)))
+	return errors.Join(vfs.RemoveIfPresent(data.fileSystem, d.getPath(vfs.LockName)), data.removeLockFile())
+}
+
+// removeLockFile requires the lock of member, which still excludes every other process.
+func (d dataDirectory) removeLockFile() error {
+	return vfs.RemoveIfPresent(d.fileSystem, d.getPath(vfs.LockName))
 }
 
 // Close releases the directory.

@@ -58,6 +58,7 @@ func TestMemberOfRestoreWithDefaultFlagsMovesIntoPlace(t *testing.T) {
 		deleteMemberDirectory(t, member)
 		harness.RequireNoError(t, os.MkdirAll(member.DataDirectory, 0o700))
 		harness.RequireNoError(t, os.Rename(filepath.Join(restore.Dir, "default.etcd", "member"), filepath.Join(member.DataDirectory, "member")))
+		harness.RequireNoError(t, os.Remove(filepath.Join(restore.Dir, "default.etcd")))
 		cluster.StartMembers(member)
 		requireOnlySavedKey(t, cluster)
 	}

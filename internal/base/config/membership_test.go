@@ -28,3 +28,15 @@ func TestLoadMembershipReadsTheServersSources(t *testing.T) {
 		}
 	}
 }
+
+func TestDefaultDirectoryOfRestoreIsTheOneThatTheServerOpens(t *testing.T) {
+	for existing, expected := range map[string]string{"other": "default.etcd", "default.steadykv": "default.steadykv"} {
+		t.Chdir(t.TempDir())
+		if err := os.Mkdir(existing, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if settings, err := LoadMembership(nil, nil); err != nil || settings.DataDirectory != expected {
+			t.Errorf("beside %q, LoadMembership returned %+v and %v, expected the directory %q", existing, settings, err, expected)
+		}
+	}
+}
