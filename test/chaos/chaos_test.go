@@ -311,14 +311,13 @@ func (r *run) acceptDisksIfRequired() {
 	if requestCount >= requiredRequestCount && uncountedCount >= r.voterCount/2 {
 		r.waitForStartingMembers()
 		r.recordStep("accept-unverified-disks")
-		r.load.ExpectRecovery(r.listMembers()...)
 		for _, current := range r.targets {
 			r.sendRequest(current, http.MethodPost, api.AcceptUnverifiedDisksPath, nil)
 		}
 	}
 }
 
-// waitForStartingMembers waits as the command's program does, because such a member may have the longest log, which ExpectRecovery must read.
+// waitForStartingMembers waits as the command's program does, because such a member may have the longest log.
 func (r *run) waitForStartingMembers() {
 	// An empty member can keep forming until the cluster has a leader.
 	const formingTimeout = 2 * time.Second

@@ -115,7 +115,6 @@ func TestAcceptUnverifiedDisksRecoversBareMajority(t *testing.T) {
 	startWithoutWaiting(t, majority...)
 	cluster.WaitForStatus(majority[0], "names the operator's command", harness.NeedsOperator)
 	requireNoLeader(t, cluster, majority...)
-	load.ExpectRecovery(majority...)
 	harness.RunCommand(t, exec.Command(majority[0].Binary, "member", "accept-unverified-disks", "--endpoints="+strings.Join(harness.ListEndpoints(majority), ",")))
 	load.WaitForWrites(progressWrites)
 	cluster.StartMembers(cluster.Members[3:]...)

@@ -13,7 +13,8 @@ func (c *checker) checkWatches() {
 		for i, response := range watch.Responses {
 			if response.CompactRevision != 0 {
 				isRequested := c.wasCompactionRequested(response.Time, func(revision int64) bool { return revision == response.CompactRevision })
-				if !isRequested || response.CompactRevision <= nextRevision {
+				isExpected := isRequested || c.startsInGap(watch.StartRevision, response.CompactRevision)
+				if !isExpected || response.CompactRevision <= nextRevision {
 					c.report(ErrFalseCompacted, "watch on %v that needed revision %d got %+v", watch.Endpoints, nextRevision, response)
 				}
 				continue

@@ -43,3 +43,15 @@ func TestOnlyPutsAtCompactRevisionMayOmitPreviousVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWatchThatStartsInsideGapMayEnd(t *testing.T) {
+	const lastRevision, gapEnd = 5, 3e13
+	for startRevision, isFalse := range map[int64]bool{lastRevision: true, lastRevision + 1: true, lastRevision + 2: false, gapEnd: true} {
+		h := newValidHistory()
+		h.ObserveChange(Change{Events: []Event{{KeyValue: KeyValue{Key: "c", ModRevision: gapEnd + 1}}}})
+		h.Watches = []*Watch{{StartRevision: startRevision, Responses: []WatchResponse{{CompactRevision: gapEnd}}}}
+		if _, err := h.Check(); errors.Is(err, ErrFalseCompacted) != isFalse {
+			t.Errorf("a watch from revision %d: Check returned %v", startRevision, err)
+		}
+	}
+}

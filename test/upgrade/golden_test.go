@@ -53,6 +53,34 @@ func formatKeyValue(keyValue *mvccpb.KeyValue) string {
 		keyValue.GetKey(), keyValue.GetCreateRevision(), keyValue.GetModRevision(), keyValue.GetVersion(), keyValue.GetLease(), digest[:8])
 }
 
+// findLastChange returns the current revision, or the last one before the gaps that follow the latest change.
+func findLastChange(t *testing.T, client *clientv3.Client) (revision int64) {
+	const minGapLength = 1_000_000_000
+	ctx, cancel := context.WithCancel(harness.NewContext(t))
+	defer cancel()
+	current, err := client.Get(ctx, "any", clientv3.WithSerializable())
+	harness.RequireNoError(t, err)
+	if current.Header.Revision < minGapLength {
+		return current.Header.Revision
+	}
+	// A watch stream of its own gets progress only after all of its events.
+	watcher := clientv3.NewWatcher(client)
+	defer watcher.Close()
+	compactRevision := (<-client.Watch(ctx, "any", clientv3.WithRev(1))).CompactRevision
+	for response := range watcher.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(compactRevision), clientv3.WithCreatedNotify()) {
+		if response.Created {
+			harness.RequireNoError(t, watcher.RequestProgress(ctx))
+		} else if response.IsProgressNotify() {
+			return revision
+		}
+		for _, event := range response.Events {
+			revision = event.Kv.ModRevision
+		}
+	}
+	t.Fatalf("the watch ended at revision %d without progress", revision)
+	return 0
+}
+
 // describeContent lists the keys, the retained events, the leases and the auth state.
 func describeContent(t *testing.T, cluster *harness.Cluster) string {
 	client := newRootClient(t, cluster.Members[0])
@@ -62,12 +90,13 @@ func describeContent(t *testing.T, cluster *harness.Cluster) string {
 	current, err := client.Get(ctx, "", clientv3.WithPrefix())
 	harness.RequireNoError(t, err)
 	compactRevision := (<-client.Watch(ctx, "any", clientv3.WithRev(1))).CompactRevision
-	fmt.Fprintf(&text, "revision=%d compacted=%d\n", current.Header.Revision, compactRevision)
+	lastRevision := findLastChange(t, client)
+	fmt.Fprintf(&text, "revision=%d compacted=%d\n", lastRevision, compactRevision)
 	for _, keyValue := range current.Kvs {
 		fmt.Fprintln(&text, formatKeyValue(keyValue))
 	}
 	responses := client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(compactRevision+1), clientv3.WithPrevKV())
-	for revision := compactRevision; revision < current.Header.Revision; {
+	for revision := compactRevision; revision < lastRevision; {
 		response := <-responses
 		if len(response.Events) == 0 {
 			t.Fatalf("the watch ended at revision %d: %v", revision, response.Err())

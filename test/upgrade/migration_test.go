@@ -151,7 +151,8 @@ func setBinary(members []*harness.Member, binary string, flags ...string) {
 // describeHistory has a digest of the keys that member has at each retained revision.
 func describeHistory(t *testing.T, member *harness.Member) string {
 	var text strings.Builder
-	client := pb.NewKVClient(newRootClient(t, member).ActiveConnection())
+	rootClient := newRootClient(t, member)
+	client := pb.NewKVClient(rootClient.ActiveConnection())
 	request := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Serializable: true}
 	for {
 		response, err := client.Range(harness.NewContext(t), request)
@@ -164,7 +165,7 @@ func describeHistory(t *testing.T, member *harness.Member) string {
 		}
 		fmt.Fprintf(&text, "revision %d: %x\n", request.Revision, digest.Sum(nil)[:8])
 		if request.Revision == 0 {
-			request.Revision = response.Header.Revision + 1
+			request.Revision = findLastChange(t, rootClient) + 1
 		}
 		request.Revision--
 		if request.Revision == 0 {

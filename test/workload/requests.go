@@ -41,8 +41,8 @@ func (w *worker) choosePrefix() string {
 
 // choosePastRevision returns a revision of this window that a watch has received.
 func (w *worker) choosePastRevision() (revision int64) {
-	age := w.random.Int64N(maxRevisionAge)
-	w.workload.updateRecord(func(h *history.History) { revision = max(h.InitialRevision, h.GetLastRevision()-age) })
+	age := int(w.random.Int64N(maxRevisionAge))
+	w.workload.updateRecord(func(h *history.History) { revision = h.GetPastRevision(age) })
 	return revision
 }
 

@@ -51,9 +51,7 @@ func (w *Workload) watchAllKeys(client *clientv3.Client, watchedRevision *atomic
 				for count < len(events) && events[count].ModRevision == revision {
 					count++
 				}
-				if revision == h.GetLastRevision()+1 {
-					h.Changes = append(h.Changes, history.Change{Events: events[:count], ObservedAt: response.Time})
-				}
+				h.ObserveChange(history.Change{Events: events[:count], ObservedAt: response.Time})
 				watchedRevision.Store(revision)
 				events = events[count:]
 			}
@@ -101,7 +99,6 @@ func (w *Workload) watchPrefix(ctx context.Context, stream watchStream, prefix s
 		}
 		w.updateRecord(func(h *history.History) {
 			watch.Responses = append(watch.Responses, response)
-			w.recovery.observeResponse(h, response)
 			observe(h, response)
 		})
 	}

@@ -75,8 +75,6 @@ type Workload struct {
 	// mutex guards the fields below and all that they point to.
 	mutex  sync.Mutex
 	record *history.History
-	// recovery is nil unless ExpectRecovery was called in this window.
-	recovery *expectedRecovery
 }
 
 // pinnedClient has a single endpoint.
@@ -258,7 +256,6 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 	collectErr := errors.Join(w.checkLockLeases(), w.collectFinalState(members))
 	w.closeClients()
 	finished := w.record
-	w.recovery = nil
 	var err error
 	w.record, err = finished.Check()
 	if err = errors.Join(collectErr, err, w.checkNoFailedWrite(finished)); err != nil {

@@ -54,7 +54,11 @@ func (w *watch) restart(upstreamID int64) *pb.WatchCreateRequest {
 	if w.nextRevision != 0 {
 		request.StartRevision = max(w.nextRevision-1, w.minStartRevision, 1)
 		w.startsEarly = request.StartRevision < w.nextRevision
-		resume.Mark(request)
+		if w.startsEarly {
+			resume.Mark(request)
+		} else {
+			resume.MarkExact(request)
+		}
 	}
 	if w.isClientV3 {
 		resume.SetIdleRevision(request, w.getIdleRevision())

@@ -50,6 +50,8 @@ type Configuration struct {
 	RecoveryEntry RecoveryEntry
 	// EarlierRecoveries has the former values of RecoveryEntry, oldest first.
 	EarlierRecoveries []RecoveryEntry
+	// RevisionJump needs cluster version 4.
+	RevisionJump RevisionJump
 }
 
 // RecoveryEntry is the first entry of a leader that was elected with accepted disks. A member has writes that were
@@ -157,7 +159,8 @@ func (c *Configuration) CountVoters() int {
 // From cluster version 2 on, each member ends with: generation uint64 | is joining bool,
 // and the whole with: recovery entry. Version 3 adds: earlier recovery count uvarint | recovery entries
 //
-// Version 4 adds: copy limit byte, which is 0 for any number, and otherwise the count + 1
+// Version 4 adds: copy limit byte, which is 0 for any number, and otherwise the count + 1 |
+// revision jump's index uvarint | its clock uvarint
 //
 //	recovery entry: index uvarint | term uvarint | previous term uvarint
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
@@ -178,6 +181,7 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 	}
 	if configuration.Version >= version.Cluster4 {
 		destination = append(destination, byte(configuration.CopyLimit))
+		destination = binary.AppendUvarint(binary.AppendUvarint(destination, configuration.RevisionJump.Index), configuration.RevisionJump.ClockMicros)
 	}
 	return destination
 }
@@ -221,6 +225,7 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	}
 	if configuration.Version >= version.Cluster4 {
 		configuration.CopyLimit = CopyLimit(reader.Byte())
+		configuration.RevisionJump = RevisionJump{reader.Uvarint(), reader.Uvarint()}
 	}
 	return configuration
 }

@@ -65,6 +65,8 @@ type voteRecord struct {
 	diskReport
 	isAnswered bool
 	isGranted  bool
+	// clockMicros is the voter's wall clock. It is meaningful only for a campaign.
+	clockMicros uint64
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the Core methods.
 	hasData, hasLongerLog, hasShorterLog, blocksOldDisks bool
 	// hasLaterCommit means that the voter has committed beyond the end of this member's log.
@@ -74,7 +76,10 @@ type voteRecord struct {
 }
 
 func newVoteRecord(response *Message) voteRecord {
-	return voteRecord{diskReport: newDiskReport(response), isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected)}
+	return voteRecord{
+		diskReport: newDiskReport(response), isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
+		clockMicros: response.Round,
+	}
 }
 
 func (r voteRecord) isVerifiedGrant() bool { return r.isGranted && r.diskStatus == DiskVerified }

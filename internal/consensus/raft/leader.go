@@ -55,6 +55,7 @@ func (c *Core) becomeLeader() {
 	if c.election.isRecovery {
 		promoted = c.recordRecovery(promoted)
 	}
+	promoted = c.recordRevisionJump(promoted)
 	if promoted != nil {
 		c.appendConfiguration(promoted)
 	} else if c.members.getLatest() == c.config.InitialConfiguration {

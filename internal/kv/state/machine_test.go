@@ -167,13 +167,7 @@ func newPopulatedMachine(t testing.TB, leaseCount int64) testMachine {
 	return m
 }
 
-func TestCheckpointHoldsTheMetadataOfItsPosition(t *testing.T) {
-	m := newPopulatedMachine(t, maxMetadataChunkBytes/5)
-	expected, expectedHash := AppendCapture(nil, m.Capture()), m.Hash()
-	writer := m.NewCheckpointWriter(nil)
-	defer writer.Close()
-	m.expectError(nil, NewAuthCommand(auth.Change{Kind: auth.Disable}).WithGuard(Guard{User: auth.Root, AuthRevision: m.Auth().Revision()}), NewLeaseRevokeCommand(1))
-
+func loadCheckpoint(t testing.TB, writer *CheckpointWriter) testMachine {
 	loaded := newTestMachine(t)
 	loader := loaded.NewCheckpointLoader()
 	for isWritten := false; !isWritten; {
@@ -183,6 +177,23 @@ func TestCheckpointHoldsTheMetadataOfItsPosition(t *testing.T) {
 			t.Fatalf("LoadChunk = %t, %v; expected %t", isLoaded, err, isWritten)
 		}
 	}
+	return loaded
+}
+
+func (m testMachine) reloadCheckpoint() testMachine {
+	writer := m.NewCheckpointWriter(nil)
+	defer writer.Close()
+	return loadCheckpoint(m.t, writer)
+}
+
+func TestCheckpointHoldsTheMetadataOfItsPosition(t *testing.T) {
+	m := newPopulatedMachine(t, maxMetadataChunkBytes/5)
+	expected, expectedHash := AppendCapture(nil, m.Capture()), m.Hash()
+	writer := m.NewCheckpointWriter(nil)
+	defer writer.Close()
+	m.expectError(nil, NewAuthCommand(auth.Change{Kind: auth.Disable}).WithGuard(Guard{User: auth.Root, AuthRevision: m.Auth().Revision()}), NewLeaseRevokeCommand(1))
+
+	loaded := loadCheckpoint(t, writer)
 	if !bytes.Equal(AppendCapture(nil, loaded.Capture()), expected) || loaded.Hash() != expectedHash {
 		t.Fatalf("the loaded state has hash %+v, expected %+v and equal metadata", loaded.Hash(), expectedHash)
 	}
@@ -219,7 +230,10 @@ func FuzzApplyCommand(f *testing.F) {
 }
 
 func FuzzDecodeCapture(f *testing.F) {
-	f.Add(AppendCapture(nil, newPopulatedMachine(f, 3).Capture()))
+	m := newPopulatedMachine(f, 3)
+	f.Add(AppendCapture(nil, m.Capture()))
+	m.applyJump(0)
+	f.Add(AppendCapture(nil, m.Capture()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		capture, err := DecodeCapture(data)
 		if err != nil {

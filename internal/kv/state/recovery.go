@@ -7,33 +7,48 @@ import (
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
+// Cluster version 3 has no revision gaps. It adds a count to the revision and compacts.
 const (
-	// minRecoveryBump exceeds the revisions of 13 hours at 200,000 writes/s. It is far below
-	// the default bump of a restore, which must also exceed the recoveries since its backup.
+	// minRecoveryBump exceeds the revisions of 13 hours at 200,000 writes/s.
 	minRecoveryBump = 10_000_000_000
-	// recoveryClockOrigin is the start of 2026 as a term of a recovery, which is the Unix time in microseconds.
-	recoveryClockOrigin = 1_767_225_600_000_000
+	// restoreBump exceeds those of 57 days, and about 100 recoveries since the backup.
+	restoreBump = 1_000_000_000_000
 	// termsPerRevision makes a later recovery from the same copy skip 1,000 more revisions per second.
 	termsPerRevision = 1000
 )
 
-// ComputeRecoveryBump returns the number of revisions that the entry with next skips after previous, which may be nil.
-// It is 0 unless the entry starts a recovery, whose lost writes may have used those revisions.
+// ComputeRecoveryBump returns the number of revisions that the entry with next adds after previous, which may be nil.
+// It is 0 unless the entry starts a recovery in cluster version 3.
 func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 	var earlier raft.RecoveryEntry
 	if previous != nil {
 		earlier = previous.RecoveryEntry
 	}
-	if next.GetVersion() < version.Cluster3 || next.RecoveryEntry.Term <= earlier.Term {
+	if next.GetVersion() != version.Cluster3 || next.RecoveryEntry.Term <= earlier.Term {
 		return 0
 	}
-	elapsed := max(next.RecoveryEntry.Term, recoveryClockOrigin) - max(earlier.Term, recoveryClockOrigin)
+	// The term of a recovery is at least the Unix time in microseconds.
+	epoch := uint64(raft.RevisionClockEpoch)
+	elapsed := max(next.RecoveryEntry.Term, epoch) - max(earlier.Term, epoch)
 	return minRecoveryBump + int64(elapsed/termsPerRevision)
 }
 
 // applyRecovery keeps the revisions and auth revisions of lost writes from being used again.
+// next is the configuration of the entry that follows the applied one.
 func (m *Machine) applyRecovery(next *raft.Configuration) {
-	if bump := ComputeRecoveryBump(m.applied.Configuration, next); bump > 0 {
+	pending := m.pendingJump
+	m.pendingJump = JumpNone
+	if next.GetVersion() >= version.Cluster4 {
+		if pending != JumpNone || next.RevisionJump.Index == m.applied.Index+1 {
+			m.jumpRevision(int64(next.RevisionJump.ClockMicros), pending == JumpCompactingHistory)
+		}
+		return
+	}
+	bump := ComputeRecoveryBump(m.applied.Configuration, next)
+	if pending != JumpNone {
+		bump += restoreBump
+	}
+	if bump > 0 {
 		m.auth.Replace(m.Auth().WithBumpedRevision(uint64(bump)))
 		m.store.BumpRevision(bump)
 	}

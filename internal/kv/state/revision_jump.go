@@ -2,12 +2,13 @@ package state
 
 import (
 	"math/bits"
-	"time"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // A revision jump follows each event that may have lost writes: a restore, an operator's recovery, or an
 // election without a verified majority. The disks do not say how far the lost history went, so only the wall
-// clock can order it before the new one. The revision jumps to the microseconds since revisionEpoch. No cluster
+// clock can order it before the new one. The revision jumps to the microseconds since 2026. No cluster
 // writes a million revisions a second, so that exceeds every revision of every history that jumped earlier.
 // See journal/revision-gaps.md.
 const (
@@ -21,8 +22,6 @@ const (
 	// headroomDivisor limits that period to a share of the revisions that remain below maxExactRevision.
 	headroomDivisor = 1 << 16
 )
-
-var revisionEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 
 // PendingJump is what a restore asks of the new cluster's first entry. Members restore at different times, so
 // they cannot agree on a clock before that.
@@ -42,7 +41,7 @@ const (
 // A clock that does not exceed the revision is wrong, or was wrong at an earlier jump. The target then equals the clock modulo
 // a period, so that a clock that merely runs still orders two jumps from one copy, unless a period ends between them.
 func ComputeJumpTarget(revision, clockMicros int64) int64 {
-	clockRevision := clockMicros - revisionEpoch
+	clockRevision := clockMicros - raft.RevisionClockEpoch
 	if revision < clockRevision && clockRevision <= maxClockRevision {
 		return clockRevision
 	}
@@ -52,4 +51,17 @@ func ComputeJumpTarget(revision, clockMicros int64) int64 {
 	}
 	lowest := revision + max(period/minJumpDivisor, 1)
 	return lowest + (clockRevision-lowest)&(period-1)
+}
+
+// jumpRevision also raises the auth revision, by at least as much and to at least the new revision.
+// A later password change then invalidates every token of the lost history.
+func (m *Machine) jumpRevision(clockMicros int64, compactsHistory bool) {
+	revision, current := m.store.Revision(), m.Auth()
+	target := ComputeJumpTarget(revision, clockMicros)
+	m.auth.Replace(current.WithBumpedRevision(uint64(target) - min(uint64(revision), current.Revision())))
+	if compactsHistory {
+		m.store.BumpRevision(target - revision)
+	} else {
+		m.store.SkipRevisions(target)
+	}
 }

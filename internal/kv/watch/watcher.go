@@ -67,7 +67,7 @@ type watcher struct {
 	allowsFragments, notifiesIdle, hasEvents bool
 	// usesReserve means that Hub.reserveBytes counts the watcher.
 	usesReserve bool
-	// hasSeenStart means that a relay has resumed the watch, which it does one revision early.
+	// hasSeenStart means that a relay has resumed the watch one revision early.
 	hasSeenStart bool
 	// hasEarlierEvent means that the "created" revision may have a matching change. clientv3
 	// would get it if it resumed the watch before any other response (bug 692).
@@ -116,7 +116,7 @@ func (s *Stream) allocateWatcher(id int64, request *pb.WatchCreateRequest) *watc
 	row := s.hub.watchers.allocate()
 	w := s.hub.getWatcher(row)
 	*w = watcher{
-		row: row, streamIndex: s.hubIndex, id: id, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify, hasSeenStart: resume.IsMarked(request),
+		row: row, streamIndex: s.hubIndex, id: id, allowsFragments: request.Fragment, notifiesIdle: request.ProgressNotify, hasSeenStart: resume.StartsEarly(request),
 		eventFilter: newEventFilter(request),
 	}
 	return w

@@ -47,6 +47,8 @@ const (
 	defectResumeWatchFromNow
 	// defectReportGapAsCompacted treats history that is not backfilled as compacted.
 	defectReportGapAsCompacted
+	// defectHideRevisionGaps lets watches continue from skipped revisions.
+	defectHideRevisionGaps
 	// defectSkipMaintenance never checkpoints or cleans.
 	defectSkipMaintenance
 	// defectAbandonImport never continues an interrupted transfer.
@@ -130,8 +132,15 @@ func (p *process) getWatchSource() watch.Source {
 	if p.options.defect == defectReportGapAsCompacted {
 		return gapAsCompactedSource{p.machine.Store()}
 	}
+	if p.options.defect == defectHideRevisionGaps {
+		return gaplessSource{p.machine.Store()}
+	}
 	return p.machine.Store()
 }
+
+type gaplessSource struct{ *mvcc.Store }
+
+func (gaplessSource) RevisionGaps() mvcc.RevisionGaps { return nil }
 
 type gapAsCompactedSource struct{ *mvcc.Store }
 

@@ -23,6 +23,7 @@ type model struct {
 	// events has every change in order, with its previous value.
 	events []*mvccpb.Event
 	leases map[int64]bool
+	gaps   []revisionGap
 }
 
 // outcome is what a client learns from a write.
@@ -126,7 +127,7 @@ func (m *model) validateOperation(operation *pb.RequestOp) error {
 		return rpctypes.ErrGRPCKeyNotFound
 	case revision > m.revision:
 		return rpctypes.ErrGRPCFutureRev
-	case revision > 0 && revision < m.compactRevision:
+	case revision > 0 && revision < m.compactRevision, m.isSkipped(revision):
 		return rpctypes.ErrGRPCCompacted
 	}
 	return nil
@@ -172,7 +173,7 @@ func (m *model) compact(revision int64) outcome {
 	if revision <= m.compactRevision {
 		return outcome{err: rpctypes.ErrGRPCCompacted, revision: m.revision}
 	}
-	m.compactRevision = revision
+	m.compactRevision = max(revision, m.findGap(revision).next)
 	return outcome{revision: m.revision}
 }
 

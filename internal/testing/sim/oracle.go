@@ -27,6 +27,8 @@ type oracle struct {
 	// configurations has every configuration entry that a member has appended.
 	configurations []*appendedEntry
 	leaders        map[uint64]leadership
+	// verifiedVoters has, for each term, a bit for each member that may have voted in it with a verified disk.
+	verifiedVoters map[uint64]uint
 	// lastLostRevision is the highest revision that all members have lacked at the same time, or 0.
 	lastLostRevision int64
 }
@@ -56,7 +58,7 @@ type leadership struct {
 func (o *oracle) initialize(s *simulation, configuration *raft.Configuration) {
 	*o = oracle{
 		model: newModel(), reference: state.NewMachine(s.parameters.storage.Machine), configuration: configuration,
-		appended: map[entryID]*appendedEntry{}, leaders: map[uint64]leadership{},
+		appended: map[entryID]*appendedEntry{}, leaders: map[uint64]leadership{}, verifiedVoters: map[uint64]uint{},
 	}
 	o.committed = []committedState{{hash: o.reference.Hash().Hash, compactRevision: o.model.compactRevision}}
 }
@@ -113,9 +115,11 @@ func (p *process) commitEntry(entry *raft.Entry) {
 	}
 	header, _ := state.DecodeBatchHeader(entry.Data) // Other entry types have no header.
 	result, err := o.reference.Apply(entry, header.Incarnation)
-	switch {
-	case err != nil:
+	if err != nil {
 		p.fail("equal state", "the reference cannot apply index %d: %v", entry.Index, err)
+	}
+	p.commitJump(appended)
+	switch {
 	case appended.configuration != nil:
 		if bump := state.ComputeRecoveryBump(o.configuration, appended.configuration); bump > 0 {
 			p.count("recovery skipped revisions")
@@ -198,6 +202,7 @@ func (p *process) commitExpiries(entry *appendedEntry, reader *wire.Reader) {
 
 // observeStatus follows each step of p's consensus loop.
 func (p *process) observeStatus(previous raft.Status) {
+	p.recordVerifiedVoter()
 	status := &p.status
 	if status.Role == raft.RoleLeader {
 		p.claimTerm(status.Term)

@@ -81,7 +81,7 @@ func (s *simulation) drawWatch() clientWatch {
 	drawn := clientWatch{needsPrevious: s.drawBool(0.6)}
 	drawn.start, drawn.end = s.drawRange()
 	oldest := max(1, m.compactRevision)
-	drawn.nextRevision = choose(s, 0, oldest, max(1, oldest-1), oldest+s.random.Int64N(m.revision+1-oldest), m.revision+5)
+	drawn.nextRevision = choose(s, 0, oldest, max(1, oldest-1), s.drawRevisionBetween(oldest, m.revision), m.revision+5)
 	return drawn
 }
 
@@ -170,10 +170,12 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 		c.create(int(response.WatchId-1), w.nextRevision)
 	case response.Canceled && response.CompactRevision == 0:
 		// As after a list, the client continues from a retained revision.
-		w.nextRevision = c.oracle.model.compactRevision
+		w.nextRevision = max(c.oracle.model.compactRevision, 1)
 		c.create(int(response.WatchId-1), w.nextRevision)
 	case response.Canceled:
-		if response.CompactRevision <= w.nextRevision || response.CompactRevision > c.oracle.model.compactRevision {
+		if response.CompactRevision == c.findLostStart(w).next {
+			c.count("watch from a skipped revision ended")
+		} else if response.CompactRevision <= w.nextRevision || response.CompactRevision > c.oracle.model.compactRevision {
 			c.fail("no false compaction", "member %d ends a watch at revision %d with %v, but the compact revision is %d",
 				c.server.id, w.nextRevision, response, c.oracle.model.compactRevision)
 		}
@@ -198,6 +200,7 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 
 // advance checks that events are exactly w's changes up to revision.
 func (c *watchClient) advance(w *clientWatch, revision int64, events []*mvccpb.Event) {
+	c.checkAdvance(w, revision)
 	expected := c.oracle.model.listEvents(w.start, w.end, w.nextRevision, revision)
 	for i, event := range expected {
 		if event.Type == mvccpb.Event_PUT && event.Kv.ModRevision == w.compactedStart {

@@ -195,8 +195,7 @@ func (p *process) submitTxnRequest(request *pb.TxnRequest) {
 // drawRevision returns a retained revision, or one just outside them.
 func (s *simulation) drawRevision() int64 {
 	m := &s.oracle.model
-	oldest := max(1, m.compactRevision-2)
-	return oldest + s.random.Int64N(m.revision+2-oldest)
+	return s.drawRevisionBetween(max(1, m.compactRevision-2), m.revision+1)
 }
 
 func (p *process) submitCompaction(revision int64) {
@@ -351,6 +350,9 @@ func (p *process) checkRead(request *pb.RangeRequest, minIndex uint64) bool {
 		expectedErr = rpctypes.ErrGRPCCompacted
 	case readRevision > revision:
 		expectedErr = rpctypes.ErrGRPCFutureRev
+	case p.oracle.model.isSkipped(readRevision):
+		p.count("read of a skipped revision")
+		expectedErr = rpctypes.ErrGRPCCompacted
 	default:
 		p.count("historical read")
 	}

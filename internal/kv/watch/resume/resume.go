@@ -24,11 +24,27 @@ func IsMarked(request *pb.WatchCreateRequest) bool {
 	return wire.FindField(request.ProtoReflect().GetUnknown(), MarkField).Varint != 0
 }
 
-// Mark makes IsMarked true for request.
-func Mark(request *pb.WatchCreateRequest) {
+// The values of MarkField.
+const (
+	markEarly = 1
+	markExact = 2
+)
+
+// Mark makes IsMarked and StartsEarly true for request, unless it is marked already.
+func Mark(request *pb.WatchCreateRequest) { addMark(request, markEarly) }
+
+// MarkExact is Mark for a request whose start revision the client has not seen.
+func MarkExact(request *pb.WatchCreateRequest) { addMark(request, markExact) }
+
+func addMark(request *pb.WatchCreateRequest, value int64) {
 	if !IsMarked(request) {
-		appendField(request, MarkField, 1)
+		appendField(request, MarkField, value)
 	}
+}
+
+// StartsEarly reports whether the client of a relay may have seen the start revision of request.
+func StartsEarly(request *pb.WatchCreateRequest) bool {
+	return wire.FindField(request.ProtoReflect().GetUnknown(), MarkField).Varint == markEarly
 }
 
 // SetIdleRevision states that request is for clientv3, and that no change matches the watch from idleRevision up to

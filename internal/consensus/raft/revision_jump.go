@@ -1,0 +1,66 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+// A leader without a verified majority may lack writes that clients have seen, because its voters may be old
+// copies. Its first entry therefore makes the state machine skip their revisions. The invariants are:
+//
+//   - No request is applied between the entries that such a leader inherits and its jump.
+//   - A disk becomes verified only with a promotion, which is that entry or a later one. A leader
+//     with a verified majority therefore has the jump in its log.
+
+// RevisionClockEpoch precedes every release that reads it, so an earlier clock is wrong.
+var RevisionClockEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro() //nolint:forbidigo // It is a constant.
+
+// RevisionJump describes the latest election after which the revision may jump.
+type RevisionJump struct {
+	// Index is the leader's first entry. It is 0 in the first entry of a cluster, which jumps only after a restore.
+	Index uint64
+	// ClockMicros is the Unix time of that leader's voters.
+	ClockMicros uint64
+}
+
+// readWallClock returns the Unix time in microseconds, or 0 for an earlier one.
+func (c *Core) readWallClock() uint64 {
+	return uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and both users tolerate a step.
+}
+
+// findVotersClock returns the lower median of the clocks of this member and its voters that are not known to be wrong.
+// One clock in the future then cannot raise the revision for good.
+func (c *Core) findVotersClock() uint64 {
+	clocks := []uint64{c.readWallClock()}
+	for _, peer := range c.peers {
+		if peer.vote.isGranted {
+			clocks = append(clocks, peer.vote.clockMicros)
+		}
+	}
+	slices.Sort(clocks)
+	wrongCount, _ := slices.BinarySearch(clocks, uint64(RevisionClockEpoch))
+	if wrongCount < len(clocks) {
+		clocks = clocks[wrongCount:]
+	}
+	return clocks[(len(clocks)-1)/2]
+}
+
+// recordRevisionJump returns the configuration of a new leader's first entry: next, which may be nil, or one with a new RevisionJump.
+func (c *Core) recordRevisionJump(next *Configuration) *Configuration {
+	latest := c.members.getLatest()
+	mayLackWrites := c.election.isRecovery || !c.hasVerifiedVotes()
+	if cmp.Or(next, latest).GetVersion() < version.Cluster4 || !mayLackWrites && latest != c.config.InitialConfiguration {
+		return next
+	}
+	next = cmp.Or(next, latest.clone())
+	next.RevisionJump = RevisionJump{ClockMicros: c.findVotersClock()}
+	if mayLackWrites {
+		next.RevisionJump.Index = c.leader.firstIndex
+		c.config.Logger.Warn("elected without a majority of verified disks; skipping revisions in case they are old copies",
+			"index", c.leader.firstIndex, "voters_clock", time.UnixMicro(int64(next.RevisionJump.ClockMicros)).UTC())
+	}
+	return next
+}

@@ -1,0 +1,95 @@
+package raft
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+)
+
+// newClusterForJumps returns a running cluster at the highest version that template allows.
+func newClusterForJumps(t *testing.T, voterCount int, template Config) *testCluster {
+	c, leader := newRunningCluster(t, voterCount, 1, template)
+	c.runUntil("the version rises", time.Second, func() bool {
+		return leader.core.members.getCommitted().GetVersion() == template.WithDefaults().MaxVersion
+	})
+	c.commitCommand()
+	return c
+}
+
+// listJumps commits a command, and returns the jumps of all committed entries.
+func (c *testCluster) listJumps() (jumps []RevisionJump) {
+	c.commitCommand()
+	for index, entry := range c.committed {
+		configuration, err := DecodeConfiguration(entry.Data)
+		if entry.Type != EntryConfiguration || err != nil || configuration.RevisionJump.Index != entry.Index {
+			continue
+		}
+		if c.committed[index-1].Term == entry.Term {
+			c.failf("the jump at index %d is not the first entry of term %d", entry.Index, entry.Term)
+		}
+		jumps = append(jumps, configuration.RevisionJump)
+	}
+	return jumps
+}
+
+func TestRevisionJumpsExactlyWithoutVerifiedMajority(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, rebootedCount int
+		maxVersion                version.Cluster
+		expectsJump               bool
+	}{
+		{1, 0, version.Cluster4, false}, {1, 1, version.Cluster4, true},
+		{2, 0, version.Cluster4, false}, {2, 2, version.Cluster4, true},
+		{3, 0, version.Cluster4, false}, {3, 1, version.Cluster4, false}, {3, 2, version.Cluster4, true},
+		{5, 2, version.Cluster4, false}, {5, 3, version.Cluster4, true}, {5, 5, version.Cluster4, true},
+		{3, 3, version.Cluster3, false},
+	} {
+		c := newClusterForJumps(t, test.voterCount, Config{MaxVersion: test.maxVersion})
+		c.crash(c.nodes...)
+		c.cutPower(c.nodes[:test.rebootedCount]...)
+		if !test.expectsJump && test.maxVersion == version.Cluster4 {
+			// The verified voters elect the leader.
+			c.start(c.nodes[test.rebootedCount:]...)
+			c.commitCommand()
+			c.start(c.nodes[:test.rebootedCount]...)
+		} else {
+			c.start(c.nodes...)
+		}
+		if jumps := c.listJumps(); len(jumps) > 0 != test.expectsJump {
+			t.Errorf("%+v: the jumps are %v", test, jumps)
+		}
+	}
+}
+
+func TestRevisionJumpsAfterOperatorAcceptsDisks(t *testing.T) {
+	c := newClusterForJumps(t, 3, Config{})
+	c.cutPower(c.nodes...)
+	c.start(c.nodes[:2]...)
+	c.expectNoLeader()
+	c.nodes[0].core.AcceptUnverifiedDisks()
+	if jumps := c.listJumps(); len(jumps) == 0 {
+		t.Error("the recovery has no jump")
+	}
+}
+
+func TestJumpIgnoresWrongClocksOfMinority(t *testing.T) {
+	for _, test := range []struct {
+		years    []int
+		expected int
+	}{
+		{[]int{2100, 2027, 2027}, 2027}, {[]int{2027, 2100, 2027}, 2027}, {[]int{2027, 2027, 2100}, 2027},
+		{[]int{1970, 1970, 2027}, 2027}, {[]int{2027, 1970, 1970}, 2027}, {[]int{1970, 2100, 2027}, 2027}, {[]int{2100, 2027}, 2027},
+		{[]int{1970, 1970, 1970}, 1970}, {[]int{1900}, 1970}, {[]int{2100}, 2100},
+	} {
+		c := newClusterForJumps(t, len(test.years), Config{})
+		c.cutPower(c.nodes...)
+		for index, year := range test.years {
+			c.nodes[index].startTime = time.Date(year, time.March, 1, 0, 0, 0, 0, time.UTC)
+		}
+		c.start(c.nodes...)
+		if jumps := c.listJumps(); len(jumps) == 0 || time.UnixMicro(int64(jumps[0].ClockMicros)).UTC().Year() != test.expected {
+			t.Errorf("clocks in %v give the jumps %v, expected one in %d", test.years, jumps, test.expected)
+		}
+	}
+}
