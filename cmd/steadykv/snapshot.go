@@ -12,6 +12,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
@@ -35,14 +36,16 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Create a member's data directory from a backup or an etcd snapshot",
 		Long: "Create a member's data directory from a backup or an etcd snapshot.\n\n" +
-			"Restore every member from the same file with the same --bump-revision, and start each with --initial-cluster.",
+			"Restore every member from the same file with the same --bump-revision and --mark-compacted, and start each with --initial-cluster.",
 		Args: requireArguments(1),
 	}
 	flags := command.Flags()
 	addSourceFlags(command, &options.Source)
-	flags.Uint64Var(&options.BumpRevision, "bump-revision", backup.DefaultBumpRevision,
-		"Amount to add to the revision; earlier history counts as compacted. 0 keeps revisions and history, and is safe only if no write followed the backup.")
-	flags.BoolVar(&marksCompacted, "mark-compacted", false, "Accepted as in etcdutl. Every bump implies it.")
+	flags.Uint64Var(&options.BumpRevision, "bump-revision", 0,
+		"Amount to add to the revision before the new cluster raises it to its clock. "+
+			"An explicit 0 keeps revisions and history, and is safe only if no write followed the backup.")
+	flags.BoolVar(&marksCompacted, "mark-compacted", true,
+		"End all watches as compacted. False keeps the history, and is safe only if the file is a backup of the cluster that the clients used last.")
 	// These are parsed as the server parses them.
 	memberFlags := [][2]string{
 		{"data-dir", "Directory in which to create the subdirectory member (default ETCD_DATA_DIR, or NAME.etcd)."},
@@ -56,8 +59,15 @@ func newSnapshotRestoreCommand() *cobra.Command {
 		flags.String(flag[0], "", flag[1])
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if flags.Changed("mark-compacted") && marksCompacted != (options.BumpRevision > 0) {
+		switch hasBump := flags.Changed("bump-revision"); {
+		case hasBump && flags.Changed("mark-compacted") && marksCompacted != (options.BumpRevision > 0):
 			return fmt.Errorf("--mark-compacted=%t contradicts --bump-revision=%d: history is compacted exactly if the bump is not 0", marksCompacted, options.BumpRevision)
+		case hasBump && options.BumpRevision == 0:
+			options.Jump = state.JumpNone
+		case marksCompacted:
+			options.Jump = state.JumpCompactingHistory
+		default:
+			options.Jump = state.JumpKeepingHistory
 		}
 		var memberArguments []string
 		for _, flag := range memberFlags {
@@ -79,6 +89,9 @@ func newSnapshotRestoreCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Restored %q into %q.\n", arguments[0], options.Directory)
+		if options.Jump != state.JumpNone {
+			fmt.Fprintln(command.OutOrStdout(), "The revision jumps past those of the lost writes when the new cluster starts.")
+		}
 		return printSummary(command.OutOrStdout(), summary)
 	}
 	return command

@@ -224,7 +224,7 @@ func TestRevisionBumpEndsOldWatchesAsCompacted(t *testing.T) {
 
 func TestContradictoryBumpFlagsAreRefused(t *testing.T) {
 	t.Parallel()
-	for _, flags := range []string{"--bump-revision=0 --mark-compacted", "--mark-compacted=false"} {
+	for _, flags := range []string{"--bump-revision=0 --mark-compacted", "--bump-revision=1 --mark-compacted=false"} {
 		output, err := exec.Command(harness.BuildSteadykv(t), strings.Fields("snapshot restore absent.db "+flags)...).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), "contradicts --bump-revision") {
 			t.Errorf("%s printed %q with error %v, expected a refusal", flags, output, err)

@@ -11,8 +11,8 @@ import (
 const (
 	// minRecoveryBump exceeds the revisions of 13 hours at 200,000 writes/s.
 	minRecoveryBump = 10_000_000_000
-	// restoreBump exceeds those of 57 days, and about 100 recoveries since the backup.
-	restoreBump = 1_000_000_000_000
+	// RestoreBump exceeds those of 57 days, and about 100 recoveries since the backup.
+	RestoreBump = 1_000_000_000_000
 	// termsPerRevision makes a later recovery from the same copy skip 1,000 more revisions per second.
 	termsPerRevision = 1000
 )
@@ -36,8 +36,7 @@ func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 // applyRecovery keeps the revisions and auth revisions of lost writes from being used again.
 // next is the configuration of the entry that follows the applied one.
 func (m *Machine) applyRecovery(next *raft.Configuration) {
-	pending := m.pendingJump
-	m.pendingJump = JumpNone
+	pending := m.takePendingJump(next.GetVersion())
 	if next.GetVersion() >= version.Cluster4 {
 		if pending != JumpNone || next.RevisionJump.Index == m.applied.Index+1 {
 			m.jumpRevision(int64(next.RevisionJump.ClockMicros), pending == JumpCompactingHistory)
@@ -46,7 +45,7 @@ func (m *Machine) applyRecovery(next *raft.Configuration) {
 	}
 	bump := ComputeRecoveryBump(m.applied.Configuration, next)
 	if pending != JumpNone {
-		bump += restoreBump
+		bump += RestoreBump
 	}
 	if bump > 0 {
 		m.auth.Replace(m.Auth().WithBumpedRevision(uint64(bump)))

@@ -3,6 +3,7 @@ package state
 import (
 	"math/bits"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
@@ -35,6 +36,25 @@ const (
 	// JumpCompactingHistory compacts at the new revision.
 	JumpCompactingHistory
 )
+
+// MakeOrigin returns Metadata.Origin for a digest of a restore's inputs. It is even for JumpCompactingHistory. A restore
+// that has bumped the revision needs no more in cluster version 3, so it sets no PendingJump, which release 0.4.0 cannot read.
+func MakeOrigin(digest uint64, jump PendingJump) uint64 {
+	if jump == JumpCompactingHistory {
+		return digest&^1 | 2
+	}
+	return digest | 1
+}
+
+// takePendingJump returns the jump that a restore asks of the next entry, which has clusterVersion.
+func (m *Machine) takePendingJump(clusterVersion version.Cluster) PendingJump {
+	pending, origin := m.pendingJump, m.Origin()
+	m.pendingJump = JumpNone
+	if clusterVersion >= version.Cluster4 && m.applied.Configuration == nil && origin != 0 && origin%2 == 0 {
+		return JumpCompactingHistory
+	}
+	return pending
+}
 
 // ComputeJumpTarget returns the revision to which a store at revision jumps when the voters' clock shows clockMicros, in Unix time.
 //

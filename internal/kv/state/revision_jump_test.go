@@ -111,7 +111,7 @@ func TestFirstEntryAfterRestoreAppliesPendingJump(t *testing.T) {
 		{version.Cluster4, JumpKeepingHistory, target, -1},
 		{version.Cluster4, JumpCompactingHistory, target, target},
 		{version.Cluster3, JumpNone, 1, -1},
-		{version.Cluster3, JumpKeepingHistory, 1 + restoreBump, 1 + restoreBump},
+		{version.Cluster3, JumpKeepingHistory, 1 + RestoreBump, 1 + RestoreBump},
 	} {
 		restored := newTestMachine(t)
 		capture := restored.Capture()

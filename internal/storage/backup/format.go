@@ -54,6 +54,7 @@ func Write(destination io.Writer, machine *state.Machine) (err error) {
 	if capture.CompactRevision, err = view.FindReadableHistoryStart(); err != nil {
 		return err
 	}
+	capture.CompactRevision = capture.RevisionGaps.RoundUp(capture.CompactRevision)
 	capture.Revision = max(capture.Revision, capture.CompactRevision)
 
 	digest := sha256.New()

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -21,9 +21,8 @@ import (
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// DefaultBumpRevision exceeds the revisions of 57 days at 200,000 writes/s. It is a
-// constant, because members that restore one backup separately must agree on it.
-const DefaultBumpRevision = 1_000_000_000_000
+// maxBumpedRevision leaves a quarter of the revisions that a JSON client reads exactly to writes and jumps.
+const maxBumpedRevision = 3 << 51
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -33,6 +32,8 @@ type RestoreOptions struct {
 	// BumpRevision is added to the revision, and all earlier history is marked
 	// as compacted, so that clients cannot resume from a lost revision.
 	BumpRevision uint64
+	// Jump follows at the new cluster's first entry. Only the clock exceeds the jumps that followed the backup.
+	Jump state.PendingJump
 	// Peers is the intended cluster, of which this member is Name. The flags of
 	// the member's first start decide the membership, but if Peers has several
 	// members, it refuses to form a cluster alone.
@@ -82,7 +83,10 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 		// Releases before 0.4.0 restore another state, because they do not bump the auth revision.
 		originInput = append(originInput, "auth"...)
 	}
-	origin := xxhash.Sum64(originInput) | 1
+	if options.Jump != state.JumpNone {
+		originInput = append(originInput, byte(options.Jump))
+	}
+	origin := state.MakeOrigin(xxhash.Sum64(originInput), options.Jump)
 	var encodedIdentity []byte
 	if len(options.Peers) > 1 {
 		// The nonce stays 0, so that copies of the directory each draw their own.
@@ -93,7 +97,7 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 		encodedIdentity = formation.AppendIdentity(nil, identity)
 	}
 	err = creation.Finish(encodedIdentity, func(machine *state.Machine, writeValue mvcc.ValueWriter) (err error) {
-		if summary, err = fillMachine(ctx, opened, machine, writeValue, options.BumpRevision, origin); err != nil {
+		if summary, err = fillMachine(ctx, opened, machine, writeValue, options, origin); err != nil {
 			return err
 		}
 		return creation.WriteLineage(formation.AppendLineage(nil, formation.Lineage{Source: summary.configuration}))
@@ -101,17 +105,18 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 	return summary, err
 }
 
-func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machine, writeValue mvcc.ValueWriter, bumpRevision, origin uint64) (Summary, error) {
+func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machine, writeValue mvcc.ValueWriter, options RestoreOptions, origin uint64) (Summary, error) {
 	builder := machine.Store().NewBuilder(writeValue)
 	capture, summary, err := opened.read(ctx, "restoring", builder.Add)
 	if err != nil {
 		return Summary{}, err
 	}
-	if bumpRevision > math.MaxInt64/2 {
-		return Summary{}, fmt.Errorf("--bump-revision is %d, expected at most %d", bumpRevision, math.MaxInt64/2)
+	bump, jump, err := planRevision(options, capture)
+	if err != nil {
+		return Summary{}, err
 	}
-	if bumpRevision > 0 {
-		summary.Revision += int64(bumpRevision)
+	summary.Revision += bump
+	if bump > 0 || jump == state.JumpCompactingHistory {
 		summary.CompactRevision = summary.Revision
 	}
 	if err := builder.Finish(summary.Revision, summary.CompactRevision); err != nil {
@@ -127,9 +132,30 @@ func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machi
 	// No log holds entry 1, so a member that is added later must copy the state.
 	machine.Install(&state.Capture{
 		Position: raft.Position{Index: 1, Term: 1},
-		Metadata: state.Metadata{Leases: leases, Auth: capture.Auth.WithBumpedRevision(bumpRevision), Origin: origin},
+		Metadata: state.Metadata{
+			Leases: leases, Auth: capture.Auth.WithBumpedRevision(uint64(bump)), Origin: origin,
+			PendingJump: jump, RevisionGaps: capture.RevisionGaps.ListAbove(summary.CompactRevision),
+		},
 	})
 	return summary, nil
+}
+
+// planRevision returns what the restore of capture adds to the revision, and the state.Metadata.PendingJump that remains.
+func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, pending state.PendingJump, err error) {
+	maxBump := max(maxBumpedRevision-capture.Revision, 0)
+	switch {
+	case options.BumpRevision > uint64(maxBump):
+		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because JSON clients cannot read revisions from 2^53 on", options.BumpRevision, maxBump)
+	case options.BumpRevision > 0:
+		return int64(options.BumpRevision), state.JumpNone, nil
+	case options.Jump == state.JumpCompactingHistory && capture.Position.Configuration.GetVersion() < version.Cluster4:
+		// The new cluster may stay in version 3. A later revision is near the clock, and a constant would take it past that.
+		return state.RestoreBump, state.JumpNone, nil
+	case options.Jump == state.JumpKeepingHistory && capture.CompactRevision == capture.Revision:
+		// Write raises the revision of a backup without history by one, so a client can have seen a write at it.
+		return 0, state.JumpCompactingHistory, nil
+	}
+	return 0, options.Jump, nil
 }
 
 // listMissingDirectories returns those of directory and its ancestors that do not exist, innermost first.

@@ -4,10 +4,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -45,5 +50,32 @@ func TestDirectoryIsLockedAndIncompleteInEveryPhase(t *testing.T) {
 	requireNoError(t, err)
 	if len(checkedPhases) < 2 {
 		t.Fatalf("the phases are %v, expected the verification and the restore", checkedPhases)
+	}
+}
+
+func TestRestoreKeepsUncompactedRevisionGaps(t *testing.T) {
+	source := newSourceMachine(t, 20)
+	configuration := raft.AppendConfiguration(nil, &raft.Configuration{Version: version.Cluster4})
+	_, err := source.Apply(&raft.Entry{Index: source.Applied().Index + 1, Type: raft.EntryConfiguration, Data: configuration}, 0)
+	requireNoError(t, err)
+	source.Store().SkipRevisions(1e12)
+	requireNoError(t, source.Store().Compact(1e12))
+	source.Store().SkipRevisions(3e13)
+	file := writeSource(t, encodeBackup(t, source))
+	for jump, expected := range map[state.PendingJump]mvcc.RevisionGaps{
+		state.JumpNone: {{Last: 1e12, Next: 3e13}}, state.JumpKeepingHistory: {{Last: 1e12, Next: 3e13}}, state.JumpCompactingHistory: nil,
+	} {
+		restored := restoreAndOpen(t, RestoreOptions{Source: file, Jump: jump}).Capture()
+		if !slices.Equal(restored.RevisionGaps, expected) || restored.PendingJump != jump || restored.Revision != 3e13 {
+			t.Errorf("jump %d: gaps=%v pending jump=%d revision=%d, expected the gaps %v", jump, restored.RevisionGaps, restored.PendingJump, restored.Revision, expected)
+		}
+	}
+}
+
+func TestRestoreRefusesBumpBeyondExactRevisions(t *testing.T) {
+	file := writeSource(t, encodeBackup(t, newSourceMachine(t, 20)))
+	_, err := Restore(t.Context(), RestoreOptions{Source: file, Directory: filepath.Join(t.TempDir(), "data"), BumpRevision: 1 << 53})
+	if err == nil || !strings.Contains(err.Error(), "2^53") {
+		t.Errorf("a bump of 2^53 returned %v, expected a refusal", err)
 	}
 }
