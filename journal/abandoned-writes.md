@@ -38,6 +38,8 @@ The floor lives in one slot of the proxy's first session, so no stored format ch
 The floor rises while the proxy parses the client's RST_STREAM, because the next call's goroutine can run before the canceled one's.
 Without the fence, a healthy cluster let 14 canceled puts overwrite their successors in 3 s (`TestFrequentCancellationsKeepTheOrderAndStarveNoWrite`).
 
+The simulator refuted one rule, in 1 of 2,500 seeds. The proxy dropped a session after `Unimplemented` too, and so moved its fence while the old writes were still valid. Only an eviction moves it now.
+
 A first test passed without the fence. Its later writes ran concurrently and reused the abandoned writes' request slots, which refuses those too.
 
 ## What no member can fix

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
@@ -40,10 +39,7 @@ func (c *call) forwardWriteOrder(ctx context.Context, peerID uint64) context.Con
 // getFence returns the zero value unless the call of ctx has a fence, and the cluster version supports it.
 func (s *backend) getFence(ctx context.Context) (requestid.Fence, error) {
 	text := grpcserver.GetMetadata(ctx).Get(requestid.FenceKey)
-	if text == "" {
-		return requestid.Fence{}, nil
-	}
-	if machine := s.member.Machine(); machine == nil || machine.ClusterVersion() < version.Cluster4 {
+	if text == "" || !s.member.OrdersAbandonedWrites() {
 		return requestid.Fence{}, nil
 	}
 	return requestid.ParseFence(text)

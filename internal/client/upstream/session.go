@@ -83,7 +83,7 @@ func (c *Cluster) releaseID(id requestid.ID, fenceSession requestid.Session, err
 	switch {
 	case errors.Is(err, requestid.ErrUnknownFence):
 		c.sessions.slots.RemoveSession(fenceSession)
-	case errors.Is(err, requestid.ErrUnknownSession) || status.Code(err) == codes.Unimplemented:
+	case errors.Is(err, requestid.ErrUnknownSession):
 		c.sessions.slots.RemoveSession(id.Session)
 	default:
 		return false

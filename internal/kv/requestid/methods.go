@@ -69,7 +69,6 @@ func FormatWriteMethod(etcdMethod string) string {
 
 // Refusals of one copy.
 var (
-	ErrUnsupported = status.Error(codes.Unimplemented, "steadykv: request IDs need cluster version 2")
 	// ErrUnknownSession means that the session was evicted, or that the cluster was restored.
 	ErrUnknownSession = status.Error(codes.FailedPrecondition, "steadykv: unknown session")
 	// ErrSlotReused means that the slot has a later write, or another one with the same sequence number.

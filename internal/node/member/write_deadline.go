@@ -20,6 +20,12 @@ const (
 
 type forwardedDeadlineKey struct{}
 
+// OrdersAbandonedWrites is described in package replica.
+func (m *Member) OrdersAbandonedWrites() bool {
+	n := m.node.Load()
+	return n != nil && n.replica.OrdersAbandonedWrites()
+}
+
 // FormatForwardedDeadline returns deadline on the clock of peer. gRPC sends only a timeout, which a slow link would extend.
 func (m *Member) FormatForwardedDeadline(peer uint64, deadline time.Time) string {
 	n := m.node.Load()

@@ -59,9 +59,10 @@ func (c Caller) hasAbandoned(now time.Duration) bool {
 	}
 }
 
-// hasCallerDeadlines reports whether batches are sent as frameCommandDeadlines.
-func (r *Replica) hasCallerDeadlines() bool {
-	return r.config.Machine.ClusterVersion() >= version.Cluster4
+// OrdersAbandonedWrites reports whether this member knows that cluster version 4 is committed. It
+// need not have applied that entry: any command that it proposes follows it in the log.
+func (r *Replica) OrdersAbandonedWrites() bool {
+	return r.published.hasCommittedVersion4.Load() || r.config.Machine.ClusterVersion() >= version.Cluster4
 }
 
 // getDeadline returns the local time after which expireRequests fails pending.
@@ -91,7 +92,7 @@ func (r *Replica) failAbandonedChange() {
 // convertToLeaderClock returns the zero value if cluster version 3 has no sample, because its leader may not supply one.
 func (r *Replica) convertToLeaderClock(deadline time.Duration) PeerDeadline {
 	converted := r.getClockSample(r.status.Leader).convertDeadline(deadline)
-	if converted == unknownDeadline && !r.hasCallerDeadlines() {
+	if converted == unknownDeadline && !r.OrdersAbandonedWrites() {
 		return PeerDeadline{}
 	}
 	return converted
@@ -99,7 +100,7 @@ func (r *Replica) convertToLeaderClock(deadline time.Duration) PeerDeadline {
 
 // encodeProposal returns the frame of one transmission of pending.
 func (r *Replica) encodeProposal(pending *batch) []byte {
-	commands, hasCallerDeadlines := r.proposals.commands, r.hasCallerDeadlines()
+	commands, hasCallerDeadlines := r.proposals.commands, r.OrdersAbandonedWrites()
 	for _, request := range pending.requests {
 		if hasCallerDeadlines && request.caller.hasAbandoned(r.now) {
 			request.command = state.SkippedCommand

@@ -67,7 +67,7 @@ func (r *Replica) getClockSample(peer uint64) clockSample {
 }
 
 func (r *Replica) recordClockSample(peer, incarnation uint64, sentAt time.Duration) {
-	if peer == r.status.Leader && r.clocks.samples[peer].incarnation != incarnation && r.hasCallerDeadlines() {
+	if peer == r.status.Leader && r.clocks.samples[peer].incarnation != incarnation && r.OrdersAbandonedWrites() {
 		r.resendsAll = true // The leader cannot use the deadlines that were sent so far.
 	}
 	r.clocks.samples[peer] = clockSample{incarnation, sentAt, r.readClock()}

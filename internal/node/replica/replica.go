@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -139,8 +140,9 @@ type Replica struct {
 
 // published has the values that request handlers read without a lock.
 type published struct {
-	term, leader atomic.Uint64
-	decision     atomic.Pointer[publishedDecision]
+	term, leader         atomic.Uint64
+	hasCommittedVersion4 atomic.Bool
+	decision             atomic.Pointer[publishedDecision]
 }
 
 // New returns a Replica that continues from restored.
@@ -258,6 +260,9 @@ func (r *Replica) refreshStatus() {
 	previous := r.status
 	r.status = r.core.Status()
 	r.refreshPeers()
+	if r.status.CommittedConfiguration != previous.CommittedConfiguration {
+		r.published.hasCommittedVersion4.Store(r.status.CommittedConfiguration.GetVersion() >= version.Cluster4)
+	}
 	if r.status.LastLeaderContact != previous.LastLeaderContact {
 		r.serving.leaderContactAt = r.runningTime
 	}

@@ -27,8 +27,8 @@ func TestOnlyABalancerMustConfirmTheHeadersOfAnUnrepeatableCall(t *testing.T) {
 		if isBalancer {
 			ping := testhttp2.ReadFrame[*http2.PingFrame](t, c)
 			select {
-			case <-received:
-				t.Fatal("the handler got its request before the ping was answered")
+			case err := <-received:
+				t.Fatalf("the handler got its request, with err=%v, before the ping was answered", err)
 			case <-time.After(50 * time.Millisecond):
 			}
 			_ = c.WritePing(true, ping.Data)

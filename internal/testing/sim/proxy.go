@@ -100,7 +100,7 @@ func (x *proxy) injectFault() {
 	case p == nil:
 	case choice == 1:
 		x.blockedUntil[p.id-1] = x.now + x.drawDuration(x.parameters.maxFaultLength)
-	case p.hasRequestIDs():
+	default:
 		// Another proxy starts, which may evict a session.
 		open := requestid.OpenRequest{Secret: x.random.Uint64(), SlotCount: 2 * requestid.MinSessionSlots}
 		p.replica.Propose(state.NewOpenSessionCommand(open), func(state.Result, error) {})

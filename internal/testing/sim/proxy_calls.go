@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/apierror"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -107,8 +106,6 @@ func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
 	})
 }
 
-func (p *process) hasRequestIDs() bool { return p.machine.ClusterVersion() >= version.Cluster2 }
-
 func (x *proxy) submitWrite(request *write) {
 	id, isFree := x.slots.Acquire()
 	if !isFree {
@@ -122,7 +119,7 @@ func (x *proxy) submitWrite(request *write) {
 	request.sender = x
 	call := x.newClientCall(hedging.KindWrite, nil, func(verdict hedging.Verdict, err error) {
 		x.slots.Release(x.plantSequenceDefect(id, verdict))
-		isSessionLost := errors.Is(err, requestid.ErrUnknownSession) || errors.Is(err, requestid.ErrUnsupported)
+		isSessionLost := errors.Is(err, requestid.ErrUnknownSession)
 		if isSessionLost {
 			x.slots.RemoveSession(id.Session)
 		}
@@ -163,7 +160,7 @@ func (x *proxy) submitWrite(request *write) {
 
 // addFence returns the command that p proposes for a copy of request.
 func (p *process) addFence(request *identifiedWrite, command state.Command, fence requestid.Fence) state.Command {
-	if p.ordersWrites() {
+	if p.replica.OrdersAbandonedWrites() {
 		command = append(state.AppendFence(nil, fence), command...)
 	} else {
 		request.isUnordered = true
@@ -178,10 +175,6 @@ func (x *proxy) openSession() {
 	// Each copy opens a session, and any of them serves.
 	session := requestid.Session{Secret: open.Secret}
 	x.startClientCall(hedging.KindOpen, func(p *process, reply func(error)) {
-		if !p.hasRequestIDs() {
-			reply(requestid.ErrUnsupported)
-			return
-		}
 		p.replica.Propose(state.NewOpenSessionCommand(open), newCallback(p, func(result state.Result, err error) {
 			session.Index = max(session.Index, result.SessionIndex)
 			reply(err)
@@ -199,10 +192,6 @@ func (x *proxy) openSession() {
 
 // serveCopy checks the answer to every copy, even if its call has ended.
 func (p *process) serveCopy(request *write, command state.Command, reply func(error)) {
-	if !p.hasRequestIDs() {
-		reply(requestid.ErrUnsupported)
-		return
-	}
 	if p.isLocalReadFailure(p.machine.CheckValues(command)) {
 		reply(apierror.ErrRedirect)
 		return

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/node/replica"
 )
 
@@ -42,11 +41,9 @@ type abandonment struct {
 
 func (o *writeOrder) recordClockFault(end time.Duration) { o.clockFaultEnd = max(o.clockFaultEnd, end) }
 
-func (p *process) ordersWrites() bool { return p.machine.ClusterVersion() >= version.Cluster4 }
-
 // newCaller returns the caller of request, a direct write that p is about to propose.
 func (p *process) newCaller(request *write) (caller replica.Caller) {
-	request.abandonedAt, request.isUnordered = p.now+p.getRequestTimeout(), !p.ordersWrites()
+	request.abandonedAt, request.isUnordered = p.now+p.getRequestTimeout(), !p.replica.OrdersAbandonedWrites()
 	if p.workload.order.usesTimeouts {
 		writeCount := len(p.workload.writes)
 		if timeout := callerTimeouts[writeCount%len(callerTimeouts)]; timeout != 0 {
