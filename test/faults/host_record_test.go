@@ -162,6 +162,21 @@ func TestMarkerDirectoryReplacesUnusableHostRecordDirectory(t *testing.T) {
 	giveUpFormerCluster(t, cluster, founder)
 }
 
+// growAfterCopyOfFounder copies the directory of a sole voter that has the key "old", and then adds two voters.
+func growAfterCopyOfFounder(t *testing.T) (*harness.Cluster, *harness.Member) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	founder := cluster.Members[0]
+	putKey(t, cluster, "old", founder)
+	founder.Kill()
+	cluster.CopyData(founder)
+	cluster.StartMembers(founder)
+	for range 2 {
+		joinAsKubeadm(t, cluster, cluster.Members)
+	}
+	return cluster, founder
+}
+
 // requireCopyWaitsForItsPeers reboots founder alone on its copy, twice, and requires that it serves only with the later key.
 func requireCopyWaitsForItsPeers(t *testing.T, cluster *harness.Cluster, founder *harness.Member) {
 	t.Helper()
@@ -182,29 +197,12 @@ func requireCopyWaitsForItsPeers(t *testing.T, cluster *harness.Cluster, founder
 
 // The founder's --initial-cluster lists only itself.
 func TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	founder.Kill()
-	cluster.CopyData(founder)
-	cluster.StartMembers(founder)
-	for range 2 {
-		joinAsKubeadm(t, cluster, cluster.Members)
-	}
+	cluster, founder := growAfterCopyOfFounder(t)
 	requireCopyWaitsForItsPeers(t, cluster, founder)
 }
 
 func TestOperatorAcceptsCopyOfSoleVoterWhosePeersAreLost(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	putKey(t, cluster, "old", founder)
-	founder.Kill()
-	cluster.CopyData(founder)
-	cluster.StartMembers(founder)
-	for range 2 {
-		joinAsKubeadm(t, cluster, cluster.Members)
-	}
+	cluster, founder := growAfterCopyOfFounder(t)
 	cluster.Kill()
 	cluster.RollBackData(founder)
 	cluster.DeleteMarkers(founder)

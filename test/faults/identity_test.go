@@ -95,15 +95,7 @@ func TestAddedMemberStartsWithVariablesOfEtcdctl(t *testing.T) {
 
 func TestDiskOfFormerSoleVoterDoesNotElectItself(t *testing.T) {
 	const expectedText = "was the only voter"
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	founder.Kill()
-	cluster.CopyData(founder)
-	cluster.StartMembers(founder)
-	for range 2 {
-		joinAsKubeadm(t, cluster, cluster.Members)
-	}
+	cluster, founder := growAfterCopyOfFounder(t)
 	restoreCopy := func() {
 		founder.Kill()
 		cluster.RollBackData(founder)

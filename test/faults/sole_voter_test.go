@@ -111,15 +111,7 @@ func TestSoleVoterWithLearnerServesAfterRestartAndReboot(t *testing.T) {
 }
 
 func TestStaleDiskOfFormerSoleVoterCatchesUp(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	founder.Kill()
-	cluster.CopyData(founder)
-	cluster.StartMembers(founder)
-	for range 2 {
-		joinAsKubeadm(t, cluster, cluster.Members)
-	}
+	cluster, founder := growAfterCopyOfFounder(t)
 	putKey(t, cluster, "new", cluster.Members...)
 	waitForVerifiedDisks(cluster, cluster.Members...)
 	founder.Kill()

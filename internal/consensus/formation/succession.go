@@ -43,7 +43,7 @@ type Lineage struct {
 
 // NewSuccession returns the succession of a cluster that forms at now and replaces none.
 func NewSuccession(now time.Time) Succession {
-	return Succession{Epoch: uint64(max(now.UnixMilli(), 1))}
+	return Succession{Epoch: uint64(max(now.UnixMilli(), 1))} //nolint:forbidigo // Clusters share no other clock. Known epochs and generations override it.
 }
 
 // Merge returns the succession that has the information of both s and other, which belong to one cluster.
@@ -119,7 +119,8 @@ func readSuccession(reader *wire.Reader) Succession {
 //	version byte | succession | adoption time in Unix milliseconds varint | reinstatement | length-prefixed source configuration, or length 0
 func AppendLineage(destination []byte, lineage Lineage) []byte {
 	destination = appendSuccession(append(destination, lineageVersion), lineage.Succession)
-	destination = appendSuccession(binary.AppendVarint(destination, lineage.AdoptedAt.UnixMilli()), lineage.Reinstatement)
+	destination = binary.AppendVarint(destination, lineage.AdoptedAt.UnixMilli()) //nolint:forbidigo // It must outlast the process.
+	destination = appendSuccession(destination, lineage.Reinstatement)
 	var source []byte
 	if lineage.Source != nil {
 		source = raft.AppendConfiguration(nil, lineage.Source)
@@ -131,7 +132,7 @@ func AppendLineage(destination []byte, lineage Lineage) []byte {
 func DecodeLineage(data []byte) (Lineage, error) {
 	reader := wire.NewReader(data)
 	reader.Version("lineage", lineageVersion)
-	lineage := Lineage{Succession: readSuccession(reader), AdoptedAt: time.UnixMilli(reader.Varint()), Reinstatement: readSuccession(reader)}
+	lineage := Lineage{Succession: readSuccession(reader), AdoptedAt: time.UnixMilli(reader.Varint()), Reinstatement: readSuccession(reader)} //nolint:forbidigo // See AppendLineage.
 	source := reader.Bytes()
 	err := reader.Finish()
 	if err == nil && len(source) > 0 {
