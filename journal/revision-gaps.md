@@ -1,0 +1,66 @@
+# Revision gaps
+
+## Problem
+
+Clients keep revisions: in watches, in compares and in page tokens. A cluster that loses its latest writes gave their revisions to other writes.
+
+- All volumes return from snapshots (bug 127). That looks like a reboot, so nothing was skipped. A stale compare succeeded, and watches missed 50 of 60 events.
+- Two recoveries from one copy each added the constant 10^10, and two restores of one backup each added 10^12 (bug 104).
+- `accept-unverified-disks` compacted all history and ended every watch, although it usually loses nothing.
+
+The disks cannot say how far the lost history went. Only the wall clock orders two histories that start from equal disks.
+
+## Design
+
+In cluster version 4, the first entry of a leader without a verified majority carries the median of its voters' clocks. Applying it raises
+the revision to the microseconds since 2026, and records the skipped interval. No cluster commits a million revisions a second, so that exceeds
+every revision of a history that jumped earlier. A client that holds a skipped revision must have it from lost history, and gets `compacted`.
+After a real power loss nobody holds one, so nobody relists.
+
+| Question | Choice | Why |
+|---|---|---|
+| A watch from the first skipped revision | Continues | Its client has seen the last kept revision and no more. |
+| The same from a relay | Ends | A relay resumes one revision early, so its client has seen a lost write. The simulator found the exception: after a lost value a relay resumes exactly. Its mark now says which. |
+| A watch that waits for a future revision | Ends if a gap then skips its start | A member that has not applied the gap cannot tell it from a resumed one. |
+| `Compact` inside a gap | Compacts at the gap's end | Rounding down leaves revisions below the request readable, and a compaction at "compact revision + 1" would never advance. Unrounded, the compact revision would be unreadable. |
+| Compacted gaps | Stay listed | A live watch reads compacted history, and must not step through 3 * 10^13 revisions. The 4,097th gap compacts up to the oldest. |
+| Auth revision | Rises to at least the new revision | Adding the gap's length alone does not order jumps from different copies. |
+| Lease IDs, sessions of request IDs | Unchanged | The server draws 63 random bits for a lease, and a session has a random secret. |
+
+## Wrong clocks
+
+Clocks before 2026 are left out of the median, and the lower median of the others counts. One clock in 2100 then changes nothing. If all are
+in 2100, the revision becomes 2.3 * 10^15, and stays ahead of the corrected clock for good. A clock that does not exceed the revision, or is past 2168, needs another rule:
+
+| Rule | Two jumps from one copy | Cost |
+|---|---|---|
+| Ask the operator | | A wrong clock blocks a sole voter's boot. |
+| Add a constant | Collide | |
+| Add a random number | Distinct, but unordered half of the time; a watch from the higher one then waits silently | |
+| Add the whole clock again | Ordered | 3 * 10^13 for each boot of a machine without a clock battery, so 2^53 after about 280 boots |
+| **The next revision that equals the clock modulo 2^36, at least 2^32 ahead** | Ordered, unless a multiple of 19 hours ends between them | At most 7.3 * 10^10 for each jump |
+
+Above 2^52 the period shrinks with the remaining revisions. `TestRevisionStaysExactAfterManyJumps` makes 200,000 of the longest jumps from there, and each still skips a million revisions.
+
+## Restores
+
+Members restore at different times, so they cannot agree on a clock, but the new cluster's first entry can. The restore leaves that request in its state.
+
+- Keeping the constant beside the jump was rejected for backups of version 4. Their revision is near the clock, so 10^12 more is 11 days ahead of it, and a later restore of an older backup would go backwards.
+- Older backups keep the constant, because the new cluster may stay in version 3. The first attempt left all bumps to the first entry, and release 0.4.0 could then not open such a cluster's checkpoint. The request is now the parity of the origin, which that release ignores.
+- A restore still compacts by default. The file can be another cluster's backup, or an export with entries that never committed. Revisions *below* its last one then have another meaning, and no gap covers them.
+- An explicit `--bump-revision N` jumps too. etcd's usual 10^9 is less than the gap of one reboot.
+
+## What no server can fix
+
+In each row, the members have the same disks, messages and clocks in both histories.
+
+| History with two meanings | History in which the behavior is right |
+|---|---|
+| Two starts from one copy whose clocks show the same time | One start |
+| The lost history jumped with a clock ahead of today's | It never jumped |
+| A's copy ends with an entry that never committed. B and C gave its revision to another write, and return from older copies. | A and B committed that entry, a client holds its revision, and B returns from an older copy |
+| The first lost write is the revision at which clientv3 resumes a watch that has had no response | A client that has seen the last kept revision resumes after it |
+| Memory and markers return with the disks, as from snapshots of running VMs | A pause |
+
+A compare of a key's `version`, or an inequality, names no lost revision and can still succeed.
