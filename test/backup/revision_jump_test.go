@@ -55,3 +55,31 @@ func TestRestoreIntoClusterVersion3BumpsRevision(t *testing.T) {
 		}
 	}
 }
+
+func TestReturnToReplacedClusterExceedsRevisionsOfRestoredOne(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	path, restored, former := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
+	keptRevision := putKey(t, cluster.NewClient(), "kept")
+	cluster.Kill()
+	restoreAsCluster(t, path, restored)
+	cluster.StartMembers(restored)
+	lostRevision := putKey(t, cluster.NewClient(restored), "lost")
+	requireRefusedStart(t, cluster, replacedText, former...)
+	restored.Kill()
+	for _, member := range former {
+		deleteConflictFile(t, member)
+	}
+	// Their disks are verified.
+	cluster.StartMembers(former...)
+	client := cluster.NewClient(former...)
+	if revision := putKey(t, client, "new"); revision <= lostRevision {
+		t.Fatalf("the former cluster continues at revision %d, expected above %d", revision, lostRevision)
+	}
+	if response := <-client.Watch(harness.NewContext(t), "new", clientv3.WithRev(lostRevision+1)); !errors.Is(response.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a watch of the restored cluster got %v and error %v", response.Events, response.Err())
+	}
+	if response := <-client.Watch(harness.NewContext(t), "kept", clientv3.WithRev(keptRevision)); len(response.Events) != 1 {
+		t.Errorf("a watch of the former cluster got %v and error %v", response.Events, response.Err())
+	}
+}

@@ -35,6 +35,9 @@ type Config struct {
 	Random     *rand.Rand
 	// StartTime is the wall-clock time at which the caller's time was 0. It is optional, and no timer uses it.
 	StartTime time.Time
+	// GetReinstatementMicros, unless nil, returns the Unix time at which an operator returned to this
+	// cluster from one that had replaced it, or 0. The revision must then jump past those of that cluster.
+	GetReinstatementMicros func() uint64
 	// Logger may be nil.
 	Logger *slog.Logger
 

@@ -51,7 +51,8 @@ func (c *Core) findVotersClock() uint64 {
 // recordRevisionJump returns the configuration of a new leader's first entry: next, which may be nil, or one with a new RevisionJump.
 func (c *Core) recordRevisionJump(next *Configuration) *Configuration {
 	latest := c.members.getLatest()
-	mayLackWrites := c.election.isRecovery || !c.hasVerifiedVotes()
+	isReinstated := c.config.GetReinstatementMicros != nil && c.config.GetReinstatementMicros() > latest.RevisionJump.ClockMicros
+	mayLackWrites := c.election.isRecovery || !c.hasVerifiedVotes() || isReinstated
 	if cmp.Or(next, latest).GetVersion() < version.Cluster4 || !mayLackWrites && latest != c.config.InitialConfiguration {
 		return next
 	}
@@ -59,8 +60,8 @@ func (c *Core) recordRevisionJump(next *Configuration) *Configuration {
 	next.RevisionJump = RevisionJump{ClockMicros: c.findVotersClock()}
 	if mayLackWrites {
 		next.RevisionJump.Index = c.leader.firstIndex
-		c.config.Logger.Warn("elected without a majority of verified disks; skipping revisions in case they are old copies",
-			"index", c.leader.firstIndex, "voters_clock", time.UnixMicro(int64(next.RevisionJump.ClockMicros)).UTC())
+		c.config.Logger.Warn("skipping revisions, in case clients have seen writes that these disks lack",
+			"has_verified_majority", c.hasVerifiedVotes(), "index", c.leader.firstIndex, "voters_clock", time.UnixMicro(int64(next.RevisionJump.ClockMicros)).UTC())
 	}
 	return next
 }

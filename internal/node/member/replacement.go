@@ -50,6 +50,14 @@ func (m *Member) IsRestored() bool {
 	return n != nil && (n.identity.StateDigest != 0 || m.GetSuccession().IsReinstated)
 }
 
+// getReinstatementMicros implements raft.Config.GetReinstatementMicros.
+func (m *Member) getReinstatementMicros() uint64 {
+	if succession := m.GetSuccession(); succession.IsReinstated {
+		return succession.Epoch * uint64(time.Millisecond/time.Microsecond)
+	}
+	return 0
+}
+
 // loadLineage fails if an earlier process has recorded a conflict.
 func (m *Member) loadLineage(store *storage.Storage) error {
 	reason, err := store.ReadConflict()
