@@ -50,8 +50,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still loading its data or waiting for the initial members."
           runbook: docs/operations.md#no-leader
+      - alert: SteadykvDisksNeedAcceptance
+        expr: max by (job) (steadykv_needs_command{command="steadykv member accept-unverified-disks"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few members have a verified disk for a quorum. Start the others, or run: steadykv member accept-unverified-disks"
+          runbook: docs/operations.md#power-loss
       - alert: SteadykvNeedsOperator
-        expr: steadykv_needs_operator == 1
+        expr: steadykv_needs_operator == 1 unless on (job, instance) steadykv_needs_command == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -61,6 +61,15 @@ func (f *clientFlags) register(command *cobra.Command) {
 	flags.DurationVar(&f.timeout, "command-timeout", 2*time.Second, "timeout of each request")
 }
 
+// registerCredentials reads the variables after the flags, so that the help shows no password.
+func (f *clientFlags) registerCredentials(command *cobra.Command) {
+	command.Flags().StringVar(&f.user, "user", "", "NAME:PASSWORD of a user with the root role, if auth is enabled (ETCDCTL_USER)")
+	command.Flags().StringVar(&f.password, "password", "", "password, if --user has only a name (ETCDCTL_PASSWORD)")
+	command.PreRun = func(*cobra.Command, []string) {
+		f.user, f.password = cmp.Or(f.user, os.Getenv("ETCDCTL_USER")), cmp.Or(f.password, os.Getenv("ETCDCTL_PASSWORD"))
+	}
+}
+
 func (f *clientFlags) newHTTPClient() (*http.Client, error) {
 	clientTLS := &tls.Config{InsecureSkipVerify: f.skipsTLSVerification}
 	if f.caFile != "" {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -40,14 +39,11 @@ It asks the voters outside --endpoints at their advertised client URLs.
 A recovery skips revisions and compacts the history, so every watch ends as compacted.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			flags.user = cmp.Or(flags.user, os.Getenv("ETCDCTL_USER"))
-			flags.password = cmp.Or(flags.password, os.Getenv("ETCDCTL_PASSWORD"))
 			return acceptDisks(command.Context(), &flags, command.OutOrStdout())
 		},
 	}
 	flags.register(accept)
-	accept.Flags().StringVar(&flags.user, "user", "", "NAME:PASSWORD of a user with the root role, if auth is enabled (ETCDCTL_USER)")
-	accept.Flags().StringVar(&flags.password, "password", "", "password, if --user has only a name (ETCDCTL_PASSWORD)")
+	flags.registerCredentials(accept)
 	accept.Flags().DurationVar(&flags.leaderTimeout, "leader-timeout", 15*time.Second, "how long to wait for a leader")
 	accept.Flags().StringSliceVar(&flags.ignoredMembers, "ignore-members", nil, "names of members outside --endpoints that count as stopped, which gives up the writes that only they have")
 	command := &cobra.Command{
@@ -56,7 +52,7 @@ A recovery skips revisions and compacts the history, so every watch ends as comp
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(accept)
+	command.AddCommand(accept, newDiskCopiesCommand())
 	return command
 }
 

@@ -135,6 +135,9 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 	}
 	fmt.Fprintf(output, "cluster %x  version %d  term %d  revision %d  leader %s\nlast leader change: %s\n",
 		view.ClusterID, view.ClusterVersion, view.Term, view.Revision, escapeText(leader), escapeText(reason))
+	if view.DiskCopies != "" {
+		fmt.Fprintf(output, "disk copies: %s\n", escapeText(view.DiskCopies))
+	}
 	for _, alarm := range view.Alarms {
 		fmt.Fprintf(output, "alarm: %s\n", escapeText(alarm))
 	}

@@ -53,6 +53,7 @@ func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 		serving.WriteJSON(writer, http.StatusOK, s.member.Status())
 	})
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
+	mux.HandleFunc("POST "+DiskCopiesPath, s.handleDiskCopies)
 	if options.FaultyDisk != nil {
 		mux.HandleFunc("PUT "+FaultsPath, func(writer http.ResponseWriter, request *http.Request) {
 			s.handleFaults(writer, request, options.FaultyDisk)
@@ -74,17 +75,29 @@ func (s *Server) handleFaults(writer http.ResponseWriter, request *http.Request,
 	serving.WriteJSON(writer, http.StatusOK, faults)
 }
 
-func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request *http.Request) {
+func writeStatusError(writer http.ResponseWriter, err error) {
+	http.Error(writer, status.Convert(err).Message(), runtime.HTTPStatusFromCode(status.Code(err)))
+}
+
+// admitOperator reports whether request may run an operator's command. Otherwise it has written the error.
+func (s *Server) admitOperator(writer http.ResponseWriter, request *http.Request) bool {
 	if s.member.Machine() == nil {
 		http.Error(writer, "the member is still "+s.member.Status().Phase, http.StatusServiceUnavailable)
-		return
+		return false
 	}
 	ctx := grpcserver.WithMetadata(request.Context(), grpcserver.NewMetadata(
 		rpctypes.TokenFieldNameSwagger, request.Header.Get("Authorization"),
 		gateway.CommonNameKey, serving.GetHTTPConnection(request).GetCommonName(),
 	))
-	if err := s.authorizeRoot(ctx, request); err != nil {
-		http.Error(writer, status.Convert(err).Message(), runtime.HTTPStatusFromCode(status.Code(err)))
+	err := s.authorizeRoot(ctx, request)
+	if err != nil {
+		writeStatusError(writer, err)
+	}
+	return err == nil
+}
+
+func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request *http.Request) {
+	if !s.admitOperator(writer, request) {
 		return
 	}
 	query := request.URL.Query()

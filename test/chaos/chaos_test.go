@@ -42,10 +42,16 @@ const (
 )
 
 func TestRandomFaults(t *testing.T) {
-	for name, shape := range map[string]struct{ voterCount, proxyCount int }{"3": {3, 0}, "5": {5, 0}, "proxies": {5, 2}} {
+	for name, shape := range map[string]struct {
+		voterCount, proxyCount int
+		toleratesOneCopy       bool
+	}{"3": {3, 0, false}, "5": {5, 0, false}, "proxies": {5, 2, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRun(t, shape.voterCount, shape.proxyCount)
+			if shape.toleratesOneCopy {
+				r.declareOneCopy()
+			}
 			for deadline := time.Now().Add(*durationFlag); ; {
 				r.runWindow()
 				if time.Now().After(deadline) {
@@ -87,6 +93,8 @@ type run struct {
 	load       *workload.Workload
 	random     *rand.Rand
 	voterCount int
+	// maxCopyCount is the number of disks that may be old and look intact.
+	maxCopyCount int
 	// targets has the members that belong to the cluster or are being added.
 	targets     []*target
 	replacement *replacement
@@ -94,7 +102,7 @@ type run struct {
 
 	windowCount int
 	// damageable members may lose their data in this window. They are a minority,
-	// and only the first may return with an old disk that looks intact.
+	// and only the first maxCopyCount may return with an old disk that looks intact.
 	damageable []*target
 	// keepsData spares every disk in this window, so that data ages through checkpoints and cleaning.
 	keepsData bool
@@ -119,7 +127,7 @@ type target struct {
 }
 
 func newRun(t *testing.T, voterCount, proxyCount int) *run {
-	r := &run{t: t, voterCount: voterCount, random: rand.New(rand.NewPCG(*seedFlag, uint64(voterCount+proxyCount))), totals: map[string]int{}}
+	r := &run{t: t, voterCount: voterCount, maxCopyCount: voterCount / 2, random: rand.New(rand.NewPCG(*seedFlag, uint64(voterCount+proxyCount))), totals: map[string]int{}}
 	r.cluster = harness.StartCluster(t, harness.NewFaultOptions(voterCount))
 	for _, member := range r.cluster.Members {
 		r.targets = append(r.targets, &target{Member: member, id: r.cluster.GetMemberID(member)})
@@ -131,6 +139,11 @@ func newRun(t *testing.T, voterCount, proxyCount int) *run {
 	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount, Proxies: r.proxies})
 	r.load.Fill(100, 32<<10)
 	return r
+}
+
+func (r *run) declareOneCopy() {
+	r.cluster.SetDiskCopies("1")
+	r.maxCopyCount = 1
 }
 
 func (r *run) listMembers() []*harness.Member {
@@ -287,18 +300,21 @@ func (r *run) waitForDrainsToEnd() {
 	}
 }
 
-// acceptDisksIfRequired acts as the operator after reboots that leave only a bare
-// majority with data. In every other case the cluster must recover by itself.
+// acceptDisksIfRequired acts as the operator after reboots that leave fewer disks with data than
+// a majority and maxCopyCount, or that interrupt a change of the voters. In every other case the cluster must recover by itself.
 func (r *run) acceptDisksIfRequired() {
 	uncountedCount, requestCount, requiredRequestCount := 0, 0, 1
 	for _, current := range r.targets {
 		status := r.cluster.ReadStatus(current.Member)
 		if current.mayBeOld && status.DiskStatus != "stale" && status.DiskStatus != "verified" {
-			if !current.mayBeForeign || status.DiskStatus == "" {
+			if status.DiskStatus == "" {
 				return
 			}
-			// A foreign copy does not complete the quorum. The command is safe if a majority runs without it.
-			uncountedCount, requiredRequestCount = uncountedCount+1, r.voterCount/2+1
+			// A foreign copy does not complete the quorum. The command is safe if a majority runs without the copies.
+			if current.mayBeForeign {
+				uncountedCount++
+			}
+			requiredRequestCount = r.voterCount/2 + 1
 			continue
 		}
 		if current.wasDamaged && status.DiskStatus == "stale" {
@@ -308,13 +324,23 @@ func (r *run) acceptDisksIfRequired() {
 			requestCount++
 		}
 	}
-	if requestCount >= requiredRequestCount && uncountedCount >= r.voterCount/2 {
+	lacksDisks := r.voterCount-uncountedCount < r.voterCount/2+1+r.maxCopyCount
+	// With one copy, four or six voters need no announcement.
+	mayBeResizing := r.replacement != nil && r.maxCopyCount > 1 && requestCount >= r.voterCount-1 && !r.isAnyMemberLoading()
+	if requestCount >= requiredRequestCount && lacksDisks || mayBeResizing {
 		r.waitForStartingMembers()
 		r.recordStep("accept-unverified-disks")
 		for _, current := range r.targets {
 			r.sendRequest(current, http.MethodPost, api.AcceptUnverifiedDisksPath, nil)
 		}
 	}
+}
+
+func (r *run) isAnyMemberLoading() bool {
+	return slices.ContainsFunc(r.targets, func(current *target) bool {
+		phase := r.cluster.ReadStatus(current.Member).Phase
+		return !current.isStopped && (phase == "" || phase == "loading")
+	})
 }
 
 // waitForStartingMembers waits as the command's program does, because such a member may have the longest log.

@@ -228,11 +228,11 @@ func (r *run) damageDisk(current *target) {
 	}
 	r.stop(current)
 	switch files := harness.ListDataFiles(current.Member); {
-	case choice == 1 && current == r.damageable[0] && current.hasCopy:
+	case choice == 1 && slices.Contains(r.damageable[:r.maxCopyCount], current) && current.hasCopy:
 		r.recordStep("rollback", current.Name)
 		r.cluster.RollBackData(current.Member)
 		current.mayBeOld, current.mayBeForeign = true, current.isCopyOutdated
-	case choice == 2 && current == r.damageable[0] && !wasDamaged:
+	case choice == 2 && slices.Contains(r.damageable[:r.maxCopyCount], current) && !wasDamaged:
 		// Damage to the last write looks like a torn tail, so the disk may be old.
 		maps.DeleteFunc(files, func(_ string, size int64) bool { return size == 0 })
 		for _, path := range slices.Sorted(maps.Keys(files)) {

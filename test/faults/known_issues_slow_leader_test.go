@@ -17,6 +17,7 @@ func TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) 
 	t.Parallel()
 	knownbug.AllowFailure(t, 671, "no put succeeded")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	cluster.SetDiskCopies("1")
 	leader := cluster.WaitForLeader()
 	others := cluster.ListOthers(leader)
 	client, rebooted := cluster.NewClient(others[3]), others[1:3]

@@ -110,18 +110,25 @@ func runRecoveryCases(t *testing.T, needsOperator bool, cases []recoveryCase) {
 func TestClusterRecoversByItself(t *testing.T) {
 	runRecoveryCases(t, false, []recoveryCase{
 		{"rolling unclean reboot", []int{2, 3, 5}, rebootEachUncleanly},
-		{"power loss", []int{1, 2, 3, 5}, losePower},
+		{"power loss", []int{1, 2, 3, 5}, losePowerAndStartAll},
+		{"power loss with one disk copy", []int{1, 2, 3, 5}, withDiskCopies("1", losePower)},
+		{"unclean reboot in a bare majority with no disk copies", []int{3, 5}, withDiskCopies("0", crashOneOfBareMajority)},
+		{"bare majority after all rebooted with no disk copies", []int{3, 5}, withDiskCopies("0", rebootAllAndStartBareMajority)},
 		{"volumes return from other hosts", []int{1, 2, 3, 5}, moveVolumesAndReturn},
 		{"clean reboots in a bare majority", []int{3, 5}, rebootEachOfBareMajority},
 		{"overlapping clean reboots in a bare majority", []int{5}, rebootAllButOneOfBareMajority},
 		{"clean process restart in a bare majority", []int{3}, restartOneOfBareMajority},
-		{"wipe while there is no leader", []int{2, 3}, wipeOneWithoutLeader},
+		{"wipe while there is no leader", []int{3}, wipeOneWithoutLeader},
 	})
 }
 
 func TestStatusNamesCommandThatRecoversCluster(t *testing.T) {
 	runRecoveryCases(t, true, []recoveryCase{
 		{"unclean reboot in a bare majority", []int{3, 5}, crashOneOfBareMajority},
+		{"unclean reboot in a bare majority with one disk copy", []int{5}, withDiskCopies("1", crashOneOfBareMajority)},
+		{"power loss beside a dead machine", []int{5}, losePower},
+		{"wipe of one of two voters", []int{2}, wipeOneWithoutLeader},
+		{"wipe of one of two voters beside its leader", []int{2}, wipeFollower},
 		{"bare majority after all stopped and rebooted", []int{3, 5}, rebootAllAndStartBareMajority},
 		{"the others fail during a clean reboot", []int{3, 5}, killMinorityDuringReboot},
 		{"bare majority without the token's holder", []int{3}, killTokenHolder},
@@ -150,6 +157,13 @@ func losePower(t *testing.T, cluster *harness.Cluster) []*harness.Member {
 	running := cluster.Members[max(0, len(minority)-1):]
 	startAfterReboot(t, cluster, running...)
 	return running
+}
+
+func losePowerAndStartAll(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+	killMinority(t, cluster)
+	cluster.Kill()
+	startAfterReboot(t, cluster, cluster.Members...)
+	return cluster.Members
 }
 
 // moveVolumesAndReturn leaves every member with an intact disk that is ahead of its marker.
@@ -201,6 +215,15 @@ func wipeOneWithoutLeader(t *testing.T, cluster *harness.Cluster) []*harness.Mem
 	cluster.Kill()
 	harness.RequireNoError(t, cluster.Members[0].Wipe())
 	startWithoutWaiting(t, cluster.Members...)
+	return cluster.Members
+}
+
+func wipeFollower(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+	putKey(t, cluster, "second", cluster.Members...)
+	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
+	follower.Kill()
+	harness.RequireNoError(t, follower.Wipe())
+	startWithoutWaiting(t, follower)
 	return cluster.Members
 }
 

@@ -5,6 +5,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/storage"
@@ -65,6 +67,11 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	if err := errors.Join(clientErr, peerErr); err != nil {
 		return err
 	}
+	copyLimit, err := raft.ParseCopyLimit(settings.InitialDiskCopies)
+	if err != nil {
+		return fmt.Errorf("--initial-disk-copies: %w", err)
+	}
+	r.memberConfig.InitialCopyLimit = copyLimit
 	r.apiOptions.ClientTLS = clientTLS.Server
 	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, r.memberConfig.GetPeerAuthorities = peerTLS.Server, peerTLS.Client, peerTLS.GetAuthorities
 	if settings.DropUnsyncedWrites {

@@ -33,8 +33,10 @@ type Config struct {
 	AdvertisePeerURLs    []url.URL
 
 	// InitialCluster is in the order of first appearance and includes Name.
-	InitialCluster       []Peer
-	InitialClusterToken  string
+	InitialCluster      []Peer
+	InitialClusterToken string
+	// InitialDiskCopies is the text of a raft.CopyLimit.
+	InitialDiskCopies    string
 	JoinsExistingCluster bool
 	// HasOutdatedInitialCluster is set if --initial-cluster lacks this member's name or advertised peer URLs.
 	HasOutdatedInitialCluster bool

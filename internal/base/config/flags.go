@@ -52,6 +52,7 @@ func (p *parser) defineMemberFlags() {
 	f.StringVar(&p.initialCluster, "initial-cluster", "", "NAME=PEER_URL of every member, comma-separated (default: this member alone).")
 	f.StringVar(&p.initialClusterState, "initial-cluster-state", "new", "new, or existing to join a running cluster after `member add`.")
 	f.StringVar(&p.InitialClusterToken, "initial-cluster-token", "etcd-cluster", "Distinguishes clusters that have the same peer URLs.")
+	f.StringVar(&p.InitialDiskCopies, "initial-disk-copies", "any", "How many members' disks may come from copies in a new or restored cluster: any, or a count. 'steadykv member disk-copies' explains and changes it.")
 	f.UintVar(&p.heartbeatMillis, "heartbeat-interval", 0, "Milliseconds between the leader's heartbeats; above 100 it only raises the timeouts (default: automatic).")
 	f.UintVar(&p.electionMillis, "election-timeout", 0, "Milliseconds without a heartbeat before an election (default: automatic).")
 	f.Int64Var(&p.QuotaBytes, "quota-backend-bytes", 0, "Stored bytes at which writes fail with NOSPACE besides the limits that follow from memory and disk size. A negative value removes those too.")

@@ -176,6 +176,9 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 	for _, answer := range answers {
 		clusterVersion = min(clusterVersion, answer.MaxVersion)
 	}
+	if err := checkCopyLimit(own, answers, clusterVersion); err != nil {
+		return own, err
+	}
 	// Founders that agree on the ID then agree on the version.
 	hashed = append(hashed, byte(clusterVersion))
 	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
@@ -185,7 +188,8 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 		for i, nonce := range nonces {
 			configuration.Members[i].Generation = nonce
 		}
-		configuration.Version, own.Position.Configuration = clusterVersion, configuration
+		configuration.Version, configuration.CopyLimit = clusterVersion, own.InitialCopyLimit
+		own.Position.Configuration = configuration
 	}
 	return own, nil
 }

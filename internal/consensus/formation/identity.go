@@ -49,6 +49,8 @@ type Identity struct {
 	SuccessionAge time.Duration
 	// ServingDuration is the time for which the member has served without an outage.
 	ServingDuration time.Duration
+	// InitialCopyLimit is the --initial-disk-copies of the process.
+	InitialCopyLimit raft.CopyLimit
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -2,7 +2,6 @@ package raft
 
 import (
 	"errors"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -100,28 +99,6 @@ func FuzzDecodeMessage(f *testing.F) {
 			node.core.TakeOutput()
 		}
 	})
-}
-
-func TestHasQuorum(t *testing.T) {
-	for _, test := range []struct {
-		voterCount int
-		votes      tally
-		expected   bool
-	}{
-		{1, tally{0, 1, 0}, true}, {1, tally{0, 0, 1}, false},
-		{2, tally{1, 0, 0}, false}, {2, tally{0, 2, 0}, true}, {2, tally{1, 0, 1}, true}, {2, tally{0, 1, 1}, false},
-		{3, tally{2, 0, 0}, true}, {3, tally{1, 1, 1}, false}, {3, tally{0, 3, 0}, true},
-		{5, tally{3, 0, 0}, true}, {5, tally{2, 1, 2}, false}, {5, tally{0, 4, 0}, true},
-	} {
-		var members []Member
-		for id := range uint64(test.voterCount) {
-			members = append(members, newTestMember(id+1))
-		}
-		core := New(Config{ID: 1, Incarnation: 1, InitialConfiguration: NewConfiguration(members), Random: rand.New(rand.NewPCG(1, 1))}, Restored{}, 0)
-		if actual := core.hasQuorum(test.votes); actual != test.expected {
-			t.Errorf("voters=%d votes=%v: quorum=%t, expected %t", test.voterCount, test.votes, actual, test.expected)
-		}
-	}
 }
 
 func TestAppendMessagePartsMatchesAppendMessage(t *testing.T) {

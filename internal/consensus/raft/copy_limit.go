@@ -36,10 +36,11 @@ func (l CopyLimit) String() string {
 	if l == AnyCopies {
 		return anyCopiesText
 	}
-	return strconv.Itoa(l.getCount())
+	return strconv.Itoa(l.GetCount())
 }
 
-func (l CopyLimit) getCount() int {
+// GetCount returns the number of disks. For AnyCopies it is the highest number of members.
+func (l CopyLimit) GetCount() int {
 	if l == AnyCopies {
 		return maxMembers
 	}

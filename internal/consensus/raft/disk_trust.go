@@ -53,6 +53,11 @@ func (r diskReport) getCountedStatus(namedGeneration uint64) DiskStatus {
 	return status
 }
 
+// hasSyncedVerification reports whether the disk is verified, and stays so if its process crashes.
+func (r diskReport) hasSyncedVerification() bool {
+	return r.diskStatus == DiskVerified && !r.flags.has(FlagUnsyncedStatus)
+}
+
 // isNamedBy reports whether member, which may be nil, records the promotion of this process and disk.
 func (r diskReport) isNamedBy(member *Member) bool {
 	return member != nil && r.incarnation != 0 && member.Incarnation == r.incarnation && member.Generation == r.getNewestGeneration()
@@ -74,6 +79,8 @@ type diskTrust struct {
 
 	// generationWriteID is the write with the latest generation that this process drew, or 0.
 	generationWriteID uint64
+	// verificationWriteID is the write with the status that a promotion verified, or 0.
+	verificationWriteID uint64
 	// isAccepted is set while the operator makes the disk count as verified, whatever it is.
 	isAccepted bool
 	// isUnverifiedAccepted is set while the operator makes it count as verified if it is merely unverified.
@@ -111,6 +118,7 @@ func (t *diskTrust) getReport() diskReport {
 	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.needsGeneration()
 	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
 	flags |= FlagUnverifiedAccepted.selectIf(t.isUnverifiedAccepted && !t.isAccepted && t.status == DiskUnverified)
+	flags |= FlagUnsyncedStatus.selectIf(t.verificationWriteID > t.disk.syncedWriteID)
 	return diskReport{t.incarnation, t.status, flags, t.generations}
 }
 
@@ -157,6 +165,7 @@ func (t *diskTrust) markVerified() {
 	if t.status != DiskVerified {
 		t.status, t.offeredToken, t.heldTokens = DiskVerified, Token{}, nil
 		t.disk.markHardStateChanged()
+		t.verificationWriteID = t.disk.hardStateWriteID
 	}
 }
 

@@ -111,7 +111,7 @@ func (c *Core) handleElectionTimeout() {
 
 func (c *Core) startPoll(isHandoff bool) {
 	// After the operator's command, logs are compared, so only current answers count.
-	if c.election.pollID++; !c.election.isPolling || c.election.isHandoff || c.clock < c.acceptance.deadline {
+	if c.election.pollID++; !c.election.isPolling || c.election.isHandoff || c.isAcceptanceActive() {
 		c.election.firstPollID = c.election.pollID
 	}
 	if c.election.previousPollTime, c.election.pollTime = c.election.pollTime, c.clock; !c.election.isPolling {
@@ -137,7 +137,7 @@ func (c *Core) sendVoteRequests() {
 	request := Message{
 		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
 		Extension: Extension{RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: election.accessDigest, ImportedEntry: c.importedEntry},
-		Flags:     FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2) | FlagCannotCampaign.selectIf(!c.canCampaign()),
+		Flags:     FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2 && c.isAcceptanceActive()) | FlagCannotCampaign.selectIf(!c.canCampaign()),
 	}
 	for _, peer := range c.peers {
 		request.To = peer.id
@@ -153,7 +153,7 @@ func (c *Core) sendVoteRequests() {
 }
 
 // isAcceptableCandidate applies the election restriction. A stale log says
-// nothing, and a stale member's vote matters only to hasTwoVoterQuorum.
+// nothing, and a stale member votes only as one of two voters, after the operator's command.
 func (c *Core) isAcceptableCandidate(request *Message) bool {
 	end := LogEnd{request.Index, request.LogTerm}
 	if end.Compare(c.importedEntry) < 0 {

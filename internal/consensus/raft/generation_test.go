@@ -11,6 +11,7 @@ func (c *testCluster) promoteReplacement(leader *testNode) (old, replacement *te
 	old = c.getOtherNodes(leader)[0]
 	replacement = c.replaceMachine(old)
 	c.start(replacement)
+	c.acceptStaleSecondVoter(leader)
 	c.waitUntilPromoted(replacement)
 	return old, replacement
 }
@@ -106,6 +107,7 @@ func TestPromotionNamesOnlySyncedGeneration(t *testing.T) {
 
 func TestCopyFromBeforeRebootIsForeign(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
+	c.setCopyLimit(NewCopyLimit(1))
 	follower := c.getOtherNodes(leader)[0]
 	backup := follower.disk.clone()
 	c.cutPower(follower)
@@ -122,7 +124,9 @@ func TestCopyFromBeforeRebootIsForeign(t *testing.T) {
 func TestBothReplacedMachinesOfTwoVotersElectNoLeader(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	first, replacement := c.promoteReplacement(leader)
-	c.crash(first, leader)
+	c.crash(first)
+	c.waitUntilAcceptanceEnds()
+	c.crash(leader)
 	second, _ := c.promoteReplacement(replacement)
 	c.crash(c.nodes...)
 	c.assignAddress(first)

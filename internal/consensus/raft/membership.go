@@ -14,6 +14,8 @@ type membership struct {
 	id uint64
 	// configurations holds the committed configuration and then each later one in the log.
 	configurations []indexedConfiguration
+	// maxCopyCount is the highest CopyLimit of configurations, so a limit rises when it is appended, and falls when it is committed.
+	maxCopyCount int
 	// The remaining fields describe the latest configuration.
 	voterCount      int
 	isVoter         bool
@@ -38,7 +40,7 @@ func (m *membership) reset(index uint64, configuration *Configuration) {
 
 func (m *membership) append(index uint64, configuration *Configuration) {
 	m.configurations = append(m.configurations, indexedConfiguration{index, configuration})
-	m.describeLatest()
+	m.updateDerivedFields()
 }
 
 // truncateAfter drops the configurations after index, which are uncommitted.
@@ -46,7 +48,7 @@ func (m *membership) truncateAfter(index uint64) {
 	for m.getLatestIndex() > index {
 		m.configurations = m.configurations[:len(m.configurations)-1]
 	}
-	m.describeLatest()
+	m.updateDerivedFields()
 }
 
 // commitNext commits the first uncommitted configuration if it is at or before
@@ -54,57 +56,60 @@ func (m *membership) truncateAfter(index uint64) {
 func (m *membership) commitNext(index uint64) (previous *Configuration) {
 	if m.countUncommitted() > 0 && m.configurations[1].index <= index {
 		previous, m.configurations = m.getCommitted(), m.configurations[1:]
+		m.updateDerivedFields()
 	}
 	return previous
 }
 
-func (m *membership) describeLatest() {
+func (m *membership) updateDerivedFields() {
 	latest := m.getLatest()
 	m.voterCount, m.isVoter, m.namedGeneration = latest.CountVoters(), latest.IsVoter(m.id), latest.getGeneration(m.id)
+	m.maxCopyCount = 0
+	for _, record := range m.configurations {
+		m.maxCopyCount = max(m.maxCopyCount, record.configuration.GetCopyLimit().GetCount())
+	}
 }
 
-// hasQuorum is the only quorum rule. Elections, commits, confirmation rounds
-// and check-quorum all use it. A quorum is a majority of verified disks, or one
-// more than a majority with unverified ones, so that it still holds a majority
-// of complete disks if one of them is old.
+// hasQuorum is the only quorum rule. Elections, commits, confirmation rounds and check-quorum all use it.
+// isAccepted says that the operator's command is in effect. The invariants are:
+//
+//   - Stale and foreign disks count for nothing.
+//   - A quorum shares more than maxCopyCount members with each majority, also of a configuration with one voter
+//     more or less, unless it has a majority of verified disks or every voter.
+//   - Every voter together has each committed entry that any of their disks still has. They also share
+//     more than a minority with each majority of an adjacent configuration, if their number is odd.
+//     An even number does not, so it is a quorum only while no adjacent configuration can be in effect.
 func (m *membership) hasQuorum(votes tally, isAccepted bool) bool {
-	majority := m.voterCount/2 + 1
+	majority, diskCount := m.voterCount/2+1, votes[DiskVerified]+votes[DiskUnverified]
 	switch {
-	case votes[DiskVerified] >= majority:
+	case votes[DiskVerified] >= majority, diskCount >= majority+m.maxCopyCount:
 		return true
-	case m.voterCount == 2:
-		return m.hasTwoVoterQuorum(votes, isAccepted)
+	case diskCount == m.voterCount:
+		return isAccepted || !hasResizeGuard(m.voterCount) || !m.mayBeResized()
 	default:
-		return votes[DiskVerified]+votes[DiskUnverified] >= min(m.voterCount, majority+1)
+		// No majority of two voters exists without the stale one, so the operator's command stands in for its disk.
+		return isAccepted && m.voterCount == 2 && votes[DiskVerified] == 1 && votes[DiskStale] == 1
 	}
 }
 
-// hasTwoVoterQuorum is the exception for two voters, where no quorum exists
-// without a given member. Each of the two takes part in every election and
-// commit, so one complete disk suffices. That holds only while no configuration
-// with a different quorum can be in effect elsewhere, which isAccepted asserts.
-func (m *membership) hasTwoVoterQuorum(votes tally, isAccepted bool) bool {
-	hasStaleVoter := votes[DiskStale] > 0
-	if votes[DiskVerified]+votes[DiskUnverified]+votes[DiskStale] < 2 || (hasStaleVoter && votes[DiskVerified] == 0) {
-		return false
-	}
-	if isAccepted {
-		return true
-	}
+// hasResizeGuard reports whether a change away from voterCount voters is announced by Configuration.IsResizing.
+func hasResizeGuard(voterCount int) bool { return voterCount%2 == 0 }
+
+// mayBeResized reports whether a configuration with other voters than the latest one can be in effect elsewhere.
+// It ignores a smaller predecessor, all of whose voters are among the latest ones.
+func (m *membership) mayBeResized() bool {
 	for _, record := range slices.Backward(m.configurations) {
 		switch voterCount := record.configuration.CountVoters(); {
-		case voterCount > 2 || record.configuration.IsResizing:
+		case voterCount > m.voterCount || record.configuration.IsResizing:
+			return true
+		case voterCount < m.voterCount:
 			return false
-		case voterCount == 1:
-			return !hasStaleVoter || record.configuration.IsVoter(m.id)
 		}
 	}
-	return true
+	return false
 }
 
 // hasAcceptableQuorum reports whether votes are a quorum once the operator has accepted the unverified disks.
-// To override the guards of two voters for a stale disk could lose a write, although no disk is a copy.
 func (m *membership) hasAcceptableQuorum(votes tally) bool {
-	votes[DiskVerified], votes[DiskUnverified] = votes[DiskVerified]+votes[DiskUnverified], 0
-	return m.hasQuorum(votes, votes[DiskStale] == 0)
+	return votes[DiskVerified]+votes[DiskUnverified] > m.voterCount/2
 }

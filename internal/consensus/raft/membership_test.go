@@ -62,12 +62,13 @@ func TestClusterGrowsToFiveAndShrinksByRemovingLeaders(t *testing.T) {
 }
 
 func TestAddedVoterCountsOnlyOnceItHasData(t *testing.T) {
-	for _, voterCount := range []int{1, 2, 3} {
+	for _, voterCount := range []int{1, 2, 3, 4} {
 		c, leader := newRunningCluster(t, voterCount, 1, Config{})
 		added := c.addMember(false)
 		if c.commitCommand(); voterCount > 1 {
 			c.wipe(leader)
 			c.start(leader)
+			c.acceptStaleSecondVoter(c.getOtherNodes(leader)[0])
 			c.waitUntilPromoted(leader)
 		}
 		c.expectChange(ChangePromote, Member{ID: added.id}, ErrMemberNotLearner)
@@ -77,8 +78,8 @@ func TestAddedVoterCountsOnlyOnceItHasData(t *testing.T) {
 		for previous.Configuration.IsVoter(added.id) {
 			previous = c.getPosition(previous.Index - 1)
 		}
-		if previous.Configuration.getGeneration(added.id) == 0 || previous.Configuration.IsResizing != (voterCount == 2) {
-			c.failf("the voter change follows %+v, expected a promotion, and an announcement only by two voters", previous.Configuration)
+		if previous.Configuration.getGeneration(added.id) == 0 || previous.Configuration.IsResizing != (voterCount%2 == 0) {
+			c.failf("the voter change follows %+v, expected a promotion, and an announcement only by an even number of voters", previous.Configuration)
 		}
 	}
 }

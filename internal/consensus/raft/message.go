@@ -77,7 +77,8 @@ const (
 	FlagHasLeader
 	// FlagHandoff marks a request for a vote or pre-vote that the leader asked for.
 	FlagHandoff
-	// FlagTwoVoters marks a request for a vote or pre-vote in a cluster of two voters.
+	// FlagTwoVoters marks a request for a vote or pre-vote in a cluster of two voters, after the operator's command.
+	// Release 0.4.0 sets it without that command too.
 	FlagTwoVoters
 	// FlagProbe marks an append that needs an immediate response.
 	FlagProbe
@@ -102,6 +103,8 @@ const (
 	FlagUnverifiedAccepted MessageFlags = 1 << 16
 	// FlagHasFreeBuffer says that WindowBytes exceeds three quarters of the sender's MaxUnsyncedBytes.
 	FlagHasFreeBuffer MessageFlags = 1 << 17
+	// FlagUnsyncedStatus says that the sender's disk is verified, but that a crash would restore its earlier status.
+	FlagUnsyncedStatus MessageFlags = 1 << 18
 
 	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted
 )

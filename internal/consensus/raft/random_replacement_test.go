@@ -8,7 +8,7 @@ const maxReplacedNodes = 3
 
 // injectReplacement replaces the machine of node by an empty one. The old one may keep running.
 func (r *faultRun) injectReplacement(node *testNode) {
-	if len(r.replacedNodes) == maxReplacedNodes || !r.toleratesReplacedMachines() || node == r.oldNode ||
+	if len(r.replacedNodes) == maxReplacedNodes || !r.toleratesReplacedMachines() || r.oldNodes[node] ||
 		r.isRecoverable && (r.change != nil || !r.isIntact()) {
 		return
 	}
@@ -30,7 +30,7 @@ func (r *faultRun) injectReplacedMachineFault(sender *testNode) {
 	case 2:
 		r.destroyReplacedMachines()
 	case 3, 4:
-		if r.getNode(replaced.id) != r.oldNode {
+		if !r.oldNodes[r.getNode(replaced.id)] {
 			r.assignAddress(replaced)
 		}
 	default:

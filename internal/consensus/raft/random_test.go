@@ -3,6 +3,7 @@ package raft
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ var (
 
 // faultRun injects random faults into a cluster. A recoverable run damages one
 // disk at a time and must become live again. Any other run damages disks without
-// limit and checks safety only. Both have at most one undetected old disk.
+// limit and checks safety only. Both have at most as many undetected old disks as canRestoreCopy allows.
 type faultRun struct {
 	*testCluster
 	isRecoverable bool
@@ -25,9 +26,9 @@ type faultRun struct {
 	maxDelay      time.Duration
 	blockedLinks  map[[2]uint64]bool
 	backups       map[uint64]testDisk
-	// oldNode has a rolled-back disk and no marker, until it is promoted or found stale.
-	oldNode *testNode
-	change  *Change
+	// oldNodes has the nodes with a rolled-back disk, until they are promoted or found stale.
+	oldNodes map[*testNode]bool
+	change   *Change
 	// weights gives each seed its own mix of actions.
 	weights []int
 }
@@ -56,7 +57,7 @@ func runRandomFaults(t *testing.T, seed uint64) *testCluster {
 	template := Config{MaxLogBytes: 1000 * scale, MaxUnsyncedBytes: 1500 * scale, MaxInflightBytes: 400 * scale, MaxAppendBytes: 150 * scale}
 	r := &faultRun{
 		testCluster:  newTestCluster(t, []int{1, 2, 3, 3, 3, 5, 5}[seed%7], seed, template),
-		blockedLinks: map[[2]uint64]bool{}, backups: map[uint64]testDisk{},
+		blockedLinks: map[[2]uint64]bool{}, backups: map[uint64]testDisk{}, oldNodes: map[*testNode]bool{},
 	}
 	r.name = fmt.Sprintf("go test ./internal/consensus/raft -run TestRandomFaults -seeds 1 -first-seed %d", seed)
 	defer func() {
@@ -158,6 +159,8 @@ func (r *faultRun) listActions() []func(*testNode) {
 		r.injectReplacedMachineFault,
 		r.injectReplacedMachineFault,
 		r.drawChange,
+		r.drawCopyLimit,
+		r.injectSeveralCopies,
 		r.repair,
 	}
 }
@@ -200,7 +203,7 @@ func (r *faultRun) isIntact() bool {
 	for _, member := range configuration.Members {
 		node := r.getNode(member.ID)
 		isComplete := node.disk.sequence != 0 && node.disk.sequence >= node.marker && node.disk.hardState.DiskStatus != DiskStale
-		if !isComplete || member.IsJoining || len(r.replacedNodes) > 0 || node == r.oldNode || node.core == nil || node.core.trust.status == DiskStale ||
+		if !isComplete || member.IsJoining || len(r.replacedNodes) > 0 || r.oldNodes[node] || node.core == nil || node.core.trust.status == DiskStale ||
 			node.core.members.voterCount != configuration.CountVoters() || r.mayBeForeign(node) {
 			return false
 		}
@@ -214,17 +217,12 @@ func (r *faultRun) damageDisk(node *testNode) {
 	if r.isRecoverable && (r.change != nil || !r.isIntact() || configuration.CountVoters() == 1) {
 		return
 	}
-	backup, hasBackup := r.backups[node.id]
 	r.crash(node)
 	if r.random.IntN(2) == 0 {
 		node.marker = 0
 	}
-	// A disk from a time with one voter would elect itself, which no protocol can prevent.
-	if hasBackup && backup.sequence > 0 && (r.oldNode == nil || r.oldNode == node) && !r.wasEverSoleVoter(node) {
-		node.disk, r.oldNode = backup.clone(), node
-		if node.marker != 0 {
-			node.marker = node.disk.sequence + 1000
-		}
+	if r.canRestoreCopy(node) {
+		r.restoreCopy(node)
 	} else {
 		node.disk, node.initialConfiguration = testDisk{}, configuration
 	}
@@ -245,7 +243,7 @@ func (r *faultRun) wasEverSoleVoter(node *testNode) bool {
 }
 
 func (r *faultRun) drawChange(node *testNode) {
-	if r.change != nil || (r.isRecoverable && !r.isIntact()) {
+	if r.change != nil || len(r.oldNodes) > 1 || (r.isRecoverable && !r.isIntact()) {
 		return
 	}
 	configuration := r.getCommittedConfiguration()
@@ -287,9 +285,9 @@ func (r *faultRun) stepWorkload() {
 		r.stepImport(node, source)
 	}
 	r.step()
-	if node := r.oldNode; node != nil && node.core != nil && node.core.log.disk.isHardStateSynced() && node.core.trust.status != DiskUnverified {
-		r.oldNode = nil
-	}
+	maps.DeleteFunc(r.oldNodes, func(node *testNode, _ bool) bool {
+		return node.core != nil && node.core.log.disk.isHardStateSynced() && node.core.trust.status != DiskUnverified
+	})
 }
 
 // checkRecovery heals everything. Every member must then be promoted and apply

@@ -77,9 +77,11 @@ func (c *Core) handleConfigurationCommit(previous *Configuration) {
 				c.notifyIfRemoved(peer.id)
 			}
 		}
-		if committed.CountVoters() == 2 && (previous.CountVoters() != 2 || previous.IsResizing) && !committed.IsResizing {
+		voterCount := committed.CountVoters()
+		endsResizing := hasResizeGuard(voterCount) && (previous.CountVoters() != voterCount || previous.IsResizing) && !committed.IsResizing
+		if endsResizing || committed.GetCopyLimit().GetCount() < previous.GetCopyLimit().GetCount() {
 			// Storage records the commit index only along with a write, and
-			// hasTwoVoterQuorum must know of this commit after a restart.
+			// hasQuorum must know of this commit after a restart.
 			c.appendEntry(EntryNoop, nil)
 		}
 	} else if committed.IsRemoved(c.config.ID) {
@@ -154,6 +156,10 @@ func (c *Core) appendChange(change Change) error {
 		}
 		return err
 	}
+	if learner := c.findPeer(change.Member.ID); change.Type == ChangePromote && !learner.hasSyncedVerification() {
+		// A second voter that restarted as stale would leave no quorum.
+		return ErrBusy
+	}
 	if change.Type == ChangeAdd {
 		// A voter without data would raise the quorum and be part of none.
 		added := next.FindMember(change.Member.ID)
@@ -161,7 +167,7 @@ func (c *Core) appendChange(change Change) error {
 		c.appendConfiguration(next)
 		return nil
 	}
-	if c.members.voterCount == 2 && !current.IsResizing {
+	if hasResizeGuard(c.members.voterCount) && !current.IsResizing {
 		c.leader.resizeDeadline = c.clock + c.getTimeout(resizeTimeouts)
 		c.appendResizing(true)
 		return ErrBusy

@@ -27,7 +27,7 @@ const (
 	RecoveryNone RecoveryAction = iota
 	// RecoveryStartMembers means that no majority answers with a working disk.
 	RecoveryStartMembers
-	// RecoveryAcceptUnverified means that a bare majority includes unverified disks.
+	// RecoveryAcceptUnverified means that a majority answers, but is no quorum because of its unverified disks.
 	// AcceptUnverifiedDisks loses nothing, unless one of them is an old copy.
 	RecoveryAcceptUnverified
 	// RecoveryAcceptOld means that a majority has data, but only with stale or foreign
@@ -49,7 +49,8 @@ func (a RecoveryAction) String() string {
 // NeedsOperator reports whether a majority answers, and still is no quorum.
 func (a RecoveryAction) NeedsOperator() bool { return a > RecoveryStartMembers }
 
-func (a RecoveryAction) isAcceptance() bool {
+// IsAcceptance reports whether AcceptUnverifiedDisks would give the voters a quorum.
+func (a RecoveryAction) IsAcceptance() bool {
 	return a == RecoveryAcceptUnverified || a == RecoveryAcceptOld
 }
 
@@ -144,7 +145,7 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 
 // detectUnverifiedCommit is findRecoveryAction for a leader. A member whose disk
 // hangs still answers heartbeats, so it keeps a leader in office that can commit
-// only with a bare majority that includes unverified disks.
+// only with a majority that includes unverified disks.
 func (c *Core) detectUnverifiedCommit() {
 	nextIndex := max(c.log.commitIndex+1, c.leader.firstIndex)
 	ownStatus := c.getOwnQuorumStatus()
@@ -185,7 +186,7 @@ func (c *Core) AcceptUnverifiedDisks() { c.AcceptDisksForLog(LogEnd{}) }
 // AcceptDisksForLog is AcceptUnverifiedDisks by an operator who knows of a running voter
 // whose log ends at minLog. The accepted disks elect no shorter one.
 func (c *Core) AcceptDisksForLog(minLog LogEnd) {
-	if action := c.getRecoveryAction(); action.isAcceptance() {
+	if action := c.getRecoveryAction(); action.IsAcceptance() {
 		required := requiredLog{c.findRequiredLog(minLog), c.clock}
 		c.acceptance = acceptance{}
 		c.acceptOwnDisk(action, required)
@@ -254,7 +255,8 @@ func (c *Core) tickAcceptance() {
 func (c *Core) endBlockingAcceptance() {
 	required := c.election.requiredLog.end
 	if c.recoveryAction == RecoveryNone && c.log.getEnd().Compare(required) < 0 && !slices.ContainsFunc(c.peers, func(p *peer) bool {
-		canLead := p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy|FlagImporting)
+		// A stale or foreign disk without the command may have the log, and can never win with it.
+		canLead := p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy|FlagImporting) && !p.cannotCampaign
 		return p.preVote.flags.has(FlagHasLeader) || canLead && p.logReport.writeEnd.Compare(required) >= 0
 	}) {
 		c.endAcceptance()

@@ -104,7 +104,7 @@ func (c *Core) hasRequiredLog(end LogEnd) bool {
 
 // findBlockingMember returns the ID of a running voter that has the longest log and cannot lead at present, or 0.
 func (c *Core) findBlockingMember() uint64 {
-	if !c.recoveryAction.isAcceptance() {
+	if !c.recoveryAction.IsAcceptance() {
 		return 0
 	}
 	longest := c.findLongestLog(func(logReport) bool { return true })

@@ -19,6 +19,9 @@ func TestRestartedFollowerIsPromotedWithoutLeaderChange(t *testing.T) {
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
 			for _, voterCount := range []int{2, 3, 5} {
+				if voterCount == 2 && test.expectedStatus == DiskStale {
+					continue // TestEmptyDiskOfTwoVotersNeedsOperator has this case.
+				}
 				c, leader := newRunningCluster(t, voterCount, 1, Config{})
 				term, follower := leader.core.term, c.getOtherNodes(leader)[0]
 				test.stop(c, follower)
@@ -164,13 +167,26 @@ func TestDelayedMessagesOfOldIncarnationAreHarmless(t *testing.T) {
 }
 
 func TestFullPowerLossRecoversByItself(t *testing.T) {
-	for voterCount, startedCount := range map[int]int{1: 1, 2: 2, 3: 3, 5: 4} {
+	one, zero := NewCopyLimit(1), NewCopyLimit(0)
+	for _, test := range []struct {
+		limit                    CopyLimit
+		voterCount, startedCount int
+	}{
+		{AnyCopies, 1, 1}, {AnyCopies, 2, 2}, {AnyCopies, 3, 3}, {AnyCopies, 4, 4}, {AnyCopies, 5, 5},
+		{one, 1, 1}, {one, 2, 2}, {one, 3, 3}, {one, 5, 4}, {NewCopyLimit(2), 7, 6},
+		{zero, 2, 2}, {zero, 3, 2}, {zero, 5, 3},
+	} {
 		for seed := range uint64(10) {
-			c, _ := newRunningCluster(t, voterCount, seed, Config{})
+			c, _ := newRunningCluster(t, test.voterCount, seed, Config{})
+			c.setCopyLimit(test.limit)
 			c.runWithLoad(20*time.Millisecond, 0)
 			c.cutPower(c.nodes...)
-			c.start(c.nodes[:startedCount]...)
-			c.waitUntilPromoted(c.nodes[:startedCount]...)
+			c.start(c.nodes[1:test.startedCount]...)
+			if seed == 0 {
+				c.expectNoLeader()
+			}
+			c.start(c.nodes[0])
+			c.waitUntilPromoted(c.nodes[:test.startedCount]...)
 			c.commitCommand()
 		}
 	}
@@ -274,6 +290,7 @@ func TestTwoVotersSurviveEitherWipeButNotBoth(t *testing.T) {
 		leader := c.getLeader()
 		c.wipe(leader)
 		c.start(leader)
+		c.acceptStaleSecondVoter(c.getOtherNodes(leader)[0])
 		c.waitUntilPromoted(c.nodes...)
 	}
 	for _, node := range c.nodes {

@@ -124,12 +124,18 @@ func TestUncommittedRecoveryDoesNotHideEarlierWrite(t *testing.T) {
 
 // Two members get no entries, and one of the three others is not accepted yet.
 func TestStatusStopsNoMemberWhoseEntriesReachMajority(t *testing.T) {
+	for _, limit := range []CopyLimit{NewCopyLimit(1), AnyCopies} {
+		t.Run(limit.String(), func(t *testing.T) { runRecoveryBesideTwoStalledMembers(t, limit) })
+	}
+}
+
+func runRecoveryBesideTwoStalledMembers(t *testing.T, limit CopyLimit) {
 	c, _ := newRunningCluster(t, 5, 1, Config{})
+	c.setCopyLimit(limit)
 	c.cutPower(c.nodes...)
 	healthy, stalled := c.nodes[:3], c.nodes[3:]
-	c.block(func(m *Message) bool {
-		return m.Type == MessageAcceptDisk || m.Type == MessageAppend && (m.To > 3 || m.From > 3)
-	})
+	isStalled := func(m *Message) bool { return m.Type == MessageAppend && (m.To > 3 || m.From > 3) }
+	c.block(func(m *Message) bool { return m.Type == MessageAcceptDisk || isStalled(m) })
 	c.start(c.nodes...)
 	for range 300 {
 		c.runFor(50 * time.Millisecond)
@@ -142,6 +148,10 @@ func TestStatusStopsNoMemberWhoseEntriesReachMajority(t *testing.T) {
 			}
 		}
 	}
+	if limit == AnyCopies {
+		// No other leader could commit, so the first one stays, and must pass the command on.
+		c.block(isStalled)
+	}
 	c.runUntil("the healthy members are promoted", 10*time.Second, func() bool {
 		for _, node := range healthy {
 			node.core.AcceptUnverifiedDisks()
@@ -153,6 +163,7 @@ func TestStatusStopsNoMemberWhoseEntriesReachMajority(t *testing.T) {
 func TestAcceptanceEndsIfQuorumWithoutLongestLogDoesNotNeedIt(t *testing.T) {
 	for _, isHung := range []bool{false, true} {
 		c, longest := newRunningCluster(t, 5, 1, Config{})
+		c.setCopyLimit(NewCopyLimit(1))
 		others := c.getOtherNodes(longest)
 		c.isolate(longest)
 		c.runWithLoad(20*time.Millisecond, 0)
@@ -170,6 +181,30 @@ func TestAcceptanceEndsIfQuorumWithoutLongestLogDoesNotNeedIt(t *testing.T) {
 		c.runUntil("four of five members elect a leader", 3*time.Second, func() bool { return c.getLeader() != nil })
 		c.commitCommand()
 	}
+}
+
+// The member with the required log answers every poll, but cannot campaign.
+func TestStaleLongestLogDoesNotProlongAcceptance(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	c.setCopyLimit(NewCopyLimit(1))
+	stale := c.getOtherNodes(leader)[0]
+	leader.isDiskHung = true
+	c.block(func(m *Message) bool { return len(m.Entries) > 0 && m.To != stale.id })
+	if err := c.propose(leader, 0); err != nil {
+		t.Fatal(err)
+	}
+	c.runFor(20 * time.Millisecond)
+	c.cutPower(c.nodes...)
+	c.packets, stale.disk.hardState.DiskStatus = nil, DiskStale
+	c.heal()
+	majority := c.getOtherNodes(leader, stale)
+	c.start(majority...)
+	c.expectNoLeader()
+	c.expectRecovery(RecoveryAcceptUnverified, majority[0])
+	c.start(leader, stale)
+	majority[0].core.AcceptDisksForLog(stale.core.log.getEnd())
+	c.runUntil("four of five members elect a leader", 3*time.Second, func() bool { return c.getLeader() != nil })
+	c.waitUntilPromoted(c.nodes...)
 }
 
 func TestCommandAcceptsNoFurtherDiskAfterItsRecovery(t *testing.T) {

@@ -147,6 +147,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		return nil
 	}
 	identity := *recorded
+	identity.InitialCopyLimit = m.config.InitialCopyLimit
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
 	lineage := m.guard.lineage.Load()

@@ -13,6 +13,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // Config has the settings of one member. A zero duration or size selects the default.
@@ -53,6 +54,8 @@ type Config struct {
 	// MaxLearners is that of replica.Config.
 	MaxLearners int
 
+	// InitialCopyLimit applies to a cluster that this member forms, also from a restored directory.
+	InitialCopyLimit raft.CopyLimit
 	// MaxClusterVersion holds the cluster version down.
 	MaxClusterVersion version.Cluster
 

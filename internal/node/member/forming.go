@@ -72,7 +72,7 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 	if err := formation.CheckRestored(recorded, identity); err != nil {
 		return nil, err
 	}
-	identity.MaxVersion = m.getMaxVersion()
+	identity.MaxVersion, identity.InitialCopyLimit = m.getMaxVersion(), m.config.InitialCopyLimit
 	// A restored directory is for a new cluster, whichever way its member joined the old one.
 	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
 	if joinsOnly && len(peers) == 1 {

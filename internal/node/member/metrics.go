@@ -96,6 +96,10 @@ func listMetrics() []metric {
 		newGauge("steadykv_commits_blocked", "1 while full or hung disks leave no majority that can store a write.", func(s *sample) float64 { return convertBool(checkCommits(s.replica.Members) != nil) }),
 		newGauge("steadykv_alarms", "Active NOSPACE and CORRUPT alarms.", func(s *sample) float64 { return float64(len(s.node.machine.Alarms())) }),
 		newGauge("steadykv_needs_operator", "1 if a majority answers, but is no quorum without a command that status names.", func(s *sample) float64 { return convertBool(s.replica.Raft.Recovery.NeedsOperator()) }),
+		{
+			prometheus.NewDesc("steadykv_needs_command", "1 while the command in the label would restore the quorum.", nil, prometheus.Labels{"command": acceptCommand}),
+			prometheus.GaugeValue, func(s *sample) float64 { return convertBool(s.replica.Raft.Recovery.IsAcceptance()) },
+		},
 		newGauge("steadykv_unsynced_bytes", "Log entries that await the local disk.", func(s *sample) float64 { return float64(s.replica.Raft.UnsyncedBytes) }),
 		newGauge("steadykv_sync_pending_seconds", "Age of the log write in flight.", func(s *sample) float64 { return s.node.storage.GetActivity().InFlightAge.Seconds() }),
 		newGauge("steadykv_retained_bytes", "Keys and history that count against the quota.", func(s *sample) float64 { return float64(s.store.GetQuotaUsage().RetainedBytes) }),

@@ -11,7 +11,11 @@ import (
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
-const stopPollInterval = time.Millisecond
+const (
+	stopPollInterval = time.Millisecond
+	// acceptCommand runs AcceptUnverifiedDisks.
+	acceptCommand = "steadykv member accept-unverified-disks"
+)
 
 // stopConsensus lets a member that has not failed leave a token with a peer, if it needs one.
 func (n *node) stopConsensus() {
@@ -60,10 +64,10 @@ func describeRecovery(status raft.Status) (descriptions []string) {
 		return append(descriptions, "no quorum: too few members answer with a working disk; start or repair the others, or, "+restoreAdvice)
 	case raft.RecoveryAcceptUnverified:
 		return append(descriptions, "no quorum: too few members can verify their disks after a reboot; start more members, "+
-			"or run `steadykv member accept-unverified-disks`, which can lose writes only if a disk was restored from a copy")
+			"or run `"+acceptCommand+"`, which can lose writes only if a disk was restored from a copy")
 	case raft.RecoveryAcceptOld:
-		return append(descriptions, "no quorum: too many disks are older copies or have been replaced; start any other members, "+
-			"or run `steadykv member accept-unverified-disks`, which loses the writes that no running voter has")
+		return append(descriptions, "no quorum: too many disks are older copies, are empty or have been replaced; start any other members, "+
+			"or run `"+acceptCommand+"`, which loses the writes that no running voter has")
 	case raft.RecoveryRestore:
 		return append(descriptions, "no quorum: too few running members have data; start the members that have, or, "+restoreAdvice)
 	case raft.RecoveryStopMember:

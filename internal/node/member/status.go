@@ -25,6 +25,8 @@ type Status struct {
 	ModeReason string `json:"mode_reason,omitempty"`
 	// ClusterVersion is the one that this member has applied.
 	ClusterVersion version.Cluster `json:"cluster_version"`
+	// DiskCopies is the committed raft.CopyLimit. It is empty in release 0.4.0.
+	DiskCopies string `json:"disk_copies,omitempty"`
 
 	Term               uint64 `json:"term"`
 	Leader             uint64 `json:"leader"`
@@ -109,6 +111,7 @@ func (m *Member) Status() Status {
 	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
 	status.CommitIndex, status.DurableIndex = max(core.CommitIndex, status.AppliedIndex), core.DurableIndex
 	status.UnsyncedBytes, status.ClusterVersion = core.UnsyncedBytes, n.machine.ClusterVersion()
+	status.DiskCopies = core.CommittedConfiguration.GetCopyLimit().String()
 	disk := n.storage.Stats()
 	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
 	quota := n.quota.takeSample()

@@ -56,6 +56,8 @@ func listFaults() []fault {
 		{"one value damaged on all", (*host).injectValueLoss},
 		{"wiped disk", (*host).injectWipe},
 		{"rolled-back disk", (*host).injectRollback},
+		{"rolled-back disks of several", (*host).injectSeveralRollbacks},
+		{"copy limit change", (*host).injectCopyLimitChange},
 		{"clean reboot", (*host).injectCleanReboot},
 		{"moved volume", (*host).injectVolumeMove},
 		{"moved volumes of all", func(h *host) bool { return h.injectOnEach(1, (*host).injectVolumeMove) }},
@@ -297,7 +299,7 @@ func (h *host) injectFullDisk() bool {
 }
 
 // canLoseData reports whether the restart rules promise to survive the loss of h's
-// data: a majority keeps its own, and at most one member is unaware of its loss.
+// data: a majority keeps its own, and no more members than the copy limit are unaware of their loss.
 func (h *host) canLoseData(mayBeUndetected bool) bool {
 	if h.faults.values.isPresent() {
 		return false
@@ -306,7 +308,8 @@ func (h *host) canLoseData(mayBeUndetected bool) bool {
 	if count := h.countOpenChanges(); count > 0 && (isOtherDamaged || h.oracle.configuration.CountVoters()-count < 3) {
 		return false
 	}
-	if mayBeUndetected && slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && (other.damage.isUndetected || other.damage.isCorrupt) }) {
+	unawareOthers := slices.DeleteFunc(slices.Clone(h.hosts), func(other *host) bool { return other == h || !other.damage.isUndetected && !other.damage.isCorrupt })
+	if mayBeUndetected && len(unawareOthers) >= h.getToleratedCopyCount() {
 		return false
 	}
 	return !slices.ContainsFunc(h.oracle.listPossibleConfigurations(), func(configuration *raft.Configuration) bool {

@@ -94,6 +94,9 @@ func (s *simulation) foundCluster() {
 	}
 	configuration := raft.NewConfiguration(members)
 	configuration.Version = version.MinCluster
+	if limit := s.parameters.initialCopyLimit; limit != nil {
+		configuration.Version, configuration.CopyLimit = version.MaxCluster, *limit
+	}
 	s.oracle.initialize(s, configuration)
 	for _, h := range s.hosts {
 		if err := h.startProcess(configuration); err != nil {

@@ -107,7 +107,7 @@ func (s *simulation) stopBlockingMembers(isFaulty map[uint64]bool) {
 	}
 }
 
-// isBlockedByStaleLogBesideCopy reports whether the healthy voters are a bare majority with an unverified disk, and only an
+// isBlockedByStaleLogBesideCopy reports whether the healthy voters are a majority but no quorum, and only an
 // undetected old copy keeps stopBlockingMembers from stopping a faulty member with an old disk and a longer log.
 func (s *simulation) isBlockedByStaleLogBesideCopy(isFaulty map[uint64]bool) bool {
 	countHealthyVoters := func(maxStatus raft.DiskStatus) int {
@@ -116,8 +116,8 @@ func (s *simulation) isBlockedByStaleLogBesideCopy(isFaulty map[uint64]bool) boo
 			return !isFaulty[id] && p != nil && p.status.DiskStatus <= maxStatus
 		})
 	}
-	majority := s.oracle.configuration.CountVoters()/2 + 1
-	return countHealthyVoters(raft.DiskVerified) < majority && countHealthyVoters(raft.DiskUnverified) == majority &&
+	majority, diskCount := s.oracle.configuration.CountVoters()/2+1, countHealthyVoters(raft.DiskUnverified)
+	return countHealthyVoters(raft.DiskVerified) < majority && diskCount >= majority && diskCount < countRequiredDisks(s.oracle.configuration) &&
 		slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isUndetected }) &&
 		slices.ContainsFunc(s.hosts, func(h *host) bool {
 			return isFaulty[h.id] && h.findBlockingMember(isFaulty) == h.id && h.process.status.Recovery == raft.RecoveryAcceptOld && s.now >= h.pausedUntil

@@ -39,6 +39,8 @@ type parameters struct {
 	triggerProbability float64
 	// holdProbability is the chance that a process holds the cluster version at version.MinCluster, so that it rises during the faults or never.
 	holdProbability float64
+	// initialCopyLimit, unless nil, founds the cluster at version.MaxCluster with that limit.
+	initialCopyLimit *raft.CopyLimit
 	// sharesClientInterface gives the client links the faults of the peer links.
 	sharesClientInterface bool
 }

@@ -120,7 +120,8 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		switch action := p.status.Recovery; {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
 			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
-			if isRefused = true; s.faults.isStopped && !s.faults.changesMembership {
+			isRefused = true
+			if s.faults.isStopped && !s.faults.changesMembership || s.isHealed() && len(s.oracle.listPossibleConfigurations()) == 1 {
 				p.acceptDisksBesideCopy()
 			}
 		case action == raft.RecoveryAcceptUnverified:
@@ -180,7 +181,7 @@ func (s *simulation) hasQuorumWithoutStaleDisks(configuration *raft.Configuratio
 		})
 	}
 	majority := configuration.CountVoters()/2 + 1
-	return countDisks(raft.DiskVerified) >= majority || countDisks(raft.DiskUnverified) > majority
+	return countDisks(raft.DiskVerified) >= majority || countDisks(raft.DiskUnverified) >= countRequiredDisks(configuration)
 }
 
 // isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a

@@ -62,7 +62,7 @@ func TestHistoryThatNoMemberHasIsCompacted(t *testing.T) {
 			if !h.injectWipe() {
 				s.fail("scenario", "member %d cannot be wiped", h.id)
 			}
-			s.waitUntil("the wiped member is promoted", func() bool { return !h.damage.isLost })
+			s.waitUntilRepaired(h)
 		}
 	})
 	if counters["lost history compacted"] == 0 {

@@ -76,6 +76,7 @@ func Run(seed uint64, options Options) Result {
 			s.configureProxies()
 		}
 		s.workload.order.usesTimeouts = true
+		s.selectCopyLimit(seed)
 		s.foundCluster()
 		s.startWorkload()
 		s.startFaults()

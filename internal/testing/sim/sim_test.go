@@ -93,7 +93,7 @@ func listRequiredCounters() []string {
 		"renewal acknowledged", "renewal of an ended lease", "lease expired",
 		"elected after election_timeout", "elected after handoff", "elected after quorum_lost", "synced entries overwritten",
 		"start with a disk that is verified", "start with a disk that is unverified", "start with a disk that is stale",
-		"start with a token", "token verified a disk", "replaced disk became stale", "operator accepted old disks",
+		"start with a token", "token verified a disk", "replaced disk became stale", "two disks rolled back", "copy limit changed", "operator accepted old disks",
 		"restarted member promoted", "damaged disk repaired", "quarantine", "exit after a disk error", "operator accepted disks",
 		"crash within a step", "crash during recovery", "datagram duplicated or reordered", "membership changed", "removed member stopped",
 		"import finished", "import resumed after a restart", "import during a backfill", "transfer interrupted", "backfill finished",

@@ -9,10 +9,11 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-// Of five voters, one is cut off and two have rebooted, so every quorum includes the leader until they are promoted.
+// Of five voters, one is cut off and two have rebooted, so with a limit of one copy every quorum includes the leader until they are promoted.
 func TestSlowLeaderBesideUnverifiedDisksIsReplaced(t *testing.T) {
 	configure := func(p *parameters) {
 		p.raft.MaxLogBytes, p.raft.MaxUnsyncedBytes, p.raft.MaxInflightBytes, p.maxValueBytes = 8<<20, 8<<20, 2048, 1500
+		p.initialCopyLimit = new(raft.NewCopyLimit(1))
 	}
 	for seed := range uint64(5) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -59,7 +60,7 @@ func TestStuckLeaderBesideMinimumBuffersStepsDown(t *testing.T) {
 func TestLeaderWhoseBacklogDelaysPromotionsStepsDown(t *testing.T) {
 	configure := func(p *parameters) {
 		p.raft.MaxLogBytes, p.raft.MaxUnsyncedBytes, p.raft.MaxInflightBytes, p.maxValueBytes = 8<<20, 8<<20, 1, 1500
-		p.raft.ElectionTimeout, p.routing.HoldDown = 0, time.Minute
+		p.raft.ElectionTimeout, p.routing.HoldDown, p.initialCopyLimit = 0, time.Minute, new(raft.NewCopyLimit(1))
 	}
 	runConfigured(t, 5, configure, func(s *simulation) {
 		leader := s.findFollower()

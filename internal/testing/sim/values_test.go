@@ -154,7 +154,7 @@ func TestSegmentLossDuringBackfillLeavesOneCopy(t *testing.T) {
 			if !wiped.injectWipe() {
 				s.fail("scenario", "member %d cannot be wiped", wiped.id)
 			}
-			s.waitUntil("the wiped member is promoted", func() bool { return !wiped.damage.isLost })
+			s.waitUntilRepaired(wiped)
 			s.count("fault: " + segmentLossFault)
 			isInjected := s.hosts[0].injectSegmentLoss()
 			if s.runFor(5 * time.Second); isInjected != (founderCount == 3) {

@@ -1,0 +1,24 @@
+package formation
+
+import (
+	"fmt"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// checkCopyLimit requires that all founders ask for one limit, and that a cluster of clusterVersion can have it.
+func checkCopyLimit(own Identity, answers []Identity, clusterVersion version.Cluster) error {
+	for _, answer := range answers {
+		// Release 0.4.0 has no such flag.
+		if answer.StopsIfReplaced && answer.InitialCopyLimit != own.InitialCopyLimit {
+			return fmt.Errorf("member %q has --initial-disk-copies=%v, and this member has %v; give every initial member the same value",
+				answer.Name, answer.InitialCopyLimit, own.InitialCopyLimit)
+		}
+	}
+	if clusterVersion < version.Cluster4 && own.InitialCopyLimit != raft.AnyCopies {
+		return fmt.Errorf("--initial-disk-copies=%v needs cluster version %d, but the release or the --max-cluster-version of an initial member allows only %d",
+			own.InitialCopyLimit, version.Cluster4, clusterVersion)
+	}
+	return nil
+}
