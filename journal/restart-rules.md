@@ -14,7 +14,7 @@ one more vote, while the first leader commits with the old disk and one other. S
 voters, and commits only with four of five. This also left a single quorum function for elections, commits,
 confirmation rounds and check-quorum. The hole was found by reasoning; the model reproduces it as `PROMOTE_ON_VOTE`.
 
-**Two voters need an exception.** "A promotion commits without that member" is impossible with two, so a cluster could
+**Two voters need an exception** (until [0.5.0](disk-copies.md)). "A promotion commits without that member" is impossible with two, so a cluster could
 never grow from one voter. Both members are in every quorum, so a stale one may count beside a verified one. That fails
 when the other side already uses a configuration of three. Options:
 

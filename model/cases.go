@@ -37,10 +37,13 @@ const (
 
 	addVotersTogether
 	changeBeforeCommit
-	staleBesideUnverified
-	exceptionBeforeCommit
-	exceptionWithoutSoleVoter
+	staleSecondVoterCounts
+	allVotersBeforeCommit
 	noResizingEntry
+	onlyTwoVotersAnnounce
+
+	oneCopyRule
+	uncommittedLimitApplies
 
 	voteBeforeSync
 	acknowledgeBeforeSync
@@ -63,8 +66,7 @@ const (
 	importerForgetsRecoveries
 	keptRecoveriesExcludeLaterTerms
 
-	copiesOfTwoMembers
-	replacedBesideIncomplete
+	copiesBeyondLimit
 )
 
 type checkCase struct {
@@ -88,6 +90,13 @@ var quickCases = []checkCase{
 	{"3 voters, a former leader's vote", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
 	{"3 voters, 2 former leaders' votes", findingNone, parameters{voters: 3, elections: 2, entries: 4, hasFormerLeaderVotes: true}},
 	{"5 voters", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
+	{"5 voters, 2 copies", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
+	{"5 voters, a limit of 1", findingNone, parameters{voters: 5, copyLimit: oneCopy, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
+	{"3 voters, a limit of 0", findingNone, parameters{voters: 3, copyLimit: noCopies, elections: 2, entries: 3, faults: 1, kinds: allFaults}},
+	{"3 voters, recovery table with a limit of 0", findingNone, parameters{voters: 3, copyLimit: noCopies, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, checksLiveness: true}},
+	{"3 voters, the limit falls", findingNone, parameters{voters: 3, limitChanges: 1, elections: 2, entries: 3, faults: 1, kinds: faultCopy}},
+	{"3 voters, the limit rises", findingNone, parameters{voters: 3, copyLimit: noCopies, limitChanges: 2, elections: 1, entries: 4, faults: 1, kinds: faultCopy}},
+	{"3 voters, any disks restored", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 3, kinds: faultCopy, operator: restoreCopies}},
 	{"2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults}},
 	{"2 voters, 2 elections", findingNone, parameters{voters: 2, elections: 2, entries: 4, faults: 1, kinds: allFaults}},
 	{"1 voter", findingNone, parameters{voters: 1, elections: 2, entries: 3, faults: 2, kinds: allFaults &^ faultCopy}},
@@ -103,6 +112,11 @@ var sampledCases = []checkCase{
 	{"sampled: 1 to 4 voters", findingNone, parameters{voters: 2, learners: 2, changes: 3, elections: 3, entries: 10, faults: 3, kinds: allFaults &^ faultCopy, stops: 2, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
 	{"sampled: 2 to 5 voters, former leaders' votes", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, hasFormerLeaderVotes: true, walks: 20_000}},
+	{"sampled: 5 voters, copies", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 4, kinds: faultCopy, stops: 2, hasImports: true, walks: 20_000}},
+	{"sampled: 5 voters, any disks restored", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 5, kinds: faultCopy, operator: restoreCopies, walks: 20_000}},
+	{"sampled: 5 voters, the limit changes", findingNone, parameters{voters: 5, copyLimit: oneCopy, limitChanges: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 2, walks: 20_000}},
+	{"sampled: 2 to 5 voters, a limit of 0", findingNone, parameters{voters: 4, learners: 1, copyLimit: noCopies, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
+	{"sampled: 5 voters, recovery table with a limit of 1", findingNone, parameters{voters: 5, copyLimit: oneCopy, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
 	{"sampled: operator with old disks", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, checksImports: true, walks: 20_000}},
 	{"sampled: 5 voters, operator with old disks", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, checksImports: true, walks: 20_000}},
 	{"sampled: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
@@ -110,6 +124,11 @@ var sampledCases = []checkCase{
 
 var largeCases = []checkCase{
 	{"large: 5 voters, a token", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 1, kinds: faultCopy, stops: 1}},
+	{"large: 5 voters, 2 copies and a promotion", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 2, kinds: faultCopy}},
+	{"large: 5 voters, 3 disks restored", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 3, kinds: faultCopy, operator: restoreCopies}},
+	{"large: from 4 voters to 5, 2 copies", findingNone, parameters{voters: 4, learners: 1, changes: 1, onlyAddsVoters: true, elections: 1, entries: 3, faults: 2, kinds: faultCopy}},
+	{"large: from 5 voters to 4, 2 copies", findingNone, parameters{voters: 5, changes: 1, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
+	{"large: 3 voters, 2 faults and a limit of 0", findingNone, parameters{voters: 3, copyLimit: noCopies, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
 	{"large: 3 voters, 2 faults", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
 	{"large: 5 voters, 2 replacements", findingNone, parameters{voters: 5, elections: 1, entries: 3, faults: 2, kinds: faultReplacement}},
 	{"large: 3 voters, 2 tokens", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 2}},
@@ -175,16 +194,24 @@ var weakenedCases = []checkCase{
 	}}},
 
 	{"one entry adds several voters", findingLostWrite, parameters{weakened: addVotersTogether, voters: 3, learners: 2, changes: 1, elections: 1, entries: 2}},
-	{"voters change before a commit in the term", findingLostWrite, parameters{weakened: changeBeforeCommit, voters: 4, learners: 1, changes: 2, elections: 2, entries: 3, firstSteps: []string{
+	{"voters change before a commit in the term", findingLostWrite, parameters{weakened: changeBeforeCommit, voters: 4, learners: 1, changes: 2, elections: 2, entries: 4, firstSteps: []string{
+		"L0 appends IsResizing",
+		"m0.0 acknowledges entry 1 of L0",
+		"m2.0 acknowledges entry 1 of L0",
+		"m3.0 acknowledges entry 1 of L0, which commits",
 		"L0 appends the removal of voter m0",
 		"m0.0 campaigns as L1 in term 1",
-		"m1.0 receives entry 1 of L0",
+		"m1.0 receives entry 2 of L0",
 		"m1.0 campaigns as L2 in term 2",
 	}}},
-	{"of two voters, a stale one counts beside an unverified one", findingLostWrite, parameters{weakened: staleBesideUnverified, voters: 2, elections: 1, entries: 2, faults: 2, kinds: faultCopy | faultReplacement}},
-	{"the two-voter exception applies before its configuration commits", findingLostWrite, parameters{weakened: exceptionBeforeCommit, voters: 3, changes: 1, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
-	{"a second voter counts the former sole voter's stale disk", findingTwoLeaders, parameters{weakened: exceptionWithoutSoleVoter, voters: 1, learners: 1, changes: 1, elections: 2, entries: 3, faults: 1, kinds: faultReplacement}},
-	{"two voters change without IsResizing", findingLostWrite, parameters{weakened: noResizingEntry, voters: 2, learners: 1, changes: 1, elections: 1, entries: 2, faults: 1, kinds: faultReplacement}},
+	{"of two voters, a stale one counts beside a verified one", findingLostWrite, parameters{weakened: staleSecondVoterCounts, voters: 2, elections: 1, entries: 2, faults: 2, kinds: faultReplacement}},
+	{"all of two voters are a quorum before their configuration commits", findingLostWrite, parameters{weakened: allVotersBeforeCommit, voters: 3, changes: 1, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
+	{"two voters change without IsResizing", findingLostWrite, parameters{weakened: noResizingEntry, voters: 2, learners: 1, changes: 1, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
+	{"four voters change without IsResizing", findingLostWrite, parameters{weakened: onlyTwoVotersAnnounce, voters: 4, learners: 1, changes: 1, onlyAddsVoters: true, elections: 1, entries: 2, faults: 2, kinds: faultCopy, firstSteps: twoCopies}},
+
+	{"the default needs only one more than a majority", findingLostWrite, parameters{weakened: oneCopyRule, voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
+	{"restored copies need only one more than a majority", findingLostWrite, parameters{weakened: oneCopyRule, voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy, operator: restoreCopies, firstSteps: twoCopies}},
+	{"a lower limit applies before its commit", findingTwoLeaders, parameters{weakened: uncommittedLimitApplies, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, limitChanges: 1}},
 
 	{"a vote leaves before its sync", findingLostWrite, parameters{weakened: voteBeforeSync, voters: 3, elections: 1, entries: 2, hasUnsyncedState: true}},
 	{"an acknowledgement leaves before its sync", findingLostWrite, parameters{weakened: acknowledgeBeforeSync, voters: 3, elections: 1, entries: 2, hasUnsyncedState: true}},
@@ -216,6 +243,11 @@ var weakenedCases = []checkCase{
 	{"an importer without a leader applies recovery entries to later terms", findingRejectedImport, parameters{weakened: keptRecoveriesExcludeLaterTerms, voters: 3, elections: 3, entries: 3, operator: acceptOld, checksImports: true}},
 }
 
+var twoCopies = []string{
+	"m0.1 is a copy of disk 0, for use at any later time",
+	"m1.1 is a copy of disk 0, for use at any later time",
+}
+
 // commitAfterCopy leaves an old disk that lacks a committed write.
 var commitAfterCopy = []string{
 	"m1.1 is a copy of disk 0 that is behind its marker",
@@ -226,19 +258,16 @@ var commitAfterCopy = []string{
 
 // exceededCases show that each assumption is necessary.
 var exceededCases = []checkCase{
-	{"limit: copies of two members' disks", findingLostWrite, parameters{weakened: copiesOfTwoMembers, voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
+	{"limit: a copy beside a limit of 0", findingLostWrite, parameters{weakened: copiesBeyondLimit, voters: 3, copyLimit: noCopies, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
+	{"limit: two copies beside a limit of 1", findingLostWrite, parameters{weakened: copiesBeyondLimit, voters: 5, copyLimit: oneCopy, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
+	{"limit: copies of a majority", findingLostWrite, parameters{weakened: copiesBeyondLimit, voters: 3, elections: 1, entries: 2, faults: 2, kinds: faultCopy}},
 	{"limit: a copy of a sole voter's disk", findingLostWrite, parameters{voters: 1, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
-	{"limit: of two voters, a replaced one beside an empty one", findingLostWrite, parameters{weakened: replacedBesideIncomplete, voters: 2, elections: 1, entries: 2, faults: 2, kinds: faultReplacement}},
-	{"limit: of two voters, a replaced one beside an old copy", findingLostWrite, parameters{weakened: replacedBesideIncomplete, voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults, firstSteps: []string{
-		"m1.1 is an empty disk with the generations 0 and 1",
-		"m0.1 is a copy of disk 0, for use at any later time",
-	}}},
 	{"limit: the operator accepts an old copy", findingLostWrite, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverified}},
 }
 
 // recoveryCases show that the rules are not safe merely because they allow no progress.
 var recoveryCases = []checkCase{
 	{"recovery: a reboot of a sole voter", findingRecovered, parameters{voters: 1, elections: 1, entries: 1, faults: 1, kinds: faultReboot, checksRecovery: true}},
-	{"recovery: a wipe of one of two voters", findingRecovered, parameters{voters: 2, elections: 1, entries: 1, faults: 1, kinds: faultReplacement, checksRecovery: true}},
+	{"recovery: a wipe of one of two voters, with the operator", findingRecovered, parameters{voters: 2, elections: 1, entries: 1, faults: 1, kinds: faultReplacement, operator: acceptOld, checksRecovery: true}},
 	{"recovery: a power loss of five voters", findingRecovered, parameters{voters: 5, elections: 1, entries: 1, faults: 1, kinds: faultPowerLoss, checksRecovery: true}},
 }

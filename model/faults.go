@@ -34,13 +34,6 @@ func (m *model) canInjectFault(kind faultKinds) bool {
 	return m.kinds&kind != 0 && m.current.faultCount < m.faults && m.current.hasSpareGenerations()
 }
 
-// canCopyDisk applies the assumption that copies of only one member's disk are started.
-func (m *model) canCopyDisk(i uint8) bool {
-	s := m.current
-	isAssumed := s.copiedCount == 0 || s.members[i].isCopied
-	return m.canInjectFault(faultCopy) && s.members[i].diskCount < maxDisks && (isAssumed || m.weakened == copiesOfTwoMembers)
-}
-
 // addDisk is the fault that gives b, in m.next, another disk with content.
 func (m *model) addDisk(b *member, content record) *disk {
 	m.next.faultCount++
@@ -101,7 +94,7 @@ func (m *model) visitDiskFaults(i, k uint8) {
 		m.startWithoutMarker(d, statusUnverified)
 		m.emitStep("m#.# reboots uncleanly, or moves to another host", i, k)
 	}
-	if m.canCopyDisk(i) {
+	if m.canCopyDisk(i, k) {
 		b, original := m.editDisk(i, k)
 		if copied := m.addCopy(b, original); m.weakened != passedMarkerVerifies {
 			m.startWithoutMarker(copied, statusUnverified)

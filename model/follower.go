@@ -55,7 +55,7 @@ func (m *model) countVote(s *state, candidateEntry uint8, b *member, d *disk) di
 		return statusVerified
 	case !b.memberships[candidateEntry].isVoter():
 		return statusNone
-	case status == statusStale && s.countVoters(candidateEntry) == 2:
+	case status == statusStale && m.weakened == staleSecondVoterCounts:
 		// A stale disk compares no logs.
 		return statusStale
 	case status == statusStale || s.getLogRank(candidateEntry) < s.getLogRank(m.getVoteEntry(s, d)):
@@ -69,7 +69,7 @@ func (m *model) castVote(b *member, d *disk, c uint8) {
 	candidate := &m.next.campaigns[c]
 	m.next.enterTerm(d, candidate.term)
 	m.prepareGeneration(b, d)
-	m.syncBeforeAnswer(b, d, voteBeforeSync)
+	m.syncBeforeAnswer(d, voteBeforeSync)
 	b.votes[c] = m.countVote(&m.next, candidate.baseEntry, b, d)
 	candidate.usesAcceptance = candidate.usesAcceptance || d.isAccepted
 }
@@ -125,7 +125,7 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 		if leader.hasEnded {
 			continue
 		}
-		m.syncBeforeAnswer(b, follower, acknowledgeBeforeSync)
+		m.syncBeforeAnswer(follower, acknowledgeBeforeSync)
 		b.acknowledgements[c] = follower.newAcknowledgement(length)
 		if m.advanceCommit(c); m.next.campaigns[c].commitLength > leader.commitLength {
 			m.emitStep("m#.# acknowledges entry # of L#, which commits", i, k, length, c)

@@ -22,7 +22,9 @@ func (m *model) checkState(s *state) finding {
 	for later := range s.campaignCount {
 		for earlier := range later {
 			first, second := s.campaigns[earlier], s.campaigns[later]
-			if s.hasWon(earlier) && s.hasWon(later) && first.term == second.term {
+			// Copies of a majority can forget a term. Its messages and disks never return.
+			isTermForgotten := m.operator == restoreCopies && earlier < s.firstLiveCampaign && later >= s.firstLiveCampaign
+			if s.hasWon(earlier) && s.hasWon(later) && first.term == second.term && !isTermForgotten {
 				return findingTwoLeaders
 			}
 			firstEntry, secondEntry := s.getEntry(earlier, first.commitLength), s.getEntry(later, second.commitLength)
@@ -56,7 +58,7 @@ func (s *state) isEveryDiskVerified() bool {
 
 // hasBlockedSubset checks the recovery table, for fixed voters. With the operator, the
 // accepted disks must be able to elect a leader. Without, disks are intact, and these sets
-// must: one more than a majority; and a majority of which each member is verified, or
+// must: all voters; a majority and as many more as the copy limit; and a majority of which each member is verified, or
 // stopped cleanly and has its token's holder in the set.
 func (m *model) hasBlockedSubset(s *state) bool {
 	var disks [maxMembers]disk
@@ -82,7 +84,7 @@ func (m *model) hasBlockedSubset(s *state) bool {
 		if m.weakened != noTokens {
 			disks = redeemed
 		}
-		if (verifiedCount >= majority || size >= min(s.memberCount, majority+1)) && !m.canElectLeader(s, &disks) {
+		if (verifiedCount >= majority || size >= min(s.memberCount, majority+m.copyLimit.getCount())) && !m.canElectLeader(s, &disks) {
 			return true
 		}
 	}
@@ -114,7 +116,7 @@ func (m *model) canElectLeader(s *state, disks *[maxMembers]disk) bool {
 		for i := range s.memberCount {
 			votes[i] = m.countVote(s, candidate.lastEntry, &s.members[i], &disks[i])
 		}
-		if m.hasQuorum(s, s.campaignCount, candidate.lastEntry, &votes) {
+		if m.hasQuorum(s, candidate.lastEntry, &votes) {
 			return true
 		}
 	}

@@ -21,6 +21,7 @@ func (m *model) visitAppends(c uint8) {
 	m.emitAppend(c, "L# appends a write as its entry #", c, leader.length+1)
 	m.visitPromotions(c)
 	m.visitVoterChanges(c)
+	m.visitLimitChanges(c)
 }
 
 // appendEntry starts a step that appends an entry with an unchanged configuration.
@@ -31,7 +32,7 @@ func (m *model) appendEntry(c uint8) (entry uint8) {
 	s.campaigns[c].length++
 	s.entryCount++
 	entry = s.getLastEntry(c)
-	s.isResizing[entry] = s.isResizing[previous]
+	s.isResizing[entry], s.copyLimits[entry] = s.isResizing[previous], s.copyLimits[previous]
 	for i := range s.memberCount {
 		b := &s.members[i]
 		if m.weakened == voteVerifies && b.votes[c] == statusUnverified {
@@ -91,7 +92,7 @@ func (m *model) visitVoterChanges(c uint8) {
 		return
 	}
 	voterCount := s.countVoters(previous)
-	if voterCount == 2 && !s.isResizing[previous] && m.weakened != noResizingEntry {
+	if m.hasResizeGuard(voterCount) && !s.isResizing[previous] && m.weakened != noResizingEntry {
 		entry := m.appendEntry(c)
 		m.next.isResizing[entry] = true
 		m.emitAppend(c, "L# appends IsResizing", c)
@@ -99,7 +100,7 @@ func (m *model) visitVoterChanges(c uint8) {
 	}
 	for i := range s.memberCount {
 		isRemoval := s.members[i].memberships[previous].isVoter()
-		if isRemoval && voterCount == 1 {
+		if isRemoval && (voterCount == 1 || m.onlyAddsVoters) {
 			continue
 		}
 		entry := m.appendEntry(c)

@@ -29,9 +29,11 @@ const (
 	acceptOld
 	// acceptUnverifiedCopy is acceptUnverified where a disk can be a copy. The other disks never return.
 	acceptUnverifiedCopy
+	// restoreCopies accepts no disk. Each member keeps one of its disks, and the others never return. No copy runs before that.
+	restoreCopies
 )
 
-func (o operatorMode) canLoseWrites() bool { return o == acceptOld || o == acceptUnverifiedCopy }
+func (o operatorMode) canLoseWrites() bool { return o >= acceptOld }
 
 // parameters bounds a search and selects its steps.
 type parameters struct {
@@ -43,8 +45,12 @@ type parameters struct {
 	entries uint8
 	// stops counts the clean stops that leave a token, and changes the voter changes.
 	faults, stops, changes uint8
-	kinds                  faultKinds
-	operator               operatorMode
+	// copyLimit is the initial one, and limitChanges counts the entries that set another.
+	copyLimit      copyLimit
+	limitChanges   uint8
+	kinds          faultKinds
+	operator       operatorMode
+	onlyAddsVoters bool
 	// hasUnsyncedState separates memory from the disk, and adds any number of process crashes.
 	hasUnsyncedState bool
 	hasImports       bool
@@ -81,11 +87,11 @@ func newModel(p parameters) *model {
 }
 
 func (m *model) getInitialState() (s state) {
-	s.memberCount, s.campaignCount = m.voters+m.learners, 1
+	s.memberCount, s.campaignCount, s.copyLimits[0] = m.voters+m.learners, 1, m.copyLimit
 	for i := range s.memberCount {
 		b := &s.members[i]
 		initial := record{status: statusVerified, generations: b.drawGeneration(0)}
-		b.disks[0], b.diskCount = disk{record: initial, durable: initial, hasAnswered: m.tracksLeaders}, 1
+		b.disks[0], b.diskCount = disk{record: initial, durable: initial}, 1
 		if i < m.voters {
 			b.memberships[0] = voterFlag
 		}
@@ -101,6 +107,9 @@ func (m *model) getInitialState() (s state) {
 // visitSuccessors calls visit for each step from s. The state that it passes is valid only during that call.
 func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 	m.current, m.visit = s, visit
+	if s.isLimitExceeded {
+		return
+	}
 	if m.visitFaults(); m.checksRecovery && s.faultCount < m.faults {
 		return
 	}
@@ -110,6 +119,9 @@ func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 	}
 	for i := range s.memberCount {
 		for k := range s.members[i].diskCount {
+			if k > 0 && m.operator == restoreCopies {
+				break
+			}
 			if b := &s.members[i]; b.canAnswer(&b.disks[k]) {
 				m.visitCandidacies(i, k)
 				for c := s.firstLiveCampaign; c < s.campaignCount; c++ {

@@ -11,7 +11,7 @@ func (m *model) visitOperatorCommands() {
 	var chooseDisks func(i, reachedCount uint8)
 	chooseDisks = func(i, reachedCount uint8) {
 		if i == s.memberCount {
-			if reachedCount > s.memberCount/2 {
+			if reachedCount == s.memberCount || reachedCount > s.memberCount/2 && m.operator != restoreCopies {
 				m.acceptDisks(&reachedDisks)
 			}
 			return
@@ -40,7 +40,7 @@ func (m *model) acceptDisks(reachedDisks *[maxMembers]uint8) {
 			continue
 		}
 		memberMask |= 1 << i
-		if d := &b.disks[k]; m.operator != acceptOld && d.status == statusUnverified {
+		if d := &b.disks[k]; m.operator != acceptOld && m.operator != restoreCopies && d.status == statusUnverified {
 			m.prepareGeneration(b, d)
 			if d.isAccepted = m.weakened != acceptanceVerifies; !d.isAccepted {
 				d.status, d.offeredToken, d.heldTokens, d.hasDrawn = statusVerified, 0, 0, false

@@ -30,8 +30,8 @@ func (m *model) countAnswer(s *state, counterEntry uint8, b *member, answer ackn
 	}
 }
 
-// hasQuorum is the quorum rule of elections and commits, for the leader of campaign c with the log lastEntry.
-func (m *model) hasQuorum(s *state, c, lastEntry uint8, statuses *ballots) bool {
+// hasQuorum is the quorum rule of elections and commits, for a leader with the log lastEntry.
+func (m *model) hasQuorum(s *state, lastEntry uint8, statuses *ballots) bool {
 	var tally [statusStale + 1]uint8
 	for i := range s.memberCount {
 		if s.members[i].memberships[lastEntry].isVoter() {
@@ -39,52 +39,35 @@ func (m *model) hasQuorum(s *state, c, lastEntry uint8, statuses *ballots) bool 
 		}
 	}
 	voterCount := tally[statusNone] + tally[statusVerified] + tally[statusUnverified] + tally[statusStale]
-	majority := voterCount/2 + 1
+	majority, diskCount := voterCount/2+1, tally[statusVerified]+tally[statusUnverified]
 	switch {
-	case tally[statusVerified] >= majority:
+	case tally[statusVerified] >= majority, diskCount >= majority+m.getMaxCopyCount(s, lastEntry):
 		return true
-	case voterCount == 2:
-		hasStaleVoter := tally[statusStale] > 0
-		hasPartner := tally[statusVerified] > 0 || m.weakened == staleBesideUnverified && tally[statusUnverified] > 0
-		return tally[statusNone] == 0 && (!hasStaleVoter || hasPartner) && m.allowsTwoVoterException(s, c, lastEntry, hasStaleVoter) &&
-			(m.weakened == replacedBesideIncomplete || !s.hasReplacedBesideIncomplete(c, lastEntry, statuses))
 	case m.weakened == bareMajority:
-		return tally[statusVerified]+tally[statusUnverified] >= majority
+		return diskCount >= majority
+	case diskCount == voterCount:
+		return !m.hasResizeGuard(voterCount) || !m.mayBeResized(s, lastEntry)
 	default:
-		return tally[statusVerified]+tally[statusUnverified] >= min(voterCount, majority+1)
+		return m.weakened == staleSecondVoterCounts && voterCount == 2 && tally[statusVerified] == 1 && tally[statusStale] == 1
 	}
 }
 
-// allowsTwoVoterException reports whether no configuration with a different quorum can be in effect elsewhere.
-func (m *model) allowsTwoVoterException(s *state, c, lastEntry uint8, hasStaleVoter bool) bool {
-	leader, _ := s.findLeader(c)
-	committed := s.getCommittedEntry(lastEntry)
+// hasResizeGuard reports whether a change away from voterCount voters is announced.
+func (m *model) hasResizeGuard(voterCount uint8) bool {
+	return voterCount%2 == 0 && (voterCount == 2 || m.weakened != onlyTwoVotersAnnounce)
+}
+
+// mayBeResized reports whether a configuration with other voters than that of lastEntry can be in effect elsewhere.
+func (m *model) mayBeResized(s *state, lastEntry uint8) bool {
+	committed, latestCount := s.getCommittedEntry(lastEntry), s.countVoters(lastEntry)
 	for entry := lastEntry; ; entry = s.getPreviousEntry(entry) {
 		switch voterCount := s.countVoters(entry); {
-		case voterCount > 2 && m.weakened != exceptionBeforeCommit, s.isResizing[entry]:
-			return false
-		case voterCount == 1:
-			return !hasStaleVoter || leader.memberships[entry].isVoter() || m.weakened == exceptionWithoutSoleVoter
-		case entry == committed:
+		case voterCount > latestCount && m.weakened != allVotersBeforeCommit, s.isResizing[entry]:
 			return true
+		case voterCount < latestCount, entry == committed:
+			return false
 		}
 	}
-}
-
-// hasReplacedBesideIncomplete reports whether a replaced disk of one voter runs beside an empty
-// or old disk of the other. No member can detect that, so it is assumed not to happen.
-func (s *state) hasReplacedBesideIncomplete(c, lastEntry uint8, statuses *ballots) bool {
-	leader, leaderDisk := s.findLeader(c)
-	for i := range s.memberCount {
-		b := &s.members[i]
-		runsReplacedDisk := b.hasReplacedDiskAnswered || b == leader && leaderDisk.isReplaced
-		for j := uint8(0); j < s.memberCount && runsReplacedDisk; j++ {
-			if other := &s.members[j]; j != i && other.memberships[lastEntry].isVoter() && (statuses[j] == statusStale || other.isCopied) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // hasElectionQuorum reports whether campaign c has the votes to win.
@@ -107,7 +90,7 @@ func (m *model) hasElectionQuorum(c uint8) bool {
 			return false
 		}
 	}
-	return m.hasQuorum(s, c, s.campaigns[c].baseEntry, &statuses)
+	return m.hasQuorum(s, s.campaigns[c].baseEntry, &statuses)
 }
 
 // hasAllWritesOf reports whether old disks have elected b, and campaign c has the log with which b won. Until
@@ -140,7 +123,8 @@ func (m *model) advanceCommit(c uint8) {
 			}
 			statuses[i] = m.countAnswer(s, lastEntry, b, answer, s.getEntry(c, answer.length))
 		}
-		if m.hasQuorum(s, c, lastEntry, &statuses) {
+		if m.hasQuorum(s, lastEntry, &statuses) {
+			m.checkCommittedLimits(s.getEntry(c, length))
 			leader.commitLength = length
 		}
 	}

@@ -49,8 +49,6 @@ type disk struct {
 	ownCampaign uint8
 	// ownCampaigns is a bit mask of all campaigns of the process. It is 0 unless model.hasFormerLeaderVotes.
 	ownCampaigns uint8
-	// isReplaced is set once another disk of the member has answered after this one. See model.tracksLeaders.
-	hasAnswered, isReplaced bool
 	// isAccepted is the effect of the operator's command.
 	isAccepted bool
 	// hasDrawn is set once the process has drawn a generation, until its disk is verified.
@@ -80,9 +78,9 @@ func (m *membership) setGeneration(generation uint8) { *m = *m&voterFlag | membe
 type member struct {
 	disks [maxDisks]disk
 	// reportedLists[g] is the list of the disk that drew generation g.
-	reportedLists                     [maxGenerations]generationList
-	diskCount, generationCount        uint8
-	isCopied, hasReplacedDiskAnswered bool
+	reportedLists              [maxGenerations]generationList
+	diskCount, generationCount uint8
+	isCopied                   bool
 	// isReachable means that the operator's command has reached a disk.
 	isReachable bool
 	// candidacies is a bit mask of the campaigns that the member started after the operator accepted old disks.
@@ -120,11 +118,14 @@ type campaign struct {
 type history struct {
 	campaigns  [maxCampaigns]campaign
 	isResizing [maxEntries]bool
+	copyLimits [maxEntries]copyLimit
 	// The messages of the campaigns before firstLiveCampaign are lost.
 	firstLiveCampaign  uint8
 	hasOperatorCommand bool
+	// isLimitExceeded means that the operator has declared fewer copies than there are. Nothing is promised afterwards.
+	isLimitExceeded bool
 
-	memberCount, campaignCount, entryCount, faultCount, stopCount, changeCount, copiedCount uint8
+	memberCount, campaignCount, entryCount, faultCount, stopCount, changeCount, limitChangeCount, copiedCount uint8
 }
 
 type state struct {
@@ -220,17 +221,4 @@ func (s *state) enterTerm(d *disk, term uint8) {
 		d.term = term
 		s.endOwnCampaign(d)
 	}
-}
-
-// findLeader returns the member and the disk that run campaign c. Both are nil unless model.tracksLeaders.
-func (s *state) findLeader(c uint8) (*member, *disk) {
-	for i := range s.memberCount {
-		b := &s.members[i]
-		for k := range b.diskCount {
-			if b.disks[k].ownCampaign == c+1 {
-				return b, &b.disks[k]
-			}
-		}
-	}
-	return nil, nil
 }

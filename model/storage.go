@@ -9,20 +9,11 @@ func (m *model) startWrite(d *disk) {
 	}
 }
 
-// syncBeforeAnswer precedes a vote or an acknowledgement of disk d of b. The weakness skippedBy omits the sync.
-func (m *model) syncBeforeAnswer(b *member, d *disk, skippedBy weakness) {
+// syncBeforeAnswer precedes a vote or an acknowledgement of d. The weakness skippedBy omits the sync.
+func (m *model) syncBeforeAnswer(d *disk, skippedBy weakness) {
 	if m.weakened != skippedBy {
 		d.sync()
 	}
-	if !m.tracksLeaders {
-		return
-	}
-	for k := range b.diskCount {
-		if other := &b.disks[k]; other != d && other.hasAnswered {
-			other.isReplaced = true
-		}
-	}
-	d.hasAnswered, b.hasReplacedDiskAnswered = true, b.hasReplacedDiskAnswered || d.isReplaced
 }
 
 func (m *model) visitSyncSteps(i, k uint8) {

@@ -43,7 +43,7 @@ func (m *model) visitCleanStops(i, k, j, l uint8) {
 	_, stopped := stopDisk()
 	startDisk(stopped)
 	m.emitStep("m#.# stops cleanly with its token at m#.#, and starts unverified", i, k, j, l)
-	if !m.canCopyDisk(i) {
+	if !m.canCopyDisk(i, k) {
 		return
 	}
 	b, d := stopDisk()

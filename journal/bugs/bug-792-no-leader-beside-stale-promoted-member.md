@@ -1,11 +1,12 @@
-# Bug 792: no leader, and no advice, beside a wiped member that was just promoted (open)
+# Bug 792: no leader, and no advice, beside a stale disk with the longest log
 
-**Found by** the long check at 64c1e05, in simulator seed 1799506636145. It was not tried on real processes.
+**Found by** the long check at 64c1e05, in simulator seed 1799506636145, at cluster version 1. Later versions had it too. It was not tried on real processes.
 
-**Symptom.** In cluster version 1, syncs failed on all members just as a wiped one was promoted, and then all lost their markers. After the faults and one `accept-unverified-disks`, no leader was elected for 10 s, and status named no command.
+**Symptom.** After a power loss and one `accept-unverified-disks`, four unverified members of five elected no leader for about 20 s, and status named no command.
 
-**Cause.** Not diagnosed. The wiped member was stale again, had the longest log, and alone knew that its promotion had committed. The other four were unverified.
+**Cause.** The command required the longest log, which only a stale disk had. The four were a quorum without the command, so `endBlockingAcceptance` should have ended it.
+It took the stale member for one that could lead, because that member answered polls.
 
-**Fix.** None was tried.
+**Fix.** It now reads the flag with which that member's own polls say that it cannot campaign.
 
-**Test.** `sim.TestClusterRecoversBesideStaleMemberWithCommittedPromotion` runs that seed as an expected failure.
+**Test.** `raft.TestStaleLongestLogDoesNotProlongAcceptance`. The seed no longer reaches the state, because the simulator has no version 1.
