@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"golang.org/x/sync/errgroup"
 
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -36,6 +37,16 @@ func TestDeleteAtCompactRevisionArrivesWithPreviousValue(t *testing.T) {
 	checkEvents()
 }
 
+// waitForTrim returns once the member has discarded the compacted revision, at which a relay could resume until then.
+func waitForTrim(t *testing.T, probe *watchStream, revision int64) {
+	harness.WaitUntil(t, "the compacted history is discarded", func() bool {
+		request := &pb.WatchCreateRequest{Key: []byte("unwritten"), StartRevision: revision}
+		resume.Mark(request)
+		probe.requestCancel(probe.createWatch(request).WatchId)
+		return probe.waitForCancellation().CompactRevision != 0
+	})
+}
+
 // https://github.com/etcd-io/etcd/issues/17529 and https://github.com/etcd-io/etcd/issues/10681
 func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) {
 	const watchCount, writeCount, compactionInterval, valueBytes = 50, 300, 100, 16 << 10
@@ -52,6 +63,8 @@ func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) {
 			f.compactHistory(revision)
 		}
 	}
+	// Until then, the slow watches could continue in the compacted history.
+	waitForTrim(t, f.openWatchStream(), revision-compactionInterval)
 	compactedCount := 0
 	w.receiveUntil(false, func(response *pb.WatchResponse) bool {
 		clear(w.events)
