@@ -7,6 +7,7 @@
   A member that stops before both sends final progress only to clientv3.
 - **Attempt.** At the end of a relayed stream without a backlog, `watchSession.sendQueued` requested progress and sent one more response.
   The tester's script still failed 3 of 8 times, against 3 of 4 without it, so the change was not kept. The likely reason, not confirmed, is that the proxy cancels the route of a draining member before that response arrives.
-- **Fix.** The store keeps compacted history for 10 to 20 s, and a relay's position is at most 10 s old. A watch that a relay resumes may now start in that history, and every replay reads it. That covers a crash too.
-  A member that has just restarted or imported may lack that history, so members still announce compactions.
-- **Tests.** `proxy.TestIdleWatchSurvivesAGracefulStopJustAfterACompaction`, `watch.TestResumedWatchReadsCompactedHistoryUntilItIsTrimmed`.
+- **Fix.** In a cluster with sessions of request IDs, the store keeps compacted history for 10 to 20 s, and a relay's position is at most 10 s old. A watch that a relay resumes may now start in that history, and every replay reads it. That covers a crash too.
+  The first version overlooked a proxy that only watches, and so had no session. It now opens one with its first watch stream. Delaying every trim would delay the effect of a compaction on the reported size in clusters without a proxy.
+  A member that has just restarted or imported, or is near its quota, may lack that history, so members still announce compactions.
+- **Tests.** `proxy.TestIdleWatchSurvivesAGracefulStopJustAfterACompaction`, `proxy.TestIdleWatchSurvivesAKillJustBeforeACompaction`, `watch.TestResumedWatchReadsCompactedHistoryUntilItIsTrimmed`.

@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -24,6 +25,26 @@ func TestIdleWatchSurvivesAGracefulStopJustAfterACompaction(t *testing.T) {
 	if response := requireValue(stream.Recv()); response.CompactRevision != 0 {
 		t.Errorf("the idle watch ended as compacted at revision %d", response.CompactRevision)
 	} else if len(response.Events) != 1 {
+		t.Errorf("got %v, expected the event", response)
+	}
+}
+
+// The proxy never writes, and is paused until a member would have discarded the compacted history.
+func TestIdleWatchSurvivesAKillJustBeforeACompaction(t *testing.T) {
+	cluster, proxy := startProxiedCluster(t, 3)
+	ctx := harness.NewContext(t)
+	stream, created := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("idle")})
+	serving := findMember(t, cluster, created.Header)
+	time.Sleep(2 * time.Second) // The members learn of the proxy.
+	harness.RequireNoError(t, proxy.Pause())
+	serving.Kill()
+	client := cluster.NewClient(cluster.WaitForLeader(cluster.ListOthers(serving)...))
+	requireValue(client.Put(ctx, "other", ""))
+	requireValue(client.Compact(ctx, requireValue(client.Put(ctx, "other", "")).Header.Revision))
+	time.Sleep(3 * time.Second)
+	harness.RequireNoError(t, proxy.Resume())
+	requireValue(client.Put(ctx, "idle", ""))
+	if response := requireValue(stream.Recv()); len(response.Events) != 1 {
 		t.Errorf("got %v, expected the event", response)
 	}
 }

@@ -81,6 +81,7 @@ type session struct {
 }
 
 func (c *call) serveWatch() error {
+	c.cluster.RetainCompactedHistory(c.getMetadata())
 	s := &session{call: c}
 	relay := watchrelay.New(watchrelay.Config{
 		Send: s.sendResponse, Budget: c.service.watchBudget, GetSeenRevision: c.service.seenRevision.Load,

@@ -130,6 +130,26 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 	}
 }
 
+// RetainCompactedHistory opens a session in the background unless the proxy has had one. Members delay the trim of
+// compacted history only in a cluster with sessions, and a watch needs that history if it moves just after a compaction.
+func (c *Cluster) RetainCompactedHistory(caller Metadata) {
+	needsSession := func() bool {
+		return c.sessions.openedCount == 0 && c.sessions.opened == nil && c.sessions.unsupportedTime.IsZero()
+	}
+	c.mutex.Lock()
+	defer c.unlock()
+	if !needsSession() {
+		return
+	}
+	go func() {
+		c.mutex.Lock()
+		defer c.unlock()
+		if needsSession() {
+			_ = c.openSession(c.ctx, caller) // The next watch stream or write tries again.
+		}
+	}()
+}
+
 // openSession requires the mutex, and releases it meanwhile.
 func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	s := &c.sessions

@@ -160,7 +160,7 @@ func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	}
 }
 
-// delayTrim keeps compacted history for late copies of writes, but only while the member
+// delayTrim keeps compacted history for the late copies and moved watches of proxies, but only while the member
 // hasSpace, because no history counts against the quota until the trim.
 func (q *quota) delayTrim(compactRevision int64, hasSpace bool) {
 	keptRevision := max(q.trims.update(q.node.getTime(), compactRevision), 1)
