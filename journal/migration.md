@@ -22,6 +22,8 @@ Killed members' logs end differently, so no single directory is the cluster's st
 - The core drops the messages of a member that is limited to a lower version, so no old rule counts a vote or an acknowledgement.
 - Version 1 names no generations. A replaced machine's marker still verifies its disk, and with a lagging voter it outvoted an acknowledged write (bug 114).
   Such disks therefore start unverified. A replaced disk is then an old copy after a power loss, which `model/` covers. The vote draws a generation, and the raising entry names it.
+  The cost is that every voter must start, or the operator must accept the disks, and that the revision [jumps](revision-gaps.md).
+  The entry goes straight to version 4: a recovery at version 3 compacts all history, as the first test without a voter showed.
 - Versions 1 and 2 record at most one recovery. The raising entry copies those that the log and the `recoveries` file show, so a member with abandoned writes still stops.
   Releases before 0.4.0 wrote no such file, so the manual says to empty a member that missed one of their recoveries.
 

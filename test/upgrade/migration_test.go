@@ -231,7 +231,7 @@ func (m *migration) killWithDifferentLogs() (expected string) {
 	ctx, cancel := context.WithCancel(harness.NewContext(m.t))
 	defer cancel()
 	// The deletion changes nothing, so the state does not depend on whether it commits.
-	go leaderClient.Delete(ctx, "absent")
+	go func() { _, _ = leaderClient.Delete(ctx, "absent") }()
 	m.WaitForStatus(leader, "has an uncommitted entry", func(status harness.Status) bool { return status.DurableIndex > status.CommitIndex })
 	m.Kill()
 	return expected
@@ -356,6 +356,28 @@ func TestMigrationAfterInterruptedRiseKeepsEverything(t *testing.T) {
 	m.startWithoutWaiting(m.Members...)
 	m.requireMigrated(expected, m.Members...)
 	m.requireWritable()
+}
+
+func TestMigrationContinuesWithoutLostVoter(t *testing.T) {
+	runWithMigrationSources(t, func(t *testing.T, m *migration) {
+		expected, lost := m.describeCluster(), m.voters[2]
+		m.Kill()
+		setBinary(m.Members, m.current)
+		m.startWithoutWaiting(m.ListOthers(lost)...)
+		if m.source.clusterVersion == version.Cluster1 {
+			for _, member := range m.voters[:2] {
+				m.WaitForStatus(member, "names the missing voter and the command", func(status harness.Status) bool {
+					text := strings.Join(status.Errors, "\n")
+					return strings.Contains(text, fmt.Sprintf("waits for voter %q", lost.Name)) && strings.Contains(text, "accept-unverified-disks")
+				})
+			}
+			endpoints := "--endpoints=" + strings.Join(harness.ListEndpoints(m.voters[:2]), ",")
+			harness.RunCommand(t, exec.Command(m.current, "member", "accept-unverified-disks", endpoints, strings.TrimSpace(rootFlag)))
+		}
+		m.requireMigrated(expected, m.ListOthers(lost)...)
+		m.startWithoutWaiting(lost)
+		m.requireMigrated(expected, m.Members...)
+	})
 }
 
 func TestRollingUpgradeBelowMinVersionIsRefusedAndCanBeUndone(t *testing.T) {

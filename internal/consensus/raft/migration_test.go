@@ -133,6 +133,15 @@ func TestMigrationWithoutOneVoterNeedsOperatorOnlyAtVersion1(t *testing.T) {
 	}
 }
 
+func TestMigrationOfVersion1WaitsForEveryVoter(t *testing.T) {
+	c, absent := newRunningCluster(t, 5, 1, Config{})
+	c.crashAtVersion(version.Cluster1)
+	c.start(c.getOtherNodes(absent)...)
+	c.expectNoLeader()
+	c.start(absent)
+	c.expectMigrated(version.MaxCluster, c.nodes...)
+}
+
 func TestMemberThatIsLimitedToEarlierVersionIsNotHeard(t *testing.T) {
 	c, _ := newRunningCluster(t, 3, 1, Config{})
 	c.crashAtVersion(version.Cluster2)
