@@ -74,6 +74,7 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	r.memberConfig.InitialCopyLimit = copyLimit
 	r.apiOptions.ClientTLS = clientTLS.Server
 	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, r.memberConfig.GetPeerAuthorities = peerTLS.Server, peerTLS.Client, peerTLS.GetAuthorities
+	r.memberConfig.MayBeClient = peerTLS.MayBeClient
 	if settings.DropUnsyncedWrites {
 		r.memberConfig.FS = vfs.Volatile{FS: r.memberConfig.FS}
 	}

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
@@ -90,16 +89,6 @@ func TestPeerPortRejectsClientCertificatesOfASharedAuthority(t *testing.T) {
 		if _, err := performHandshake(t, server, authority.NewClientConfig(test.caller)); (err == nil) != test.isAccepted {
 			t.Errorf("%s: handshake error is %v, expected acceptance to be %v", name, err, test.isAccepted)
 		}
-	}
-}
-
-func TestPeerPortRejectsServerCertificateOfANonMember(t *testing.T) {
-	knownbug.ExpectFailure(t, 212, "names no member")
-	authority := testcert.NewAuthority(t)
-	peer := authority.Issue(t, "peer", "127.0.0.1")
-	server, _ := loadPeerTLS(t, authority, peer, formatClientTLSFlags(authority, peer)+"--initial-advertise-peer-urls=https://192.0.2.1:1")
-	if _, err := performHandshake(t, server, authority.NewClientConfig(authority.Issue(t, "agent", "127.0.0.1"))); err == nil {
-		t.Error("the peer port accepted a certificate that names no member")
 	}
 }
 

@@ -8,16 +8,24 @@ import (
 	"slices"
 )
 
-// rejectClientCertificates makes server, the configuration of the peer port, reject the certificates
-// of clients if one authority signs both kinds. A list of allowed names replaces this check.
-func (t *TLS) rejectClientCertificates(server *tls.Config, getOwnCertificate func() *tls.Certificate, logger *slog.Logger) error {
+// loadClientTest returns a function that reports whether the client port would trust a certificate that the peer
+// port has verified. It is nil if the client port has no authority, or a list of allowed names identifies the members.
+func (t *TLS) loadClientTest(logger *slog.Logger) (mayBeClient func(tls.ConnectionState) bool, _ error) {
 	if t.clientCAFile == "" || len(t.AllowedCommonNames)+len(t.AllowedHostnames) > 0 {
-		return nil
+		return nil, nil
 	}
 	getClientAuthorities, err := (&TLS{TrustedCAFile: t.clientCAFile}).loadAuthorities(logger)
 	if err != nil {
-		return fmt.Errorf("--trusted-ca-file: %w", err)
+		return nil, fmt.Errorf("--trusted-ca-file: %w", err)
 	}
+	return func(state tls.ConnectionState) bool {
+		return isTrustedClient(state.VerifiedChains, getClientAuthorities())
+	}, nil
+}
+
+// rejectClientCertificates makes server, the configuration of the peer port, reject the certificates
+// that can only be clients'. The transport checks the keys of the others.
+func rejectClientCertificates(server *tls.Config, getOwnCertificate func() *tls.Certificate, mayBeClient func(tls.ConnectionState) bool) {
 	verify := server.VerifyConnection
 	server.VerifyConnection = func(state tls.ConnectionState) error {
 		if err := verify(state); err != nil {
@@ -26,13 +34,12 @@ func (t *TLS) rejectClientCertificates(server *tls.Config, getOwnCertificate fun
 		leaf := state.PeerCertificates[0]
 		name := leaf.Subject.CommonName
 		hasOwnName := name != "" && name == getOwnCertificate().Leaf.Subject.CommonName
-		if hasOwnName || isServerCertificate(leaf) || !isTrustedClient(state.VerifiedChains, getClientAuthorities()) {
+		if hasOwnName || isServerCertificate(leaf) || !mayBeClient(state) {
 			return nil
 		}
 		return fmt.Errorf("certificate %q is valid for --trusted-ca-file and for no server, so it counts as a client's; "+
 			"if it is a member's, list all members' common names in --peer-cert-allowed-cn", name)
 	}
-	return nil
 }
 
 func isServerCertificate(leaf *x509.Certificate) bool {

@@ -146,6 +146,8 @@ type LoadedTLS struct {
 	Server, Client *tls.Config
 	// GetAuthorities, if not nil, returns the RootCAs for the next use of Client.
 	GetAuthorities func() *x509.CertPool
+	// MayBeClient, if not nil, reports whether the client port trusts a certificate that the peer port has accepted.
+	MayBeClient func(tls.ConnectionState) bool
 }
 
 // Load reads the files. Each is read again at the first handshake after it changes.
@@ -180,8 +182,12 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 		return LoadedTLS{}, fmt.Errorf("--%strusted-ca-file: %w", t.flagPrefix, err)
 	}
 	server.ClientAuth, server.ClientCAs, client.RootCAs = tls.RequireAndVerifyClientCert, getAuthorities(), getAuthorities()
-	if err := t.rejectClientCertificates(server, getClientCertificate, logger); err != nil {
+	mayBeClient, err := t.loadClientTest(logger)
+	if err != nil {
 		return LoadedTLS{}, err
+	}
+	if mayBeClient != nil {
+		rejectClientCertificates(server, getClientCertificate, mayBeClient)
 	}
 	template := server.Clone()
 	// A connection retains its configuration, so they share one until the authorities change.
@@ -200,7 +206,7 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 		}
 		return config, nil
 	}
-	return LoadedTLS{Server: server, Client: client, GetAuthorities: getAuthorities}, nil
+	return LoadedTLS{Server: server, Client: client, GetAuthorities: getAuthorities, MayBeClient: mayBeClient}, nil
 }
 
 func (t *TLS) loadAuthorities(logger *slog.Logger) (func() *x509.CertPool, error) {

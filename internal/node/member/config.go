@@ -38,6 +38,8 @@ type Config struct {
 	PeerServerTLS, PeerClientTLS *tls.Config
 	// GetPeerAuthorities, if set, replaces the RootCAs of PeerClientTLS at each dial.
 	GetPeerAuthorities func() *x509.CertPool
+	// MayBeClient is described in transport.Config.
+	MayBeClient func(tls.ConnectionState) bool
 	// ListPeerAuthorities, if set, returns formation.HostRecord.Authorities.
 	ListPeerAuthorities func() []string
 

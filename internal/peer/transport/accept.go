@@ -73,12 +73,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 // acceptRequest completes the handshake, or returns a Rejection unsent.
 func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	if request.purpose == purposeQuery {
-		var answer []byte
-		if request.to == queryDescription && t.config.Describe != nil {
-			answer = t.config.Describe()
-		} else if t.config.Discover != nil {
-			answer = t.config.Discover()
-		}
+		answer := t.answerQuery(request.to)
 		if answer == nil {
 			return RejectionUnavailable
 		}
@@ -88,7 +83,7 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *
 	if t.shaper.isBlocked(inbound, request.from) || t.shaper.isBlocked(outbound, request.from) {
 		return errBlocked
 	}
-	l, err := t.admitPeer(request)
+	l, err := t.admitPeer(stream, request)
 	if err != nil {
 		return err
 	}
@@ -103,25 +98,57 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *
 	return l.acceptService(socket, stream, request)
 }
 
-// admitPeer checks the IDs in request, and returns the dialer's link.
-func (t *Transport) admitPeer(request *handshakeRequest) (*link, error) {
+// answerQuery returns nil if this member has no answer for selector.
+func (t *Transport) answerQuery(selector uint64) []byte {
+	switch {
+	case selector == queryKeys:
+		return t.peerKeys.answerQuery()
+	case selector == queryDescription && t.config.Describe != nil:
+		return t.config.Describe()
+	case t.config.Discover != nil:
+		return t.config.Discover()
+	}
+	return nil
+}
+
+// admitPeer checks the IDs in request and the key of stream, and returns the dialer's link.
+func (t *Transport) admitPeer(stream net.Conn, request *handshakeRequest) (*link, error) {
 	rejectsUnlisted := t.config.RejectsUnlisted != nil && t.config.RejectsUnlisted()
+	// The IDs come first, because a removed member, whose key no peer reports, must learn of its removal.
+	t.mutex.RLock()
+	err := t.checkIDs(request, rejectsUnlisted)
+	t.mutex.RUnlock()
+	if err == nil {
+		err = t.peerKeys.verifyDialer(t.ctx, stream)
+	}
+	if err != nil {
+		return nil, err
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// The membership can change while verifyDialer waits.
+	if err := t.checkIDs(request, rejectsUnlisted); err != nil {
+		return nil, err
+	}
+	return t.ensureLink(request.from), nil
+}
+
+// checkIDs returns a Rejection or nil. It requires t.mutex.
+func (t *Transport) checkIDs(request *handshakeRequest, rejectsUnlisted bool) error {
 	identity := t.identity.Load()
 	switch {
 	case identity == nil || t.ctx.Err() != nil:
-		return nil, RejectionUnavailable
+		return RejectionUnavailable
 	case request.clusterID != identity.clusterID:
-		return nil, RejectionCluster
+		return RejectionCluster
 	case t.removed[request.from]:
-		return nil, RejectionRemoved
+		return RejectionRemoved
 	case request.to != identity.id || request.from == identity.id || request.from == 0:
-		return nil, RejectionMember
+		return RejectionMember
 	case slices.Contains(t.deferred, request.from), rejectsUnlisted && t.peerURLs[request.from] == nil:
-		return nil, RejectionUnavailable
+		return RejectionUnavailable
 	case t.links[request.from] == nil && len(t.links) >= len(t.peerURLs)+maxUnlistedPeers:
-		return nil, RejectionUnavailable
+		return RejectionUnavailable
 	}
-	return t.ensureLink(request.from), nil
+	return nil
 }

@@ -62,6 +62,8 @@ const (
 	// RejectionUnavailable is temporary: the member has no identity yet, or does
 	// not offer the service. It is not reported to the Handler.
 	RejectionUnavailable
+	// RejectionCertificate means that the dialer may be a client. See peer_keys.go.
+	RejectionCertificate
 )
 
 // Error describes the rejection from the dialer's point of view.
@@ -77,6 +79,9 @@ func (r Rejection) Error() string {
 		return "member ID mismatch: the peer URL belongs to another member"
 	case RejectionUnavailable:
 		return "the peer is not accepting this connection yet"
+	case RejectionCertificate:
+		return "the dialer's certificate is also valid for clients, and no member at a peer URL that the acceptor knows has reported its key; " +
+			"if it is a member's, list all members' common names in the acceptor's --peer-cert-allowed-cn"
 	}
 	return fmt.Sprintf("unknown rejection %d", byte(r))
 }
@@ -98,6 +103,8 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	// GetAuthorities, if set, replaces the RootCAs of ClientTLS at each dial.
 	GetAuthorities func() *x509.CertPool
+	// MayBeClient, if set, reports whether a dialer's verified certificate could be a client's, so that its key must be a peer's.
+	MayBeClient func(tls.ConnectionState) bool
 	// Handler may be nil until SetIdentity.
 	Handler Handler
 	// Discover returns the answer to a Query. Nil, or a nil result, rejects the

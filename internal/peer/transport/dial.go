@@ -236,7 +236,11 @@ func (l *link) dial(ctx context.Context, segmentLimit int, handshake handshakeFu
 
 // Query returns the result of Config.Describe, or else of Config.Discover, on the member at peerURL.
 func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
-	return peerDialer{resolver: t.resolver, clientTLS: t.getClientTLS(), localAddress: t.config.LocalAddress}.queryURL(ctx, peerURL, queryDescription)
+	return t.newQueryDialer().queryURL(ctx, peerURL, queryDescription)
+}
+
+func (t *Transport) newQueryDialer() peerDialer {
+	return peerDialer{resolver: t.resolver, clientTLS: t.getClientTLS(), localAddress: t.config.LocalAddress}
 }
 
 // Query returns the result of Config.Discover to a caller that has no Transport.

@@ -38,6 +38,7 @@ type Transport struct {
 	metrics    *metrics
 	shaper     *shaper
 	resolver   *hostResolver
+	peerKeys   *peerKeys
 	startTime  time.Time
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -53,7 +54,7 @@ type Transport struct {
 	foreignDials  chan ForeignDial
 	tunnelPackets chan tunnelPacket
 
-	// mutex is never held while another lock is taken, except the shaper's.
+	// mutex is never held while another lock is taken, except the shaper's and that of peerKeys.
 	mutex    sync.RWMutex
 	peerURLs map[uint64][]string
 	removed  map[uint64]bool
@@ -79,6 +80,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.shaper = &shaper{ctx: t.ctx}
+	t.peerKeys = newPeerKeys(t)
 	t.foreignDials = make(chan ForeignDial, maxForeignDials)
 	t.tunnelPackets = make(chan tunnelPacket, maxTunnelPackets)
 	t.tasks.Go(t.runTunnel)
@@ -213,6 +215,7 @@ func (t *Transport) updateLinks() {
 	if identity == nil || t.ctx.Err() != nil {
 		return
 	}
+	t.peerKeys.setPeers(t.peerURLs, identity.id)
 	for peer, l := range t.links {
 		if t.peerURLs[peer] == nil {
 			l.urls.Store(nil)

@@ -1,0 +1,28 @@
+# Telling members from clients under one authority
+
+**Problem** ([bug 212](bugs/bug-212-client-certificate-as-peer.md)). kubeadm's flags have one authority and no list of names. A client with a server certificate could then open a session, copy the store, or forward calls as any user.
+
+**Decision.** A member already trusts whoever passes TLS at a configured peer URL. It asks there for the key with which that peer dials, and accepts only such keys.
+`internal/peer/transport/peer_keys.go` has the rules. Sessions, callbacks and all services start with one handshake, and UDP takes its keys from the session, so one check covers them.
+
+| Option | Result |
+|---|---|
+| The certificate must be valid for a peer URL's host | Built for 0.4.0 and dropped. It admits every client on a member's machine or with a wildcard name. It remains for a peer that has never answered. |
+| The key must be that of the server at the URL | Rejected. `--peer-client-cert-file` has another key. |
+| A cluster secret, bound to the TLS session | Rejected by reading. An empty member would get it when a peer dials its URL, so it rests on the same trust. It adds a stored secret, a rotation at each removal, and a wiped member that cannot be dialed never gets it. |
+| Ask the URL for its key, and for the keys of its peers | **Chosen.** Nothing is stored, and a removal or a rotation takes effect by itself. |
+
+No cluster version gates the check, because an empty member's version is low. It is off only while a peer answers as 0.4.0.
+
+## Cost
+
+Each member opens one connection to each peer every 30 s. An unknown key waits for one query of each peer, and causes at most 20 a second for each. A member that cannot dial delays each accepted connection by 250 ms.
+
+The secret would have been better in one case. A member that was down while all its peers were replaced knows no URL that answers, and rejects its leader until an operator lists the names or empties it.
+
+## What no server can tell
+
+1. **A certificate for a peer's host, before that peer has answered.** A member that cannot dial sees the same certificate and messages from the real peer, which it must accept. The holder of such a certificate could also answer at the URL.
+2. **A dial that claims an earlier cluster.** A founder on a reinstalled machine, or a sole voter on an old copy, must stop when a member that it has never known [dials it](host-record.md). That member and a client have
+   equally unknown server certificates, and each can answer at a URL of its own. Stopping loses no data, and serving would, so the claim is believed. It gives no access.
+3. **Discovery queries** stay open, because a removed or unlisted member learns from them why it cannot join. They change nothing, and show the membership.
