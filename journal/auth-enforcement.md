@@ -60,3 +60,9 @@ without a test: a check could record that it was skipped just after the sender h
 
 Read and found correct: `RangeStream` and `Snapshot` check each chunk; a forwarded call is checked by the peer that serves it; locks and
 elections are clients with the caller's credentials; a catch-up installs the auth state before it publishes the revision.
+
+## Two bypasses that etcd had
+
+`test/auth/range_end_test.go` sends an encoded empty, a `"\x00"` and a bounded `range_end` in every request and permission, to a member and a proxy, and compares the result with its own definition of a range.
+`test/auth/gateway_identity_test.go` gives every server a certificate of `root`, and calls with headers that name `root`, over gRPC and JSON, on a serving and a forwarding member and a proxy.
+Neither found a bypass. Each failed with a planted one: `"\x00"` taken for a single key, and the gateway passing on the header with the common name.

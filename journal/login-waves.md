@@ -59,3 +59,5 @@ A proof under the signing key let a token and a copy of a data directory confirm
 
 The key cannot pass through the log, which is in the data directory. Electing one outside the log would need a second agreement, so members merge sets of keys instead, and any of them verifies a proof.
 If every member loses both directories, as when all containers are recreated without those mounts, each client needs bcrypt once, as on etcd.
+
+`login-restart` with 300 users then had a longest delay of 1,461, 1,371 and 1,499 ms and lost no lease, on a busy machine. 19,000 users were not measured.

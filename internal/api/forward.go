@@ -157,7 +157,8 @@ func (c *call) forward() error {
 	case err != nil:
 	case c.method.fullName == pb.Lease_LeaseKeepAlive_FullMethodName:
 		c.session = newKeepAliveSession(c)
-	case c.isWatch() && !c.isResumedByCaller():
+	case c.isWatch() && (!c.isResumedByCaller() || c.pinTime != nil):
+		// A static JWT can expire before the stream must leave that peer, and its client cannot resume it then.
 		c.session = newRelayedWatch(c, nil)
 	default:
 		return c.forwardEncoded(peerID, peer)

@@ -65,11 +65,13 @@ func (a *authorizer) hasTokenUses(minRequestTime time.Time) bool {
 // Otherwise a client could not leave a failed member after it had used only that one for a TTL.
 func (s *Server) shareTokens(ctx context.Context) {
 	tokens := s.authorizer.tokens
+	if tokens.NeedsProofKeys() {
+		s.supervisor.Go(func() { s.shareProofKeys(ctx) })
+	}
 	if tokens.HasFixedExpiry() {
 		return
 	}
 	s.supervisor.Go(func() { s.publishTokens(ctx) })
-	s.supervisor.Go(func() { s.shareProofKeys(ctx) })
 	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceTokens, func(request []byte) ([]byte, error) {
 		return tokens.ListExtensions(request, time.Now())
 	})

@@ -19,6 +19,7 @@ Waiting on one watch of all contenders from 10 s before the expiry caused bugs [
 
 **Fix.** Before a call with a JWT waits, the proxy obtains a ticket from a member (`lockservice/ticket.go`).
 That is an HMAC of the JWT, the existing key, its create revision and the call's claim, under a key derived from the one that signs JWTs.
+Members with only a `pub-key` use the [keys of login proofs](../login-waves.md#the-key-of-a-proof) instead: `TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer`.
 After `invalid auth token`, the ticket lets any member finish that wait or delete that key. The JWT's signature, password and permissions are still checked.
 Neither step creates a key or changes a value (648), a waiter keeps only its ticket (714), and a linearizable read grants the lock (715).
 Without a ticket, the call behaves as before.
@@ -30,4 +31,3 @@ In a tester's workload of 192 contenders with 2 s JWTs and 45 s of random faults
 6,000 waits with tickets raised one member from about 115 MiB to 390-515 MiB.
 
 **Open.** The call still fails and leaves its key if the JWT expires between the creation of the key and the ticket's issue, or if it reaches a member of an earlier release.
-Members with only a `pub-key` share no secret, and issue no tickets: `TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer`.

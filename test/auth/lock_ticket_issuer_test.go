@@ -16,12 +16,11 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer(t *testing.T) {
-	knownbug.ExpectFailure(t, 610, "the waiting Lock failed")
+	t.Parallel()
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	harness.RequireNoError(t, err)
 	encodedKey, err := x509.MarshalPKIXPublicKey(publicKey)
@@ -33,7 +32,7 @@ func TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer(t *testing.T) {
 		body := encode([]byte(`{"alg":"EdDSA"}`)) + "." + encode(fmt.Appendf(nil, `{"username":"root","revision":1000,"exp":%d}`, time.Now().Add(lifetime).Unix()))
 		return body + "." + encode(ed25519.Sign(privateKey, []byte(body)))
 	}
-	cluster := startCluster(t, harness.NewFaultOptions(1, "--auth-token=jwt,sign-method=EdDSA,pub-key="+path))
+	cluster := startCluster(t, harness.NewFaultOptions(3, "--auth-token=jwt,sign-method=EdDSA,pub-key="+path))
 	root, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Token: issueToken(time.Hour), Logger: zap.NewNop()})
 	harness.RequireNoError(t, err)
 	defer root.Close()
@@ -44,6 +43,10 @@ func TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer(t *testing.T) {
 	go func() { result <- acquireLock(ctx, conn, firstWaiterLease) }()
 	waitForLockKeys(t, root, 2)
 	time.Sleep(2 * expiryDelay)
+	// Another process must verify the ticket.
+	for _, member := range cluster.Members {
+		restartMembers(t, cluster, []*harness.Member{member}, false)
+	}
 	_, err = root.Delete(harness.NewContext(t), "lock/holder")
 	harness.RequireNoError(t, err)
 	if err := <-result; err != nil {

@@ -95,7 +95,7 @@ func TestWatchesWithExpiredStaticTokensOutlastACut(t *testing.T) {
 }
 
 func TestForwardedWatchesWithExpiredStaticTokensOutlastRecovery(t *testing.T) {
-	knownbug.AllowFailure(t, 689, "invalid auth token")
+	t.Parallel()
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), harness.SmallBufferFlag))
 	leader := findLeaderAsRoot(t, cluster)
 	forwarder := cluster.ListOthers(leader)[0]

@@ -54,7 +54,10 @@ func computePasswordDigest(key []byte, user *User, password string) string {
 	return base64.RawURLEncoding.EncodeToString(computeSignature(derivedKey, message))[:digestLength]
 }
 
-// ProofKeys returns the keys that the members share for the proofs of simple tokens.
+// NeedsProofKeys is false if the members share a secret outside their data directories already.
+func (t *Tokens) NeedsProofKeys() bool { return t.jwt == nil || len(t.jwt.privateKeyFile) == 0 }
+
+// ProofKeys returns the keys that the members share if NeedsProofKeys.
 func (t *Tokens) ProofKeys() *ProofKeys { return &t.proofKeys }
 
 // getSigningKey returns the key that signs tokens, which may be empty.
