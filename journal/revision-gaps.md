@@ -50,6 +50,7 @@ Members restore at different times, so they cannot agree on a clock, but the new
 - Older backups keep the constant, because the new cluster may stay in version 3. The first attempt left all bumps to the first entry, and release 0.4.0 could then not open such a cluster's checkpoint. The request is now the parity of the origin, which that release ignores.
 - A restore still compacts by default. The file can be another cluster's backup, or an export with entries that never committed. Revisions *below* its last one then have another meaning, and no gap covers them.
 - An explicit `--bump-revision N` jumps too. etcd's usual 10^9 is less than the gap of one reboot.
+- An operator who returns to the replaced cluster has verified disks, but clients hold the restored cluster's revisions. Its next leader jumps if the reinstatement is later than the last jump.
 
 ## What no server can fix
 

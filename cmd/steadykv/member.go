@@ -36,7 +36,8 @@ Start every member that you can, and list them in --endpoints. If a data directo
 replaced by an older one, acknowledged writes that no running voter has are lost. The command
 fails while a running member's log is unknown, or the member with the longest log cannot lead.
 It asks the voters outside --endpoints at their advertised client URLs.
-A recovery skips revisions and compacts the history, so every watch ends as compacted.`,
+A recovery skips revisions. Watches that have seen lost writes end as compacted, and in
+cluster version 3 all others do too.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return acceptDisks(command.Context(), &flags, command.OutOrStdout())

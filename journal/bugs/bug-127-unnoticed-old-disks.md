@@ -7,7 +7,7 @@ No local record helps, because a copy of the whole machine includes it, and the 
 |---|---|---|
 | A, B and E commit a write. A and B return from earlier copies beside C and D, and E is down. | The power failed at the time of the copies, and four of five return. | Both wait for E or the operator, [by default](../disk-copies.md). |
 | Of two voters, A's replaced machine returns beside an empty B. | A was never replaced, and B was wiped. | Both wait for the operator. |
-| Every disk that has a write returns from an earlier copy, after a reboot. | The power failed at the time of the copies. | No server can keep the write. The election skips revisions, so clients notice. |
+| Every disk that has a write returns from an earlier copy, after a reboot. | The power failed at the time of the copies. | No server can keep the write. The election [skips revisions](../revision-gaps.md), so clients notice. |
 | A and C commit a write. A resumes from a snapshot of its running VM beside B, and C is down. | A was paused at the time of the snapshot. | No server can tell. |
 
 Only a hypervisor's generation ID could reveal the last. It was not tried: it needs VMs, and the member can vote before the notification arrives.

@@ -119,6 +119,20 @@ func TestProxyWatchResumesAfterItsTokenIsLost(t *testing.T) {
 	})
 }
 
+// The election without a verified majority raises the auth revision.
+func TestWatchesOutlastPowerLoss(t *testing.T) {
+	runWithEachToken(t, func(t *testing.T, cluster *harness.Cluster) {
+		proxied := newRootClient(t, []string{cluster.StartProxy().ClientURL})
+		watches := append(openWatches(t, newUserClient(t, cluster, "root"), 1), openWatches(t, proxied, 1)...)
+		cluster.Kill()
+		for _, member := range cluster.Members {
+			cluster.DeleteMarkers(member)
+		}
+		cluster.StartMembers(cluster.Members...)
+		expectEvent(t, cluster.Members[0], watches)
+	})
+}
+
 func TestLoginThatTimesOutInTheProxyEndsNoWatch(t *testing.T) {
 	cluster := startCluster(t, harness.NewFaultOptions(1))
 	proxy := cluster.StartProxy()

@@ -33,8 +33,8 @@ type Config struct {
 	// MaxVersion holds the cluster version down. It defaults to version.MaxCluster.
 	MaxVersion version.Cluster
 	Random     *rand.Rand
-	// StartTime is the wall-clock time at which the caller's time was 0. It is optional, and no timer uses it.
-	StartTime time.Time
+	// ReadWallClock orders the terms and revisions of recoveries. It is optional, and no timer uses it.
+	ReadWallClock func() time.Time
 	// GetReinstatementMicros, unless nil, returns the Unix time at which an operator returned to this
 	// cluster from one that had replaced it, or 0. The revision must then jump past those of that cluster.
 	GetReinstatementMicros func() uint64

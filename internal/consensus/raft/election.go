@@ -287,7 +287,7 @@ func (c *Core) handleVoteRequest(request *Message) {
 	}
 	c.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
-	response := c.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation})
+	response := c.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: c.readWallClock()})
 	if c.log.disk.isHardStateSynced() {
 		c.messages = append(c.messages, response)
 	} else {

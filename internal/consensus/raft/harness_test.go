@@ -61,7 +61,7 @@ type testNode struct {
 	isPaused     bool
 	appliedIndex uint64
 	reads        []testRead
-	// startTime, unless zero, is Config.StartTime.
+	// startTime, unless zero, is the wall clock at the cluster's time 0.
 	startTime time.Time
 	// addresses has the machines that get this node's messages instead of the current ones.
 	addresses map[uint64]*testNode
@@ -225,7 +225,8 @@ func (c *testCluster) startCore(node *testNode, isFounder bool) {
 	}
 	config := c.template
 	disk.nonce = cmp.Or(disk.nonce, c.random.Uint64()|1)
-	config.FirstGeneration, config.StartTime = disk.nonce, cmp.Or(node.startTime, time.Unix(1<<30, 0))
+	config.FirstGeneration = disk.nonce
+	config.ReadWallClock = func() time.Time { return cmp.Or(node.startTime, time.Unix(1<<30, 0)).Add(c.now) }
 	if c.holdPercent > 0 && c.random.IntN(100) < c.holdPercent {
 		config.MaxVersion = version.MinCluster
 	}

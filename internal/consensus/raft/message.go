@@ -31,7 +31,7 @@ const (
 	MessagePreVoteResponse
 	// MessageVoteRequest asks for a vote. (Index, LogTerm) is the sender's last entry.
 	MessageVoteRequest
-	// MessageVoteResponse grants a vote. A refusal is not sent.
+	// MessageVoteResponse grants a vote. Round is the sender's Unix time in microseconds, or 0 from release 0.4.0. A refusal is not sent.
 	MessageVoteResponse
 	// MessageHandoff asks the receiver to succeed the leader, whose log ends at Index.
 	MessageHandoff

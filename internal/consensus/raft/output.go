@@ -98,9 +98,6 @@ func (c *Core) stampMessage(message Message) Message {
 	}
 	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) |
 		FlagUnhealthy.selectIf(isUnhealthy) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
-	if message.Type == MessageVoteResponse {
-		message.Round = c.readWallClock()
-	}
 	c.addExtension(&message)
 	return message
 }

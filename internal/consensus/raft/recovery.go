@@ -331,8 +331,7 @@ func (c *Core) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecovery b
 // skipTerms precedes an election with accepted disks. The wall clock orders two such elections that
 // start from the same copy. Otherwise one member of the first could depose the majority of the second.
 func (c *Core) skipTerms() {
-	clockTerm := uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and the term rises even if this one steps.
-	c.term = max(c.term+minSkippedTerms+c.config.Random.Uint64N(minSkippedTerms), clockTerm)
+	c.term = max(c.term+minSkippedTerms+c.config.Random.Uint64N(minSkippedTerms), c.readWallClock())
 }
 
 // recoverySuffix describes the entries that this process appended in consecutive terms

@@ -26,9 +26,12 @@ type RevisionJump struct {
 	ClockMicros uint64
 }
 
-// readWallClock returns the Unix time in microseconds, or 0 for an earlier one.
+// readWallClock returns the Unix time in microseconds, or 0 without a clock or before 1970.
 func (c *Core) readWallClock() uint64 {
-	return uint64(max(0, c.config.StartTime.Add(c.now).UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and both users tolerate a step.
+	if c.config.ReadWallClock == nil {
+		return 0
+	}
+	return uint64(max(0, c.config.ReadWallClock().UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and terms and revisions rise even if this one steps.
 }
 
 // findVotersClock returns the lower median of the clocks of this member and its voters that are not known to be wrong.

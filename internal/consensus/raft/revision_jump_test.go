@@ -62,14 +62,17 @@ func TestRevisionJumpsExactlyWithoutVerifiedMajority(t *testing.T) {
 	}
 }
 
-func TestRevisionJumpsAfterOperatorAcceptsDisks(t *testing.T) {
+func TestRecoveryJumpsWithClockThatWasCorrectedAfterStart(t *testing.T) {
 	c := newClusterForJumps(t, 3, Config{})
 	c.cutPower(c.nodes...)
 	c.start(c.nodes[:2]...)
 	c.expectNoLeader()
+	for _, node := range c.nodes[:2] {
+		node.startTime = time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+	}
 	c.nodes[0].core.AcceptUnverifiedDisks()
-	if jumps := c.listJumps(); len(jumps) == 0 {
-		t.Error("the recovery has no jump")
+	if jumps := c.listJumps(); len(jumps) == 0 || int64(jumps[0].ClockMicros) < c.nodes[0].startTime.UnixMicro() {
+		t.Errorf("the jumps are %v, expected one with the corrected clock", jumps)
 	}
 }
 

@@ -83,7 +83,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
-			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, StartTime: n.startedAt, GetReinstatementMicros: m.getReinstatementMicros,
+			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.getReinstatementMicros,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,

@@ -86,7 +86,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	raftConfig := h.parameters.raft
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
-	raftConfig.FirstGeneration, raftConfig.StartTime = readNonce(store), p.getStartTime()
+	raftConfig.FirstGeneration, raftConfig.ReadWallClock = readNonce(store), p.readWallClock
 	if h.drawBool(h.parameters.holdProbability) {
 		raftConfig.MaxVersion = version.MinCluster
 	}

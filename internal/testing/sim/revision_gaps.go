@@ -49,8 +49,8 @@ func (s *simulation) drawRevisionBetween(first, last int64) int64 {
 	return revision
 }
 
-// getStartTime returns the wall-clock time at which p started. One process in four has a wrong clock.
-func (p *process) getStartTime() time.Time {
+// readWallClock is wrong in one process of four.
+func (p *process) readWallClock() time.Time {
 	years := [...]int{1970, 2100, 2027, 2027, 2027, 2027, 2027, 2027}
 	return time.Date(years[p.incarnation>>1%uint64(len(years))], time.January, 1, 0, 0, 0, 0, time.UTC).Add(p.now)
 }
