@@ -63,8 +63,9 @@ func (c *Core) recordRevisionJump(next *Configuration) *Configuration {
 	next.RevisionJump = RevisionJump{ClockMicros: c.findVotersClock()}
 	if mayLackWrites {
 		next.RevisionJump.Index = c.leader.firstIndex
+		clock := time.UnixMicro(int64(next.RevisionJump.ClockMicros)).UTC() //nolint:forbidigo // It is only logged.
 		c.config.Logger.Warn("skipping revisions, in case clients have seen writes that these disks lack",
-			"has_verified_majority", c.hasVerifiedVotes(), "index", c.leader.firstIndex, "voters_clock", time.UnixMicro(int64(next.RevisionJump.ClockMicros)).UTC())
+			"has_verified_majority", c.hasVerifiedVotes(), "index", c.leader.firstIndex, "voters_clock", clock)
 	}
 	return next
 }
