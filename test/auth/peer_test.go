@@ -148,3 +148,18 @@ func TestMembersWithOneAuthorityUpgradeRotateAndChange(t *testing.T) {
 	expectWritesOnAll(t, cluster, cluster.Members...)
 	expectPeerRejection(t, cluster, absent, 2, authority, authority.Issue(t, "agent", "127.0.0.1"))
 }
+
+func TestMemberWithOneAuthorityServesAlthoughNoPeerCanDialIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Authority: testcert.NewAuthority(t)})
+	unreachable := cluster.ListOthers(cluster.WaitForLeader())[0]
+	others := cluster.ListOthers(unreachable)
+	// Nothing listens on that port.
+	_, err := cluster.NewClient(others...).MemberUpdate(harness.NewContext(t), cluster.GetMemberID(unreachable), []string{"https://127.0.0.1:1"})
+	harness.RequireNoError(t, err)
+	for _, member := range others {
+		restartMembers(t, cluster, []*harness.Member{member}, false)
+	}
+	others[0].Kill()
+	expectWritesOnAll(t, cluster, unreachable, others[1])
+}
