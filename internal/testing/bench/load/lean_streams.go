@@ -17,7 +17,7 @@ type leanWatchStream struct {
 	creations      []int
 	hasSentCancel  bool
 	nextProgressAt time.Time
-	response       pb.WatchResponse
+	decoder        responseDecoder
 }
 
 func (s *watchStream) runOnLeanClient(client *leanclient.Client) {
@@ -38,17 +38,18 @@ func (s *leanWatchStream) HandleEnd(err error) { s.recordRestart(err) }
 
 func (s *leanWatchStream) HandleMessage(message []byte, now time.Time) {
 	g := s.generator
-	if err := proto.Unmarshal(message, &s.response); err != nil {
+	response, err := s.decoder.decodeWatch(message)
+	if err != nil {
 		g.wrongAnswers.add(fmt.Errorf("decode a watch response: %w", err))
 		return
 	}
-	compactedRevision := s.handleResponse(&s.response, now)
+	compactedRevision := s.handleResponse(response, now)
 	if compactedRevision == 0 {
 		return
 	}
 	g.checkCompactedLater(compactedRevision)
-	if s.response.CompactRevision != 0 {
-		s.creations = append(s.creations, int(s.response.WatchId-1))
+	if response.CompactRevision != 0 {
+		s.creations = append(s.creations, int(response.WatchId-1))
 	}
 }
 

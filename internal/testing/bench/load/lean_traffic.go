@@ -26,14 +26,15 @@ type leanScheduler struct {
 	clients  []*leanclient.Client
 	// inFlightCount is bounded by maxInFlight.
 	inFlightCount, maxInFlight int
-	encoder                    *requestEncoder
+	encoder                    requestEncoder
+	decoder                    responseDecoder
 }
 
 // startLeanSchedulers divides rate among the loops by their number of clients.
 func (t *traffic) startLeanSchedulers(ctx context.Context, schedule schedule, seeds *rand.Rand) {
 	g := t.generator
 	for _, loop := range g.lean.loops {
-		s := &leanScheduler{traffic: t, ctx: ctx, encoder: newRequestEncoder()}
+		s := &leanScheduler{traffic: t, ctx: ctx}
 		for _, client := range g.lean.clients {
 			if client.GetLoop() == loop {
 				s.clients = append(s.clients, client)
@@ -132,8 +133,8 @@ func (c *leanCall) checkRead(g *Generator, encoded []byte) error {
 }
 
 func (c *leanCall) checkWrite(g *Generator, encoded []byte, now time.Time) error {
-	response := new(pb.TxnResponse)
-	if err := proto.Unmarshal(encoded, response); err != nil {
+	response, err := c.scheduler.decoder.decodeTxn(encoded)
+	if err != nil {
 		g.model.abandonWrite(c.attempt)
 		return fmt.Errorf("decode a Txn response: %w", err)
 	}

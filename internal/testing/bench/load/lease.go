@@ -45,9 +45,9 @@ type leaseRenewer struct {
 	mutex      sync.Mutex
 	leases     []*leaseState
 	leasesByID map[int64]*leaseState
-	// sendTimes holds when each lease's renewal is next sent. It is separate from
-	// leases because every renewal scans it.
-	sendTimes []time.Time
+	// sendOffsets holds when each lease's renewal is next sent, from the generator's start.
+	// It is separate from leases because every renewal scans it.
+	sendOffsets []time.Duration
 }
 
 func (g *Generator) formatLeaseKey(id int64) string {
@@ -95,7 +95,7 @@ func (r *leaseRenewer) addLease(lease *leaseState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	lease.index, r.leasesByID[lease.id] = len(r.leases), lease
-	r.leases, r.sendTimes = append(r.leases, lease), append(r.sendTimes, lease.dueAt)
+	r.leases, r.sendOffsets = append(r.leases, lease), append(r.sendOffsets, lease.dueAt.Sub(r.generator.startTime))
 }
 
 func (r *leaseRenewer) run(ctx context.Context) {
@@ -155,18 +155,17 @@ func (r *leaseRenewer) serveStream(ctx context.Context) error {
 func (r *leaseRenewer) takeDueRenewals(now time.Time) (ids []int64, nextAt time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	nextAt = now.Add(renewRetryInterval)
-	for i, sendAt := range r.sendTimes {
-		if sendAt.After(now) {
-			if sendAt.Before(nextAt) {
-				nextAt = sendAt
-			}
+	offset := now.Sub(r.generator.startTime)
+	nextOffset := offset + renewRetryInterval
+	for i, sendOffset := range r.sendOffsets {
+		if sendOffset > offset {
+			nextOffset = min(nextOffset, sendOffset)
 		} else if lease := r.leases[i]; !lease.isLost {
-			ids, r.sendTimes[i] = append(ids, lease.id), now.Add(renewRetryInterval)
+			ids, r.sendOffsets[i] = append(ids, lease.id), offset+renewRetryInterval
 			lease.sentTimes = append(lease.sentTimes, now)
 		}
 	}
-	return ids, nextAt
+	return ids, now.Add(nextOffset - offset)
 }
 
 func (r *leaseRenewer) handleResponse(response *pb.LeaseKeepAliveResponse, now time.Time) {
@@ -192,7 +191,7 @@ func (r *leaseRenewer) handleResponse(response *pb.LeaseKeepAliveResponse, now t
 		current.renewals.Record(delay, nil)
 	}
 	lease.dueAt = lease.dueAt.Add((delay/g.config.RenewInterval + 1) * g.config.RenewInterval)
-	r.sendTimes[lease.index] = lease.dueAt
+	r.sendOffsets[lease.index] = lease.dueAt.Sub(g.startTime)
 }
 
 // markLost requires r.mutex. The lease was found to be gone at or before now.

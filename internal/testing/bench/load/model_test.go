@@ -3,6 +3,7 @@ package load
 import (
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -32,7 +33,7 @@ func newFixture(t *testing.T) fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := fixture{&Generator{config: NewReferenceConfig(), model: newModel("/test/", testKeyCount, values)}, t}
+	f := fixture{&Generator{config: NewReferenceConfig(), startTime: time.Now(), model: newModel("/test/", testKeyCount, values)}, t}
 	for i := range testKeyCount {
 		f.model.updateState(i, func(state *keyState) { state.keyVersion = preloadedVersion })
 	}

@@ -4,51 +4,68 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/testing/bench/payload"
 )
 
-// requestEncoder encodes the requests that sendWrite and sendRead make clientv3 build. It reuses their messages.
-type requestEncoder struct {
-	txn               pb.TxnRequest
-	expectedRevision  pb.Compare_ModRevision
-	put               pb.PutRequest
-	deletion          pb.DeleteRangeRequest
-	get               pb.RangeRequest
-	putOps, deleteOps []*pb.RequestOp
+// The field numbers of etcd's requests.
+const (
+	keyField                                                     = 1 // of each operation, and of KeyValue
+	putValueField, rangeLimitField                               = 2, 3
+	txnCompareField, txnSuccessField, txnFailureField            = 1, 2, 3
+	compareTargetField, compareKeyField, compareModRevisionField = 2, 3, 6
+	rangeOperationField, putOperationField, deleteOperationField = 1, 2, 3
+)
+
+// requestEncoder encodes the requests that sendWrite and sendRead make clientv3 build. Its fields are scratch space.
+type requestEncoder struct{ key, value, message, txn []byte }
+
+func appendBytesField(destination []byte, number protowire.Number, content []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(destination, number, protowire.BytesType), content)
 }
 
-func newRequestEncoder() *requestEncoder {
-	e := new(requestEncoder)
-	e.txn.Compare = []*pb.Compare{{Target: pb.Compare_MOD, TargetUnion: &e.expectedRevision}}
-	e.txn.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &e.get}}}
-	e.putOps = []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &e.put}}}
-	e.deleteOps = []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &e.deletion}}}
-	return e
+func appendVarintField(destination []byte, number protowire.Number, value int64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(destination, number, protowire.VarintType), uint64(value))
+}
+
+// appendOperation appends a RequestOp that holds request.
+func appendOperation(destination []byte, branchField, operationField protowire.Number, request []byte) []byte {
+	destination = protowire.AppendTag(destination, branchField, protowire.BytesType)
+	destination = protowire.AppendVarint(destination, uint64(protowire.SizeTag(operationField)+protowire.SizeBytes(len(request))))
+	return appendBytesField(destination, operationField, request)
+}
+
+func copyToBuffer(data []byte) *pool.Buffer {
+	buffer := pool.Get(len(data))
+	buffer.Data = append(buffer.Data, data...)
+	return buffer
 }
 
 func (e *requestEncoder) encodeRead(m *model, keyIndex int) *pool.Buffer {
-	e.get.Key, e.get.Limit = m.appendKey(e.get.Key[:0], keyIndex), 1
-	return encodeMessage(&e.get)
+	e.key = m.appendKey(e.key[:0], keyIndex)
+	e.message = appendVarintField(appendBytesField(e.message[:0], keyField, e.key), rangeLimitField, 1)
+	return copyToBuffer(e.message)
 }
 
 func (e *requestEncoder) encodeWrite(m *model, attempt keyAttempt, scheduledAt time.Time) *pool.Buffer {
-	key := m.appendKey(e.get.Key[:0], attempt.keyIndex)
-	e.get.Key, e.get.Limit = key, 0
-	e.txn.Compare[0].Key, e.expectedRevision.ModRevision = key, attempt.getExpectedRevision()
+	e.key = m.appendKey(e.key[:0], attempt.keyIndex)
+	e.message = appendVarintField(e.message[:0], compareTargetField, int64(pb.Compare_MOD))
+	e.message = appendBytesField(e.message, compareKeyField, e.key)
+	e.message = appendVarintField(e.message, compareModRevisionField, attempt.getExpectedRevision())
+	e.txn = appendBytesField(e.txn[:0], txnCompareField, e.message)
+
+	e.message = appendBytesField(e.message[:0], keyField, e.key)
+	keyLength := len(e.message)
 	if attempt.kind == writeDelete {
-		e.txn.Success, e.deletion.Key = e.deleteOps, key
+		e.txn = appendOperation(e.txn, txnSuccessField, deleteOperationField, e.message)
 	} else {
 		header := payload.Header{KeyIndex: uint32(attempt.keyIndex), Sequence: attempt.before.sequence + 1, ScheduledUnixNanos: scheduledAt.UnixNano()}
-		e.txn.Success, e.put.Key, e.put.Value = e.putOps, key, m.values.AppendValue(e.put.Value[:0], header)
+		e.value = m.values.AppendValue(e.value[:0], header)
+		e.message = appendBytesField(e.message, putValueField, e.value)
+		e.txn = appendOperation(e.txn, txnSuccessField, putOperationField, e.message)
 	}
-	return encodeMessage(&e.txn)
-}
-
-func encodeMessage(message proto.Message) *pool.Buffer {
-	buffer := pool.Get(proto.Size(message))
-	buffer.Data, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer.Data, message) // Only invalid strings fail, and requests have none.
-	return buffer
+	e.txn = appendOperation(e.txn, txnFailureField, rangeOperationField, e.message[:keyLength])
+	return copyToBuffer(e.txn)
 }

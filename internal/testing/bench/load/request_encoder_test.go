@@ -31,7 +31,7 @@ func TestLeanRequestsEqualThoseOfClientV3(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	connection, encoder, scheduledAt := new(recordingConnection), newRequestEncoder(), time.Now()
+	connection, encoder, scheduledAt := new(recordingConnection), new(requestEncoder), time.Now()
 	client := clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil)
 	for keyIndex, kind := range []writeKind{writePut, writeDelete, writeConflict, writePut} {
 		attempt := keyAttempt{keyIndex: keyIndex, kind: kind, before: keyState{keyVersion: keyVersion{revision: 7, sequence: 3, version: 2}}}
