@@ -154,3 +154,20 @@ func TestRepeatedRecoveriesFromOneCopyRaiseTheRevision(t *testing.T) {
 		t.Errorf("the revision did not rise: it is %d after lostRevision=%d", revision, lostRevision)
 	}
 }
+
+func TestPeriodicCompactionCrossesGap(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(1, "--auto-compaction-retention=5s"))
+	before := putWatchedKey(t, cluster, 3, cluster.Members...)
+	cluster.Kill()
+	startAfterReboot(t, cluster, cluster.Members...)
+	after := putWatchedKey(t, cluster, 3, cluster.Members...)
+	client := cluster.NewClient()
+	readRevision := func(revision int64) error {
+		_, err := client.Get(harness.NewContext(t), watchedKey, clientv3.WithRev(revision))
+		return err
+	}
+	harness.RequireNoError(t, readRevision(before[0]))
+	harness.WaitUntil(t, "the history on both sides of the gap expires", func() bool { return errors.Is(readRevision(after[1]), rpctypes.ErrCompacted) })
+	harness.RequireNoError(t, readRevision(after[2]))
+}
