@@ -121,7 +121,7 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
 			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
 			isRefused = true
-			if s.faults.isStopped && !s.faults.changesMembership || s.isHealed() && len(s.oracle.listPossibleConfigurations()) == 1 {
+			if s.faults.isStopped && !s.faults.changesMembership || s.isHealed() && !s.isVoterChangePending() {
 				p.acceptDisksBesideCopy()
 			}
 		case action == raft.RecoveryAcceptUnverified:
@@ -156,6 +156,12 @@ func (p *process) acceptDisksBesideCopy() {
 	if p.replica.AcceptDisksForLog(longest) == nil {
 		p.count("operator accepted disks beside a copy")
 	}
+}
+
+func (s *simulation) isVoterChangePending() bool {
+	return slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(possible *raft.Configuration) bool {
+		return possible.CountVoters() != s.oracle.configuration.CountVoters()
+	})
 }
 
 // isHealed reports whether every member runs without a fault.
