@@ -29,14 +29,7 @@ has verified its disks, an election needs that many voters beyond a majority, or
 A higher count covers the copies that are taken after every voter shows it. Setting it needs a leader.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == 0 {
-				return printDiskCopies(command.Context(), &flags, command.OutOrStdout())
-			}
-			limit, err := raft.ParseCopyLimit(arguments[0])
-			if err != nil {
-				return err
-			}
-			return setDiskCopies(command.Context(), &flags, limit, command.OutOrStdout())
+			return runDiskCopies(command.Context(), &flags, arguments, command.OutOrStdout())
 		},
 	}
 	flags.register(command)
@@ -67,8 +60,8 @@ func findDiskCopiesEndpoints(ctx context.Context, flags *clientFlags, client *ht
 	return running, checkSingleCluster(answers)
 }
 
-// printDiskCopies prints the value of each endpoint, because a member that lags can have an earlier one.
-func printDiskCopies(ctx context.Context, flags *clientFlags, output io.Writer) error {
+// runDiskCopies sets the count in arguments. Without one it prints the value of each endpoint, because a member that lags can have an earlier one.
+func runDiskCopies(ctx context.Context, flags *clientFlags, arguments []string, output io.Writer) error {
 	client, err := flags.newHTTPClient()
 	if err != nil {
 		return err
@@ -77,22 +70,25 @@ func printDiskCopies(ctx context.Context, flags *clientFlags, output io.Writer) 
 	if err != nil {
 		return err
 	}
-	for _, answer := range running {
-		fmt.Fprintf(output, "%s: %s\n", escapeText(answer.Endpoint), escapeText(answer.Status.DiskCopies))
+	if len(arguments) == 0 {
+		for _, answer := range running {
+			fmt.Fprintf(output, "%s: %s\n", escapeText(answer.Endpoint), escapeText(answer.Status.DiskCopies))
+		}
+		return nil
 	}
+	limit, err := raft.ParseCopyLimit(arguments[0])
+	if err != nil {
+		return err
+	}
+	if err := setDiskCopies(ctx, flags, client, running, limit); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "disk copies: %v\n", limit)
 	return nil
 }
 
-// setDiskCopies asks one endpoint after the other, until one has committed limit.
-func setDiskCopies(ctx context.Context, flags *clientFlags, limit raft.CopyLimit, output io.Writer) error {
-	client, err := flags.newHTTPClient()
-	if err != nil {
-		return err
-	}
-	running, err := findDiskCopiesEndpoints(ctx, flags, client)
-	if err != nil {
-		return err
-	}
+// setDiskCopies asks one of running after the other, until one has committed limit.
+func setDiskCopies(ctx context.Context, flags *clientFlags, client *http.Client, running []endpointStatus, limit raft.CopyLimit) error {
 	path := fmt.Sprintf("%s?%s=%v", api.DiskCopiesPath, api.CopyCountParameter, limit)
 	var problems strings.Builder
 	for _, candidate := range running {
@@ -100,7 +96,6 @@ func setDiskCopies(ctx context.Context, flags *clientFlags, limit raft.CopyLimit
 		single.endpoints = []string{candidate.Endpoint}
 		answer := single.requestAll(ctx, client, http.MethodPost, path)[0]
 		if answer.Status != nil {
-			fmt.Fprintf(output, "disk copies: %v\n", limit)
 			return nil
 		}
 		fmt.Fprintf(&problems, "\n%s: %s", escapeText(answer.Endpoint), escapeText(answer.Error))
