@@ -23,6 +23,8 @@ Three hops restarted the timeout, and now pass the deadline itself: a forward to
 and the gateway's wait for a processor. The time of a `Step` was unsound too. It is read before the input is taken, so a pause in between made both a sample and an append look
 earlier than they were. Both now read the clock again.
 
+An independent test, by a model, found a fourth: a write above 256 KiB waited under `context.WithoutCancel`, to keep its memory reserved, and that drops the deadline too.
+
 The conversion allows for clocks whose rates differ by 1%, so a write must reach the leader within 99% of its timeout. The latest sample is used rather than the
 best one, which would keep the error of a stopped clock for minutes.
 

@@ -19,6 +19,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // oversizedKey marks the context of a KV request above MaxRequestBytes. As in
@@ -226,7 +227,7 @@ func (s kvService) proposeReserved(ctx context.Context, memory *callMemory, comm
 	}
 	if cost.ApplierBytes+cost.MemoryBytes+memory.decoded.GetByteCount() > admission.MaxSmallBytes {
 		// Cancellation does not withdraw a proposal, so it must not release what the proposal uses.
-		ctx = context.WithoutCancel(ctx)
+		ctx = member.WithoutEarlyReturn(ctx)
 	}
 	return s.propose(ctx, command)
 }

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/test/harness"
@@ -59,7 +60,7 @@ func requireKeyValue(t *testing.T, client *clientv3.Client, key, expected string
 	response, err := client.Get(harness.NewContext(t), key)
 	harness.RequireNoError(t, err)
 	if len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected {
-		t.Errorf("%s has %v, expected the value %q", key, response.Kvs, expected)
+		t.Errorf("%s has %.200v, expected the value %q", key, response.Kvs, expected)
 	}
 }
 
@@ -98,6 +99,9 @@ func TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
 	putOverGRPC := func(ctx context.Context, client *clientv3.Client, _ *harness.Member) error {
 		return callWithTimeout(ctx, timeout, newPutCall(client, "key", "timed out"))
 	}
+	putLargeValue := func(ctx context.Context, client *clientv3.Client, _ *harness.Member) error {
+		return callWithTimeout(ctx, timeout, newPutCall(client, "key", strings.Repeat("x", admission.MaxSmallBytes+1)))
+	}
 	putOverJSON := func(ctx context.Context, _ *clientv3.Client, member *harness.Member) error {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, member.ClientURL+"/v3/kv/put", strings.NewReader(`{"key":"a2V5"}`))
 		request.Header.Set("Grpc-Timeout", fmt.Sprint(timeout.Milliseconds(), "m"))
@@ -110,7 +114,7 @@ func TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
 	for name, test := range map[string]struct {
 		put         func(context.Context, *clientv3.Client, *harness.Member) error
 		isForwarded bool
-	}{"gRPC": {put: putOverGRPC}, "JSON": {put: putOverJSON}, "forwarded": {putOverGRPC, true}} {
+	}{"gRPC": {put: putOverGRPC}, "large": {put: putLargeValue}, "JSON": {put: putOverJSON}, "forwarded": {putOverGRPC, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{harness.SmallBufferFlag}})

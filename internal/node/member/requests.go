@@ -53,6 +53,14 @@ func newCallPool() *sync.Pool {
 	}}
 }
 
+type withoutEarlyReturnKey struct{}
+
+// WithoutEarlyReturn returns a context with which Propose returns only once the replica has finished the command.
+// Unlike with context.WithoutCancel, the deadline and the cancellation of ctx still apply to that command.
+func WithoutEarlyReturn(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutEarlyReturnKey{}, true)
+}
+
 // execute submits a request and waits for it. The end of ctx is reported as a
 // timeout, because clientv3 repeats a write that ends as canceled.
 func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *call)) (state.Result, LeaseAnswer, error) {
@@ -66,6 +74,10 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 	case <-c.done:
 	case <-ctx.Done():
 		// The replica ends every request within its own timeout.
+		if ctx.Value(withoutEarlyReturnKey{}) != nil {
+			<-c.done
+			break
+		}
 		go func() {
 			<-c.done
 			c.result.Txn.Release()
