@@ -40,6 +40,7 @@ func TestEtcdValidatorAcceptsHistory(t *testing.T) {
 			t.Parallel()
 			reports, observerID := recordHistory(t, mix)
 			observer := &findReport(reports, observerID).Watch[0]
+			closeRevisionGap(t, reports, observer)
 			committed := listCommittedRequests(reports, observer)
 			runValidator := func() validate.RobustnessResult {
 				return validate.ValidateAndReturnVisualize(zap.NewNop(), validate.Config{ExpectRevisionUnique: mix.ExpectUniqueRevision()}, reports, committed, validationTimeout)
@@ -70,16 +71,19 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	harness.RequireNoError(t, traffic.CheckEmptyDatabaseAtStart(t.Context(), zap.NewNop(), endpoints, clients))
 	observer, err := clients.NewClient(endpoints)
 	harness.RequireNoError(t, err)
-	var observedRevision atomic.Int64
+	var observedRevision, observedCount atomic.Int64
 	go func() {
 		for response := range observer.Watch(t.Context(), "", 1, true, false, true) {
 			for _, event := range response.Events {
-				observedRevision.Store(event.Kv.ModRevision)
+				if observedRevision.Swap(event.Kv.ModRevision) != event.Kv.ModRevision {
+					observedCount.Add(1)
+				}
 			}
 		}
 	}()
-	waitForRevision := func(revision int64) {
-		harness.WaitUntil(t, "the observer receives more revisions", func() bool { return observedRevision.Load() >= revision })
+	waitForProgress := func() {
+		expectedCount := observedCount.Load() + revisionsPerFault
+		harness.WaitUntil(t, "the observer receives more revisions", func() bool { return observedCount.Load() >= expectedCount })
 	}
 
 	var workers sync.WaitGroup
@@ -99,10 +103,10 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	workers.Go(func() { runCompactor(finish, t, compactor, observedRevision.Load) })
 	faults := listFaults(t, cluster)
 	for _, inject := range faults {
-		waitForRevision(observedRevision.Load() + revisionsPerFault)
+		waitForProgress()
 		leader := cluster.WaitForLeader()
 		inject(leader)
-		waitForRevision(observedRevision.Load() + revisionsPerFault)
+		waitForProgress()
 		if !leader.IsRunning() {
 			cluster.StartMembers(leader)
 		}
@@ -115,7 +119,7 @@ func recordHistory(t *testing.T, mix traffic.Traffic) (reports []report.ClientRe
 	// The validator requires that the last operation succeeds.
 	last, err := observer.Put(harness.NewContext(t), "last", "true")
 	harness.RequireNoError(t, err)
-	waitForRevision(last.Header.Revision)
+	harness.WaitUntil(t, "the observer receives the last revision", func() bool { return observedRevision.Load() >= last.Header.Revision })
 	reports = clients.Reports()
 	compactions := &findReport(reports, compactor.ID).KeyValue
 	attemptCount := len(*compactions)
