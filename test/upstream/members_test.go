@@ -47,7 +47,7 @@ func TestLearnedMembersAreUsedOnlyIfReachable(t *testing.T) {
 	confined.requirePut("key")
 }
 
-func TestOnlyAMajorityOfTheEndpointsChangesTheCluster(t *testing.T) {
+func TestClientKeepsTheClusterOfMostEndpoints(t *testing.T) {
 	t.Parallel()
 	cluster, foreign := harness.StartCluster(t, harness.Options{MemberCount: 2}), harness.StartCluster(t, harness.Options{})
 	config := upstream.Config{Endpoints: append(foreign.Endpoints(), cluster.Endpoints()...)}
@@ -69,8 +69,16 @@ func TestOnlyAMajorityOfTheEndpointsChangesTheCluster(t *testing.T) {
 		cluster.DeleteMarkers(member)
 	}
 	cluster.StartMembers(cluster.Members...)
-	c.waitForRequestIDs()
-	if c.requirePut("key"); readVersion(t, cluster, "key") != 1 || c.openRoute("").GetClusterID() == route.GetClusterID() {
-		t.Error("the client does not use the new cluster at the same endpoints")
+	// A cluster that began empty lacks the writes that this client has seen.
+	laterContext, cancelLater := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancelLater()
+	_, err := pb.NewKVClient(route).Put(laterContext, &pb.PutRequest{Key: []byte("key")})
+	if err == nil || readVersion(t, cluster, "key") != 0 || readVersion(t, foreign, "key") != 0 {
+		t.Errorf("the put ended with err=%v, expected that it reaches neither the new empty cluster nor the foreign one", err)
+	}
+	restarted := newClient(t, config)
+	restarted.requirePut("key")
+	if readVersion(t, cluster, "key") != 1 {
+		t.Error("a new client does not use the new cluster at the same endpoints")
 	}
 }
