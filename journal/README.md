@@ -1,0 +1,131 @@
+# Journal
+
+Each file records one decision or investigation: the problem, the options with their figures, what failed, and the choice.
+A file describes the code at the commits that it names; [docs/](../docs) describes the current code. [bugs/](bugs) has one file for each numbered bug.
+
+## Consensus and restarts
+
+- [A Raft core of our own](own-raft-core.md)
+- [One deterministic replica, driven by goroutines or by the simulator](deterministic-replica.md)
+- [Election timing](election-timing.md)
+- [Restart and promotion rules](restart-rules.md)
+- [One model of the restart rules](restart-model.md)
+- [Telling a member's disks apart](disk-identity.md)
+- [How many disks may come from copies](disk-copies.md)
+- [Revision gaps](revision-gaps.md)
+- [The order of abandoned writes](abandoned-writes.md)
+- [Batching of requests in the consensus loop](batching.md)
+- [The lease clock](lease-clock.md)
+- [State machine: deduplication, lease deadlines and hash checks](state-machine.md)
+
+## Clusters and versions
+
+- [A wiped member that names only itself](wiped-founder.md)
+- [A durable record outside the data directory](host-record.md)
+- [A restore stops the cluster that it replaces](restore-succession.md)
+- [The cluster version](cluster-version.md)
+- [Migrating clusters of version 1 and 2](migration.md)
+
+## Storage
+
+- [The log is the store](log-as-store.md)
+- [How much a log sync covers, and how many run at once](log-syncs.md)
+- [The MVCC index](mvcc-index.md)
+- [The state is in DATA_DIRECTORY/member](member-directory.md)
+- [Telling a torn tail from corruption, and an old disk from a current one](torn-tail-or-corruption.md)
+- [Error classes](error-classes.md)
+- [Repairing a damaged value](value-repair.md)
+- [Quotas that follow from memory and disk](quota.md)
+- [Page faults on a slow disk](page-locking.md)
+- [Buffers for entries](entry-buffers.md)
+- [Transferring state in logical chunks](catch-up-transfer.md)
+- [Bounding an import that never overtakes the writes](catch-up-rewind.md)
+- [Readiness includes the history](readiness-and-history.md)
+- [Backup format and restore](backup-format.md)
+- [Exporting the last copy](read-only-export.md)
+
+## Peers and health
+
+- [Peer transport: TCP until the link degrades](peer-transport.md)
+- [Peer links: faults of UDP alone, path MTU, connection direction and message size](peer-link-faults.md)
+- [Checksums between members](checksums.md)
+- [Slow, stalled and cut links](slow-links.md)
+- [A sudden rise of the round trip](sudden-delay.md)
+- [Health verdicts and the handoff policy](health-verdicts.md)
+
+## Routing and the proxy
+
+- [One routing policy](routing-policy.md)
+- [What a slow member does with its clients](serving-modes.md)
+- [What happens to a call that a member cannot answer](call-routing.md)
+- [Moving clients off a member](client-drain.md)
+- [Draining only the clients that have an alternative](selective-drain.md)
+- [One budget for moving clients](move-budget.md)
+- [A CPU quota far below the load](cpu-starvation.md)
+- [Clients other than clientv3 with all endpoints](other-clients.md)
+- [A proxy's choice of members and copies](hedging.md)
+- [Streams and tokens behind the proxy](proxy-streams.md)
+
+## Calls and watches
+
+- [A gRPC server transport of our own](grpc-server.md)
+- [CPU and memory of the client API](grpc-cpu.md)
+- [CPU of the write path](write-path.md)
+- [Idle connections](idle-connections.md)
+- [One model for what clients may use](admission.md)
+- [Overload](overload.md)
+- [The memory of a request](request-memory.md)
+- [Mass expiry and large deletes](mass-expiry.md)
+- [Observers and waiters](observers-and-waiters.md)
+- [Watch delivery](watch-delivery.md)
+- [Watch memory](watch-memory.md)
+- [Watches of a fleet](watch-fleet.md)
+- [Resuming idle watches of clientv3](idle-watches.md)
+- [GOMAXPROCS and the collector after the fleet's rewrite](runtime-defaults.md)
+
+## Security
+
+- [Where permissions are checked](auth-enforcement.md)
+- [Streams on a member that lags behind an auth change](current-auth-state.md)
+- [Waves of logins](login-waves.md)
+- [Telling members from clients under one authority](peer-authentication.md)
+
+## Test methods
+
+- [The whole-system simulator](simulator.md)
+- [Planted defects](planted-defects.md)
+- [Fault testing on real processes](fault-testing.md)
+- [Faults of a whole machine](fault-injection.md)
+- [Compatibility testing](compatibility-testing.md)
+- [Older clients, servers and snapshots](older-etcd-releases.md)
+- [Checking the proxy](proxy-checks.md)
+- [Running routing, admission, quotas and the proxy together](integration-check.md)
+- [The long check](final-check.md)
+
+## Measurements
+
+- [Benchmark method](benchmark.md)
+- [The lean load generator](lean-generator.md)
+- [v0.1.0: the first working cluster](v0.1.0.md)
+- [Large operations](large-operations.md)
+- [Fault runs of earlier commits](fault-runs.md)
+- [Routing faults at the reference rates](routing-runs.md)
+- [Faults through proxies at the reference rates](proxy-runs.md)
+- [The fleet benchmark](fleet-benchmark.md)
+- [The fleet on one machine](fleet-one-machine.md)
+- [The fleet on separate machines](fleet-separate-machines.md)
+- [Raising the load on separate machines](scale.md)
+- [A lossy follower on separate machines](lossy-follower.md)
+- [Power loss on separate machines](power-loss.md)
+- [What the bug fixes cost the main job](cost-of-the-fixes.md)
+
+## Reviews, all by models
+
+- [Design review](design-review.md)
+- [Safety review](safety-review.md)
+- [Review of the restart rules and the lease clock](restart-review.md)
+- [Review of the operator's command and of lost values](recovery-review.md)
+- [Review of routing, and the sweeps](routing-review.md)
+- [Review of the code for a fleet](fleet-review.md)
+- [Audit of the code outside the simulator](code-audit.md)
+- [Suspected bugs](suspected-bugs.md)
