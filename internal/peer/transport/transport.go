@@ -129,7 +129,10 @@ func listenTCP(listenURL string, serverTLS *tls.Config) (net.Listener, *tls.Conf
 	} else if serverTLS == nil {
 		return nil, nil, fmt.Errorf("peer listen URL %q uses https, but no peer certificate is configured", listenURL)
 	}
-	listener, err := net.Listen("tcp", parsed.Host)
+	var config net.ListenConfig
+	// The transport reads and sets TCP options, of which an MPTCP socket supports only some.
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", parsed.Host)
 	return listener, serverTLS, err
 }
 

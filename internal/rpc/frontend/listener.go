@@ -60,7 +60,10 @@ func (l *listener) open(address string) error {
 }
 
 func (l *listener) bindSocket(address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAlive: tcpKeepalive, Control: l.configureSocket}).Listen(l.frontend.ctx, l.network, address)
+	config := net.ListenConfig{KeepAlive: tcpKeepalive, Control: l.configureSocket}
+	// A socket that an MPTCP listener accepts does not inherit the limit on unsent bytes.
+	config.SetMultipathTCP(false)
+	return config.Listen(l.frontend.ctx, l.network, address)
 }
 
 // openIPv6Loopback accepts on ::1 too, until the next open or close. It does nothing on a machine without that address.
