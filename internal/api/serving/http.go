@@ -144,6 +144,10 @@ func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Requ
 	conn := GetHTTPConnection(request)
 	conn.RecordGatewayCall(time.Now())
 	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
+	if request.ProtoMajor == 1 {
+		// This runs after cancel, so a later request finds this one either watched or ended.
+		defer c.Frontend.WatchForClose(conn.Connection, cancel)()
+	}
 	defer cancel()
 	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName(), ClientAddress: request.RemoteAddr})
 }

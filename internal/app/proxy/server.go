@@ -110,7 +110,13 @@ func (s *Server) addLocksAndGateway() error {
 	}
 	locks.TicketClient = s
 	for _, m := range locks.ListMethods(delegateToken) {
-		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error { return m.Stream.Handler(nil, c) })
+		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error {
+			if c.gatewayRequest != nil {
+				// The pipe would pass the cancellation on only after a later write of that client has started.
+				grpcserver.CallOnEnd(c.callerCtx, func() { c.Interrupt(context.Canceled) })
+			}
+			return m.Stream.Handler(nil, c)
+		})
 	}
 	s.gateway, err = gateway.New(gateway.Config{Conn: s.pipe.Client, Locks: locks, Responses: s.clients.Responses, MaxBodyBytes: serving.GetMaxBodyBytes(s.settings)})
 	return err

@@ -101,6 +101,7 @@ type Frontend struct {
 	// pollers is empty where the system has none.
 	pollers        []*poller
 	disconnections disconnectionQueue
+	closeDetector  closeDetector
 	warningLimiter *rate.Limiter
 	// ctx ends when the Frontend closes.
 	ctx    context.Context
@@ -141,6 +142,8 @@ func New(config Config) *Frontend {
 		f.pollers = append(f.pollers, p)
 		go p.run()
 	}
+	events, _ := newEventQueue() // The pollers have logged the same failure.
+	f.closeDetector = closeDetector{events: events, callbacks: make(map[int32]func())}
 	return f
 }
 
@@ -433,5 +436,8 @@ func (f *Frontend) Close() {
 	f.config.GRPCServer.Stop()
 	for _, p := range f.pollers {
 		p.events.close()
+	}
+	if f.closeDetector.events != nil {
+		f.closeDetector.events.close()
 	}
 }

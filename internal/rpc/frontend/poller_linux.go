@@ -32,7 +32,7 @@ func newEventQueue() (*eventQueue, error) {
 func (q *eventQueue) close() { q.file.Close() }
 
 // changeInterest removes a descriptor without interest, for which epoll would still report errors.
-func (q *eventQueue) changeInterest(descriptor int, previous, next readiness) (err error) {
+func (q *eventQueue) changeInterest(descriptor int, previous, next readiness) error {
 	operation, event := unix.EPOLL_CTL_MOD, unix.EpollEvent{Fd: int32(descriptor)}
 	if previous == 0 {
 		operation = unix.EPOLL_CTL_ADD
@@ -45,10 +45,33 @@ func (q *eventQueue) changeInterest(descriptor int, previous, next readiness) (e
 	if next&writable != 0 {
 		event.Events |= unix.EPOLLOUT
 	}
+	return q.changeEntry(operation, descriptor, event)
+}
+
+// addCloseInterest makes dispatchCloses report id once, after the peer of descriptor has closed its half.
+func (q *eventQueue) addCloseInterest(descriptor int, id int32) error {
+	return q.changeEntry(unix.EPOLL_CTL_ADD, descriptor, unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: id})
+}
+
+func (q *eventQueue) changeEntry(operation, descriptor int, event unix.EpollEvent) (err error) {
 	if closedErr := q.raw.Control(func(queue uintptr) { err = unix.EpollCtl(int(queue), operation, descriptor, &event) }); closedErr != nil {
 		return closedErr
 	}
 	return os.NewSyscallError("epoll_ctl", err)
+}
+
+// dispatchCloses calls handle for each pending event of addCloseInterest, and waits for none.
+func (q *eventQueue) dispatchCloses(handle func(id int32)) {
+	_ = q.raw.Control(func(queue uintptr) {
+		var events [maxPollEvents]unix.EpollEvent
+		for count := len(events); count == len(events); {
+			// With a timeout of 0, the system call neither blocks nor is interrupted.
+			count, _ = unix.EpollWait(int(queue), events[:], 0)
+			for _, event := range events[:max(count, 0)] {
+				handle(event.Fd)
+			}
+		}
+	})
 }
 
 // dispatchEvents calls handle for each event until the queue is closed.

@@ -11,6 +11,8 @@ func newEventQueue() (*eventQueue, error) { return nil, errors.ErrUnsupported }
 
 func (*eventQueue) close()                                         {}
 func (*eventQueue) changeInterest(int, readiness, readiness) error { return errors.ErrUnsupported }
+func (*eventQueue) addCloseInterest(int, int32) error              { return errors.ErrUnsupported }
+func (*eventQueue) dispatchCloses(func(int32))                     {}
 func (*eventQueue) dispatchEvents(func(int, readiness))            {}
 
 func readDescriptor(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }

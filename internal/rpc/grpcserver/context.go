@@ -92,6 +92,16 @@ func CallOnEnd(ctx context.Context, onEnd func()) {
 	}
 }
 
+// WithCallOnEnd returns a child of parent that CallOnEnd accepts. end cancels it, and then runs that function's onEnd once.
+func WithCallOnEnd(parent context.Context) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancel(parent)
+	hook := new(callContext)
+	return context.WithValue(ctx, callContextKey{}, hook), func() {
+		cancel()
+		hook.end(context.Canceled)
+	}
+}
+
 // Metadata holds the custom header fields of a call. It is immutable, so the
 // calls of a connection that have the same fields share it.
 type Metadata struct {

@@ -1,0 +1,46 @@
+package frontend
+
+import "sync"
+
+// An HTTP/1 client cancels a request by closing its connection, and sends the next one on another. net/http reads
+// each connection on its own goroutine, so it can start the next request before it notices the cancellation.
+// The kernel has seen both in order, so each request asks it for the closed connections before it starts.
+
+// closeDetector has the connections with a request in progress.
+type closeDetector struct {
+	// events is nil where the system has none.
+	events *eventQueue
+
+	mutex sync.Mutex
+	// callbacks is indexed by an ID, because a descriptor can be reused before its request has ended.
+	callbacks map[int32]func()
+	lastID    int32
+}
+
+// WatchForClose runs onClose once a call of WatchForClose, for any connection, finds that the client has closed its half of conn.
+// That includes this call. onClose must not block, and stop must precede the next WatchForClose for conn.
+func (f *Frontend) WatchForClose(conn *Connection, onClose func()) (stop func()) {
+	d := &f.closeDetector
+	if d.events == nil {
+		return func() {}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.lastID++
+	id := d.lastID
+	d.callbacks[id] = onClose
+	// After an error, net/http alone detects the close.
+	_ = conn.socket.raw.Control(func(descriptor uintptr) { _ = d.events.addCloseInterest(int(descriptor), id) })
+	d.events.dispatchCloses(func(closedID int32) {
+		if callback := d.callbacks[closedID]; callback != nil {
+			callback()
+		}
+	})
+	return func() {
+		// Closing a descriptor removes it too.
+		_ = conn.socket.raw.Control(func(descriptor uintptr) { _ = d.events.changeInterest(int(descriptor), readable, 0) })
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.callbacks, id)
+	}
+}
