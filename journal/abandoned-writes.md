@@ -44,6 +44,24 @@ The simulator refuted one rule, in 1 of 2,500 seeds. The proxy dropped a session
 
 A first test passed without the fence. Its later writes ran concurrently and reused the abandoned writes' request slots, which refuses those too.
 
+## Calls that wait in a socket
+
+An independent test, by a model, found two more ways past both designs. In each, the kernel had the cancellation and the process had not read it.
+
+**A paused member** counted each deadline from its read after the pause. With one call on a connection the RST_STREAM came in the same read. With megabytes of calls before it,
+2,634 of 3,000 timed-out puts overwrote acknowledged ones.
+
+| Option | Result |
+|---|---|
+| The kernel's receive timestamp | Not built. It is that of the latest segment, and most of the backlog is in the client's socket |
+| Count from the start of the pause | Not built. It fails calls that were sent just before the pause ended |
+| **A PING before the call starts** | Chosen: 0 of 3,000. It costs a connection one round trip for each pause, and only if a write's timeout is below twice the pause. A timer of 20 ms finds the pauses |
+
+A call that is still awaited after the pause keeps a deadline that is late by up to that pause, like one that the network delayed. A first version kept the longest recent pause, and so missed a shorter one after it.
+
+**An HTTP/1 client** cancels by closing its connection, and writes again on another. Through the proxy, 2 of 2,605 canceled JSON puts overwrote their successors; with the fix, 0 of 13,453.
+The connections with a JSON request in progress are in one epoll set, which each new request polls first. Polling each socket would be quadratic. Nothing orders two HTTP/2 connections, because that needs all their input to be parsed.
+
 ## What no member can fix
 
 - **A request that the network delays before its arrival.** `grpc-timeout` is a duration, so it has the bytes of a new request.

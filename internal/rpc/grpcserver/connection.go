@@ -50,10 +50,11 @@ type Connection struct {
 	// sendWindow is the connection's window, and initialSendWindow that of a new stream.
 	sendWindow, initialSendWindow int
 	// senders wait in turn for sendWindow or for space in output.
-	senders []*stream
-	output  output
-	pings   pings
-	drain   drainState
+	senders    []*stream
+	output     output
+	pings      pings
+	pausePings pausePings
+	drain      drainState
 }
 
 func newConnection(ctx context.Context, server *Server, transport Transport) *Connection {

@@ -237,6 +237,9 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	}
 	s.changed.L = &c.mutex
 	s.call.initialize(c.ctx, headers, s)
+	if headers.hasTimeout {
+		s.checkForPause(headers.timeout)
+	}
 	c.streams[s.id] = s
 	if !headers.method.hasServerStream {
 		c.unaryCallCount++

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -68,6 +69,8 @@ func (c *Connection) handlePing(f grpcwire.Frame) error {
 		} else if data == ownerPing && len(p.callbacks) > 0 {
 			go p.callbacks[0]()
 			p.callbacks = append([]func(){}, p.callbacks[1:]...)
+		} else if string(data[:len(pausePingPrefix)]) == pausePingPrefix {
+			c.handlePauseAnswer(binary.BigEndian.Uint32(data[len(pausePingPrefix):]))
 		} else {
 			c.handleConfirmation(data)
 		}

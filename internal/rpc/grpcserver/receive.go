@@ -226,7 +226,11 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 		if received, isReady, err := s.takeMessage(); err != nil {
 			return received, err
 		} else if isReady {
-			if err := s.confirmHeaders(); err != nil {
+			err = s.waitForPauseAnswer()
+			if err == nil {
+				err = s.confirmHeaders()
+			}
+			if err != nil {
 				received.buffer.Free()
 				return receivedMessage{}, err
 			}

@@ -44,7 +44,8 @@ type Config struct {
 	// AnswerUnknownMethod, if not nil, runs like Admit for a method that is not registered. Its error replaces Unimplemented.
 	AnswerUnknownMethod func(fullMethodName string) error
 	// IsRepeatable, if not nil, is asked about each grpc.StreamDesc with one request and one response. If it
-	// returns false, no balancer makes a client repeat such a call. See balancer.go.
+	// returns false, no balancer makes a client repeat such a call, and none starts after it has
+	// timed out in a pause of the process. See balancer.go and pause.go.
 	IsRepeatable func(fullMethodName string) bool
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
@@ -68,6 +69,8 @@ type Server struct {
 	getMethod *method
 
 	workers workerPool
+	// pauses is nil without Config.IsRepeatable.
+	pauses *pauseDetector
 	// tasks counts the open connections and the unfinished calls.
 	tasks sync.WaitGroup
 
@@ -79,7 +82,11 @@ type Server struct {
 
 // New returns a Server without services.
 func New(config Config) *Server {
-	return &Server{config: config, methods: map[string]*method{}, connections: map[*Connection]struct{}{}}
+	s := &Server{config: config, methods: map[string]*method{}, connections: map[*Connection]struct{}{}}
+	if config.IsRepeatable != nil {
+		s.pauses = startPauseDetector()
+	}
+	return s
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede the first connection.
@@ -167,4 +174,7 @@ func (s *Server) stop(end func(*Connection)) {
 	}
 	s.tasks.Wait()
 	s.workers.stop()
+	if s.pauses != nil {
+		s.pauses.stop()
+	}
 }

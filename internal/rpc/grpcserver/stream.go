@@ -19,6 +19,8 @@ type stream struct {
 	hasSentHeaders, isInsideMessage bool
 	// isConfirmed is set by handleConfirmation.
 	isConfirmed bool
+	// pauseID is set by checkForPause.
+	pauseID uint32
 	// changed is signaled when waitForMessage or sendMessage may be able to continue.
 	changed sync.Cond
 	input   input
