@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // linkModel describes one simulated link, with the same conditions each way.
@@ -156,8 +157,7 @@ func (s *simulation) transmitPacket(end *simulatedEnd, data []byte) {
 		return
 	}
 	end.queueDelays = append(end.queueDelays, queueDelay)
-	// The limits of TestChannelLatency were set for a link that takes no time for the checksum.
-	end.linkIdleAt = s.now + queueDelay + time.Duration(float64(len(data)-checksumBytes)*float64(time.Second)/cmp.Or(model.bytesPerSecond, 1e9))
+	end.linkIdleAt = s.now + queueDelay + time.Duration(float64(len(data))*float64(time.Second)/cmp.Or(model.bytesPerSecond, 1e9))
 	end.isInBurst = s.random.Float64() < getLossProbability(model.loss, model.burstLength, end.isInBurst)
 	if end.isInBurst || model.isUDPBlocked || model.maxPacketBytes > 0 && len(data) > model.maxPacketBytes {
 		return
@@ -245,44 +245,72 @@ func TestChannelDeliversExactlyOnce(t *testing.T) {
 	}
 }
 
-// TestChannelLatency checks the protocol in virtual time, while TCP is stalled.
+// measureLatency offers messages of size while TCP is stalled. It returns the p99
+// latency and the wire bytes per payload byte of each of seedCount seeds, both sorted.
+func measureLatency(t *testing.T, model linkModel, size int, interval time.Duration, seedCount uint64) (p99s []time.Duration, overheads []float64) {
+	const messageCount = 500
+	for seed := range seedCount {
+		s := newSimulation(t, seed, linkModel{roundTrip: 100 * time.Microsecond})
+		s.advance(time.Second)
+		s.model = model
+		s.offerLoad(size, interval, 100*time.Millisecond+20*model.roundTrip)
+		sender := s.ends[0]
+		sender.latencies, sender.wireBytes = nil, 0
+		s.offerLoad(size, interval, messageCount*interval)
+		p99s = append(p99s, getPercentile(sender.latencies, 99))
+		overheads = append(overheads, float64(sender.wireBytes)/float64(messageCount*size))
+	}
+	slices.Sort(p99s)
+	slices.Sort(overheads)
+	return p99s, overheads
+}
+
+var burstLoss = linkModel{roundTrip: time.Millisecond, loss: 0.3, burstLength: 10}
+
+// TestChannelLatency checks the protocol in virtual time. Each limit is just above the median or the
+// maximum of 100 seeds (journal/safety-test-review.md). A case whose results vary more has more seeds.
 func TestChannelLatency(t *testing.T) {
 	const millisecond, microsecond = time.Millisecond, time.Microsecond
 	t.Parallel()
 	for _, test := range []struct {
-		name             string
-		model            linkModel
-		size             int
-		interval, maxP99 time.Duration
-		maxOverhead      float64
+		name                           string
+		model                          linkModel
+		size                           int
+		seedCount                      uint64
+		interval, maxMedianP99, maxP99 time.Duration
+		maxMedianOverhead              float64
 	}{
-		{"loss", linkModel{roundTrip: 100 * microsecond, loss: 0.3}, 60000, millisecond, 5 * millisecond, 2},
-		{"loss and delay", linkModel{roundTrip: millisecond, loss: 0.3}, 60000, millisecond, 12 * millisecond, 2},
-		{"sparse", linkModel{roundTrip: millisecond, loss: 0.3}, 100, 10 * millisecond, 10 * millisecond, 20},
-		{"bursts", linkModel{roundTrip: millisecond, loss: 0.3, burstLength: 10}, 20000, millisecond, 50 * millisecond, 2},
-		{"reordering", linkModel{roundTrip: millisecond, jitter: 2 * millisecond}, 20000, millisecond, 10 * millisecond, 1.5},
-		{"loss on a slow path", linkModel{roundTrip: 4 * millisecond, loss: 0.3}, 20000, millisecond, 13 * millisecond, 2.3},
-		{"loss and reordering", linkModel{roundTrip: 4 * millisecond, loss: 0.3, jitter: 3 * millisecond}, 20000, millisecond, 30 * millisecond, 2.3},
-		{"loss and jitter", linkModel{roundTrip: 4 * millisecond, loss: 0.3, jitter: 4 * millisecond, isOrdered: true}, 20000, millisecond, 45 * millisecond, 2.3},
-		{"long path", linkModel{roundTrip: 400 * millisecond, loss: 0.01}, 100000, 10 * millisecond, 2 * time.Second, 1.5},
+		{"loss", linkModel{roundTrip: 100 * microsecond, loss: 0.3}, 60000, 5, millisecond, 1500 * microsecond, 2 * millisecond, 1.7},
+		{"loss and delay", linkModel{roundTrip: millisecond, loss: 0.3}, 60000, 5, millisecond, 6 * millisecond, 7 * millisecond, 1.7},
+		{"sparse", linkModel{roundTrip: millisecond, loss: 0.3}, 100, 21, 10 * millisecond, 3500 * microsecond, 4500 * microsecond, 6.3},
+		// TestBurstLossStallsNoChannel has the maximum.
+		{"bursts", burstLoss, 20000, 21, millisecond, 15 * millisecond, never, 1.8},
+		{"reordering", linkModel{roundTrip: millisecond, jitter: 2 * millisecond}, 20000, 5, millisecond, 3 * millisecond, 3 * millisecond, 1.4},
+		{"loss on a slow path", linkModel{roundTrip: 4 * millisecond, loss: 0.3}, 20000, 21, millisecond, 13 * millisecond, 15 * millisecond, 2.2},
+		{"loss and reordering", linkModel{roundTrip: 4 * millisecond, loss: 0.3, jitter: 3 * millisecond}, 20000, 21, millisecond, 24 * millisecond, 36 * millisecond, 2.2},
+		{"loss and jitter", linkModel{roundTrip: 4 * millisecond, loss: 0.3, jitter: 4 * millisecond, isOrdered: true}, 20000, 21, millisecond, 95 * millisecond, 155 * millisecond, 2.2},
+		{"long path", linkModel{roundTrip: 400 * millisecond, loss: 0.01}, 100000, 3, 10 * millisecond, 1050 * millisecond, 1100 * millisecond, 1.15},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			s := newSimulation(t, 1, linkModel{roundTrip: 100 * microsecond})
-			s.advance(time.Second)
-			s.model = test.model
-			s.offerLoad(test.size, test.interval, 100*millisecond+20*test.model.roundTrip)
-			sender := s.ends[0]
-			sender.latencies, sender.wireBytes = nil, 0
-			const messageCount = 500
-			s.offerLoad(test.size, test.interval, messageCount*test.interval)
-			p99, overhead := getPercentile(sender.latencies, 99), float64(sender.wireBytes)/float64(messageCount*test.size)
-			summary := fmt.Sprintf("p50 %v, p99 %v, %.2f wire bytes per byte", getPercentile(sender.latencies, 50), p99, overhead)
+			p99s, overheads := measureLatency(t, test.model, test.size, test.interval, test.seedCount)
+			median, maximum, overhead := p99s[len(p99s)/2], slices.Max(p99s), overheads[len(overheads)/2]
+			summary := fmt.Sprintf("p99 has the median %v and the maximum %v, with %.2f wire bytes per byte", median, maximum, overhead)
 			t.Log(summary)
-			if p99 > test.maxP99 || overhead > test.maxOverhead {
-				t.Errorf("%s; expected at most %v and %v", summary, test.maxP99, test.maxOverhead)
+			if median > test.maxMedianP99 || maximum > test.maxP99 || overhead > test.maxMedianOverhead {
+				t.Errorf("%s; expected at most %v, %v and %v", summary, test.maxMedianP99, test.maxP99, test.maxMedianOverhead)
 			}
 		})
+	}
+}
+
+func TestBurstLossStallsNoChannel(t *testing.T) {
+	const maxP99 = 50 * time.Millisecond
+	t.Parallel()
+	knownbug.ExpectFailure(t, 840, "the channel stalled")
+	p99s, _ := measureLatency(t, burstLoss, 20000, time.Millisecond, 21)
+	if slices.Max(p99s) > maxP99 {
+		t.Errorf("the channel stalled: the seeds have the p99 latencies %v, expected at most %v", p99s, maxP99)
 	}
 }
 

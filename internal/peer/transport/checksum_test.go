@@ -57,7 +57,8 @@ func TestDamagedRequestIsRefused(t *testing.T) {
 				if err == nil {
 					t.Fatalf("purpose %d: a request with bits %d and %d inverted was accepted", purpose, first, second)
 				}
-				if _, err := readResponse(bytes.NewReader(encodeResponse(&received, handshakeResponse{rejection: RejectionVersion})), sent); errors.Is(err, RejectionVersion) {
+				_, err = readResponse(bytes.NewReader(encodeResponse(&received, handshakeResponse{rejection: RejectionVersion})), sent)
+				if !errors.Is(err, errDamaged) {
 					t.Fatalf("purpose %d, bits %d and %d: the dialer got %v, expected %v", purpose, first, second, err, errDamaged)
 				}
 			}
