@@ -52,8 +52,11 @@ func TestHungReadsAreBounded(t *testing.T) {
 				t.Fatalf("error = %v, expected a timeout", err)
 			}
 		}
-		if values.abandonedCount != maxDiskReads {
-			t.Errorf("%d reads wait for the disk, expected %d", values.abandonedCount, maxDiskReads)
+		values.mutex.Lock()
+		abandonedCount := values.abandonedCount
+		values.mutex.Unlock()
+		if abandonedCount != maxDiskReads {
+			t.Errorf("%d reads wait for the disk, expected %d", abandonedCount, maxDiskReads)
 		}
 		time.Sleep(time.Hour)
 	})
