@@ -32,7 +32,8 @@ func (f *fixture) commitConfiguration(clusterVersion version.Cluster) {
 func (f *fixture) expectFormatVersion(expected version.Cluster) {
 	f.t.Helper()
 	_, actual, err := f.storage.directory.readVersionedFile(formatName)
-	if f.requireNoError(err); actual != uint32(expected) {
+	f.requireNoError(err)
+	if actual != uint32(expected) {
 		f.t.Fatalf("the format file has version %d, expected %d", actual, expected)
 	}
 }

@@ -65,13 +65,15 @@ func (f *fixture) expectSafeForOtherPrograms() {
 	}
 	if slices.Contains(f.listNames(""), MemberDirectoryName) {
 		flatNames, err := dataDirectory{directory{f.memory, testDirectory}}.listStateNames("")
-		if f.requireNoError(err); !isWhole(MemberDirectoryName) || len(flatNames) > 0 {
+		f.requireNoError(err)
+		if !isWhole(MemberDirectoryName) || len(flatNames) > 0 {
 			f.t.Fatalf("member has %q, and %q are beside it", f.listNames(MemberDirectoryName), flatNames)
 		}
 		return
 	}
 	_, formatVersion, err := directory{f.memory, testDirectory}.readVersionedFile(formatName)
-	if f.requireNoError(err); !isWhole("") && formatVersion != uint32(version.Cluster4) {
+	f.requireNoError(err)
+	if !isWhole("") && formatVersion != uint32(version.Cluster4) {
 		f.t.Fatalf("release 0.4.0 would open the incomplete state %q, whose format version is %d", f.listNames(""), formatVersion)
 	}
 }
@@ -79,7 +81,8 @@ func (f *fixture) expectSafeForOtherPrograms() {
 // runInterrupted fails every change of the disk after changeCount, and reports whether run reached that.
 func (f *fixture) runInterrupted(changeCount int, run func()) bool {
 	f.memory.SetHook(func(vfs.Operation, string) error {
-		if changeCount--; changeCount < 0 {
+		changeCount--
+		if changeCount < 0 {
 			return errCrashed
 		}
 		return nil
@@ -130,7 +133,8 @@ func TestInterruptedMoveLosesNothing(t *testing.T) {
 					f.fillFlatState()
 					move := prepareMove(f)
 					crash := func() {
-						if f.crashProcess(); f.random.IntN(4) != 0 {
+						f.crashProcess()
+						if f.random.IntN(4) != 0 {
 							f.memory.LosePower(f.random)
 						}
 						f.expectSafeForOtherPrograms()

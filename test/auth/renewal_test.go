@@ -18,7 +18,8 @@ func TestMemberThatCannotForwardRefusesTheRenewalOfARevokedUser(t *testing.T) {
 		_, err := root.UserRevokeRole(harness.NewContext(t), "agent", "agent")
 		return err
 	})
-	if t.Logf("the renewal returned %v", err); err == nil {
+	t.Logf("the renewal returned %v", err)
+	if err == nil {
 		t.Error("the lease was renewed after the revocation")
 	}
 }

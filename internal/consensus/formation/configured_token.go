@@ -35,7 +35,7 @@ func DropOtherTokens(founder Founder, record HostRecord, answers []Identity) (ke
 			kept = append(kept, answer)
 		} else {
 			err = fmt.Errorf("member %q runs cluster %x, which knows no founder with --initial-cluster-token=%q; "+
-				"join that cluster with --initial-cluster-state=existing, or, to give up its data for a new cluster, empty that member", answer.Name, answer.ClusterID, founder.Token)
+				"join that cluster with --initial-cluster-state=existing, or, to discard its data for a new cluster, empty that member", answer.Name, answer.ClusterID, founder.Token)
 		}
 	}
 	return kept, err

@@ -294,3 +294,18 @@ func TestClusterVersion3KeepsLimitOfOneCopy(t *testing.T) {
 	c.start(c.nodes[3])
 	c.waitUntilPromoted(c.nodes[:4]...)
 }
+
+func FuzzParseCopyLimit(f *testing.F) {
+	f.Add(anyCopiesText)
+	f.Add("2")
+	f.Fuzz(func(t *testing.T, text string) {
+		limit, err := ParseCopyLimit(text)
+		if err != nil {
+			return
+		}
+		again, err := ParseCopyLimit(limit.String())
+		if err != nil || again != limit || limit.GetCount() < 0 || limit.GetCount() > maxMembers {
+			t.Errorf("text=%q: limit=%v is parsed again as %v with error %v", text, limit, again, err)
+		}
+	})
+}

@@ -111,10 +111,12 @@ func (c *Core) handleElectionTimeout() {
 
 func (c *Core) startPoll(isHandoff bool) {
 	// After the operator's command, logs are compared, so only current answers count.
-	if c.election.pollID++; !c.election.isPolling || c.election.isHandoff || c.isAcceptanceActive() {
+	c.election.pollID++
+	if !c.election.isPolling || c.election.isHandoff || c.isAcceptanceActive() {
 		c.election.firstPollID = c.election.pollID
 	}
-	if c.election.previousPollTime, c.election.pollTime = c.election.pollTime, c.clock; !c.election.isPolling {
+	c.election.previousPollTime, c.election.pollTime = c.election.pollTime, c.clock
+	if !c.election.isPolling {
 		c.election.previousPollTime = c.clock
 	}
 	c.election.isPolling, c.election.isHandoff = true, isHandoff

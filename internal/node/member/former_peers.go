@@ -38,7 +38,7 @@ func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.
 	}
 	if len(awaited) > 0 {
 		err = fmt.Errorf("the data directory is empty, but this peer URL was a member of cluster %x, whose data may be on %s; "+
-			"start those members to rejoin them, or, to give up that cluster and form an empty one, run `rm %s`",
+			"start those members to rejoin them, or, to abandon that cluster and form an empty one, run `rm %s`",
 			record.ClusterID, formatPeers(awaited), strings.Join(paths, " "))
 	}
 	return answers, err

@@ -21,7 +21,9 @@ func (n *node) recordImportRecoveries(ctx context.Context) error {
 		if err == nil && slices.Equal(current, recorded) {
 			continue
 		}
-		if recorded, err = current, n.storage.WriteRecoveries(storage.ImportRecoveryFile, current); err != nil {
+		recorded = current
+		err = n.storage.WriteRecoveries(storage.ImportRecoveryFile, current)
+		if err != nil {
 			failureLog.Do(func() { n.logger.Warn("cannot record the recovery entries", "error", err) })
 		}
 	}

@@ -32,8 +32,16 @@ func (m *Member) FormatForwardedDeadline(peer uint64, deadline time.Time) string
 	if n == nil {
 		return ""
 	}
-	converted := n.replica.ConvertToPeerClock(peer, deadline.Sub(n.startedAt))
-	return fmt.Sprintf(forwardedDeadlineFormat, converted.Incarnation, int64(converted.Time))
+	return formatPeerDeadline(n.replica.ConvertToPeerClock(peer, deadline.Sub(n.startedAt)))
+}
+
+func formatPeerDeadline(deadline replica.PeerDeadline) string {
+	return fmt.Sprintf(forwardedDeadlineFormat, deadline.Incarnation, int64(deadline.Time))
+}
+
+func parsePeerDeadline(text string) (deadline replica.PeerDeadline, err error) {
+	_, err = fmt.Sscanf(text, forwardedDeadlineFormat, &deadline.Incarnation, &deadline.Time)
+	return deadline, err
 }
 
 // WithForwardedDeadline returns a context whose writes also have the deadline in text, a peer's result of FormatForwardedDeadline.
@@ -58,8 +66,7 @@ func (n *node) getWriteDeadline(ctx context.Context) (time.Duration, error) {
 	if !isForwarded {
 		return deadline, nil
 	}
-	var forwarded replica.PeerDeadline
-	_, err := fmt.Sscanf(text, forwardedDeadlineFormat, &forwarded.Incarnation, &forwarded.Time)
+	forwarded, err := parsePeerDeadline(text)
 	deadline = min(deadline, n.replica.ConvertToLocalClock(forwarded))
 	if err != nil || deadline <= now {
 		// The peer's clock sample may have been old. It forwards the call again if its caller still waits.

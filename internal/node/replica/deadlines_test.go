@@ -115,7 +115,8 @@ func (c *changeCluster) requireLeases(expected ...int64) {
 	for _, granted := range c.members[0].config.Machine.Leases().List() {
 		actual = append(actual, granted.ID)
 	}
-	if slices.Sort(actual); !slices.Equal(actual, expected) {
+	slices.Sort(actual)
+	if !slices.Equal(actual, expected) {
 		c.t.Fatalf("the leases are %v, expected %v", actual, expected)
 	}
 }
@@ -187,7 +188,8 @@ func TestFollowerWithoutAUsableClockSampleWritesPromptly(t *testing.T) {
 		c.runFor(TickInterval)
 		c.members[1].clocks.samples[1] = sample
 		result := c.startGrant(1, Caller{Deadline: c.now + time.Second})
-		if c.runFor(5 * TickInterval); *result != nil {
+		c.runFor(5 * TickInterval)
+		if *result != nil {
 			t.Fatalf("sample=%s: the grant has the result %v after %v", name, *result, 5*TickInterval)
 		}
 		c.requireLeases(1)

@@ -51,9 +51,12 @@ func (s *Stream) openIfDue(now time.Time) {
 	if s.stream != nil || now.Before(s.reopenAt) {
 		return
 	}
-	if !s.isRestoring {
+	switch {
+	case !s.isRestoring:
 		s.connection = s.client.pickConnection()
-	} else if s.connection = s.initialEndpoint.current; !slices.Contains(s.client.ready, s.connection) {
+	case slices.Contains(s.client.ready, s.initialEndpoint.current):
+		s.connection = s.initialEndpoint.current
+	default:
 		s.connection = nil
 	}
 	if s.connection == nil {
