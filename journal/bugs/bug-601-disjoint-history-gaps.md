@@ -32,7 +32,7 @@ revision is in every member's lowest gap and is lost, or some member's lowest ga
 in the order 1, 2, 3, 1, 2: a read of revision 2 then failed as compacted before the fix, and succeeded in both runs with it.
 
 **Left.** Gaps still merge below cluster version 3, because an earlier release would quarantine a checkpoint with the list, and the replay of its log has
-backfills of merged gaps. `TestRevisionsBetweenTwoImportsAreNoGapInClusterVersion2` is an expected failure. They also merge beyond 4,096 pending gaps, and when
+backfills of merged gaps. `TestImportsOfClusterVersion2MergeTheirGaps` shows that. They also merge beyond 4,096 pending gaps, and when
 an import on a nearly full disk discards keys, which really removes their history.
 
 **Attempt for cluster version 2.** The leader compacted nothing below version 3. With the three processes above and `--max-cluster-version=2`, the read of revision 2

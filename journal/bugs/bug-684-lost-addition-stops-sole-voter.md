@@ -19,4 +19,4 @@ A pause of the voter, also during its start, is [bug 702](bug-702-lost-descripti
 **Limits.** The member with the lost ID must be added again and emptied, as before. If it runs a release before 0.4.0, it describes nothing and looks like a real member, so it still stops a sole voter.
 `TestSoleVoterServesBesideEarlierReleaseWhoseAdditionWasLost` is the expected failure of that case.
 
-**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). `TestSoleVoterServesBesidePreviousReleaseWhoseAdditionWasLost` replaces the expected failure.

@@ -13,5 +13,5 @@ an empty member joins when all of them run with its token, and are a serving quo
 
 **Cost.** Eight more bytes in the description, which no release has. In such a cluster, a new token separates nothing once a quorum has been restarted with it on the old data.
 
-**Second fix** (`formation.DropOtherTokens`). The [host record](../host-record.md) shows in which cluster the peer URL last ran with this token (`TestWipedFounderRejoinsWithTheTokenOfItsLastRun`; no test repeats the original history).
+**Second fix** (`formation.DropOtherTokens`). The [host record](../host-record.md) shows in which cluster the peer URL last ran with this token (`TestWipedFounderRejoinsWithTheTokenOfItsLastRun`, `TestWipedOneOfTwoVotersRejoinsAfterPreviousReleaseReplacedFounder`).
 Only a reinstalled machine without a serving quorum still needs `--initial-cluster-state=existing`, as every added member does in etcd.

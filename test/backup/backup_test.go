@@ -258,7 +258,8 @@ func checkOldWatchEndsAsCompacted(t *testing.T, restoreFlags []string) {
 
 func TestMembersWithDifferentDataDoNotFormACluster(t *testing.T) {
 	t.Parallel()
-	source := harness.StartCluster(t, harness.Options{})
+	// The previous release reads only backups of its cluster version.
+	source := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=3"}})
 	putKey(t, source.NewClient(), "first")
 	first := saveSnapshot(t, source)
 	putKey(t, source.NewClient(), "second")
@@ -266,6 +267,10 @@ func TestMembersWithDifferentDataDoNotFormACluster(t *testing.T) {
 		"another file": func(members []*harness.Member) { restoreMembers(t, saveSnapshot(t, source), members) },
 		"another bump": func(members []*harness.Member) {
 			restoreMembers(t, first, members, "--bump-revision=1", "--mark-compacted")
+		},
+		"another release": func(members []*harness.Member) {
+			harness.RunCommand(t, exec.Command(harness.PreviousRelease.Build(t), "snapshot", "restore", first,
+				"--data-dir", members[0].DataDirectory, "--name", members[0].Name, "--initial-cluster", members[0].InitialCluster))
 		},
 		"no file": func([]*harness.Member) {},
 	} {

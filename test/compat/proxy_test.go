@@ -21,6 +21,7 @@ func TestThroughProxy(t *testing.T) {
 		"QuotaAlarm":              TestWritesResumeAfterQuotaAlarmIsDisarmed,
 		"DeleteAtCompactRevision": TestDeleteAtCompactRevisionArrivesWithPreviousValue,
 		"SlowWatches":             TestCompactionPastSlowWatchesLeavesNoGap,
+		"SlowWatchesDuringTrim":   TestTrimDuringSlowWatchesLeavesNoGap,
 		"ProgressOrder":           TestProgressIsOrderedWithEventsUnderWrites,
 		"IdleWatch":               TestIdleWatchFromOldRevisionGetsProgress,
 	} {

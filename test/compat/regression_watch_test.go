@@ -48,7 +48,12 @@ func waitForTrim(t *testing.T, probe *watchStream, revision int64) {
 }
 
 // https://github.com/etcd-io/etcd/issues/17529 and https://github.com/etcd-io/etcd/issues/10681
-func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) {
+func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) { checkCompactionPastSlowWatches(t, true) }
+
+// The watches may continue in the compacted history while the member discards it.
+func TestTrimDuringSlowWatchesLeavesNoGap(t *testing.T) { checkCompactionPastSlowWatches(t, false) }
+
+func checkCompactionPastSlowWatches(t *testing.T, waitsForTrim bool) {
 	const watchCount, writeCount, compactionInterval, valueBytes = 50, 300, 100, 16 << 10
 	f := startFixture(t)
 	revision := f.putKey("key", "")
@@ -63,8 +68,9 @@ func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) {
 			f.compactHistory(revision)
 		}
 	}
-	// Until then, the slow watches could continue in the compacted history.
-	waitForTrim(t, f.openWatchStream(), revision-compactionInterval)
+	if waitsForTrim {
+		waitForTrim(t, f.openWatchStream(), revision-compactionInterval)
+	}
 	compactedCount := 0
 	w.receiveUntil(false, func(response *pb.WatchResponse) bool {
 		clear(w.events)
@@ -86,7 +92,7 @@ func TestCompactionPastSlowWatchesLeavesNoGap(t *testing.T) {
 		}
 		return len(nextRevisions) == 0
 	})
-	if compactedCount == 0 {
+	if waitsForTrim && compactedCount == 0 {
 		t.Error("no watch ended as compacted, so the stream was not saturated")
 	}
 }

@@ -25,8 +25,18 @@ func requireUnready(t *testing.T, member *harness.Member, duration time.Duration
 	}
 }
 
-// giveUpFormerCluster runs the command that the status of a waiting founder names.
-func giveUpFormerCluster(t *testing.T, cluster *harness.Cluster, founder *harness.Member) {
+// requireNoExit fails with message if member exits within 5 s.
+func requireNoExit(t *testing.T, member *harness.Member, message string) {
+	t.Helper()
+	select {
+	case <-member.Exited():
+		t.Fatal(message)
+	case <-time.After(5 * time.Second):
+	}
+}
+
+// abandonFormerCluster runs the command that the status of a waiting founder names.
+func abandonFormerCluster(t *testing.T, cluster *harness.Cluster, founder *harness.Member) {
 	t.Helper()
 	command := regexp.MustCompile("run `(rm .*)`").FindStringSubmatch(cluster.WaitForError(founder, "was a member of cluster"))[1]
 	harness.RunCommand(t, exec.Command("rm", strings.Fields(command)[1:]...))
@@ -68,7 +78,7 @@ func TestOperatorEndsWaitOfWipedFounder(t *testing.T) {
 				harness.RequireNoError(t, removePeer(peer))
 			}
 			startWithoutWaiting(t, cluster.Members[0])
-			giveUpFormerCluster(t, cluster, cluster.Members[0])
+			abandonFormerCluster(t, cluster, cluster.Members[0])
 			putKey(t, cluster, "new", cluster.Members[0])
 		})
 	}
@@ -88,7 +98,7 @@ func TestOperatorEndsWaitForFormerPeerWithFullDisk(t *testing.T) {
 	harness.WaitUntil(t, "the former peer retries opening its directory", func() bool { return cluster.CountInLog(peer, "is being repeated") > 0 })
 	startWithoutWaiting(t, founder)
 	cluster.WaitForError(founder, "may be on "+peer.Name+"="+peer.PeerURL+";")
-	giveUpFormerCluster(t, cluster, founder)
+	abandonFormerCluster(t, cluster, founder)
 }
 
 func TestNewClusterFormsOnceEveryFormerPeerIsEmpty(t *testing.T) {
@@ -159,7 +169,7 @@ func TestMarkerDirectoryReplacesUnusableHostRecordDirectory(t *testing.T) {
 	}
 	harness.RequireNoError(t, founder.Wipe())
 	startWithoutWaiting(t, founder)
-	giveUpFormerCluster(t, cluster, founder)
+	abandonFormerCluster(t, cluster, founder)
 }
 
 // growAfterCopyOfFounder copies the directory of a sole voter that has the key "old", and then adds two voters.
@@ -245,6 +255,8 @@ func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder(t *testing
 				removeStoppedMember(t, cluster, founder, joiners)
 			} else {
 				removeMember(t, cluster, cluster.NewClient(joiners...), founder)
+				// Only the founder's own record can tell.
+				killMembers(joiners...)
 			}
 			harness.RequireNoError(t, founder.Wipe())
 			cluster.DeleteMarkers(founder)
@@ -252,11 +264,7 @@ func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder(t *testing
 			putKey(t, cluster, "new", founder)
 			killMembers(joiners...)
 			startWithoutWaiting(t, lagging)
-			select {
-			case <-founder.Exited():
-				t.Fatal("a member that lacks the removal stopped the founder's new cluster")
-			case <-time.After(5 * time.Second):
-			}
+			requireNoExit(t, founder, "a member that lacks the removal stopped the founder's new cluster")
 			requireKey(t, cluster, "new", founder)
 		})
 	}

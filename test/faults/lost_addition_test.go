@@ -10,8 +10,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// joinByUnsyncedAddition adds a learner to a sole voter, and then starts a member whose addition a kill of that voter loses.
-func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster) *harness.Member {
+// joinByUnsyncedAddition adds a learner to a sole voter, and then starts binary as a member whose addition a kill of that voter loses.
+func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster, binary string) *harness.Member {
 	voter := cluster.Members[0]
 	client := cluster.NewClient(voter)
 	createJoiner := func() *harness.Member {
@@ -34,6 +34,7 @@ func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster) *harness.Mem
 	go func() { _, _ = client.Put(ctx, "pending", "") }()
 	cluster.WaitForStatus(voter, "has an unsynced entry", func(status harness.Status) bool { return status.UnsyncedBytes > 0 })
 	added := createJoiner()
+	added.Binary = binary
 	go func() { _, _ = client.MemberAddAsLearner(ctx, []string{added.PeerURL}) }()
 	startWithoutWaiting(t, added)
 	harness.WaitUntil(t, "the added member has taken its ID", func() bool { return cluster.CountInLog(added, "became a member") > 0 })
@@ -43,7 +44,7 @@ func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster) *harness.Mem
 func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
-	voter, added := cluster.Members[0], joinByUnsyncedAddition(t, cluster)
+	voter, added := cluster.Members[0], joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
 	for _, fault := range []string{"restart", "reboot", "pause"} {
 		if voter.Kill(); fault == "reboot" {
 			cluster.DeleteMarkers(voter)
@@ -77,7 +78,7 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 func TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
-	added := joinByUnsyncedAddition(t, cluster)
+	added := joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
 	voter, learner := cluster.Members[0], cluster.Members[1]
 	cluster.Kill()
 	// After a reboot, the start lasts until the listed learner answers.
@@ -91,5 +92,16 @@ func TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition(t *testing.T) {
 	time.Sleep(13 * time.Second)
 	harness.RequireNoError(t, voter.Resume())
 	startWithoutWaiting(t, learner)
+	requireKey(t, cluster, "before", voter)
+}
+
+func TestSoleVoterServesBesidePreviousReleaseWhoseAdditionWasLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
+	voter := cluster.Members[0]
+	joinByUnsyncedAddition(t, cluster, harness.PreviousRelease.Build(t))
+	voter.Kill()
+	startWithoutWaiting(t, voter)
+	requireNoExit(t, voter, "the only voter refused its current directory")
 	requireKey(t, cluster, "before", voter)
 }

@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -157,5 +158,26 @@ func TestRestartedMemberDoesNotStopNewClusterOfRemovedFounder(t *testing.T) {
 			harness.RequireNoError(t, joiner.Terminate(time.Minute))
 		}
 	}
+	requireKey(t, cluster, "new", founder)
+}
+
+// The founder's machine has no record, so only the exported backup tells which cluster is the later one.
+func TestMembersOfReplacedClusterCannotStopRestoredSoleFounder(t *testing.T) {
+	cluster, founder, joiners := startGrownCluster(t)
+	harness.RequireNoError(t, founder.Wipe())
+	cluster.ReinstallMachine(founder)
+	path := filepath.Join(t.TempDir(), "backup")
+	harness.RunCommand(t, exec.Command(founder.Binary, "snapshot", "export", joiners[0].DataDirectory, path))
+	harness.RunCommand(t, exec.Command(founder.Binary, "snapshot", "restore", "--data-dir="+founder.DataDirectory, path))
+	cluster.StartMembers(founder)
+	putKey(t, cluster, "new", founder)
+	startWithoutWaiting(t, joiners...)
+	for _, joiner := range joiners {
+		harness.WaitUntil(t, joiner.Name+" exits", func() bool {
+			return !joiner.IsRunning() && cluster.CountInLog(joiner, "was replaced by cluster") > 0
+		})
+	}
+	requireKey(t, cluster, "new", founder)
+	harness.RequireNoError(t, founder.Restart())
 	requireKey(t, cluster, "new", founder)
 }

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,6 +72,7 @@ type Cluster struct {
 	isEtcd            bool
 	authority         *testcert.Certificate
 	clientCertificate *testcert.Certificate
+	rebootCount       atomic.Int64
 }
 
 // StartCluster starts a cluster and waits until every member is ready.
@@ -178,8 +180,12 @@ func (c *Cluster) WaitForMembers(members ...*Member) {
 // DeleteMarkers removes the restart markers of a stopped member, as a reboot does.
 func (c *Cluster) DeleteMarkers(member *Member) {
 	c.t.Helper()
+	c.rebootCount.Add(1)
 	RequireNoError(c.t, os.RemoveAll(getMarkerDirectory(member)))
 }
+
+// CountReboots returns the number of calls of DeleteMarkers.
+func (c *Cluster) CountReboots() int64 { return c.rebootCount.Load() }
 
 // ListOthers returns all members except the given ones.
 func (c *Cluster) ListOthers(excluded ...*Member) []*Member {

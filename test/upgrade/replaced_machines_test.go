@@ -1,6 +1,8 @@
 package upgrade_test
 
 import (
+	"os/exec"
+	"strings"
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
@@ -14,6 +16,42 @@ func TestWipedMemberRejoinsAfterPreviousReleaseReplacedFounder(t *testing.T) {
 		u.restartWithBinary(member, u.current)
 	}
 	wiped := members[0]
+	harness.RequireNoError(t, wiped.Wipe())
+	u.ReinstallMachine(wiped)
+	u.StartMembers(wiped)
+}
+
+// The other voter is no serving quorum, so only the host record or the flag shows that the token is the cluster's.
+func TestWipedOneOfTwoVotersRejoinsAfterPreviousReleaseReplacedFounder(t *testing.T) {
+	t.Run("with its host record", func(t *testing.T) { checkWipedOneOfTwoVotersRejoins(t, false, "new") })
+	t.Run("reinstalled with state existing", func(t *testing.T) { checkWipedOneOfTwoVotersRejoins(t, true, "existing") })
+}
+
+func checkWipedOneOfTwoVotersRejoins(t *testing.T, isReinstalled bool, initialClusterState string) {
+	u, members := replaceFounderUnderPreviousRelease(t, 2)
+	for _, member := range members {
+		u.restartWithBinary(member, u.current)
+	}
+	u.waitForRise(members...)
+	wiped := members[0]
+	u.WaitForHostRecord(wiped, members[1])
+	harness.RequireNoError(t, wiped.Wipe())
+	if isReinstalled {
+		u.ReinstallMachine(wiped)
+	}
+	wiped.InitialClusterState = initialClusterState
+	harness.RequireNoError(t, wiped.Start())
+	for _, member := range members {
+		u.WaitForStatus(member, "names the operator's command", harness.NeedsOperator)
+	}
+	harness.RunCommand(t, exec.Command(u.current, "member", "accept-unverified-disks", "--endpoints="+strings.Join(harness.ListEndpoints(members), ",")))
+	u.WaitForMembers(members...)
+}
+
+func TestReinstalledMemberRejoinsPeersOfPreviousReleaseThatReplacedFounder(t *testing.T) {
+	u, members := replaceFounderUnderPreviousRelease(t, 3)
+	wiped := members[0]
+	u.restartWithBinary(wiped, u.current)
 	harness.RequireNoError(t, wiped.Wipe())
 	u.ReinstallMachine(wiped)
 	u.StartMembers(wiped)

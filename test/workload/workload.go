@@ -71,6 +71,8 @@ type Workload struct {
 	watchGroups                   []*watchGroup
 	writeCount                    atomic.Int64
 	locks                         lockState
+	// checkedRebootCount is the cluster's count at the end of the previous window.
+	checkedRebootCount int64
 
 	// mutex guards the fields below and all that they point to.
 	mutex  sync.Mutex
@@ -258,12 +260,21 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 	finished := w.record
 	var err error
 	w.record, err = finished.Check()
-	if err = errors.Join(collectErr, err, w.checkNoFailedWrite(finished)); err != nil {
+	if err = errors.Join(collectErr, err, w.checkNoFailedWrite(finished), w.checkGaps(finished)); err != nil {
 		encoded, encodeErr := json.Marshal(finished)
 		w.cluster.SaveArtifact("history.json", encoded)
 		w.t.Fatalf("the history of the workload that started at %s: %v", w.startedAt.Format(time.RFC3339Nano), errors.Join(err, encodeErr))
 	}
+	w.checkedRebootCount = w.cluster.CountReboots()
 	return finished
+}
+
+// checkGaps permits skipped revisions only in a window with a reboot, without which every majority is verified.
+func (w *Workload) checkGaps(finished *history.History) error {
+	if len(finished.Gaps) > 0 && w.cluster.CountReboots() == w.checkedRebootCount {
+		return fmt.Errorf("the cluster skipped the revisions %+v although no member rebooted", finished.Gaps)
+	}
+	return nil
 }
 
 func (w *Workload) checkNoFailedWrite(finished *history.History) error {

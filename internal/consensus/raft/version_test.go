@@ -80,3 +80,23 @@ func TestMessageOfLaterClusterVersionStopsTheCore(t *testing.T) {
 		c.failf("failure=%v term=%d, expected an unsupported version and term %d", status.Failure, status.Term, term)
 	}
 }
+
+func TestVersionRiseKeepsGenerations(t *testing.T) {
+	c, _ := newHeldCluster(t)
+	leader, held := c.releaseAllButOne()
+	c.runFor(time.Second)
+	before := leader.core.Status().CommittedConfiguration
+	c.crash(held)
+	c.start(held)
+	c.waitUntilPromoted(held)
+	c.runFor(time.Second)
+	after := c.getLeader().core.Status().CommittedConfiguration
+	if before.GetVersion() != version.MinCluster || after.GetVersion() != version.MaxCluster {
+		c.failf("the cluster version went from %d to %d, expected a rise after the last restart", before.GetVersion(), after.GetVersion())
+	}
+	for index, member := range after.Members {
+		if member.ID != held.id && member.Generation != before.Members[index].Generation {
+			c.failf("the configuration changed from %+v to %+v, expected the same generations", before, after)
+		}
+	}
+}

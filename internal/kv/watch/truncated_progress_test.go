@@ -3,26 +3,29 @@ package watch
 import (
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 )
 
 func TestPausedClientResumesIdleWatchesAfterCancellation(t *testing.T) {
-	checkPausedClientResumesIdleWatches(t, true)
+	checkPausedClientResumesIdleWatches(t, true, newRequest)
+	checkPausedClientResumesIdleWatches(t, true, newNotifiedRequest)
 }
 
 func TestPausedClientResumesIdleWatchesWithoutCancellation(t *testing.T) {
-	checkPausedClientResumesIdleWatches(t, false)
+	checkPausedClientResumesIdleWatches(t, false, newRequest)
+	checkPausedClientResumesIdleWatches(t, false, newNotifiedRequest)
 }
 
 // checkPausedClientResumesIdleWatches models a clientv3 that is paused until its member has exited,
 // and therefore receives only the final responses that fit in its flow control window.
-func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool) {
+func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool, newIdleRequest func(key string, startRevision int64) *pb.WatchCreateRequest) {
 	const watchCount, windowBytes, grpcPrefixBytes = 10_000, 64 << 10, 5
 	source, stream := newTestStream(Config{})
 	stream.MarkClientV3()
 	resumeRevisions := make([]int64, watchCount)
 	for id := range resumeRevisions {
-		stream.Create(newNotifiedRequest("idle", 0))
+		stream.Create(newIdleRequest("idle", 0))
 		resumeRevisions[id] = receiveAll(t, stream)[0].Header.Revision
 	}
 	stream.Create(newRequest("temporary", 0))
@@ -52,7 +55,7 @@ func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool) {
 
 	resumedStream, compactedCount := newClientV3StreamOf(stream.hub), 0
 	for _, revision := range resumeRevisions {
-		resumedStream.Create(newRequest("idle", revision))
+		resumedStream.Create(newIdleRequest("idle", revision))
 		for _, response := range receiveAll(t, resumedStream) {
 			if response.CompactRevision != 0 {
 				compactedCount++

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 )
@@ -47,7 +48,9 @@ func newFollower(t *testing.T, network Network) *Replica {
 
 // Arbitrary bytes from a peer never crash a follower or reach its state machine without a commit.
 func FuzzHandleMessage(f *testing.F) {
-	f.Add(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &raft.Message{Type: raft.MessageHeartbeat, From: 2, To: 1, Term: 1})))
+	f.Add(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &raft.Message{
+		Type: raft.MessageHeartbeat, From: 2, To: 1, Term: 1, Flags: raft.FlagHasExtension, Extension: raft.Extension{MaxVersion: version.MaxCluster},
+	})))
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}, authStamp: 3})))
 	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))

@@ -8,7 +8,6 @@ import (
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // Each member misses another range of revisions, with compactions below the first in some seeds.
@@ -60,14 +59,16 @@ func TestSourceRefusesABackfillThatOverlapsItsGap(t *testing.T) {
 	}
 }
 
-func TestRevisionsBetweenTwoImportsAreNoGap(t *testing.T) { checkGapOfTwoImports(t, version.Cluster3) }
-
-func TestRevisionsBetweenTwoImportsAreNoGapInClusterVersion2(t *testing.T) {
-	knownbug.ExpectFailure(t, 601, "which the member applied")
-	checkGapOfTwoImports(t, version.Cluster2)
+func TestRevisionsBetweenTwoImportsAreNoGap(t *testing.T) {
+	checkGapOfTwoImports(t, version.Cluster3, false)
 }
 
-func checkGapOfTwoImports(t *testing.T, clusterVersion version.Cluster) {
+// The log of a migrated directory can have the backfill of a merged gap.
+func TestImportsOfClusterVersion2MergeTheirGaps(t *testing.T) {
+	checkGapOfTwoImports(t, version.Cluster2, true)
+}
+
+func checkGapOfTwoImports(t *testing.T, clusterVersion version.Cluster, expectsMerge bool) {
 	log, member := newTestLog(t, 1), newTestMember(t)
 	log.raiseClusterVersion(clusterVersion)
 	log.commitPuts(0, 5, 10)
@@ -78,8 +79,9 @@ func checkGapOfTwoImports(t *testing.T, clusterVersion version.Cluster) {
 	appliedRevision := log.machine.Store().Revision()
 	log.commitPuts(0, 5, 10)
 	importAll(member, log)
-	if first, last := member.getMachine().Store().GetHistoryGap(); first <= appliedRevision && appliedRevision <= last {
-		t.Errorf("the gap [%d, %d] includes revision %d, which the member applied", first, last, appliedRevision)
+	first, last := member.getMachine().Store().GetHistoryGap()
+	if isMerged := first <= appliedRevision && appliedRevision <= last; isMerged != expectsMerge {
+		t.Errorf("the gap is [%d, %d] after the member applied revision %d, with expectsMerge=%t", first, last, appliedRevision, expectsMerge)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 // The tests of this file script the cases that the random runs exclude, or exempt from a liveness check.
 
+// This is the loss that canLoseData excludes during a membership change.
 func TestWipeWhileAVoterIsAddedNeedsNoOperator(t *testing.T) {
 	for _, isAddedDown := range []bool{true, false} {
 		for _, delay := range []time.Duration{0, 3 * time.Millisecond, 30 * time.Millisecond, time.Second} {

@@ -170,7 +170,7 @@ func (s *simulation) checkConvergence() {
 		return s.findMemberViolation(func(p *process) bool { return p.isServing() && p.machine.Store().HasCompleteHistory() }, "does not serve or lacks history")
 	})
 	if s.isCompareResultLost() {
-		s.count(lostCompareCounter)
+		s.confirmCompareResultIsLost()
 		return
 	}
 	s.workload.isStopped = true

@@ -22,3 +22,19 @@ func (s *simulation) isCompareResultLost() bool {
 		return isValueError && value.IsLost && s.isLostValueError(value) && !slices.ContainsFunc(members, isAhead)
 	})
 }
+
+// confirmCompareResultIsLost ends a run in that state only if no member leaves it within progressTimeout,
+// and still checks the history of each. Otherwise the cluster must converge.
+func (s *simulation) confirmCompareResultIsLost() {
+	s.runFor(progressTimeout)
+	if !s.isCompareResultLost() {
+		s.checkConvergence()
+		return
+	}
+	s.count(lostCompareCounter)
+	for _, p := range s.listMembers() {
+		if !p.machine.IsImporting() && p.machine.Store().HasCompleteHistory() {
+			p.checkHistory()
+		}
+	}
+}

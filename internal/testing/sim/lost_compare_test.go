@@ -100,5 +100,3 @@ func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
 		t.Errorf("isMemberDown=%t: the members did not keep waiting for the result of the compare", isMemberDown)
 	}
 }
-
-// This is the loss that canLoseData excludes during a membership change.
