@@ -13,7 +13,7 @@ An earlier build without a timeout was given up, because no new cluster formed a
 | Case | What tells |
 |---|---|
 | One member, or all members in `--initial-cluster` | The record has no unlisted peer. |
-| `kubeadm reset` and `init` | No certificate of the peer authority is the recorded one. A rotation keeps one, and the record follows it within 10 s. |
+| `kubeadm reset` and `init` | No certificate of the peer authority is the recorded one. A rotation keeps one, and the record follows it within 1 s. |
 | Another name or token | The record has both. |
 | A grown cluster on loopback | Each peer's record is on this machine too, and names a directory that is gone. |
 | A `member add` whose member never started | It has no data, and is not awaited. |

@@ -24,6 +24,7 @@ A clock alone would fail on a reinstalled machine that starts in 1970. The backu
 `TestClustersNeverReplaceEachOther` runs every history of four formations, restores and returns with three clocks.
 
 A return on purpose reverses the order: deleting `conflict` gives the old cluster a higher epoch, and lists the restored members as displaced. It fails while the restored cluster serves, so one deletion on a forgotten machine stops nothing.
+A restored member may have no old member as a peer. It therefore also stops at a dial of the serving, reinstated cluster, if it lists one of that cluster's generations. A model tester found that both served without this rule.
 
 ## Mistakes
 
@@ -32,6 +33,12 @@ An exit without a file has the same effect under a supervisor. The check runs on
 
 If the restore happened during a partition, both clusters have served when it heals, and either stop gives up acknowledged writes. The two histories, a site that was given up and a mistake, have the same messages.
 One member beside a cluster that has served without a gap of 2 s since before the restore counts as the mistake. Several members, or an old cluster that was down or paused, count as intended. Both sides compare the same two durations, so no clocks must agree.
+A member takes the start of that period from its peers. At first each process measured its own, so after a rolling restart the mistaken member stopped production.
+Tolerating longer gaps was rejected: a site that was given up, and that returns after weeks, would stop the restored cluster.
+
+A model tester found two ways for a drill to stop production. Its dials, through a host name that resolved to production, looked like those of a [wiped founder's](host-record.md) former peers.
+They now count only if the dialer's cluster is not later, or production has not served since before it. And a drill on production's machine, with its flags and other listen URLs, left a host record that stopped the next start.
+A running member now overwrites a record that replaces its cluster.
 
 ## Cost
 
@@ -42,7 +49,10 @@ A restored member listens for 600 ms, and waits up to 2 s for unreachable machin
 
 1. **An old majority that reaches no restored member serves.** It has the files and messages of a majority whose other members are down, which must serve. It stops at the first answer.
 2. **A restore in which no peer URL is reused stops nothing.** Old members have the messages of a cluster beside a drill, and restored ones those of the drill.
+3. **A drill's dials stop a production that has only founders and has restarted since the drill formed,** if they come from half as many members as it has, all with IDs that it lacks.
+   It then has the files and messages of a machine that returned to an image from before a real restore.
+4. **Two restores of one backup are ordered by clocks alone if no machine has a record of the first.** With a clock that is behind, the first one's majority then serves beside the second. This follows from the rules, and was not run.
 
-The proxy closes both while it runs. It asks each cluster whether it was restored, and for its epoch, and follows only a later restored one. It keeps no state on disk.
+The proxy closes the first two while it runs. It asks each cluster whether it was restored, and for its epoch, and follows only a later restored one. It keeps no state on disk.
 
 Members of release 0.4.0 do not stop by themselves, so beside their quorum the restored members still exit if their flags list it, or if there is only one.

@@ -26,6 +26,12 @@ func ReadHostRecord(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxHostRecordBytes))
 }
 
+// HasNoState reports whether the data directory at path, which a host record names, is certainly missing or wiped.
+func HasNoState(path string) bool {
+	found, err := dataDirectory{directory{vfs.OS{}, path}}.findLayout()
+	return err == nil && found == layoutEmpty
+}
+
 // WriteHostRecord atomically and durably replaces the file at path, or deletes it if content is nil.
 func WriteHostRecord(path string, content []byte) error {
 	if content == nil {

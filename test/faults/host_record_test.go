@@ -134,7 +134,8 @@ func TestGrownClusterOnOneMachineStartsAfreshWithTheSameFlags(t *testing.T) {
 	harness.RequireNoError(t, second.Wipe())
 	startWithoutWaiting(t, founder)
 	cluster.WaitForError(founder, "may be on "+first.Name+"="+first.PeerURL+";")
-	harness.RequireNoError(t, first.Wipe())
+	// etcd's scripts delete only this subdirectory.
+	harness.RequireNoError(t, os.RemoveAll(harness.FindStateDirectory(first)))
 	cluster.WaitForMembers(founder)
 }
 

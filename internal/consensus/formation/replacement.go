@@ -27,7 +27,7 @@ import (
 // Invariants:
 //
 //   - Replaces is antisymmetric, so two clusters never stop each other.
-//   - Only an answer from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
+//   - Only an answer from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial does only after a reinstatement (IsUndoneBy).
 //   - A stop changes no data, and lasts until an operator reinstates the member, which reverses the order.
 
 // Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
@@ -57,6 +57,12 @@ func (i Identity) knowsGeneration(other Identity) bool {
 func (i Identity) YieldsTo(earlier Identity) bool {
 	hasOutlasted := earlier.ServingDuration > i.SuccessionAge || !earlier.StopsIfReplaced
 	return i.Replaces(earlier) && len(i.Position.Configuration.Members) == 1 && earlier.IsServing && hasOutlasted
+}
+
+// IsUndoneBy reports whether an operator has returned from i's cluster to earlier's, which serves. i may have none of its members
+// as a peer, so a dial counts. No drill can cause that, because production has not replaced it, and so lists none of its generations.
+func (i Identity) IsUndoneBy(earlier Identity) bool {
+	return earlier.IsServing && earlier.Succession.IsReinstated && earlier.Replaces(i) && i.knowsGeneration(earlier)
 }
 
 // getPeerURLs returns those of the member that i describes.

@@ -8,6 +8,12 @@ func (d Directory) MayBeOfWipedFounder() bool {
 	return hasOnlyFounders && d.Identity.IsFounder() && d.Identity.StateDigest == 0
 }
 
+// HasServedSinceBefore reports whether later's cluster formed while i's served, and i's has served ever since. Then
+// later's is not one from which i's founders were wiped, whatever it dials: a drill's host name can resolve to production.
+func (i Identity) HasServedSinceBefore(later Identity) bool {
+	return later.Succession.Epoch > i.Succession.Epoch && i.ServingDuration > later.SuccessionAge
+}
+
 // Expects reports whether i, which dials the member expectedID, knows that member by name.
 func (i Identity) Expects(expectedID uint64, name string) bool {
 	expected := i.Position.Configuration.FindMember(expectedID)

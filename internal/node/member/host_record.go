@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -23,8 +22,8 @@ import (
 const (
 	// hostRecordPollInterval and one sync bound the time in which the record lacks a new peer.
 	hostRecordPollInterval = 10 * time.Millisecond
-	// hostRecordRefreshInterval is the period at which a failed write is repeated, and a change of the peer authorities is recorded.
-	hostRecordRefreshInterval = 10 * time.Second
+	// hostRecordRefreshInterval is the period at which a failed write is repeated, a change of the peer authorities is recorded, and a drill's record is overwritten.
+	hostRecordRefreshInterval = time.Second
 )
 
 // hostRecords are the files with formation.HostRecord. A membership record is of the last member at some peer URLs, if
@@ -80,8 +79,7 @@ func (h hostRecords) hasDeletedData(peerURLs []string, clusterID uint64) bool {
 	if record.DataDirectory == "" {
 		return false
 	}
-	entries, err := os.ReadDir(record.DataDirectory)
-	return record.ClusterID != clusterID || errors.Is(err, os.ErrNotExist) || err == nil && len(entries) == 0
+	return record.ClusterID != clusterID || storage.HasNoState(record.DataDirectory)
 }
 
 // readMembershipRecord returns the record for this member's peer URLs, and the paths of its copies.
@@ -143,7 +141,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		isDue := status.Configuration != configuration || written.CommitIndex < neededIndex && getDurableCommitIndex(status) >= neededIndex
 		if time.Since(refreshedAt) > hostRecordRefreshInterval {
 			refreshedAt = time.Now()
-			isDue = isDue || writeErr != nil || !slices.Equal(written.Authorities, n.listPeerAuthorities())
+			isDue = isDue || writeErr != nil || !slices.Equal(written.Authorities, n.listPeerAuthorities()) || n.hasRecordOfDrill()
 		}
 		if !isDue {
 			continue
@@ -167,6 +165,13 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		_ = writeRecord(membershipName, nil)
 	}
 	return nil
+}
+
+// hasRecordOfDrill reports whether a restored member has written the record while this one runs at its peer URLs.
+// It listens elsewhere, so it has replaced nothing, but its record would stop this member's next start.
+func (n *node) hasRecordOfDrill() bool {
+	record, _ := n.readMembershipRecord()
+	return record.Replaces(*n.describeSelf())
 }
 
 // isRemovedPredecessor reports whether memberID ran on this host until another cluster than the present one removed it.

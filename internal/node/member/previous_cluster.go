@@ -103,7 +103,7 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)
 	}
 	// A stale disk may lack the entries that added members.
-	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder()
+	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder() && !n.describeSelf().HasServedSinceBefore(dialer)
 	if !mayBeWiped || !dialer.IsFormerClusterOf(n.describeFounder(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
 		return nil
 	}

@@ -122,6 +122,9 @@ func (n *node) stopAsReplaced(own, replacement formation.Identity) error {
 // checkRestoreMistake stops this member if it yields to the cluster of other, which has answered or dialed.
 func (n *node) checkRestoreMistake(other formation.Identity) error {
 	own := *n.describeSelf()
+	if own.IsUndoneBy(other) {
+		return n.stopAsReplaced(own, other)
+	}
 	if !own.YieldsTo(other) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
 )
 
 // maxServingGap is the longest pause or election that does not end a servingPeriod. A restored
@@ -18,13 +19,25 @@ type servingPeriod struct {
 	start, end time.Time
 }
 
-func (p *servingPeriod) recordServing(now time.Time) {
+// recordServing reports whether a new period has begun.
+func (p *servingPeriod) recordServing(now time.Time) (isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.end) > maxServingGap {
+	isNew = now.Sub(p.end) > maxServingGap
+	if isNew {
 		p.start = now
 	}
 	p.end = now
+	return isNew
+}
+
+// extendStart includes the period of a peer, which began at start and overlaps this one.
+func (p *servingPeriod) extendStart(start time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if start.Before(p.start) {
+		p.start = start
+	}
 }
 
 func (p *servingPeriod) getDuration(now time.Time) time.Duration {
@@ -38,9 +51,26 @@ func (p *servingPeriod) getDuration(now time.Time) time.Duration {
 
 func (n *node) measureServingPeriod(ctx context.Context) error {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, housekeepingInterval) {
-		if n.isServing(n.replica.GetRaftStatus()) {
-			n.guard.serving.recordServing(time.Now())
+		if !n.isServing(n.replica.GetRaftStatus()) {
+			continue
+		}
+		isNew := n.guard.serving.recordServing(time.Now())
+		if isNew {
+			n.inheritServingPeriod(ctx)
 		}
 	}
 	return nil
+}
+
+// inheritServingPeriod makes the period that of the cluster, so that a rolling restart does not end it.
+func (n *node) inheritServingPeriod(ctx context.Context) {
+	// An unreachable peer must not cause a gap in this member's own period.
+	ctx, cancel := context.WithTimeout(ctx, maxServingGap/2)
+	defer cancel()
+	n.queryEach(ctx, n.listOthers(n.describeSelf().ListPeers()), func(answer formation.Identity) bool {
+		if answer.ClusterID == n.identity.ClusterID {
+			n.guard.serving.extendStart(time.Now().Add(-answer.ServingDuration))
+		}
+		return false
+	})
 }

@@ -1,0 +1,79 @@
+package backup_test
+
+import (
+	"testing"
+
+	"steadykv.example/steadykv/test/harness"
+)
+
+// A name of the drill can resolve to production. Its members then dial like the former peers of a wiped founder.
+func TestDialsOfDrillDoNotStopProduction(t *testing.T) {
+	t.Parallel()
+	production, drill := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 3})
+	founder, namesake := production.Members[0], drill.Members[0]
+	restoreMembers(t, saveSnapshot(t, production), drill.Members)
+	for _, member := range drill.Members {
+		member.InitialClusterToken = founder.InitialClusterToken
+	}
+	drill.StartMembers(drill.Members...)
+	namesakeID, dialers := drill.GetMemberID(namesake), drill.ListOthers(namesake)
+	namesake.Kill()
+	drill.WaitForLeader(dialers...)
+	_, err := drill.NewClient(dialers...).MemberUpdate(harness.NewContext(t), namesakeID, []string{founder.PeerURL})
+	harness.RequireNoError(t, err)
+	requireServing(t, production, founder)
+}
+
+// The drill has production's flags and host records, and differs only in its listen URLs and its data directory.
+func TestDrillOnSameMachineDoesNotStopProductionAtRestart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	founder := cluster.Members[0]
+	drill, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	drill.Name, drill.InitialCluster, drill.HostRecordDirectory = founder.Name, founder.InitialCluster, founder.HostRecordDirectory
+	drill.InitialClusterState, drill.Arguments = "new", append(drill.Arguments, "--initial-advertise-peer-urls="+founder.PeerURL)
+	runSnapshotCommand(t, "restore", saveSnapshot(t, cluster), "--data-dir", drill.DataDirectory, "--name", drill.Name, "--initial-cluster", drill.InitialCluster)
+	cluster.StartMembers(drill)
+	drill.Kill()
+	harness.WaitUntil(t, "production deletes the drill's record", func() bool { return len(harness.ListHostRecords(founder, "membership")) == 0 })
+	founder.Kill()
+	cluster.StartMembers(founder)
+}
+
+func TestMistakenRestoreYieldsToClusterAfterRollingRestart(t *testing.T) {
+	harness.RunInPrivateNetwork(t, func() {
+		cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, UseNamespaces: true})
+		mistaken := cluster.ListOthers(cluster.WaitForLeader())[0]
+		path, production := saveSnapshot(t, cluster), cluster.ListOthers(mistaken)
+		cluster.SetFault(mistaken, harness.NewIsolation())
+		restoreAsCluster(t, path, mistaken)
+		cluster.StartMembers(mistaken)
+		for _, member := range production {
+			harness.RequireNoError(t, member.Terminate(harness.Timeout))
+			cluster.StartMembers(member)
+		}
+		cluster.SetFault(mistaken, harness.Fault{})
+		requireServing(t, cluster, production...)
+		waitForExit(t, cluster, mistakeText, mistaken)
+	})
+}
+
+// The old directory of the restored machine is lost, and a supervisor starts the restored one again.
+func TestSoleRestoredMemberStopsAfterReturnToOldCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	path, restored, former := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
+	cluster.Kill()
+	restoreAsCluster(t, path, restored)
+	cluster.StartMembers(restored)
+	requireRefusedStart(t, cluster, replacedText, former...)
+	restored.Kill()
+	for _, member := range former {
+		deleteConflictFile(t, member)
+	}
+	cluster.StartMembers(former...)
+	startMembers(t, restored)
+	waitForExit(t, cluster, replacedText, restored)
+	requireServing(t, cluster, former...)
+}
