@@ -146,7 +146,8 @@ func (s *Stream) recordIdleWatches(minThroughRevision int64) {
 			if s.isFinished || w == nil || w.state == stateEnded {
 				continue
 			}
-			if throughRevision := s.getQueuedRevision(w); throughRevision >= minThroughRevision {
+			// A watch that starts in the future is complete up to its start, but those revisions are no history yet.
+			if throughRevision := min(s.getQueuedRevision(w), s.getLiveRevision()); throughRevision >= minThroughRevision {
 				s.recordIdleInterval(w, w.lastRevision, throughRevision)
 			} else {
 				s.hub.isRecordingDue.Store(true)

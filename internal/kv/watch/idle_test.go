@@ -88,3 +88,25 @@ func TestFinishedStreamRecordsNoLaterRevision(t *testing.T) {
 	resumed.Create(newRequest("a", 1))
 	expectResponses(t, resumed, "0@3 created", "0@0 canceled() compacted=3")
 }
+
+// A record that ended in the future would hide the events up to there, and no compaction would expire it.
+func TestWatchFromAFutureRevisionRecordsOnlyAppliedRevisions(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	request := newRequest("a", 1<<50)
+	resume.SetIdleRevision(request, 2)
+	stream.Create(request)
+	for _, key := range []string{"b", "b"} {
+		source.write(testValue, key)
+	}
+	runSteps(t, stream.hub)
+	source.compact(3)
+	stream.Close()
+	for _, key := range []string{"a", "b"} {
+		source.write(testValue, key)
+	}
+	runSteps(t, stream.hub)
+	source.compact(5)
+	resumed := newClientV3StreamOf(stream.hub)
+	resumed.Create(newRequest("a", 4))
+	expectResponses(t, resumed, "0@5 created", "0@0 canceled() compacted=5")
+}
