@@ -35,6 +35,8 @@ type idleExchange struct {
 	callPeer atomic.Pointer[member.PeerCall]
 	// peers maps a member ID to its *idlePeer.
 	peers sync.Map
+	// fileLoaded is closed after loadIdleRecords.
+	fileLoaded chan struct{}
 }
 
 type idlePeer struct {
@@ -53,6 +55,7 @@ func (s *Server) shareIdleWatches(ctx context.Context) {
 		return
 	}
 	x.callPeer.Store(&callPeer)
+	go s.loadIdleRecords()
 	s.supervisor.Go(func() { x.publishRecords(ctx) })
 	s.pollPeers(ctx, s.member.ListHeardPeers, nil, func() bool { return x.getCompactRevision() > 0 }, func(id uint64) error { return x.fetchRecords(ctx, id) })
 }
@@ -94,8 +97,13 @@ func (x *idleExchange) announceRecords(ctx context.Context) {
 	})
 }
 
-// fetchFromPeers waits until this member has the records of its peers, for at most idleExchangeTimeout.
-func (x *idleExchange) fetchFromPeers(ctx context.Context) { x.visitPeers(ctx, x.fetchRecords) }
+// collectRecords waits until this member has the records of its peers and of its file, for at most idleExchangeTimeout.
+func (x *idleExchange) collectRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, idleExchangeTimeout)
+	defer cancel()
+	x.visitPeers(ctx, x.fetchRecords)
+	waitForClose(ctx, x.fileLoaded)
+}
 
 // visitPeers ignores failures: the periodic fetch repeats the work, and a missing record gives no wrong answer.
 func (x *idleExchange) visitPeers(ctx context.Context, visit func(ctx context.Context, id uint64) error) {

@@ -118,7 +118,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{backend: backend{config: settings, member: options.Member}, logger: options.Logger}
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
-	s.idleExchange.member = s.member
+	s.idleExchange.member, s.idleExchange.fileLoaded = s.member, make(chan struct{})
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
@@ -223,7 +223,7 @@ func (s *Server) Drain(ctx context.Context) {
 	s.streams.close()
 	waitForCalls()
 	// A paused client can use up ctx.
-	s.idleExchange.announceRecords(context.WithoutCancel(ctx))
+	s.handOverIdleRecords(context.WithoutCancel(ctx))
 }
 
 // Close closes all listeners and connections, and waits for the gRPC handlers.

@@ -1,18 +1,14 @@
 package api
 
 import (
-	"errors"
-	"io"
-	"os"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/storage"
 )
 
 // The extensions of simple tokens are saved in the data directory, for a restart after which no peer knows them.
-// Nothing is synced: a sync could consume an I/O error that the log must see, and a lost file costs only a login.
+// A lost file costs only a login.
 
 // tokenSaveTimeout bounds the time for which a hung disk delays a stop.
 const tokenSaveTimeout = time.Second
@@ -47,30 +43,13 @@ func (s *Server) startTokenFile() (_ chan<- struct{}, stop func()) {
 }
 
 func (a *authorizer) loadTokenFile(path string) error {
-	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	saved, err := io.ReadAll(io.LimitReader(file, auth.MaxSavedExtensionBytes))
-	if err != nil {
+	saved, err := readOptionalFile(path, auth.MaxSavedExtensionBytes)
+	if saved == nil || err != nil {
 		return err
 	}
 	return a.tokens.LoadExtensions(saved, time.Now())
 }
 
 func (a *authorizer) saveTokenFile(path string) error {
-	if saved := a.tokens.SaveExtensions(time.Now()); saved != nil {
-		temporaryPath := path + vfs.TemporarySuffix
-		if err := os.WriteFile(temporaryPath, saved, 0o600); err != nil {
-			return errors.Join(err, os.Remove(temporaryPath))
-		}
-		return os.Rename(temporaryPath, path)
-	}
-	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
+	return writeOptionalFile(path, a.tokens.SaveExtensions(time.Now()))
 }

@@ -317,7 +317,7 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool)
 	// The client has ended its previous stream before this one, so one fetch finds all records of that stream.
 	if c, isMemberCall := w.call.(*call); isMemberCall && !w.hasFetchedIdleRecords && w.stream.LacksIdleRecord(request) {
 		w.hasFetchedIdleRecords = true
-		c.server.idleExchange.fetchFromPeers(c.ctx)
+		c.server.idleExchange.collectRecords(c.ctx)
 	}
 	if mayWait {
 		return w.stream.TryCreate(request)

@@ -37,6 +37,8 @@ const (
 	PreviousClusterName = "previous-cluster"
 	// TokenUsesName has the extensions of simple tokens.
 	TokenUsesName = "token-uses"
+	// IdleRecordsName has the idle records of watches, from a graceful stop until the next start.
+	IdleRecordsName = "idle-records"
 )
 
 // stateNames has every name of the flat layout, besides quarantines and temporary files. Other files
@@ -44,7 +46,7 @@ const (
 var stateNames = []string{
 	segmentsName, formatName, identityName, checkpointName, corruptName, divergedName, incompleteName, lastSegmentName,
 	firstConfigurationName, peerURLsName, string(LogRecoveryFile), string(ImportRecoveryFile), PreviousClusterName, TokenUsesName,
-	lineageName, conflictName,
+	lineageName, conflictName, IdleRecordsName,
 }
 
 // ErrEtcdDirectory reports a directory that etcd wrote.

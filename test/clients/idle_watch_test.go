@@ -76,8 +76,28 @@ func TestIdleWatchesResumeSilentlyAfterACompaction(t *testing.T) {
 	}
 }
 
+func TestIdleWatchesResumeAfterAGracefulStopOfAllMembers(t *testing.T) {
+	t.Parallel()
+	for name, memberCount := range map[string]int{"sole member": 1, "three members": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount})
+			f := startResumeFixture(t, cluster.NewClient(), cluster.Endpoints()...)
+			for range 2 {
+				f.compactAtEvent()
+				for _, member := range cluster.Members {
+					harness.RequireNoError(t, member.Terminate(harness.Timeout))
+				}
+				cluster.StartMembers(cluster.Members...)
+				f.deliverEvent("busy")
+			}
+			f.deliverEvent("idle")
+		})
+	}
+}
+
 // No member is left that knows the watch, and the store is the same as after a compacted creation and deletion of its key.
-func TestIdleWatchResumesAfterARestartOfAllMembers(t *testing.T) {
+func TestIdleWatchResumesAfterAKillOfAllMembers(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 130, "missed nothing")
 	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(1)), harness.NewContext(t)

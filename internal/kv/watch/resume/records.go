@@ -19,6 +19,7 @@ import (
 //     becomes false. A missing record only ends a watch as compacted.
 //   - A relay supplies the start of a record, which the member cannot verify. The Key includes
 //     the user, so a false start affects only watches of the user who sent it.
+//   - A record ends at a revision that the member has applied, so a later compaction expires it.
 //
 // A member reads the log of each peer in pages:
 //
@@ -163,8 +164,7 @@ func (r *Records) EncodePage(request []byte) ([]byte, error) {
 	var count uint64
 	for _, entry := range r.log[startIndex:endIndex] {
 		if !entry.isImported || !cursor.hasReachedEnd {
-			body = binary.AppendUvarint(append(body, entry.key[:]...), uint64(entry.interval.From))
-			body = binary.AppendUvarint(body, uint64(entry.interval.Through))
+			body = appendRecord(body, entry.key, entry.interval)
 			count++
 		}
 	}
@@ -172,13 +172,15 @@ func (r *Records) EncodePage(request []byte) ([]byte, error) {
 	return append(binary.AppendUvarint(next.AppendRequest(nil), count), body...), nil
 }
 
-// ImportPage adds the records of a peer's EncodePage, advances cursor, and reports whether the page was the last.
-func (r *Records) ImportPage(page []byte, cursor *Cursor) (isLast bool, err error) {
-	reader := wire.NewReader(page)
-	next := readCursor(reader)
-	var entries []logEntry
+func appendRecord(data []byte, key Key, interval Interval) []byte {
+	data = binary.AppendUvarint(append(data, key[:]...), uint64(interval.From))
+	return binary.AppendUvarint(data, uint64(interval.Through))
+}
+
+// readRecords reads a count and that many records, which must end the data of reader.
+func readRecords(reader *wire.Reader) (entries []logEntry, err error) {
 	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
-		entry := logEntry{isImported: true}
+		var entry logEntry
 		copy(entry.key[:], reader.Raw(len(entry.key)))
 		entry.interval = Interval{int64(reader.Uvarint()), int64(reader.Uvarint())}
 		if entry.interval.From < 1 || entry.interval.Through < entry.interval.From {
@@ -186,10 +188,19 @@ func (r *Records) ImportPage(page []byte, cursor *Cursor) (isLast bool, err erro
 		}
 		entries = append(entries, entry)
 	}
-	if err := reader.Finish(); err != nil {
+	return entries, reader.Finish()
+}
+
+// ImportPage adds the records of a peer's EncodePage, advances cursor, and reports whether the page was the last.
+func (r *Records) ImportPage(page []byte, cursor *Cursor) (isLast bool, err error) {
+	reader := wire.NewReader(page)
+	next := readCursor(reader)
+	entries, err := readRecords(reader)
+	if err != nil {
 		return false, err
 	}
 	for _, entry := range entries {
+		entry.isImported = true
 		r.addEntry(entry)
 	}
 	*cursor = Cursor{next.logID, next.offset, next.hasReachedEnd || cursor.hasReachedEnd}

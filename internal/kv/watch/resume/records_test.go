@@ -2,7 +2,9 @@ package resume
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"maps"
+	"slices"
 	"testing"
 )
 
@@ -69,6 +71,24 @@ func TestRestartedMemberGetsItsRecordsBackFromAPeer(t *testing.T) {
 	}
 }
 
+func TestFileKeepsOnlyUndamagedRecordsOfTheStoredHistory(t *testing.T) {
+	saved := NewRecords(1, 2)
+	saved.Add(newTestKey(0), Interval{2, 7})
+	saved.Add(newTestKey(1), Interval{2, 8})
+	data, loaded := saved.EncodeFile(), NewRecords(2, 2)
+	for index := range data {
+		damaged := slices.Clone(data)
+		damaged[index]++
+		if loaded.ImportFile(damaged, 8) == nil || loaded.ImportFile(data[:index], 8) == nil {
+			t.Errorf("ImportFile accepted a file that is damaged or truncated at byte %d", index)
+		}
+	}
+	err := loaded.ImportFile(data, 7)
+	if expected := map[Key]Interval{newTestKey(0): {2, 7}}; err != nil || !maps.Equal(loaded.table, expected) {
+		t.Errorf("ImportFile gave %v and the error %v, expected %v", loaded.table, err, expected)
+	}
+}
+
 func FuzzRecordMessages(f *testing.F) {
 	source := NewRecords(1, 10)
 	source.Add(Key{1}, Interval{2, 3})
@@ -76,6 +96,8 @@ func FuzzRecordMessages(f *testing.F) {
 	page, _ := source.EncodePage(request)
 	f.Add(request)
 	f.Add(page)
+	file := source.EncodeFile()
+	f.Add(file[:len(file)-crc32.Size])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		target := NewRecords(2, 10)
 		if page, err := source.EncodePage(data); err == nil {
@@ -84,6 +106,7 @@ func FuzzRecordMessages(f *testing.F) {
 			}
 		}
 		_, _ = target.ImportPage(data, &Cursor{}) // Most inputs are invalid.
+		_ = target.ImportFile(binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data)), 100)
 		copied := NewRecords(3, 10)
 		importRecords(t, copied, target, &Cursor{})
 	})
