@@ -42,6 +42,8 @@ whether the watch is resumed or new, which no server can tell. A missing record 
   A member cannot verify that start, so the key of a record includes the user.
 - Members fetch twice a second, when a peer announces records, and once for each stream that lacks one. A stopping member announces and waits, for at most 500 ms.
   A restarted member gets its own records back, for clients that have no other endpoint.
+- A graceful stop also saves the records in a file, which the next start reads and removes. Without it, a sole member's restart ended idle watches as compacted, which 0.4.0 did not.
+- A record ends at an applied revision. At first it ended before the watch's start, so a relayed watch from a future revision left a false record that never expired.
 - Records are not in the log: a compaction would then cost megabytes of consensus traffic, and they need no agreement.
 
 The costs:
@@ -50,7 +52,19 @@ The costs:
 - Recording 300,000 watches of distinct keys took 0.51 s (`BenchmarkRecordIdleWatches`, one run on a busy machine). A pause of 20 times that duration, at most 5 s, follows.
   A record is about 26 bytes on the wire, and the records take at most an eighth of the watches' memory budget in addition.
 - A moved idle watch replays from its last event or the compaction, as after a kill, instead of starting at the current revision. That was not measured.
-- A sole member that restarts gracefully now ends an idle watch as compacted, as etcd does.
+- Release 0.4.0 has no records. A rolling return to it ended 12 of 12 direct idle watches as compacted, and a restart of a new proxy in front of it 6 of 6. The upgrade ended none of 18.
+  Only the unrequested progress could prevent that.
+
+A model tester measured three members with 300,000 watches, 1,000 writes/s and a compaction every 2 s, in alternating runs of 15 s on a busy machine:
+
+| Server | Write p99, ms | Watch p99, ms | Peak RSS, MB |
+|---|---|---|---|
+| 0.4.0 | 10.4, 6.7, 73.7 | 10.5, 6.5, 73.7 | 578, 561, 558 |
+| Idle records | 10.6, 5.5, 6.0 | 10.9, 5.4, 6.0 | 999, 979, 982 |
+| The same without `RecordIdleWatches` | 5.8, 7.5, 8.0 | 5.8, 7.4, 7.9 | 563, 574, 578 |
+
+An earlier series beside other tests had a write p99 of 10.6, 18.9 and 20.2 ms for 0.4.0, and of 13.7, 39.9 and 34.3 ms with records. So the noise exceeds any delay, but the memory is real.
+The log keeps superseded records for 20 to 40 s, which at this rate of compactions is its limit. Dropping them sooner needs care: two members whose records supersede each other would both stop offering theirs.
 
 ## What no server can fix
 
@@ -60,11 +74,14 @@ Both send the same bytes, so no memory in a server or proxy separates them. Only
 for programs with `WithCreatedNotify`, as [the bug's entry](bugs/bug-692-resumed-watch-gets-an-earlier-write.md) shows. So when the stream ends, this watch gets either an empty response or the earlier event.
 It gets the empty response, since the event would wake the program too and is false. Kubernetes always names a start revision. After a kill of the process that holds the stream, nothing can be sent.
 
+The tester read clientv3 3.7.4 again for a way through the proxy. The "created" response of a *resumption* is always hidden, and an event in it advances the watch.
+So the proxy could end the stream after each such creation. But the request that follows is ambiguous in the same way, and a kill can precede it.
+
 To keep this exception narrow, a new watch examines up to 256 changes of R. It ignores the filters, and assumes a match in a larger revision.
 
 **The repeated event (bug 130).** clientv3 up to 3.5.7 resumes at requested progress, with the same bytes as a new watch from that revision.
 Through the proxy, the client resumes only if the proxy ends the stream.
 
 **Compacted although idle (bug 130).** If no running member has the record, a history with a compacted creation and deletion of the key leaves the same store as one without.
-That remains after a restart of all members at once, for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member.
-The first of these could be narrowed by saving the records, which was not built.
+That remains after a crash of all members at once, for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member.
+The first of these could be narrowed by saving the records after each compaction, which was not built.
