@@ -6,11 +6,16 @@ TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? cores : 6)))
 # A member drains only if its peers are faster, so these tests must not share saturated processors.
 DRAIN_TESTS = ^TestDrain|^TestWatchResumesAfterItsGoAwayWasLost
 
-.PHONY: build test release
+.PHONY: build test test-quick release
 
 # Builds bin/steadykv and bin/steadykv-bench.
 build:
 	go build -ldflags "-X steadykv.example/steadykv/internal/base/version.Release=$(VERSION)" -o bin/ ./cmd/...
+
+# Runs the unit tests and a few simulator seeds, in about a minute.
+test-quick:
+	go test $$(go list ./... | grep -v '/internal/testing/sim$$')
+	go test ./internal/testing/sim -run '^TestSeeds$$' -seeds 50
 
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
