@@ -59,3 +59,21 @@ func TestJSONPutOnAClosedConnectionDoesNotOvertakeALaterOne(t *testing.T) {
 		requireKeyValue(t, client, key, "acknowledged")
 	}
 }
+
+// Observe is the only streaming call of the lock services, and so has no separate caller context on the pipe.
+func TestProxyServesJSONCallsAfterACanceledObserve(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	proxy, ctx := cluster.StartProxy(), harness.NewContext(t)
+	// Closing the body of an unfinished response closes its connection.
+	for _, method := range []string{"campaign", "observe", "leader", "observe", "leader"} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, proxy.ClientURL+"/v3/election/"+method, strings.NewReader(`{"name":"bmFtZQ=="}`))
+		harness.RequireNoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		harness.RequireNoError(t, err)
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("%s has the status %d", method, response.StatusCode)
+		}
+	}
+}

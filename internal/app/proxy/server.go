@@ -111,7 +111,7 @@ func (s *Server) addLocksAndGateway() error {
 	locks.TicketClient = s
 	for _, m := range locks.ListMethods(delegateToken) {
 		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error {
-			if c.gatewayRequest != nil {
+			if c.callerCtx != c.Call.Context() {
 				// The pipe would pass the cancellation on only after a later write of that client has started.
 				grpcserver.CallOnEnd(c.callerCtx, func() { c.Interrupt(context.Canceled) })
 			}
