@@ -11,6 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 // authorizer authenticates calls and checks their permissions. The member's
@@ -20,7 +21,9 @@ import (
 //   - a write carries a state.Guard, which the state machine checks again, and
 //   - a read is checked again after it ran, against state at least as new.
 type authorizer struct {
-	backend   *backend
+	backend *backend
+	// member supplies the serving mode and the peers that share tokens.
+	member    *member.Member
 	forwarder *forwarder
 	tokens    *auth.Tokens
 	passwords *auth.Passwords
@@ -33,10 +36,10 @@ type authorizer struct {
 	authConfirmedAt atomic.Pointer[time.Time]
 }
 
-func newAuthorizer(source *backend, peers *forwarder) (*authorizer, error) {
+func newAuthorizer(source *backend, local *member.Member, peers *forwarder) (*authorizer, error) {
 	tokens, err := auth.NewTokens(source.config.AuthToken, source.config.AuthTokenTTL)
 	return &authorizer{
-		backend: source, forwarder: peers, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost),
+		backend: source, member: local, forwarder: peers, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost),
 		imports: tokenImports{roundRequests: make(chan struct{}, 1)},
 	}, err
 }
@@ -53,7 +56,7 @@ func (a *authorizer) protectServices(inner services) services {
 	}
 }
 
-func (a *authorizer) loadState() *auth.State { return a.backend.member.Machine().Auth() }
+func (a *authorizer) loadState() *auth.State { return a.backend.reader.Machine().Auth() }
 
 // identify verifies the token of the call, or else takes the common name of its certificate.
 func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Identity, error) {
@@ -72,7 +75,7 @@ func (a *authorizer) identify(ctx context.Context, current *auth.State) (auth.Id
 // checkLocally runs check against the member's current auth state. The caller
 // that it returns is nil while auth is disabled.
 func (a *authorizer) checkLocally(ctx context.Context, check permissionCheck) (*caller, error) {
-	machine := a.backend.member.Machine()
+	machine := a.backend.reader.Machine()
 	if machine == nil {
 		return nil, apierror.ErrRedirect
 	}
@@ -92,13 +95,13 @@ func (a *authorizer) checkIdentity(current *auth.State, identity auth.Identity, 
 	if err != nil {
 		return nil, err
 	}
-	checked := &caller{machine: a.backend.member.Machine(), state: current, user: user}
+	checked := &caller{machine: a.backend.reader.Machine(), state: current, user: user}
 	return checked, check(checked)
 }
 
 // checkLinearizably runs check against every auth change that completed before the call.
 func (a *authorizer) checkLinearizably(ctx context.Context, check permissionCheck) (*caller, error) {
-	if err := a.backend.member.WaitLinearizable(ctx); err != nil {
+	if err := a.backend.reader.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	if err := a.waitForTokenImport(ctx); err != nil {

@@ -19,8 +19,8 @@ var errAuthStateUnknown = status.Error(codes.Unavailable, "steadykv: the member 
 // serveLocalRead is serveRead for a call that is answered in every mode. A member
 // that has not received its data cannot tell by itself whether auth is enabled.
 func serveLocalRead[Request, Response any](ctx context.Context, a *authorizer, check permissionCheck, read handler[Request, Response], request *Request) (*Response, error) {
-	if machine := a.backend.member.Machine(); machine == nil || machine.Applied().Index == 0 || machine.IsImporting() && !machine.Auth().IsEnabled() {
-		if err := a.backend.member.WaitLinearizable(ctx); err != nil {
+	if machine := a.backend.reader.Machine(); machine == nil || machine.Applied().Index == 0 || machine.IsImporting() && !machine.Auth().IsEnabled() {
+		if err := a.backend.reader.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -43,7 +43,7 @@ const (
 )
 
 func (a *authorizer) isAtVersion4() bool {
-	machine := a.backend.member.Machine()
+	machine := a.backend.reader.Machine()
 	return machine != nil && machine.ClusterVersion() >= version.Cluster4
 }
 
@@ -77,7 +77,7 @@ func (s *Server) confirmDisabledAuth(ctx context.Context) {
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		decision, _ := s.member.GetDecision()
-		if canServeLocally(decision.Mode) && !s.isAuthEnabled() && s.member.WaitForAuthChanges(ctx) == nil {
+		if canServeLocally(decision.Mode) && !s.isAuthEnabled() && s.reader.WaitForAuthChanges(ctx) == nil {
 			s.authorizer.authConfirmedAt.Store(&startTime)
 		}
 		_ = wait.Sleep(ctx, disabledAuthRefreshInterval-time.Since(startTime)) // The loop checks ctx.
@@ -86,7 +86,7 @@ func (s *Server) confirmDisabledAuth(ctx context.Context) {
 
 // waitForDisabledAuthToExpire follows the commit of auth enable. It returns once no member relies on an earlier confirmation.
 func (a *authorizer) waitForDisabledAuthToExpire(ctx context.Context) error {
-	if len(a.backend.member.GetConfiguration().Members) > 1 && wait.Sleep(ctx, authEnableDelay) != nil {
+	if len(a.backend.reader.GetConfiguration().Members) > 1 && wait.Sleep(ctx, authEnableDelay) != nil {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return nil
@@ -112,7 +112,7 @@ func (k *keepAliveSession) confirmRenewals() {
 		if len(ids) == 0 {
 			return
 		}
-		isCurrent := k.call.server.member.WaitForAuthChanges(k.call.ctx) == nil
+		isCurrent := k.call.server.reader.WaitForAuthChanges(k.call.ctx) == nil
 		for _, id := range ids {
 			if !isCurrent {
 				k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)

@@ -18,7 +18,7 @@ import (
 const maxQueuedLogins = 20000
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.backend.member.WaitLinearizable(ctx); err != nil {
+	if err := s.backend.reader.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	checked := s.loadState()

@@ -31,7 +31,7 @@ func (s authService) applyChange(ctx context.Context, change auth.Change) (*pb.R
 // readState returns the linearizable auth state, or nil if it is unavailable.
 // The error is then the cause, and otherwise the result of check.
 func (s authService) readState(ctx context.Context, check permissionCheck) (*auth.State, error) {
-	if err := s.backend.member.WaitLinearizable(ctx); err != nil {
+	if err := s.backend.reader.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	current := s.loadState()

@@ -45,7 +45,7 @@ func serveMemberRead[Request, Response any](ctx context.Context, a *authorizer, 
 }
 
 func (a *authorizer) needsPeerCheck(ctx context.Context, permission memberPermission) bool {
-	if decision, _ := a.backend.member.GetDecision(); canServeLocally(decision.Mode) || a.backend.member.Machine() == nil {
+	if decision, _ := a.member.GetDecision(); canServeLocally(decision.Mode) || a.backend.reader.Machine() == nil {
 		return false
 	}
 	_, err := a.checkLocally(ctx, permission.checkLocally)

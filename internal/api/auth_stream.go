@@ -52,7 +52,7 @@ func (s *streamAccess) checkRequest(check permissionCheck) error {
 	if s.checkLocally(check, verifiesToken) == nil {
 		return nil
 	}
-	if err := s.authorizer.backend.member.WaitLinearizable(s.ctx); err != nil {
+	if err := s.authorizer.backend.reader.WaitLinearizable(s.ctx); err != nil {
 		return err
 	}
 	if err := s.authorizer.waitForTokenImport(s.ctx); err != nil {

@@ -244,7 +244,7 @@ func (a *callAdmission) ReserveSort(cost mvcc.Cost) error {
 
 // reserveForwardedResponse reserves what a peer will send, as far as this member's older state tells.
 func (c *call) reserveForwardedResponse() error {
-	machine := c.server.member.Machine()
+	machine := c.server.reader.Machine()
 	if c.method.stream.ClientStreams || machine == nil {
 		return nil
 	}

@@ -77,7 +77,7 @@ func (s *Server) pollPeers(ctx context.Context, listPeers func() []uint64, round
 
 // listMemberEndpoints returns the IDs of all members, and the host:port of all their client URLs.
 func (s *Server) listMemberEndpoints() (ids []uint64, endpoints []string) {
-	configuration := s.member.GetConfiguration()
+	configuration := s.reader.GetConfiguration()
 	if configuration == nil {
 		return nil, nil
 	}

@@ -41,17 +41,17 @@ func convertMembers(configuration *raft.Configuration) []*pb.Member {
 // getCommittedConfiguration returns the applied membership. Before the first
 // entry is applied it returns the initial one, and nil while the member forms.
 func (s *backend) getCommittedConfiguration() *raft.Configuration {
-	if machine := s.member.Machine(); machine != nil && machine.Applied().Configuration != nil {
+	if machine := s.reader.Machine(); machine != nil && machine.Applied().Configuration != nil {
 		return machine.Applied().Configuration
 	}
-	return s.member.GetConfiguration()
+	return s.reader.GetConfiguration()
 }
 
 // MemberList answers a request that is not linearizable even without a quorum,
 // when an operator needs it most.
 func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	if request.Linearizable {
-		if err := s.member.WaitLinearizable(ctx); err != nil {
+		if err := s.reader.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -68,10 +68,10 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 		return nil, err
 	}
 	if request.IsLearner {
-		if err := s.member.WaitLinearizable(ctx); err != nil {
+		if err := s.reader.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
-		learners := slices.DeleteFunc(convertMembers(s.member.GetConfiguration()), func(m *pb.Member) bool { return !m.IsLearner })
+		learners := slices.DeleteFunc(convertMembers(s.reader.GetConfiguration()), func(m *pb.Member) bool { return !m.IsLearner })
 		if len(learners) >= s.config.MaxLearners {
 			return nil, rpctypes.ErrGRPCTooManyLearners
 		}
@@ -142,7 +142,7 @@ var membershipErrors = map[error]error{
 
 // changeMembership commits one change and returns the resulting members.
 func (s clusterService) changeMembership(ctx context.Context, changeType raft.ChangeType, target raft.Member) ([]*pb.Member, error) {
-	err := s.member.ChangeMembership(ctx, raft.Change{Type: changeType, Member: target})
+	err := s.admin.ChangeMembership(ctx, raft.Change{Type: changeType, Member: target})
 	if err == nil {
 		return convertMembers(s.getCommittedConfiguration()), nil
 	}

@@ -21,20 +21,20 @@ func (s *Server) handleDiskCopies(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	// The credentials of a lagging member may have been revoked.
-	if err := s.member.WaitLinearizable(request.Context()); err != nil {
+	if err := s.reader.WaitLinearizable(request.Context()); err != nil {
 		http.Error(writer, "the member has no current leader; run `steadykv status`", http.StatusServiceUnavailable)
 		return
 	}
 	if !s.admitOperator(writer, request) {
 		return
 	}
-	switch err := s.member.ChangeMembership(request.Context(), raft.Change{Type: raft.ChangeCopyLimit, CopyLimit: limit}); {
+	switch err := s.admin.ChangeMembership(request.Context(), raft.Change{Type: raft.ChangeCopyLimit, CopyLimit: limit}); {
 	case errors.Is(err, raft.ErrInvalidChange):
 		http.Error(writer, err.Error(), http.StatusConflict)
 	case err != nil:
 		writeStatusError(writer, err)
 	default:
 		s.logger.Warn("an operator set how many disks may come from copies", "disk_copies", limit.String(), "address", request.RemoteAddr)
-		serving.WriteJSON(writer, http.StatusOK, s.member.Status())
+		serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 	}
 }

@@ -40,7 +40,7 @@ func TestForwardedWatchThatItsPeerRefusesEnds(t *testing.T) {
 		return apierror.ErrRedirect
 	})
 	// A zero Member stays in ModeUnavailable, so waitForRecall cannot cause errStreamMoved.
-	s := &Server{routes: new(routeMonitor), backend: backend{config: new(config.Config), member: new(member.Member)}}
+	s := &Server{routes: new(routeMonitor), backend: newMemberBackend(new(config.Config), new(member.Member)), member: new(member.Member)}
 	s.routes.state.Store(new(routeState))
 	watchMethod := &method{fullName: pb.Watch_Watch_FullMethodName, stream: pb.Watch_ServiceDesc.Streams[0]}
 	client := startWatchServer(t, func(_ any, stream grpc.ServerStream) error {

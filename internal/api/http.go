@@ -47,10 +47,10 @@ type Faults struct {
 // registerMemberEndpoints adds the endpoints of the client URLs that a proxy does not have.
 func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
-		serving.WriteVersion(writer, new(s.member.Status().ClusterVersion))
+		serving.WriteVersion(writer, new(s.admin.Status().ClusterVersion))
 	})
 	mux.HandleFunc("GET "+StatusPath, func(writer http.ResponseWriter, _ *http.Request) {
-		serving.WriteJSON(writer, http.StatusOK, s.member.Status())
+		serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 	})
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
 	mux.HandleFunc("POST "+DiskCopiesPath, s.handleDiskCopies)
@@ -81,8 +81,8 @@ func writeStatusError(writer http.ResponseWriter, err error) {
 
 // admitOperator reports whether request may run an operator's command. Otherwise it has written the error.
 func (s *Server) admitOperator(writer http.ResponseWriter, request *http.Request) bool {
-	if s.member.Machine() == nil {
-		http.Error(writer, "the member is still "+s.member.Status().Phase, http.StatusServiceUnavailable)
+	if s.reader.Machine() == nil {
+		http.Error(writer, "the member is still "+s.admin.Status().Phase, http.StatusServiceUnavailable)
 		return false
 	}
 	ctx := grpcserver.WithMetadata(request.Context(), grpcserver.NewMetadata(
@@ -107,12 +107,12 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 		http.Error(writer, "invalid "+MinLogTermParameter+" or "+MinLogIndexParameter+": "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	if err := s.member.AcceptUnverifiedDisks(raft.LogEnd{Index: index, Term: term}); err != nil {
+	if err := s.admin.AcceptUnverifiedDisks(raft.LogEnd{Index: index, Term: term}); err != nil {
 		http.Error(writer, err.Error(), http.StatusConflict)
 		return
 	}
 	s.logger.Warn("an operator accepted unverified disks", "address", request.RemoteAddr)
-	serving.WriteJSON(writer, http.StatusOK, s.member.Status())
+	serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 }
 
 // authorizeRoot passes if auth is disabled or the caller has the root role,
@@ -120,7 +120,7 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 // can be issued then, so the request may carry a password as basic authentication.
 func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error {
 	name, password, hasPassword := request.BasicAuth()
-	current := s.member.GetLoggedAuth()
+	current := s.admin.GetLoggedAuth()
 	switch {
 	case current == nil:
 		return apierror.ErrRedirect

@@ -16,7 +16,7 @@ const idleSaveTimeout = time.Second
 // loadIdleRecords may block on the disk, so no stop waits for it.
 func (s *Server) loadIdleRecords() {
 	defer close(s.idleExchange.fileLoaded)
-	records := s.member.Watches().GetIdleRecords()
+	records := s.reader.Watches().GetIdleRecords()
 	err := s.member.AccessStateFile(storage.IdleRecordsName, func(path string) error {
 		saved, err := readOptionalFile(path, records.GetMaxFileBytes())
 		if saved == nil || err != nil {
@@ -25,7 +25,7 @@ func (s *Server) loadIdleRecords() {
 		if err := writeOptionalFile(path, nil); err != nil {
 			return err
 		}
-		return records.ImportFile(saved, s.member.Machine().Store().Revision())
+		return records.ImportFile(saved, s.reader.Machine().Store().Revision())
 	})
 	if err != nil {
 		s.logger.Warn("cannot load the idle records of watches", "error", err)
@@ -50,7 +50,7 @@ func (s *Server) handOverIdleRecords(ctx context.Context) {
 
 func (s *Server) saveIdleRecords() {
 	<-s.idleExchange.fileLoaded
-	data := s.member.Watches().GetIdleRecords().EncodeFile()
+	data := s.reader.Watches().GetIdleRecords().EncodeFile()
 	// The state of a member that has failed may be wrong.
 	if data == nil || s.member.Err() != nil {
 		return

@@ -30,7 +30,9 @@ const (
 //	0 (8) | request of resume.Cursor    to get a page
 //	member ID (8)                       to announce records, which the peer fetches before it answers
 type idleExchange struct {
-	member *member.Member
+	reader Reader
+	// listPeers returns the peers that this member hears.
+	listPeers func() []uint64
 	// callPeer is nil until the member belongs to a cluster.
 	callPeer atomic.Pointer[member.PeerCall]
 	// peers maps a member ID to its *idlePeer.
@@ -61,7 +63,7 @@ func (s *Server) shareIdleWatches(ctx context.Context) {
 }
 
 func (x *idleExchange) getCompactRevision() int64 {
-	if machine := x.member.Machine(); machine != nil {
+	if machine := x.reader.Machine(); machine != nil {
 		return machine.Store().CompactRevision()
 	}
 	return 0
@@ -69,7 +71,7 @@ func (x *idleExchange) getCompactRevision() int64 {
 
 // publishRecords records the idle watches after each compaction, and drops outdated records, until ctx ends.
 func (x *idleExchange) publishRecords(ctx context.Context) {
-	hub := x.member.Watches()
+	hub := x.reader.Watches()
 	records, expiryTime, expiringRevision := hub.GetIdleRecords(), time.Now(), int64(0)
 	for pause := time.Duration(0); wait.Sleep(ctx, compactionPollInterval+pause) == nil; {
 		startTime, logEnd := time.Now(), records.GetLogEnd()
@@ -87,10 +89,10 @@ func (x *idleExchange) publishRecords(ctx context.Context) {
 
 // announceRecords waits until the peers have this member's records, for at most idleExchangeTimeout.
 func (x *idleExchange) announceRecords(ctx context.Context) {
-	if x.callPeer.Load() == nil || x.member.Watches().GetIdleRecords().GetLogEnd() == 0 {
+	if x.callPeer.Load() == nil || x.reader.Watches().GetIdleRecords().GetLogEnd() == 0 {
 		return
 	}
-	request := binary.LittleEndian.AppendUint64(nil, x.member.GetView().ID)
+	request := binary.LittleEndian.AppendUint64(nil, x.reader.GetView().ID)
 	x.visitPeers(ctx, func(ctx context.Context, id uint64) error {
 		_, err := (*x.callPeer.Load())(ctx, id, request)
 		return err
@@ -110,7 +112,7 @@ func (x *idleExchange) visitPeers(ctx context.Context, visit func(ctx context.Co
 	ctx, cancel := context.WithTimeout(ctx, idleExchangeTimeout)
 	defer cancel()
 	var visits sync.WaitGroup
-	for _, id := range x.member.ListHeardPeers() {
+	for _, id := range x.listPeers() {
 		visits.Go(func() { _ = visit(ctx, id) })
 	}
 	visits.Wait()
@@ -134,7 +136,7 @@ func (x *idleExchange) fetchRecords(ctx context.Context, id uint64) error {
 	for isComplete := peer.fetchTime.After(requestTime); !isComplete; {
 		page, err := (*callPeer)(ctx, id, peer.cursor.AppendRequest(binary.LittleEndian.AppendUint64(nil, 0)))
 		if err == nil {
-			isComplete, err = x.member.Watches().GetIdleRecords().ImportPage(page, &peer.cursor)
+			isComplete, err = x.reader.Watches().GetIdleRecords().ImportPage(page, &peer.cursor)
 		}
 		if err != nil {
 			return err
@@ -150,7 +152,7 @@ func (x *idleExchange) answerRequest(request []byte) ([]byte, error) {
 	reader := wire.NewReader(request)
 	announcerID := reader.Uint64()
 	if announcerID == 0 {
-		return x.member.Watches().GetIdleRecords().EncodePage(request[reader.Offset():])
+		return x.reader.Watches().GetIdleRecords().EncodePage(request[reader.Offset():])
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, err

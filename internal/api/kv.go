@@ -39,7 +39,7 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 	}
 	hasFence := fence != requestid.Fence{}
 	if !hasGuard && write == nil && !hasFence {
-		return s.member.Propose(ctx, command)
+		return s.proposer.Propose(ctx, command)
 	}
 	buffer := pool.Get(state.MaxFenceBytes + state.IdentityBytes + guard.GetMaxBytes() + len(command))
 	if hasFence {
@@ -53,7 +53,7 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 	} else {
 		command = append(buffer.Data, command...)
 	}
-	result, err := s.member.Propose(ctx, command)
+	result, err := s.proposer.Propose(ctx, command)
 	if write != nil {
 		write.isRecorded, write.outcome = result.IsRecorded, result.Err
 	}
@@ -78,10 +78,10 @@ type kvService struct {
 // Serializable reads wait too.
 func (s *backend) waitForStore(ctx context.Context) (*mvcc.Store, error) {
 	getCallMemory(ctx).processor.Release()
-	if err := s.member.WaitLinearizable(ctx); err != nil {
+	machine, err := s.waitForMachine(ctx)
+	if err != nil {
 		return nil, err
 	}
-	machine := s.member.Machine()
 	if machine.HasAlarm(pb.AlarmType_CORRUPT) {
 		return nil, rpctypes.ErrGRPCCorrupt
 	}
@@ -201,7 +201,7 @@ func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRe
 
 // measureWrite returns the result of measure for this member's store.
 func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *mvcc.Scratch) mvcc.Cost) (mvcc.Cost, error) {
-	machine, memory := s.member.Machine(), getCallMemory(ctx)
+	machine, memory := s.reader.Machine(), getCallMemory(ctx)
 	if machine == nil {
 		return mvcc.Cost{}, apierror.ErrRedirect
 	}
@@ -298,7 +298,7 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		return nil, err
 	}
 	if !mvcc.IsReadOnly(request) {
-		if readsHistory(request) && !s.member.Machine().Store().HasCompleteHistory() {
+		if readsHistory(request) && !s.reader.Machine().Store().HasCompleteHistory() {
 			return nil, errNeedsPeer
 		}
 		cost, err := s.measureWrite(ctx, func(store *mvcc.Store, scratch *mvcc.Scratch) mvcc.Cost { return store.MeasureTxn(scratch, request) })

@@ -68,10 +68,11 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 		var owner lease.Lease
 		var keys [][]byte
 		if request.Keys {
-			if err := s.member.WaitLinearizable(ctx); err != nil {
+			machine, err := s.waitForMachine(ctx)
+			if err != nil {
 				return nil, err
 			}
-			machine, memory := s.member.Machine(), getCallMemory(ctx)
+			memory := getCallMemory(ctx)
 			if err := memory.prepareResponse(machine.Store().MeasureLeaseKeys(request.ID), encodedCopyCount); err != nil {
 				return nil, err
 			}
@@ -79,7 +80,7 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 			keys = machine.Store().GetLeaseKeys(request.ID)
 			memory.processor.Release()
 		}
-		answer, err := s.member.GetLeaseRemaining(ctx, request.ID)
+		answer, err := s.leases.GetLeaseRemaining(ctx, request.ID)
 		if err != nil {
 			return nil, err
 		}
@@ -88,7 +89,7 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 			return response, nil
 		}
 		// Otherwise the lease was granted or revoked during this call.
-		if current, exists := s.member.Machine().Leases().Get(request.ID); !request.Keys || exists && current == owner {
+		if current, exists := s.reader.Machine().Leases().Get(request.ID); !request.Keys || exists && current == owner {
 			response.TTL, response.GrantedTTL, response.Keys = int64(answer.Remaining/time.Second), answer.TTL, keys
 			return response, nil
 		}
@@ -96,16 +97,17 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	if err := s.member.WaitLinearizable(ctx); err != nil {
+	machine, err := s.waitForMachine(ctx)
+	if err != nil {
 		return nil, err
 	}
-	cost := mvcc.Cost{MemoryBytes: listedLeaseBytes * int64(s.member.Machine().Leases().Len())}
+	cost := mvcc.Cost{MemoryBytes: listedLeaseBytes * int64(machine.Leases().Len())}
 	if err := getCallMemory(ctx).prepareResponse(cost, sharedCopyCount); err != nil {
 		return nil, err
 	}
 	response := &pb.LeaseLeasesResponse{Header: s.newCurrentHeader()}
 	getCallMemory(ctx).processor.Release()
-	leases, err := s.member.ListLeasesByExpiry(ctx)
+	leases, err := s.leases.ListLeasesByExpiry(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -162,8 +164,7 @@ func (k *keepAliveSession) HandleRequest(data []byte) error {
 }
 
 func (k *keepAliveSession) renewLease(id int64) error {
-	local := k.call.server.member
-	if decision, _ := local.GetDecision(); !canServeLocally(decision.Mode) {
+	if decision, _ := k.call.server.member.GetDecision(); !canServeLocally(decision.Mode) {
 		k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
 		return nil
 	}
@@ -182,7 +183,7 @@ func (k *keepAliveSession) renewIfPermitted(id int64, stamp auth.Stamp) error {
 		k.recordAnswer(renewal{id: id}, err)
 		return k.call.GetCause()
 	}
-	k.call.server.member.RenewLease(id, stamp, func(answer member.LeaseAnswer, err error) {
+	k.call.server.leases.RenewLease(id, stamp, func(answer member.LeaseAnswer, err error) {
 		if errors.Is(err, member.ErrAuthOutdated) {
 			k.queueConfirmation(id)
 		} else {

@@ -157,7 +157,7 @@ func (k *keepAliveSession) renewByDatagram(unanswered *renewalSet) {
 			continue
 		}
 		unanswered.datagramCount.Add(1)
-		s.member.RenewLeaseByDatagram(id, stamp, func(answer member.LeaseAnswer, err error) {
+		s.leases.RenewLeaseByDatagram(id, stamp, func(answer member.LeaseAnswer, err error) {
 			if unanswered.datagramCount.Add(-1); err == nil && unanswered.takeRenewal(id) {
 				k.recordAnswer(renewal{id: id, ttl: answer.TTL}, nil)
 			}

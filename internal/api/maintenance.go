@@ -22,7 +22,7 @@ type maintenanceService struct {
 
 // Status answers in every mode, without waiting for the disk or for peers.
 func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	current := s.member.Status()
+	current := s.admin.Status()
 	response := &pb.StatusResponse{
 		Header:           s.newHeader(current.Revision),
 		Version:          version.Etcd,
@@ -44,7 +44,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		response.Errors = append(response.Errors, alarm.String())
 	}
 	response.Errors = append(response.Errors, current.Errors...)
-	if err := s.member.CheckHistory(); err != nil {
+	if err := s.reader.CheckHistory(); err != nil {
 		response.Errors = append(response.Errors, err.Error())
 	}
 	return response, nil
@@ -52,7 +52,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 
 // listAlarms returns the alarms that this member has applied.
 func (s *backend) listAlarms() []state.Alarm {
-	if machine := s.member.Machine(); machine != nil {
+	if machine := s.reader.Machine(); machine != nil {
 		return machine.Alarms()
 	}
 	return nil
@@ -72,11 +72,11 @@ func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest)
 		return nil, status.Errorf(codes.InvalidArgument, "steadykv: unknown alarm action %v or type %v", request.Action, request.Alarm)
 	}
 	if request.Action == pb.AlarmRequest_GET {
-		if err := s.member.WaitLinearizable(ctx); err != nil {
+		if err := s.reader.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
 		// `etcdctl endpoint health` reads a key and lists the alarms. Only this call can fail without harm to applications.
-		if err := s.member.CheckHistory(); err != nil {
+		if err := s.reader.CheckHistory(); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 		response := &pb.AlarmResponse{Header: s.newCurrentHeader()}
@@ -105,7 +105,7 @@ func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (
 
 // Hash returns a hash of this member's current keys, leases and auth state.
 func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResponse, error) {
-	machine := s.member.Machine()
+	machine := s.reader.Machine()
 	if machine == nil {
 		return nil, apierror.ErrRedirect
 	}
@@ -115,7 +115,7 @@ func (s maintenanceService) Hash(context.Context, *pb.HashRequest) (*pb.HashResp
 
 // HashKV is never forwarded, because its purpose is to compare members.
 func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	machine := s.member.Machine()
+	machine := s.reader.Machine()
 	if machine == nil {
 		return nil, apierror.ErrRedirect
 	}
@@ -132,7 +132,7 @@ func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReques
 }
 
 func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
-	if err := s.member.MoveLeader(ctx, request.TargetID); err != nil {
+	if err := s.admin.MoveLeader(ctx, request.TargetID); err != nil {
 		return nil, err
 	}
 	return &pb.MoveLeaderResponse{Header: s.newCurrentHeader()}, nil

@@ -132,7 +132,7 @@ func (c *call) refuseExcess(decision routing.Decision) error {
 	}
 	c.server.counters.shed.Add(1)
 	if slices.Contains(requestid.WriteMethods[:], c.method.fullName) {
-		c.server.member.CountShedWrite()
+		c.server.proposer.CountShedWrite()
 	}
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }

@@ -47,7 +47,7 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 
 // newLimitingServer returns a congested Server whose member has not started, and its limit on calls.
 func newLimitingServer() (s *Server, limit int) {
-	s = &Server{routes: new(routeMonitor), methodsByName: make(map[string]*method), overload: newFixedGuard(false), backend: backend{member: new(member.Member)}}
+	s = &Server{routes: new(routeMonitor), methodsByName: make(map[string]*method), overload: newFixedGuard(false), backend: newMemberBackend(nil, new(member.Member)), member: new(member.Member)}
 	for _, m := range listMethods(services{sessions: new(grpc.ServiceDesc)}) {
 		s.methodsByName[m.fullName] = m
 	}

@@ -30,7 +30,7 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 		{Name: "data_corruption", Run: s.checkCorruption}, isAlive, {Name: "linearizable_read", Run: s.checkServing},
 		{Name: "non_learner", Run: s.checkVoter}, {Name: "not_drained", Run: s.checkDrain},
 		// This check comes last, because an empty member has complete history until its import starts.
-		{Name: "history", Run: func(context.Context) error { return s.member.CheckHistory() }},
+		{Name: "history", Run: func(context.Context) error { return s.reader.CheckHistory() }},
 	})
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {
 		serving.WriteHealth(writer, s.findHealthProblem(request))
@@ -40,12 +40,12 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 // checkAlive passes while the member loads, forms its cluster or catches up,
 // because a restart would only delay it. It blocks if the consensus loop is stuck.
 func (s *Server) checkAlive(context.Context) error {
-	s.member.Status()
+	s.admin.Status()
 	return s.member.Err()
 }
 
 func (s *Server) checkCorruption(context.Context) error {
-	if machine := s.member.Machine(); machine != nil && machine.HasAlarm(pb.AlarmType_CORRUPT) {
+	if machine := s.reader.Machine(); machine != nil && machine.HasAlarm(pb.AlarmType_CORRUPT) {
 		return errors.New("alarm activated: CORRUPT")
 	}
 	return nil
@@ -68,10 +68,10 @@ func (s *Server) checkRead(ctx context.Context) error {
 	case routing.ModeForward:
 		return nil
 	case routing.ModeUnavailable:
-		current := s.member.Status()
+		current := s.admin.Status()
 		return errors.New(strings.TrimRight("member is "+current.Phase+", not serving: "+current.ModeReason+" "+current.CatchUp, ": "))
 	}
-	return s.member.WaitLinearizable(ctx)
+	return s.reader.WaitLinearizable(ctx)
 }
 
 func (s *Server) checkDrain(context.Context) error {
@@ -85,7 +85,7 @@ func (s *Server) checkDrain(context.Context) error {
 }
 
 func (s *Server) checkVoter(context.Context) error {
-	if s.member.Status().IsLearner {
+	if s.admin.Status().IsLearner {
 		return errors.New("member is a learner")
 	}
 	return nil
@@ -100,7 +100,7 @@ func (s *Server) findHealthProblem(request *http.Request) string {
 		}
 	}
 	if isReadiness {
-		if s.member.GetView().Leader == 0 {
+		if s.reader.GetView().Leader == 0 {
 			return "RAFT NO LEADER"
 		}
 		if err := cmp.Or(s.member.CheckCommits(), s.member.CheckDisk()); err != nil && !slices.Contains(query["exclude"], "disk") {
@@ -111,7 +111,7 @@ func (s *Server) findHealthProblem(request *http.Request) string {
 	if err := check(request.Context()); err != nil {
 		return "RANGE ERROR:" + err.Error()
 	}
-	if err := s.member.CheckHistory(); err != nil && isReadiness && !slices.Contains(query["exclude"], "history") {
+	if err := s.reader.CheckHistory(); err != nil && isReadiness && !slices.Contains(query["exclude"], "history") {
 		return err.Error()
 	}
 	return ""

@@ -41,12 +41,12 @@ func explainForwardError(forwardErr, localErr error) error {
 // checkValues refuses a command that needs a value that this member cannot obtain,
 // because every applier might have to wait for that value.
 func (s *backend) checkValues(ctx context.Context, command state.Command) error {
-	machine := s.member.Machine()
+	machine := s.reader.Machine()
 	if machine == nil || machine.CheckValues(command) == nil {
 		return nil
 	}
 	// An acknowledged write may have replaced the value.
-	if err := s.member.WaitLinearizable(ctx); err != nil {
+	if err := s.reader.WaitLinearizable(ctx); err != nil {
 		return err
 	}
 	return convertReadError(machine.CheckValues(command))

@@ -26,7 +26,7 @@ func (c *call) prepareRelayedRequest(request []byte) error {
 		return nil
 	}
 	c.isRelayed.Store(true)
-	local := c.server.member
+	local := c.server.reader
 	if machine := local.Machine(); machine != nil && c.isLocalWatch.Load() && machine.Store().Revision() < minRevision && local.WaitLinearizable(c.ctx) != nil {
 		return errStreamMoved
 	}
@@ -37,7 +37,7 @@ func (c *call) prepareRelayedRequest(request []byte) error {
 // watches can then resume on another member, although they rarely request progress.
 func (s *Server) announceCompactions(ctx context.Context) {
 	for announced := int64(0); wait.Sleep(ctx, compactionPollInterval) == nil; {
-		machine := s.member.Machine()
+		machine := s.reader.Machine()
 		if machine == nil || machine.Store().CompactRevision() == announced {
 			continue
 		}

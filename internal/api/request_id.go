@@ -148,8 +148,8 @@ func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 	}, {
 		MethodName: "Succession",
 		Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
-			succession := a.backend.member.GetSuccession()
-			return &borrowedMessage{data: binary.LittleEndian.AppendUint64(wire.AppendBool(nil, a.backend.member.IsRestored()), succession.Epoch)}, nil
+			succession := a.backend.admin.GetSuccession()
+			return &borrowedMessage{data: binary.LittleEndian.AppendUint64(wire.AppendBool(nil, a.backend.admin.IsRestored()), succession.Epoch)}, nil
 		},
 	}}}
 }
@@ -161,15 +161,13 @@ func (s *backend) retireID(ctx context.Context, request []byte) error {
 	if reader.Finish() != nil {
 		return errMalformedSessionRequest
 	}
-	if err := s.member.WaitLinearizable(ctx); err != nil {
+	machine, err := s.waitForMachine(ctx)
+	if err != nil {
 		return err
 	}
-	switch machine := s.member.Machine(); {
-	case machine == nil:
-		return apierror.ErrRedirect
-	case !machine.HasSession(id.Session):
+	if !machine.HasSession(id.Session) {
 		return requestid.ErrUnknownSession
 	}
-	_, err := s.propose(ctx, state.NewRetirementCommand(id))
+	_, err = s.propose(ctx, state.NewRetirementCommand(id))
 	return err
 }

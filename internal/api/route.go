@@ -41,7 +41,7 @@ func (c *call) route() error {
 	s, wait := c.server, routeWait{}
 	for {
 		state := s.routes.state.Load()
-		if s.isLeaderless.Load() && s.member.GetView().Leader == 0 && serving.RequiresLeader(c.ctx) {
+		if s.isLeaderless.Load() && s.reader.GetView().Leader == 0 && serving.RequiresLeader(c.ctx) {
 			// `no leader` closes a client's watches, so a client first tries its other endpoints.
 			if c.shouldRedirect(infiniteServeCost) {
 				return c.getRedirectError()

@@ -24,7 +24,7 @@ func TestOnlyCallsThatChangedNothingAreRepeated(t *testing.T) {
 		"stall continues": {[]error{apierror.ErrRedirect}, rpctypes.ErrGRPCTimeout},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			s, attemptCount := &Server{routes: new(routeMonitor), backend: backend{member: new(member.Member)}}, 0
+			s, attemptCount := &Server{routes: new(routeMonitor), backend: newMemberBackend(nil, new(member.Member)), member: new(member.Member)}, 0
 			s.routes.state.Store(new(routeState))
 			handler := func(any, grpc.ServerStream) error {
 				attemptCount++

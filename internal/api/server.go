@@ -52,6 +52,8 @@ type Options struct {
 // Server serves the clients of one member.
 type Server struct {
 	backend
+	// member serves what is outside the interfaces of backend: serving modes, peer connections, local files and probes.
+	member *member.Member
 	logger *slog.Logger
 
 	authorizer    *authorizer
@@ -101,7 +103,7 @@ type services struct {
 }
 
 func (s *Server) newServices() (_ services, err error) {
-	if s.authorizer, err = newAuthorizer(&s.backend, &s.forwarder); err != nil {
+	if s.authorizer, err = newAuthorizer(&s.backend, s.member, &s.forwarder); err != nil {
 		return services{}, err
 	}
 	return s.authorizer.protectServices(services{
@@ -115,10 +117,10 @@ func (s *Server) newServices() (_ services, err error) {
 // Start binds the client URLs of settings and serves them until Close. The
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
-	s := &Server{backend: backend{config: settings, member: options.Member}, logger: options.Logger}
+	s := &Server{backend: newMemberBackend(settings, options.Member), member: options.Member, logger: options.Logger}
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
-	s.idleExchange.member, s.idleExchange.fileLoaded = s.member, make(chan struct{})
+	s.idleExchange = idleExchange{reader: s.reader, listPeers: s.member.ListHeardPeers, fileLoaded: make(chan struct{})}
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (c *call) openSession() (grpcserver.Session, error) {
 	s.overload.admitWatchStream(c.ctx)
 	// moveStream sees the flag, or this function sees the mode.
 	c.isLocalWatch.Store(true)
-	hub := s.member.Watches()
+	hub := s.reader.Watches()
 	if decision, _ := s.member.GetDecision(); hub == nil || !canServeLocally(decision.Mode) {
 		c.isLocalWatch.Store(false)
 		return nil, apierror.ErrRedirect

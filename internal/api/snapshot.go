@@ -25,11 +25,11 @@ const (
 
 // Snapshot streams a backup that includes every write acknowledged before the call.
 func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
-	if err := s.member.WaitLinearizable(stream.Context()); err != nil {
+	if err := s.reader.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
 	// Without a peer that has the history, a backup with less of it is better than none.
-	if s.member.IsBackfilling() {
+	if s.reader.IsBackfilling() {
 		return errNeedsPeer
 	}
 	memory := getCallMemory(stream.Context())
@@ -45,7 +45,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		defer reserved.Release()
 		defer sender.processor.Release()
 		buffer := bufio.NewWriterSize(sender, snapshotChunkBytes)
-		err := backup.Write(buffer, s.member.Machine())
+		err := backup.Write(buffer, s.reader.Machine())
 		if err == nil {
 			err = buffer.Flush()
 		}

@@ -93,7 +93,7 @@ func (s *Server) selectCheckTurn(decision routing.Decision) (index, memberCount 
 	if decision.Mode != routing.ModeServe {
 		return 0, 0
 	}
-	configuration, id := s.member.GetConfiguration(), s.member.GetView().ID
+	configuration, id := s.reader.GetConfiguration(), s.reader.GetView().ID
 	if configuration == nil {
 		return 0, 0
 	}
@@ -117,7 +117,7 @@ func (v *supervisor) reportClients(now time.Time) {
 func (v *supervisor) checkLeader(now time.Time) {
 	s := v.server
 	// A member that is still loading does not know whether there is a leader.
-	if view := s.member.GetView(); view.Leader != 0 || view.ID == 0 {
+	if view := s.reader.GetView(); view.Leader != 0 || view.ID == 0 {
 		v.lastLeaderTime, v.hasEndedStreams = now, false
 	}
 	s.isLeaderless.Store(now.Sub(v.lastLeaderTime) > leaderlessGrace)

@@ -58,7 +58,7 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) error {
 }
 
 func (a *authorizer) hasTokenUses(minRequestTime time.Time) bool {
-	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.backend.member.ListHeardPeers(), minRequestTime)
+	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.member.ListHeardPeers(), minRequestTime)
 }
 
 // shareTokens makes a use of a simple token on any member extend it on all, until ctx ends.
@@ -91,7 +91,7 @@ func (s *Server) shareTokens(ctx context.Context) {
 }
 
 func (s *Server) isAuthEnabled() bool {
-	machine := s.member.Machine()
+	machine := s.reader.Machine()
 	return machine != nil && machine.Auth().IsEnabled()
 }
 

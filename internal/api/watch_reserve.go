@@ -33,7 +33,7 @@ func (r *watchReserve) recordPeers(now time.Time, servingCount, peerCount int) (
 }
 
 func (v *supervisor) updateWatchReserve(now time.Time, servingCount int) {
-	if hub, configuration := v.server.member.Watches(), v.server.member.GetConfiguration(); hub != nil && configuration != nil {
+	if hub, configuration := v.server.reader.Watches(), v.server.reader.GetConfiguration(); hub != nil && configuration != nil {
 		hub.SetReserveOpen(v.watchReserve.recordPeers(now, servingCount, len(configuration.Members)-1))
 	}
 }

@@ -20,7 +20,7 @@ func (c *call) waitForCurrentRevision() error {
 		if c.mustRelay.Load() {
 			return errNeedsRelay
 		}
-		if c.server.member.WaitLinearizable(c.ctx) == nil {
+		if c.server.reader.WaitLinearizable(c.ctx) == nil {
 			break
 		}
 		if c.isForwarded() {

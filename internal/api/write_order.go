@@ -39,7 +39,7 @@ func (c *call) forwardWriteOrder(ctx context.Context, peerID uint64) context.Con
 // getFence returns the zero value unless the call of ctx has a fence, and the cluster version supports it.
 func (s *backend) getFence(ctx context.Context) (requestid.Fence, error) {
 	text := grpcserver.GetMetadata(ctx).Get(requestid.FenceKey)
-	if text == "" || !s.member.OrdersAbandonedWrites() {
+	if text == "" || !s.proposer.OrdersAbandonedWrites() {
 		return requestid.Fence{}, nil
 	}
 	return requestid.ParseFence(text)
