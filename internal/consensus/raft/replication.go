@@ -65,7 +65,12 @@ func (c *Core) handleResponse(response *Message) {
 		peer.handleRejection(&c.log, &c.timing, response)
 	}
 	peer.durableIndex = max(peer.durableIndex, min(response.DurableIndex, response.ReceivedIndex))
-	if peer.getQuorumStatus() < DiskStale {
+	status := peer.getQuorumStatus()
+	if status == DiskUnverified && c.needsElectionForJump() {
+		c.resign(ReasonQuorumLost)
+		return
+	}
+	if status < DiskStale {
 		peer.namedDiskContactTime, peer.highestDurableIndex = c.clock, max(peer.highestDurableIndex, peer.durableIndex)
 	}
 	if peer.durableIndex > c.log.commitIndex {

@@ -14,6 +14,7 @@ import (
 //   - No request is applied between the entries that such a leader inherits and its jump.
 //   - A disk becomes verified only with a promotion, which is that entry or a later one. A leader
 //     with a verified majority therefore has the jump in its log.
+//   - No other leader commits with a majority of unverified disks. It steps down, so that an election follows.
 
 // RevisionClockEpoch precedes every release that reads it, so an earlier clock is wrong.
 var RevisionClockEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro() //nolint:forbidigo // It is a constant.
@@ -68,4 +69,16 @@ func (c *Core) recordRevisionJump(next *Configuration) *Configuration {
 			"has_verified_majority", c.hasVerifiedVotes(), "index", c.leader.firstIndex, "voters_clock", clock)
 	}
 	return next
+}
+
+// needsElectionForJump reports whether a majority of the voters has returned to this leader with unverified disks. While it
+// was paused or cut off, they may have committed in a later term, and then have been replaced by copies from this one.
+func (c *Core) needsElectionForJump() bool {
+	latest := c.members.getLatest()
+	hasUncommittedJump := latest.RevisionJump.Index == c.leader.firstIndex && c.log.commitIndex < c.leader.firstIndex
+	if hasUncommittedJump || latest.GetVersion() < version.Cluster4 {
+		return false
+	}
+	disks := c.countVoters(DiskVerified, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), true })
+	return disks[DiskUnverified] > c.members.voterCount/2
 }

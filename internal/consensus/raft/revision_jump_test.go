@@ -96,3 +96,24 @@ func TestJumpIgnoresWrongClocksOfMinority(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedLeaderJumpsAfterRollbackOfLaterTerm(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c := newClusterForJumps(t, voterCount, Config{})
+		c.runFor(100 * time.Millisecond)
+		leader, commitCount, restore := c.getLeader(), len(c.committed), c.copyDisks()
+		others := c.getOtherNodes(leader)
+		leader.isPaused = true
+		c.commitCommand()
+		restore(others...)
+		c.cutPower(others...)
+		c.forgetCommitsAfter(commitCount)
+		// The copies have forgotten the later term.
+		clear(c.leaderIncarnations)
+		c.packets, leader.isPaused = nil, false
+		c.start(others...)
+		if jumps := c.listJumps(); len(jumps) == 0 {
+			t.Errorf("the leader of %d voters committed with the copies, and skipped no revision", voterCount)
+		}
+	}
+}
