@@ -145,6 +145,15 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	s.clearStaged()
 }
 
+// LogApplied buffers a record of the machine's applied index, which otherwise waits for the next Append. It never blocks.
+func (s *Storage) LogApplied() {
+	appliedIndex := s.machine.Applied().Index
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stageApplied(appliedIndex)
+	s.appendStaged()
+}
+
 // stageRecord adds a record whose header was appended to s.headers, giving headers.
 func (s *Storage) stageRecord(headers, data []byte) {
 	s.records = append(s.records, wal.Record{Header: headers[len(s.headers):], Data: data})
@@ -334,10 +343,7 @@ func (s *Storage) Close() error {
 	err := s.flushLog()
 	if err == nil {
 		// A separate last frame proves to recovery that all before it was synced.
-		s.mutex.Lock()
-		s.stageApplied(s.machine.Applied().Index)
-		s.appendStaged()
-		s.mutex.Unlock()
+		s.LogApplied()
 		err = s.flushLog()
 	}
 	if err == nil {

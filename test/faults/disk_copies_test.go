@@ -2,11 +2,14 @@ package faults
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/test/harness"
 )
@@ -165,5 +168,35 @@ func TestNewAndRestoredClustersTakeInitialDiskCopies(t *testing.T) {
 				t.Errorf("%s has %q disk copies, expected %q", member.Name, actual, expected)
 			}
 		}
+	}
+}
+
+// No write follows the change, so only the members' own records show after the power loss that it has committed.
+func TestPowerLossAfterChangeOfIdleClusterNeedsNoOperator(t *testing.T) {
+	for name, change := range map[string]func(*testing.T, *harness.Cluster){
+		"removal of the third voter": func(t *testing.T, cluster *harness.Cluster) {
+			removedID := cluster.GetMemberID(cluster.Members[2])
+			harness.WaitUntil(t, "the voter is removed", func() bool {
+				_, err := cluster.NewClient(cluster.Members[:2]...).MemberRemove(harness.NewContext(t), removedID)
+				return err == nil || errors.Is(err, rpctypes.ErrMemberNotFound)
+			})
+		},
+		"lower number of disk copies": func(_ *testing.T, cluster *harness.Cluster) { cluster.SetDiskCopies("0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startClusterWithGenerations(t, 3)
+			running := cluster.Members[:2]
+			putKey(t, cluster, "second", running...)
+			change(t, cluster)
+			// A linearizable read waits until its member has applied the change.
+			requireKey(t, cluster, "second", running...)
+			time.Sleep(time.Second)
+			for _, member := range running {
+				harness.WaitUntil(t, member.Name+" has synced its log", func() bool { return cluster.ReadMetric(member, "steadykv_sync_pending_seconds") == 0 })
+			}
+			cluster.Kill()
+			startAfterReboot(t, cluster, running...)
+			requireRecovery(t, cluster, running...)
+		})
 	}
 }

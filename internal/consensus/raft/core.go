@@ -256,7 +256,7 @@ func (c *Core) commitTo(index uint64) {
 	}
 	c.observeCommitIndex(index)
 	c.log.commitIndex = index
-	for previous := c.members.commitNext(index); previous != nil; previous = c.members.commitNext(index) {
-		c.handleConfigurationCommit(previous)
+	for c.members.commitNext(index) {
+		c.handleConfigurationCommit()
 	}
 }

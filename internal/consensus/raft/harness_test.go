@@ -288,7 +288,7 @@ func (c *testCluster) flush(node *testNode) {
 		node.marker = 0
 	}
 	if output.WriteID != 0 {
-		write := testWrite{output.WriteID, output.HardState, slices.Clone(output.Entries), node.appliedIndex + uint64(len(output.Committed)), c.now + node.syncLatency}
+		write := testWrite{output.WriteID, output.HardState, slices.Clone(output.Entries), node.appliedIndex, c.now + node.syncLatency}
 		node.writes = append(node.writes, write)
 	}
 	for i := range output.Messages {
@@ -302,6 +302,10 @@ func (c *testCluster) flush(node *testNode) {
 	}
 	for _, entry := range output.Committed {
 		c.apply(node, entry)
+		if entry.Type == EntryConfiguration {
+			// This is replica.Log.LogApplied.
+			node.writes = append(node.writes, testWrite{id: core.log.disk.lastWriteID, commitHint: entry.Index, dueTime: c.now + node.syncLatency})
+		}
 	}
 	if core.role == RoleLeader {
 		c.checkLeader(node)

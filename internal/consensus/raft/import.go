@@ -32,14 +32,13 @@ func (c *Core) FinishImport(position Position) {
 			entry.buffer = nil
 		}
 	} else {
-		previous := c.members.getCommitted()
 		c.log.reset(position.Index, position.Term)
 		c.log.setTrimmedRecoveries(c.follower.leaderRecoveries)
 		c.log.disk.truncateAfter(position.Index)
 		c.follower.receivedIndex, c.follower.reportedDurableIndex, c.follower.rejection = 0, 0, rejection{}
 		c.log.commitIndex = position.Index
-		c.members.reset(position.Index, cmp.Or(position.Configuration, previous))
-		c.handleConfigurationCommit(previous)
+		c.members.reset(position.Index, cmp.Or(position.Configuration, c.members.getCommitted()))
+		c.handleConfigurationCommit()
 	}
 	c.log.disk.writtenIndex = max(c.log.disk.writtenIndex, position.Index)
 	c.log.disk.durableIndex = max(c.log.disk.durableIndex, position.Index)

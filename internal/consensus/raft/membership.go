@@ -51,14 +51,14 @@ func (m *membership) truncateAfter(index uint64) {
 	m.updateDerivedFields()
 }
 
-// commitNext commits the first uncommitted configuration if it is at or before
-// index, and returns the one that it replaces. Otherwise it returns nil.
-func (m *membership) commitNext(index uint64) (previous *Configuration) {
-	if m.countUncommitted() > 0 && m.configurations[1].index <= index {
-		previous, m.configurations = m.getCommitted(), m.configurations[1:]
-		m.updateDerivedFields()
+// commitNext commits the first uncommitted configuration if it is at or before index, and reports whether it did.
+func (m *membership) commitNext(index uint64) bool {
+	if m.countUncommitted() == 0 || m.configurations[1].index > index {
+		return false
 	}
-	return previous
+	m.configurations = m.configurations[1:]
+	m.updateDerivedFields()
+	return true
 }
 
 func (m *membership) updateDerivedFields() {

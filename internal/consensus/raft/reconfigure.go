@@ -67,7 +67,7 @@ func (c *Core) updatePeer(id uint64) *peer {
 }
 
 // handleConfigurationCommit reacts to a new committed configuration.
-func (c *Core) handleConfigurationCommit(previous *Configuration) {
+func (c *Core) handleConfigurationCommit() {
 	committed := c.members.getCommitted()
 	if c.role == RoleLeader {
 		for _, peer := range c.peers {
@@ -76,13 +76,6 @@ func (c *Core) handleConfigurationCommit(previous *Configuration) {
 				c.send(c.newLeaderMessage(MessageHeartbeat, peer))
 				c.notifyIfRemoved(peer.id)
 			}
-		}
-		voterCount := committed.CountVoters()
-		endsResizing := hasResizeGuard(voterCount) && (previous.CountVoters() != voterCount || previous.IsResizing) && !committed.IsResizing
-		if endsResizing || committed.GetCopyLimit().GetCount() < previous.GetCopyLimit().GetCount() {
-			// Storage records the commit index only along with a write, and
-			// hasQuorum must know of this commit after a restart.
-			c.appendEntry(EntryNoop, nil)
 		}
 	} else if committed.IsRemoved(c.config.ID) {
 		c.handleRemoved()

@@ -95,6 +95,8 @@ func TestOperatorAcceptsReplacedMachineAndMemberWithLostWritesStops(t *testing.T
 			c.start(laggard)
 			c.expectNoLeader()
 			[]*testNode{old, laggard}[seed%2].core.AcceptUnverifiedDisks()
+			// The old disk needs an import if the restarted member retains no applied entry.
+			c.waitUntilPromoted(old, laggard)
 			c.commitCommand()
 			c.runWithLoad(loadAfterAcceptance, 0)
 			c.runFor(time.Second)

@@ -150,6 +150,10 @@ func (r *Replica) ApplyNext() (*raft.Entry, state.Outcome, error) {
 		}
 		return entry, outcome, err
 	}
+	if entry.Type == raft.EntryConfiguration {
+		// The quorum after a power loss depends on which configuration is committed, and no write may follow.
+		r.config.Log.LogApplied()
+	}
 	a.expiredLeaseCount.Add(uint64(outcome.ExpiredLeaseCount))
 	r.reportApplied(appliedProgress{entry.Index, entry.Term}, outcome.LeaseChanges)
 	if outcome.Sequence != 0 {

@@ -51,6 +51,8 @@ func (m *changeMember) advanceSync(now time.Duration) {
 	}
 }
 
+func (*changeMember) LogApplied() {}
+
 func (*changeMember) GetAppendAllowance() int64 { return 1 << 40 }
 
 func (m *changeMember) Append(_ *raft.HardState, _ []*raft.Entry, writeID uint64) {

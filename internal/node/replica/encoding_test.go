@@ -21,6 +21,8 @@ func (discardLog) GetAppendAllowance() int64 { return 1 << 40 }
 
 func (discardLog) Append(*raft.HardState, []*raft.Entry, uint64) {}
 
+func (discardLog) LogApplied() {}
+
 type discardNetwork struct{}
 
 func (discardNetwork) Send(uint64, ...[]byte) bool               { return true }

@@ -41,6 +41,8 @@ const (
 // It reads no entry's Data after the write is reported as synced.
 type Log interface {
 	Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64)
+	// LogApplied makes a restart replay the entries that the state machine has applied, once the record is synced.
+	LogApplied()
 	// GetAppendAllowance returns the argument of raft.Core.SetAppendAllowance.
 	GetAppendAllowance() int64
 }

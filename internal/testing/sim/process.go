@@ -161,6 +161,8 @@ func (p *process) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	}
 }
 
+func (p *process) LogApplied() { p.storage.LogApplied() }
+
 func (p *process) stepApplier() bool {
 	if p.status.IsImporting && p.replica.GetApplyError() != nil {
 		p.count("import instead of a value")

@@ -27,6 +27,9 @@ func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
 			}
 			// waitUntil polls so seldom that the backfill could end between two polls.
 			for deadline := s.now + progressTimeout; wiped.process == nil || wiped.process.machine.Applied().Index == 0; s.runFor(100 * time.Microsecond) {
+				if founderCount == 2 {
+					s.acceptDisksIfSafe()
+				}
 				if s.now > deadline {
 					s.fail("scenario", "member %d has not imported the later version", wiped.id)
 				}
