@@ -50,10 +50,10 @@ func newLogReport(message *Message, clock time.Duration) logReport {
 func (c *Core) getReportLifetime() time.Duration { return declineTimeouts * c.config.ElectionTimeout }
 
 // hasCurrentReport reports whether peer is a voter that has described its log recently, or in the
-// poll from which recoveryAction results.
+// poll from which recoveryAction results. A member with a stalled disk starts no new poll, so that one can be of any age.
 func (c *Core) hasCurrentReport(peer *peer) bool {
 	return peer.isVoter && (c.clock-peer.logReport.time <= c.getReportLifetime() ||
-		c.election.isPolling && peer.logReport.time >= max(c.election.previousPollTime, 1))
+		c.election.isPolling && !c.isDiskStalled() && peer.logReport.time >= max(c.election.previousPollTime, 1))
 }
 
 // findLongestLog returns the running voter with the longest log among those that isIncluded
