@@ -23,8 +23,8 @@ So do a power loss beside an empty disk, and a power loss beside a copy from bef
 
 **The limit is in the configuration.** It then reaches imports and checkpoints, and an election reads it from the candidate's log. A voter that has a higher limit
 refuses a candidate that lacks it, because that log is shorter. A member applies the highest value from its committed entry on. If a lower one applied when appended,
-a disk with an overwritten entry would elect by a value that the operator never saw in status; the model finds two leaders in a term. The leader appends an entry after such a commit, because storage records
-the commit index only with a write. A copy from before a rise keeps the earlier value, and no protocol can change that.
+a disk with an overwritten entry would elect by a value that the operator never saw in status; the model finds two leaders in a term. Each member logs its applied index after a configuration, so that it knows
+the commit after a power loss ([bug 811](bugs/bug-811-idle-cluster-forgets-commit.md)). A copy from before a rise keeps the earlier value, and no protocol can change that.
 
 **Cluster version 3 has the limit 1.** A member of 0.4.0 would elect by it anyway, and the stricter rule could not be switched off there. The rise to version 4 sets the default.
 

@@ -64,4 +64,11 @@ In each row, the members have the same disks, messages and clocks in both histor
 | The first lost write is the revision at which clientv3 resumes a watch that has had no response | A client that has seen the last kept revision resumes after it |
 | Memory and markers return with the disks, as from snapshots of running VMs | A pause |
 
+For the third row, the jump could precede the entries that only a minority of the electors has. If all voters take part, no client of a plain power loss has seen those.
+After the operator's command they are often the last acknowledged writes, so a recovery that lost nothing would end watches. Even the first case would give an
+acknowledged write a second revision after one copy. This was not built, and `faults.TestRollbackBesideUncommittedWriteFailsStaleCompare` is an expected failure.
+
+With a wrong clock, each jump adds up to one period. A lost history with two jumps therefore ends above the jump that replaces it, although the clock runs.
+With clocks in 1970, three of three random series of rollbacks on real processes left a watch waiting at a future revision.
+
 A compare of a key's `version`, or an inequality, names no lost revision and can still succeed.

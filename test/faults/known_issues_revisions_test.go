@@ -1,0 +1,44 @@
+package faults
+
+import (
+	"context"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
+)
+
+// The former leader's disk ends with a write that never committed, and the copies lack the write that got its revision.
+func TestRollbackBesideUncommittedWriteFailsStaleCompare(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 3)
+	knownbug.AllowFailure(t, 104, "succeeded on another write")
+	takeColdCopy(cluster)
+	leader := cluster.WaitForLeader()
+	others, client := cluster.ListOthers(leader), cluster.NewClient(leader)
+	putKey(t, cluster, "second", leader)
+	killMembers(others...)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { _, _ = client.Put(ctx, watchedKey, "uncommitted") }()
+	cluster.WaitForStatus(leader, "has synced the write or stepped down", func(status harness.Status) bool {
+		return status.DurableIndex > status.CommitIndex || status.Leader == 0
+	})
+	cancel()
+	leader.Kill()
+	cluster.StartMembers(others...)
+	lostRevision := putWatchedKey(t, cluster, 1, others...)[0]
+
+	cluster.Kill()
+	for _, member := range others {
+		cluster.RollBackData(member)
+	}
+	startAfterReboot(t, cluster, cluster.Members...)
+	cluster.WaitForMembers(cluster.Members...)
+	staleCompare := clientv3.Compare(clientv3.ModRevision(watchedKey), "=", lostRevision)
+	response, err := cluster.NewClient().Txn(harness.NewContext(t)).If(staleCompare).Commit()
+	harness.RequireNoError(t, err)
+	if response.Succeeded {
+		t.Errorf("a compare with the lost revision %d succeeded on another write", lostRevision)
+	}
+}
