@@ -146,8 +146,11 @@ func (d dataDirectory) prepareLayout() (isFlat bool, err error) {
 	case layoutFlat:
 		return true, d.removeMovingDirectory()
 	case layoutMoving:
-		if err := d.moveState("", movingName); err != nil {
+		if err := d.moveState("", movingName); vfs.IsDeviceFailure(err) {
 			return false, err
+		} else if err != nil {
+			// The interrupted move would have been refused too.
+			return true, d.publishFlat()
 		}
 		return false, d.publishMember()
 	}

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -37,8 +38,16 @@ func (OS) Open(path string, flags OpenFlags) (File, error) {
 // Remove implements FS.
 func (OS) Remove(path string) error { return os.Remove(path) }
 
-// Rename implements FS.
-func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+// Rename implements FS. It refuses to move a relative symbolic link to another directory, where it would have another target.
+func (OS) Rename(oldPath, newPath string) error {
+	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
+		target, err := os.Readlink(oldPath)
+		if err == nil && !filepath.IsAbs(target) {
+			return fmt.Errorf("%q is a symbolic link to the relative path %q; replace it with a link to the absolute path", oldPath, target)
+		}
+	}
+	return os.Rename(oldPath, newPath)
+}
 
 // MakeDirectory implements FS.
 func (o OS) MakeDirectory(path string) error {
