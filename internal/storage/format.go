@@ -87,7 +87,7 @@ func (f *formatFile) writeRequiredVersion() error {
 	return nil
 }
 
-// lowerFormatIfDue is the step of maintenance that lets the previous release open the directory again after an overwritten rise.
+// lowerFormatIfDue is the step of maintenance and of Close that lets the previous release open the directory again after an overwritten rise.
 func (s *Storage) lowerFormatIfDue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

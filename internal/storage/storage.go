@@ -342,6 +342,7 @@ func (s *Storage) Close() error {
 	defer s.CloseWithoutFlush()
 	err := s.flushLog()
 	if err == nil {
+		s.lowerFormatIfDue()
 		// A separate last frame proves to recovery that all before it was synced.
 		s.LogApplied()
 		err = s.flushLog()

@@ -17,6 +17,7 @@ All five members reported cluster version 1, and four went back to 0.2.0. That r
 
 **Fix.** `formatFile` records the index of the first configuration entry of each version. Maintenance lowers the file to the applied version when the log has no entry
 of a higher one, the overwriting record is durable and no import runs. The first attempt recorded only one index, and missed the rise in a process that had also formed the cluster.
+A graceful stop lowers it too: on a loaded machine, the test once stopped a member before its maintenance had run.
 
 **Test.** `upgrade.TestOverwrittenRiseLetsEveryMemberGoBack` hangs the disks of three of five members as the leader proposes the rise, kills all, and takes them back to ce72930 under load.
 It fails without the lowering. `storage.TestFormatVersionFallsOnceAnOverwrittenRiseIsDurable` fails if the lowering precedes the sync.
