@@ -18,6 +18,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/node/apply"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/peer/tunnel"
 	"steadykv.example/steadykv/internal/storage"
@@ -183,27 +184,28 @@ func (n *node) runConsensus(ctx context.Context) error {
 }
 
 func (n *node) runApplier(ctx context.Context) error {
+	applier := n.replica.Applier()
 	var dispatchedAt time.Time
 	for ctx.Err() == nil {
 		n.priorityGate.WaitUntilOpen(ctx.Done())
 		startedAt := time.Now()
-		entry, outcome, err := n.replica.ApplyNext()
+		entry, outcome, err := applier.ApplyNext()
 		if errors.Is(err, state.ErrValueNeeded) {
 			n.requestDispatch()
-			_ = wait.Sleep(ctx, replica.ApplyRetryInterval)
+			_ = wait.Sleep(ctx, apply.RetryInterval)
 			continue
 		}
 		if err != nil {
 			return storage.ClassifyError(err)
 		}
 		if entry == nil {
-			waitForSignal(ctx, n.replica.ApplyNeeded())
+			waitForSignal(ctx, applier.ApplyNeeded())
 			dispatchedAt = time.Now()
 			continue
 		}
 		n.quota.countAppliedBytes(len(entry.Data))
 		// Entries that commit together are dispatched together.
-		if !n.replica.HasUnappliedEntries() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
+		if !applier.HasBacklog() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
 			dispatchedAt = startedAt
 			n.requestDispatch()
 		}

@@ -64,7 +64,7 @@ func (n *node) describeUnavailableValues() (descriptions []string) {
 	if count := store.Stats().UnavailableValues; count > int64(len(descriptions)) {
 		descriptions = append(descriptions, fmt.Sprintf("no member supplies %d damaged values in all; if they are too many to replace, use `steadykv snapshot restore`", count))
 	}
-	if value, isBlocked := errors.AsType[*mvcc.ValueError](n.replica.GetApplyError()); isBlocked && errors.Is(value, mvcc.ErrDamaged) {
+	if value, isBlocked := errors.AsType[*mvcc.ValueError](n.replica.Applier().GetBlockedEntry().Cause); isBlocked && errors.Is(value, mvcc.ErrDamaged) {
 		descriptions = append(descriptions, fmt.Sprintf("the next entry compares the damaged value of revision %d, so this member applies nothing; "+
 			"start all members, and use `steadykv snapshot export` and `steadykv snapshot restore` if all report this", value.Revision))
 	}

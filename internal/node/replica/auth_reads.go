@@ -11,30 +11,11 @@ var ErrAuthOutdated = errors.New("the renewal was checked with an outdated auth 
 
 // isAuthOutdated reports whether a committed entry can have taken away access that the state with stamp gave.
 func (r *Replica) isAuthOutdated(stamp auth.Stamp) bool {
-	return stamp != auth.NoStamp && (r.applier.authCommandIndex > r.applier.absorbed.index || !r.config.Machine.Auth().UpholdsChecks(stamp))
+	return stamp != auth.NoStamp && (r.applier.GetAuthCommandIndex() > r.applied.Index || !r.config.Machine.Auth().UpholdsChecks(stamp))
 }
 
 // ReadAuth calls done once the state machine has every auth change that was acknowledged before
 // this call. Unlike Read, it does not wait for other entries, of which one can take seconds.
 func (r *Replica) ReadAuth(done func(Answer, error)) {
 	r.submitQuery(query{kind: queryAuthRead, done: done})
-}
-
-// hasCurrentAuthState reports whether waiter is of ReadAuth, and no unapplied entry up to its index changes the auth state. The caller holds mutex.
-func (a *applier) hasCurrentAuthState(waiter *queryBatch) bool {
-	return waiter.requests[0].kind == queryAuthRead && waiter.index <= a.queuedIndex && a.authIndex <= a.progress.index
-}
-
-func (r *Replica) finishAuthReads() {
-	var ready []*queryBatch
-	r.applier.removeWaiters(func(waiter *queryBatch) bool {
-		isReady := r.applier.hasCurrentAuthState(waiter)
-		if isReady {
-			ready = append(ready, waiter)
-		}
-		return isReady
-	})
-	for _, waiter := range ready {
-		r.finishQueries(waiter, nil)
-	}
 }

@@ -13,7 +13,7 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.Leader = routing.ModeServe, 2
 	commit := func(index uint64, command state.Command) {
-		r.applier.enqueue([]*raft.Entry{{Index: index, Term: 1, Data: state.AppendBatch(nil, state.BatchHeader{}, []state.Command{command})}})
+		r.applier.Enqueue([]*raft.Entry{{Index: index, Term: 1, Data: state.AppendBatch(nil, state.BatchHeader{}, []state.Command{command})}})
 	}
 	isFinished := false
 	startRead := func(readIndex uint64) {
@@ -28,7 +28,13 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 			t.Fatalf("%s: isFinished=%t, expected %t", description, isFinished, expected)
 		}
 	}
-	first := r.applier.progress.index + 1
+	applyNext := func() {
+		t.Helper()
+		if _, _, err := r.applier.ApplyNext(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first := r.applied.Index + 1
 	startRead(first)
 	expectFinished("before the entry at the read index is known", false)
 	commit(first, state.NewCompactCommand(1))
@@ -37,8 +43,8 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 	commit(first+1, state.NewAuthCommand(auth.Change{}).WithGuard(state.Guard{}))
 	commit(first+2, state.NewCompactCommand(2))
 	startRead(first + 2)
-	r.reportApplied(appliedProgress{first, 1}, nil)
+	applyNext()
 	expectFinished("with an unapplied auth change", false)
-	r.reportApplied(appliedProgress{first + 1, 1}, nil)
+	applyNext()
 	expectFinished("after the auth change", true)
 }

@@ -121,8 +121,8 @@ func (c *changeCluster) runFor(duration time.Duration) {
 			if !m.isDiskHung {
 				m.advanceSync(c.now)
 			}
-			for m.Step(c.now); m.HasUnappliedEntries(); {
-				if _, _, err := m.ApplyNext(); err != nil {
+			for m.Step(c.now); m.Applier().HasBacklog(); {
+				if _, _, err := m.Applier().ApplyNext(); err != nil {
 					c.t.Fatal(err)
 				}
 			}

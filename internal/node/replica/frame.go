@@ -126,7 +126,7 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 	if message.From != from || message.To != r.id {
 		return fmt.Errorf("message from %x to %x arrived on the link from %x to %x", message.From, message.To, from, r.id)
 	}
-	if len(message.Entries) > 0 && r.applier.isFull() || r.hasDamagedEntry(from, message.Entries) {
+	if len(message.Entries) > 0 && r.applier.IsFull() || r.hasDamagedEntry(from, message.Entries) {
 		return nil // The leader sends the entries again.
 	}
 	r.core.Step(r.now, message)

@@ -61,7 +61,7 @@ func (r *Replica) updateImport() {
 			"last_index", r.status.LastIndex, "min_index", r.status.MinSnapshotIndex)
 	}
 	r.importPastDamagedValue()
-	if i.isActive && !i.isDrained && !r.applier.hasBacklog() {
+	if i.isActive && !i.isDrained && !r.applier.HasBacklog() {
 		i.isDrained = true
 		// The imported state may include these batches, and does not have their results.
 		r.proposals.failSent(func(*batch) bool { return true }, rpctypes.ErrGRPCTimeout)
@@ -81,19 +81,18 @@ func (r *Replica) ImportNeeded() <-chan struct{} { return r.importState.changed 
 func (r *Replica) GetImport() (minIndex uint64, isNeeded bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return max(r.status.MinSnapshotIndex, r.importState.minIndex, r.applier.absorbed.index), r.importState.isDrained
+	return max(r.status.MinSnapshotIndex, r.importState.minIndex, r.applied.Index), r.importState.isDrained
 }
 
 // FinishImport continues the log from the state machine's position, which is durable.
 func (r *Replica) FinishImport() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	position := r.config.Machine.Applied()
-	r.core.FinishImport(position)
+	r.core.FinishImport(r.config.Machine.Applied())
 	r.importState.isActive, r.importState.isDrained, r.importState.minIndex, r.importState.leaderConfiguration = false, false, 0, nil
 	// No report may combine the coming promotion with the history from before the import.
 	r.environment.ObserveHistory(r.config.Machine.Store())
-	r.reportApplied(appliedProgress{position.Index, position.Term}, nil)
+	r.applier.FinishImport()
 	r.absorbApplied()
 	r.keeper.Restart(r.leaseClock.Now(), r.config.Machine.Leases().List())
 	r.inbox.wake.notify()

@@ -137,7 +137,7 @@ func (r *Replica) startRequests() bool {
 		pending := &l.backlog[index]
 		if !pending.skipExpired(r.readClock()) {
 			l.markExpired(pending.header)
-		} else if r.applier.isFull() || r.core.Propose(pending.buffer.Data) != nil {
+		} else if r.applier.IsFull() || r.core.Propose(pending.buffer.Data) != nil {
 			break
 		}
 		r.sendHeartbeatsAfterCopy(len(pending.buffer.Data))
@@ -156,7 +156,7 @@ func (r *Replica) serveAsLeader(isTick bool) {
 	l := &r.leadership
 	r.advanceChanges()
 	r.announceConfiguration()
-	if !l.keepsLeases && r.applier.absorbed.term == r.status.Term {
+	if !l.keepsLeases && r.applied.Term == r.status.Term {
 		l.keepsLeases = true
 		r.keeper.StartTerm(r.leaseClock.Now())
 	}
@@ -232,7 +232,7 @@ func (r *Replica) answerQuery(pending leaderQuery) bool {
 		r.sendAnswer(pending.from, queryResponse{id: pending.id, refusal: ErrAuthOutdated})
 		return true
 	}
-	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applier.absorbed.index)}, pending.index != 0
+	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applied.Index)}, pending.index != 0
 	if isAnswered && pending.kind != queryRead {
 		response.answers, isAnswered = r.answerLeaseQuery(pending)
 	}

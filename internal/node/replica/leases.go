@@ -27,7 +27,7 @@ type leaseRequest struct {
 // keeper lacks. The keeper is current for every other lease, however far the applier lags.
 type unappliedLeases struct {
 	scannedIndex uint64
-	// requests is in log order. maxUnappliedBytes bounds it.
+	// requests is in log order. The limit of the applier's queue bounds it.
 	requests pool.Queue[leaseRequest]
 	counts   map[int64]int // of requests, by lease ID
 }
@@ -59,7 +59,7 @@ func (u *unappliedLeases) removeApplied(appliedIndex uint64) {
 func (r *Replica) answerLeaseQuery(pending leaderQuery) (answers []Answer, isAnswered bool) {
 	l := &r.leadership
 	if !l.keepsLeases || l.unappliedLeases.scannedIndex < pending.index {
-		r.requestStepAt(pending.index)
+		r.applier.WakeFeederAt(pending.index)
 		return nil, false
 	}
 	answers = make([]Answer, len(pending.leaseIDs))
@@ -102,10 +102,10 @@ func (r *Replica) repeatUndecidedRenewals(answered *queryBatch) {
 // hasLeasesAsOf reports whether the keeper has every grant and revocation up to
 // index. If not, the applier requests a Step once it has applied index.
 func (r *Replica) hasLeasesAsOf(index uint64) bool {
-	if r.leadership.keepsLeases && r.applier.absorbed.index >= index {
+	if r.leadership.keepsLeases && r.applied.Index >= index {
 		return true
 	}
-	r.requestStepAt(index)
+	r.applier.WakeFeederAt(index)
 	return false
 }
 

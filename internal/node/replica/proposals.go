@@ -217,7 +217,7 @@ func (r *Replica) needsResend(sentAt time.Duration) bool {
 	}
 	// An answer takes a round trip to the leader, and one from there to a quorum.
 	interval := resendInterval + 2*r.monitor.GetRoundTrip(r.status.Leader)
-	return r.now-sentAt >= interval && !r.applier.hasBacklog() && len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < interval/2
+	return r.now-sentAt >= interval && !r.applier.HasBacklog() && len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < interval/2
 }
 
 // newBatchHeader returns the header of the next batch. It requires proposals.mutex.
@@ -225,7 +225,7 @@ func (r *Replica) newBatchHeader() state.BatchHeader {
 	p := &r.proposals
 	header := state.BatchHeader{
 		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: p.nextSequence, Floor: p.nextSequence,
-		AppliedIndex: r.applier.absorbed.index, HasChecksum: true,
+		AppliedIndex: r.applied.Index, HasChecksum: true,
 	}
 	if len(p.sent) > 0 {
 		header.Floor = p.sent[0].header.Sequence

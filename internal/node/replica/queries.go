@@ -9,6 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/node/apply"
 )
 
 const (
@@ -65,8 +66,7 @@ type queryBatch struct {
 	requests          []query
 	isSent            bool
 	createdAt, sentAt time.Duration
-	// index is what the state machine must reach once the batch is answered.
-	index uint64
+	inbox             *inbox
 	// attempt is used only for a membership change.
 	attempt changeAttempt
 }
@@ -75,11 +75,12 @@ type queryBatch struct {
 type queries struct {
 	nextID  uint64
 	pending []*queryBatch
+	inbox   *inbox
 }
 
 func (q *queries) addBatch(createdAt time.Duration) *queryBatch {
 	q.nextID++
-	added := &queryBatch{id: q.nextID, createdAt: createdAt}
+	added := &queryBatch{id: q.nextID, createdAt: createdAt, inbox: q.inbox}
 	q.pending = append(q.pending, added)
 	return added
 }
@@ -108,7 +109,7 @@ func (b *queryBatch) canInclude(request query) bool {
 func (b *queryBatch) usesDatagrams() bool { return b.requests[0].usesDatagrams }
 
 func (r *Replica) sendQueries() {
-	r.finishAuthReads()
+	r.applier.FinishAuthWaiters()
 	if r.serving.mode == routing.ModeUnavailable {
 		r.redirectQueries()
 	} else if r.isDiverting() && r.isQuorumSilent() {
@@ -181,18 +182,23 @@ func (r *Replica) handleAnswer(response queryResponse) {
 	}
 	first := answered.requests[0]
 	removesSelf := first.kind == queryChange && first.change.Type == raft.ChangeRemove && first.change.Member.ID == r.id
-	answered.index = response.index
 	if first.kind == queryRenewLease {
 		r.repeatUndecidedRenewals(answered)
 	}
-	if response.refusal != nil || first.kind == queryRenewLease || removesSelf || !r.applier.addWaiter(answered) {
-		r.finishQueries(answered, response.refusal)
+	switch {
+	case response.refusal != nil || first.kind == queryRenewLease || removesSelf:
+		answered.Finish(response.refusal)
+	case first.kind == queryAuthRead:
+		r.applier.AddAuthWaiter(response.index, answered)
+	default:
+		r.applier.AddWaiter(response.index, answered)
 	}
 }
 
-func (r *Replica) finishQueries(finished *queryBatch, err error) {
-	for _, request := range finished.requests {
-		r.inbox.finishQuery(request, err)
+// Finish implements apply.Waiter.
+func (b *queryBatch) Finish(err error) {
+	for _, request := range b.requests {
+		b.inbox.finishQuery(request, err)
 	}
 }
 
@@ -222,9 +228,9 @@ func (r *Replica) failQueriesIf(isSelected func(*queryBatch) bool, err error) {
 		return true
 	}
 	r.queries.pending = slices.DeleteFunc(r.queries.pending, take)
-	r.applier.removeWaiters(take)
+	r.applier.RemoveWaiters(func(waiter apply.Waiter) bool { return take(waiter.(*queryBatch)) })
 	for _, pending := range failed {
-		r.finishQueries(pending, err)
+		pending.Finish(err)
 	}
 }
 

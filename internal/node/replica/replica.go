@@ -2,8 +2,8 @@
 // health into the logic of one member. It has no goroutine, clock or socket, so
 // a server and the simulator run the same code.
 //
-// Two callers drive a Replica: the consensus loop calls Step, and the applier
-// calls ApplyNext. Neither waits for the other or for the disk. All other
+// Two callers drive a Replica: the consensus loop calls Step, and the apply loop
+// calls ApplyNext of its Applier. Neither waits for the other or for the disk. All other
 // methods are safe from any goroutine. Callbacks run on one of the two callers,
 // or before the submitting method returns, and must not block.
 package replica
@@ -23,6 +23,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/apply"
 )
 
 // TickInterval is the longest time that may pass between calls of Step.
@@ -100,7 +101,7 @@ type Replica struct {
 	logger *slog.Logger
 
 	inbox     inbox
-	applier   applier
+	applier   *apply.Applier
 	proposals proposals
 	published published
 	batching  batching
@@ -114,6 +115,8 @@ type Replica struct {
 	clocks  peerClocks
 	// status is the core's as of the last refreshStatus.
 	status raft.Status
+	// applied is the applier's progress as of the last absorbApplied. The keeper has its lease changes.
+	applied apply.Progress
 	// peers is the membership that the network and the monitor have.
 	peers *raft.Configuration
 	// now is the time of the current or last Step. runningTime is the same
@@ -159,13 +162,16 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 		config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
 		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
 	}
-	r.inbox.wake, r.applier.wake, r.importState.changed = newSignal(), newSignal(), newSignal()
-	r.applier.progress = appliedProgress{index: restored.Applied.Index, term: restored.Applied.Term}
-	r.applier.absorbed = r.applier.progress
+	r.inbox.wake, r.importState.changed = newSignal(), newSignal()
+	r.applied = apply.Progress{Index: restored.Applied.Index, Term: restored.Applied.Term}
+	r.applier = apply.New(apply.Config{
+		Machine: config.Machine, Applied: r.applied, Incarnation: config.Raft.Incarnation,
+		CompleteBatch: r.proposals.complete, LogApplied: config.Log.LogApplied, WakeFeeder: r.inbox.wake,
+	})
 	r.proposals.nextSequence, r.proposals.inbox = 1, &r.inbox
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	// A reply to a query of an earlier incarnation must match no query of this one.
-	r.queries.nextID = config.Raft.Random.Uint64()
+	r.queries = queries{nextID: config.Raft.Random.Uint64(), inbox: &r.inbox}
 	r.leaseClock = newLeaseClock()
 	r.clocks.samples = map[uint64]clockSample{}
 	r.keeper.Restart(0, config.Machine.Leases().List())
@@ -186,6 +192,9 @@ func (s signal) notify() { wait.Notify(s) }
 
 // StepNeeded receives a value when Step has work to do before the next tick.
 func (r *Replica) StepNeeded() <-chan struct{} { return r.inbox.wake }
+
+// Applier returns the Applier that the Replica feeds. The caller runs its apply loop.
+func (r *Replica) Applier() *apply.Applier { return r.applier }
 
 // Step handles all pending input and sends the resulting messages and writes.
 // If deadline is not 0, the next Step is due then even without StepNeeded.
@@ -232,7 +241,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	r.executeOutput()
 	r.answerConfirmedQueries()
 	r.outbox.flush(r)
-	r.core.ReleaseEntries(r.applier.absorbed.index)
+	r.core.ReleaseEntries(r.applied.Index)
 	if hasRequests {
 		r.startBatchDelay()
 	}
@@ -255,6 +264,14 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	}
 	r.serving.hasLargeCopy = false
 	return gap
+}
+
+// absorbApplied takes the applier's progress, and passes its lease changes to the keeper.
+func (r *Replica) absorbApplied() {
+	progress, changes := r.applier.TakeProgress()
+	r.applied = progress
+	r.keeper.Apply(r.leaseClock.Now(), changes)
+	r.leadership.unappliedLeases.removeApplied(progress.Index)
 }
 
 // refreshStatus copies the core's status and reacts to what changed.
@@ -327,7 +344,7 @@ func (r *Replica) executeOutput() {
 		r.serving.signals.CommittedBytes += uint64(len(entry.Data))
 	}
 	r.resolveChange(output.Committed)
-	r.applier.enqueue(output.Committed)
+	r.applier.Enqueue(output.Committed)
 }
 
 // Stop ends all pending requests with err, and rejects later ones with ErrRedirect.

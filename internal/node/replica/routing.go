@@ -107,7 +107,7 @@ func (r *Replica) buildReport() health.Report {
 	environment := &r.environment
 	return health.Report{
 		Term: r.status.Term, LeaderID: r.status.Leader, Revision: r.config.Machine.Store().Revision(),
-		AppliedIndex: r.applier.absorbed.index, DurableIndex: r.status.DurableIndex,
+		AppliedIndex: r.applied.Index, DurableIndex: r.status.DurableIndex,
 		BufferFill: min(float64(r.status.UnsyncedBytes)/float64(r.config.Raft.MaxUnsyncedBytes), 1),
 		Mode:       uint8(r.serving.mode), IsServing: r.serving.mode <= routing.ModeRedirectCalls && !environment.IsStopping,
 		IsPromoted: r.status.IsPromoted && !r.status.MayHaveAbandonedEntries, HasCompleteHistory: environment.HasCompleteHistory,

@@ -75,11 +75,11 @@ func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := Status{
-		Raft: r.status, AppliedIndex: r.applier.absorbed.index, Mode: r.serving.mode, ModeReason: r.serving.reason,
+		Raft: r.status, AppliedIndex: r.applied.Index, Mode: r.serving.mode, ModeReason: r.serving.reason,
 		Lag: r.serving.signals.Lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
 		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters, Versions: r.core.ListMemberVersions(),
 	}
-	status.ExpiredLeases = r.applier.expiredLeaseCount.Load()
+	status.ExpiredLeases = r.applier.CountExpiredLeases()
 	if r.isLeader() {
 		status.OverdueLeases = r.keeper.CountOverdue(r.leaseClock.Now())
 	}

@@ -10,13 +10,9 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
-const (
-	// ApplyRetryInterval is the delay before ApplyNext is called again after state.ErrValueNeeded.
-	ApplyRetryInterval = 20 * time.Millisecond
-	// blockedApplyTimeout is how long the applier waits for a damaged value before the member
-	// imports instead. The peers may have compacted the value.
-	blockedApplyTimeout = 2 * time.Second
-)
+// blockedApplyTimeout is how long the applier waits for a damaged value before the member
+// imports instead. The peers may have compacted the value.
+const blockedApplyTimeout = 2 * time.Second
 
 // ListPeers implements that method of mvcc.Peers.
 func (r *Replica) ListPeers() (ids []uint64, isComplete bool) {
@@ -28,14 +24,6 @@ func (r *Replica) ListPeers() (ids []uint64, isComplete bool) {
 	return ids, !slices.ContainsFunc(r.peers.Members, func(member raft.Member) bool { return member.ID != r.id && !slices.Contains(ids, member.ID) })
 }
 
-// GetApplyError returns why the applier cannot apply the next entry yet, or nil.
-func (r *Replica) GetApplyError() error {
-	if blocked := r.applier.blocked.Load(); blocked != nil {
-		return blocked.cause
-	}
-	return nil
-}
-
 func (r *Replica) hasPeerApplied(index uint64) bool {
 	return slices.ContainsFunc(r.rankPeers(false), func(peer health.MemberStatus) bool { return peer.Report.AppliedIndex >= index })
 }
@@ -43,18 +31,18 @@ func (r *Replica) hasPeerApplied(index uint64) bool {
 // importPastDamagedValue starts an import if the applier has waited too long for a
 // damaged value, and a peer has applied the entry that needs it. It also releases an import that waits for the applier.
 func (r *Replica) importPastDamagedValue() {
-	i, blocked := &r.importState, r.applier.blocked.Load()
-	if i.isDrained || i.minIndex != 0 || blocked == nil || !errors.Is(blocked.cause, mvcc.ErrDamaged) {
+	i, blocked := &r.importState, r.applier.GetBlockedEntry()
+	if i.isDrained || i.minIndex != 0 || !errors.Is(blocked.Cause, mvcc.ErrDamaged) {
 		i.applierProgressAt = r.runningTime
 		return
 	}
-	minIndex := max(blocked.index, r.status.BaseIndex)
+	minIndex := max(blocked.Index, r.status.BaseIndex)
 	if r.runningTime-i.applierProgressAt < blockedApplyTimeout || !r.hasPeerApplied(minIndex) {
 		return
 	}
-	r.logger.Warn("no peer supplies a damaged value that an entry needs; importing state from a peer", "min_index", minIndex, "error", blocked.cause)
+	r.logger.Warn("no peer supplies a damaged value that an entry needs; importing state from a peer", "min_index", minIndex, "error", blocked.Cause)
 	i.isActive, i.minIndex = true, minIndex
 	r.core.BeginImport()
 	r.refreshStatus()
-	r.applier.discardQueue()
+	r.applier.DiscardQueue()
 }

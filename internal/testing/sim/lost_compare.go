@@ -17,7 +17,7 @@ func (s *simulation) isCompareResultLost() bool {
 		return false
 	}
 	return slices.ContainsFunc(members, func(blocked *process) bool {
-		value, isValueError := errors.AsType[*mvcc.ValueError](blocked.replica.GetApplyError())
+		value, isValueError := errors.AsType[*mvcc.ValueError](blocked.replica.Applier().GetBlockedEntry().Cause)
 		isAhead := func(p *process) bool { return p.machine.Applied().Index > blocked.machine.Applied().Index }
 		return isValueError && value.IsLost && s.isLostValueError(value) && !slices.ContainsFunc(members, isAhead)
 	})

@@ -90,9 +90,9 @@ func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
 		s.waitUntil("the former leader runs", func() bool { return leader.process != nil })
 		s.runFor(progressTimeout)
 		for _, p := range s.listMembers() {
-			if p != nil && !s.isLostValueError(p.replica.GetApplyError()) {
+			if p != nil && !s.isLostValueError(p.replica.Applier().GetBlockedEntry().Cause) {
 				s.fail("scenario", "member %d has applied index %d after %d, and its applier reports %v, expected the lost value",
-					p.id, p.machine.Applied().Index, appliedIndex, p.replica.GetApplyError())
+					p.id, p.machine.Applied().Index, appliedIndex, p.replica.Applier().GetBlockedEntry().Cause)
 			}
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/node/apply"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/storage"
 )
@@ -164,13 +165,13 @@ func (p *process) Append(hardState *raft.HardState, entries []*raft.Entry, write
 func (p *process) LogApplied() { p.storage.LogApplied() }
 
 func (p *process) stepApplier() bool {
-	if p.status.IsImporting && p.replica.GetApplyError() != nil {
+	if p.status.IsImporting && p.replica.Applier().GetBlockedEntry().Cause != nil {
 		p.count("import instead of a value")
 	}
-	entry, outcome, err := p.replica.ApplyNext()
+	entry, outcome, err := p.replica.Applier().ApplyNext()
 	if errors.Is(err, state.ErrValueNeeded) {
 		p.count("applier waits for a value")
-		p.applier.wakeAfter(replica.ApplyRetryInterval)
+		p.applier.wakeAfter(apply.RetryInterval)
 		return false
 	}
 	if err != nil {

@@ -61,7 +61,7 @@ func (p *process) finishStep() {
 		return
 	}
 	wakeOnSignal(p.replica.StepNeeded(), &p.consensus)
-	wakeOnSignal(p.replica.ApplyNeeded(), &p.applier)
+	wakeOnSignal(p.replica.Applier().ApplyNeeded(), &p.applier)
 	wakeOnSignal(p.replica.ImportNeeded(), &p.receiver)
 	wakeOnSignal(p.storage.Pending(), &p.writer)
 }

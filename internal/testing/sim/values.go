@@ -260,7 +260,7 @@ func (p *process) checkValueIsLost(unreadable *mvcc.ValueError) {
 // waitsForLostValue reports whether the applier of a healthy member needs a faulty one to confirm that a value is lost.
 func (s *simulation) waitsForLostValue(isFaulty map[uint64]bool) bool {
 	return len(isFaulty) > 0 && slices.ContainsFunc(s.listMembers(), func(p *process) bool {
-		return p != nil && !isFaulty[p.id] && s.isLostValueError(p.replica.GetApplyError())
+		return p != nil && !isFaulty[p.id] && s.isLostValueError(p.replica.Applier().GetBlockedEntry().Cause)
 	})
 }
 

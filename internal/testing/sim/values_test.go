@@ -110,7 +110,7 @@ func (s *simulation) blockAppliers(leader *process, followers []*host) {
 	s.runFor(500 * time.Millisecond)
 	for _, h := range followers {
 		h.process.machine.Store().SetPeers(valuePeers{h.process})
-		s.waitUntil("the applier waits", func() bool { return h.process.replica.GetApplyError() != nil })
+		s.waitUntil("the applier waits", func() bool { return h.process.replica.Applier().GetBlockedEntry().Cause != nil })
 	}
 }
 
@@ -140,7 +140,7 @@ func TestBlockedApplierDoesNotPreventAnImportForATrimmedLog(t *testing.T) {
 		s.runFor(pause - time.Millisecond)
 		follower.resetSession(leader.host)
 		s.waitUntil("the follower needs an import", func() bool { return follower.process.status.NeedsSnapshot })
-		if follower.process.replica.GetApplyError() == nil {
+		if follower.process.replica.Applier().GetBlockedEntry().Cause == nil {
 			s.fail("scenario", "the applier of member %d no longer waits", follower.id)
 		}
 	})
