@@ -20,11 +20,11 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 		isFinished = false
 		r.ReadAuth(func(_ Answer, err error) { isFinished = err == nil })
 		r.drainRequests()
-		r.handleAnswer(queryResponse{id: r.queries.pending[0].id, index: readIndex})
+		r.queries.handleAnswer(queryResponse{id: r.queries.pending[0].id, index: readIndex})
 	}
 	expectFinished := func(description string, expected bool) {
 		t.Helper()
-		if r.sendQueries(); isFinished != expected {
+		if r.queries.send(r.importState.isActive); isFinished != expected {
 			t.Fatalf("%s: isFinished=%t, expected %t", description, isFinished, expected)
 		}
 	}

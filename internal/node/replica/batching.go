@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync/atomic"
 	"time"
 )
 
@@ -12,9 +11,7 @@ const batchDelayDivisor = 6
 // that they share messages and wake-ups. A lone client is never delayed, and
 // acknowledgements and commits never are. See journal/batching.md.
 type batching struct {
-	// isDelaying is true while requests may wait without waking the consensus loop.
-	isDelaying atomic.Bool
-	deadline   time.Duration
+	deadline time.Duration
 	// commitLatency is a moving average of the time from append to commit,
 	// sampled at one entry at a time.
 	commitLatency time.Duration
@@ -32,7 +29,7 @@ func (r *Replica) isBatchDue() bool {
 	if r.now < b.deadline && r.status.LastIndex > r.status.CommitIndex {
 		return false
 	}
-	b.isDelaying.Store(false)
+	r.inbox.isDelaying.Store(false)
 	b.deadline = 0
 	return true
 }
@@ -47,5 +44,5 @@ func (r *Replica) startBatchDelay() {
 		b.sampleIndex, b.sampleTime = r.status.LastIndex, r.now
 	}
 	b.deadline = r.now + min(b.commitLatency/batchDelayDivisor, r.config.MaxBatchDelay)
-	b.isDelaying.Store(true)
+	r.inbox.isDelaying.Store(true)
 }

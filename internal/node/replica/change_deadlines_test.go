@@ -59,7 +59,7 @@ func TestCopyOfChangeReplacesDeadlineThatWasTooEarly(t *testing.T) {
 	pending := c.members[1].queries.findCurrentChange()
 	request := pending.buildRequest()
 	request.scope, request.deadline = changeScope{term: pending.attempt.term, incarnation: 2}, PeerDeadline{Incarnation: 1, Time: c.now - time.Second}
-	c.members[0].enqueueChange(2, request)
+	c.members[0].leader.enqueueChange(2, request)
 	c.delaysRequests = false
 	c.requireResult(result, nil)
 }

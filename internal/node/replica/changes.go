@@ -59,27 +59,26 @@ func (q *queries) findCurrentChange() *queryBatch {
 }
 
 // prepareChange reports whether the change in pending may be sent to the current leader.
-func (r *Replica) prepareChange(pending *queryBatch) bool {
-	if pending != r.queries.findCurrentChange() || pending.requests[0].caller.hasAbandoned(r.now) {
+func (q *queries) prepareChange(pending *queryBatch, isImporting bool) bool {
+	if pending != q.findCurrentChange() || pending.requests[0].caller.hasAbandoned(q.now) {
 		return false
 	}
 	if pending.attempt.term == 0 {
 		// The IDs of a process's attempts ascend, and no answer to an earlier attempt matches.
-		r.queries.nextID++
-		pending.id, pending.isSent = r.queries.nextID, false
-		pending.attempt = changeAttempt{term: r.status.Term, hasSkippedEntries: r.importState.isActive}
+		pending.id, pending.isSent = q.route.newQueryID(), false
+		pending.attempt = changeAttempt{term: q.status.Term, hasSkippedEntries: isImporting}
 	}
-	return pending.attempt.term == r.status.Term
+	return pending.attempt.term == q.status.Term
 }
 
 // resolveChange ends the current attempt once committed has an entry of a later term.
-func (r *Replica) resolveChange(committed []*raft.Entry) {
-	pending := r.queries.findCurrentChange()
+func (q *queries) resolveChange(committed []*raft.Entry, isImporting bool) {
+	pending := q.findCurrentChange()
 	if pending == nil || pending.attempt.term == 0 {
 		return
 	}
 	attempt := &pending.attempt
-	attempt.hasSkippedEntries = attempt.hasSkippedEntries || r.importState.isActive
+	attempt.hasSkippedEntries = attempt.hasSkippedEntries || isImporting
 	for _, entry := range committed {
 		if entry.Term == attempt.term && entry.Type == raft.EntryConfiguration {
 			if configuration, err := raft.DecodeConfiguration(entry.Data); err == nil && pending.requests[0].change.IsReflectedIn(configuration) {
@@ -91,9 +90,9 @@ func (r *Replica) resolveChange(committed []*raft.Entry) {
 		}
 		switch {
 		case attempt.reflectedIndex != 0:
-			r.handleAnswer(queryResponse{id: pending.id, index: attempt.reflectedIndex})
+			q.handleAnswer(queryResponse{id: pending.id, index: attempt.reflectedIndex})
 		case attempt.hasSkippedEntries:
-			r.failQueriesIf(func(other *queryBatch) bool { return other == pending }, rpctypes.ErrGRPCTimeout)
+			q.failIf(func(other *queryBatch) bool { return other == pending }, rpctypes.ErrGRPCTimeout)
 		default:
 			*attempt = changeAttempt{}
 		}
@@ -102,19 +101,18 @@ func (r *Replica) resolveChange(committed []*raft.Entry) {
 }
 
 // enqueueChange drops a request for another term, and one that its process has since superseded.
-func (r *Replica) enqueueChange(from uint64, request queryRequest) {
-	if request.scope.term != r.status.Term {
+func (l *leaderRole) enqueueChange(from uint64, request queryRequest) {
+	if request.scope.term != l.status.Term {
 		return
 	}
-	r.supplyClock(from, r.ConvertToLocalClock(request.deadline))
-	l := &r.leadership
+	l.clocks.supplyClock(from, l.ConvertToLocalClock(request.deadline))
 	index := slices.IndexFunc(l.changes, func(other leaderChange) bool {
 		return other.from == from && other.scope.incarnation == request.scope.incarnation
 	})
 	if index >= 0 {
 		known := &l.changes[index]
 		if known.id == request.id && known.response != nil {
-			r.sendAnswer(from, *known.response)
+			l.sendAnswer(from, *known.response)
 		}
 		if known.id == request.id {
 			known.deadline = request.deadline // That of an earlier copy may have been too early.
@@ -125,21 +123,21 @@ func (r *Replica) enqueueChange(from uint64, request queryRequest) {
 		}
 		l.changes = slices.Delete(l.changes, index, index+1)
 	}
-	l.changes = append(l.changes[max(0, len(l.changes)+1-maxChangeSources):], leaderChange{queryRequest: request, from: from, receivedAt: r.now})
+	l.changes = append(l.changes[max(0, len(l.changes)+1-maxChangeSources):], leaderChange{queryRequest: request, from: from, receivedAt: l.now})
 }
 
 // proposeChange returns the reason to refuse pending, or nil.
-func (r *Replica) proposeChange(pending *leaderChange) error {
-	configuration := r.core.Status().Configuration
-	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && r.config.MaxLearners > 0 {
+func (l *leaderRole) proposeChange(pending *leaderChange) error {
+	configuration := l.core.Status().Configuration
+	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && l.config.MaxLearners > 0 {
 		learners := slices.DeleteFunc(slices.Clone(configuration.Members), func(member raft.Member) bool { return !member.IsPermanentLearner() })
-		if len(learners) >= r.config.MaxLearners && !change.IsReflectedIn(configuration) {
-			return fmt.Errorf("%w: the limit is %d", raft.ErrTooManyLearners, r.config.MaxLearners)
+		if len(learners) >= l.config.MaxLearners && !change.IsReflectedIn(configuration) {
+			return fmt.Errorf("%w: the limit is %d", raft.ErrTooManyLearners, l.config.MaxLearners)
 		}
 	}
-	err := r.core.ProposeProbedChange(*pending.change, &pending.probe)
+	err := l.core.ProposeProbedChange(*pending.change, &pending.probe)
 	if err == nil {
-		pending.index = r.core.Status().LastIndex
+		pending.index = l.core.Status().LastIndex
 	} else if errors.Is(err, raft.ErrBusy) || errors.Is(err, raft.ErrNotLeader) {
 		return nil
 	}

@@ -46,12 +46,12 @@ func TestDamagedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
 		leader.status.Role = raft.RoleLeader
 		receive(leader, proposalFrame)
 		receive(follower, appendFrame)
-		counts := []int{len(leader.leadership.backlog), int(follower.status.LastIndex)}
+		counts := []int{len(leader.leader.backlog), int(follower.status.LastIndex)}
 		for _, frame := range [][]byte{proposalFrame, appendFrame} {
 			network := new(sendCounter)
 			relay := newFollower(t, network)
 			receive(relay, sealFrame(slices.Concat(binary.LittleEndian.AppendUint64(newFrame(frameRelayRequest, 0), 3), []byte{0}, frame)))
-			relay.outbox.flush(relay)
+			relay.outbox.flush()
 			counts = append(counts, network.partCount)
 		}
 		if slices.Min(counts) != expected || slices.Max(counts) != expected {
@@ -62,7 +62,7 @@ func TestDamagedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
 
 func TestBatchHasAChecksum(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
-	header, err := state.DecodeBatchHeader(state.AppendBatch(nil, r.newBatchHeader(), nil))
+	header, err := state.DecodeBatchHeader(state.AppendBatch(nil, r.proposals.newBatchHeader(), nil))
 	if err != nil || !header.HasChecksum {
 		t.Errorf("header=%+v err=%v, expected a checksum", header, err)
 	}

@@ -59,70 +59,55 @@ func (c Caller) hasAbandoned(now time.Duration) bool {
 	}
 }
 
-// OrdersAbandonedWrites reports whether this member knows that cluster version 4 is committed. It
-// need not have applied that entry: any command that it proposes follows it in the log.
-func (r *Replica) OrdersAbandonedWrites() bool {
-	return r.published.hasCommittedVersion4.Load() || r.config.Machine.ClusterVersion() >= version.Cluster4
-}
-
-// getDeadline returns the local time after which expireRequests fails pending.
-func (r *Replica) getDeadline(pending *batch) time.Duration {
-	return pending.createdAt + r.config.RequestTimeout
+// getDeadline returns the local time after which failExpired fails pending.
+func (p *proposals) getDeadline(pending *batch) time.Duration {
+	return pending.createdAt + p.config.RequestTimeout
 }
 
 // removeAbandoned ends the abandoned requests of a batch that was never sent.
-func (r *Replica) removeAbandoned(pending *batch) {
+func (p *proposals) removeAbandoned(pending *batch) {
 	pending.requests = slices.DeleteFunc(pending.requests, func(request proposal) bool {
-		if !request.caller.hasAbandoned(r.now) {
+		if !request.caller.hasAbandoned(p.now) {
 			return false
 		}
-		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCTimeout)
+		p.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCTimeout)
 		return true
 	})
 }
 
 // failAbandonedChange lets the next membership change of this process begin.
-func (r *Replica) failAbandonedChange() {
-	current := r.queries.findCurrentChange()
-	if current != nil && current.requests[0].caller.hasAbandoned(r.now) {
-		r.failQueriesIf(func(pending *queryBatch) bool { return pending == current }, rpctypes.ErrGRPCTimeout)
+func (q *queries) failAbandonedChange() {
+	current := q.findCurrentChange()
+	if current != nil && current.requests[0].caller.hasAbandoned(q.now) {
+		q.failIf(func(pending *queryBatch) bool { return pending == current }, rpctypes.ErrGRPCTimeout)
 	}
-}
-
-// convertToLeaderClock returns the zero value if cluster version 3 has no sample, because its leader may not supply one.
-func (r *Replica) convertToLeaderClock(deadline time.Duration) PeerDeadline {
-	converted := r.getClockSample(r.status.Leader).convertDeadline(deadline)
-	if converted == unknownDeadline && !r.OrdersAbandonedWrites() {
-		return PeerDeadline{}
-	}
-	return converted
 }
 
 // encodeProposal returns the frame of one transmission of pending.
-func (r *Replica) encodeProposal(pending *batch) []byte {
-	commands, hasCallerDeadlines := r.proposals.commands, r.OrdersAbandonedWrites()
+func (p *proposals) encodeProposal(pending *batch) []byte {
+	commands, hasCallerDeadlines := p.commands, p.OrdersAbandonedWrites()
 	for _, request := range pending.requests {
-		if hasCallerDeadlines && request.caller.hasAbandoned(r.now) {
+		if hasCallerDeadlines && request.caller.hasAbandoned(p.now) {
 			request.command = state.SkippedCommand
 		}
 		commands = append(commands, request.command)
 	}
 	var frame []byte
 	if hasCallerDeadlines {
-		frame = r.newCommandDeadlinesFrame(pending, state.GetBatchSizeBound(commands))
+		frame = p.newCommandDeadlinesFrame(pending, state.GetBatchSizeBound(commands))
 	} else {
-		frame = r.newBatchDeadlineFrame(pending, state.GetBatchSizeBound(commands))
+		frame = p.newBatchDeadlineFrame(pending, state.GetBatchSizeBound(commands))
 	}
 	frame = sealFrame(state.AppendBatch(frame, pending.header, commands))
 	clear(commands)
-	r.proposals.commands = commands[:0]
+	p.commands = commands[:0]
 	return frame
 }
 
 // newCommandDeadlinesFrame returns the start of a frame to which the caller appends batchBytes of pending.
-func (r *Replica) newCommandDeadlinesFrame(pending *batch, batchBytes int) []byte {
-	sample := r.getClockSample(r.status.Leader)
-	frame := r.outbox.newFrame(frameCommandDeadlines, 8+binary.MaxVarintLen32+8*len(pending.requests)+batchBytes)
+func (p *proposals) newCommandDeadlinesFrame(pending *batch, batchBytes int) []byte {
+	sample := p.clocks.getSample(p.status.Leader)
+	frame := p.outbox.newFrame(frameCommandDeadlines, 8+binary.MaxVarintLen32+8*len(pending.requests)+batchBytes)
 	frame = binary.LittleEndian.AppendUint64(frame, sample.incarnation)
 	frame = binary.AppendUvarint(frame, uint64(len(pending.requests)))
 	for _, request := range pending.requests {
@@ -132,12 +117,12 @@ func (r *Replica) newCommandDeadlinesFrame(pending *batch, batchBytes int) []byt
 }
 
 // newBatchDeadlineFrame is newCommandDeadlinesFrame for cluster version 3.
-func (r *Replica) newBatchDeadlineFrame(pending *batch, batchBytes int) []byte {
-	deadline := r.convertToLeaderClock(r.getDeadline(pending))
+func (p *proposals) newBatchDeadlineFrame(pending *batch, batchBytes int) []byte {
+	deadline := p.clocks.convertToLeaderClock(p.getDeadline(pending))
 	if deadline == (PeerDeadline{}) {
-		return r.outbox.newFrame(frameProposal, batchBytes)
+		return p.outbox.newFrame(frameProposal, batchBytes)
 	}
-	frame := binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameDeadlineProposal, deadlineBytes+batchBytes), deadline.Incarnation)
+	frame := binary.LittleEndian.AppendUint64(p.outbox.newFrame(frameDeadlineProposal, deadlineBytes+batchBytes), deadline.Incarnation)
 	return binary.LittleEndian.AppendUint64(frame, uint64(deadline.Time))
 }
 
@@ -149,17 +134,17 @@ type batchDeadlines struct {
 }
 
 // decodeProposal decodes the payload of a frame for which isProposal holds.
-func (r *Replica) decodeProposal(kind frameKind, payload []byte) (data []byte, deadlines batchDeadlines, err error) {
+func (s *stepState) decodeProposal(kind frameKind, payload []byte) (data []byte, deadlines batchDeadlines, err error) {
 	reader := wire.NewReader(payload)
 	deadlines.earliest = noDeadline
 	switch kind {
 	case frameDeadlineProposal:
-		deadlines.earliest = r.ConvertToLocalClock(PeerDeadline{reader.Uint64(), time.Duration(reader.Uint64())})
+		deadlines.earliest = s.ConvertToLocalClock(PeerDeadline{reader.Uint64(), time.Duration(reader.Uint64())})
 	case frameCommandDeadlines:
 		incarnation := reader.Uint64()
 		deadlines.byCommand = make([]time.Duration, reader.Count())
 		for index := range deadlines.byCommand {
-			deadlines.byCommand[index] = r.ConvertToLocalClock(PeerDeadline{incarnation, time.Duration(reader.Uint64())})
+			deadlines.byCommand[index] = s.ConvertToLocalClock(PeerDeadline{incarnation, time.Duration(reader.Uint64())})
 			deadlines.earliest = min(deadlines.earliest, deadlines.byCommand[index])
 		}
 	}
@@ -189,4 +174,10 @@ func (b *backlogBatch) skipExpired(now time.Duration) bool {
 		}
 	}
 	return true
+}
+
+// OrdersAbandonedWrites reports whether this member knows that cluster version 4 is committed. It
+// need not have applied that entry: any command that it proposes follows it in the log.
+func (s *stepState) OrdersAbandonedWrites() bool {
+	return s.hasCommittedVersion4.Load() || s.config.Machine.ClusterVersion() >= version.Cluster4
 }

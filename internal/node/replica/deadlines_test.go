@@ -46,7 +46,7 @@ func TestLeaderAppendsBatchOnlyUntilItsDeadline(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.now += backlogDelay
-		r.startRequests()
+		r.leader.startRequests()
 		if count := r.core.Status().LastIndex - lastIndex; count != expectedCount {
 			t.Fatalf("remaining=%v backlogDelay=%v: %d entries were appended, expected %d", remaining, backlogDelay, count, expectedCount)
 		}
@@ -63,7 +63,7 @@ func TestRestartedLeaderAppendsOnlyTheCopyWithItsOwnDeadline(t *testing.T) {
 		if err := r.receive(2, encodeDeadlineProposal(incarnation, r.now+time.Second, false), frameConfiguration); err != nil {
 			t.Fatal(err)
 		}
-		r.startRequests()
+		r.leader.startRequests()
 		if count := int(r.core.Status().LastIndex - lastIndex); count != expectedCount {
 			t.Fatalf("incarnation=%d: %d entries were appended, expected %d", incarnation, count, expectedCount)
 		}
@@ -94,8 +94,8 @@ func TestProposalOfVersion3HasADeadlineOnlyAfterARecentProbe(t *testing.T) {
 			}
 		})
 		r.now += probeAge
-		r.updatePeerClocks()
-		frame := r.encodeProposal(&batch{createdAt: probeTime})
+		r.clocks.update()
+		frame := r.proposals.encodeProposal(&batch{createdAt: probeTime})
 		if _, deadlines, err := r.decodeProposal(frameKind(frame[1]), frame[frameHeaderBytes:]); err != nil || deadlines.earliest != expected {
 			t.Errorf("probeAge=%v: deadline=%v err=%v, expected %v", probeAge, deadlines.earliest, err, expected)
 		}

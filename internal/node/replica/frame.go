@@ -3,9 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
-	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -39,14 +37,6 @@ const (
 
 func (k frameKind) isProposal() bool {
 	return k == frameProposal || k == frameDeadlineProposal || k == frameCommandDeadlines
-}
-
-// newFrame returns a frame header with capacity for payloadBytes. The caller
-// appends the payload and calls sealFrame. The frame is valid until flush.
-func (o *outbox) newFrame(kind frameKind, payloadBytes int) []byte {
-	buffer := pool.Get(frameHeaderBytes + payloadBytes)
-	o.buffers = append(o.buffers, buffer)
-	return append(buffer.Data, frameVersion, byte(kind), 0, 0, 0, 0)
 }
 
 func sealFrame(frame []byte) []byte {
@@ -103,9 +93,9 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		if err != nil || r.isBatchDamaged(from, data) {
 			return err
 		}
-		return r.receiveProposal(from, data, deadlines)
+		return r.leader.receiveProposal(from, data, deadlines)
 	case frameQuery:
-		return r.receiveQuery(from, payload)
+		return r.leader.receiveQuery(from, payload)
 	case frameAnswer:
 		return r.receiveAnswer(from, payload)
 	case frameConfiguration:
@@ -134,91 +124,11 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 	return nil
 }
 
-func (r *Replica) sendDatagram(to uint64, frame []byte) {
-	hop := r.getNextHop(to)
-	if hop != to {
-		frame = r.newRelayRequest(to, true, frame)
-	}
-	r.config.Network.SendDatagram(hop, frame)
-}
-
-func (r *Replica) sendRaftMessage(message *raft.Message) {
-	if message.IsDatagram() {
-		r.sendDatagram(message.To, sealFrame(raft.AppendMessage(r.outbox.newFrame(frameRaft, message.GetSizeBound()), message)))
-		return
-	}
-	parts := raft.AppendMessageParts(r.outbox.parts, r.outbox.newFrame(frameRaft, message.GetHeaderSizeBound()), message)
-	setFrameLength(parts[0], countBytes(parts))
-	r.outbox.add(r, message.To, parts...)
-	clear(parts)
-	r.outbox.parts = parts[:0]
-}
-
 func countBytes(parts [][]byte) (byteCount int) {
 	for _, part := range parts {
 		byteCount += len(part)
 	}
 	return byteCount
-}
-
-func (r *Replica) sendProbe(to uint64, probe []byte) {
-	r.config.Network.SendDatagram(to, sealFrame(append(r.outbox.newFrame(frameProbe, len(probe)), probe...)))
-}
-
-// outbox joins the frames of one Step into one sequenced message for each peer.
-type outbox struct {
-	messages []outgoingMessage
-	// parts is scratch space for one frame.
-	parts [][]byte
-	// buffers holds the results of newFrame.
-	buffers []*pool.Buffer
-}
-
-type outgoingMessage struct {
-	to        uint64
-	frames    [][]byte
-	byteCount int
-}
-
-// add queues the frame that is the concatenation of parts.
-func (o *outbox) add(r *Replica, to uint64, parts ...[]byte) {
-	if hop := r.getNextHop(to); hop == to {
-		o.addDirect(r, to, parts...)
-	} else {
-		o.addDirect(r, hop, r.newRelayRequest(to, false, parts...))
-	}
-}
-
-func (o *outbox) addDirect(r *Replica, to uint64, parts ...[]byte) {
-	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
-	if index < 0 {
-		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})
-	}
-	message := &o.messages[index]
-	message.frames, message.byteCount = append(message.frames, parts...), message.byteCount+countBytes(parts)
-	if message.byteCount >= maxCoalescedBytes {
-		message.send(r)
-	}
-}
-
-func (o *outbox) flush(r *Replica) {
-	for i := range o.messages {
-		if len(o.messages[i].frames) > 0 {
-			o.messages[i].send(r)
-		}
-	}
-	o.buffers = pool.ReleaseAll(o.buffers)
-}
-
-func (m *outgoingMessage) send(r *Replica) {
-	if !r.config.Network.Send(m.to, m.frames...) {
-		// Proposals and queries are sent again after the reset that follows a
-		// new session, or after resendInterval.
-		r.core.ReportLinkReset(m.to)
-	}
-	r.sendHeartbeatsAfterCopy(m.byteCount)
-	clear(m.frames)
-	m.frames, m.byteCount = m.frames[:0], 0
 }
 
 func (r *Replica) receiveProbe(from uint64, payload []byte) error {
@@ -228,7 +138,7 @@ func (r *Replica) receiveProbe(from uint64, payload []byte) error {
 	err := r.monitor.HandleProbe(r.now, from, payload)
 	if err == nil {
 		if incarnation, sentAt, hasProbe := r.monitor.GetProbeTime(from); hasProbe {
-			r.recordClockSample(from, incarnation, sentAt)
+			r.clocks.recordSample(from, incarnation, sentAt)
 		}
 		r.core.ObserveProbe(r.now, raft.Probe{
 			From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from), IsOneWay: r.monitor.IsSilentFor(from),

@@ -2,8 +2,8 @@ package replica
 
 // updateHealth exchanges probes, and hands off leadership if the policy has decided so.
 func (r *Replica) updateHealth() {
-	r.monitor.Tick(r.now, r.buildReport(), r.serving.output.Slowness, r.sendProbe)
-	r.updatePeerClocks()
+	r.monitor.Tick(r.now, r.buildReport(), r.serving.output.Slowness, r.outbox.sendProbe)
+	r.clocks.update()
 	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
 	r.core.SetQuorumSyncDuration(r.monitor.MeasureQuorumSyncDuration(r.now))
 	if r.environment.IsStopping {

@@ -95,7 +95,7 @@ func (r *Replica) updateHistory() {
 // imports, while the others still backfill. Watches and reads of that history
 // would otherwise wait for a peer until some client compacts it.
 func (r *Replica) compactLostHistory() {
-	l := &r.leadership
+	l := &r.leader.leadership
 	lastRevision := r.findLastLostRevision()
 	if lastRevision == 0 {
 		l.lostHistoryAt = 0

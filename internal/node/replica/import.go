@@ -30,19 +30,6 @@ type importState struct {
 	historyReachableAt time.Duration
 }
 
-// announceConfiguration sends the leader's configuration to the members that need an import.
-func (r *Replica) announceConfiguration() {
-	if r.now < r.leadership.nextAnnouncementAt {
-		return
-	}
-	r.leadership.nextAnnouncementAt = r.now + announceInterval
-	for _, progress := range r.core.AppendProgress(nil) {
-		if progress.NeedsSnapshot && progress.IsActive {
-			r.outbox.add(r, progress.ID, sealFrame(raft.AppendConfiguration(r.outbox.newFrame(frameConfiguration, 0), r.status.Configuration)))
-		}
-	}
-}
-
 func (r *Replica) receiveConfiguration(from uint64, payload []byte) error {
 	configuration, err := raft.DecodeConfiguration(payload)
 	if err == nil && r.importState.isActive && from == r.status.Leader {
@@ -94,7 +81,7 @@ func (r *Replica) FinishImport() {
 	r.environment.ObserveHistory(r.config.Machine.Store())
 	r.applier.FinishImport()
 	r.absorbApplied()
-	r.keeper.Restart(r.leaseClock.Now(), r.config.Machine.Leases().List())
+	r.leases.keeper.Restart(r.leases.clock.Now(), r.config.Machine.Leases().List())
 	r.inbox.wake.notify()
 }
 

@@ -45,6 +45,8 @@ type inbox struct {
 	pendingProposalBytes atomic.Int64
 	pendingProposalCount atomic.Int64
 	pendingQueryCount    atomic.Int64
+	// isDelaying is true while requests may wait without waking the consensus loop. See batching.
+	isDelaying atomic.Bool
 
 	mutex    sync.Mutex
 	inputs   inputs
@@ -60,15 +62,14 @@ func (i *inbox) close() {
 }
 
 // addInput runs change on the pending inputs. It returns false after close.
-func (r *Replica) addInput(isUrgent bool, change func(*inputs)) bool {
-	i := &r.inbox
+func (i *inbox) addInput(isUrgent bool, change func(*inputs)) bool {
 	i.mutex.Lock()
 	isOpen := !i.isClosed
 	if isOpen {
 		change(&i.inputs)
 	}
 	i.mutex.Unlock()
-	if isUrgent || !r.batching.isDelaying.Load() {
+	if isUrgent || !i.isDelaying.Load() {
 		i.wake.notify()
 	}
 	return isOpen
@@ -80,7 +81,7 @@ func (r *Replica) HandleMessage(from uint64, message *pool.Buffer) {
 	if message != nil {
 		data = message.Data
 	}
-	r.addInput(isUrgentMessage(data), func(pending *inputs) {
+	r.inbox.addInput(isUrgentMessage(data), func(pending *inputs) {
 		if len(pending.messages) >= maxInboxMessages || pending.messageBytes > maxInboxBytes {
 			pending.hasOverflowed = true
 			return
@@ -95,7 +96,7 @@ func (r *Replica) HandleReset(peer uint64) { r.HandleMessage(peer, nil) }
 
 // ReportSynced reports that all writes up to writeID are durable.
 func (r *Replica) ReportSynced(writeID uint64) {
-	r.addInput(true, func(pending *inputs) { pending.syncedWriteID = max(pending.syncedWriteID, writeID) })
+	r.inbox.addInput(true, func(pending *inputs) { pending.syncedWriteID = max(pending.syncedWriteID, writeID) })
 }
 
 // Propose replicates and applies command at most once, and then calls done.
@@ -107,12 +108,15 @@ func (r *Replica) Propose(command state.Command, done func(state.Result, error))
 
 // ProposeFor is Propose for a caller that may abandon command. See deadlines.go.
 func (r *Replica) ProposeFor(caller Caller, command state.Command, done func(state.Result, error)) {
-	request := proposal{command, done, caller}
-	r.inbox.pendingProposalCount.Add(1)
-	if r.inbox.pendingProposalBytes.Add(int64(len(command))) > maxPendingProposalBytes {
-		r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if !r.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
-		r.inbox.finishProposal(request, state.Result{}, apierror.ErrRedirect)
+	r.inbox.submitProposal(proposal{command, done, caller})
+}
+
+func (i *inbox) submitProposal(request proposal) {
+	i.pendingProposalCount.Add(1)
+	if i.pendingProposalBytes.Add(int64(len(request.command))) > maxPendingProposalBytes {
+		i.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if !i.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
+		i.finishProposal(request, state.Result{}, apierror.ErrRedirect)
 	}
 }
 
@@ -138,23 +142,25 @@ func (i *inbox) finishProposal(request proposal, result state.Result, err error)
 }
 
 // Read calls done once the state machine has every write that was acknowledged before this call.
-func (r *Replica) Read(done func(Answer, error)) { r.submitQuery(query{kind: queryRead, done: done}) }
+func (r *Replica) Read(done func(Answer, error)) {
+	r.inbox.submitQuery(query{kind: queryRead, done: done})
+}
 
 // RenewLease restarts the TTL of the lease with id on the leader, which fails with ErrAuthOutdated unless
 // its auth state upholds authStamp. Below cluster version 4, that must be auth.NoStamp.
 func (r *Replica) RenewLease(id int64, authStamp auth.Stamp, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryRenewLease, leaseID: id, authStamp: authStamp, done: done})
+	r.inbox.submitQuery(query{kind: queryRenewLease, leaseID: id, authStamp: authStamp, done: done})
 }
 
 // RenewLeaseByDatagram is RenewLease in every serving mode. It does not wait behind sequenced messages.
 func (r *Replica) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, authStamp: authStamp, done: done})
+	r.inbox.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, authStamp: authStamp, done: done})
 }
 
 // GetLeaseRemaining asks the leader for the remaining time of the lease with id.
 // The local state machine is as recent as after Read when done is called.
 func (r *Replica) GetLeaseRemaining(id int64, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryLeaseRemaining, leaseID: id, done: done})
+	r.inbox.submitQuery(query{kind: queryLeaseRemaining, leaseID: id, done: done})
 }
 
 // ChangeMembership calls done once change is committed and, unless it removes
@@ -165,14 +171,14 @@ func (r *Replica) ChangeMembership(change raft.Change, done func(Answer, error))
 
 // ChangeMembershipFor is ChangeMembership for a caller that may abandon change.
 func (r *Replica) ChangeMembershipFor(caller Caller, change raft.Change, done func(Answer, error)) {
-	r.submitQuery(query{kind: queryChange, change: &change, caller: caller, done: done})
+	r.inbox.submitQuery(query{kind: queryChange, change: &change, caller: caller, done: done})
 }
 
-func (r *Replica) submitQuery(request query) {
-	if r.inbox.pendingQueryCount.Add(1) > maxPendingQueries {
-		r.inbox.finishQuery(request, rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if !r.addInput(false, func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
-		r.inbox.finishQuery(request, apierror.ErrRedirect)
+func (i *inbox) submitQuery(request query) {
+	if i.pendingQueryCount.Add(1) > maxPendingQueries {
+		i.finishQuery(request, rpctypes.ErrGRPCRequestTooManyRequests)
+	} else if !i.addInput(false, func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
+		i.finishQuery(request, apierror.ErrRedirect)
 	}
 }
 
@@ -194,7 +200,7 @@ func (r *Replica) drainMessages() {
 	}
 	for _, message := range taken.messages {
 		if message.buffer == nil {
-			r.resetLink(message.from)
+			r.links.resetLink(message.from)
 		} else if err := r.receive(message.from, message.buffer.Data, frameRelayed); err != nil {
 			r.logger.Warn("dropped a malformed peer message", "peer", FormatID(message.from), "error", err)
 		}
@@ -202,7 +208,7 @@ func (r *Replica) drainMessages() {
 	}
 	if taken.hasOverflowed {
 		for _, member := range r.status.Configuration.Members {
-			r.resetLink(member.ID)
+			r.links.resetLink(member.ID)
 		}
 	}
 	clear(taken.messages)
@@ -221,15 +227,10 @@ func (r *Replica) drainRequests() bool {
 	}
 	i.mutex.Unlock()
 
-	r.acceptProposals(taken.proposals)
-	r.acceptQueries(taken.queries)
+	r.proposals.accept(taken.proposals)
+	r.queries.accept(taken.queries)
 	clear(taken.proposals)
 	clear(taken.queries)
 	i.spare.proposals, i.spare.queries = taken.proposals, taken.queries
 	return len(taken.proposals)+len(taken.queries) > 0
-}
-
-func (r *Replica) resetLink(peer uint64) {
-	r.core.ReportLinkReset(peer)
-	r.resendsAll = r.resendsAll || peer == r.status.Leader
 }

@@ -5,12 +5,12 @@ package replica
 const largeCopyBytes = 4 << 20
 
 // sendHeartbeatsAfterCopy keeps a leader audible within a Step that has just copied byteCount bytes.
-func (r *Replica) sendHeartbeatsAfterCopy(byteCount int) {
+func (o *outbox) sendHeartbeatsAfterCopy(byteCount int) {
 	if byteCount < largeCopyBytes {
 		return
 	}
-	r.serving.hasLargeCopy = r.isLeader()
-	for _, heartbeat := range r.core.ListExtraHeartbeats() {
-		r.sendRaftMessage(&heartbeat)
+	o.hasLargeCopy = o.isLeader()
+	for _, heartbeat := range o.core.ListExtraHeartbeats() {
+		o.sendRaftMessage(&heartbeat)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/apply"
 )
 
 const (
@@ -16,6 +17,21 @@ const (
 	maxBacklogBytes  = 256 << 20
 	maxLeaderQueries = 1 << 16
 )
+
+// leaderRole serves the proposals and queries of all members, this one included, while this member is the leader.
+type leaderRole struct {
+	*stepState
+	applier *apply.Applier
+	core    *raft.Core
+	links   *links
+	outbox  *outbox
+	clocks  *peerClocks
+	leases  *leaseDeadlines
+	// answerLocally receives the answers to this member's own queries.
+	answerLocally func(queryResponse)
+
+	leadership
+}
 
 // leadership is the state of a leader for one term.
 type leadership struct {
@@ -27,11 +43,6 @@ type leadership struct {
 	queries []leaderQuery
 	// changes has an element for each process that has requested one in this term.
 	changes []leaderChange
-	// keepsLeases is set once an entry of this term is applied and every TTL is restarted.
-	keepsLeases     bool
-	unappliedLeases unappliedLeases
-	// expiry is the round that precedes the next expiry. It is nil between expiries.
-	expiry *expiryAttempt
 	// lostHistoryAt, if not 0, is the running time since which no member has had complete history.
 	lostHistoryAt time.Duration
 	// nextAnnouncementAt paces announceConfiguration.
@@ -65,14 +76,12 @@ type leaderQuery struct {
 	receivedAt time.Duration
 }
 
-func (r *Replica) isLeader() bool { return r.status.Role == raft.RoleLeader }
-
-func (r *Replica) receiveProposal(from uint64, payload []byte, deadlines batchDeadlines) error {
+func (l *leaderRole) receiveProposal(from uint64, payload []byte, deadlines batchDeadlines) error {
 	header, err := state.DecodeBatchHeader(payload)
-	if err == nil && r.isLeader() {
-		r.supplyClock(from, deadlines.earliest)
-		r.leadership.addToBacklog(header, payload, deadlines)
-		r.sendHeartbeatsAfterCopy(len(payload))
+	if err == nil && l.isLeader() {
+		l.clocks.supplyClock(from, deadlines.earliest)
+		l.addToBacklog(header, payload, deadlines)
+		l.outbox.sendHeartbeatsAfterCopy(len(payload))
 	}
 	return err
 }
@@ -107,40 +116,38 @@ func (l *leadership) markExpired(header state.BatchHeader) {
 	}
 }
 
-func (r *Replica) receiveQuery(from uint64, payload []byte) error {
+func (l *leaderRole) receiveQuery(from uint64, payload []byte) error {
 	request, err := decodeQueryRequest(payload)
-	if err == nil && r.isLeader() {
-		r.enqueueQuery(from, request)
+	if err == nil && l.isLeader() {
+		l.enqueueQuery(from, request)
 	}
 	return err
 }
 
-func (r *Replica) enqueueQuery(from uint64, request queryRequest) {
-	l := &r.leadership
+func (l *leaderRole) enqueueQuery(from uint64, request queryRequest) {
 	if request.kind == queryChange {
-		r.enqueueChange(from, request)
+		l.enqueueChange(from, request)
 	} else if len(l.queries) < maxLeaderQueries {
-		l.queries = append(l.queries, leaderQuery{queryRequest: request, from: from, receivedAt: r.now})
+		l.queries = append(l.queries, leaderQuery{queryRequest: request, from: from, receivedAt: l.now})
 	}
 }
 
 // startRequests appends the backlog and starts a round for the new queries. It
 // reports whether there were any.
-func (r *Replica) startRequests() bool {
-	l := &r.leadership
+func (l *leaderRole) startRequests() bool {
 	hasQueries := false
 	for i := len(l.queries) - 1; i >= 0 && l.queries[i].round == 0; i-- {
-		l.queries[i].round, hasQueries = r.core.RequestConfirmation(), true
+		l.queries[i].round, hasQueries = l.core.RequestConfirmation(), true
 	}
 	removedCount := 0
 	for index := range l.backlog {
 		pending := &l.backlog[index]
-		if !pending.skipExpired(r.readClock()) {
+		if !pending.skipExpired(l.clocks.readClock()) {
 			l.markExpired(pending.header)
-		} else if r.applier.IsFull() || r.core.Propose(pending.buffer.Data) != nil {
+		} else if l.applier.IsFull() || l.core.Propose(pending.buffer.Data) != nil {
 			break
 		}
-		r.sendHeartbeatsAfterCopy(len(pending.buffer.Data))
+		l.outbox.sendHeartbeatsAfterCopy(len(pending.buffer.Data))
 		removedCount, l.backlogBytes = removedCount+1, l.backlogBytes-pending.receivedBytes
 		pending.buffer.Release()
 	}
@@ -148,40 +155,37 @@ func (r *Replica) startRequests() bool {
 	return hasQueries || removedCount > 0
 }
 
-// serveAsLeader advances membership changes and lease expiry.
-func (r *Replica) serveAsLeader(isTick bool) {
-	if !r.isLeader() {
+// advance continues membership changes and lease expiry.
+func (l *leaderRole) advance(isTick bool) {
+	if !l.isLeader() {
 		return
 	}
-	l := &r.leadership
-	r.advanceChanges()
-	r.announceConfiguration()
-	if !l.keepsLeases && r.applied.Term == r.status.Term {
-		l.keepsLeases = true
-		r.keeper.StartTerm(r.leaseClock.Now())
+	l.advanceChanges()
+	l.announceConfiguration()
+	l.leases.startTermIfApplied()
+	if !isTick {
+		return
 	}
-	if isTick {
-		r.pollQuorum()
-	}
-	if isTick && l.keepsLeases && l.expiry == nil && r.keeper.HasDue(r.leaseClock.GetExpiryTime()) {
+	l.leases.pollQuorum()
+	if l.leases.isExpiryDue() {
 		// Renewals that have arrived get this round too, and so precede the expiry.
-		r.startRequests()
-		l.expiry = &expiryAttempt{round: r.core.RequestConfirmation(), roundStart: r.leaseClock.GetExpiryTime()}
+		l.startRequests()
+		l.leases.startExpiry()
 	}
 }
 
 // advanceChanges appends membership changes, and answers those that are committed.
-func (r *Replica) advanceChanges() {
-	for i := range r.leadership.changes {
-		pending := &r.leadership.changes[i]
-		if pending.response != nil || r.now-pending.receivedAt >= r.config.RequestTimeout {
+func (l *leaderRole) advanceChanges() {
+	for i := range l.changes {
+		pending := &l.changes[i]
+		if pending.response != nil || l.now-pending.receivedAt >= l.config.RequestTimeout {
 			continue
 		}
 		var refusal error
-		if pending.index == 0 && r.readClock() <= r.ConvertToLocalClock(pending.deadline) {
-			refusal = r.proposeChange(pending)
+		if pending.index == 0 && l.clocks.readClock() <= l.ConvertToLocalClock(pending.deadline) {
+			refusal = l.proposeChange(pending)
 		}
-		status := r.core.Status()
+		status := l.core.Status()
 		// A second voter cannot commit its own addition before it is started, and the
 		// operator starts it after the answer. No other leader can overwrite the entry.
 		addsSecondVoter := pending.change.Type == raft.ChangeAdd && status.Configuration.CountVoters() == 2 &&
@@ -194,67 +198,75 @@ func (r *Replica) advanceChanges() {
 		default:
 			continue
 		}
-		r.sendAnswer(pending.from, *pending.response)
+		l.sendAnswer(pending.from, *pending.response)
 	}
 }
 
 // answerConfirmedQueries answers the queries whose round a quorum has confirmed.
-func (r *Replica) answerConfirmedQueries() {
-	l := &r.leadership
-	if !r.isLeader() || len(l.queries) == 0 && l.expiry == nil {
+func (l *leaderRole) answerConfirmedQueries() {
+	if !l.isLeader() || len(l.queries) == 0 && l.leases.expiry == nil {
 		return
 	}
-	round, index := r.core.GetConfirmation()
+	round, index := l.core.GetConfirmation()
 	remaining := l.queries[:0]
 	for _, pending := range l.queries {
 		if pending.index == 0 && pending.round != 0 && pending.round <= round {
 			pending.index = index
 		}
-		if !r.answerQuery(pending) {
+		if !l.answerQuery(pending) {
 			remaining = append(remaining, pending)
 		}
 	}
 	clear(l.queries[len(remaining):])
 	l.queries = remaining
-	if l.expiry != nil {
-		r.advanceExpiry(round, index)
+	if l.leases.expiry != nil {
+		l.leases.advanceExpiry(round, index)
 	}
 }
 
 // answerQuery returns false if pending must wait.
-func (r *Replica) answerQuery(pending leaderQuery) bool {
-	if pending.kind != queryRenewLease && !r.core.HasMatchingPrefix(pending.from) {
+func (l *leaderRole) answerQuery(pending leaderQuery) bool {
+	if pending.kind != queryRenewLease && !l.core.HasMatchingPrefix(pending.from) {
 		// The sender may have reached the index with entries that a recovery gave up.
-		return r.now-pending.receivedAt >= r.config.RequestTimeout
+		return l.now-pending.receivedAt >= l.config.RequestTimeout
 	}
-	if r.isAuthOutdated(pending.authStamp) {
+	if l.isAuthOutdated(pending.authStamp) {
 		// A refusal needs no round. An answer repeats this check once every entry up to its read index is known.
-		r.sendAnswer(pending.from, queryResponse{id: pending.id, refusal: ErrAuthOutdated})
+		l.sendAnswer(pending.from, queryResponse{id: pending.id, refusal: ErrAuthOutdated})
 		return true
 	}
-	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, r.applied.Index)}, pending.index != 0
+	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, l.applied.Index)}, pending.index != 0
 	if isAnswered && pending.kind != queryRead {
-		response.answers, isAnswered = r.answerLeaseQuery(pending)
+		response.answers, isAnswered = l.leases.answerQuery(pending)
 	}
 	if isAnswered {
-		r.sendAnswer(pending.from, response)
+		l.sendAnswer(pending.from, response)
 	}
 	return isAnswered
 }
 
-func (r *Replica) newAnswerFrame(response queryResponse) []byte {
-	return sealFrame(appendQueryResponse(r.outbox.newFrame(frameAnswer, 24+4*len(response.answers)), response))
-}
-
-func (r *Replica) sendAnswer(to uint64, response queryResponse) {
-	if to == r.id {
-		r.handleAnswer(response)
+func (l *leaderRole) sendAnswer(to uint64, response queryResponse) {
+	if to == l.id {
+		l.answerLocally(response)
 		return
 	}
-	frame := r.newAnswerFrame(response)
-	r.outbox.add(r, to, frame)
+	frame := l.outbox.newAnswerFrame(response)
+	l.outbox.add(to, frame)
 	// A renewal does not need the entries that a slow link has yet to deliver.
-	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && r.getUnacknowledgedAge(to) >= resendInterval {
-		r.sendDatagram(to, frame)
+	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && l.links.getUnacknowledgedAge(to) >= resendInterval {
+		l.outbox.sendDatagram(to, frame)
+	}
+}
+
+// announceConfiguration sends the leader's configuration to the members that need an import.
+func (l *leaderRole) announceConfiguration() {
+	if l.now < l.nextAnnouncementAt {
+		return
+	}
+	l.nextAnnouncementAt = l.now + announceInterval
+	for _, progress := range l.core.AppendProgress(nil) {
+		if progress.NeedsSnapshot && progress.IsActive {
+			l.outbox.add(progress.ID, sealFrame(raft.AppendConfiguration(l.outbox.newFrame(frameConfiguration, 0), l.status.Configuration)))
+		}
 	}
 }

@@ -16,17 +16,17 @@ func newLeaseClock() lease.Clock {
 }
 
 // takeRunningTime returns gap, the time since the previous step, without the known pauses of the process.
-func (r *Replica) takeRunningTime(gap time.Duration) time.Duration {
-	if r.config.TakeRunningTime == nil {
+func (d *leaseDeadlines) takeRunningTime(gap time.Duration) time.Duration {
+	if d.config.TakeRunningTime == nil {
 		return gap
 	}
-	return min(gap, r.config.TakeRunningTime())
+	return min(gap, d.config.TakeRunningTime())
 }
 
 // pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long
 // to reveal a short outage. The sequenced channel would not do: with loss it delivers only in bursts.
-func (r *Replica) pollQuorum() {
-	if r.keeper.Len() > 0 {
-		r.core.RequestHeartbeats()
+func (d *leaseDeadlines) pollQuorum() {
+	if d.keeper.Len() > 0 {
+		d.core.RequestHeartbeats()
 	}
 }

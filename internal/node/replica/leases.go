@@ -8,6 +8,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/node/apply"
 )
 
 const (
@@ -17,6 +18,27 @@ const (
 	// undecidedTTL in the answer to a renewal asks the member to repeat it.
 	undecidedTTL = -1
 )
+
+// leaseDeadlines has the deadline of each lease. Every member tracks the grants and revocations, but only a leader renews and expires.
+type leaseDeadlines struct {
+	*stepState
+	inbox   *inbox
+	applier *apply.Applier
+	core    *raft.Core
+
+	keeper lease.Keeper
+	clock  lease.Clock
+	leaseTerm
+}
+
+// leaseTerm is the part of leaseDeadlines that a change of term or leader resets.
+type leaseTerm struct {
+	// keepsLeases is set once an entry of this term is applied and every TTL is restarted.
+	keepsLeases     bool
+	unappliedLeases unappliedLeases
+	// expiry is the round that precedes the next expiry. It is nil between expiries.
+	expiry *expiryAttempt
+}
 
 type leaseRequest struct {
 	leaseID int64
@@ -55,11 +77,24 @@ func (u *unappliedLeases) removeApplied(appliedIndex uint64) {
 	}
 }
 
-// answerLeaseQuery returns false if pending, whose round is confirmed, must wait.
-func (r *Replica) answerLeaseQuery(pending leaderQuery) (answers []Answer, isAnswered bool) {
-	l := &r.leadership
-	if !l.keepsLeases || l.unappliedLeases.scannedIndex < pending.index {
-		r.applier.WakeFeederAt(pending.index)
+// absorbChanges takes the grants and revocations up to the applied index.
+func (d *leaseDeadlines) absorbChanges(changes []lease.Change) {
+	d.keeper.Apply(d.clock.Now(), changes)
+	d.unappliedLeases.removeApplied(d.applied.Index)
+}
+
+// startTermIfApplied restarts every TTL once a leader has applied an entry of its term.
+func (d *leaseDeadlines) startTermIfApplied() {
+	if !d.keepsLeases && d.applied.Term == d.status.Term {
+		d.keepsLeases = true
+		d.keeper.StartTerm(d.clock.Now())
+	}
+}
+
+// answerQuery returns false if pending, whose round is confirmed, must wait.
+func (d *leaseDeadlines) answerQuery(pending leaderQuery) (answers []Answer, isAnswered bool) {
+	if !d.keepsLeases || d.unappliedLeases.scannedIndex < pending.index {
+		d.applier.WakeFeederAt(pending.index)
 		return nil, false
 	}
 	answers = make([]Answer, len(pending.leaseIDs))
@@ -67,12 +102,12 @@ func (r *Replica) answerLeaseQuery(pending leaderQuery) (answers []Answer, isAns
 	for i, id := range pending.leaseIDs {
 		var status lease.Status
 		if pending.kind == queryRenewLease {
-			answers[i].TTL, status = r.keeper.Renew(r.leaseClock.Now(), id)
+			answers[i].TTL, status = d.keeper.Renew(d.clock.Now(), id)
 		} else {
-			answers[i].Remaining, answers[i].TTL, status = r.keeper.GetRemaining(r.leaseClock.Now(), id)
+			answers[i].Remaining, answers[i].TTL, status = d.keeper.GetRemaining(d.clock.Now(), id)
 		}
 		// An expiry that is proposed can still be lost, so neither answer is true yet.
-		if status == lease.StatusExpiring || l.unappliedLeases.counts[id] > 0 && !r.hasLeasesAsOf(pending.index) {
+		if status == lease.StatusExpiring || d.unappliedLeases.counts[id] > 0 && !d.hasLeasesAsOf(pending.index) {
 			answers[i].TTL = undecidedTTL
 			undecidedCount++
 		}
@@ -81,31 +116,13 @@ func (r *Replica) answerLeaseQuery(pending leaderQuery) (answers []Answer, isAns
 	return answers, undecidedCount == 0 || allowsPartialAnswer && undecidedCount < len(answers)
 }
 
-// repeatUndecidedRenewals moves the renewals that the leader could not answer yet to a new batch.
-func (r *Replica) repeatUndecidedRenewals(answered *queryBatch) {
-	var undecided []query
-	decided := answered.requests[:0]
-	for _, request := range answered.requests {
-		if request.answer.TTL == undecidedTTL {
-			request.answer = Answer{}
-			undecided = append(undecided, request)
-		} else {
-			decided = append(decided, request)
-		}
-	}
-	if answered.requests = decided; len(undecided) > 0 {
-		r.queries.addBatch(answered.createdAt).requests = undecided
-		r.inbox.wake.notify()
-	}
-}
-
 // hasLeasesAsOf reports whether the keeper has every grant and revocation up to
 // index. If not, the applier requests a Step once it has applied index.
-func (r *Replica) hasLeasesAsOf(index uint64) bool {
-	if r.leadership.keepsLeases && r.applied.Index >= index {
+func (d *leaseDeadlines) hasLeasesAsOf(index uint64) bool {
+	if d.keepsLeases && d.applied.Index >= index {
 		return true
 	}
-	r.applier.WakeFeederAt(index)
+	d.applier.WakeFeederAt(index)
 	return false
 }
 
@@ -117,17 +134,27 @@ type expiryAttempt struct {
 	result chan error
 }
 
+// isExpiryDue reports whether a lease is due while no expiry is in progress.
+func (d *leaseDeadlines) isExpiryDue() bool {
+	return d.keepsLeases && d.expiry == nil && d.keeper.HasDue(d.clock.GetExpiryTime())
+}
+
+// startExpiry requests the round that must precede an expiry.
+func (d *leaseDeadlines) startExpiry() {
+	d.expiry = &expiryAttempt{round: d.core.RequestConfirmation(), roundStart: d.clock.GetExpiryTime()}
+}
+
 // advanceExpiry expires the leases that were due when a now confirmed round
 // began. Renewals that arrived before that round have been applied to the keeper.
-func (r *Replica) advanceExpiry(confirmedRound, confirmedIndex uint64) {
-	attempt := r.leadership.expiry
+func (d *leaseDeadlines) advanceExpiry(confirmedRound, confirmedIndex uint64) {
+	attempt := d.expiry
 	if attempt.result != nil {
 		select {
 		case err := <-attempt.result:
 			if err != nil {
-				r.keeper.RetryExpiry(attempt.leases)
+				d.keeper.RetryExpiry(attempt.leases)
 			}
-			r.leadership.expiry = nil
+			d.expiry = nil
 		default:
 		}
 		return
@@ -135,17 +162,17 @@ func (r *Replica) advanceExpiry(confirmedRound, confirmedIndex uint64) {
 	if attempt.index == 0 && attempt.round <= confirmedRound {
 		attempt.index = confirmedIndex
 	}
-	if attempt.index == 0 || !r.hasLeasesAsOf(attempt.index) {
+	if attempt.index == 0 || !d.hasLeasesAsOf(attempt.index) {
 		return
 	}
-	attempt.leases = r.keeper.TakeExpired(attempt.roundStart, r.config.MaxExpiryCost, r.config.Machine.Store().CountLeaseKeys)
+	attempt.leases = d.keeper.TakeExpired(attempt.roundStart, d.config.MaxExpiryCost, d.config.Machine.Store().CountLeaseKeys)
 	if len(attempt.leases) == 0 {
-		r.leadership.expiry = nil
+		d.expiry = nil
 		return
 	}
 	attempt.result = make(chan error, 1)
-	r.Propose(state.NewLeaseExpiryCommand(r.status.Term, attempt.leases), func(result state.Result, err error) {
+	d.inbox.submitProposal(proposal{command: state.NewLeaseExpiryCommand(d.status.Term, attempt.leases), done: func(result state.Result, err error) {
 		attempt.result <- errors.Join(err, result.Err)
-		r.inbox.wake.notify()
-	})
+		d.inbox.wake.notify()
+	}})
 }

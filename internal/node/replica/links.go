@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wire"
-	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 const (
@@ -22,8 +23,12 @@ const (
 	largeEntryBytes = 2 * maxBatchBytes
 )
 
-// links is the state of the peer links as of the last tick or change of leader.
+// links has the route to each peer, and the state of the links as of the last tick or change of leader.
 type links struct {
+	*stepState
+	core    *raft.Core
+	monitor *health.Monitor
+
 	// relays has an element for each peer whose direct link is cut while
 	// another peer reaches both ends.
 	relays []relay
@@ -42,26 +47,27 @@ type returnRoute struct {
 	receivedAt time.Duration
 }
 
-func (r *Replica) updateLinks() {
-	r.links.returnRoutes = slices.DeleteFunc(r.links.returnRoutes, func(route returnRoute) bool { return r.runningTime-route.receivedAt >= returnRouteTimeout })
-	for id := range r.monitor.ListUnlisted() {
-		r.monitor.ObserveLink(id, r.config.Network.GetUnacknowledgedAge(id))
+// update runs at each tick. It reports whether a leader is sending an entry above largeEntryBytes.
+func (l *links) update() (isSendingLargeWrite bool) {
+	l.returnRoutes = slices.DeleteFunc(l.returnRoutes, func(route returnRoute) bool { return l.runningTime-route.receivedAt >= returnRouteTimeout })
+	for id := range l.monitor.ListUnlisted() {
+		l.monitor.ObserveLink(id, l.config.Network.GetUnacknowledgedAge(id))
 	}
-	r.serving.signals.IsSendingLargeWrite = false
-	for _, member := range r.peers.Members {
-		if member.ID == r.id {
+	for _, member := range l.peers.Members {
+		if member.ID == l.id {
 			continue
 		}
-		if r.isLeader() && r.config.Network.HasPartialProgress(r.getNextHop(member.ID)) && r.core.ReportPartialProgress(member.ID) > largeEntryBytes {
-			r.serving.signals.IsSendingLargeWrite = true
+		if l.isLeader() && l.config.Network.HasPartialProgress(l.getNextHop(member.ID)) && l.core.ReportPartialProgress(member.ID) > largeEntryBytes {
+			isSendingLargeWrite = true
 		}
-		r.monitor.ObserveLink(member.ID, r.config.Network.GetUnacknowledgedAge(member.ID))
-		r.setNextHop(member.ID, cmp.Or(r.monitor.GetRelay(member.ID), r.links.getReturnHop(member.ID), member.ID))
+		l.monitor.ObserveLink(member.ID, l.config.Network.GetUnacknowledgedAge(member.ID))
+		l.setNextHop(member.ID, cmp.Or(l.monitor.GetRelay(member.ID), l.getReturnHop(member.ID), member.ID))
 	}
-	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool {
-		return r.peers.FindMember(route.destination) == nil && r.links.getReturnHop(route.destination) == 0
+	l.relays = slices.DeleteFunc(l.relays, func(route relay) bool {
+		return l.peers.FindMember(route.destination) == nil && l.getReturnHop(route.destination) == 0
 	})
-	r.links.isCommitPathStalled = r.detectCommitPathStall()
+	l.isCommitPathStalled = l.detectCommitPathStall()
+	return isSendingLargeWrite
 }
 
 // getReturnHop returns the hop of the return route to destination, or 0.
@@ -75,48 +81,42 @@ func (l *links) getReturnHop(destination uint64) uint64 {
 }
 
 // recordReturnRoute sends the answers to source through hop. The monitor selects relays only to members.
-func (r *Replica) recordReturnRoute(source, hop uint64) {
-	routes := slices.DeleteFunc(r.links.returnRoutes, func(route returnRoute) bool { return route.destination == source })
+func (l *links) recordReturnRoute(source, hop uint64) {
+	routes := slices.DeleteFunc(l.returnRoutes, func(route returnRoute) bool { return route.destination == source })
 	if len(routes) < maxReturnRoutes {
-		routes = append(routes, returnRoute{relay{source, hop}, r.runningTime})
-		r.setNextHop(source, hop)
+		routes = append(routes, returnRoute{relay{source, hop}, l.runningTime})
+		l.setNextHop(source, hop)
 	}
-	r.links.returnRoutes = routes
+	l.returnRoutes = routes
 }
 
-func (r *Replica) detectCommitPathStall() bool {
-	if !r.isLeader() {
-		return r.status.Leader == 0 || r.isStalled(r.status.Leader)
+func (l *links) detectCommitPathStall() bool {
+	if !l.isLeader() {
+		return l.status.Leader == 0 || l.isStalled(l.status.Leader)
 	}
 	stalledCount := 0
-	for _, member := range r.peers.Members {
-		if member.ID != r.id && !member.IsLearner && r.isStalled(member.ID) {
+	for _, member := range l.peers.Members {
+		if member.ID != l.id && !member.IsLearner && l.isStalled(member.ID) {
 			stalledCount++
 		}
 	}
-	return 2*stalledCount >= r.peers.CountVoters()
-}
-
-// isDiverting reports whether waiting requests would be served sooner elsewhere.
-// Loss alone does not justify that, because some clients cannot retry.
-func (r *Replica) isDiverting() bool {
-	return r.links.isCommitPathStalled && (r.serving.mode == routing.ModeRedirectCalls && r.serving.reason != routing.CauseLoss || r.serving.mode == routing.ModeRedirectAll)
+	return 2*stalledCount >= l.peers.CountVoters()
 }
 
 // isStalled does not use the current round trip, which rises with the fault. That would
 // release the waiting writes into the slow link before the policy can redirect them.
-func (r *Replica) isStalled(peer uint64) bool {
-	return r.getUnacknowledgedAge(peer) > minStallAge+2*r.monitor.GetRecentMinRoundTrip(r.getNextHop(peer))
+func (l *links) isStalled(peer uint64) bool {
+	return l.getUnacknowledgedAge(peer) > minStallAge+2*l.monitor.GetRecentMinRoundTrip(l.getNextHop(peer))
 }
 
 // getUnacknowledgedAge refers to the link that carries the messages for peer.
-func (r *Replica) getUnacknowledgedAge(peer uint64) time.Duration {
-	return r.config.Network.GetUnacknowledgedAge(r.getNextHop(peer))
+func (l *links) getUnacknowledgedAge(peer uint64) time.Duration {
+	return l.config.Network.GetUnacknowledgedAge(l.getNextHop(peer))
 }
 
 // getNextHop returns the peer that relays to destination, or destination itself.
-func (r *Replica) getNextHop(destination uint64) uint64 {
-	for _, route := range r.links.relays {
+func (l *links) getNextHop(destination uint64) uint64 {
+	for _, route := range l.relays {
 		if route.destination == destination {
 			return route.hop
 		}
@@ -124,27 +124,17 @@ func (r *Replica) getNextHop(destination uint64) uint64 {
 	return destination
 }
 
-func (r *Replica) setNextHop(destination, hop uint64) {
-	if hop == r.getNextHop(destination) {
+func (l *links) setNextHop(destination, hop uint64) {
+	if hop == l.getNextHop(destination) {
 		return
 	}
-	r.links.relays = slices.DeleteFunc(r.links.relays, func(route relay) bool { return route.destination == destination })
+	l.relays = slices.DeleteFunc(l.relays, func(route relay) bool { return route.destination == destination })
 	if hop != destination {
-		r.links.relays = append(r.links.relays, relay{destination, hop})
-		r.config.Network.DiscardUnsent(destination)
+		l.relays = append(l.relays, relay{destination, hop})
+		l.config.Network.DiscardUnsent(destination)
 	}
-	r.resetLink(destination)
-	r.logger.Info("route to a peer changed", "peer", FormatID(destination), "next_hop", FormatID(hop))
-}
-
-// newRelayRequest wraps the frame that is the concatenation of parts.
-func (r *Replica) newRelayRequest(destination uint64, isDatagram bool, parts ...[]byte) []byte {
-	request := binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameRelayRequest, 9+countBytes(parts)), destination)
-	request = wire.AppendBool(request, isDatagram)
-	for _, part := range parts {
-		request = append(request, part...)
-	}
-	return sealFrame(request)
+	l.resetLink(destination)
+	l.logger.Info("route to a peer changed", "peer", FormatID(destination), "next_hop", FormatID(hop))
 }
 
 // receiveRelayRequest always uses the direct link, so that no frame can loop.
@@ -158,7 +148,7 @@ func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
 	if isDatagram {
 		r.config.Network.SendDatagram(destination, relayed)
 	} else {
-		r.outbox.addDirect(r, destination, relayed)
+		r.outbox.addDirect(destination, relayed)
 	}
 	return nil
 }
@@ -174,7 +164,22 @@ func (r *Replica) receiveRelayed(hop uint64, payload []byte) error {
 		return nil
 	}
 	if r.peers.FindMember(source) == nil {
-		r.recordReturnRoute(source, hop)
+		r.links.recordReturnRoute(source, hop)
 	}
 	return r.receive(source, frame, frameConfiguration)
+}
+
+func (l *links) resetLink(peer uint64) {
+	l.core.ReportLinkReset(peer)
+	l.resendsAll = l.resendsAll || peer == l.status.Leader
+}
+
+// discardObsoleteMessages clears the links of formerLeader. On a slow link, the
+// messages of its term would delay those of the next one by seconds.
+func (l *links) discardObsoleteMessages(formerLeader uint64) {
+	for _, member := range l.peers.Members {
+		if member.ID != l.id && (formerLeader == l.id || formerLeader == member.ID) {
+			l.config.Network.DiscardUnsent(member.ID)
+		}
+	}
 }

@@ -52,7 +52,7 @@ func (l *slowLink) runUntil(t *testing.T, elapsed time.Duration) {
 		dueAt := r.now
 		if r.now >= l.onsetTime {
 			dueAt += l.getDelay(r.now - l.onsetTime)
-			r.acceptProposals([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) {
+			r.proposals.accept([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) {
 				if errors.Is(err, apierror.ErrRedirect) {
 					l.redirectCount++
 				}
@@ -73,9 +73,9 @@ func (l *slowLink) runUntil(t *testing.T, elapsed time.Duration) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.updateLinks()
-		r.sendProposals()
-		r.outbox.flush(r)
+		r.links.update()
+		r.proposals.send(r.importState.isActive)
+		r.outbox.flush()
 	}
 }
 

@@ -45,67 +45,71 @@ func (s clockSample) convertDeadline(deadline time.Duration) PeerDeadline {
 
 // peerClocks has the latest sample of each peer that was heard recently.
 type peerClocks struct {
+	*stepState
+	links  *links
+	outbox *outbox
+
 	samples map[uint64]clockSample
-	// nextRelayTime is when updatePeerClocks sends again.
+	// nextRelayTime is when update sends again.
 	nextRelayTime time.Duration
 }
 
-// readClock returns a time after the arrival of all input that Step has taken. The process may have paused since r.now.
-func (r *Replica) readClock() time.Duration {
-	if r.config.GetTime == nil {
-		return r.now
+// readClock returns a time after the arrival of all input that Step has taken. The process may have paused since Step began.
+func (c *peerClocks) readClock() time.Duration {
+	if c.config.GetTime == nil {
+		return c.now
 	}
-	return r.config.GetTime()
+	return c.config.GetTime()
 }
 
-// getClockSample returns the zero value without a recent sample of peer.
-func (r *Replica) getClockSample(peer uint64) clockSample {
-	if peer == r.id {
-		return clockSample{r.config.Raft.Incarnation, r.now, r.now}
+// getSample returns the zero value without a recent sample of peer.
+func (c *peerClocks) getSample(peer uint64) clockSample {
+	if peer == c.id {
+		return clockSample{c.config.Raft.Incarnation, c.now, c.now}
 	}
-	return r.clocks.samples[peer]
+	return c.samples[peer]
 }
 
-func (r *Replica) recordClockSample(peer, incarnation uint64, sentAt time.Duration) {
-	if peer == r.status.Leader && r.clocks.samples[peer].incarnation != incarnation && r.OrdersAbandonedWrites() {
-		r.resendsAll = true // The leader cannot use the deadlines that were sent so far.
+func (c *peerClocks) recordSample(peer, incarnation uint64, sentAt time.Duration) {
+	if peer == c.status.Leader && c.samples[peer].incarnation != incarnation && c.OrdersAbandonedWrites() {
+		c.resendsAll = true // The leader cannot use the deadlines that were sent so far.
 	}
-	r.clocks.samples[peer] = clockSample{incarnation, sentAt, r.readClock()}
+	c.samples[peer] = clockSample{incarnation, sentAt, c.readClock()}
 }
 
 // recordClockAnswer returns false if response is not a clock answer.
-func (r *Replica) recordClockAnswer(from uint64, response queryResponse) bool {
+func (c *peerClocks) recordClockAnswer(from uint64, response queryResponse) bool {
 	if response.id != clockAnswerID || len(response.answers) != 1 {
 		return false
 	}
-	r.recordClockSample(from, response.index, response.answers[0].Remaining)
+	c.recordSample(from, response.index, response.answers[0].Remaining)
 	return true
 }
 
-func (r *Replica) newClockAnswer() []byte {
-	return r.newAnswerFrame(queryResponse{id: clockAnswerID, index: r.config.Raft.Incarnation, answers: []Answer{{Remaining: r.now}}})
+func (c *peerClocks) newClockAnswer() []byte {
+	return c.outbox.newAnswerFrame(queryResponse{id: clockAnswerID, index: c.config.Raft.Incarnation, answers: []Answer{{Remaining: c.now}}})
 }
 
-// updatePeerClocks runs at each tick. Followers send their clocks too, so that a sample exists when one of them is elected.
-func (r *Replica) updatePeerClocks() {
+// update runs at each tick. Followers send their clocks too, so that a sample exists when one of them is elected.
+func (c *peerClocks) update() {
 	// The margin for drift grows with the age of a sample.
-	maps.DeleteFunc(r.clocks.samples, func(_ uint64, sample clockSample) bool {
-		return r.now-sample.receivedAt > r.config.RequestTimeout/2
+	maps.DeleteFunc(c.samples, func(_ uint64, sample clockSample) bool {
+		return c.now-sample.receivedAt > c.config.RequestTimeout/2
 	})
-	if len(r.links.relays) == 0 || r.now < r.clocks.nextRelayTime {
+	if len(c.links.relays) == 0 || c.now < c.nextRelayTime {
 		return
 	}
-	r.clocks.nextRelayTime = r.now + r.config.RequestTimeout/clockSamplesPerTimeout
-	frame := r.newClockAnswer()
-	for _, route := range r.links.relays {
-		r.sendDatagram(route.destination, frame)
+	c.nextRelayTime = c.now + c.config.RequestTimeout/clockSamplesPerTimeout
+	frame := c.newClockAnswer()
+	for _, route := range c.links.relays {
+		c.outbox.sendDatagram(route.destination, frame)
 	}
 }
 
 // supplyClock answers a request of peer whose deadline, as a result of ConvertToLocalClock, was not on this leader's clock.
-func (r *Replica) supplyClock(peer uint64, deadline time.Duration) {
-	if peer != r.id && deadline == expiredDeadline {
-		r.outbox.add(r, peer, r.newClockAnswer())
+func (c *peerClocks) supplyClock(peer uint64, deadline time.Duration) {
+	if peer != c.id && deadline == expiredDeadline {
+		c.outbox.add(peer, c.newClockAnswer())
 	}
 }
 
@@ -113,15 +117,24 @@ func (r *Replica) supplyClock(peer uint64, deadline time.Duration) {
 func (r *Replica) ConvertToPeerClock(peer uint64, deadline time.Duration) PeerDeadline {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.getClockSample(peer).convertDeadline(deadline)
+	return r.clocks.getSample(peer).convertDeadline(deadline)
+}
+
+// convertToLeaderClock returns the zero value if cluster version 3 has no sample, because its leader may not supply one.
+func (c *peerClocks) convertToLeaderClock(deadline time.Duration) PeerDeadline {
+	converted := c.getSample(c.status.Leader).convertDeadline(deadline)
+	if converted == unknownDeadline && !c.OrdersAbandonedWrites() {
+		return PeerDeadline{}
+	}
+	return converted
 }
 
 // ConvertToLocalClock returns a time that has passed for another incarnation's deadline, because a relay can hold a frame across a restart.
-func (r *Replica) ConvertToLocalClock(deadline PeerDeadline) time.Duration {
+func (s *stepState) ConvertToLocalClock(deadline PeerDeadline) time.Duration {
 	if deadline == (PeerDeadline{}) {
 		return noDeadline
 	}
-	if deadline.Incarnation != r.config.Raft.Incarnation {
+	if deadline.Incarnation != s.config.Raft.Incarnation {
 		return expiredDeadline
 	}
 	return deadline.Time

@@ -11,15 +11,15 @@ import (
 func TestRelayedClockYieldsDeadlineWhileItIsRecent(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.now, r.status.Leader, r.peers.Version = time.Second, 2, version.Cluster3
-	frame := r.newAnswerFrame(queryResponse{id: clockAnswerID, index: 7, answers: []Answer{{Remaining: time.Hour}}})
+	frame := r.outbox.newAnswerFrame(queryResponse{id: clockAnswerID, index: 7, answers: []Answer{{Remaining: time.Hour}}})
 	if err := r.receive(2, frame, frameConfiguration); err != nil {
 		t.Fatal(err)
 	}
 	localDeadline := r.now + DefaultRequestTimeout
 	for _, expected := range []PeerDeadline{{Incarnation: 7, Time: time.Hour + DefaultRequestTimeout - DefaultRequestTimeout/maxDriftDivisor}, {}} {
 		r.now += DefaultRequestTimeout / 2
-		r.updatePeerClocks()
-		if actual := r.convertToLeaderClock(localDeadline); actual != expected {
+		r.clocks.update()
+		if actual := r.clocks.convertToLeaderClock(localDeadline); actual != expected {
 			t.Errorf("now=%v: deadline=%+v, expected %+v", r.now, actual, expected)
 		}
 	}

@@ -60,6 +60,14 @@ type batch struct {
 
 // proposals holds this member's batches until they are applied.
 type proposals struct {
+	*stepState
+	inbox   *inbox
+	serving *serving
+	links   *links
+	outbox  *outbox
+	clocks  *peerClocks
+	route   *leaderRoute
+
 	// unsent, nextSequence and commands, which is scratch space, belong to Step.
 	unsent       []*batch
 	nextSequence uint64
@@ -85,17 +93,16 @@ type proposals struct {
 	recentBytes int
 	// isWindowFull is set while unsent batches wait for the completion of a sent one.
 	isWindowFull bool
-	inbox        *inbox
 }
 
 // getQueueDelay returns how long pending has waited under the current leader. An election is not overload,
 // and neither is the silence before it, or the time in which congestion windows grow if all members are far apart.
-func (r *Replica) getQueueDelay(pending *batch) time.Duration {
-	if r.status.Leader == 0 {
+func (p *proposals) getQueueDelay(pending *batch) time.Duration {
+	if p.status.Leader == 0 {
 		return 0
 	}
-	growthTime := min(r.serving.signals.GetWindowGrowthTime(), maxQueueAge)
-	return r.now - max(pending.createdAt, r.leaderChangedAt, r.proposals.outageAt) - growthTime
+	growthTime := min(p.serving.signals.GetWindowGrowthTime(), maxQueueAge)
+	return p.now - max(pending.createdAt, p.leaderChangedAt, p.outageAt) - growthTime
 }
 
 // decayRecentBytes runs at each tick.
@@ -105,65 +112,65 @@ func (p *proposals) decayRecentBytes() {
 	p.recentBytes -= p.recentBytes / int(commitDelayTarget/TickInterval)
 }
 
-func (r *Replica) acceptProposals(requests []proposal) {
-	if unsent := r.proposals.unsent; len(unsent) > 0 && r.getQueueDelay(unsent[0]) > maxQueueDelay {
+func (p *proposals) accept(requests []proposal) {
+	if unsent := p.unsent; len(unsent) > 0 && p.getQueueDelay(unsent[0]) > maxQueueDelay {
 		for _, request := range requests {
-			r.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
+			p.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
 		}
 		return
 	}
 	for len(requests) > 0 {
 		count, byteCount := 0, 0
 		for count < len(requests) && byteCount < maxBatchBytes {
-			requests[count].caller.limitDeadline(r.now + r.config.RequestTimeout)
+			requests[count].caller.limitDeadline(p.now + p.config.RequestTimeout)
 			byteCount += len(requests[count].command)
 			count++
 		}
-		r.proposals.unsent = append(r.proposals.unsent, &batch{requests: slices.Clone(requests[:count]), createdAt: r.now})
+		p.unsent = append(p.unsent, &batch{requests: slices.Clone(requests[:count]), createdAt: p.now})
 		requests = requests[count:]
 	}
 }
 
-// sendProposals sends new batches to the leader, and sent ones again if they may be lost.
-func (r *Replica) sendProposals() {
-	p := &r.proposals
-	if !r.links.isCommitPathStalled {
-		p.progressAt = r.now
-	} else if r.now-p.progressAt >= minOutageDuration {
-		p.outageAt = r.now
+// send sends new batches to the leader, and sent ones again if they may be lost.
+func (p *proposals) send(isImporting bool) {
+	if !p.links.isCommitPathStalled {
+		p.progressAt = p.now
+	} else if p.now-p.progressAt >= minOutageDuration {
+		p.outageAt = p.now
 	}
-	if r.serving.mode == routing.ModeUnavailable || r.importState.isActive || r.isDiverting() && p.hasSent() {
+	if p.serving.mode == routing.ModeUnavailable || isImporting || p.route.isDiverting() && p.hasSent() {
 		p.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	}
-	if r.updateResumeIndex(); !p.hasLeader {
+	p.updateResumeIndex()
+	if !p.hasLeader {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.sent) > 0 && r.needsResend(p.sent[0].sentAt) {
-		r.resendBatches()
+	if len(p.sent) > 0 && p.route.needsResend(p.sent[0].sentAt) {
+		p.resendBatches()
 	}
 	// The outcome of a batch that enters a stalled link may never be known. One
 	// that waits here can still be redirected.
-	if len(p.sent) > 0 && r.links.isCommitPathStalled {
+	if len(p.sent) > 0 && p.links.isCommitPathStalled {
 		return
 	}
-	if r.mayNeedImport() || r.awaitsResumeQuery() {
-		p.outageAt = r.now // The wait is not overload.
+	if p.mayNeedImport() || p.awaitsResumeQuery() {
+		p.outageAt = p.now // The wait is not overload.
 		return
 	}
-	windowBytes := min(maxSentBytes+min(r.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
+	windowBytes := min(maxSentBytes+min(p.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
 	for len(p.unsent) > 0 && p.sentBytes < windowBytes {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
-		r.removeAbandoned(pending)
+		p.removeAbandoned(pending)
 		if len(pending.requests) == 0 {
 			continue
 		}
-		pending.header = r.newBatchHeader()
+		pending.header = p.newBatchHeader()
 		p.nextSequence++
 		p.sent = append(p.sent, pending)
-		r.sendBatch(pending)
+		p.sendBatch(pending)
 		p.sentBytes += pending.frameBytes
 	}
 	p.isWindowFull = len(p.unsent) > 0
@@ -171,22 +178,22 @@ func (r *Replica) sendProposals() {
 
 // mayNeedImport reports whether a follower still lacks entries that committed while it had no leader.
 // The leader may have trimmed them, and an import makes the outcome of every sent batch unknown.
-func (r *Replica) mayNeedImport() bool {
-	return r.status.Role != raft.RoleLeader && r.status.CommitIndex < min(r.proposals.resumeIndex, r.status.LeaderCommitIndex)
+func (p *proposals) mayNeedImport() bool {
+	return p.status.Role != raft.RoleLeader && p.status.CommitIndex < min(p.resumeIndex, p.status.LeaderCommitIndex)
 }
 
 // resendBatches repeats the batches that the current leader may not have. The
 // others only await slow disks, and their copies would fill the leader's links.
-func (r *Replica) resendBatches() {
+func (p *proposals) resendBatches() {
 	isDue := false
-	for _, pending := range r.proposals.sent {
-		if pending.appendedTerm == r.status.Term {
+	for _, pending := range p.sent {
+		if pending.appendedTerm == p.status.Term {
 			continue
 		}
-		if isDue = isDue || r.needsResend(pending.sentAt); !isDue {
+		if isDue = isDue || p.route.needsResend(pending.sentAt); !isDue {
 			return
 		}
-		r.sendBatch(pending)
+		p.sendBatch(pending)
 	}
 }
 
@@ -209,23 +216,11 @@ func (p *proposals) findSent(sequence uint64) (index int, isPending bool) {
 	return slices.BinarySearchFunc(p.sent, sequence, func(pending *batch, sequence uint64) int { return cmp.Compare(pending.header.Sequence, sequence) })
 }
 
-// needsResend reports whether a request that was sent at sentAt may be lost. A
-// request is only slow while the link or this member's applier has a backlog.
-func (r *Replica) needsResend(sentAt time.Duration) bool {
-	if r.resendsAll || r.now-sentAt < resendInterval {
-		return r.resendsAll
-	}
-	// An answer takes a round trip to the leader, and one from there to a quorum.
-	interval := resendInterval + 2*r.monitor.GetRoundTrip(r.status.Leader)
-	return r.now-sentAt >= interval && !r.applier.HasBacklog() && len(r.leadership.backlog) == 0 && r.getUnacknowledgedAge(r.status.Leader) < interval/2
-}
-
 // newBatchHeader returns the header of the next batch. It requires proposals.mutex.
-func (r *Replica) newBatchHeader() state.BatchHeader {
-	p := &r.proposals
+func (p *proposals) newBatchHeader() state.BatchHeader {
 	header := state.BatchHeader{
-		Member: r.id, Incarnation: r.config.Raft.Incarnation, Sequence: p.nextSequence, Floor: p.nextSequence,
-		AppliedIndex: r.applied.Index, HasChecksum: true,
+		Member: p.id, Incarnation: p.config.Raft.Incarnation, Sequence: p.nextSequence, Floor: p.nextSequence,
+		AppliedIndex: p.applied.Index, HasChecksum: true,
 	}
 	if len(p.sent) > 0 {
 		header.Floor = p.sent[0].header.Sequence
@@ -235,16 +230,10 @@ func (r *Replica) newBatchHeader() state.BatchHeader {
 
 // sendBatch encodes pending for each transmission, so that no frame outlives a Step. It
 // requires proposals.mutex, because the callers reuse the commands of a completed batch.
-func (r *Replica) sendBatch(pending *batch) {
-	frame := r.encodeProposal(pending)
-	pending.sentAt, pending.frameBytes = r.now, cmp.Or(pending.frameBytes, len(frame))
-	if !r.isLeader() {
-		r.outbox.add(r, r.status.Leader, frame)
-		return
-	}
-	// encodeProposal has written a valid frame.
-	data, deadlines, _ := r.decodeProposal(frameKind(frame[1]), frame[frameHeaderBytes:])
-	_ = r.receiveProposal(r.id, data, deadlines)
+func (p *proposals) sendBatch(pending *batch) {
+	frame := p.encodeProposal(pending)
+	pending.sentAt, pending.frameBytes = p.now, cmp.Or(pending.frameBytes, len(frame))
+	p.route.sendProposal(frame)
 }
 
 // complete delivers the results of the batch with sequence, unless it was abandoned.
@@ -308,14 +297,10 @@ func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, 
 	})
 }
 
-// expireRequests ends the requests that are older than Config.RequestTimeout,
-// and sheds the unsent batches beyond maxQueueAge.
-func (r *Replica) expireRequests() {
-	r.proposals.failUnsent(func(pending *batch) bool { return r.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
-	cutoff := r.now - r.config.RequestTimeout
-	isExpired := func(pending *batch) bool { return r.now > r.getDeadline(pending) }
-	r.proposals.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
-	r.proposals.failSent(isExpired, rpctypes.ErrGRPCTimeout)
-	r.failQueries(cutoff, rpctypes.ErrGRPCTimeout)
-	r.failAbandonedChange()
+// failExpired ends the batches that are older than Config.RequestTimeout, and sheds the unsent ones beyond maxQueueAge.
+func (p *proposals) failExpired() {
+	p.failUnsent(func(pending *batch) bool { return p.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
+	isExpired := func(pending *batch) bool { return p.now > p.getDeadline(pending) }
+	p.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
+	p.failSent(isExpired, rpctypes.ErrGRPCTimeout)
 }

@@ -36,13 +36,13 @@ func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 	checkSent := func(expected ...uint64) {
 		t.Helper()
 		network.sequences = nil
-		r.sendProposals()
-		if r.outbox.flush(r); !slices.Equal(network.sequences, expected) {
+		r.proposals.send(r.importState.isActive)
+		if r.outbox.flush(); !slices.Equal(network.sequences, expected) {
 			t.Fatalf("sent the batches %v, expected %v", network.sequences, expected)
 		}
 	}
 	for range 2 {
-		r.acceptProposals([]proposal{{command: state.NewCompactCommand(1)}})
+		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
 	}
 	checkSent(1, 2)
 
@@ -77,7 +77,7 @@ func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 	p, command := &r.proposals, make(state.Command, load.offeredBytesPerSecond/ticksPerSecond)
 	for writtenBytes := 0; r.now < durationSeconds*time.Second || len(p.sent) > 0; r.now += TickInterval {
 		if startTime := r.now; startTime < durationSeconds*time.Second {
-			r.acceptProposals([]proposal{{command: command, done: func(_ state.Result, err error) {
+			r.proposals.accept([]proposal{{command: command, done: func(_ state.Result, err error) {
 				if result.maxLatency = max(result.maxLatency, r.now-startTime); err == nil {
 					result.committedBytesPerSecond += len(command) / durationSeconds
 				} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
@@ -93,9 +93,9 @@ func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 		}
 		r.status.UnsyncedBytes = 5 * p.sentBytes // The log also has the batches of four peers.
 		p.decayRecentBytes()
-		r.expireRequests()
-		r.sendProposals()
-		r.outbox.flush(r)
+		r.proposals.failExpired()
+		r.proposals.send(r.importState.isActive)
+		r.outbox.flush()
 	}
 	return result
 }
@@ -138,12 +138,12 @@ func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
 	for roundTrip, expected := range map[time.Duration]time.Duration{0: time.Second, 250 * time.Millisecond: 2500 * time.Millisecond, time.Second: 2500 * time.Millisecond} {
 		r := newFollower(t, discardNetwork{})
 		r.serving.mode, r.status.Leader, r.resendsAll, r.serving.signals.Delays.BestRoundTrip = routing.ModeServe, 2, false, roundTrip
-		r.acceptProposals([]proposal{{command: make(state.Command, minSentBytes), done: func(state.Result, error) {}}})
+		r.proposals.accept([]proposal{{command: make(state.Command, minSentBytes), done: func(state.Result, error) {}}})
 		var firstError error
 		for ; ; r.now += TickInterval {
-			r.acceptProposals([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { firstError = err }}})
-			r.sendProposals()
-			if r.expireRequests(); firstError != nil {
+			r.proposals.accept([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { firstError = err }}})
+			r.proposals.send(r.importState.isActive)
+			if r.proposals.failExpired(); firstError != nil {
 				break
 			}
 		}
@@ -157,9 +157,9 @@ func TestCompletionRequestsStepOnlyIfBatchesWait(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
 	request := proposal{command: make(state.Command, minSentBytes), done: func(state.Result, error) {}}
-	r.acceptProposals([]proposal{request, request})
+	r.proposals.accept([]proposal{request, request})
 	for _, expected := range []int{1, 0} {
-		r.sendProposals()
+		r.proposals.send(r.importState.isActive)
 		for len(r.StepNeeded()) > 0 {
 			<-r.StepNeeded()
 		}
@@ -189,16 +189,16 @@ func requireRedirectAtImport(t *testing.T, staleEntryCount uint64, isolationDura
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.CommitIndex, r.status.LeaderCommitIndex = routing.ModeServe, commitIndex, commitIndex
 	var writeError error
-	r.acceptProposals([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { writeError = err }}})
-	r.sendProposals()
+	r.proposals.accept([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { writeError = err }}})
+	r.proposals.send(r.importState.isActive)
 
 	r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+isolationDuration
 	r.status.Leader, r.status.Term, r.status.LeaderCommitIndex = 2, 1, leaderCommitIndex-staleEntryCount
-	r.sendProposals()
+	r.proposals.send(r.importState.isActive)
 
 	r.status.LeaderCommitIndex, r.status.NeedsSnapshot = leaderCommitIndex, true
 	r.updateImport()
-	r.sendProposals()
+	r.proposals.send(r.importState.isActive)
 	if !errors.Is(writeError, apierror.ErrRedirect) {
 		t.Fatalf("staleEntryCount=%d: the write ended with %v, expected ErrRedirect", staleEntryCount, writeError)
 	}
@@ -210,15 +210,17 @@ func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 		r := newFollower(t, discardNetwork{})
 		r.serving.mode, r.status.Leader = routing.ModeServe, 2
 		r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+minOutageDuration
-		r.acceptProposals([]proposal{{command: state.NewCompactCommand(1)}})
+		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
 		checkSent := func(step string, expected bool) {
-			if r.sendProposals(); r.proposals.hasSent() != expected {
+			if r.proposals.send(r.importState.isActive); r.proposals.hasSent() != expected {
 				t.Fatalf("isAnswered=%v, %s: hasSent=%v, expected %v", isAnswered, step, !expected, expected)
 			}
 		}
 		checkSent("before the answer", false)
 		if isAnswered {
-			r.handleAnswer(queryResponse{id: r.queries.nextID, index: readIndex})
+			if err := r.receiveAnswer(2, appendQueryResponse(nil, queryResponse{id: r.route.lastQueryID, index: readIndex})); err != nil {
+				t.Fatal(err)
+			}
 			checkSent("before the commit of the read index", false)
 			r.status.CommitIndex, r.status.LeaderCommitIndex = readIndex, readIndex+1
 		} else {
@@ -234,8 +236,8 @@ func TestWriteAfterHandoffWaitsForNoReadIndex(t *testing.T) {
 		r := newFollower(t, discardNetwork{})
 		r.proposals.leaderSeenAt, r.proposals.leaderSeenTerm, r.now = TickInterval, 1, 2*TickInterval
 		r.serving.mode, r.status.Leader, r.status.Term, r.status.LeaderChangeReason = routing.ModeServe, 2, term, raft.ReasonHandoff
-		r.acceptProposals([]proposal{{command: state.NewCompactCommand(1)}})
-		if r.sendProposals(); r.proposals.hasSent() != expected {
+		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
+		if r.proposals.send(r.importState.isActive); r.proposals.hasSent() != expected {
 			t.Errorf("term=%d: hasSent=%v, expected %v", term, !expected, expected)
 		}
 	}

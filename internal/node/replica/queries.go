@@ -1,9 +1,10 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -73,25 +74,29 @@ type queryBatch struct {
 
 // queries holds this member's unanswered batches, oldest first.
 type queries struct {
-	nextID  uint64
-	pending []*queryBatch
+	*stepState
 	inbox   *inbox
+	applier *apply.Applier
+	serving *serving
+	clocks  *peerClocks
+	route   *leaderRoute
+
+	pending []*queryBatch
 }
 
 func (q *queries) addBatch(createdAt time.Duration) *queryBatch {
-	q.nextID++
-	added := &queryBatch{id: q.nextID, createdAt: createdAt, inbox: q.inbox}
+	added := &queryBatch{id: q.route.newQueryID(), createdAt: createdAt, inbox: q.inbox}
 	q.pending = append(q.pending, added)
 	return added
 }
 
-func (r *Replica) acceptQueries(requests []query) {
+func (q *queries) accept(requests []query) {
 	var open [queryAuthRead + 1]*queryBatch
 	for _, request := range requests {
-		request.caller.limitDeadline(r.now + r.config.RequestTimeout)
+		request.caller.limitDeadline(q.now + q.config.RequestTimeout)
 		current := open[request.kind]
 		if current == nil || !current.canInclude(request) {
-			current = r.queries.addBatch(r.now)
+			current = q.addBatch(q.now)
 			open[request.kind] = current
 		}
 		current.requests = append(current.requests, request)
@@ -108,45 +113,32 @@ func (b *queryBatch) canInclude(request query) bool {
 
 func (b *queryBatch) usesDatagrams() bool { return b.requests[0].usesDatagrams }
 
-func (r *Replica) sendQueries() {
-	r.applier.FinishAuthWaiters()
-	if r.serving.mode == routing.ModeUnavailable {
-		r.redirectQueries()
-	} else if r.isDiverting() && r.isQuorumSilent() {
-		r.failQueriesIf(func(pending *queryBatch) bool { return pending.requests[0].kind.getSentKind() == queryRead }, apierror.ErrRedirect)
+func (q *queries) send(isImporting bool) {
+	q.applier.FinishAuthWaiters()
+	if q.serving.mode == routing.ModeUnavailable {
+		q.redirect()
+	} else if q.route.isDiverting() && q.serving.isQuorumSilent() {
+		q.failIf(func(pending *queryBatch) bool { return pending.requests[0].kind.getSentKind() == queryRead }, apierror.ErrRedirect)
 	}
-	if r.status.Leader == 0 {
+	if q.status.Leader == 0 {
 		return
 	}
-	for _, pending := range r.queries.pending {
-		if pending.requests[0].kind == queryChange && !r.prepareChange(pending) {
+	for _, pending := range q.pending {
+		if pending.requests[0].kind == queryChange && !q.prepareChange(pending, isImporting) {
 			continue
 		}
-		mayBeLost := pending.usesDatagrams() && r.now-pending.sentAt >= resendInterval
-		if pending.isSent && !mayBeLost && !r.needsResend(pending.sentAt) {
+		mayBeLost := pending.usesDatagrams() && q.now-pending.sentAt >= resendInterval
+		if pending.isSent && !mayBeLost && !q.route.needsResend(pending.sentAt) {
 			continue
 		}
-		pending.isSent, pending.sentAt = true, r.now
+		pending.isSent, pending.sentAt = true, q.now
 		request := pending.buildRequest()
-		request.scope = changeScope{term: pending.attempt.term, incarnation: r.config.Raft.Incarnation}
+		request.scope = changeScope{term: pending.attempt.term, incarnation: q.config.Raft.Incarnation}
 		if request.kind == queryChange {
-			request.deadline = r.convertToLeaderClock(pending.requests[0].caller.Deadline)
+			request.deadline = q.clocks.convertToLeaderClock(pending.requests[0].caller.Deadline)
 		}
-		if r.isLeader() {
-			r.enqueueQuery(r.id, request)
-			continue
-		}
-		frame := r.newQueryFrame(request)
-		if pending.usesDatagrams() {
-			r.sendDatagram(r.status.Leader, frame)
-		} else {
-			r.outbox.add(r, r.status.Leader, frame)
-		}
+		q.route.sendQuery(request, pending.usesDatagrams())
 	}
-}
-
-func (r *Replica) newQueryFrame(request queryRequest) []byte {
-	return sealFrame(appendQueryRequest(r.outbox.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request))
 }
 
 func (b *queryBatch) buildRequest() queryRequest {
@@ -163,35 +155,35 @@ func (b *queryBatch) buildRequest() queryRequest {
 
 func (r *Replica) receiveAnswer(from uint64, payload []byte) error {
 	response, err := decodeQueryResponse(payload)
-	if err == nil && !r.recordClockAnswer(from, response) {
-		r.handleAnswer(response)
+	if err == nil && !r.clocks.recordClockAnswer(from, response) {
+		r.proposals.recordResumeAnswer(response)
+		r.queries.handleAnswer(response)
 	}
 	return err
 }
 
-func (r *Replica) handleAnswer(response queryResponse) {
-	r.proposals.recordResumeAnswer(response)
-	index := slices.IndexFunc(r.queries.pending, func(pending *queryBatch) bool { return pending.id == response.id })
+func (q *queries) handleAnswer(response queryResponse) {
+	index := slices.IndexFunc(q.pending, func(pending *queryBatch) bool { return pending.id == response.id })
 	if index < 0 {
 		return
 	}
-	answered := r.queries.pending[index]
-	r.queries.pending = slices.Delete(r.queries.pending, index, index+1)
+	answered := q.pending[index]
+	q.pending = slices.Delete(q.pending, index, index+1)
 	for i := range min(len(response.answers), len(answered.requests)) {
 		answered.requests[i].answer = response.answers[i]
 	}
 	first := answered.requests[0]
-	removesSelf := first.kind == queryChange && first.change.Type == raft.ChangeRemove && first.change.Member.ID == r.id
+	removesSelf := first.kind == queryChange && first.change.Type == raft.ChangeRemove && first.change.Member.ID == q.id
 	if first.kind == queryRenewLease {
-		r.repeatUndecidedRenewals(answered)
+		q.repeatUndecidedRenewals(answered)
 	}
 	switch {
 	case response.refusal != nil || first.kind == queryRenewLease || removesSelf:
 		answered.Finish(response.refusal)
 	case first.kind == queryAuthRead:
-		r.applier.AddAuthWaiter(response.index, answered)
+		q.applier.AddAuthWaiter(response.index, answered)
 	default:
-		r.applier.AddWaiter(response.index, answered)
+		q.applier.AddWaiter(response.index, answered)
 	}
 }
 
@@ -202,23 +194,26 @@ func (b *queryBatch) Finish(err error) {
 	}
 }
 
-// failQueries ends the batches that were created before cutoff.
-func (r *Replica) failQueries(cutoff time.Duration, err error) {
-	r.failQueriesIf(func(pending *queryBatch) bool { return pending.createdAt < cutoff }, err)
+// failExpired ends the batches that are older than Config.RequestTimeout, and an abandoned membership change.
+func (q *queries) failExpired() {
+	q.failCreatedBefore(q.now-q.config.RequestTimeout, rpctypes.ErrGRPCTimeout)
+	q.failAbandonedChange()
 }
 
-// redirectQueries sends clients elsewhere. A membership change that was sent
+// failCreatedBefore ends the batches that were created before cutoff.
+func (q *queries) failCreatedBefore(cutoff time.Duration, err error) {
+	q.failIf(func(pending *queryBatch) bool { return pending.createdAt < cutoff }, err)
+}
+
+// redirect sends clients elsewhere. A membership change that was sent
 // may take effect, so it stays until it is answered or the Replica stops.
-func (r *Replica) redirectQueries() {
-	r.failQueriesIf(func(pending *queryBatch) bool {
+func (q *queries) redirect() {
+	q.failIf(func(pending *queryBatch) bool {
 		return !pending.usesDatagrams() && (!pending.isSent || pending.requests[0].kind != queryChange)
 	}, apierror.ErrRedirect)
-	if r.stopError != nil {
-		r.failQueries(math.MaxInt64, r.stopError)
-	}
 }
 
-func (r *Replica) failQueriesIf(isSelected func(*queryBatch) bool, err error) {
+func (q *queries) failIf(isSelected func(*queryBatch) bool, err error) {
 	var failed []*queryBatch
 	take := func(pending *queryBatch) bool {
 		if !isSelected(pending) {
@@ -227,8 +222,8 @@ func (r *Replica) failQueriesIf(isSelected func(*queryBatch) bool, err error) {
 		failed = append(failed, pending)
 		return true
 	}
-	r.queries.pending = slices.DeleteFunc(r.queries.pending, take)
-	r.applier.RemoveWaiters(func(waiter apply.Waiter) bool { return take(waiter.(*queryBatch)) })
+	q.pending = slices.DeleteFunc(q.pending, take)
+	q.applier.RemoveWaiters(func(waiter apply.Waiter) bool { return take(waiter.(*queryBatch)) })
 	for _, pending := range failed {
 		pending.Finish(err)
 	}
@@ -243,4 +238,22 @@ func (r *Replica) publishIdentity() {
 	}
 	change := raft.Change{Type: raft.ChangePublish, Member: raft.Member{ID: r.id, Name: r.config.Name, ClientURLs: r.config.ClientURLs}}
 	r.ChangeMembership(change, func(Answer, error) { r.isPublishing.Store(false) })
+}
+
+// repeatUndecidedRenewals moves the renewals that the leader could not answer yet to a new batch.
+func (q *queries) repeatUndecidedRenewals(answered *queryBatch) {
+	var undecided []query
+	decided := answered.requests[:0]
+	for _, request := range answered.requests {
+		if request.answer.TTL == undecidedTTL {
+			request.answer = Answer{}
+			undecided = append(undecided, request)
+		} else {
+			decided = append(decided, request)
+		}
+	}
+	if answered.requests = decided; len(undecided) > 0 {
+		q.addBatch(answered.createdAt).requests = undecided
+		q.inbox.wake.notify()
+	}
 }

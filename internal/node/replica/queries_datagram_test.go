@@ -29,7 +29,7 @@ func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
 	network, answeredCount := new(saturatedNetwork), 0
 	r := newFollower(t, network)
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeUnavailable, 2, false
-	r.setNextHop(2, 3)
+	r.links.setNextHop(2, 3)
 	for range maxDatagramRenewals + 1 {
 		r.RenewLeaseByDatagram(7, auth.NoStamp, func(answer Answer, err error) {
 			if answeredCount++; answer.TTL != lease.MaxTTL || err != nil {
@@ -39,14 +39,14 @@ func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
 	}
 	r.drainRequests()
 	for _, expectedCount := range []int{2, 2, 4} {
-		if r.sendQueries(); len(network.datagrams) != expectedCount {
+		if r.queries.send(r.importState.isActive); len(network.datagrams) != expectedCount {
 			t.Fatalf("now=%v: sent %d datagrams, expected %d", r.now, len(network.datagrams), expectedCount)
 		}
 		r.now, r.resendsAll = r.now+resendInterval/2, false
 	}
 
 	network.datagrams = nil
-	r.sendAnswer(3, queryResponse{id: r.queries.pending[0].id, answers: slices.Repeat([]Answer{{TTL: lease.MaxTTL}}, maxDatagramRenewals)})
+	r.leader.sendAnswer(3, queryResponse{id: r.queries.pending[0].id, answers: slices.Repeat([]Answer{{TTL: lease.MaxTTL}}, maxDatagramRenewals)})
 	for _, datagram := range slices.Repeat(network.datagrams, 2) {
 		if err := r.receive(2, datagram, frameRelayed); err != nil {
 			t.Fatal(err)

@@ -10,7 +10,7 @@ package replica
 
 import (
 	"cmp"
-	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +21,6 @@ import (
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/apply"
 )
@@ -95,42 +94,33 @@ type Config struct {
 }
 
 // Replica is the logic of one member.
+//
+// Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
+// are declared before it. None refers to the Replica. Two callbacks lead the other way:
+// leaderRole.answerLocally, and the applier's proposals.complete.
 type Replica struct {
-	config Config
-	id     uint64
-	logger *slog.Logger
+	stepState
 
 	inbox     inbox
 	applier   *apply.Applier
-	proposals proposals
 	published published
-	batching  batching
 
-	// mutex guards the fields below. Step holds it throughout.
-	mutex   sync.Mutex
-	core    *raft.Core
-	monitor *health.Monitor
-	outbox  outbox
-	links   links
-	clocks  peerClocks
-	// status is the core's as of the last refreshStatus.
-	status raft.Status
-	// applied is the applier's progress as of the last absorbApplied. The keeper has its lease changes.
-	applied apply.Progress
-	// peers is the membership that the network and the monitor have.
-	peers *raft.Configuration
-	// now is the time of the current or last Step. runningTime is the same
-	// without the periods in which the process did not run.
-	now, runningTime time.Duration
-	nextTickAt       time.Duration
-	leaderChangedAt  time.Duration
-	// resendsAll is set when requests that were sent to the leader may be lost.
-	resendsAll  bool
-	queries     queries
-	leadership  leadership
-	keeper      lease.Keeper
-	leaseClock  lease.Clock
-	serving     serving
+	// mutex guards the fields below, except where proposals says otherwise. Step holds it throughout.
+	mutex     sync.Mutex
+	core      *raft.Core
+	monitor   *health.Monitor
+	serving   serving
+	links     links
+	outbox    outbox
+	clocks    peerClocks
+	leases    leaseDeadlines
+	leader    leaderRole
+	route     leaderRoute
+	proposals proposals
+	queries   queries
+
+	nextTickAt  time.Duration
+	batching    batching
 	importState importState
 	environment Environment
 	loggedAuth  loggedAuth
@@ -145,9 +135,8 @@ type Replica struct {
 
 // published has the values that request handlers read without a lock.
 type published struct {
-	term, leader         atomic.Uint64
-	hasCommittedVersion4 atomic.Bool
-	decision             atomic.Pointer[publishedDecision]
+	term, leader atomic.Uint64
+	decision     atomic.Pointer[publishedDecision]
 }
 
 // New returns a Replica that continues from restored.
@@ -159,28 +148,49 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
 	config.Routing.ElectionTimeout = config.Raft.ElectionTimeout
 	r := &Replica{
-		config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
+		stepState: stepState{
+			config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
+			applied: apply.Progress{Index: restored.Applied.Index, Term: restored.Applied.Term},
+		},
 		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
 	}
-	r.inbox.wake, r.importState.changed = newSignal(), newSignal()
-	r.applied = apply.Progress{Index: restored.Applied.Index, Term: restored.Applied.Term}
-	r.applier = apply.New(apply.Config{
-		Machine: config.Machine, Applied: r.applied, Incarnation: config.Raft.Incarnation,
-		CompleteBatch: r.proposals.complete, LogApplied: config.Log.LogApplied, WakeFeeder: r.inbox.wake,
-	})
-	r.proposals.nextSequence, r.proposals.inbox = 1, &r.inbox
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
-	// A reply to a query of an earlier incarnation must match no query of this one.
-	r.queries = queries{nextID: config.Raft.Random.Uint64(), inbox: &r.inbox}
-	r.leaseClock = newLeaseClock()
-	r.clocks.samples = map[uint64]clockSample{}
-	r.keeper.Restart(0, config.Machine.Leases().List())
+	r.initializeParts()
+	r.leases.keeper.Restart(0, config.Machine.Leases().List())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
 	r.refreshStatus()
 	r.updateAccessDigest()
 	r.updateRouting()
 	return r
+}
+
+// initializeParts connects the parts of r. It requires stepState, core and monitor.
+func (r *Replica) initializeParts() {
+	step := &r.stepState
+	r.inbox.wake, r.importState.changed = newSignal(), newSignal()
+	r.applier = apply.New(apply.Config{
+		Machine: r.config.Machine, Applied: r.applied, Incarnation: r.config.Raft.Incarnation,
+		CompleteBatch: r.proposals.complete, LogApplied: r.config.Log.LogApplied, WakeFeeder: r.inbox.wake,
+	})
+	r.links = links{stepState: step, core: r.core, monitor: r.monitor}
+	r.outbox = outbox{stepState: step, core: r.core, links: &r.links}
+	r.clocks = peerClocks{stepState: step, links: &r.links, outbox: &r.outbox, samples: map[uint64]clockSample{}}
+	r.leases = leaseDeadlines{stepState: step, inbox: &r.inbox, applier: r.applier, core: r.core, clock: newLeaseClock()}
+	r.leader = leaderRole{
+		stepState: step, applier: r.applier, core: r.core, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, leases: &r.leases,
+		answerLocally: r.queries.handleAnswer,
+	}
+	r.route = leaderRoute{
+		stepState: step, applier: r.applier, monitor: r.monitor, serving: &r.serving, links: &r.links, outbox: &r.outbox, leader: &r.leader,
+		// A reply to a query of an earlier incarnation must match no query of this one.
+		lastQueryID: r.config.Raft.Random.Uint64(),
+	}
+	r.proposals = proposals{
+		stepState: step, inbox: &r.inbox, serving: &r.serving, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, route: &r.route,
+		nextSequence: 1,
+	}
+	r.queries = queries{stepState: step, inbox: &r.inbox, applier: r.applier, serving: &r.serving, clocks: &r.clocks, route: &r.route}
 }
 
 // signal wakes one waiting goroutine. Notifications coalesce.
@@ -207,7 +217,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	gap := r.advanceClock(now)
 	r.core.SetAppendAllowance(r.config.Log.GetAppendAllowance())
 	r.drainMessages()
-	r.leaseClock.Advance(gap, r.takeRunningTime(gap), r.core.MeasureQuorumSilence(now))
+	r.leases.clock.Advance(gap, r.leases.takeRunningTime(gap), r.core.MeasureQuorumSilence(now))
 	r.absorbApplied()
 	// Ticks that are slightly early count, or every other one would be skipped.
 	isTick := now >= r.nextTickAt-TickInterval/4
@@ -218,10 +228,11 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	r.refreshStatus()
 	if isTick {
 		r.updateAccessDigest()
-		r.updateLinks()
+		r.serving.signals.IsSendingLargeWrite = r.links.update()
 		r.updateRouting()
 		r.proposals.decayRecentBytes()
-		r.expireRequests()
+		r.proposals.failExpired()
+		r.queries.failExpired()
 		r.publishIdentity()
 		r.updateHealth()
 		r.updateHistory()
@@ -231,16 +242,16 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	if isBatchDue {
 		hasRequests = r.drainRequests()
 	}
-	r.sendProposals()
-	r.sendQueries()
+	r.proposals.send(r.importState.isActive)
+	r.queries.send(r.importState.isActive)
 	r.resendsAll = false
 	if isBatchDue && r.isLeader() {
-		hasRequests = r.startRequests() || hasRequests
+		hasRequests = r.leader.startRequests() || hasRequests
 	}
-	r.serveAsLeader(isTick)
+	r.leader.advance(isTick)
 	r.executeOutput()
-	r.answerConfirmedQueries()
-	r.outbox.flush(r)
+	r.leader.answerConfirmedQueries()
+	r.outbox.flush()
 	r.core.ReleaseEntries(r.applied.Index)
 	if hasRequests {
 		r.startBatchDelay()
@@ -252,26 +263,25 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	gap = now - r.now
 	r.now, r.runningTime = now, r.runningTime+min(gap, maxStepGap)
 	// The lease clock skips every pause. One that the followers tolerate can recur, so it must not restart the TTLs.
-	if gap > raft.MaxSilenceTimeouts*r.config.Raft.ElectionTimeout && r.leadership.keepsLeases {
-		r.keeper.Extend(r.leaseClock.Now())
+	if gap > raft.MaxSilenceTimeouts*r.config.Raft.ElectionTimeout && r.leases.keepsLeases {
+		r.leases.keeper.Extend(r.leases.clock.Now())
 	}
 	if pause := gap - TickInterval; pause > 0 {
 		// Before its first tick, the member waited for its peers or its disk, and not for a processor.
 		if r.nextTickAt != 0 && pause > r.serving.pause {
-			r.serving.pause, r.serving.signals.PauseHasLargeCopy = pause, r.serving.hasLargeCopy
+			r.serving.pause, r.serving.signals.PauseHasLargeCopy = pause, r.outbox.hasLargeCopy
 		}
 		r.monitor.ObservePause(pause)
 	}
-	r.serving.hasLargeCopy = false
+	r.outbox.hasLargeCopy = false
 	return gap
 }
 
-// absorbApplied takes the applier's progress, and passes its lease changes to the keeper.
+// absorbApplied takes the applier's progress, and passes its lease changes on.
 func (r *Replica) absorbApplied() {
 	progress, changes := r.applier.TakeProgress()
 	r.applied = progress
-	r.keeper.Apply(r.leaseClock.Now(), changes)
-	r.leadership.unappliedLeases.removeApplied(progress.Index)
+	r.leases.absorbChanges(changes)
 }
 
 // refreshStatus copies the core's status and reacts to what changed.
@@ -280,7 +290,7 @@ func (r *Replica) refreshStatus() {
 	r.status = r.core.Status()
 	r.refreshPeers()
 	if r.status.CommittedConfiguration != previous.CommittedConfiguration {
-		r.published.hasCommittedVersion4.Store(r.status.CommittedConfiguration.GetVersion() >= version.Cluster4)
+		r.hasCommittedVersion4.Store(r.status.CommittedConfiguration.GetVersion() >= version.Cluster4)
 	}
 	if r.status.LastLeaderContact != previous.LastLeaderContact {
 		r.serving.leaderContactAt = r.runningTime
@@ -290,22 +300,13 @@ func (r *Replica) refreshStatus() {
 	}
 	r.published.term.Store(r.status.Term)
 	r.published.leader.Store(r.status.Leader)
-	r.discardObsoleteMessages(previous.Leader)
-	r.links.isCommitPathStalled = r.detectCommitPathStall()
-	r.resendsAll, r.leadership, r.leaderChangedAt = true, leadership{}, r.now
+	r.links.discardObsoleteMessages(previous.Leader)
+	r.links.isCommitPathStalled = r.links.detectCommitPathStall()
+	r.leader.leadership, r.leases.leaseTerm = leadership{}, leaseTerm{}
+	r.resendsAll, r.leaderChangedAt = true, r.now
 	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
 		r.counters.lastLeaderTerm = r.status.Term
 		r.counters.LeaderChanges++
-	}
-}
-
-// discardObsoleteMessages clears the links of formerLeader. On a slow link, the
-// messages of its term would delay those of the next one by seconds.
-func (r *Replica) discardObsoleteMessages(formerLeader uint64) {
-	for _, member := range r.peers.Members {
-		if member.ID != r.id && (formerLeader == r.id || formerLeader == member.ID) {
-			r.config.Network.DiscardUnsent(member.ID)
-		}
 	}
 }
 
@@ -330,7 +331,7 @@ func (r *Replica) executeOutput() {
 	r.refreshStatus()
 	r.verifyRetainedEntries(&output)
 	for i := range output.Messages {
-		r.sendRaftMessage(&output.Messages[i])
+		r.outbox.sendRaftMessage(&output.Messages[i])
 	}
 	if output.WriteID != 0 {
 		r.config.Log.Append(output.HardState, output.Entries, output.WriteID)
@@ -338,12 +339,12 @@ func (r *Replica) executeOutput() {
 		r.proposals.markAppended(output.Entries, r.config.Raft.Incarnation)
 	}
 	if r.isLeader() {
-		r.leadership.unappliedLeases.addEntries(output.Committed)
+		r.leases.unappliedLeases.addEntries(output.Committed)
 	}
 	for _, entry := range output.Committed {
 		r.serving.signals.CommittedBytes += uint64(len(entry.Data))
 	}
-	r.resolveChange(output.Committed)
+	r.queries.resolveChange(output.Committed, r.importState.isActive)
 	r.applier.Enqueue(output.Committed)
 }
 
@@ -355,7 +356,8 @@ func (r *Replica) Stop(err error) {
 	r.inbox.close()
 	r.drainRequests()
 	r.publishDecision(routing.Decision{Mode: routing.ModeUnavailable, Cause: "stopped", MayRedirect: true, HasNoState: true})
-	r.redirectQueries()
+	r.queries.redirect()
+	r.queries.failCreatedBefore(math.MaxInt64, err)
 	r.proposals.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	r.proposals.failSent(func(*batch) bool { return true }, err)
 }

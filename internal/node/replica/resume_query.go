@@ -18,40 +18,39 @@ type resumeQuery struct {
 }
 
 // updateResumeIndex sets proposals.resumeIndex and proposals.hasLeader.
-func (r *Replica) updateResumeIndex() {
-	p, q := &r.proposals, &r.proposals.resumeQuery
-	if r.now >= q.deadline || r.isLeader() {
+func (p *proposals) updateResumeIndex() {
+	q := &p.resumeQuery
+	if p.now >= q.deadline || p.isLeader() {
 		*q = resumeQuery{}
 	}
 	hadLeader := p.hasLeader
 	if !hadLeader || q.id != 0 {
-		p.resumeIndex = r.status.LeaderCommitIndex
+		p.resumeIndex = p.status.LeaderCommitIndex
 	}
-	if p.hasLeader = r.status.Leader != 0; !p.hasLeader {
+	if p.hasLeader = p.status.Leader != 0; !p.hasLeader {
 		return
 	}
 	// A new process has new links, without old messages.
-	if !hadLeader && p.leaderSeenAt != 0 && !r.isAfterHandoff() && !r.isLeader() {
-		r.queries.nextID++
-		q.id, q.deadline = r.queries.nextID, r.now+resumeQueryTimeout
-		r.sendResumeQuery()
-	} else if q.id != 0 && r.needsResend(q.sentAt) {
-		r.sendResumeQuery()
+	if !hadLeader && p.leaderSeenAt != 0 && !p.isAfterHandoff() && !p.isLeader() {
+		q.id, q.deadline = p.route.newQueryID(), p.now+resumeQueryTimeout
+		p.sendResumeQuery()
+	} else if q.id != 0 && p.route.needsResend(q.sentAt) {
+		p.sendResumeQuery()
 	}
-	p.leaderSeenAt, p.leaderSeenTerm = r.now, r.status.Term
+	p.leaderSeenAt, p.leaderSeenTerm = p.now, p.status.Term
 }
 
 // isAfterHandoff reports whether only a handoff has separated the present leader from the last one. Writes must not wait then.
-func (r *Replica) isAfterHandoff() bool {
-	p, reason := &r.proposals, r.status.LeaderChangeReason
-	return r.now-p.leaderSeenAt < minOutageDuration && r.status.Term != p.leaderSeenTerm &&
+func (p *proposals) isAfterHandoff() bool {
+	reason := p.status.LeaderChangeReason
+	return p.now-p.leaderSeenAt < minOutageDuration && p.status.Term != p.leaderSeenTerm &&
 		(reason == raft.ReasonHandoff || reason == raft.ReasonBufferFull || reason == raft.ReasonLeaderRemoved || reason == raft.ReasonNoCommitProgress)
 }
 
-func (r *Replica) sendResumeQuery() {
-	q := &r.proposals.resumeQuery
-	q.sentAt = r.now
-	r.outbox.add(r, r.status.Leader, r.newQueryFrame(queryRequest{id: q.id, kind: queryRead}))
+func (p *proposals) sendResumeQuery() {
+	q := &p.resumeQuery
+	q.sentAt = p.now
+	p.outbox.add(p.status.Leader, p.outbox.newQueryFrame(queryRequest{id: q.id, kind: queryRead}))
 }
 
 // recordResumeAnswer ignores the answers to other queries.
@@ -62,7 +61,6 @@ func (p *proposals) recordResumeAnswer(response queryResponse) {
 }
 
 // awaitsResumeQuery reports whether the query has no answer, or one that this member has not committed.
-func (r *Replica) awaitsResumeQuery() bool {
-	p := &r.proposals
-	return r.now < p.resumeQuery.deadline && (p.resumeQuery.id != 0 || r.status.CommitIndex < p.resumeIndex)
+func (p *proposals) awaitsResumeQuery() bool {
+	return p.now < p.resumeQuery.deadline && (p.resumeQuery.id != 0 || p.status.CommitIndex < p.resumeIndex)
 }

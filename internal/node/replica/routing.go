@@ -22,8 +22,6 @@ type serving struct {
 	// pause and lateness become those of the next routing.Signals.
 	pause    time.Duration
 	lateness atomic.Int64
-	// hasLargeCopy is set from a leader's large copy to the start of the next Step, which measures its duration as a pause.
-	hasLargeCopy bool
 	// isDisabled is the argument of ResetRouting.
 	isDisabled bool
 }
@@ -94,7 +92,7 @@ func (r *Replica) collectSignals() {
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
-		s.LeaderUnacknowledgedAge = max(0, r.getUnacknowledgedAge(r.status.Leader)-2*r.monitor.GetRoundTrip(r.status.Leader))
+		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.status.Leader)-2*r.monitor.GetRoundTrip(r.status.Leader))
 	}
 	s.IsCommitPathStalled, s.IsImporting = r.links.isCommitPathStalled, r.importState.isActive
 	s.IsRemoved, s.IsDiskBehindQuorum = r.status.IsRemoved, r.status.IsDiskBehindQuorum
@@ -134,6 +132,6 @@ func (r *Replica) publishDecision(decision routing.Decision) {
 	close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
 }
 
-func (r *Replica) isQuorumSilent() bool {
-	return r.serving.signals.QuorumSilence > routing.MaxQuorumSilence
+func (s *serving) isQuorumSilent() bool {
+	return s.signals.QuorumSilence > routing.MaxQuorumSilence
 }

@@ -81,7 +81,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	status.ExpiredLeases = r.applier.CountExpiredLeases()
 	if r.isLeader() {
-		status.OverdueLeases = r.keeper.CountOverdue(r.leaseClock.Now())
+		status.OverdueLeases = r.leases.keeper.CountOverdue(r.leases.clock.Now())
 	}
 	return status
 }
