@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected failures.
+// Package knownbug marks the tests of the known issues in docs/limits.md as expected failures.
 //
 // Such a test asserts the promise like any other. Its first statement runs it again in a child
 // process, and skips it if that fails. With STEADYKV_RUN_KNOWN_BUGS=1 it runs and fails directly.
@@ -27,7 +27,7 @@ func ExpectFailure(t *testing.T, bugID int, expectedMessage string) {
 	t.Helper()
 	if os.Getenv(runVariable) == "" {
 		skipIfChildFails(t, bugID, expectedMessage)
-		t.Fatalf("the test of bug-%d passed; if the bug is fixed, remove ExpectFailure and the README's known issue", bugID)
+		t.Fatalf("the test of bug-%d passed; if the bug is fixed, remove ExpectFailure and its line in docs/limits.md", bugID)
 	}
 }
 
