@@ -23,15 +23,15 @@ import (
 //
 //  1. it is this member's own, or the last that a peer has reported as its own;
 //  2. a peer has just reported it as that of another peer, so that a member that missed an addition hears its leader;
-//  3. a peer has never answered, as when this member cannot dial, and the certificate is valid for that
-//     peer's host or has this member's common name; or
+//  3. a peer does not answer, as when this member cannot dial, and the certificate has the same names as the last that
+//     this peer has reported. If it has reported none, the certificate must be valid for its host or have this member's common name; or
 //  4. a peer has just answered as release 0.4.0, which accepts every such certificate itself.
 //
 // Nothing is stored, and a removal ends the trust in that member's key. See journal/peer-authentication.md.
 //
 // The answer to a query with queryKeys is:
 //
-//	"SKVK" | version byte | SHA-256 of the member's public key | the same of each peer that has answered it
+//	"SKVK" | version byte | SHA-256 of the names in the member's certificate | SHA-256 of its public key | the same of each peer that has answered it
 const (
 	keyListMagic   = "SKVK"
 	keyListVersion = 1
@@ -59,29 +59,50 @@ func computeKeyDigest(certificate *x509.Certificate) keyDigest {
 	return sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 }
 
-func encodeKeyList(keys []keyDigest) []byte {
-	encoded := append([]byte(keyListMagic), keyListVersion)
-	for _, key := range keys {
+// computeNameDigest covers the subject and the alternative names, which a renewal keeps.
+func computeNameDigest(certificate *x509.Certificate) [sha256.Size]byte {
+	names := slices.Concat(certificate.DNSNames, certificate.EmailAddresses)
+	for _, address := range certificate.IPAddresses {
+		names = append(names, address.String())
+	}
+	for _, uri := range certificate.URIs {
+		names = append(names, uri.String())
+	}
+	slices.Sort(names)
+	return sha256.Sum256(wire.AppendStrings(wire.AppendString(nil, certificate.Subject.String()), names))
+}
+
+// keyList is the answer to a query with queryKeys.
+type keyList struct {
+	nameDigest [sha256.Size]byte
+	// keys begins with that of the member that answers.
+	keys []keyDigest
+}
+
+func encodeKeyList(list keyList) []byte {
+	encoded := slices.Concat([]byte(keyListMagic), []byte{keyListVersion}, list.nameDigest[:])
+	for _, key := range list.keys {
 		encoded = append(encoded, key[:]...)
 	}
 	return encoded
 }
 
 // decodeKeyList returns at least one key, or an error. Release 0.4.0 answers with its identity, which gives errNoKeyList.
-func decodeKeyList(answer []byte) (keys []keyDigest, err error) {
+func decodeKeyList(answer []byte) (list keyList, err error) {
 	body, hasMagic := bytes.CutPrefix(answer, []byte(keyListMagic))
 	if !hasMagic {
-		return nil, errNoKeyList
+		return keyList{}, errNoKeyList
 	}
 	reader := wire.NewReader(body)
 	reader.Version("key list", keyListVersion)
+	copy(list.nameDigest[:], reader.Raw(sha256.Size))
 	if length := reader.Remaining(); length == 0 || length%sha256.Size != 0 || length > maxListedKeys*sha256.Size {
 		reader.Fail("expected 1 to 256 key digests")
 	}
 	for reader.Err() == nil && reader.Remaining() > 0 {
-		keys = append(keys, keyDigest(reader.Raw(sha256.Size)))
+		list.keys = append(list.keys, keyDigest(reader.Raw(sha256.Size)))
 	}
-	return keys, reader.Finish()
+	return list, reader.Finish()
 }
 
 // keySource is what the peer at urls has reported.
@@ -92,8 +113,8 @@ type keySource struct {
 
 	// These fields are guarded by peerKeys.mutex.
 
-	// keys is the last answer. It is nil if there was none, or if that was from release 0.4.0.
-	keys []keyDigest
+	// keyList is the last answer. Its keys are nil if there was none, or if that was from release 0.4.0.
+	keyList
 	// queriedAt is the start of the last query that has ended, and answeredAt that of the last one with an answer.
 	queriedAt, answeredAt time.Time
 }
@@ -139,11 +160,11 @@ func (k *peerKeys) setPeers(peerURLs map[uint64][]string, ownID uint64) {
 func (k *peerKeys) runQueries(ctx context.Context, source *keySource) {
 	for interval := keyRetryInterval; ctx.Err() == nil; {
 		startTime := time.Now()
-		keys, hasAnswered := k.queryKeys(ctx, source.urls)
+		list, hasAnswered := k.queryKeys(ctx, source.urls)
 		k.mutex.Lock()
 		source.queriedAt = startTime
 		if hasAnswered {
-			source.keys, source.answeredAt, interval = keys, startTime, keyRefreshInterval
+			source.keyList, source.answeredAt, interval = list, startTime, keyRefreshInterval
 		}
 		close(k.changed)
 		k.changed = make(chan struct{})
@@ -157,19 +178,19 @@ func (k *peerKeys) runQueries(ctx context.Context, source *keySource) {
 	}
 }
 
-func (k *peerKeys) queryKeys(ctx context.Context, urls []string) (keys []keyDigest, hasAnswered bool) {
+func (k *peerKeys) queryKeys(ctx context.Context, urls []string) (list keyList, hasAnswered bool) {
 	for _, peerURL := range urls {
 		// The link to the same peer logs why it cannot be reached.
 		answer, err := k.transport.newQueryDialer().queryURL(ctx, peerURL, queryKeys)
 		if err != nil {
 			continue
 		}
-		keys, err = decodeKeyList(answer)
+		list, err = decodeKeyList(answer)
 		if err == nil || errors.Is(err, errNoKeyList) {
-			return keys, true
+			return list, true
 		}
 	}
-	return nil, false
+	return keyList{}, false
 }
 
 // getOwnCertificate returns the certificate with which this member dials, or nil.
@@ -201,7 +222,7 @@ func (k *peerKeys) answerQuery() []byte {
 			keys = append(keys, source.keys[0])
 		}
 	}
-	return encodeKeyList(keys)
+	return encodeKeyList(keyList{nameDigest: computeNameDigest(own), keys: keys})
 }
 
 // keyCheck is the check of one accepted connection.
@@ -264,14 +285,20 @@ func (k *peerKeys) evaluateCheck(check keyCheck) (isAccepted bool, changed <-cha
 }
 
 func (s *keySource) acceptsKey(check keyCheck) bool {
-	if s.answeredAt.IsZero() {
-		hasFailed := !s.queriedAt.Before(check.startTime) || !s.queriedAt.IsZero() && time.Since(check.startTime) >= keyQueryGracePeriod
-		return hasFailed && (check.hasOwnName || slices.ContainsFunc(s.urls, check.isValidForURL))
+	if s.keys != nil && s.keys[0] == check.key {
+		return true
 	}
-	if check.startTime.Sub(s.answeredAt) > maxKeyListAge {
-		return s.keys != nil && s.keys[0] == check.key
+	if check.startTime.Sub(s.answeredAt) <= maxKeyListAge && (s.keys == nil || slices.Contains(s.keys, check.key)) {
+		return true
 	}
-	return s.keys == nil || slices.Contains(s.keys, check.key)
+	hasWaited := !s.queriedAt.Before(check.startTime) || time.Since(check.startTime) >= keyQueryGracePeriod
+	if !hasWaited || !s.queriedAt.After(s.answeredAt) {
+		return false
+	}
+	if s.keys != nil {
+		return s.nameDigest == computeNameDigest(check.certificate)
+	}
+	return check.hasOwnName || slices.ContainsFunc(s.urls, check.isValidForURL)
 }
 
 func (c keyCheck) isValidForURL(peerURL string) bool {

@@ -105,13 +105,29 @@ func TestMemberThatCannotDialAcceptsCertificatesOfItsPeersHosts(t *testing.T) {
 	dialer.expectDial(t, acceptor, RejectionCertificate)
 }
 
+func TestPeerThatStopsAnsweringCanRotateItsKey(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	acceptor, peer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "second", "192.0.2.2")
+	acceptor.addPeer(peer.testMember)
+	peer.expectDial(t, acceptor, nil)
+	peer.Close()
+	// This is the same member, but no dial reaches it at its URL.
+	restarted := startKeyTestMember(t, authority, 2, "second", "192.0.2.2")
+	restarted.expectDial(t, acceptor, nil)
+	restarted.rotateCertificate(t, "agent", "192.0.2.2")
+	restarted.expectDial(t, acceptor, RejectionCertificate)
+	restarted.rotateCertificate(t, "second", "127.0.0.1")
+	restarted.expectDial(t, acceptor, RejectionCertificate)
+}
+
 func FuzzDecodeKeyList(f *testing.F) {
-	f.Add(encodeKeyList([]keyDigest{{1}, {2}}))
-	f.Add(encodeKeyList(nil))
+	f.Add(encodeKeyList(keyList{keys: []keyDigest{{1}, {2}}}))
+	f.Add(encodeKeyList(keyList{}))
 	f.Fuzz(func(t *testing.T, answer []byte) {
-		keys, err := decodeKeyList(answer)
-		if err == nil && (len(keys) == 0 || !bytes.Equal(encodeKeyList(keys), answer)) || errors.Is(err, errNoKeyList) == strings.HasPrefix(string(answer), keyListMagic) {
-			t.Errorf("answer=%x gave keys=%x and err=%v", answer, keys, err)
+		list, err := decodeKeyList(answer)
+		if err == nil && (len(list.keys) == 0 || !bytes.Equal(encodeKeyList(list), answer)) || errors.Is(err, errNoKeyList) == strings.HasPrefix(string(answer), keyListMagic) {
+			t.Errorf("answer=%x gave list=%x and err=%v", answer, list, err)
 		}
 	})
 }
