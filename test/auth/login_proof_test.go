@@ -77,3 +77,23 @@ func TestLoginProofOutlastsARebootButNeedsMoreThanTheDataDirectory(t *testing.T)
 		expectBcrypt(ctx, t, cluster, member, true)
 	}
 }
+
+// The default of --host-record-dir is in the home directory, which is often the data directory of a service user.
+func TestProofKeysAreNotStoredInTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{ConfigureMember: func(member *harness.Member) {
+		member.HostRecordDirectory = filepath.Join(member.DataDirectory, ".local", "state", "steadykv")
+	}})
+	member := cluster.Members[0]
+	ctx := logInWithProof(t, cluster)
+	harness.WaitUntil(t, "the member has tried to store the keys", func() bool {
+		if paths := harness.ListHostRecords(member, "login-keys"); len(paths) > 0 {
+			t.Fatalf("the data directory has %q", paths)
+		}
+		return cluster.CountInLog(member, "is inside the data directory") > 0
+	})
+	// The copy in --marker-dir remains.
+	member.Kill()
+	cluster.StartMembers(member)
+	expectBcrypt(ctx, t, cluster, member, false)
+}
