@@ -33,4 +33,5 @@ Three members on one busy machine, with 10 ms of delay towards the follower that
 ## Cost
 
 Without auth, each member makes seven reads a second. One that has had no answer for 450 ms or more creates resumed watches only after a read index.
+The reads do not overlap, so a constant round trip of over 300 ms has that effect too: at 400 ms, 40 resumed watches of one stream took 6.6 s instead of 0.1 s.
 A member that reaches the leader only by datagram renews no lease once it has missed any revocation. A frozen virtual machine whose clock stops can rely on a confirmation for too long.

@@ -14,6 +14,9 @@
 
 No cluster version gates the check, because an empty member's version is low. It is off only while a peer answers as 0.4.0.
 
+A model tester dropped the SYNs to one member, and restarted it with a renewed certificate. Release 0.4.0 served after 1 s, but the first build rejected it until the cut healed.
+A peer therefore reports its certificate's names too, and while it does not answer, another certificate with exactly those is accepted. That includes its previous one, unless it is revoked.
+
 ## Cost
 
 Each member opens one connection to each peer every 30 s. An unknown key waits for one query of each peer, and causes at most 20 a second for each. A member that cannot dial delays each accepted connection by 250 ms.
@@ -24,5 +27,7 @@ The secret would have been better in one case. A member that was down while all 
 
 1. **A certificate for a peer's host, before that peer has answered.** A member that cannot dial sees the same certificate and messages from the real peer, which it must accept. The holder of such a certificate could also answer at the URL.
 2. **A dial that claims an earlier cluster.** A founder on a reinstalled machine, or a sole voter on an old copy, must stop when a member that it has never known [dials it](host-record.md). That member and a client have
-   equally unknown server certificates, and each can answer at a URL of its own. Stopping loses no data, and serving would, so the claim is believed. It gives no access.
+   equally unknown server certificates, and each can answer at a URL of its own. Stopping loses no data, and serving would, so the claim is believed. It gives no access to the data, but founders that are empty at that time follow the dialer.
+   One certificate stopped three founders and a sole voter in a trial, and `--peer-cert-allowed-cn` prevented both. Counting certificates instead of member IDs would only require a second one, and would miss former members that share one.
+   A time limit would miss former members that return late.
 3. **Discovery queries** stay open, because a removed or unlisted member learns from them why it cannot join. They change nothing, and show the membership.
