@@ -30,6 +30,7 @@ type authorizer struct {
 	// queuedLoginCount counts the calls in verifyPassword.
 	queuedLoginCount atomic.Int64
 	imports          tokenImports
+	proofKeyFetch    firstProofKeyFetch
 	// hasLoadedTokenFile is set once loadTokenFile has returned.
 	hasLoadedTokenFile atomic.Bool
 	// authConfirmedAt, unless nil, is a time before which no auth change was committed that the member lacks.
@@ -40,7 +41,7 @@ func newAuthorizer(source *backend, local *member.Member, peers *forwarder) (*au
 	tokens, err := auth.NewTokens(source.config.AuthToken, source.config.AuthTokenTTL)
 	return &authorizer{
 		backend: source, member: local, forwarder: peers, tokens: tokens, passwords: auth.NewPasswords(source.config.BcryptCost),
-		imports: tokenImports{roundRequests: make(chan struct{}, 1)},
+		imports: tokenImports{roundRequests: make(chan struct{}, 1)}, proofKeyFetch: newFirstProofKeyFetch(),
 	}, err
 }
 

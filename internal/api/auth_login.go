@@ -32,6 +32,9 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	user, priority := checked.GetUser(request.Name), auth.PriorityNew
 	if s.tokens.RecognizeUser(checked, s.backend.getCredentials(ctx).Token, request.Name, time.Now()) {
 		priority = auth.PriorityEstablished
+		if s.lacksPeerProofKeys() && !s.tokens.IsProven(checked, user, request.Password) {
+			s.proofKeyFetch.waitForEnd(ctx)
+		}
 	}
 	login := auth.Login{
 		User: user, Password: request.Password, IsProven: s.tokens.IsProven(checked, user, request.Password), Priority: priority,

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,11 +16,46 @@ const (
 	proofKeysSecretKind = "login-keys"
 	// proofKeysRetryDelay follows a failure to store the keys.
 	proofKeysRetryDelay = 10 * time.Second
+	// firstProofKeyFetchTimeout bounds the delay of logins if no peer answers.
+	firstProofKeyFetchTimeout = 2 * time.Second
 )
+
+// firstProofKeyFetch lets logins wait until this process has a peer's keys. A recreated
+// container has none of its own, and would run bcrypt for each client that moves to it.
+type firstProofKeyFetch struct {
+	roundRequests, ended chan struct{}
+	// markEnded closes ended, after a successful fetch or the timeout of one login.
+	markEnded func()
+}
+
+func newFirstProofKeyFetch() firstProofKeyFetch {
+	ended := make(chan struct{})
+	return firstProofKeyFetch{roundRequests: make(chan struct{}, 1), ended: ended, markEnded: sync.OnceFunc(func() { close(ended) })}
+}
+
+func (f firstProofKeyFetch) waitForEnd(ctx context.Context) {
+	wait.Notify(f.roundRequests)
+	select {
+	case <-f.ended:
+	case <-ctx.Done():
+	case <-time.After(firstProofKeyFetchTimeout):
+		f.markEnded()
+	}
+}
+
+// lacksPeerProofKeys reports whether a peer may have the key of a proof, and this member not yet.
+func (a *authorizer) lacksPeerProofKeys() bool {
+	select {
+	case <-a.proofKeyFetch.ended:
+		return false
+	default:
+		return a.tokens.NeedsProofKeys() && a.isAtVersion4() && len(a.member.ListHeardPeers()) > 0
+	}
+}
 
 // shareProofKeys gives this member the auth.ProofKeys of its peers and of its earlier processes, until ctx ends.
 func (s *Server) shareProofKeys(ctx context.Context) {
-	keys := s.authorizer.tokens.ProofKeys()
+	keys, firstFetch := s.authorizer.tokens.ProofKeys(), s.authorizer.proofKeyFetch
 	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceProofKeys, func([]byte) ([]byte, error) { return keys.Encode(), nil })
 	if err != nil {
 		return
@@ -34,12 +70,13 @@ func (s *Server) shareProofKeys(ctx context.Context) {
 		}
 		return isEnabled
 	}
-	s.pollPeers(ctx, s.member.ListHeardPeers, nil, beginRound, func(id uint64) error {
+	s.pollPeers(ctx, s.member.ListHeardPeers, firstFetch.roundRequests, beginRound, func(id uint64) error {
 		response, err := callPeer(ctx, id, nil)
 		if err != nil {
 			return err
 		}
 		defer wait.Notify(saveRequests)
+		defer firstFetch.markEnded()
 		return keys.Merge(response)
 	})
 }

@@ -97,3 +97,15 @@ func TestProofKeysAreNotStoredInTheDataDirectory(t *testing.T) {
 	cluster.StartMembers(member)
 	expectBcrypt(ctx, t, cluster, member, false)
 }
+
+// In a rolling update of containers without a mount, the next member's clients arrive as soon as this one is ready.
+func TestRecreatedMemberChecksItsFirstLoginWithoutBcrypt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{MemberCount: 3})
+	waitForProofKeys(t, cluster.Members, 3)
+	ctx, recreated := logInWithProof(t, cluster), cluster.Members[1]
+	harness.RequireNoError(t, recreated.Terminate(harness.Timeout))
+	cluster.ReinstallMachine(recreated)
+	cluster.StartMembers(recreated)
+	expectBcrypt(ctx, t, cluster, recreated, false)
+}
