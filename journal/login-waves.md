@@ -63,4 +63,5 @@ If every member loses both directories, as when all containers are recreated wit
 `login-restart` with 300 users then had a longest delay of 1,461, 1,371 and 1,499 ms and lost no lease, on a busy machine. 19,000 users were not measured.
 
 A model tester found two gaps. With a service user whose home is the data directory, the default `--host-record-dir` put the key into it, so such a directory now gets none.
-And a recreated member was ready up to 500 ms before its first fetch of the keys: a rolling restart ran bcrypt for 60 of 60 clients. A login without a valid proof now starts that fetch and waits for it.
+And a recreated member was ready up to 500 ms before its first fetch of the keys: a rolling restart ran bcrypt for 60 of 60 clients. That fetch now starts when a peer is heard, and a login without a valid proof waits for it.
+The wait alone did not help there, because all three members had restarted before the first client came back.

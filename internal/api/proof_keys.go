@@ -33,6 +33,20 @@ func newFirstProofKeyFetch() firstProofKeyFetch {
 	return firstProofKeyFetch{roundRequests: make(chan struct{}, 1), ended: ended, markEnded: sync.OnceFunc(func() { close(ended) })}
 }
 
+// requestEarlyRounds fetches as soon as a peer is heard, because a fast rolling update could end every process with the keys within one fetchInterval.
+func (f firstProofKeyFetch) requestEarlyRounds(ctx context.Context) {
+	for range firstProofKeyFetchTimeout / peerPollInterval {
+		wait.Notify(f.roundRequests)
+		select {
+		case <-f.ended:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(peerPollInterval):
+		}
+	}
+}
+
 func (f firstProofKeyFetch) waitForEnd(ctx context.Context) {
 	wait.Notify(f.roundRequests)
 	select {
@@ -63,6 +77,7 @@ func (s *Server) shareProofKeys(ctx context.Context) {
 	saveRequests := make(chan struct{}, 1)
 	// A hung disk must delay neither the fetches nor a stop.
 	go s.runProofKeysFile(ctx, saveRequests)
+	go firstFetch.requestEarlyRounds(ctx)
 	beginRound := func() bool {
 		isEnabled := s.isAuthEnabled()
 		if isEnabled {
