@@ -16,7 +16,7 @@ No restored test found a new bug in 0.5.0.
 | `TestCompactionPastSlowWatchesLeavesNoGap` | Its wait for the trim is needed, but removed the race with the trim | `TestTrimDuringSlowWatchesLeavesNoGap` does not wait |
 | The tests of bugs 791 and 646 | Watches without `progress_notify`; a removed founder whose peers are down | Both cases run again |
 | `replica.FuzzHandleMessage` | The core dropped its heartbeat seed, which had no version | The seed has one |
-| Expected failures of bugs 112 and 113 | The README still lists both for a reinstalled machine | They run with `ReinstallMachine` |
+| Expected failures of bugs 112 and 113 | The known issues still list both for a reinstalled machine | They run with `ReinstallMachine` |
 | Tests beside 0.2.0 and 0.3.0 | Lossy links, recoveries, restores by two releases, and bugs 684 and 687 also occur beside 0.4.0 | They run with 0.4.0, and pass |
 | Other deletions | Values that 0.2.0 stored damaged; generations across a rise; old members beside a restored founder | They run through the migration, from version 3 to 4, and with the new exit |
 
@@ -45,11 +45,12 @@ These are the p99 latencies of ce72930 in ms, over 100 seeds and with checksums.
 - A wiped one of two voters needs the operator, because an empty disk never votes. The simulator's and the chaos test's operators run the command in more states, under the same checks of safety.
 - `repeated_value_test.go` only polls more often. The replica's deadline tests subtract the clock drift, and gained cases.
 - The watch tests expect no unrequested progress, and now also check the resumed watch.
+- etcd's validator sees the history with its one gap closed. The test of a proxy's client now expects it to refuse a new empty cluster, which lacks acknowledged writes.
 - The deleted model cases and the other deleted tests need cluster version 1 or 2. With a probe at the new check of the sender's version, no other test of `raft` or `replica` lost a real message there.
 
 ## Limits
 
-- `knownbug` skips a test that fails with another message than expected, so a broken set-up goes unnoticed. Those of the main module still fail as expected, or pass where that is allowed.
+- `knownbug` skips a test that fails with another message than expected, so a broken set-up goes unnoticed. Of those that ran, none did; the drain, loss and saturation tests were not run.
 - Bug 601 beyond 4,096 gaps, and the remaining limits of bugs 645, 646, 681 and 687, have no expected failure.
 
 ## FuzzDecodeLineage
