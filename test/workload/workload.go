@@ -71,8 +71,8 @@ type Workload struct {
 	watchGroups                   []*watchGroup
 	writeCount                    atomic.Int64
 	locks                         lockState
-	// checkedRebootCount is the cluster's count at the end of the previous window.
-	checkedRebootCount int64
+	// checkedCauseCount is the result of countGapCauses at the end of the previous window.
+	checkedCauseCount int64
 
 	// mutex guards the fields below and all that they point to.
 	mutex  sync.Mutex
@@ -265,14 +265,24 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 		w.cluster.SaveArtifact("history.json", encoded)
 		w.t.Fatalf("the history of the workload that started at %s: %v", w.startedAt.Format(time.RFC3339Nano), errors.Join(err, encodeErr))
 	}
-	w.checkedRebootCount = w.cluster.CountReboots()
+	w.checkedCauseCount = w.countGapCauses()
 	return finished
 }
 
-// checkGaps permits skipped revisions only in a window with a reboot, without which every majority is verified.
+// countGapCauses counts the events without which every majority is verified: reboots, clean stops that
+// replace the restart marker by a token, and acceptances of a disk by the operator.
+func (w *Workload) countGapCauses() int64 {
+	count := w.cluster.CountReboots()
+	for _, member := range w.cluster.Members {
+		count += int64(w.cluster.CountInLog(member, "its disk at the next start") + w.cluster.CountInLog(member, "operator accepted this member's disk"))
+	}
+	return count
+}
+
+// checkGaps permits skipped revisions only in a window with such an event.
 func (w *Workload) checkGaps(finished *history.History) error {
-	if len(finished.Gaps) > 0 && w.cluster.CountReboots() == w.checkedRebootCount {
-		return fmt.Errorf("the cluster skipped the revisions %+v although no member rebooted", finished.Gaps)
+	if len(finished.Gaps) > 0 && w.countGapCauses() == w.checkedCauseCount {
+		return fmt.Errorf("the cluster skipped the revisions %+v although every majority was verified", finished.Gaps)
 	}
 	return nil
 }
