@@ -24,7 +24,8 @@ A clock alone would fail on a reinstalled machine that starts in 1970. The backu
 `TestClustersNeverReplaceEachOther` runs every history of four formations, restores and returns with three clocks.
 
 A return on purpose reverses the order: deleting `conflict` gives the old cluster a higher epoch, and lists the restored members as displaced. It fails while the restored cluster serves, so one deletion on a forgotten machine stops nothing.
-A restored member may have no old member as a peer. It therefore also stops at a dial of the serving, reinstated cluster, if it lists one of that cluster's generations. A model tester found that both served without this rule.
+A restored member may have no old member as a peer. After a dial of a serving, reinstated cluster of which it lists a generation, it therefore asks the members in its backup, and stops if one confirms that.
+A model tester found that both served without this rule, and another that the dial alone let any holder of a certificate stop a restored cluster ([bug 850](bugs/bug-850-dial-stops-restored-cluster.md)).
 
 ## Mistakes
 
@@ -49,7 +50,7 @@ A restored member listens for 600 ms, and waits up to 2 s for unreachable machin
 
 1. **An old majority that reaches no restored member serves.** It has the files and messages of a majority whose other members are down, which must serve. It stops at the first answer.
 2. **A restore in which no peer URL is reused stops nothing.** Old members have the messages of a cluster beside a drill, and restored ones those of the drill.
-3. **A drill's dials stop a production that has only founders and has restarted since the drill formed,** if they come from half as many members as it has, all with IDs that it lacks.
+3. **A drill's dials stop a production that has only founders and has restarted since the drill formed** ([bug 851](bugs/bug-851-drill-stops-restarted-founders.md)), if they come from half as many members as it has, all with IDs that it lacks.
    It then has the files and messages of a machine that returned to an image from before a real restore.
 4. **Two restores of one backup are ordered by clocks alone if no machine has a record of the first.** With a clock that is behind, the first one's majority then serves beside the second. This follows from the rules, and was not run.
 

@@ -27,7 +27,7 @@ import (
 // Invariants:
 //
 //   - Replaces is antisymmetric, so two clusters never stop each other.
-//   - Only an answer from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial does only after a reinstatement (IsUndoneBy).
+//   - Only an answer from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
 //   - A stop changes no data, and lasts until an operator reinstates the member, which reverses the order.
 
 // Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
@@ -60,7 +60,7 @@ func (i Identity) YieldsTo(earlier Identity) bool {
 }
 
 // IsUndoneBy reports whether an operator has returned from i's cluster to earlier's, which serves. i may have none of its members
-// as a peer, so a dial counts. No drill can cause that, because production has not replaced it, and so lists none of its generations.
+// as a peer, so it asks those of its backup after a dial. No drill can cause that, because production has not replaced it, and so lists none of its generations.
 func (i Identity) IsUndoneBy(earlier Identity) bool {
 	return earlier.IsServing && earlier.Succession.IsReinstated && earlier.Replaces(i) && i.knowsGeneration(earlier)
 }

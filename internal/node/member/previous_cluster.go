@@ -83,7 +83,7 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 		return n.checkDeferredDial(dial)
 	}
 	dialer, hasName := n.identifyDialer(dial)
-	if err := n.checkRestoreMistake(dialer); err != nil {
+	if err := n.checkDialOfPredecessor(dialer); err != nil {
 		return err
 	}
 	status := n.replica.GetRaftStatus()

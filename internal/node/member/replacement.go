@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -130,6 +131,21 @@ func (n *node) checkRestoreMistake(other formation.Identity) error {
 	}
 	n.guard.hasYielded.Store(true)
 	return n.recordConflict(n.storage, describeServingPredecessor(other), own.PlanReinstatement(other))
+}
+
+// checkDialOfPredecessor is checkRestoreMistake for a dialer, which can be any holder of a certificate.
+// It believes a reinstatement only if a member of the backup reports it at its own peer URL.
+func (n *node) checkDialOfPredecessor(dialer formation.Identity) error {
+	own := *n.describeSelf()
+	if !own.IsUndoneBy(dialer) {
+		return n.checkRestoreMistake(dialer)
+	}
+	peers := formation.ListPredecessorPeers(own, []formation.Identity{n.describeBackup()}, nil)
+	answers, _ := splitResults(n.queryEach(n.ctx, peers, own.IsUndoneBy))
+	if index := slices.IndexFunc(answers, own.IsUndoneBy); index >= 0 {
+		return n.stopAsReplaced(own, answers[index])
+	}
+	return nil
 }
 
 // listUnconnectedPeers splits the other members by whether this one has a session with them.

@@ -38,10 +38,14 @@ type recentDialer struct {
 	dialedAt time.Time
 }
 
+// describeBackup returns an identity with the membership in the backup, which is nil unless this directory was restored from one that has it.
+func (m *Member) describeBackup() formation.Identity {
+	return formation.Identity{Position: raft.Position{Configuration: m.guard.lineage.Load().Source}}
+}
+
 func (m *Member) newRestoreGate(store *storage.Storage) restoreGate {
 	record, _ := m.readMembershipRecord()
-	backup := formation.Identity{Position: raft.Position{Configuration: m.guard.lineage.Load().Source}}
-	recorded := slices.DeleteFunc([]formation.Identity{record.Identity, backup}, func(cluster formation.Identity) bool { return cluster.Position.Configuration == nil })
+	recorded := slices.DeleteFunc([]formation.Identity{record.Identity, m.describeBackup()}, func(cluster formation.Identity) bool { return cluster.Position.Configuration == nil })
 	return restoreGate{member: m, store: store, recorded: recorded, dialers: map[uint64]recentDialer{}}
 }
 
