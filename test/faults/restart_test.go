@@ -152,11 +152,14 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 // this damage only while it runs.
 func TestCorruptValueIsNeverServed(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
+	member := cluster.Members[0]
+	countCheckpoints := func() float64 { return cluster.ReadMetric(member, "steadykv_checkpoints_total") }
+	initialCount := countCheckpoints()
 	load.Fill(200, 16<<10)
 	load.Check()
 	response, err := cluster.NewClient().Get(harness.NewContext(t), "fill/00000")
 	harness.RequireNoError(t, err)
-	member := cluster.Members[0]
+	harness.WaitUntil(t, "a checkpoint covers the first values", func() bool { return countCheckpoints() > initialCount })
 	member.Kill()
 	corruptText(t, cluster, member, "segments", string(response.Kvs[0].Value[1000:1032]))
 	startWithoutWaiting(t, member)
