@@ -156,10 +156,11 @@ func TestCorruptValueIsNeverServed(t *testing.T) {
 	countCheckpoints := func() float64 { return cluster.ReadMetric(member, "steadykv_checkpoints_total") }
 	initialCount := countCheckpoints()
 	load.Fill(200, 16<<10)
+	// Those values alone can be too few for a checkpoint, so the load must still run.
+	harness.WaitUntil(t, "a checkpoint covers the first values", func() bool { return countCheckpoints() > initialCount })
 	load.Check()
 	response, err := cluster.NewClient().Get(harness.NewContext(t), "fill/00000")
 	harness.RequireNoError(t, err)
-	harness.WaitUntil(t, "a checkpoint covers the first values", func() bool { return countCheckpoints() > initialCount })
 	member.Kill()
 	corruptText(t, cluster, member, "segments", string(response.Kvs[0].Value[1000:1032]))
 	startWithoutWaiting(t, member)
