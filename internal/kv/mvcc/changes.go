@@ -38,7 +38,7 @@ type ChangeQuery struct {
 	// Sequence, unless nil, makes the limits apply between changes. It is the position of the
 	// first change in FromRevision, and is set to that of the next one in nextRevision.
 	Sequence *uint32
-	// Select runs under the store's read lock, once per change in order, and
+	// Select may run under the store's read lock. It runs once per change in order, and
 	// must not retain key or call the store. Nil selects all, without PrevKv.
 	Select func(key []byte) (isSelected, needsPrevious bool)
 	// Ranges, which may overlap, is an optional promise that Select accepts only
@@ -50,6 +50,9 @@ type ChangeQuery struct {
 	// IncludesCompacted reads below the compact revision as long as that
 	// history has not been discarded. See RetainHistory.
 	IncludesCompacted bool
+	// IsTail marks the queries of the one reader that follows the applier, and must not be combined with
+	// Sequence. They take the newest revisions from the change ring, and free those below FromRevision in it.
+	IsTail bool
 	// WaitsForDisk waits for a slow disk if no peer supplies a value. Otherwise the query fails after FirstReadTimeout.
 	WaitsForDisk bool
 	// OnLostValue, unless nil, keeps a value that is damaged on every member from
@@ -78,15 +81,16 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 	if reader.ChangeBuffer == nil {
 		reader.ChangeBuffer = &ChangeBuffer{}
 	}
-	storage := reader.recycle()
-	reader.session, err = s.beginSession(modeRead)
-	defer reader.end()
-	if err != nil {
-		return nil, query.FromRevision, err
+	if reader.selectKey == nil {
+		reader.selectKey = func([]byte) (isSelected, needsPrevious bool) { return true, false }
 	}
-	reader.buffer, reader.gaps = byteBuffer{unused: storage}, s.RevisionGaps()
-	reader.lastRevision = min(reader.baseRevision, cmp.Or(query.ToRevision, reader.baseRevision))
-	if err = reader.collect(&query); err == nil {
+	reader.session = session{Store: s, buffer: byteBuffer{unused: reader.recycle()}}
+	defer reader.end()
+	reader.lastRevision = min(s.Revision(), cmp.Or(query.ToRevision, latestRevision))
+	if !query.IsTail || !reader.collectFromRing() {
+		err = reader.collect(&query)
+	}
+	if err == nil {
 		reader.unlock()
 		events, err = reader.makeEvents(query.WaitsForDisk, query.OnLostValue)
 	}
@@ -122,7 +126,14 @@ type revisionStart struct {
 	itemCount, eventCount, remainingBytes int
 }
 
-func (r *changeReader) collect(query *ChangeQuery) error {
+// collect reads the index. It returns with the store locked.
+func (r *changeReader) collect(query *ChangeQuery) (err error) {
+	buffer := r.buffer
+	r.session, err = r.beginSession(modeRead)
+	if err != nil {
+		return err
+	}
+	r.buffer, r.gaps = buffer, r.RevisionGaps()
 	isComplete := r.transfer.hasChangesFrom(r.nextRevision)
 	if r.nextRevision < r.baseCompactRevision {
 		if !query.IncludesCompacted || !isComplete || r.nextRevision < r.retention.bumpedRevision.Load() {
@@ -227,6 +238,15 @@ func (r *changeReader) collectListed(newestVersions []*versionRecord) error {
 
 // visitChange adds the next change. At a limit, it sets the position of the next query instead, and returns false.
 func (r *changeReader) visitChange(version *versionRecord) bool {
+	if !r.beginChange(version) {
+		return false
+	}
+	r.addChange(version)
+	return r.endChange(version)
+}
+
+// beginChange applies the limits of the query before a change is added.
+func (r *changeReader) beginChange(version *versionRecord) bool {
 	isNewRevision := version.modRevision != r.start.revision
 	if r.splitsRevisions && r.remainingChanges <= 0 || (r.splitsRevisions || isNewRevision) && r.remainingBytes <= 0 {
 		r.nextRevision, r.nextSequence = version.modRevision, version.sequence
@@ -235,7 +255,11 @@ func (r *changeReader) visitChange(version *versionRecord) bool {
 	if isNewRevision {
 		r.start = revisionStart{version.modRevision, len(r.items), len(r.hasPrevious), r.remainingBytes}
 	}
-	r.addChange(version)
+	return true
+}
+
+// endChange removes the revision of the added change if that exceeds the limits for one revision.
+func (r *changeReader) endChange(version *versionRecord) bool {
 	r.isNextLarge = !r.splitsRevisions && (len(r.hasPrevious)-r.start.eventCount > r.maxRevisionEvents || r.start.remainingBytes-r.remainingBytes > r.maxRevisionBytes)
 	if r.isNextLarge {
 		r.items, r.hasPrevious = slices.Delete(r.items, r.start.itemCount, len(r.items)), r.hasPrevious[:r.start.eventCount]
@@ -248,28 +272,35 @@ func (r *changeReader) addChange(version *versionRecord) {
 	if version.sequence > 0 {
 		r.remainingChanges--
 	}
-	isSelected, needsPrevious := true, false
-	if r.selectKey != nil {
-		isSelected, needsPrevious = r.selectKey(r.getKey(version.keyID))
-	}
+	isSelected, needsPrevious := r.selectKey(r.getKey(version.keyID))
 	if !isSelected {
 		r.verifyVersion(version)
 		return
 	}
-	r.addItem(version)
-	// As in etcd, the previous value is the one before the whole revision.
+	r.addItem(r.copyItem(version, true))
 	var previous *versionRecord
-	if needsPrevious && version.version != 1 {
-		previous = r.seekRevision(version, version.modRevision-1)
+	if needsPrevious {
+		previous = r.findEventPrevious(version)
 	}
-	hasPrevious := previous != nil && !previous.isTombstone()
-	if r.hasPrevious = append(r.hasPrevious, hasPrevious); hasPrevious {
-		r.addItem(previous)
+	r.hasPrevious = append(r.hasPrevious, previous != nil)
+	if previous != nil {
+		r.addItem(r.copyItem(previous, true))
 	}
 }
 
-func (r *changeReader) addItem(version *versionRecord) {
-	added := r.copyItem(version, true)
+// findEventPrevious returns the PrevKv of the event of version, or nil. As in etcd, it is the value before the whole revision.
+func (x *index) findEventPrevious(version *versionRecord) *versionRecord {
+	if version.version == 1 {
+		return nil
+	}
+	previous := x.seekRevision(version, version.modRevision-1)
+	if previous == nil || previous.isTombstone() {
+		return nil
+	}
+	return previous
+}
+
+func (r *changeReader) addItem(added item) {
 	r.items = append(r.items, added)
 	r.remainingBytes -= len(added.key) + added.estimateValueBytes()
 }

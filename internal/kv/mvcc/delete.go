@@ -93,7 +93,9 @@ func (s *Store) beginRevocation(leaseID int64) (x session, keyIDs []uint32, err 
 // the applier can end a key's life, so the IDs of live keys stay valid while it yields.
 func (x *session) deleteKey(keyID uint32) error {
 	record := x.makeChange()
-	x.logExistence(x.supersedeLatest(keyID, &record))
+	version := x.supersedeLatest(keyID, &record)
+	x.logExistence(version)
+	x.recordChange(version, nil)
 	return x.yieldIfDue()
 }
 

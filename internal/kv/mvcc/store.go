@@ -73,6 +73,8 @@ type Config struct {
 	BatchKeys int
 	// StepBytes bounds the bytes of one maintenance step or stream chunk.
 	StepBytes int
+	// ChangeRingBytes bounds the keys and values that await a ChangeQuery with IsTail.
+	ChangeRingBytes int
 }
 
 // Stats is a Store's size.
@@ -123,6 +125,8 @@ type Store struct {
 	peers        atomic.Pointer[Peers]
 	timedValues  atomic.Pointer[TimedValues]
 	leaseIndex   leaseIndex
+	// changeRing is nil until the first ChangeQuery with IsTail.
+	changeRing atomic.Pointer[changeRing]
 	// markMutex keeps a TrimStep from starting while the tree has marks. It is locked before mutex.
 	markMutex sync.Mutex
 
@@ -166,6 +170,7 @@ func New(config Config) *Store {
 		config.RecentHistoryBytes, config.MemoryBytes = -1, 0
 	}
 	s := &Store{config: config, memoryLimit: memoryLimit{maxBytes: cmp.Or(config.MemoryBytes, math.MaxInt64)}}
+	s.config.ChangeRingBytes = cmp.Or(config.ChangeRingBytes, int(min(defaultChangeRingBytes, s.memoryLimit.maxBytes/ringMemoryDivisor+1)))
 	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
@@ -179,6 +184,7 @@ func (s *Store) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed, s.needsReload = true, false
+	s.changeRing.Load().invalidate()
 	s.memory.release()
 	s.keyBytes.release()
 	s.values.release()
@@ -235,6 +241,7 @@ func (s *Store) RetainHistory(fromRevision int64) { s.retention.requested.Store(
 
 // publish makes the index's content visible as revision.
 func (s *Store) publish(revision int64) {
+	s.changeRing.Load().endRevision(s.pendingChanges)
 	s.pendingChanges = 0
 	s.publishedHash = s.liveHash
 	s.revision.Store(revision)

@@ -104,6 +104,7 @@ func (s *Store) ImportChunk(chunk []byte, address uint64, separatesGaps bool) er
 	}
 	if !s.transfer.isImporting {
 		s.epoch++
+		s.changeRing.Load().invalidate()
 		if separatesGaps {
 			t.appliedIntervals = s.transfer.addAppliedInterval(s.Revision())
 		}

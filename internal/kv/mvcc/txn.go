@@ -412,5 +412,6 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 	version := t.pushVersion(keyID, key, &record)
 	t.setResidentValue(version, stored)
 	t.logExistence(version)
+	t.recordChange(version, stored)
 	return previousItems, t.yieldIfDue()
 }

@@ -204,7 +204,9 @@ func (h *Hub) Dispatch() bool {
 		h.advanceRevision(to)
 		return true
 	}
-	page, err := h.readChanges(h.buildQuery(&h.storage, h.live.selectKey, from, to))
+	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
+	query.IsTail = true
+	page, err := h.readChanges(query)
 	if err == nil {
 		if h.dispatchPage(&page); page.isNextLarge {
 			from = page.nextRevision

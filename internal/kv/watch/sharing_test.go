@@ -203,6 +203,10 @@ func TestEventIsStoredOnceForAllStreams(t *testing.T) {
 func TestIdleStreamIsOneSmallObject(t *testing.T) {
 	const streamCount, watchCount, maxStreamBytes = 4000, 30_000, 2500
 	store := newStore(t)
+	// The store's change ring does not grow with the streams, so it is created before the measurement.
+	if _, _, err := store.ReadChanges(mvcc.ChangeQuery{IsTail: true}); err != nil {
+		t.Fatal(err)
+	}
 	before := measureHeap()
 	hub := NewHub(Config{Source: store})
 	streams := createFleet(hub, streamCount, watchCount, 0)

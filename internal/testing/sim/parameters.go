@@ -99,6 +99,9 @@ func (s *simulation) drawParameters() parameters {
 	if store := &drawn.storage.Machine.Store; store.RecentHistoryBytes == 2*kibibyte {
 		// The index alone exceeds this limit, which leaves 1 KiB for values.
 		store.MemoryBytes = 16 * kibibyte
+	} else {
+		// The ring wraps and overflows often. With the memory limit, almost no revision fits into it.
+		store.ChangeRingBytes = 16 * store.StepBytes
 	}
 	return drawn
 }
