@@ -20,7 +20,11 @@ type table[T any] struct {
 	freeIDs    []uint32
 }
 
-func (t *table[T]) get(id uint32) *T { return &t.pages[id/pageRecords][id%pageRecords] }
+// get does not index the page, because that checks for nil by loading the page's first byte, which is a second cache miss.
+func (t *table[T]) get(id uint32) *T {
+	var record *T
+	return (*T)(unsafe.Add(unsafe.Pointer(t.pages[id/pageRecords]), uintptr(id%pageRecords)*unsafe.Sizeof(*record)))
+}
 
 // grow appends a zero record and returns its index.
 func (t *table[T]) grow(memory *arena) uint32 {
