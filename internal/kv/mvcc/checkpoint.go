@@ -135,80 +135,84 @@ func readCheckpointVersion(reader *wire.Reader, hasLengths bool) versionRecord {
 
 // CheckpointWriter encodes a view's index, without values, as a series of chunks.
 type CheckpointWriter struct {
-	view       *View
-	visitValue func(address uint64, length int)
-	// floor also covers older views, whose values the cleaner must keep.
-	floor         int64
+	visitValue    func(address uint64, length int)
 	hasHeader     bool
 	unwrittenData []byte
-	cursor        scanCursor
+	scan          checkpointScan
 	keys          keyCodec
-	// kindFlags is 0 or chunkHasLengths.
-	kindFlags byte
 }
 
-// NewCheckpointWriter returns a writer that calls visitValue (unless nil; under
-// the store's read lock) for every value that the checkpoint refers to. It may
+// NewCheckpointWriter returns a writer that calls visitValue (unless nil; with no
+// lock held) for every value that the checkpoint refers to. It may
 // run during an import, provided no transfer record is applied until it is done.
 func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
 	v.store.retention.setRevocable(v, false)
-	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
+	// The floor also covers older views, whose values the cleaner must keep.
+	scan := checkpointScan{view: v, revision: v.revision, floor: v.store.retention.claimFloor(v.compactRevision)}
+	if v.transfer.isImporting {
+		scan.revision = latestRevision
+	}
+	return &CheckpointWriter{visitValue: visitValue, unwrittenData: v.transfer.staged, scan: scan}
 }
 
 // IncludeValueLengths adds the uncompressed lengths, which only cluster version 4 can load. It must precede AppendChunk.
-func (w *CheckpointWriter) IncludeValueLengths() { w.kindFlags = chunkHasLengths }
+func (w *CheckpointWriter) IncludeValueLengths() { w.scan.needsLengths = true }
 
 // AppendChunk appends the next chunk, of about Config.StepBytes and one key at most. The
-// caller frames and checksums it. If the store is closed meanwhile, the last
-// chunk is one that no loader accepts.
+// caller frames and checksums it. If the store is closed before all versions
+// are copied, the last chunk is one that no loader accepts.
 func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast bool) {
-	view, start := w.view, len(destination)
-	x, err := view.beginSession(modeInspect)
-	defer x.end()
+	view := w.scan.view
 	switch {
-	case err != nil:
-		return append(destination, 0), true
 	case !w.hasHeader:
 		w.hasHeader = true
 		destination = appendVarints(append(destination, chunkHeader, checkpointFormatVersion), view.revision, view.compactRevision)
 		return view.transfer.appendTo(destination), false
 	case len(w.unwrittenData) > 0:
-		length := min(len(w.unwrittenData), x.config.StepBytes)
+		length := min(len(w.unwrittenData), view.store.config.StepBytes)
 		destination = append(append(destination, chunkStaged), w.unwrittenData[:length]...)
 		w.unwrittenData = w.unwrittenData[length:]
 		return destination, false
 	}
-	revision := view.revision
-	if view.transfer.isImporting {
-		revision = latestRevision
-	}
+	return w.appendVersionChunk(destination, min(view.store.config.StepBytes, maxVersionChunkBytes))
+}
+
+func (w *CheckpointWriter) appendVersionChunk(destination []byte, maxBytes int) (chunk []byte, isLast bool) {
+	start, kindFlags := len(destination), getFlag(w.scan.needsLengths, chunkHasLengths)
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
-	destination = append(destination, chunkVersions|w.kindFlags)
-	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
-		destination = appendVersion(w.keys.appendKey(destination, key), version)
-		if version.length > 0 {
-			destination = binary.AppendUvarint(destination, version.address)
-			if w.kindFlags != 0 {
-				destination = binary.AppendUvarint(destination, uint64(x.getUncompressedLength(version)))
-			}
-			if w.visitValue != nil {
-				w.visitValue(version.address, int(version.length))
-			}
+	destination = append(destination, chunkVersions|kindFlags)
+	for chunkBytes := 0; chunkBytes < maxBytes; {
+		key, version, err := w.scan.getNext()
+		if err != nil {
+			return append(destination[:start], 0), true
 		}
-		chunkBytes := len(destination) - start
-		if version.modRevision >= w.floor && x.getPrevious(version) != nil {
+		if version == nil {
+			destination[start] = chunkLast | kindFlags
+			return destination, true
+		}
+		destination = w.appendEntry(destination, key, version)
+		chunkBytes = len(destination) - start
+		if version.modRevision >= w.scan.floor && version.previousID != 0 {
 			// The next chunk would have to repeat the key.
 			chunkBytes -= len(key)
 		}
-		return chunkBytes < min(x.config.StepBytes, maxVersionChunkBytes)
-	})
-	if err != nil {
-		return append(destination[:start], 0), true
 	}
-	if isLast {
-		destination[start] = chunkLast | w.kindFlags
+	return destination, false
+}
+
+func (w *CheckpointWriter) appendEntry(destination, key []byte, version *versionRecord) []byte {
+	destination = appendVersion(w.keys.appendKey(destination, key), version)
+	if version.length == 0 {
+		return destination
 	}
-	return destination, isLast
+	if w.visitValue != nil {
+		w.visitValue(version.address, int(version.length))
+	}
+	destination = binary.AppendUvarint(destination, version.address)
+	if w.scan.needsLengths {
+		destination = binary.AppendUvarint(destination, uint64(version.getValueLength()))
+	}
+	return destination
 }
 
 // CheckpointLoader fills an empty store from a checkpoint.

@@ -17,14 +17,6 @@ func (v *versionRecord) getValueLength() uint32 {
 	return v.resident.offset
 }
 
-// getUncompressedLength is getValueLength for any version with a value.
-func (x *index) getUncompressedLength(version *versionRecord) uint32 {
-	if stored := x.getResidentValue(version); len(stored) > storedHeaderBytes {
-		return uint32(getDecodedLength(stored))
-	}
-	return version.getValueLength()
-}
-
 func (v *versionRecord) isValueLengthUnknown() bool { return v.needsLoad() && v.getValueLength() == 0 }
 
 // setValueLength records the length of the value in stored. v must own no block.

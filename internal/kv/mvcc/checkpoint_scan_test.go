@@ -1,0 +1,95 @@
+package mvcc
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// writeSkewedHistory applies count puts and deletes. A few keys get long chains, and a few are long.
+func writeSkewedHistory(t *testing.T, store testStore, random *rand.Rand, count int) {
+	for range count {
+		number := random.IntN(1 + random.IntN(1+random.IntN(2000)))
+		if random.IntN(4) == 0 {
+			number = 700
+		}
+		key := fmt.Sprintf("key/%04d", number)
+		if number%1000 > 990 || number/10 == 30 {
+			key += strings.Repeat("k", maxBatchKeyBytes/4)
+		}
+		if random.IntN(8) == 0 {
+			store.mustApply(t, makeDelete(key, ""))
+		} else {
+			store.mustApply(t, makePut(key, strings.Repeat("v", random.IntN(400))))
+		}
+	}
+}
+
+func describeVersion(key []byte, version *versionRecord, valueLength uint32) string {
+	return fmt.Sprint(version.computeHash(key), version.getChangeID(), version.address, version.length, valueLength)
+}
+
+// describeRetainedVersions lists the versions of view with scanVersions.
+func describeRetainedVersions(t *testing.T, view *View) (descriptions []string) {
+	x, err := view.beginSession(modeInspect)
+	defer x.end()
+	requireNoError(t, err)
+	_, err = x.scanVersions(&scanCursor{}, view.revision, view.compactRevision, func(key []byte, version *versionRecord) bool {
+		valueLength := version.getValueLength()
+		if version.isResident() {
+			valueLength = uint32(getDecodedLength(x.getResidentValue(version)))
+		}
+		descriptions = append(descriptions, describeVersion(key, version, valueLength))
+		return true
+	})
+	requireNoError(t, err)
+	return descriptions
+}
+
+func TestCheckpointScanMatchesScanVersionsWhileStoreChanges(t *testing.T) {
+	for _, batchKeys := range []int{1, 3, defaultBatchKeys} {
+		store, random := newTestStore(t, Config{BatchKeys: batchKeys, RecentHistoryBytes: 100_000}), rand.New(rand.NewPCG(1, uint64(batchKeys)))
+		writeSkewedHistory(t, store, random, 20_000)
+		requireNoError(t, store.Compact(store.Revision()/3))
+		view := store.OpenView()
+		expected := describeRetainedVersions(t, view)
+		writer := view.NewCheckpointWriter(nil)
+		writer.IncludeValueLengths()
+		var actual []string
+		for {
+			key, version, err := writer.scan.getNext()
+			requireNoError(t, err)
+			if version == nil {
+				break
+			}
+			actual = append(actual, describeVersion(key, version, version.getValueLength()))
+			if len(actual)%10 == 0 {
+				writeSkewedHistory(t, store, random, 3)
+				store.mustApply(t, makePut("revision", ""))
+				requireNoError(t, store.Compact(store.Revision()))
+				store.TrimStep()
+			}
+		}
+		view.Close()
+		if !slices.Equal(actual, expected) {
+			t.Errorf("with BatchKeys %d the scan has %d versions, which differ from the expected %d", batchKeys, len(actual), len(expected))
+		}
+	}
+}
+
+func TestCheckpointOfClosedStoreIsRejected(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.mustApply(t, makePut("key", "value"))
+	view := store.OpenView()
+	store.Close()
+	loader := newTestStore(t, Config{}).NewCheckpointLoader()
+	var err error
+	for _, chunk := range writeCheckpoint(view) {
+		_, err = loader.LoadChunk(chunk)
+	}
+	if err == nil {
+		t.Error("the loader accepted the last chunk")
+	}
+}
