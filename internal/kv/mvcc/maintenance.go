@@ -37,6 +37,8 @@ type trimmer struct {
 	isRequested bool
 	floor       int64
 	nextID      uint32
+	// prefetchedID is the first version that prefetchTrim has not covered.
+	prefetchedID uint32
 	// boundaryBytes and boundaryIndexBytes go to Stats at the end of the pass.
 	boundaryBytes, boundaryIndexBytes int64
 }
@@ -75,6 +77,10 @@ func (s *Store) TrimStep() bool {
 		}
 		if version.modRevision >= pass.floor {
 			return true
+		}
+		if version.previousID != 0 && id >= pass.prefetchedID {
+			pass.prefetchedID = min(id+trimGroupVersions, x.versions.length)
+			x.prefetchTrim(id, pass.prefetchedID, pass.floor)
 		}
 		for version.previousID != 0 {
 			x.removePrevious(version)

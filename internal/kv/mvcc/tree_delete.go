@@ -57,11 +57,8 @@ func (t *keyTree) prefetchLeaves(keyIDs []uint32) (sum uint32) {
 		sum += uint32(len(leaf.entries)) + uint32(leaf.marks)
 	}
 	for i, leaf := range leaves {
-		if i > 0 && leaf == leaves[i-1] {
-			continue
-		}
-		for index := 0; index < len(leaf.entries); index += entriesPerCacheLine {
-			sum += leaf.entries[index].keyID
+		if i == 0 || leaf != leaves[i-1] {
+			sum += leaf.prefetchEntries()
 		}
 	}
 	return sum

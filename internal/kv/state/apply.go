@@ -115,6 +115,9 @@ func (m *Machine) applyBatch(entry *raft.Entry, localIncarnation uint64) (Outcom
 	}
 	defer m.store.ReleaseLock()
 	for index := range commandCount {
+		if index%mvcc.PrefetchGroupTxns == 0 {
+			m.prefetchCommands(*reader, min(commandCount-index, mvcc.PrefetchGroupTxns))
+		}
 		command := reader.Bytes()
 		result := m.applyCommand(&current, command, entry.Address+uint64(reader.Offset()-len(command)))
 		if result.Err != nil && !isClientError(result.Err) {
@@ -125,6 +128,20 @@ func (m *Machine) applyBatch(entry *raft.Entry, localIncarnation uint64) (Outcom
 		}
 	}
 	return current.outcome, reader.Finish()
+}
+
+// prefetchCommands loads what the next commandCount commands of reader access into the CPU's cache. It may lock the store.
+func (m *Machine) prefetchCommands(reader wire.Reader, commandCount int) {
+	if commandCount == 1 {
+		return
+	}
+	transactions := make([][]byte, 0, mvcc.PrefetchGroupTxns)
+	for range commandCount {
+		if encoded := Command(reader.Bytes()).getTxn(); encoded != nil {
+			transactions = append(transactions, encoded)
+		}
+	}
+	m.store.PrefetchTxns(transactions)
 }
 
 // isClientError distinguishes etcd's errors, which are the same on every
