@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -70,14 +69,25 @@ func (c *keyCodec) appendKey(destination, key []byte) []byte {
 
 // readKey decodes the next key into c.key and reports whether it is a new one.
 func (c *keyCodec) readKey(reader *wire.Reader) (isNew bool) {
-	shared, suffix := reader.Uvarint(), reader.Bytes()
-	if shared > uint64(len(c.key)) || int(shared)+len(suffix) == 0 || bytes.Compare(suffix, c.key[shared:]) < 0 {
-		reader.Fail("key is empty or out of order")
-		return false
+	isNew, isValid := c.setKey(reader.Uvarint(), reader.Bytes())
+	if !isValid {
+		reader.Fail(invalidKeyReason)
 	}
-	isNew = !bytes.Equal(suffix, c.key[shared:])
-	c.key = append(c.key[:shared], suffix...)
 	return isNew
+}
+
+const invalidKeyReason = "key is empty or out of order"
+
+// setKey makes c.key its first sharedBytes and then suffix.
+func (c *keyCodec) setKey(sharedBytes uint64, suffix []byte) (isNew, isValid bool) {
+	if sharedBytes > uint64(len(c.key)) || int(sharedBytes)+len(suffix) == 0 {
+		return false, false
+	}
+	order := bytes.Compare(suffix, c.key[sharedBytes:])
+	if order > 0 {
+		c.key = append(c.key[:sharedBytes], suffix...)
+	}
+	return order > 0, order >= 0
 }
 
 func appendChangeID(destination []byte, change changeID) []byte {
@@ -213,82 +223,4 @@ func (w *CheckpointWriter) appendEntry(destination, key []byte, version *version
 		destination = binary.AppendUvarint(destination, uint64(version.getValueLength()))
 	}
 	return destination
-}
-
-// CheckpointLoader fills an empty store from a checkpoint.
-type CheckpointLoader struct {
-	store                     *Store
-	hasHeader, isDone         bool
-	revision, compactRevision int64
-	keys                      keyCodec
-	newer                     *versionRecord // the previous entry
-}
-
-// NewCheckpointLoader returns a loader for s, which must be empty and not shared yet.
-func (s *Store) NewCheckpointLoader() *CheckpointLoader { return &CheckpointLoader{store: s} }
-
-// LoadChunk loads the next chunk, which it does not retain. The store is usable
-// after the last one. After an error it can only be closed.
-func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
-	s, reader := l.store, wire.NewReader(chunk)
-	kind, hasLengths := readChunkKind(reader)
-	switch {
-	case l.isDone || kind < chunkHeader || kind > chunkLast || l.hasHeader == (kind == chunkHeader):
-		reader.Fail("unexpected chunk kind")
-	case kind == chunkHeader:
-		l.loadHeader(reader)
-	case kind == chunkStaged:
-		s.transfer.staged = append(s.transfer.staged, reader.Raw(reader.Remaining())...)
-	default:
-		for reader.Remaining() > 0 {
-			l.loadEntry(reader, hasLengths)
-		}
-	}
-	if err := reader.Finish(); err != nil {
-		return false, fmt.Errorf("mvcc: load checkpoint: %w", err)
-	}
-	if l.isDone = kind == chunkLast; l.isDone {
-		s.keyIndex.linkDeferred(&s.memory)
-		s.timeline.linkDeferred(&s.memory)
-		s.finishLoading(l.revision, l.compactRevision)
-	}
-	return l.isDone, nil
-}
-
-func (l *CheckpointLoader) loadHeader(reader *wire.Reader) {
-	s := l.store
-	if reader.Byte() != checkpointFormatVersion {
-		reader.Fail("unsupported checkpoint format version")
-	}
-	l.hasHeader, l.revision, l.compactRevision = true, reader.Varint(), reader.Varint()
-	s.transfer = readTransferState(reader)
-	if l.revision < 1 || l.revision > maxRevision || l.compactRevision < noCompaction {
-		reader.Fail("invalid revision")
-	}
-	s.keyIndex.isDeferred, s.timeline.isDeferred = true, true
-}
-
-func (l *CheckpointLoader) loadEntry(reader *wire.Reader, hasLengths bool) {
-	isNewKey := l.keys.readKey(reader)
-	record := readCheckpointVersion(reader, hasLengths)
-	switch {
-	case reader.Err() != nil:
-	case isNewKey:
-		l.newer = l.store.addKey(l.keys.key, &record, true)
-	case record.getChangeID().compare(l.newer.getChangeID()) >= 0:
-		reader.Fail("versions are out of order")
-	default:
-		l.newer = l.store.insertPrevious(l.newer, &record)
-	}
-}
-
-// finishLoading publishes content that was loaded without its values.
-func (s *Store) finishLoading(revision, compactRevision int64) {
-	s.publish(revision)
-	s.existenceLog = existenceLog{floor: revision}
-	s.compactRevision.Store(compactRevision)
-	s.retention.markDiscarded(compactRevision)
-	if s.config.Values != nil && s.stats.Keys > 0 {
-		s.setLoader(&valueLoader{})
-	}
 }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"math/bits"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -104,25 +105,33 @@ func (h *hashIndex) getFirst(hash uint32) uint32 {
 	return h.getBucket(hash).getID()
 }
 
-// linkDeferred links the records that were inserted while isDeferred, whose IDs
-// must count from 1. It loads a group of buckets before it writes any, so that
-// the cache misses overlap.
+// linkDeferred links the records that were inserted while isDeferred, whose IDs must count
+// from 1. It uses several goroutines, so the order within a bucket is arbitrary.
 func (h *hashIndex) linkDeferred(memory *arena) {
+	const taskRecords = 1 << 16
 	h.isDeferred = false
 	for h.buckets.length < h.count {
 		h.buckets.grow(memory)
 	}
-	var buckets [64]*recordLink
-	for first := uint32(1); first <= h.count; first += uint32(len(buckets)) {
-		group := buckets[:min(uint32(len(buckets)), h.count+1-first)]
+	runInParallel(int((h.count+taskRecords-1)/taskRecords), func(index int) {
+		firstID := 1 + uint32(index)*taskRecords
+		h.linkConcurrently(firstID, min(firstID+taskRecords, h.count+1))
+	}, nil)
+}
+
+// linkConcurrently links the records from firstID to before endID. It loads a group
+// of buckets before it writes any, so that the cache misses overlap.
+func (h *hashIndex) linkConcurrently(firstID, endID uint32) {
+	var buckets, nextLinks [64]*recordLink
+	for ; firstID < endID; firstID += uint32(len(buckets)) {
+		group := buckets[:min(uint32(len(buckets)), endID-firstID)]
 		for i := range group {
-			hash, _ := h.getLink(first + uint32(i))
-			group[i] = h.getBucket(hash)
+			hash, next := h.getLink(firstID + uint32(i))
+			group[i], nextLinks[i] = h.getBucket(hash), next
 		}
 		prefetchBuckets(group)
 		for i, bucket := range group {
-			_, next := h.getLink(first + uint32(i))
-			*next, *bucket = *bucket, makeRecordLink(first+uint32(i))
+			*nextLinks[i] = recordLink(atomic.SwapUint32((*uint32)(bucket), uint32(makeRecordLink(firstID+uint32(i)))))
 		}
 	}
 }
@@ -132,7 +141,7 @@ func (h *hashIndex) linkDeferred(memory *arena) {
 //go:noinline
 func prefetchBuckets(buckets []*recordLink) (sum uint32) {
 	for _, bucket := range buckets {
-		sum += uint32(*bucket)
+		sum += atomic.LoadUint32((*uint32)(bucket))
 	}
 	return sum
 }
