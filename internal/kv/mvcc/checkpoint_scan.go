@@ -1,26 +1,43 @@
 package mvcc
 
-const (
-	// A batch has from minBatchKeys to maxBatchKeys keys, and ends after maxBatchKeyBytes of them.
-	minBatchKeys     = 8
-	maxBatchKeys     = 256
-	maxBatchKeyBytes = 256 << 10
-	// maxBatchVersions bounds one hold of the lock to about 0.1 ms.
-	maxBatchVersions = 3072
-	// minLevelVersions is the number of overlapping cache misses that take as long as a single one.
-	minLevelVersions = 8
+import (
+	"hash/maphash"
+	"slices"
 )
 
-// scannedVersion is a copy of a version that is valid without the lock.
+const (
+	// A batch ends after Config.BatchKeys keys, batchVersionsPerKey times as many versions, or maxBatchKeyBytes of keys.
+	// By default that bounds one hold of Store.mutex to about 0.1 ms, and one of Store.layoutMutex to a few milliseconds.
+	batchVersionsPerKey = 8
+	maxBatchKeyBytes    = 256 << 10
+	// The cache misses of chainGroupKeys chains overlap, for their first maxPrefetchedLevels versions.
+	chainGroupKeys      = 128
+	maxPrefetchedLevels = 32
+)
+
+// chainHead is a key and the first version that the scan has not passed, or nil.
+type chainHead struct {
+	key         []byte // arena memory
+	keyID, hash uint32
+	version     *versionRecord
+}
+
+// scannedVersion is a copy of a version that is valid without a lock.
 type scannedVersion struct {
-	// record is never resident, so getValueLength applies to it.
+	// record has the fields that a checkpoint encodes, and previousID.
 	record versionRecord
 	// keyStart and keyEnd locate the key in checkpointScan.keyBytes.
 	keyStart, keyEnd uint32
 }
 
-// checkpointScan yields the same versions as scanVersions, but holds the lock only to copy
-// a batch. It walks the chains of a batch in parallel, so that their cache misses overlap.
+// checkpointScan yields the same versions as scanVersions, but copies them beside the applier.
+//
+// It holds Store.layoutMutex for a batch, and Store.mutex only to list the batch's keys and to read
+// the lengths of its values. In between it relies on these invariants:
+//   - Only a holder of layoutMutex frees or moves a key or a version, or changes the address or previousID of a version.
+//   - Of an existing version, the applier changes only resident, condition and timelineNext. The scan does
+//     not access those without Store.mutex. Nor does it follow skipID, whose target may be free.
+//   - The applier replaces only the pages of the version table that have no allocated record.
 type checkpointScan struct {
 	view *View
 	// The scan has the versions up to revision that are retained at the compact revision floor.
@@ -30,17 +47,18 @@ type checkpointScan struct {
 	// cursor follows the batch, and isDone means that nothing does.
 	cursor scanCursor
 	isDone bool
-	// keyLimit falls while chains are too long for maxBatchVersions.
-	keyLimit int
 
 	// versions and keyBytes are the batch, of which getNext has returned nextIndex versions.
 	versions  []scannedVersion
 	keyBytes  []byte
 	nextIndex int
 
-	// The other fields are scratch space.
-	keyIDs          []uint32
-	heads, frontier []*versionRecord
+	// The other fields are valid during copyBatch. sources has the original of each element of versions.
+	versionTable      table[versionRecord]
+	keySeed           maphash.Seed
+	keyIDs            []uint32
+	heads             []chainHead
+	sources, frontier []*versionRecord
 }
 
 // getNext returns the next version and its key, which are valid until the next call, or nil at the end.
@@ -60,105 +78,129 @@ func (c *checkpointScan) getNext() (key []byte, version *versionRecord, err erro
 
 // copyBatch replaces the batch, possibly with an empty one.
 func (c *checkpointScan) copyBatch() error {
+	s := c.view.store
+	s.layoutMutex.Lock()
+	defer s.layoutMutex.Unlock()
 	x, err := c.view.beginSession(modeInspect)
 	defer x.end()
 	if err != nil {
 		return err
 	}
-	c.versions, c.keyBytes, c.nextIndex = c.versions[:0], c.keyBytes[:0], 0
-	c.keyIDs, c.heads = c.keyIDs[:0], c.heads[:0]
-	keyLimit := min(max(c.keyLimit, minBatchKeys), x.config.BatchKeys)
-	hasLastKey := x.tree.ascend(c.cursor.key, func(keyID uint32) bool {
-		c.keyIDs = append(c.keyIDs, keyID)
-		return len(c.keyIDs) < keyLimit
-	})
-	for _, keyID := range c.keyIDs {
-		c.heads = append(c.heads, x.getFirstVersion(&c.cursor, keyID, c.revision, c.floor))
+	hasLastKey := c.listHeads(&x)
+	x.unlock()
+	c.isDone = c.copyChains(batchVersionsPerKey*s.config.BatchKeys) && hasLastKey
+	if c.needsLengths {
+		x.lock()
+		c.copyValueLengths(&x.index)
 	}
-	if c.copyChains(&x.index, c.prefetchChains(&x.index, min(maxBatchVersions, minLevelVersions*x.config.BatchKeys))) {
-		c.isDone, c.keyLimit = hasLastKey, min(2*keyLimit, maxBatchKeys)
-	} else {
-		c.keyLimit = keyLimit / 2
-	}
-	c.detachValues(&x.index)
 	return nil
 }
 
-// prefetchChains loads the chains that start at c.heads, one level at a time, until it has
-// loaded about versionLimit versions. It returns the number of levels, which is at least 1.
-func (c *checkpointScan) prefetchChains(x *index, versionLimit int) (levelCount int) {
-	c.frontier = c.frontier[:0]
-	for _, head := range c.heads {
-		if head != nil {
-			c.frontier = append(c.frontier, head)
-		}
+// listHeads sets c.heads to the Config.BatchKeys keys from the cursor on. It loads only their key records.
+func (c *checkpointScan) listHeads(x *session) (hasLastKey bool) {
+	if c.keyIDs == nil {
+		c.keyIDs = make([]uint32, x.config.BatchKeys)
 	}
-	for levelCount = 1; ; levelCount++ {
-		prefetchVersions(c.frontier)
-		versionLimit -= max(len(c.frontier), minLevelVersions)
-		older := c.frontier[:0]
-		for _, version := range c.frontier {
-			if version.modRevision >= c.floor && version.previousID != 0 {
-				older = append(older, x.getPrevious(version))
-			}
-		}
-		if c.frontier = older; len(older) == 0 || versionLimit <= 0 {
-			return levelCount
-		}
+	keyIDs := c.keyIDs[:x.tree.listKeys(&x.tree.root, c.cursor.key, false, c.keyIDs)]
+	x.prefetchKeyRecords(keyIDs)
+	c.versionTable, c.keySeed, c.heads = table[versionRecord]{pages: x.versions.pages}, x.keySeed, c.heads[:0]
+	for _, keyID := range keyIDs {
+		c.heads = append(c.heads, chainHead{x.getKey(keyID), keyID, x.keys.get(keyID).hash, x.getLatest(keyID)})
 	}
+	if len(keyIDs) > 0 {
+		c.heads[0].version = x.getFirstVersion(&c.cursor, keyIDs[0], c.revision, c.floor)
+	}
+	return len(keyIDs) < len(c.keyIDs)
 }
 
-// copyChains copies the chains that start at c.heads, advances the cursor, and reports whether it has copied all.
-// It stops in the first chain that has more than levelCount versions.
-func (c *checkpointScan) copyChains(x *index, levelCount int) (isComplete bool) {
-	for i, keyID := range c.keyIDs {
-		key, keyStart := x.getVerifiedKey(keyID), uint32(len(c.keyBytes))
-		if keyStart >= maxBatchKeyBytes {
-			c.cursor = scanCursor{key: append(c.cursor.key[:0], key...)}
-			return false
+// getRetainedPrevious returns the next older version of the same key, unless there is none or version is the oldest at c.floor.
+func (c *checkpointScan) getRetainedPrevious(version *versionRecord) *versionRecord {
+	if version.modRevision < c.floor || version.previousID == 0 {
+		return nil
+	}
+	return c.versionTable.get(version.previousID.getID())
+}
+
+// prefetchChains loads the keys and chains of heads, one level at a time.
+//
+//go:noinline
+func (c *checkpointScan) prefetchChains(heads []chainHead) (sum uint32) {
+	frontier := c.frontier[:0]
+	for i := range heads {
+		head := &heads[i]
+		sum += uint32(head.key[0]) + uint32(head.key[len(head.key)-1])
+		if head.version != nil {
+			frontier = append(frontier, head.version)
 		}
-		c.keyBytes = append(c.keyBytes, key...)
-		for level, version := 1, c.heads[i]; version != nil; level, version = level+1, x.getPrevious(version) {
+	}
+	for level := 0; level < maxPrefetchedLevels && len(frontier) > 1; level++ {
+		sum += prefetchVersions(frontier)
+		older := frontier[:0]
+		for _, version := range frontier {
+			if previous := c.getRetainedPrevious(version); previous != nil {
+				older = append(older, previous)
+			}
+		}
+		frontier = older
+	}
+	c.frontier = frontier
+	return sum
+}
+
+// copyChains visits at most versionLimit versions of c.heads, advances the cursor, and reports whether it has visited all.
+func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
+	c.versions, c.sources, c.keyBytes, c.nextIndex = c.versions[:0], c.sources[:0], c.keyBytes[:0], 0
+	for i, head := range c.heads {
+		if i%chainGroupKeys == 0 {
+			c.prefetchChains(c.heads[i:min(i+chainGroupKeys, len(c.heads))])
+		}
+		verifyKeyHash(c.keySeed, head.keyID, head.key, head.hash)
+		keyStart := uint32(len(c.keyBytes))
+		c.keyBytes = append(c.keyBytes, head.key...)
+		for version := head.version; version != nil; version = c.getRetainedPrevious(version) {
 			version.verifyChecksum()
-			isCompacted := version.modRevision < c.floor
-			if !isCompacted || !version.isTombstone() {
-				c.versions = append(c.versions, scannedVersion{*version, keyStart, uint32(len(c.keyBytes))})
+			if version.modRevision <= c.revision && (version.modRevision >= c.floor || !version.isTombstone()) {
+				c.addCopy(version, keyStart)
 			}
-			if isCompacted {
-				break
-			}
-			if level == levelCount && version.previousID != 0 {
-				c.cursor = scanCursor{key: append(c.cursor.key[:0], key...), newer: version.getChangeID()}
+			versionLimit--
+			if versionLimit == 0 {
+				c.cursor = scanCursor{key: append(c.cursor.key[:0], head.key...), newer: version.getChangeID()}
 				return false
 			}
 		}
-		if i == len(c.keyIDs)-1 {
-			c.cursor = scanCursor{key: appendSuccessor(c.cursor.key[:0], key)}
+		if isLast := i == len(c.heads)-1; isLast || len(c.keyBytes) >= maxBatchKeyBytes {
+			c.cursor = scanCursor{key: appendSuccessor(c.cursor.key[:0], head.key)}
+			return isLast
 		}
 	}
 	return true
 }
 
-// detachValues replaces the block of each resident copy with the value's uncompressed length, if c.needsLengths.
-func (c *checkpointScan) detachValues(x *index) {
-	if c.needsLengths {
-		c.prefetchValueHeaders(x)
-	}
-	for i := range c.versions {
-		if record := &c.versions[i].record; record.isResident() && c.needsLengths {
-			record.setValueLength(x.getResidentValue(record))
-		} else if record.isResident() {
-			record.resident = block{}
-		}
-	}
+// addCopy adds version, whose key is the end of c.keyBytes from keyStart on.
+func (c *checkpointScan) addCopy(version *versionRecord, keyStart uint32) {
+	c.sources = append(c.sources, version)
+	c.versions = append(c.versions, scannedVersion{keyStart: keyStart, keyEnd: uint32(len(c.keyBytes))})
+	record := &c.versions[len(c.versions)-1].record
+	record.modRevision, record.sequence, record.previousID = version.modRevision, version.sequence, version.previousID
+	record.createRevision, record.version, record.lease = version.createRevision, version.version, version.lease
+	record.address, record.length, record.digest = version.address, version.length, version.digest
 }
 
-// prefetchValueHeaders is not inlined, so that its loads are not optimized away.
-//
-//go:noinline
-func (c *checkpointScan) prefetchValueHeaders(x *index) (sum uint32) {
-	for i := range c.versions {
-		sum += x.prefetchValueHeader(&c.versions[i].record)
+// copyValueLengths makes getValueLength of each copy return the uncompressed length. It requires Store.mutex.
+func (c *checkpointScan) copyValueLengths(x *index) {
+	residentCopies := c.frontier[:0]
+	for i, source := range c.sources {
+		record := &c.versions[i].record
+		record.resident = source.resident
+		if record.isResident() {
+			residentCopies = append(residentCopies, record)
+		}
 	}
-	return sum
+	for group := range slices.Chunk(residentCopies, chainGroupKeys) {
+		x.prefetchValueHeaders(group)
+		for _, record := range group {
+			record.setValueLength(x.getResidentValue(record))
+		}
+	}
+	c.frontier = residentCopies
 }

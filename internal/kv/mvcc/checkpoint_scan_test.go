@@ -1,15 +1,20 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // writeSkewedHistory applies count puts and deletes. A few keys get long chains, and a few are long.
-func writeSkewedHistory(t *testing.T, store testStore, random *rand.Rand, count int) {
+func writeSkewedHistory(t testing.TB, store testStore, random *rand.Rand, count int) {
 	for range count {
 		number := random.IntN(1 + random.IntN(1+random.IntN(2000)))
 		if random.IntN(4) == 0 {
@@ -76,6 +81,44 @@ func TestCheckpointScanMatchesScanVersionsWhileStoreChanges(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Errorf("with BatchKeys %d the scan has %d versions, which differ from the expected %d", batchKeys, len(actual), len(expected))
 		}
+	}
+}
+
+// Run it with the race detector: the store is small enough to stay on the Go heap.
+func TestCheckpointIsUnchangedByConcurrentApplyAndMaintenance(t *testing.T) {
+	store, random := newTestStore(t, Config{RecentHistoryBytes: 10_000, BatchKeys: 16}), rand.New(rand.NewPCG(1, 0))
+	applyChanges := func(count int) {
+		for range count {
+			operation := makePut(fmt.Sprint(random.IntN(1+random.IntN(500))), strings.Repeat("v", random.IntN(300)))
+			if random.IntN(5) == 0 {
+				operation = makeDelete(string(operation.GetRequestPut().Key), "")
+			}
+			if _, err := store.apply(&pb.TxnRequest{Success: []*pb.RequestOp{operation}}); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	for round := range 30 {
+		applyChanges(500)
+		requireNoError(t, store.Compact(store.Revision()-200))
+		expected, view := writeCheckpoint(store.OpenView()), store.OpenView()
+		var isDone atomic.Bool
+		var writers sync.WaitGroup
+		writers.Go(func() {
+			applyChanges(1000)
+			isDone.Store(true)
+		})
+		writers.Go(store.trim)
+		for isEqual := true; isEqual && !isDone.Load(); {
+			writer := view.NewCheckpointWriter(nil)
+			writer.IncludeValueLengths()
+			isEqual = slices.EqualFunc(listChunks(writer), expected, bytes.Equal)
+			if !isEqual {
+				t.Errorf("round %d: the checkpoint differs from the one of the idle store", round)
+			}
+		}
+		writers.Wait()
+		view.Close()
 	}
 }
 

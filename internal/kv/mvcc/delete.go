@@ -109,22 +109,9 @@ func (x *index) prefetchDeletes(keyIDs []uint32) (sum uint32) {
 	}
 	sum += x.tree.prefetchLeaves(keyIDs)
 	for _, keyID := range keyIDs {
-		key := x.getKey(keyID)
-		sum += uint32(key[0]) + uint32(key[len(key)-1]) + x.getLatest(keyID).prefetch()
+		sum += x.getLatest(keyID).prefetch()
 	}
-	for i := range uint32(len(keyIDs)) {
-		sum += x.versions.get(x.timeline.getFirstToSplit(i)).prefetch()
-	}
-	evicted := x.recentValues.Items()[:min(len(keyIDs), x.recentValues.Len())]
-	for _, value := range evicted {
-		sum += x.versions.get(value.versionID).prefetch()
-	}
-	for _, value := range evicted {
-		if version := x.versions.get(value.versionID); version.isResident() {
-			sum += uint32(x.keys.get(version.keyID).latestID) + uint32(x.values.getBytes(version.resident, 1)[0])
-		}
-	}
-	return sum
+	return sum + x.prefetchKeyBytes(keyIDs) + x.prefetchNewVersions(len(keyIDs))
 }
 
 // prefetchLeaseLists loads what detachKey accesses for keyIDs.
@@ -167,5 +154,5 @@ func (x *index) prefetchChangedKeys(change changeID) (sum uint32) {
 	return sum
 }
 
-// prefetch loads both cache lines of v.
-func (v *versionRecord) prefetch() uint32 { return uint32(v.modRevision) + uint32(v.timelineNext) }
+// prefetch loads both cache lines of v, through fields that never change.
+func (v *versionRecord) prefetch() uint32 { return uint32(v.modRevision) + uint32(v.checksum) }

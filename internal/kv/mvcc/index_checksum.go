@@ -37,7 +37,11 @@ func (x *index) verifyVersion(version *versionRecord) {
 }
 
 func (x *index) verifyKey(keyID uint32) {
-	if x.keys.get(keyID).hash != uint32(maphash.Bytes(x.keySeed, x.getKey(keyID))) {
+	verifyKeyHash(x.keySeed, keyID, x.getKey(keyID), x.keys.get(keyID).hash)
+}
+
+func verifyKeyHash(seed maphash.Seed, keyID uint32, key []byte, hash uint32) {
+	if hash != uint32(maphash.Bytes(seed, key)) {
 		panic(fmt.Sprintf("mvcc: the key with ID %d is damaged in memory", keyID))
 	}
 }

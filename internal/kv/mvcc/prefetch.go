@@ -30,6 +30,14 @@ func prefetchVersions(versions []*versionRecord) (sum uint32) {
 	return sum
 }
 
+//go:noinline
+func (x *index) prefetchValueHeaders(versions []*versionRecord) (sum uint32) {
+	for _, version := range versions {
+		sum += x.prefetchValueHeader(version)
+	}
+	return sum
+}
+
 // prefetchValueHeader loads the start of the value of version, if that is resident. Its caller must not be inlined.
 func (x *index) prefetchValueHeader(version *versionRecord) uint32 {
 	if !version.isResident() {
@@ -142,6 +150,7 @@ func (x *index) prefetchInserts(keys [][]byte) (sum uint32) {
 	if len(keys) <= 1 {
 		return 0
 	}
+	sum += x.prefetchSplitKeys(len(keys))
 	searches, keyIDs := make([]treeSearch, 0, PrefetchGroupTxns), make([]uint32, 0, PrefetchGroupTxns)
 	for _, key := range keys {
 		searches = append(searches, treeSearch{key, &x.tree.root, 0, len(x.tree.root.entries)})
@@ -171,6 +180,27 @@ func (x *index) prefetchInserts(keys [][]byte) (sum uint32) {
 				sum += search.node.prefetchEntries()
 			}
 		}
+	}
+	return sum
+}
+
+// prefetchSplitKeys loads the keys that the next count inserts into keyIndex move between buckets.
+func (x *index) prefetchSplitKeys(count int) (sum uint32) {
+	keyIDs := make([]uint32, 0, PrefetchGroupTxns)
+	for i := range uint32(count) {
+		if keyID := x.keyIndex.getFirstToSplit(i); keyID != 0 {
+			keyIDs = append(keyIDs, keyID)
+		}
+	}
+	for level := 0; level < maxPrefetchedBucketKeys && len(keyIDs) > 0; level++ {
+		sum += x.prefetchKeyRecords(keyIDs) + x.prefetchKeyBytes(keyIDs)
+		nextIDs := keyIDs[:0]
+		for _, keyID := range keyIDs {
+			if nextID := x.keys.get(keyID).hashNext.getID(); nextID != 0 {
+				nextIDs = append(nextIDs, nextID)
+			}
+		}
+		keyIDs = nextIDs
 	}
 	return sum
 }

@@ -38,7 +38,7 @@ const (
 	modeApply
 	// modeInspect holds the read lock and works during an import.
 	modeInspect
-	// modeMaintain holds the write lock and works during an import.
+	// modeMaintain holds Store.layoutMutex and the write lock, and works during an import.
 	modeMaintain
 )
 
@@ -85,6 +85,7 @@ func (x *session) lock() {
 	case modeRead, modeInspect:
 		x.mutex.RLock()
 	case modeMaintain:
+		x.layoutMutex.Lock()
 		// Writers are not served in order, so this one could starve the applier.
 		for x.isApplyWaiting.Load() {
 			runtime.Gosched()
@@ -109,9 +110,13 @@ func (x *session) unlock() {
 		return
 	}
 	x.isLocked = false
-	if x.mode == modeRead || x.mode == modeInspect {
+	switch x.mode {
+	case modeRead, modeInspect:
 		x.mutex.RUnlock()
-	} else {
+	case modeMaintain:
+		x.mutex.Unlock()
+		x.layoutMutex.Unlock()
+	case modeApply:
 		x.mutex.Unlock()
 	}
 }

@@ -129,6 +129,9 @@ type Store struct {
 	changeRing atomic.Pointer[changeRing]
 	// markMutex keeps a TrimStep from starting while the tree has marks. It is locked before mutex.
 	markMutex sync.Mutex
+	// layoutMutex is held, besides mutex, to free or move a key or a version. So checkpointScan can
+	// read them under layoutMutex alone. It is locked after markMutex and before mutex.
+	layoutMutex sync.Mutex
 
 	mutex sync.RWMutex
 	index
@@ -181,8 +184,8 @@ func New(config Config) *Store {
 
 // Close releases the store's memory. Later calls fail with ErrGRPCStopped.
 func (s *Store) Close() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	x, _ := s.beginSession(modeMaintain) // The store may be closed already.
+	defer x.end()
 	s.isClosed, s.needsReload = true, false
 	s.changeRing.Load().invalidate()
 	s.memory.release()

@@ -6,14 +6,15 @@ import "math/bits"
 const entriesPerCacheLine = 8
 
 // listLive fills keyIDs with the first live keys at or above start, which must exist.
-func (t *keyTree) listLive(start []byte, keyIDs []uint32) { t.listLiveBelow(&t.root, start, keyIDs) }
+func (t *keyTree) listLive(start []byte, keyIDs []uint32) { t.listKeys(&t.root, start, true, keyIDs) }
 
-func (t *keyTree) listLiveBelow(node *treeNode, start []byte, keyIDs []uint32) (count int) {
+// listKeys fills keyIDs with the first keys at or above start below node, as far as they exist.
+func (t *keyTree) listKeys(node *treeNode, start []byte, skipsDeletedKeys bool, keyIDs []uint32) (count int) {
 	for index := t.search(node, start); index < len(node.entries) && count < len(keyIDs); index, start = index+1, nil {
 		switch entry := node.entries[index]; {
-		case entry.liveCount == 0:
+		case skipsDeletedKeys && entry.liveCount == 0:
 		case node.children != nil:
-			count += t.listLiveBelow(node.getChild(index), start, keyIDs[count:])
+			count += t.listKeys(node.getChild(index), start, skipsDeletedKeys, keyIDs[count:])
 		default:
 			keyIDs[count] = entry.keyID
 			count++
