@@ -32,6 +32,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The log is the store](log-as-store.md)
 - [How much a log sync covers, and how many run at once](log-syncs.md)
 - [The MVCC index](mvcc-index.md)
+- [Cache misses in apply, trim, checkpoints and restart](index-cache-misses.md)
 - [The state is in DATA_DIRECTORY/member](member-directory.md)
 - [Telling a torn tail from corruption, and an old disk from a current one](torn-tail-or-corruption.md)
 - [Error classes](error-classes.md)
