@@ -82,6 +82,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Watch delivery](watch-delivery.md)
 - [Watch memory](watch-memory.md)
 - [Watches of a fleet](watch-fleet.md)
+- [The change ring, and back pressure from watches](change-ring.md)
 - [Resuming idle watches of clientv3](idle-watches.md)
 - [GOMAXPROCS and the collector after the fleet's rewrite](runtime-defaults.md)
 

@@ -1,0 +1,62 @@
+# The change ring, and back pressure from watches
+
+## Problem
+
+The watch dispatcher matched keys and copied values under the store's read lock, and yielded to a waiting applier after 16 changes. So the times of the two stages added up,
+and beyond their sum the dispatcher fell behind without a bound. Nothing slowed the applier, and the member reported no lag.
+
+## The ring
+
+| Option | Outcome |
+|---|---|
+| A larger share of the lock for readers | An earlier prototype: watches caught up, at 0.54 times the throughput. |
+| A ring whose entries point into the arena | An earlier prototype: 104,000 to 242,000 writes/s. The reader races with evictions and defragmentation, only a checksum rejects a reused block, and slabs need deferred unmapping. It covered only revisions of one put. |
+| A ring of keys, with the values read under the lock | Not built. The dispatcher would still wait for the applier at each step, and block it while it copies. |
+| **A ring of copies** | Chosen. The applier copies the key, the value and the previous value, so the reader shares no memory with the index. |
+
+The ring is a cache in front of `ReadChanges`, and the hub's logic is unchanged. The index serves a revision that overflowed, exceeds an eighth of the ring, or is compacted, and everything
+across a gap or an import. That read ends at the ring's next revision. A value that was not resident is read from the disk, as before. The ring is created by its first reader, and
+once it is full the applier copies nothing, so a member without watches pays nothing.
+
+`go test ./internal/kv/watch -run '^$' -bench Stages` runs the applier, the dispatcher, senders and 0.2 reads per write on one store, with 0.55 events with `prev_kv` per write and uniform keys.
+Three alternating runs with `GOMAXPROCS=8` on an otherwise idle 32-vCPU machine, both sizes at once, in thousands of writes/s:
+
+| Store | Together, before | Together, with the ring | Roofline: the applier alone, in all six runs |
+|---|---|---|---|
+| 3 million keys of 256 B | 129, 160, 111 | 300, 262, 270 | 521-671 |
+| 1 million keys of 4 KB, incompressible | 102, 102, 98 | 150, 142, 126 | 195-313 |
+
+The gains are 2.1 and 1.4 times. The stages together reach half of the roofline. The applier is now the limit: it waits for point reads, which still take the lock, and it copies.
+In one profile at 4 KB on a busy machine, the copies were a sixth of the applier's time, and the dispatcher took half as long as the applier. Two fifths of the dispatcher's time at 256 B
+were `selectKey`, whose lookups `matchEvent` repeats for the selected keys.
+
+End to end: three members with `GOMAXPROCS=6` on tmpfs, 1 million keys of 256 B, 200,000 watches, and 110,000 writes/s with 22,000 reads/s from `--lean-client` for 8 s. No answer was wrong.
+The second and third rows are from another series than the first, whose runs of the third row's code gave 86, 87 and 87.
+
+| Code | Committed, thousands/s | Watch p99, s |
+|---|---|---|
+| Before | 59, 56, 63 | 1.1, 1.4, 1.1 |
+| Ring | 89, 92, 95 | 1.2, 1.0, 1.0 |
+| Ring and back pressure | 87, 96, 95 | 1.1, 0.8, 0.8 |
+
+**No run sustained the offered rate.** With the ring, eight of nine runs held it for the first 5 s with a write p99 of 22-35 ms, and then lagged and refused writes. The old code refused writes from the start.
+The drop comes at about 600 MB of log, so the first checkpoint is the likely cause. That was not confirmed.
+
+## Back pressure
+
+| Option | Outcome |
+|---|---|
+| The applier blocks on a full ring | Not built. One large revision, one fan-out or one slow disk read would delay writes. |
+| The backlog is a second input of the lag | Not built. If all members are late, moving clients helps nobody, and nothing slows the writes. |
+| **The applier waits once a revision has awaited the dispatcher for 250 ms** | Chosen. It waits at most 100 ms for each entry. |
+
+The dispatcher's backlog becomes one of unapplied entries, and needs no rule of its own. If one member has it, that is lag, and its clients move. If all have it, it is not lag, and writes slow down until admission refuses them.
+
+The test has three members with 200,000 filtered watches of one key each, which cost about 3 ms for each put, and 64 writers for 5 s. Without back pressure, 46,720 writes were acknowledged, and a further event had not arrived after 5 s.
+With it, 1,740 were, and that event took 0.19 s. With such watches only on the leader, it reported no lag for 60 s before, and within 3 s now.
+
+The costs:
+
+- A client that may create that many watches on every member now slows everyone's writes. Before, it stopped everyone's watches.
+- The delay is not bounded by 250 ms. What the applier does in that time can take the dispatcher much longer.
+- A backlog below 250 ms is not lag. Neither are watches that replay history.
