@@ -31,32 +31,36 @@ In one profile at 4 KB on a busy machine, the copies were a sixth of the applier
 were `selectKey`, whose lookups `matchEvent` repeats for the selected keys.
 
 End to end: three members with `GOMAXPROCS=6` on tmpfs, 1 million keys of 256 B, 200,000 watches, and 110,000 writes/s with 22,000 reads/s from `--lean-client` for 8 s. No answer was wrong.
-The second and third rows are from another series than the first, whose runs of the third row's code gave 86, 87 and 87.
+Each row is from a series in which it alternated with the third row's code, which gave 86-96 in all three.
 
 | Code | Committed, thousands/s | Watch p99, s |
 |---|---|---|
 | Before | 59, 56, 63 | 1.1, 1.4, 1.1 |
 | Ring | 89, 92, 95 | 1.2, 1.0, 1.0 |
 | Ring and back pressure | 87, 96, 95 | 1.1, 0.8, 0.8 |
+| Those, with prefetching and the faster checkpoint (`637228d`) | 108, 107, 107 | 0.45, 0.44, 0.46 |
 
-**No run sustained the offered rate.** With the ring, eight of nine runs held it for the first 5 s with a write p99 of 22-35 ms, and then lagged and refused writes. The old code refused writes from the start.
-The drop comes at about 600 MB of log, so the first checkpoint is the likely cause. That was not confirmed.
+**No run sustained the offered rate.** With the ring, 13 of 15 runs held it for the first 5 s with a write p99 of 22-35 ms, and then lagged and refused writes. The old code refused writes from the start.
+The drop comes at about 600 MB of log, so the first checkpoint is the likely cause. That was not confirmed, but the last row refused only 1-2% of the writes.
 
-## Back pressure
+## Back pressure: built and removed
+
+**A saturated dispatcher still falls behind silently.** Commit `c3fe907` has one attempt, with its tests.
 
 | Option | Outcome |
 |---|---|
 | The applier blocks on a full ring | Not built. One large revision, one fan-out or one slow disk read would delay writes. |
 | The backlog is a second input of the lag | Not built. If all members are late, moving clients helps nobody, and nothing slows the writes. |
-| **The applier waits once a revision has awaited the dispatcher for 250 ms** | Chosen. It waits at most 100 ms for each entry. |
+| The applier waits up to 100 ms before each entry, once a revision has awaited the dispatcher for 250 ms | Built and removed. |
 
-The dispatcher's backlog becomes one of unapplied entries, and needs no rule of its own. If one member has it, that is lag, and its clients move. If all have it, it is not lag, and writes slow down until admission refuses them.
+The idea holds: the dispatcher's backlog becomes one of unapplied entries. If one member has it, that is lag. If all have it, writes slow down.
+The test had three members with 200,000 filtered watches of one key each, which cost about 3 ms for each put, and 64 writers for 5 s. Without back pressure, 46,720 writes were acknowledged, and a further event had not arrived after 5 s.
+With it, about 2,000 were, and that event took under 0.2 s. With such watches only on the leader, it reported no lag for 60 s before, and within 3 s with it.
 
-The test has three members with 200,000 filtered watches of one key each, which cost about 3 ms for each put, and 64 writers for 5 s. Without back pressure, 46,720 writes were acknowledged, and a further event had not arrived after 5 s.
-With it, 1,740 were, and that event took 0.19 s. With such watches only on the leader, it reported no lag for 60 s before, and within 3 s now.
+The first test then failed in one of its seven runs. Its message was not kept, and the failure did not recur. By calculation, the rule has two holes that would explain it:
 
-The costs:
+- In the first 250 ms the applier runs freely. At 20,000 writes/s that is 15 s of work for such a dispatcher.
+- Ten entries a second can hold more writes than the dispatcher matches, so the backlog can still grow. Without the bound on the wait, one client's watches could stop all writes for seconds.
 
-- A client that may create that many watches on every member now slows everyone's writes. Before, it stopped everyone's watches.
-- The delay is not bounded by 250 ms. What the applier does in that time can take the dispatcher much longer.
-- A backlog below 250 ms is not lag. Neither are watches that replay history.
+A next attempt should give the applier credit in revisions that the dispatcher has passed, instead of time. That needs a dispatch step that is bounded by the watchers that it visits: `maxStepMatches` counts only those that accept an event.
+It must also decide whether one client's watches may slow everyone's writes, or should lag alone.

@@ -187,9 +187,6 @@ func (h *Hub) Stats() Stats {
 	}
 }
 
-// GetDispatchedRevision returns the last revision that Dispatch has passed. It does not lock.
-func (h *Hub) GetDispatchedRevision() int64 { return h.revision.Load() }
-
 // Dispatch queues one bounded batch of new changes for the live watchers, and
 // reports whether it advanced. Call it until it returns false after each apply
 // and after the end of an import, even if there is no watch: the store trims no

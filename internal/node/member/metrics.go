@@ -17,8 +17,8 @@ const slowApplyThreshold = 100 * time.Millisecond
 
 // observations are the metrics that the goroutines update. The others are read at each scrape.
 type observations struct {
-	syncSeconds                                      prometheus.Histogram
-	slowApplies, hashMismatches, dispatchWaitSeconds prometheus.Counter
+	syncSeconds                 prometheus.Histogram
+	slowApplies, hashMismatches prometheus.Counter
 }
 
 // sample is the state that one scrape reports.
@@ -134,9 +134,6 @@ func newCollector(m *Member) *collector {
 			}),
 			slowApplies:    prometheus.NewCounter(prometheus.CounterOpts{Name: "etcd_server_slow_apply_total", Help: "Entries that took over 100 ms to apply."}),
 			hashMismatches: prometheus.NewCounter(prometheus.CounterOpts{Name: "steadykv_hash_mismatches_total", Help: "State hashes of peers that differed from this member's."}),
-			dispatchWaitSeconds: prometheus.NewCounter(prometheus.CounterOpts{
-				Name: "steadykv_watch_backpressure_seconds_total", Help: "Time for which writes waited because their watch events were late.",
-			}),
 		},
 		id:          prometheus.NewDesc("etcd_server_id", "The member's ID, as a label.", []string{"server_id"}, nil),
 		release:     prometheus.NewDesc("steadykv_release", "The member's release, as a label.", []string{"release"}, nil),
@@ -153,7 +150,6 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	output <- c.observations.syncSeconds
 	output <- c.observations.slowApplies
 	output <- c.observations.hashMismatches
-	output <- c.observations.dispatchWaitSeconds
 	// The log is the store, so a backend commit is a log sync.
 	output <- renamedMetric{c.observations.syncSeconds, prometheus.NewDesc("etcd_disk_backend_commit_duration_seconds", "Same as the log sync, as there is no separate backend.", nil, nil)}
 	output <- prometheus.MustNewConstMetric(c.release, prometheus.GaugeValue, 1, version.Release)

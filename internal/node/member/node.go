@@ -185,13 +185,9 @@ func (n *node) runConsensus(ctx context.Context) error {
 
 func (n *node) runApplier(ctx context.Context) error {
 	applier := n.replica.Applier()
-	backlog := dispatchBacklog{getTime: n.getTime, getDispatchedRevision: n.hub.GetDispatchedRevision}
 	var dispatchedAt time.Time
 	for ctx.Err() == nil {
 		n.priorityGate.WaitUntilOpen(ctx.Done())
-		if waitTime := backlog.waitForDispatcher(ctx); waitTime > 0 {
-			n.observations.dispatchWaitSeconds.Add(waitTime.Seconds())
-		}
 		startedAt := time.Now()
 		entry, outcome, err := applier.ApplyNext()
 		if errors.Is(err, state.ErrValueNeeded) {
@@ -211,7 +207,6 @@ func (n *node) runApplier(ctx context.Context) error {
 		// Entries that commit together are dispatched together.
 		if !applier.HasBacklog() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
 			dispatchedAt = startedAt
-			backlog.addSample(n.machine.Store().Revision())
 			n.requestDispatch()
 		}
 		if time.Since(startedAt) > slowApplyThreshold {
