@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -70,14 +69,25 @@ func (c *keyCodec) appendKey(destination, key []byte) []byte {
 
 // readKey decodes the next key into c.key and reports whether it is a new one.
 func (c *keyCodec) readKey(reader *wire.Reader) (isNew bool) {
-	shared, suffix := reader.Uvarint(), reader.Bytes()
-	if shared > uint64(len(c.key)) || int(shared)+len(suffix) == 0 || bytes.Compare(suffix, c.key[shared:]) < 0 {
-		reader.Fail("key is empty or out of order")
-		return false
+	isNew, isValid := c.setKey(reader.Uvarint(), reader.Bytes())
+	if !isValid {
+		reader.Fail(invalidKeyReason)
 	}
-	isNew = !bytes.Equal(suffix, c.key[shared:])
-	c.key = append(c.key[:shared], suffix...)
 	return isNew
+}
+
+const invalidKeyReason = "key is empty or out of order"
+
+// setKey makes c.key its first sharedBytes and then suffix.
+func (c *keyCodec) setKey(sharedBytes uint64, suffix []byte) (isNew, isValid bool) {
+	if sharedBytes > uint64(len(c.key)) || int(sharedBytes)+len(suffix) == 0 {
+		return false, false
+	}
+	order := bytes.Compare(suffix, c.key[sharedBytes:])
+	if order > 0 {
+		c.key = append(c.key[:sharedBytes], suffix...)
+	}
+	return order > 0, order >= 0
 }
 
 func appendChangeID(destination []byte, change changeID) []byte {
@@ -135,156 +145,82 @@ func readCheckpointVersion(reader *wire.Reader, hasLengths bool) versionRecord {
 
 // CheckpointWriter encodes a view's index, without values, as a series of chunks.
 type CheckpointWriter struct {
-	view       *View
-	visitValue func(address uint64, length int)
-	// floor also covers older views, whose values the cleaner must keep.
-	floor         int64
+	visitValue    func(address uint64, length int)
 	hasHeader     bool
 	unwrittenData []byte
-	cursor        scanCursor
+	scan          checkpointScan
 	keys          keyCodec
-	// kindFlags is 0 or chunkHasLengths.
-	kindFlags byte
 }
 
-// NewCheckpointWriter returns a writer that calls visitValue (unless nil; under
-// the store's read lock) for every value that the checkpoint refers to. It may
+// NewCheckpointWriter returns a writer that calls visitValue (unless nil; with no
+// lock held) for every value that the checkpoint refers to. It may
 // run during an import, provided no transfer record is applied until it is done.
 func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
 	v.store.retention.setRevocable(v, false)
-	return &CheckpointWriter{view: v, visitValue: visitValue, floor: v.store.retention.claimFloor(v.compactRevision), unwrittenData: v.transfer.staged}
+	// The floor also covers older views, whose values the cleaner must keep.
+	scan := checkpointScan{view: v, revision: v.revision, floor: v.store.retention.claimFloor(v.compactRevision)}
+	if v.transfer.isImporting {
+		scan.revision = latestRevision
+	}
+	return &CheckpointWriter{visitValue: visitValue, unwrittenData: v.transfer.staged, scan: scan}
 }
 
 // IncludeValueLengths adds the uncompressed lengths, which only cluster version 4 can load. It must precede AppendChunk.
-func (w *CheckpointWriter) IncludeValueLengths() { w.kindFlags = chunkHasLengths }
+func (w *CheckpointWriter) IncludeValueLengths() { w.scan.needsLengths = true }
 
 // AppendChunk appends the next chunk, of about Config.StepBytes and one key at most. The
-// caller frames and checksums it. If the store is closed meanwhile, the last
-// chunk is one that no loader accepts.
+// caller frames and checksums it. If the store is closed before all versions
+// are copied, the last chunk is one that no loader accepts.
 func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast bool) {
-	view, start := w.view, len(destination)
-	x, err := view.beginSession(modeInspect)
-	defer x.end()
+	view := w.scan.view
 	switch {
-	case err != nil:
-		return append(destination, 0), true
 	case !w.hasHeader:
 		w.hasHeader = true
 		destination = appendVarints(append(destination, chunkHeader, checkpointFormatVersion), view.revision, view.compactRevision)
 		return view.transfer.appendTo(destination), false
 	case len(w.unwrittenData) > 0:
-		length := min(len(w.unwrittenData), x.config.StepBytes)
+		length := min(len(w.unwrittenData), view.store.config.StepBytes)
 		destination = append(append(destination, chunkStaged), w.unwrittenData[:length]...)
 		w.unwrittenData = w.unwrittenData[length:]
 		return destination, false
 	}
-	revision := view.revision
-	if view.transfer.isImporting {
-		revision = latestRevision
-	}
+	return w.appendVersionChunk(destination, min(view.store.config.StepBytes, maxVersionChunkBytes))
+}
+
+func (w *CheckpointWriter) appendVersionChunk(destination []byte, maxBytes int) (chunk []byte, isLast bool) {
+	start, kindFlags := len(destination), getFlag(w.scan.needsLengths, chunkHasLengths)
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
-	destination = append(destination, chunkVersions|w.kindFlags)
-	isLast, err = x.scanVersions(&w.cursor, revision, w.floor, func(key []byte, version *versionRecord) bool {
-		destination = appendVersion(w.keys.appendKey(destination, key), version)
-		if version.length > 0 {
-			destination = binary.AppendUvarint(destination, version.address)
-			if w.kindFlags != 0 {
-				destination = binary.AppendUvarint(destination, uint64(x.getUncompressedLength(version)))
-			}
-			if w.visitValue != nil {
-				w.visitValue(version.address, int(version.length))
-			}
+	destination = append(destination, chunkVersions|kindFlags)
+	for chunkBytes := 0; chunkBytes < maxBytes; {
+		key, version, err := w.scan.getNext()
+		if err != nil {
+			return append(destination[:start], 0), true
 		}
-		chunkBytes := len(destination) - start
-		if version.modRevision >= w.floor && x.getPrevious(version) != nil {
+		if version == nil {
+			destination[start] = chunkLast | kindFlags
+			return destination, true
+		}
+		destination = w.appendEntry(destination, key, version)
+		chunkBytes = len(destination) - start
+		if version.modRevision >= w.scan.floor && version.previousID != 0 {
 			// The next chunk would have to repeat the key.
 			chunkBytes -= len(key)
 		}
-		return chunkBytes < min(x.config.StepBytes, maxVersionChunkBytes)
-	})
-	if err != nil {
-		return append(destination[:start], 0), true
 	}
-	if isLast {
-		destination[start] = chunkLast | w.kindFlags
-	}
-	return destination, isLast
+	return destination, false
 }
 
-// CheckpointLoader fills an empty store from a checkpoint.
-type CheckpointLoader struct {
-	store                     *Store
-	hasHeader, isDone         bool
-	revision, compactRevision int64
-	keys                      keyCodec
-	newer                     *versionRecord // the previous entry
-}
-
-// NewCheckpointLoader returns a loader for s, which must be empty and not shared yet.
-func (s *Store) NewCheckpointLoader() *CheckpointLoader { return &CheckpointLoader{store: s} }
-
-// LoadChunk loads the next chunk, which it does not retain. The store is usable
-// after the last one. After an error it can only be closed.
-func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
-	s, reader := l.store, wire.NewReader(chunk)
-	kind, hasLengths := readChunkKind(reader)
-	switch {
-	case l.isDone || kind < chunkHeader || kind > chunkLast || l.hasHeader == (kind == chunkHeader):
-		reader.Fail("unexpected chunk kind")
-	case kind == chunkHeader:
-		l.loadHeader(reader)
-	case kind == chunkStaged:
-		s.transfer.staged = append(s.transfer.staged, reader.Raw(reader.Remaining())...)
-	default:
-		for reader.Remaining() > 0 {
-			l.loadEntry(reader, hasLengths)
-		}
+func (w *CheckpointWriter) appendEntry(destination, key []byte, version *versionRecord) []byte {
+	destination = appendVersion(w.keys.appendKey(destination, key), version)
+	if version.length == 0 {
+		return destination
 	}
-	if err := reader.Finish(); err != nil {
-		return false, fmt.Errorf("mvcc: load checkpoint: %w", err)
+	if w.visitValue != nil {
+		w.visitValue(version.address, int(version.length))
 	}
-	if l.isDone = kind == chunkLast; l.isDone {
-		s.keyIndex.linkDeferred(&s.memory)
-		s.timeline.linkDeferred(&s.memory)
-		s.finishLoading(l.revision, l.compactRevision)
+	destination = binary.AppendUvarint(destination, version.address)
+	if w.scan.needsLengths {
+		destination = binary.AppendUvarint(destination, uint64(version.getValueLength()))
 	}
-	return l.isDone, nil
-}
-
-func (l *CheckpointLoader) loadHeader(reader *wire.Reader) {
-	s := l.store
-	if reader.Byte() != checkpointFormatVersion {
-		reader.Fail("unsupported checkpoint format version")
-	}
-	l.hasHeader, l.revision, l.compactRevision = true, reader.Varint(), reader.Varint()
-	s.transfer = readTransferState(reader)
-	if l.revision < 1 || l.revision > maxRevision || l.compactRevision < noCompaction {
-		reader.Fail("invalid revision")
-	}
-	s.keyIndex.isDeferred, s.timeline.isDeferred = true, true
-}
-
-func (l *CheckpointLoader) loadEntry(reader *wire.Reader, hasLengths bool) {
-	isNewKey := l.keys.readKey(reader)
-	record := readCheckpointVersion(reader, hasLengths)
-	switch {
-	case reader.Err() != nil:
-	case isNewKey:
-		l.newer = l.store.addKey(l.keys.key, &record, true)
-	case record.getChangeID().compare(l.newer.getChangeID()) >= 0:
-		reader.Fail("versions are out of order")
-	default:
-		l.newer = l.store.insertPrevious(l.newer, &record)
-	}
-}
-
-// finishLoading publishes content that was loaded without its values.
-func (s *Store) finishLoading(revision, compactRevision int64) {
-	s.publish(revision)
-	s.existenceLog = existenceLog{floor: revision}
-	s.compactRevision.Store(compactRevision)
-	s.retention.markDiscarded(compactRevision)
-	if s.config.Values != nil && s.stats.Keys > 0 {
-		s.setLoader(&valueLoader{})
-	}
+	return destination
 }
