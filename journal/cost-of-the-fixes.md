@@ -18,3 +18,23 @@ The commits ran alternately on an otherwise idle machine with 32 AMD EPYC vCPUs,
 
 No run had a wrong answer, failed a call, lost a lease or had a late watch stream, and each fault caused one leader change. Latency shows no cost.
 The median CPU time is 4% higher, which is inside the earlier commit's range.
+
+## Release 0.5.0
+
+This compares ce72930 with bd41254, which has the deadlines of commands, idle records, revision gaps and the auth stamps, and also the change ring and the faster checkpoints.
+The load is the full reference load, for 60 s from each fault's onset, with the command in [faults](../docs/faults.md#a-stalling-or-lossy-leader). Cells are stalling leader / lossy leader.
+
+| Commit | Write p99, ms | Worst second, ms | Watch p99, ms | Members' CPU per write, ms | Generator's lag p99, ms | CPU steal |
+|---|---|---|---|---|---|---|
+| ce72930 | 1,933 / 22.8 | 2,359 / 246 | 3,178 / 25.6 | 0.54 / 0.68 | 1,819 / 1.7 | 22% / 4% |
+| bd41254 | 14.3 / 17.7 | 31 / 84 | 15.4 / 17.9 | 0.56 / 0.63 | 1.7 / 1.9 | 5% / 11% |
+| ce72930 | 60.4 / 16.3 | 135 / 108 | 67.6 / 17.7 | 0.53 / 0.63 | 24 / 1.9 | 12% / 10% |
+| bd41254 | 12.7 / 12.4 | 29 / 51 | 13.6 / 13.4 | 0.57 / 0.69 | 1.3 / 1.1 | 0% / 2% |
+| ce72930 | 13.4 / 12.3 | 38 / 69 | 14.7 / 13.3 | 0.55 / 0.66 | 1.7 / 1.2 | 6% / 1% |
+| bd41254 | 12.0 / 11.6 | 25 / 47 | 12.8 / 12.5 | 0.54 / 0.63 | 1.2 / 1.0 | 0% / 0% |
+
+No run had a wrong answer, failed a call or lost a lease, and each fault caused one leader change. The table shows no cost, and no gain either:
+the slow runs of ce72930 are those in which CPU steal delayed the generator itself.
+
+An earlier series had the safety changes without the speed work (851b19f), 400,000 keys, 40 s and at most 3% steal. Write p99 was 12.2, 12.2 and 12.0 ms with a stalling leader,
+against 15.9, 12.2 and 12.3 ms for ce72930, and 12.0, 12.8 and 11.8 ms with a lossy one, against 15.2, 11.8 and 12.5 ms.

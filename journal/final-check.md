@@ -261,3 +261,13 @@ A later review found these gaps, and closed them:
 - Eight of the simulator's properties had never been shown to fail. `sim.TestChecksRejectFalsifiedRecords` does that.
 - The repair after an outvoted hash was tested only up to the verdict. `member.TestMemberWithOutvotedHashIsRepairedFromPeers` covers the rest.
 - No random run reported CPU congestion, which lengthens consensus timeouts. It is now one of the simulator's faults.
+
+## Release 0.5.0 so far
+
+The long check has not run on this release. These parts of it have:
+
+- `model/check full` passed its 121 cases at 5488eeb. Growth from four to five voters with two copies is only sampled, because its exhaustive search did not end in 20 minutes.
+- 8,000 simulator seeds passed before the testers' fixes, and the default 250 at bd41254.
+- A record of 116,203 calls at bd41254, to five members with TLS and two proxies under random faults, had no violation. Its checker is not in this repository.
+  A model tester had changed it to renumber revisions across gaps, after which it still rejected its 15 planted errors.
+- Nine minutes of `test/chaos` with race-instrumented servers, before the change ring, had no race and no violation.
