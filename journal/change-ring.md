@@ -64,3 +64,19 @@ The first test then failed in one of its seven runs. Its message was not kept, a
 
 A next attempt should give the applier credit in revisions that the dispatcher has passed, instead of time. That needs a dispatch step that is bounded by the watchers that it visits: `maxStepMatches` counts only those that accept an event.
 It must also decide whether one client's watches may slow everyone's writes, or should lag alone.
+
+## Five members at the target
+
+    steadykv-bench run --server "GOMAXPROCS=6 steadykv" --data-root /dev/shm --scale 5 --value-size 256 --duration 30s --warmup 3s --cooldown 0s \
+        --baseline-fsync --lean-client --faults disk-stall --compaction-interval 20s
+
+That is 10 million keys, 75,000 writes/s, 1.5 million watches and 200,000 leases, with a stalling leader, on an otherwise idle 32-vCPU machine. Both servers had the same generator,
+and ran alternately. de884d1 has the ring and the [faster index stages](index-cache-misses.md), so this is their joint effect. CPU steal was at most 1%.
+
+| Commit | Write p99, ms | Worst second, ms | Watch p99, ms | Members' CPU per write, ms | Generator's lag p99, ms |
+|---|---|---|---|---|---|
+| ce72930 | 68, 63, 46 | 129, 135, 73 | 1,229, 2,818, 1,982 | 0.244, 0.239, 0.238 | 4.0, 2.6, 2.1 |
+| de884d1 | 73, 23, 23 | 112, 65, 48 | 78, 36, 22 | 0.233, 0.228, 0.228 | 3.2, 2.1, 2.0 |
+
+No run failed a call, lost a lease or gave a wrong answer. Watches no longer fall seconds behind. The goals of 20 ms and 0.15 ms of CPU are missed, and these runs were not profiled.
+The generator took 0.070-0.075 ms per write here, more than with 1 million keys.
