@@ -15,6 +15,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/zone"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
@@ -27,7 +28,9 @@ type clusterService struct {
 }
 
 func convertMember(source raft.Member) *pb.Member {
-	return &pb.Member{ID: source.ID, Name: source.Name, PeerURLs: source.PeerURLs, ClientURLs: source.ClientURLs, IsLearner: source.IsPermanentLearner()}
+	converted := &pb.Member{ID: source.ID, Name: source.Name, PeerURLs: source.PeerURLs, ClientURLs: source.ClientURLs, IsLearner: source.IsPermanentLearner()}
+	zone.AddToMember(converted, source.Zone)
+	return converted
 }
 
 func convertMembers(configuration *raft.Configuration) []*pb.Member {

@@ -117,6 +117,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		ListPeerAuthorities:     settings.PeerTLS.ListAuthorityDigests,
 		ListenPeerURLs:          config.FormatURLs(settings.ListenPeerURLs),
 		ClientURLs:              config.FormatURLs(settings.AdvertiseClientURLs),
+		Zone:                    settings.Zone,
 		InitialClusterToken:     settings.InitialClusterToken,
 		JoinsExistingCluster:    settings.JoinsExistingCluster,
 		FormationError:          settings.FormationError,

@@ -18,6 +18,7 @@ import (
 // Config has the validated settings of one member.
 type Config struct {
 	Name            string
+	Zone            string
 	DataDirectory   string
 	MarkerDirectory string
 	// HostRecordDirectory is empty if only MarkerDirectory has the host records.

@@ -42,6 +42,7 @@ func (p *parser) defineMemberFlags() {
 	f.BoolVar(&p.ShowVersion, "version", false, "Print the version and exit.")
 	f.StringVar(&p.configFile, "config-file", "", "YAML or JSON file that replaces all flags and ETCD_* variables.")
 	f.StringVar(&p.Name, "name", "default", "Name of this member.")
+	f.StringVar(&p.Zone, "zone", "", "Failure domain of this member, such as an availability zone. Members of one zone may be slow together.")
 	f.StringVar(&p.DataDirectory, "data-dir", "", "Data directory (default NAME.steadykv, or NAME.etcd if that exists).")
 	f.StringVar(&p.PreviousDataDirectory, "previous-data-dir", "", "Data directory of an earlier deployment. The member refuses to start while data is left there.")
 	f.StringVar(&p.MarkerDirectory, "marker-dir", "/dev/shm/steadykv", "Directory for restart markers. It must survive a process restart and be empty after a reboot.")

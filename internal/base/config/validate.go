@@ -16,6 +16,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/zone"
 )
 
 // requestBytesLimit is half of the largest peer message, because a request can grow in the log.
@@ -30,6 +31,7 @@ func (p *parser) validate() error {
 	p.HostRecordDirectory = cmp.Or(p.HostRecordDirectory, selectHostRecordDirectory(FormatURLs(p.AdvertisePeerURLs), os.Geteuid(), os.Getenv))
 	return errors.Join(
 		p.validateInertFlags(),
+		zone.Validate(p.Zone),
 		p.validateClientURLs(),
 		clusterErr,
 		p.validateLimits(),

@@ -32,6 +32,10 @@ const (
 	ChangeRemove
 	// ChangeCopyLimit sets CopyLimit, and names no member. It needs cluster version 4.
 	ChangeCopyLimit
+	// ChangeZone, ChangeLeaderPriority and ChangeCordon each set one field of the Placement of Member.ID. They need cluster version 4.
+	ChangeZone
+	ChangeLeaderPriority
+	ChangeCordon
 )
 
 // Change is a request to change one member, or the copy limit.
@@ -60,11 +64,15 @@ var (
 
 // AppendChange appends the encoding of change:
 //
-//	version byte | type byte | member (see AppendConfiguration) | only for ChangeCopyLimit: copy limit byte
+//	version byte | type byte | member (see AppendConfiguration) | only for ChangeCopyLimit: copy limit byte |
+//	only for a change of the placement: placement (see appendPlacement)
 func AppendChange(destination []byte, change Change) []byte {
 	destination = appendMember(append(destination, formatVersion, byte(change.Type)), &change.Member)
 	if change.Type == ChangeCopyLimit {
 		destination = append(destination, byte(change.CopyLimit))
+	}
+	if change.Type.setsPlacement() {
+		destination = appendPlacement(destination, change.Member.Placement)
 	}
 	return destination
 }
@@ -76,6 +84,9 @@ func DecodeChange(data []byte) (Change, error) {
 	change := Change{Type: ChangeType(reader.Byte()), Member: readMember(reader)}
 	if change.Type == ChangeCopyLimit {
 		change.CopyLimit = CopyLimit(reader.Byte())
+	}
+	if change.Type.setsPlacement() {
+		change.Member.Placement = readPlacement(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return Change{}, fmt.Errorf("decode membership change: %w", err)
@@ -103,7 +114,7 @@ func (c Change) IsReflectedIn(configuration *Configuration) bool {
 	case ChangePublish:
 		return member.Name == c.Member.Name && slices.Equal(member.ClientURLs, c.Member.ClientURLs)
 	default:
-		return false
+		return c.Type.setsPlacement() && c.applyToPlacement(member.Placement) == member.Placement
 	}
 }
 
@@ -114,13 +125,16 @@ func (c Change) Validate(configuration *Configuration) error {
 	id := c.Member.ID
 	member := configuration.FindMember(id)
 	switch {
-	case configuration == nil || c.Type < ChangeAdd || c.Type > ChangeCopyLimit:
+	case configuration == nil || c.Type < ChangeAdd || c.Type > ChangeCordon:
 		return fmt.Errorf("%w: type %d for member %x", ErrInvalidChange, c.Type, id)
 	case c.Type == ChangeCopyLimit && configuration.GetVersion() < version.Cluster4:
 		return fmt.Errorf("%w: the number of disk copies is %v until the cluster version rises from %d to %d",
 			ErrInvalidChange, configuration.GetCopyLimit(), configuration.GetVersion(), version.Cluster4)
 	case c.Type == ChangeCopyLimit:
 		return nil
+	case c.Type.setsPlacement() && configuration.GetVersion() < version.Cluster4:
+		return fmt.Errorf("%w: zones, leader priorities and cordons need cluster version %d, and the cluster has version %d",
+			ErrInvalidChange, version.Cluster4, configuration.GetVersion())
 	case c.Type != ChangeAdd && member == nil:
 		return fmt.Errorf("%w: %x", ErrMemberNotFound, id)
 	case c.Type == ChangeAdd && (member != nil || configuration.IsRemoved(id)):
@@ -170,6 +184,8 @@ func (c Change) applyTo(configuration *Configuration) *Configuration {
 		member.Name, member.ClientURLs = c.Member.Name, c.Member.ClientURLs
 	case ChangeCopyLimit:
 		next.CopyLimit = c.CopyLimit
+	case ChangeZone, ChangeLeaderPriority, ChangeCordon:
+		member.Placement = c.applyToPlacement(member.Placement)
 	case ChangeRemove:
 		next.Members = slices.DeleteFunc(next.Members, func(other Member) bool { return other.ID == c.Member.ID })
 		next.RemovedIDs = append(next.RemovedIDs, c.Member.ID)

@@ -28,6 +28,7 @@ type Member struct {
 	// Generation identifies the member's current disk. It is 0 until the first
 	// promotion of a member that was added, or migrated from cluster version 1.
 	Generation uint64
+	Placement
 }
 
 // IsPermanentLearner reports whether the API shows the member as a learner.
@@ -160,7 +161,7 @@ func (c *Configuration) CountVoters() int {
 // and the whole with: recovery entry. Version 3 adds: earlier recovery count uvarint | recovery entries
 //
 // Version 4 adds: copy limit byte, which is 0 for any number, and otherwise the count + 1 |
-// revision jump's index uvarint | its clock uvarint
+// revision jump's index uvarint | its clock uvarint | each member's placement (see appendPlacement)
 //
 //	recovery entry: index uvarint | term uvarint | previous term uvarint
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
@@ -182,6 +183,9 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 	if configuration.Version >= version.Cluster4 {
 		destination = append(destination, byte(configuration.CopyLimit))
 		destination = binary.AppendUvarint(binary.AppendUvarint(destination, configuration.RevisionJump.Index), configuration.RevisionJump.ClockMicros)
+		for i := range configuration.Members {
+			destination = appendPlacement(destination, configuration.Members[i].Placement)
+		}
 	}
 	return destination
 }
@@ -226,6 +230,9 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 	if configuration.Version >= version.Cluster4 {
 		configuration.CopyLimit = CopyLimit(reader.Byte())
 		configuration.RevisionJump = RevisionJump{reader.Uvarint(), reader.Uvarint()}
+		for i := range configuration.Members {
+			configuration.Members[i].Placement = readPlacement(reader)
+		}
 	}
 	return configuration
 }

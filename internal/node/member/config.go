@@ -34,6 +34,8 @@ type Config struct {
 	ListenPeerURLs []string
 	// ClientURLs are the advertised client URLs.
 	ClientURLs []string
+	// Zone is empty for a member without one.
+	Zone string
 	// PeerServerTLS and PeerClientTLS are both nil without peer TLS.
 	PeerServerTLS, PeerClientTLS *tls.Config
 	// GetPeerAuthorities, if set, replaces the RootCAs of PeerClientTLS at each dial.

@@ -89,7 +89,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
-		Name: m.config.Name, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
+		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime,
 	}, restored, 0)
 	n.startStatus = n.replica.GetRaftStatus()

@@ -73,6 +73,7 @@ type Handoff struct {
 type MemberStatus struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
+	raft.Placement
 	// ClientURLs is set only while the reporting member has no leader or needs the operator.
 	ClientURLs []string `json:"client_urls,omitempty"`
 	// Release is empty if the reporting member does not hear from this one. The leader hears from all.
@@ -157,7 +158,7 @@ func (n *node) isLearner(status raft.Status) bool {
 }
 
 func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {
-	status := MemberStatus{ID: member.ID, Name: member.Name, Role: "follower"}
+	status := MemberStatus{ID: member.ID, Name: member.Name, Placement: member.Placement, Role: "follower"}
 	if current.Raft.Leader == 0 || current.Raft.Recovery.NeedsOperator() {
 		status.ClientURLs = member.ClientURLs
 	}

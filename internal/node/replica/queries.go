@@ -229,17 +229,6 @@ func (q *queries) failIf(isSelected func(*queryBatch) bool, err error) {
 	}
 }
 
-// publishIdentity puts this member's name and client URLs in the configuration.
-func (r *Replica) publishIdentity() {
-	self := r.status.Configuration.FindMember(r.id)
-	if self == nil || r.serving.mode == routing.ModeUnavailable || self.Name == r.config.Name && slices.Equal(self.ClientURLs, r.config.ClientURLs) ||
-		r.isPublishing.Swap(true) {
-		return
-	}
-	change := raft.Change{Type: raft.ChangePublish, Member: raft.Member{ID: r.id, Name: r.config.Name, ClientURLs: r.config.ClientURLs}}
-	r.ChangeMembership(change, func(Answer, error) { r.isPublishing.Store(false) })
-}
-
 // repeatUndecidedRenewals moves the renewals that the leader could not answer yet to a new batch.
 func (q *queries) repeatUndecidedRenewals(answered *queryBatch) {
 	var undecided []query

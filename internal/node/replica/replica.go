@@ -73,8 +73,9 @@ type Config struct {
 	Health health.Config
 	// Routing.ElectionTimeout is taken from Raft.
 	Routing routing.Config
-	// Name and ClientURLs are published in the configuration.
+	// Name, Zone and ClientURLs are published in the configuration.
 	Name           string
+	Zone           string
 	ClientURLs     []string
 	RequestTimeout time.Duration
 	// MaxBatchDelay bounds the time that a request waits for others. Zero disables the wait.
