@@ -28,7 +28,7 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 	serving.RegisterProbe(mux, "/readyz", []serving.ProbeCheck{
 		{Name: "disk", Run: func(context.Context) error { return s.member.CheckDisk() }},
 		{Name: "data_corruption", Run: s.checkCorruption}, isAlive, {Name: "linearizable_read", Run: s.checkServing},
-		{Name: "non_learner", Run: s.checkVoter}, {Name: "not_drained", Run: s.checkDrain},
+		{Name: "non_learner", Run: s.checkVoter, IsExcluded: s.isPermanentLearner}, {Name: "not_drained", Run: s.checkDrain},
 		// This check comes last, because an empty member has complete history until its import starts.
 		{Name: "history", Run: func(context.Context) error { return s.reader.CheckHistory() }},
 	})
@@ -82,6 +82,12 @@ func (s *Server) checkDrain(context.Context) error {
 		return errors.New("member is drained: " + decision.Cause)
 	}
 	return nil
+}
+
+// isPermanentLearner reports whether this member serves clients without ever having to become a voter.
+func (s *Server) isPermanentLearner() bool {
+	self := s.reader.GetConfiguration().FindMember(s.admin.Status().ID)
+	return self != nil && self.IsPermanentLearner()
 }
 
 func (s *Server) checkVoter(context.Context) error {

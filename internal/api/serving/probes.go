@@ -16,13 +16,15 @@ const ProbeTimeout = 3 * time.Second
 type ProbeCheck struct {
 	Name string
 	Run  func(context.Context) error
+	// IsExcluded, unless it is nil, omits the check from the combined probe. The check's own path always runs it.
+	IsExcluded func() bool
 }
 
 // RegisterProbe serves all checks at path, and each one below it.
 func RegisterProbe(mux *http.ServeMux, path string, checks []ProbeCheck) {
 	mux.Handle("GET "+path, newProbeHandler(checks))
 	for _, check := range checks {
-		mux.Handle("GET "+path+"/"+check.Name, newProbeHandler([]ProbeCheck{check}))
+		mux.Handle("GET "+path+"/"+check.Name, newProbeHandler([]ProbeCheck{{Name: check.Name, Run: check.Run}}))
 	}
 }
 
@@ -42,7 +44,7 @@ func newProbeHandler(checks []ProbeCheck) http.HandlerFunc {
 		var report strings.Builder
 		hasFailed := false
 		for _, check := range checks {
-			if slices.Contains(query["exclude"], check.Name) {
+			if slices.Contains(query["exclude"], check.Name) || check.IsExcluded != nil && check.IsExcluded() {
 				continue
 			}
 			if err := check.Run(request.Context()); err != nil {
