@@ -64,9 +64,34 @@ In each row, the members have the same disks, messages and clocks in both histor
 | The first lost write is the revision at which clientv3 resumes a watch that has had no response | A client that has seen the last kept revision resumes after it |
 | Memory and markers return with the disks, as from snapshots of running VMs | A pause |
 
-For the third row, the jump could precede the entries that only a minority of the electors has. If all voters take part, no client of a plain power loss has seen those.
-After the operator's command they are often the last acknowledged writes, so a recovery that lost nothing would end watches. Even the first case would give an
-acknowledged write a second revision after one copy. This was not built, and `faults.TestRollbackBesideUncommittedWriteFailsStaleCompare` is an expected failure.
+### An entry that only a minority has
+
+Three histories end with the same disks. A's log ends with a write *e* that would get revision *r*, and no disk says whether it committed. B and C lack it. All three then reboot and vote.
+
+| History | Copies | What clients hold |
+|---|---|---|
+| *Reused*: *e* never committed. B and C gave *r* to another write of the key. | B and C | *r*, for the other write |
+| *Acknowledged*: A and B committed *e*. | B | *r*, for *e* |
+| *Power loss*: *e* never committed. | None | Nothing |
+
+The members cannot tell them apart, so a rule leaves one state in all three. In that state the key has *e*'s value with the modification revision *r*, has it with another revision, or lacks it.
+The first lets the stale compare of *Reused* succeed. The others contradict the response that the client of *Acknowledged* has. So every rule gives a wrong answer:
+
+| Rule | *Reused* | *Acknowledged* | *Power loss* |
+|---|---|---|---|
+| **Keep *e* at *r*, then jump** | A stale compare succeeds | Right | Right |
+| Drop *e* | Right | Loses *e* | Right |
+| Jump before *e* | Right | *e* has a second revision. An acknowledged update that compared with *r* now fails, and is lost. A learner that has applied *e* diverges. | Right |
+| Keep *e* at *r*, and write its key again after the jump | Right, but for a compare of the creation revision | A write that no client sent | The same |
+
+The first is the lesser. It errs only after a majority of the disks has lost acknowledged writes anyway. The second and third lose writes after one copy, which is promised to lose nothing,
+and Kubernetes makes every update with such a compare. The fourth errs in an ordinary power loss under load.
+`faults.TestOneCopyKeepsRevisionsOfWritesThatOnlyOneDiskHas` is *Acknowledged*. `faults.TestRollbackBesideUncommittedWriteFailsStaleCompare` is *Reused*, and an expected failure.
+
+The proof covers every rule of recovery. Two changes of normal operation would make the disks differ, and neither was built:
+
+- Every leader that is elected without all voters skips revisions, so B and C never use *r*. Each failover would then leave a gap, where etcd's revisions are consecutive.
+- No client sees a write until every voter has it, or a majority has synced that it committed. Recovery could then drop *e*. Each write would wait for the slowest voter or for a second round of syncs.
 
 With a wrong clock, each jump adds up to one period. A lost history with two jumps therefore ends above the jump that replaces it, although the clock runs.
 With clocks in 1970, three of three random series of rollbacks on real processes left a watch waiting at a future revision.
